@@ -1,0 +1,22 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.sunlog</groupId>
+    <artifactId>sunlog-parent</artifactId>
+    <version>0.1.0-SNAPSHOT</version>
+  </parent>
+  <artifactId>sunlog-bench</artifactId>
+  <description>The local cluster, delay relay, load generator and reports.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.sunlog</groupId>
+      <artifactId>sunlog-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.sunlog</groupId>
+      <artifactId>sunlog-checker</artifactId>
+    </dependency>
+  </dependencies>
+</project>

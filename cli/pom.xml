@@ -1,0 +1,26 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.sunlog</groupId>
+    <artifactId>sunlog-parent</artifactId>
+    <version>0.1.0-SNAPSHOT</version>
+  </parent>
+  <artifactId>sunlog-cli</artifactId>
+  <description>The sunlog command.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.sunlog</groupId>
+      <artifactId>sunlog-server</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.sunlog</groupId>
+      <artifactId>sunlog-bench</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.sunlog</groupId>
+      <artifactId>sunlog-simulator</artifactId>
+    </dependency>
+  </dependencies>
+</project>

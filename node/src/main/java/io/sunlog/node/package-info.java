@@ -1,0 +1,5 @@
+/** The embeddable replica: codec, storage, transport and event loop. */
+@NullMarked
+package io.sunlog.node;
+
+import org.jspecify.annotations.NullMarked;

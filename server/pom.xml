@@ -1,0 +1,26 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.sunlog</groupId>
+    <artifactId>sunlog-parent</artifactId>
+    <version>0.1.0-SNAPSHOT</version>
+  </parent>
+  <artifactId>sunlog-server</artifactId>
+  <description>The gRPC and HTTP front end of a replica.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.sunlog</groupId>
+      <artifactId>sunlog-node</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.sunlog</groupId>
+      <artifactId>sunlog-inventory</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.sunlog</groupId>
+      <artifactId>sunlog-api</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,68 @@
+package io.sunlog.statemachine;
+
+import java.util.List;
+
+/**
+ * The application state that a log replicates.
+ *
+ * <p>One thread calls every method. No method may block, read a clock or modify its arguments.
+ * Commands, queries and results are byte strings in the application's own encoding.
+ */
+public interface StateMachine {
+  /** The scope of a query that any command can affect, or of a command without a narrower one. */
+  long GLOBAL_SCOPE = 0;
+
+  /**
+   * Executes a committed command. The result must depend only on the arguments and on earlier
+   * commands. A command that cannot be executed returns a result that says so; an exception stops
+   * the replica.
+   *
+   * @param index the command's log index: increasing, with gaps
+   * @param logTimeMillis the command's log time: never decreasing, and never faster than real time
+   */
+  byte[] apply(long index, long logTimeMillis, byte[] command);
+
+  /** Answers {@code query} from the applied state, without changing it. */
+  byte[] executeQuery(byte[] query);
+
+  /**
+   * Returns the scope of {@code command}, computed without state. A command affects only queries of
+   * its own scope and of {@link #GLOBAL_SCOPE}.
+   */
+  default long getCommandScope(byte[] command) {
+    return GLOBAL_SCOPE;
+  }
+
+  /** Returns the scope of {@code query}, computed without state. */
+  default long getQueryScope(byte[] query) {
+    return GLOBAL_SCOPE;
+  }
+
+  /**
+   * Returns whether the unapplied {@code command} could change the answer to {@code query}. Both
+   * have the same scope, which is not {@link #GLOBAL_SCOPE}.
+   *
+   * <p>Other unapplied commands may precede {@code command}, so a {@code false} may rest only on
+   * facts that no command can change. A wrong {@code false} causes a stale read; a needless {@code
+   * true} only delays one.
+   */
+  default boolean hasConflict(byte[] command, byte[] query) {
+    return true;
+  }
+
+  /**
+   * Returns a bounded list of the commands that are due at {@code logTimeMillis}, such as expiries,
+   * without changing the replicated state. The leader appends them, and calls again after they are
+   * applied. Other commands may be applied first, so {@link #apply} must check that they are still
+   * due.
+   */
+  default List<byte[]> getDueCommands(long logTimeMillis) {
+    return List.of();
+  }
+
+  /**
+   * Captures the current state quickly, without copying it. Another thread writes the result while
+   * {@link #apply} continues. At most one captured snapshot is in use at a time.
+   */
+  Snapshot captureSnapshot();
+}
