@@ -1,0 +1,170 @@
+package io.sunlog.api;
+
+import io.sunlog.api.v1.Request;
+
+/** The three session fields that every write message carries. */
+public record WriteIdentity(String clientId, long sequence, long firstUnansweredSequence) {
+  /** The number of consecutive sequences of one client whose results the server keeps. */
+  public static final int SESSION_WINDOW = 1024;
+
+  /** Returns whether {@code request} is a write, which needs a client id and a sequence. */
+  public static boolean isWrite(Request request) {
+    return switch (request.getOperationCase()) {
+      case CREATE_EVENT,
+          OPEN_EVENT,
+          CLOSE_EVENT,
+          DELETE_EVENT,
+          CREATE_HOLD,
+          PURCHASE_HOLD,
+          RELEASE_HOLD,
+          EXTEND_HOLD,
+          CREATE_ORDER,
+          REFUND_ORDER,
+          APPEND_RECORD ->
+          true;
+      default -> false;
+    };
+  }
+
+  /** Returns the session fields of the write {@code request}. */
+  public static WriteIdentity readFrom(Request request) {
+    return switch (request.getOperationCase()) {
+      case CREATE_EVENT -> {
+        var write = request.getCreateEvent();
+        yield new WriteIdentity(
+            write.getClientId(), write.getSequence(), write.getFirstUnansweredSequence());
+      }
+      case OPEN_EVENT -> {
+        var write = request.getOpenEvent();
+        yield new WriteIdentity(
+            write.getClientId(), write.getSequence(), write.getFirstUnansweredSequence());
+      }
+      case CLOSE_EVENT -> {
+        var write = request.getCloseEvent();
+        yield new WriteIdentity(
+            write.getClientId(), write.getSequence(), write.getFirstUnansweredSequence());
+      }
+      case DELETE_EVENT -> {
+        var write = request.getDeleteEvent();
+        yield new WriteIdentity(
+            write.getClientId(), write.getSequence(), write.getFirstUnansweredSequence());
+      }
+      case CREATE_HOLD -> {
+        var write = request.getCreateHold();
+        yield new WriteIdentity(
+            write.getClientId(), write.getSequence(), write.getFirstUnansweredSequence());
+      }
+      case PURCHASE_HOLD -> {
+        var write = request.getPurchaseHold();
+        yield new WriteIdentity(
+            write.getClientId(), write.getSequence(), write.getFirstUnansweredSequence());
+      }
+      case RELEASE_HOLD -> {
+        var write = request.getReleaseHold();
+        yield new WriteIdentity(
+            write.getClientId(), write.getSequence(), write.getFirstUnansweredSequence());
+      }
+      case EXTEND_HOLD -> {
+        var write = request.getExtendHold();
+        yield new WriteIdentity(
+            write.getClientId(), write.getSequence(), write.getFirstUnansweredSequence());
+      }
+      case CREATE_ORDER -> {
+        var write = request.getCreateOrder();
+        yield new WriteIdentity(
+            write.getClientId(), write.getSequence(), write.getFirstUnansweredSequence());
+      }
+      case REFUND_ORDER -> {
+        var write = request.getRefundOrder();
+        yield new WriteIdentity(
+            write.getClientId(), write.getSequence(), write.getFirstUnansweredSequence());
+      }
+      case APPEND_RECORD -> {
+        var write = request.getAppendRecord();
+        yield new WriteIdentity(
+            write.getClientId(), write.getSequence(), write.getFirstUnansweredSequence());
+      }
+      default -> throw createNotAWriteException(request);
+    };
+  }
+
+  /** Returns a copy of the write {@code request} with these session fields. */
+  public Request applyTo(Request request) {
+    Request.Builder builder = request.toBuilder();
+    switch (request.getOperationCase()) {
+      case CREATE_EVENT ->
+          builder
+              .getCreateEventBuilder()
+              .setClientId(clientId)
+              .setSequence(sequence)
+              .setFirstUnansweredSequence(firstUnansweredSequence);
+      case OPEN_EVENT ->
+          builder
+              .getOpenEventBuilder()
+              .setClientId(clientId)
+              .setSequence(sequence)
+              .setFirstUnansweredSequence(firstUnansweredSequence);
+      case CLOSE_EVENT ->
+          builder
+              .getCloseEventBuilder()
+              .setClientId(clientId)
+              .setSequence(sequence)
+              .setFirstUnansweredSequence(firstUnansweredSequence);
+      case DELETE_EVENT ->
+          builder
+              .getDeleteEventBuilder()
+              .setClientId(clientId)
+              .setSequence(sequence)
+              .setFirstUnansweredSequence(firstUnansweredSequence);
+      case CREATE_HOLD ->
+          builder
+              .getCreateHoldBuilder()
+              .setClientId(clientId)
+              .setSequence(sequence)
+              .setFirstUnansweredSequence(firstUnansweredSequence);
+      case PURCHASE_HOLD ->
+          builder
+              .getPurchaseHoldBuilder()
+              .setClientId(clientId)
+              .setSequence(sequence)
+              .setFirstUnansweredSequence(firstUnansweredSequence);
+      case RELEASE_HOLD ->
+          builder
+              .getReleaseHoldBuilder()
+              .setClientId(clientId)
+              .setSequence(sequence)
+              .setFirstUnansweredSequence(firstUnansweredSequence);
+      case EXTEND_HOLD ->
+          builder
+              .getExtendHoldBuilder()
+              .setClientId(clientId)
+              .setSequence(sequence)
+              .setFirstUnansweredSequence(firstUnansweredSequence);
+      case CREATE_ORDER ->
+          builder
+              .getCreateOrderBuilder()
+              .setClientId(clientId)
+              .setSequence(sequence)
+              .setFirstUnansweredSequence(firstUnansweredSequence);
+      case REFUND_ORDER ->
+          builder
+              .getRefundOrderBuilder()
+              .setClientId(clientId)
+              .setSequence(sequence)
+              .setFirstUnansweredSequence(firstUnansweredSequence);
+      case APPEND_RECORD ->
+          builder
+              .getAppendRecordBuilder()
+              .setClientId(clientId)
+              .setSequence(sequence)
+              .setFirstUnansweredSequence(firstUnansweredSequence);
+      default -> throw createNotAWriteException(request);
+    }
+    return builder.build();
+  }
+
+  private static IllegalArgumentException createNotAWriteException(Request request) {
+    return new IllegalArgumentException(
+        "operation " + request.getOperationCase() + " is not a write");
+  }
+}
