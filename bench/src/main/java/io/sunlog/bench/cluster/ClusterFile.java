@@ -1,0 +1,41 @@
+package io.sunlog.bench.cluster;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/** The content of {@code cluster.json}: how clients and scripts reach a local cluster. */
+public record ClusterFile(int version, String clusterId, List<Replica> replicas) {
+  static final int VERSION = 1;
+  private static final String FILE_NAME = "cluster.json";
+
+  /**
+   * One replica, with addresses that bypass the delay relay.
+   *
+   * @param http a URL such as {@code http://127.0.0.1:7002}
+   * @param grpc an address such as {@code 127.0.0.1:7001}
+   * @param pid the id of the replica's latest process, which may have exited
+   */
+  public record Replica(
+      String id, String region, String http, String grpc, long pid, String dataDir) {}
+
+  /** Reads {@code directory/cluster.json}. */
+  public static ClusterFile read(Path directory) throws IOException {
+    Path file = directory.resolve(FILE_NAME);
+    if (!Files.exists(file)) {
+      throw new IOException(
+          "%s does not exist; start a cluster with 'sunlog cluster up --dir %s'"
+              .formatted(file, directory));
+    }
+    ClusterFile content = JsonFiles.readFile(file, ClusterFile.class);
+    if (content.version != VERSION) {
+      throw new IOException(file + " has version " + content.version + ", expected " + VERSION);
+    }
+    return content;
+  }
+
+  void write(Path directory) throws IOException {
+    JsonFiles.writeFile(directory.resolve(FILE_NAME), this);
+  }
+}

@@ -1,0 +1,95 @@
+package io.sunlog.cli;
+
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.NoSuchFileException;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ScopeType;
+
+/**
+ * The root command. Subcommands inherit {@code --help}, print through {@code
+ * spec.commandLine().getOut()}, and fail by throwing an exception whose message is shown to the
+ * user as one line.
+ */
+@Command(
+    name = "sunlog",
+    description = "A replicated log that retunes its leader, quorums and read strategy live.",
+    synopsisSubcommandLabel = "COMMAND",
+    subcommands = {
+      CommandLine.HelpCommand.class,
+    })
+public final class SunlogCommand {
+  private static final String DEBUG_VARIABLE = "SUNLOG_DEBUG";
+
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Show this help and exit.")
+  boolean helpRequested;
+
+  @Option(names = "--version", versionHelp = true, description = "Show the version and exit.")
+  boolean versionRequested;
+
+  private SunlogCommand() {}
+
+  public static void main(String[] arguments) {
+    System.exit(createCommandLine().execute(arguments));
+  }
+
+  /** Returns the command tree. Its exit code is 2 for a usage error and 1 for any other failure. */
+  public static CommandLine createCommandLine() {
+    CommandLine commandLine = new CommandLine(new SunlogCommand());
+    String version = SunlogCommand.class.getPackage().getImplementationVersion();
+    commandLine.getCommandSpec().version("sunlog " + (version == null ? "development" : version));
+    return commandLine
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExpandAtFiles(false)
+        .setParameterExceptionHandler((failure, _) -> reportUsageError(failure))
+        .setExecutionExceptionHandler((failure, command, _) -> reportFailure(failure, command));
+  }
+
+  private static int reportUsageError(ParameterException failure) {
+    CommandLine command = failure.getCommandLine();
+    String name = command.getCommandSpec().qualifiedName();
+    printError(command, describeFailure(failure) + " (see '" + name + " --help')");
+    return CommandLine.ExitCode.USAGE;
+  }
+
+  private static int reportFailure(Exception failure, CommandLine command) {
+    if (System.getenv(DEBUG_VARIABLE) != null) {
+      failure.printStackTrace(command.getErr());
+    }
+    printError(command, describeFailure(failure));
+    return CommandLine.ExitCode.SOFTWARE;
+  }
+
+  private static void printError(CommandLine command, String message) {
+    command.getErr().println("sunlog: " + message.strip().replaceAll("\\s*\\p{Cc}+\\s*", " "));
+    command.getErr().flush();
+  }
+
+  private static String describeFailure(Throwable failure) {
+    Throwable cause = failure.getCause();
+    String message = failure.getMessage();
+    boolean isWrapper =
+        failure instanceof ExecutionException
+            || failure instanceof CompletionException
+            || failure instanceof UncheckedIOException;
+    if (cause != null && (message == null || (isWrapper && message.equals(cause.toString())))) {
+      return describeFailure(cause);
+    }
+    return switch (failure) {
+      case NoSuchFileException _ -> message + ": no such file or directory";
+      case AccessDeniedException _ -> message + ": permission denied";
+      case FileAlreadyExistsException _ -> message + ": a file with this name already exists";
+      default -> message == null || message.isBlank() ? failure.toString() : message;
+    };
+  }
+}
