@@ -14,5 +14,10 @@
       <groupId>io.sunlog</groupId>
       <artifactId>sunlog-api</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.github.luben</groupId>
+      <artifactId>zstd-jni</artifactId>
+      <version>1.5.7-28</version>
+    </dependency>
   </dependencies>
 </project>
