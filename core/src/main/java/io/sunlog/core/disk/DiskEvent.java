@@ -1,0 +1,27 @@
+package io.sunlog.core.disk;
+
+import io.sunlog.core.log.LogEntry;
+import java.util.List;
+
+/** The completion of a {@link DiskRequest}. */
+public sealed interface DiskEvent {
+  /** Every write up to {@code sequence} is durable. */
+  record Written(long sequence) implements DiskEvent {}
+
+  /** The change feed is readable up to {@code lastIndex}. */
+  record FeedAppended(long lastIndex) implements DiskEvent {}
+
+  /** Has at least one entry, or none if the first one has been deleted. */
+  record EntriesRead(DiskRequest.ReadEntries request, List<LogEntry> entries)
+      implements DiskEvent {}
+
+  record SnapshotSaved(SnapshotDescriptor snapshot) implements DiskEvent {}
+
+  /** Has empty {@code data} if the snapshot has been deleted. */
+  record ChunkRead(DiskRequest.ReadSnapshotChunk request, byte[] data) implements DiskEvent {}
+
+  record ChunkWritten(int sizeBytes) implements DiskEvent {}
+
+  /** If the file was not {@code valid}, it was discarded and the reader was not called. */
+  record SnapshotInstalled(SnapshotDescriptor snapshot, boolean valid) implements DiskEvent {}
+}

@@ -1,0 +1,102 @@
+package io.sunlog.core.disk;
+
+import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.log.LogEntry;
+import io.sunlog.core.log.LogPosition;
+import io.sunlog.statemachine.Snapshot;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asynchronous work for storage. Each {@link Queue} executes its requests in order, and
+ * independently of the other queues. The protocol bounds the outstanding work. An I/O error stops
+ * the replica.
+ */
+public sealed interface DiskRequest {
+  /** Separates slow work from the log's writes. */
+  enum Queue {
+    LOG,
+    FEED,
+    READ,
+    SNAPSHOT
+  }
+
+  default Queue getQueue() {
+    return switch (this) {
+      case Write _, CompactLog _ -> Queue.LOG;
+      case AppendFeed _ -> Queue.FEED;
+      case ReadEntries _, ReadSnapshotChunk _ -> Queue.READ;
+      case SaveSnapshot _, WriteSnapshotChunk _, InstallSnapshot _, DeleteSnapshots _ ->
+          Queue.SNAPSHOT;
+    };
+  }
+
+  /**
+   * Changes the durable state. Storage may merge consecutive writes into one fsync, and answers
+   * {@link DiskEvent.Written} for the last of them.
+   *
+   * <p>A crash leaves a prefix of the steps, which are, in order: replace the metadata; reset the
+   * log; remove the entries from {@code truncateFrom}; append each entry. A later write's metadata
+   * never becomes durable before an earlier write's entries.
+   *
+   * @param sequence increases by 1 with each write
+   * @param metadata at most 4,000 bytes that replace the stored ones atomically, or null
+   * @param resetTo the position of an installed snapshot, after which an empty log restarts, or
+   *     null
+   * @param truncateFrom the first index to remove, or {@link #NO_TRUNCATION}
+   * @param entries consecutive entries that continue the log
+   */
+  record Write(
+      long sequence,
+      byte @Nullable [] metadata,
+      @Nullable LogPosition resetTo,
+      long truncateFrom,
+      List<LogEntry> entries)
+      implements DiskRequest {
+    public static final long NO_TRUNCATION = Long.MAX_VALUE;
+  }
+
+  /** Allows the entries up to {@code throughIndex}, which a snapshot covers, to be deleted. */
+  record CompactLog(long throughIndex) implements DiskRequest {}
+
+  /**
+   * Adds consecutive records to the change feed, and answers {@link DiskEvent.FeedAppended}. After
+   * a restart they repeat from the snapshot on. After an installed snapshot they skip indexes, and
+   * the feed then starts anew.
+   */
+  record AppendFeed(List<AppliedEntry> records) implements DiskRequest {}
+
+  /**
+   * Reads durable, committed entries from {@code fromIndex}, to at most {@code throughIndex} and
+   * about {@code maxBytes}, for {@code follower}. Answers {@link DiskEvent.EntriesRead}.
+   */
+  record ReadEntries(int follower, long fromIndex, long throughIndex, int maxBytes)
+      implements DiskRequest {}
+
+  /**
+   * Writes a snapshot, and answers {@link DiskEvent.SnapshotSaved}. The protocol sends this after
+   * {@link DiskEvent.FeedAppended} for {@code position}, and storage makes the feed durable before
+   * the snapshot. The durable log may end before {@code position}.
+   */
+  record SaveSnapshot(LogPosition position, Snapshot content) implements DiskRequest {}
+
+  /** Reads part of a snapshot file for {@code follower}. Answers {@link DiskEvent.ChunkRead}. */
+  record ReadSnapshotChunk(int follower, SnapshotDescriptor snapshot, long offset, int maxBytes)
+      implements DiskRequest {}
+
+  /**
+   * Appends to the one incoming snapshot file, which offset 0 starts anew. Answers {@link
+   * DiskEvent.ChunkWritten}.
+   */
+  record WriteSnapshotChunk(long offset, byte[] data) implements DiskRequest {}
+
+  /**
+   * Verifies the incoming file against {@code snapshot}, makes it a durable snapshot, and passes
+   * its content to {@code reader}. Answers {@link DiskEvent.SnapshotInstalled}.
+   */
+  record InstallSnapshot(SnapshotDescriptor snapshot, SnapshotReader reader)
+      implements DiskRequest {}
+
+  /** Deletes the snapshots whose index is below {@code beforeIndex}. */
+  record DeleteSnapshots(long beforeIndex) implements DiskRequest {}
+}

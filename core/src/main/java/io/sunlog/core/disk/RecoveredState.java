@@ -1,0 +1,30 @@
+package io.sunlog.core.disk;
+
+import io.sunlog.core.log.LogEntry;
+import io.sunlog.core.log.LogPosition;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What storage found at a start. All of it is durable. A log that neither contains the snapshot's
+ * position nor starts right after it has been reset to that position.
+ *
+ * @param damage what is wrong with the disk, other than a torn tail, or null. The other components
+ *     then hold the usable part. Storage reports damage at every start until metadata has been
+ *     written after it.
+ * @param metadata the last {@link DiskRequest.Write#metadata}, or null if there is none
+ * @param snapshot the newest snapshot, whose content storage has passed to the reader, or null
+ * @param logBase the position before the first stored entry; not after the snapshot's position
+ * @param termStarts for each term among the stored entries, the position of its first one
+ * @param entries the stored entries after the snapshot
+ */
+public record RecoveredState(
+    @Nullable String damage,
+    byte @Nullable [] metadata,
+    @Nullable SnapshotDescriptor snapshot,
+    LogPosition logBase,
+    List<LogPosition> termStarts,
+    List<LogEntry> entries) {
+  public static final RecoveredState EMPTY =
+      new RecoveredState(null, null, null, LogPosition.ORIGIN, List.of(), List.of());
+}

@@ -1,0 +1,5 @@
+/** The boundary between the protocol and storage. */
+@NullMarked
+package io.sunlog.core.disk;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,32 @@
+package io.sunlog.core.host;
+
+/**
+ * Sizes that bound a replica's memory and disk use.
+ *
+ * @param sessionWindow the number of recent sequences whose results a session keeps
+ * @param maxSessionCount the number of sessions kept
+ * @param maxSessionBytes the memory that the kept results may use, as the session table counts it
+ * @param maxPendingRequests the requests that a gateway holds before it answers "overloaded"
+ * @param maxBatchBytes the size of the entries in one message, which one entry may exceed
+ * @param maxBacklogBytes the bound on each of: a follower's unacknowledged entries, the leader's
+ *     uncommitted entries, the entries not yet fsynced, and a gateway's pending requests
+ * @param logCacheBytes the applied entries kept in memory for followers
+ * @param snapshotIntervalBytes the least growth of the log between snapshots, and the part of the
+ *     log that is kept before a snapshot
+ * @param snapshotChunkBytes the size of one message of a snapshot transfer
+ */
+public record Limits(
+    int sessionWindow,
+    int maxSessionCount,
+    long maxSessionBytes,
+    int maxPendingRequests,
+    int maxBatchBytes,
+    int maxBacklogBytes,
+    int logCacheBytes,
+    long snapshotIntervalBytes,
+    int snapshotChunkBytes) {
+  /** The first three limits shape the replicated state, so all replicas must agree on them. */
+  public static final Limits DEFAULT =
+      new Limits(
+          1024, 1 << 20, 256L << 20, 1 << 17, 256 << 10, 16 << 20, 8 << 20, 64L << 20, 512 << 10);
+}

@@ -1,0 +1,22 @@
+package io.sunlog.core.host;
+
+/** The infrequent events of the protocol. */
+public enum ProtocolEvent {
+  ELECTION_STARTED,
+  ELECTION_WON,
+  LEADER_STEPPED_DOWN,
+  HANDOFF_STARTED,
+  HANDOFF_COMPLETED,
+  /** A term ended before the old leader heard from the target of its handoff. */
+  HANDOFF_INTERRUPTED,
+  QUORUM_CHANGE_APPENDED,
+  QUORUM_CHANGE_TRUNCATED,
+  LOG_TRUNCATED,
+  DISK_FLAGGED,
+  DISK_VOUCHED_FOR,
+  REJOINED,
+  ROUTE_CHANGED,
+  SNAPSHOT_SAVED,
+  SNAPSHOT_TRANSFER_STARTED,
+  SNAPSHOT_INSTALLED
+}

@@ -1,0 +1,41 @@
+package io.sunlog.core.log;
+
+import io.sunlog.core.quorum.QuorumConfiguration;
+import io.sunlog.core.tuning.TuningPolicy;
+import java.util.List;
+
+/** What a log entry says. */
+public sealed interface Payload {
+  /** An entry that a gateway may propose, and that the state machine executes at most once. */
+  record ClientCommand(
+      ClientId clientId, long sequence, long firstUnansweredSequence, byte[] command)
+      implements Payload {
+    /** The largest {@code command}, in bytes. */
+    public static final int MAX_COMMAND_BYTES = 2 << 20;
+  }
+
+  /** A command that the state machine asked the leader to append, such as an expiry. */
+  record ScheduledCommand(byte[] command) implements Payload {}
+
+  /** The first entry of {@code leader} after an election or a handoff. */
+  record NoOp(int leader) implements Payload {}
+
+  /** New quorum sizes, in force as soon as the entry is in a log. */
+  record Configuration(QuorumConfiguration quorums) implements Payload {}
+
+  /** A leader's last entry, which passes the term to one start of {@code target}. */
+  record Handoff(int target, long targetBootId) implements Payload {}
+
+  /** Makes one start of {@code replica} a voter, once the entry is committed. */
+  record Rejoin(int replica, long bootId) implements Payload {}
+
+  /** The first entry of a {@code leader} that all replicas elected; makes all of them voters. */
+  record RejoinAll(int leader, List<Long> bootIds) implements Payload {}
+
+  /**
+   * An operator's change to the {@link TuningPolicy}. It holds on replicas whose configuration file
+   * gives {@code configuredValue} for the setting, so a later edit of the file takes precedence.
+   */
+  record PolicyChange(TuningPolicy.Setting setting, int value, int configuredValue)
+      implements Payload {}
+}

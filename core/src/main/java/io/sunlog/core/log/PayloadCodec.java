@@ -1,0 +1,128 @@
+package io.sunlog.core.log;
+
+import io.sunlog.core.quorum.QuorumConfiguration;
+import io.sunlog.core.tuning.TuningPolicy;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Encodes a {@link Payload} as a kind byte and its fields. A command fills the remaining bytes. */
+final class PayloadCodec {
+  static final byte CLIENT_COMMAND = 1;
+  private static final byte SCHEDULED_COMMAND = 2;
+  private static final byte NO_OP = 3;
+  private static final byte CONFIGURATION = 4;
+  private static final byte HANDOFF = 5;
+  private static final byte REJOIN = 6;
+  private static final byte REJOIN_ALL = 7;
+  private static final byte POLICY_CHANGE = 8;
+  private static final int CLIENT_HEADER_BYTES = 4 * Long.BYTES;
+
+  private PayloadCodec() {}
+
+  static int getEncodedSize(Payload payload) {
+    return 1
+        + switch (payload) {
+          case Payload.ClientCommand client -> CLIENT_HEADER_BYTES + client.command().length;
+          case Payload.ScheduledCommand scheduled -> scheduled.command().length;
+          case Payload.NoOp _ -> 1;
+          case Payload.Configuration _ -> 2;
+          case Payload.Handoff _, Payload.Rejoin _ -> 1 + Long.BYTES;
+          case Payload.RejoinAll all -> 1 + Long.BYTES * all.bootIds().size();
+          case Payload.PolicyChange _ -> 1 + 2 * Integer.BYTES;
+        };
+  }
+
+  static void encodePayload(Payload payload, ByteBuffer output) {
+    switch (payload) {
+      case Payload.ClientCommand client ->
+          output
+              .put(CLIENT_COMMAND)
+              .putLong(client.clientId().issueIndex())
+              .putLong(client.clientId().randomBits())
+              .putLong(client.sequence())
+              .putLong(client.firstUnansweredSequence())
+              .put(client.command());
+      case Payload.ScheduledCommand(byte[] command) -> output.put(SCHEDULED_COMMAND).put(command);
+      case Payload.NoOp(int leader) -> output.put(NO_OP).put((byte) leader);
+      case Payload.Configuration(QuorumConfiguration quorums) ->
+          output
+              .put(CONFIGURATION)
+              .put((byte) quorums.replicationQuorum())
+              .put((byte) quorums.readQuorum());
+      case Payload.Handoff(int target, long bootId) ->
+          output.put(HANDOFF).put((byte) target).putLong(bootId);
+      case Payload.Rejoin(int replica, long bootId) ->
+          output.put(REJOIN).put((byte) replica).putLong(bootId);
+      case Payload.RejoinAll(int leader, List<Long> bootIds) -> {
+        output.put(REJOIN_ALL).put((byte) leader);
+        bootIds.forEach(output::putLong);
+      }
+      case Payload.PolicyChange change ->
+          output
+              .put(POLICY_CHANGE)
+              .put(change.setting().getCode())
+              .putInt(change.value())
+              .putInt(change.configuredValue());
+    }
+  }
+
+  /** Throws {@link IllegalArgumentException} unless {@link #decodePayload} would succeed. */
+  static void validatePayload(byte[] encoded, int offset) {
+    if (encoded[offset] != CLIENT_COMMAND || encoded.length - offset <= CLIENT_HEADER_BYTES) {
+      decodePayload(encoded, offset);
+    }
+  }
+
+  static Payload decodePayload(byte[] encoded, int offset) {
+    ByteBuffer input = ByteBuffer.wrap(encoded, offset, encoded.length - offset);
+    try {
+      Payload payload = readPayload(input);
+      if (input.hasRemaining()) {
+        throw new IllegalArgumentException(input.remaining() + " bytes follow an entry's payload");
+      }
+      return payload;
+    } catch (BufferUnderflowException e) {
+      throw new IllegalArgumentException(
+          "an entry of kind " + encoded[offset] + " is truncated", e);
+    }
+  }
+
+  private static Payload readPayload(ByteBuffer input) {
+    byte kind = input.get();
+    return switch (kind) {
+      case CLIENT_COMMAND ->
+          new Payload.ClientCommand(
+              new ClientId(input.getLong(), input.getLong()),
+              input.getLong(),
+              input.getLong(),
+              readRemainingBytes(input));
+      case SCHEDULED_COMMAND -> new Payload.ScheduledCommand(readRemainingBytes(input));
+      case NO_OP -> new Payload.NoOp(input.get());
+      case CONFIGURATION ->
+          new Payload.Configuration(new QuorumConfiguration(input.get(), input.get()));
+      case HANDOFF -> new Payload.Handoff(input.get(), input.getLong());
+      case REJOIN -> new Payload.Rejoin(input.get(), input.getLong());
+      case REJOIN_ALL -> new Payload.RejoinAll(input.get(), readRemainingLongs(input));
+      case POLICY_CHANGE ->
+          new Payload.PolicyChange(
+              TuningPolicy.Setting.fromCode(input.get()), input.getInt(), input.getInt());
+      default -> throw new IllegalArgumentException("unknown entry kind " + kind);
+    };
+  }
+
+  private static byte[] readRemainingBytes(ByteBuffer input) {
+    byte[] bytes = new byte[input.remaining()];
+    input.get(bytes);
+    return bytes;
+  }
+
+  private static List<Long> readRemainingLongs(ByteBuffer input) {
+    List<Long> values = new ArrayList<>();
+    while (input.hasRemaining()) {
+      values.add(input.getLong());
+    }
+    return List.copyOf(values);
+  }
+}

@@ -1,0 +1,23 @@
+package io.sunlog.core.message;
+
+import io.sunlog.core.log.LogPosition;
+
+/**
+ * How far a replica's disk has come. It never decreases on a sound disk, so a peer that remembers a
+ * later mark exposes a rollback.
+ *
+ * @param rejoin the entry by which the replica last became a voter
+ * @param term its durable current term
+ * @param index its last durable index if that entry has {@code term}, and 0 otherwise
+ */
+public record DiskMark(LogPosition rejoin, long term, long index) {
+  public static final DiskMark NONE = new DiskMark(LogPosition.ORIGIN, 0, 0);
+
+  public boolean isAfter(DiskMark other) {
+    int order = rejoin.compareTo(other.rejoin);
+    if (order != 0) {
+      return order > 0;
+    }
+    return term != other.term ? term > other.term : index > other.index;
+  }
+}

@@ -1,0 +1,148 @@
+package io.sunlog.core.message;
+
+import io.sunlog.core.disk.SnapshotDescriptor;
+import io.sunlog.core.log.LogEntry;
+import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.log.Payload;
+import io.sunlog.core.request.Outcome;
+import io.sunlog.core.request.Request;
+import io.sunlog.core.tuning.Controller;
+import io.sunlog.core.tuning.GatewayLoad;
+import io.sunlog.core.tuning.Plan;
+import java.util.List;
+
+/** A message between replicas. The transport adds the sender's index and boot id. */
+public sealed interface Message {
+  default Lane getLane() {
+    return switch (this) {
+      case Heartbeat _, HeartbeatReply _, VoteRequest _, VoteReply _ -> Lane.CONTROL;
+      case SnapshotChunkRequest _, SnapshotChunk _ -> Lane.BULK;
+      default -> Lane.DATA;
+    };
+  }
+
+  /**
+   * Every replica's periodic report to every other.
+   *
+   * @param generation the term of the last election by all replicas
+   * @param electable whether the sender could win an election, its log aside
+   * @param serving whether the sender executes requests itself, and so can be a proxy
+   * @param roundTripMicros the sender's round trip to each replica, or {@link
+   *     Observation#UNREACHABLE}
+   */
+  record Heartbeat(
+      long generation,
+      long term,
+      long sentNanos,
+      Standing standing,
+      DiskMark mark,
+      LogPosition lastPosition,
+      boolean hasClientEntries,
+      boolean diskStalled,
+      boolean electable,
+      boolean serving,
+      int[] roundTripMicros,
+      int syncMicros,
+      GatewayLoad load)
+      implements Message {}
+
+  /** Echoes a heartbeat, with the latest mark that the replier knows of the requester. */
+  record HeartbeatReply(long requesterBootId, long sentNanos, DiskMark knownMark)
+      implements Message {}
+
+  /**
+   * Asks for a vote in {@code term}.
+   *
+   * @param preVote whether this only asks if the vote would be granted
+   * @param bootIds every replica's boot id in an election by all replicas, and empty otherwise
+   * @param recovery whether an operator has accepted the loss of data
+   */
+  record VoteRequest(
+      long term, boolean preVote, LogPosition lastPosition, List<Long> bootIds, boolean recovery)
+      implements Message {}
+
+  /** Grants a vote. A refusal is not sent. */
+  record VoteReply(long term, boolean preVote, long candidateBootId, DiskMark mark)
+      implements Message {}
+
+  /**
+   * Replicates entries and announces the commit index.
+   *
+   * @param takeoverIndex the sender's first index as leader; orders the leaders of one term
+   * @param leading false if the sender has handed off and only retransmits
+   * @param replyRequested whether to reply even if the follower's durable index does not advance
+   * @param quorumReaders see {@link Plan#quorumReaders}
+   */
+  record Append(
+      long term,
+      long takeoverIndex,
+      boolean leading,
+      boolean replyRequested,
+      LogPosition previous,
+      List<LogEntry> entries,
+      long commitIndex,
+      int quorumReaders)
+      implements Message {}
+
+  /**
+   * Acknowledges entries.
+   *
+   * @param matchedIndex the last index known to match the term's log
+   * @param durableIndex the part of {@code matchedIndex} that is fsynced
+   */
+  record AppendAccepted(
+      long term, long matchedIndex, long durableIndex, boolean voter, DiskMark mark)
+      implements Message {}
+
+  /**
+   * Reports that the log lacks the entry before an append.
+   *
+   * @param hint the follower's last entry that could still match
+   */
+  record AppendRejected(long term, long previousIndex, LogPosition hint) implements Message {}
+
+  /** Carries the result of {@link Controller#exportState} to possible successors. */
+  record ControllerState(long term, byte[] state) implements Message {}
+
+  /** Forwards writes toward the leader. {@code hopCount} counts the earlier forwards. */
+  record Propose(int hopCount, List<Payload.ClientCommand> commands) implements Message {}
+
+  /**
+   * Asks for a {@link ProbeReply} to {@code gateway}.
+   *
+   * @param forLeader whether a replica that does not lead should forward the probe to the leader
+   */
+  record ReadProbe(int gateway, long gatewayBootId, long round, boolean forLeader, int hopCount)
+      implements Message {}
+
+  /**
+   * A voter's state at an instant after the round began.
+   *
+   * @param leaderCommitIndex the commit index if the sender leads and has committed an entry of its
+   *     own, and {@link #NOT_LEADER} otherwise
+   * @param readQuorum {@code r} of the newest configuration in the sender's log
+   */
+  record ProbeReply(
+      long gatewayBootId,
+      long round,
+      long term,
+      long leaderCommitIndex,
+      LogPosition lastPosition,
+      int readQuorum)
+      implements Message {
+    public static final long NOT_LEADER = -1;
+  }
+
+  /** A whole request for the receiver to execute. */
+  record ProxyRequest(long requestId, Request request) implements Message {}
+
+  record ProxyReply(long requesterBootId, long requestId, Outcome outcome) implements Message {}
+
+  /** Tells a follower that the entries it needs have been compacted into {@code snapshot}. */
+  record SnapshotOffer(long term, SnapshotDescriptor snapshot) implements Message {}
+
+  record SnapshotChunkRequest(SnapshotDescriptor snapshot, long offset) implements Message {}
+
+  /** Has empty {@code data} if the snapshot has been deleted. */
+  record SnapshotChunk(SnapshotDescriptor snapshot, long offset, byte[] data) implements Message {}
+}

@@ -1,0 +1,42 @@
+package io.sunlog.core.request;
+
+import io.sunlog.core.log.ClientId;
+import io.sunlog.core.tuning.ReadStrategy;
+
+/** The answer to a {@link Request}. Any request may get {@link Unknown} or {@link Refused}. */
+public sealed interface Outcome {
+  /** The command was executed at {@code index}, by this attempt or an earlier one. */
+  record Written(long index, byte[] result) implements Outcome {}
+
+  /** Another command was executed under the same client id and sequence. */
+  record SequenceReused() implements Outcome {}
+
+  /** The result is no longer kept, and the command will never be executed again. */
+  record SessionExpired() implements Outcome {}
+
+  /**
+   * The result of a query on the state at {@code index}.
+   *
+   * @param logTimeMillis the replica's estimate of the present log time
+   */
+  record Answered(long index, ReadStrategy strategy, long logTimeMillis, byte[] result)
+      implements Outcome {}
+
+  record ClientIdIssued(ClientId clientId) implements Outcome {}
+
+  /** An administrative request took effect. */
+  record Completed(long index, byte[] detail) implements Outcome {}
+
+  /** This attempt was not executed, and {@code message} says why. */
+  record Refused(String message) implements Outcome {}
+
+  /** A write may or may not take effect. */
+  record Unknown(Reason reason) implements Outcome {}
+
+  /** Why an outcome is unknown. */
+  enum Reason {
+    TIMEOUT,
+    OVERLOADED,
+    NO_LEADER
+  }
+}

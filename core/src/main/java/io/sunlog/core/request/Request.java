@@ -1,0 +1,48 @@
+package io.sunlog.core.request;
+
+import io.sunlog.core.log.Payload;
+import io.sunlog.core.tuning.Controller;
+import io.sunlog.core.tuning.TuningPolicy;
+
+/** A request to any replica. Each gets exactly one {@link Outcome}. */
+public sealed interface Request {
+  /**
+   * Appends and executes a command. {@code sequence} starts at 1; {@code firstUnansweredSequence}
+   * is 0, or tells that the client will not ask for the results below it again.
+   *
+   * <p>Gives {@link Outcome.Written}, {@link Outcome.SequenceReused} or {@link
+   * Outcome.SessionExpired}.
+   */
+  record Write(Payload.ClientCommand command) implements Request {}
+
+  /** Executes a linearizable query. Gives {@link Outcome.Answered}. */
+  record Read(byte[] query) implements Request {}
+
+  /**
+   * Gives {@link Outcome.Answered} with an empty result and an index that covers every write
+   * acknowledged before this request. A proxying replica may not have applied that index yet.
+   */
+  record ReadBarrier() implements Request {}
+
+  /** Gives {@link Outcome.ClientIdIssued}. */
+  record IssueClientId() implements Request {}
+
+  /** A request that only the leader executes. Gives {@link Outcome.Completed}. */
+  sealed interface Administration extends Request {}
+
+  /** Hands the leadership to {@code target}, and completes when that replica leads. */
+  record MoveLeader(int target) implements Administration {}
+
+  /** Changes a setting of the {@link TuningPolicy}, and completes when the change is committed. */
+  record ChangePolicy(TuningPolicy.Setting setting, int value) implements Administration {}
+
+  /** Completes with the result of {@link Controller#explainPlan} as the detail. */
+  record ExplainPlan() implements Administration {}
+
+  /**
+   * Restarts a cluster that has lost too many disks to elect a leader. Gives {@link
+   * Outcome.Completed} with UTF-8 text as the detail, which says what may be lost. It changes
+   * nothing unless {@code confirmed}.
+   */
+  record Recover(boolean confirmed) implements Request {}
+}

@@ -1,0 +1,5 @@
+/** Invariant checks and sets of replicas. */
+@NullMarked
+package io.sunlog.core.support;
+
+import org.jspecify.annotations.NullMarked;

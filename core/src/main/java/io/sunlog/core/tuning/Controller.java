@@ -1,0 +1,32 @@
+package io.sunlog.core.tuning;
+
+/**
+ * Chooses the {@link Plan}. It is deterministic, and only the protocol thread calls it. No decision
+ * can endanger safety.
+ */
+public interface Controller {
+  /**
+   * Returns the plan to follow now, pins included. A leader calls this about every 100 ms, and at
+   * once starts a handoff if the plan names another eligible leader. A change of {@code w} that is
+   * due at the same time is left to the new leader.
+   */
+  Plan choosePlan(Observation observation);
+
+  /**
+   * Reports that this replica became the leader.
+   *
+   * @param inheritedState the latest result of a former leader's {@link #exportState} that reached
+   *     this replica: fresh after a handoff, possibly old after an election, or empty
+   * @param handoff whether the leadership came by a handoff, and not by an election
+   */
+  void startLeadership(byte[] inheritedState, boolean handoff, long nowNanos);
+
+  /** Reports that an operator is moving the leader to {@code target}, before the export. */
+  void recordManualMove(int target, long nowNanos);
+
+  /** Returns the state that a successor needs, in at most 64 KiB and without clock readings. */
+  byte[] exportState(long nowNanos);
+
+  /** Returns the reasons for the present plan, in the controller's own encoding. */
+  byte[] explainPlan(long nowNanos);
+}

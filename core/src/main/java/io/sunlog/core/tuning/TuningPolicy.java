@@ -1,0 +1,108 @@
+package io.sunlog.core.tuning;
+
+import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.support.ReplicaSets;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The operator's limits on the controller.
+ *
+ * @param controllerEnabled whether the controller makes the choices that are not pinned
+ * @param pinnedLeaders the set of replicas that should lead, or empty; never blocks a failover
+ * @param pinnedReplicationQuorum the required {@code w}, or {@link #UNPINNED}
+ * @param pinnedReadStrategy the only rule that may complete a read, or null
+ */
+public record TuningPolicy(
+    boolean controllerEnabled,
+    int pinnedLeaders,
+    int pinnedReplicationQuorum,
+    @Nullable ReadStrategy pinnedReadStrategy) {
+  /** The value of a setting that pins nothing. */
+  public static final int UNPINNED = 0;
+
+  public static final TuningPolicy AUTOMATIC = new TuningPolicy(true, UNPINNED, UNPINNED, null);
+
+  /** One component of the policy, whose value is exchanged as an {@code int}. */
+  public enum Setting {
+    /** 1 to run the controller, 0 to pause it. */
+    CONTROLLER_ENABLED(1),
+    /** A set of replicas. */
+    PINNED_LEADERS(2),
+    PINNED_REPLICATION_QUORUM(3),
+    /** A result of {@link #encodeReadStrategy}. */
+    PINNED_READ_STRATEGY(4);
+
+    private final byte code;
+
+    Setting(int code) {
+      this.code = (byte) code;
+    }
+
+    /** Returns the number that stands for this setting on disk and on the wire. */
+    public byte getCode() {
+      return code;
+    }
+
+    public static Setting fromCode(byte code) {
+      for (Setting setting : values()) {
+        if (setting.code == code) {
+          return setting;
+        }
+      }
+      throw new IllegalArgumentException("unknown policy setting " + code);
+    }
+  }
+
+  public static int encodeReadStrategy(@Nullable ReadStrategy strategy) {
+    return switch (strategy) {
+      case null -> UNPINNED;
+      case LEADER -> 1;
+      case QUORUM -> 2;
+    };
+  }
+
+  public static @Nullable ReadStrategy decodeReadStrategy(int value) {
+    return switch (value) {
+      case UNPINNED -> null;
+      case 1 -> ReadStrategy.LEADER;
+      case 2 -> ReadStrategy.QUORUM;
+      default -> throw new IllegalArgumentException("unknown read strategy " + value);
+    };
+  }
+
+  public int getValue(Setting setting) {
+    return switch (setting) {
+      case CONTROLLER_ENABLED -> controllerEnabled ? 1 : 0;
+      case PINNED_LEADERS -> pinnedLeaders;
+      case PINNED_REPLICATION_QUORUM -> pinnedReplicationQuorum;
+      case PINNED_READ_STRATEGY -> encodeReadStrategy(pinnedReadStrategy);
+    };
+  }
+
+  public TuningPolicy withValue(Setting setting, int value) {
+    return new TuningPolicy(
+        setting == Setting.CONTROLLER_ENABLED ? value != 0 : controllerEnabled,
+        setting == Setting.PINNED_LEADERS ? value : pinnedLeaders,
+        setting == Setting.PINNED_REPLICATION_QUORUM ? value : pinnedReplicationQuorum,
+        setting == Setting.PINNED_READ_STRATEGY ? decodeReadStrategy(value) : pinnedReadStrategy);
+  }
+
+  /** Throws {@link IllegalArgumentException} if a pin is impossible in {@code membership}. */
+  public void validateFor(Membership membership) {
+    int min = membership.getMinReplicationQuorum();
+    int max = membership.getMaxReplicationQuorum();
+    if (pinnedReplicationQuorum != UNPINNED
+        && (pinnedReplicationQuorum < min || pinnedReplicationQuorum > max)) {
+      throw new IllegalArgumentException(
+          "replication_quorum must be from "
+              + min
+              + " to "
+              + max
+              + ", not "
+              + pinnedReplicationQuorum);
+    }
+    if ((pinnedLeaders & ~ReplicaSets.ofAll(membership.getReplicaCount())) != 0) {
+      throw new IllegalArgumentException("the pinned leader is not a replica of this cluster");
+    }
+  }
+}
