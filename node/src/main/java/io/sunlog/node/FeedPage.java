@@ -1,0 +1,14 @@
+package io.sunlog.node;
+
+import io.sunlog.core.log.AppliedEntry;
+import java.util.List;
+
+/**
+ * The result of one read of the change feed.
+ *
+ * @param firstIndex the first index that the feed keeps
+ * @param lastIndex the last readable index; below {@code firstIndex} if the feed is empty
+ * @param records consecutive records from the requested index; empty if that index is below {@code
+ *     firstIndex} or above {@code lastIndex}
+ */
+public record FeedPage(long firstIndex, long lastIndex, List<AppliedEntry> records) {}

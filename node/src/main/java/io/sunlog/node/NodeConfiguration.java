@@ -1,0 +1,70 @@
+package io.sunlog.node;
+
+import io.sunlog.core.host.Limits;
+import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.tuning.TuningPolicy;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * The configuration of one replica.
+ *
+ * @param clusterId 1 to 64 characters, equal on all replicas
+ * @param membership all replicas, in the same order on each of them
+ * @param self this replica's index in {@code membership}
+ * @param listenAddress where this replica accepts connections from its peers
+ * @param peerAddresses the address at which this replica reaches each replica, by index. The
+ *     element {@code self} is not used. A host name is resolved at each connection attempt
+ * @param feedRetentionBytes the size beyond which the oldest records of the change feed are deleted
+ * @param feedRetentionAge the age beyond which records of the change feed are deleted
+ */
+public record NodeConfiguration(
+    String clusterId,
+    Membership membership,
+    int self,
+    Path dataDirectory,
+    InetSocketAddress listenAddress,
+    List<InetSocketAddress> peerAddresses,
+    TuningPolicy policy,
+    long feedRetentionBytes,
+    Duration feedRetentionAge,
+    Limits limits) {
+  public static final int MAX_CLUSTER_ID_LENGTH = 64;
+
+  /** Throws {@link IllegalArgumentException} with the name and value of an invalid component. */
+  public NodeConfiguration {
+    peerAddresses = List.copyOf(peerAddresses);
+    int replicaCount = membership.getReplicaCount();
+    int clusterIdLength = clusterId.codePointCount(0, clusterId.length());
+    if (clusterIdLength < 1 || clusterIdLength > MAX_CLUSTER_ID_LENGTH) {
+      throw new IllegalArgumentException(
+          "clusterId must have 1 to %d characters, not %d"
+              .formatted(MAX_CLUSTER_ID_LENGTH, clusterIdLength));
+    }
+    if (self < 0 || self >= replicaCount) {
+      throw new IllegalArgumentException(
+          "self must be from 0 to %d, not %d".formatted(replicaCount - 1, self));
+    }
+    if (peerAddresses.size() != replicaCount) {
+      throw new IllegalArgumentException(
+          "peerAddresses must have %d elements, not %d"
+              .formatted(replicaCount, peerAddresses.size()));
+    }
+    if (feedRetentionBytes <= 0) {
+      throw new IllegalArgumentException(
+          "feedRetentionBytes must be positive, not " + feedRetentionBytes);
+    }
+    if (!feedRetentionAge.isPositive()) {
+      throw new IllegalArgumentException(
+          "feedRetentionAge must be positive, not " + feedRetentionAge);
+    }
+    policy.validateFor(membership);
+  }
+
+  /** Returns the id of the replica {@code self}. */
+  public String getReplicaId() {
+    return membership.getId(self);
+  }
+}

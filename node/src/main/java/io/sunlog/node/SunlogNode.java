@@ -1,0 +1,69 @@
+package io.sunlog.node;
+
+import io.sunlog.core.host.ReplicaStatus;
+import io.sunlog.core.request.Outcome;
+import io.sunlog.core.request.Request;
+import io.sunlog.statemachine.StateMachineFactory;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+
+/** A running replica, with its storage, connections and threads. Every method is thread-safe. */
+public interface SunlogNode extends AutoCloseable {
+  /**
+   * Recovers the data directory, listens for peers and starts the replica. It does not wait for the
+   * peers: {@link ReplicaStatus#ready} tells when the replica serves requests.
+   *
+   * @throws IOException if the data directory or the listen address cannot be used
+   */
+  static SunlogNode start(NodeConfiguration configuration, StateMachineFactory stateMachineFactory)
+      throws IOException {
+    throw new UnsupportedOperationException("the event loop is not implemented");
+  }
+
+  /**
+   * Submits {@code request} without blocking. {@code callback} is called exactly once, usually on
+   * the protocol thread, so it must not block. It is called on the submitting thread, with {@link
+   * Outcome.Unknown}, if the replica is overloaded or has stopped.
+   */
+  void submit(Request request, Consumer<Outcome> callback);
+
+  /**
+   * Returns the status without blocking. It is at most about 10 ms old, and is published at once
+   * when the leader, the handoff target or the quorums change.
+   */
+  ReplicaStatus getStatus();
+
+  /** Returns the first index that the change feed keeps, without blocking. */
+  long getFirstFeedIndex();
+
+  /** Returns the last readable index of the change feed, without blocking. */
+  long getLastFeedIndex();
+
+  /**
+   * Reads at most {@code maxRecordCount} records, and about {@code maxBytes}, of the change feed
+   * from {@code fromIndex}. This blocks the calling thread on disk reads.
+   */
+  FeedPage readFeed(long fromIndex, int maxRecordCount, int maxBytes) throws IOException;
+
+  /**
+   * Calls {@code listener} with the last readable index whenever the change feed has grown. The
+   * listener runs on the thread that writes the feed, so it must not block.
+   */
+  void addFeedListener(LongConsumer listener);
+
+  void removeFeedListener(LongConsumer listener);
+
+  /**
+   * Returns a future that completes when the replica has stopped and released its files and ports:
+   * normally after {@link #close}, and exceptionally with the cause after a failure.
+   */
+  CompletableFuture<Void> getTerminationFuture();
+
+  /**
+   * Stops the replica and waits for its termination. Pending requests get {@link Outcome.Unknown}.
+   */
+  @Override
+  void close();
+}
