@@ -1,0 +1,53 @@
+package io.sunlog.node.storage;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/**
+ * The files of one data directory, which has no subdirectories. Several threads may use it at once.
+ *
+ * <p>A power loss may keep any subset of the blocks written since a file's last {@link File#sync},
+ * and of the creations, renames and deletions since the last {@link #syncDirectory}.
+ */
+public interface FileSystem {
+  /** An open file, which stays usable after it is renamed or deleted. */
+  interface File extends Closeable {
+    long getSize() throws IOException;
+
+    /** Fills {@code target} from {@code position}. It stays partly empty if the file ends first. */
+    void read(ByteBuffer target, long position) throws IOException;
+
+    /** Writes the remaining bytes of {@code source} at {@code position}. */
+    void write(ByteBuffer source, long position) throws IOException;
+
+    void truncate(long sizeBytes) throws IOException;
+
+    /** Makes the content and the size durable, as {@code fdatasync} does. */
+    void sync() throws IOException;
+  }
+
+  /** Returns the path of the file {@code name}, for messages. The empty name is the directory. */
+  String getPath(String name);
+
+  /** Excludes other users of the directory until the result is closed, or throws. */
+  Closeable lockDirectory() throws IOException;
+
+  /** Returns the names of the files, sorted. */
+  List<String> listFiles() throws IOException;
+
+  /** Creates an empty file, which must not exist. */
+  File createFile(String name) throws IOException;
+
+  /** Opens a file, or throws {@link java.nio.file.NoSuchFileException}. */
+  File openFile(String name) throws IOException;
+
+  /** Renames a file atomically, and replaces {@code target} if it exists. */
+  void renameFile(String source, String target) throws IOException;
+
+  /** Deletes a file if it exists. */
+  void deleteFile(String name) throws IOException;
+
+  void syncDirectory() throws IOException;
+}

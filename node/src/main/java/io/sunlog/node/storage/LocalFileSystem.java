@@ -1,0 +1,159 @@
+package io.sunlog.node.storage;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+
+/** A directory of the operating system. Interrupting a thread that uses a file closes the file. */
+public final class LocalFileSystem implements FileSystem {
+  private static final String LOCK_FILE = "lock";
+
+  /** Closing any descriptor of a file drops the process's POSIX lock, so none is opened twice. */
+  private static final Set<Path> LOCKED_DIRECTORIES = ConcurrentHashMap.newKeySet();
+
+  private final Path directory;
+
+  private LocalFileSystem(Path directory) {
+    this.directory = directory;
+  }
+
+  /** Opens {@code directory}, and creates it durably if it does not exist. */
+  public static LocalFileSystem open(Path directory) throws IOException {
+    createDirectory(directory.toAbsolutePath());
+    return new LocalFileSystem(directory.toRealPath());
+  }
+
+  private static void createDirectory(Path directory) throws IOException {
+    Path parent = directory.getParent();
+    if (parent == null || Files.isDirectory(directory)) {
+      return;
+    }
+    if (Files.exists(directory) && !Files.isDirectory(directory)) {
+      throw new IOException(directory + " is not a directory");
+    }
+    createDirectory(parent);
+    Files.createDirectories(directory);
+    syncDirectory(parent);
+  }
+
+  @Override
+  public String getPath(String name) {
+    return directory.resolve(name).toString();
+  }
+
+  @Override
+  public Closeable lockDirectory() throws IOException {
+    if (!LOCKED_DIRECTORIES.add(directory)) {
+      throw new IOException("data directory " + directory + " is in use by another replica");
+    }
+    try {
+      FileChannel channel = FileChannel.open(directory.resolve(LOCK_FILE), CREATE, WRITE);
+      if (channel.tryLock() == null) {
+        channel.close();
+        throw new IOException("data directory " + directory + " is in use by another process");
+      }
+      return () -> {
+        try {
+          channel.close();
+        } finally {
+          LOCKED_DIRECTORIES.remove(directory);
+        }
+      };
+    } catch (IOException e) {
+      LOCKED_DIRECTORIES.remove(directory);
+      throw e;
+    }
+  }
+
+  @Override
+  public List<String> listFiles() throws IOException {
+    try (Stream<Path> paths = Files.list(directory)) {
+      return paths.map(path -> String.valueOf(path.getFileName())).sorted().toList();
+    }
+  }
+
+  @Override
+  public File createFile(String name) throws IOException {
+    return new LocalFile(FileChannel.open(directory.resolve(name), CREATE_NEW, READ, WRITE));
+  }
+
+  @Override
+  public File openFile(String name) throws IOException {
+    return new LocalFile(FileChannel.open(directory.resolve(name), READ, WRITE));
+  }
+
+  @Override
+  public void renameFile(String source, String target) throws IOException {
+    Files.move(
+        directory.resolve(source), directory.resolve(target), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  @Override
+  public void deleteFile(String name) throws IOException {
+    Files.deleteIfExists(directory.resolve(name));
+  }
+
+  @Override
+  public void syncDirectory() throws IOException {
+    syncDirectory(directory);
+  }
+
+  private static void syncDirectory(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path, READ)) {
+      channel.force(true);
+    }
+  }
+
+  private record LocalFile(FileChannel channel) implements File {
+    @Override
+    public long getSize() throws IOException {
+      return channel.size();
+    }
+
+    @Override
+    public void read(ByteBuffer target, long position) throws IOException {
+      while (target.hasRemaining()) {
+        int byteCount = channel.read(target, position);
+        if (byteCount < 0) {
+          return;
+        }
+        position += byteCount;
+      }
+    }
+
+    @Override
+    public void write(ByteBuffer source, long position) throws IOException {
+      while (source.hasRemaining()) {
+        position += channel.write(source, position);
+      }
+    }
+
+    @Override
+    public void truncate(long sizeBytes) throws IOException {
+      channel.truncate(sizeBytes);
+    }
+
+    @Override
+    public void sync() throws IOException {
+      channel.force(false);
+    }
+
+    @Override
+    public void close() throws IOException {
+      channel.close();
+    }
+  }
+}

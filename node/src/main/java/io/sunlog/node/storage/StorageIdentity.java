@@ -1,0 +1,4 @@
+package io.sunlog.node.storage;
+
+/** The owner of a data directory. Storage refuses a directory that has another owner. */
+public record StorageIdentity(String clusterId, String replicaId) {}

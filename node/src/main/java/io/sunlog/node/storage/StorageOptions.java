@@ -1,0 +1,44 @@
+package io.sunlog.node.storage;
+
+import java.time.Duration;
+import java.time.InstantSource;
+
+/**
+ * The sizes of storage's files, and the retention of the change feed.
+ *
+ * @param logSegmentBytes the preallocated size of a log segment, which one batch may exceed
+ * @param feedSegmentBytes the size after which the change feed starts a new segment
+ * @param feedRetentionBytes the size above which the feed's oldest segments are deleted
+ * @param feedRetentionAge the age after which a feed segment is deleted
+ * @param clock gives the age of feed segments
+ */
+public record StorageOptions(
+    int logSegmentBytes,
+    int feedSegmentBytes,
+    long feedRetentionBytes,
+    Duration feedRetentionAge,
+    InstantSource clock) {
+  private static final int MIN_SEGMENT_BYTES = 64;
+
+  public static final StorageOptions DEFAULT =
+      new StorageOptions(8 << 20, 16 << 20, 2L << 30, Duration.ofDays(7), InstantSource.system());
+
+  public StorageOptions {
+    checkMinimum("logSegmentBytes", logSegmentBytes, MIN_SEGMENT_BYTES);
+    checkMinimum("feedSegmentBytes", feedSegmentBytes, MIN_SEGMENT_BYTES);
+    checkMinimum("feedRetentionBytes", feedRetentionBytes, 0);
+    if (feedRetentionAge.isNegative()) {
+      throw new IllegalArgumentException("feedRetentionAge is negative: " + feedRetentionAge);
+    }
+  }
+
+  public StorageOptions withFeedRetention(long sizeBytes, Duration age) {
+    return new StorageOptions(logSegmentBytes, feedSegmentBytes, sizeBytes, age, clock);
+  }
+
+  private static void checkMinimum(String name, long value, long minimum) {
+    if (value < minimum) {
+      throw new IllegalArgumentException(name + " must be at least " + minimum + ", not " + value);
+    }
+  }
+}

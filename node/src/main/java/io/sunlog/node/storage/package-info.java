@@ -1,0 +1,5 @@
+/** A replica's durable state: log, metadata, snapshots and change feed. See docs/storage.md. */
+@NullMarked
+package io.sunlog.node.storage;
+
+import org.jspecify.annotations.NullMarked;
