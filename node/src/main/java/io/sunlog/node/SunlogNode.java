@@ -17,6 +17,7 @@ public interface SunlogNode extends AutoCloseable {
    *
    * @throws IOException if the data directory or the listen address cannot be used
    */
+  @SuppressWarnings("DoNotCallSuggester")
   static SunlogNode start(NodeConfiguration configuration, StateMachineFactory stateMachineFactory)
       throws IOException {
     throw new UnsupportedOperationException("the event loop is not implemented");
