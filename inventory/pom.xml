@@ -14,5 +14,10 @@
       <groupId>io.sunlog</groupId>
       <artifactId>sunlog-statemachine</artifactId>
     </dependency>
+    <dependency>
+      <groupId>net.jqwik</groupId>
+      <artifactId>jqwik</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

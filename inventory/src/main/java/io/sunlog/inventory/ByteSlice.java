@@ -1,0 +1,56 @@
+package io.sunlog.inventory;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A movable view of a byte range, compared by content. It looks up a map entry straight from an
+ * encoded message. A slice that is stored as a key must not be moved.
+ */
+final class ByteSlice implements Comparable<ByteSlice> {
+  private byte[] bytes = {};
+  private int start;
+  private int end;
+
+  static ByteSlice encodeText(String text) {
+    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+    return new ByteSlice().moveTo(bytes, 0, bytes.length);
+  }
+
+  ByteSlice moveTo(byte[] newBytes, int newStart, int newEnd) {
+    bytes = newBytes;
+    start = newStart;
+    end = newEnd;
+    return this;
+  }
+
+  boolean isEmpty() {
+    return start == end;
+  }
+
+  /** Returns the 64-bit FNV-1a hash. Scopes derive from it, so it must never change. */
+  long computeHash() {
+    long hash = 0xCBF29CE484222325L;
+    for (int i = start; i < end; i++) {
+      hash = (hash ^ (bytes[i] & 0xFF)) * 0x100000001B3L;
+    }
+    return hash;
+  }
+
+  @Override
+  public int compareTo(ByteSlice other) {
+    return Arrays.compareUnsigned(bytes, start, end, other.bytes, other.start, other.end);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object object) {
+    return object instanceof ByteSlice other
+        && Arrays.equals(bytes, start, end, other.bytes, other.start, other.end);
+  }
+
+  @Override
+  public int hashCode() {
+    return Long.hashCode(computeHash());
+  }
+}

@@ -1,0 +1,85 @@
+package io.sunlog.inventory;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Builds a byte string of unsigned LEB128 numbers and length-prefixed values. */
+final class ByteWriter {
+  private static final int MAX_NUMBER_BYTES = 10;
+
+  private byte[] bytes = new byte[64];
+  private int size;
+
+  /** Returns a writer that holds the header of an encoded command, query or result. */
+  static ByteWriter startMessage(int type) {
+    return new ByteWriter().writeNumber(ByteReader.FORMAT_VERSION).writeNumber(type);
+  }
+
+  ByteWriter writeNumber(long value) {
+    ensureCapacity(MAX_NUMBER_BYTES);
+    long rest = value;
+    while ((rest & ~0x7FL) != 0) {
+      bytes[size++] = (byte) (rest | 0x80);
+      rest >>>= 7;
+    }
+    bytes[size++] = (byte) rest;
+    return this;
+  }
+
+  ByteWriter writeBoolean(boolean value) {
+    return writeNumber(value ? 1 : 0);
+  }
+
+  ByteWriter writeKind(ReservationKind kind) {
+    return writeBoolean(kind == ReservationKind.ORDER);
+  }
+
+  ByteWriter writeBytes(byte[] value) {
+    writeNumber(value.length);
+    ensureCapacity(value.length);
+    System.arraycopy(value, 0, bytes, size, value.length);
+    size += value.length;
+    return this;
+  }
+
+  ByteWriter writeText(String value) {
+    return writeBytes(value.getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Writes the count, then each seat's difference from the previous one, modulo 2^32. */
+  ByteWriter writeSeats(int[] seats) {
+    writeNumber(seats.length);
+    int previous = 0;
+    for (int seat : seats) {
+      writeNumber(Integer.toUnsignedLong(seat - previous));
+      previous = seat;
+    }
+    return this;
+  }
+
+  ByteWriter writeIds(long[] ids) {
+    writeNumber(ids.length);
+    for (long id : ids) {
+      writeNumber(id);
+    }
+    return this;
+  }
+
+  <T> ByteWriter writeList(List<T> items, Consumer<T> itemWriter) {
+    writeNumber(items.size());
+    items.forEach(itemWriter);
+    return this;
+  }
+
+  byte[] toByteArray() {
+    return Arrays.copyOf(bytes, size);
+  }
+
+  private void ensureCapacity(int byteCount) {
+    if (size + byteCount > bytes.length) {
+      bytes = Arrays.copyOf(bytes, Math.max(2 * bytes.length, size + byteCount));
+    }
+  }
+}

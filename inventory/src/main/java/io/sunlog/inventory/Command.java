@@ -1,0 +1,124 @@
+package io.sunlog.inventory;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * A write to the inventory. Constructors throw {@link IllegalArgumentException} for a value outside
+ * the {@link Limits}. The id of a hold or order is the log index that created it.
+ */
+public sealed interface Command {
+  /** A command on one event. */
+  sealed interface EventCommand extends Command {
+    String eventId();
+  }
+
+  /** Creates an event. A {@code maxSeatsPerBuyer} of 0 means no limit. */
+  record CreateEvent(String eventId, List<Section> sections, int maxSeatsPerBuyer, boolean onSale)
+      implements EventCommand {
+    public CreateEvent {
+      Limits.checkEventId(eventId);
+      Limits.checkRange("the number of sections", sections.size(), 1, Limits.MAX_SECTIONS);
+      Limits.checkRange("max_seats_per_buyer", maxSeatsPerBuyer, 0, Limits.MAX_SEATS_PER_BUYER);
+      sections = List.copyOf(sections);
+      Set<String> names = new HashSet<>();
+      for (Section section : sections) {
+        if (!names.add(section.name())) {
+          throw new IllegalArgumentException(
+              "sections has the name " + Limits.quoteText(section.name()) + " twice");
+        }
+      }
+      Limits.checkRange(
+          "the sum of sections.seats", countSeats(sections), 1, Limits.MAX_EVENT_SEATS);
+    }
+
+    static long countSeats(List<Section> sections) {
+      return sections.stream().mapToLong(Section::seatCount).sum();
+    }
+  }
+
+  /** Opens or closes the sale. */
+  record SetOnSale(String eventId, boolean onSale) implements EventCommand {
+    public SetOnSale {
+      Limits.checkEventId(eventId);
+    }
+  }
+
+  /** Removes an event with its holds and orders. */
+  record DeleteEvent(String eventId) implements EventCommand {
+    public DeleteEvent {
+      Limits.checkEventId(eventId);
+    }
+  }
+
+  /** Holds seats for at least {@code ttlSeconds}. */
+  record CreateHold(String eventId, String buyer, SeatSelection selection, int ttlSeconds)
+      implements EventCommand {
+    public CreateHold {
+      Limits.checkEventId(eventId);
+      Limits.checkBuyer(buyer);
+      Limits.checkRange("ttl_s", ttlSeconds, 1, Limits.MAX_TTL_SECONDS);
+    }
+  }
+
+  /** Sells seats without a hold. */
+  record CreateOrder(String eventId, String buyer, SeatSelection selection, String paymentReference)
+      implements EventCommand {
+    public CreateOrder {
+      Limits.checkEventId(eventId);
+      Limits.checkBuyer(buyer);
+      Limits.checkText("payment_reference", paymentReference, 0, Limits.MAX_TEXT_BYTES);
+    }
+  }
+
+  /** Turns a hold into an order. */
+  record PurchaseHold(String eventId, String buyer, long holdId, String paymentReference)
+      implements EventCommand {
+    public PurchaseHold {
+      Limits.checkEventId(eventId);
+      Limits.checkBuyer(buyer);
+      Limits.checkText("payment_reference", paymentReference, 0, Limits.MAX_TEXT_BYTES);
+    }
+  }
+
+  /** Removes a hold and frees its seats. */
+  record ReleaseHold(String eventId, String buyer, long holdId) implements EventCommand {
+    public ReleaseHold {
+      Limits.checkEventId(eventId);
+      Limits.checkBuyer(buyer);
+    }
+  }
+
+  /** Keeps a hold for at least {@code ttlSeconds} more. */
+  record ExtendHold(String eventId, String buyer, long holdId, int ttlSeconds)
+      implements EventCommand {
+    public ExtendHold {
+      Limits.checkEventId(eventId);
+      Limits.checkBuyer(buyer);
+      Limits.checkRange("ttl_s", ttlSeconds, 1, Limits.MAX_TTL_SECONDS);
+    }
+  }
+
+  /** Removes an order and frees its seats. */
+  record RefundOrder(String eventId, String buyer, long orderId) implements EventCommand {
+    public RefundOrder {
+      Limits.checkEventId(eventId);
+      Limits.checkBuyer(buyer);
+    }
+  }
+
+  /** Expires those of {@code holdIds} whose deadline has passed. Only the leader proposes it. */
+  record ExpireHolds(String eventId, long[] holdIds) implements EventCommand {
+    public ExpireHolds {
+      Limits.checkEventId(eventId);
+    }
+  }
+
+  /** An opaque record, with no effect on the inventory. */
+  record AppendRecord(byte[] data) implements Command {
+    public AppendRecord {
+      Limits.checkRange("the length of data", data.length, 0, Limits.MAX_RECORD_BYTES);
+    }
+  }
+}

@@ -1,0 +1,321 @@
+package io.sunlog.inventory;
+
+import io.sunlog.inventory.Command.CreateEvent;
+import io.sunlog.inventory.Command.CreateHold;
+import io.sunlog.inventory.Command.CreateOrder;
+import io.sunlog.inventory.Command.ExpireHolds;
+import io.sunlog.inventory.Command.ExtendHold;
+import io.sunlog.inventory.Command.PurchaseHold;
+import io.sunlog.inventory.Command.RefundOrder;
+import io.sunlog.inventory.Command.ReleaseHold;
+import io.sunlog.inventory.Query.EventQuery;
+import io.sunlog.inventory.Query.GetEvent;
+import io.sunlog.inventory.Query.GetReservation;
+import io.sunlog.inventory.Query.GetSeat;
+import io.sunlog.inventory.Query.GetSeatRange;
+import io.sunlog.inventory.Query.ListReservations;
+import io.sunlog.inventory.Result.Done;
+import io.sunlog.inventory.Result.EventSummary;
+import io.sunlog.inventory.Result.Expired;
+import io.sunlog.inventory.Result.FoundReservation;
+import io.sunlog.inventory.Result.Held;
+import io.sunlog.inventory.Result.Rejected;
+import io.sunlog.inventory.Result.ReservationPage;
+import io.sunlog.inventory.Result.Seat;
+import io.sunlog.inventory.Result.SeatRange;
+import io.sunlog.inventory.Result.Sold;
+import io.sunlog.inventory.SeatSelection.BestAvailable;
+import io.sunlog.inventory.SeatSelection.Named;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+
+/** The state and the rules of one event. */
+final class Event {
+  private static final int MAX_DEFINITION_BYTES = 1 << 20;
+
+  private final CreateEvent definition;
+  private final ExpirySchedule schedule;
+  private final SeatMap seats;
+  private final ReservationTable holds = new ReservationTable();
+  private final ReservationTable orders = new ReservationTable();
+  private final ExpiredHolds expiredHolds = new ExpiredHolds();
+  private boolean onSale;
+
+  /** The event at one instant. Any thread may write it. */
+  record Image(
+      CreateEvent definition,
+      boolean onSale,
+      RecordTable.Image holds,
+      RecordTable.Image orders,
+      ExpiredHolds.Image expiredHolds) {
+    void writeTo(DataOutputStream output) throws IOException {
+      byte[] encoded = CommandCodec.encodeCommand(definition);
+      output.writeInt(encoded.length);
+      output.write(encoded);
+      output.writeBoolean(onSale);
+      holds.writeTo(output);
+      orders.writeTo(output);
+      expiredHolds.writeTo(output);
+    }
+  }
+
+  Event(CreateEvent definition, ExpirySchedule schedule) {
+    this.definition = definition;
+    this.schedule = schedule;
+    seats = new SeatMap(definition.sections());
+    onSale = definition.onSale();
+  }
+
+  static Event restoreImage(DataInputStream input, ExpirySchedule schedule) throws IOException {
+    int length = input.readInt();
+    Limits.checkRange("an event definition's length", length, 0, MAX_DEFINITION_BYTES);
+    if (!(CommandCodec.decodeCommand(input.readNBytes(length)) instanceof CreateEvent definition)) {
+      throw new IOException("the inventory snapshot has a malformed event definition");
+    }
+    Event event = new Event(definition, schedule);
+    event.onSale = input.readBoolean();
+    event.holds.restoreImage(input, event::indexHold);
+    event.orders.restoreImage(input, order -> event.seats.setOwner(order.seats(), -order.id()));
+    event.expiredHolds.restoreImage(input);
+    return event;
+  }
+
+  Image captureImage() {
+    return new Image(
+        definition,
+        onSale,
+        holds.captureImage(),
+        orders.captureImage(),
+        expiredHolds.captureImage());
+  }
+
+  String getId() {
+    return definition.eventId();
+  }
+
+  boolean isOnSale() {
+    return onSale;
+  }
+
+  SeatMap getSeats() {
+    return seats;
+  }
+
+  ReservationTable getTable(ReservationKind kind) {
+    return kind == ReservationKind.HOLD ? holds : orders;
+  }
+
+  Result setOnSale(boolean newOnSale) {
+    onSale = newOnSale;
+    return new Done();
+  }
+
+  /** Removes this event's holds from the expiry schedule, before the event is deleted. */
+  void cancelExpiries() {
+    holds.forEachReservation(schedule::removeHold);
+  }
+
+  Result createHold(long index, long timeMillis, CreateHold command) {
+    return takeSeats(
+        command.buyer(),
+        command.selection(),
+        selected -> {
+          long deadlineMillis = timeMillis + 1000L * command.ttlSeconds();
+          Reservation hold = new Reservation(index, command.buyer(), selected, deadlineMillis, "");
+          holds.addReservation(hold);
+          indexHold(hold);
+          return new Held(index, selected, command.ttlSeconds());
+        });
+  }
+
+  Result createOrder(long index, CreateOrder command) {
+    return takeSeats(
+        command.buyer(),
+        command.selection(),
+        selected -> addOrder(index, command.buyer(), selected, command.paymentReference()));
+  }
+
+  Result purchaseHold(long index, PurchaseHold command) {
+    return modifyHold(
+        command.holdId(),
+        command.buyer(),
+        hold -> {
+          // The seats pass straight to the order: freeing them would reset the search bounds.
+          holds.removeReservation(hold);
+          schedule.removeHold(hold);
+          return addOrder(index, hold.buyer(), hold.seats(), command.paymentReference());
+        });
+  }
+
+  Result releaseHold(ReleaseHold command) {
+    return modifyHold(
+        command.holdId(),
+        command.buyer(),
+        hold -> {
+          freeHold(hold);
+          return new Done();
+        });
+  }
+
+  Result extendHold(long timeMillis, ExtendHold command) {
+    return modifyHold(
+        command.holdId(),
+        command.buyer(),
+        hold -> {
+          long deadlineMillis =
+              Math.max(hold.deadlineMillis(), timeMillis + 1000L * command.ttlSeconds());
+          Reservation extended =
+              new Reservation(hold.id(), hold.buyer(), hold.seats(), deadlineMillis, "");
+          holds.replaceReservation(extended);
+          schedule.removeHold(hold);
+          schedule.addHold(getId(), extended);
+          return new Held(hold.id(), hold.seats(), (int) ((deadlineMillis - timeMillis) / 1000));
+        });
+  }
+
+  Result refundOrder(RefundOrder command) {
+    Reservation order = orders.findReservation(command.orderId());
+    if (order == null) {
+      return new Rejected(Rejection.ORDER_NOT_FOUND);
+    }
+    if (!order.buyer().equals(command.buyer())) {
+      return new Rejected(Rejection.WRONG_BUYER);
+    }
+    orders.removeReservation(order);
+    seats.setOwner(order.seats(), 0);
+    return new Done();
+  }
+
+  Result expireHolds(long timeMillis, ExpireHolds command) {
+    long[] expiredIds = new long[command.holdIds().length];
+    int expiredCount = 0;
+    for (long holdId : command.holdIds()) {
+      Reservation hold = holds.findReservation(holdId);
+      if (hold != null && hold.deadlineMillis() <= timeMillis) {
+        freeHold(hold);
+        expiredHolds.addId(holdId);
+        expiredIds[expiredCount++] = holdId;
+      }
+    }
+    return new Expired(Arrays.copyOf(expiredIds, expiredCount));
+  }
+
+  Result executeQuery(EventQuery query) {
+    return switch (query) {
+      case GetSeat get -> getSeat(get.seat());
+      case GetSeatRange get -> getSeatRange(get.from(), get.count());
+      case GetEvent _ ->
+          new EventSummary(
+              getId(), onSale, definition.maxSeatsPerBuyer(), seats.summarizeSections());
+      case GetReservation get -> getReservation(get.kind(), get.id());
+      case ListReservations list -> listReservations(list);
+    };
+  }
+
+  private Result takeSeats(String buyer, SeatSelection selection, Function<int[], Result> action) {
+    if (!onSale) {
+      return new Rejected(Rejection.EVENT_CLOSED);
+    }
+    int[] selected;
+    switch (selection) {
+      case Named named -> {
+        int[] sorted = Named.sortSeats(named.seats());
+        if (sorted[sorted.length - 1] >= seats.getSeatCount()) {
+          return new Rejected(Rejection.SEAT_NOT_FOUND);
+        }
+        selected = areAllFree(sorted) ? sorted : null;
+      }
+      case BestAvailable best -> {
+        SectionSeats section = seats.findSection(ByteSlice.encodeText(best.section()));
+        if (section == null && !best.section().isEmpty()) {
+          return new Rejected(Rejection.SECTION_NOT_FOUND);
+        }
+        selected = seats.findBestAvailable(section, best.count(), best.adjacent());
+      }
+    }
+    int limit = definition.maxSeatsPerBuyer();
+    if (limit != 0
+        && holds.countSeatsOfBuyer(buyer) + orders.countSeatsOfBuyer(buyer) + selection.count()
+            > limit) {
+      return new Rejected(Rejection.BUYER_LIMIT);
+    }
+    return selected == null ? new Rejected(Rejection.SEAT_UNAVAILABLE) : action.apply(selected);
+  }
+
+  private boolean areAllFree(int[] seatNumbers) {
+    for (int seat : seatNumbers) {
+      if (seats.getOwner(seat) != 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private Result modifyHold(long holdId, String buyer, Function<Reservation, Result> action) {
+    Reservation hold = holds.findReservation(holdId);
+    if (hold == null) {
+      return new Rejected(
+          expiredHolds.containsId(holdId) ? Rejection.HOLD_EXPIRED : Rejection.HOLD_NOT_FOUND);
+    }
+    return hold.buyer().equals(buyer) ? action.apply(hold) : new Rejected(Rejection.WRONG_BUYER);
+  }
+
+  private void indexHold(Reservation hold) {
+    seats.setOwner(hold.seats(), hold.id());
+    schedule.addHold(getId(), hold);
+  }
+
+  private void freeHold(Reservation hold) {
+    holds.removeReservation(hold);
+    schedule.removeHold(hold);
+    seats.setOwner(hold.seats(), 0);
+  }
+
+  private Result addOrder(long index, String buyer, int[] selected, String paymentReference) {
+    orders.addReservation(new Reservation(index, buyer, selected, 0, paymentReference));
+    seats.setOwner(selected, -index);
+    return new Sold(index, selected);
+  }
+
+  private Result getSeat(int seat) {
+    if (seat >= seats.getSeatCount()) {
+      return new Rejected(Rejection.SEAT_NOT_FOUND);
+    }
+    long owner = seats.getOwner(seat);
+    return new Seat(Math.max(owner, 0), Math.max(-owner, 0));
+  }
+
+  private Result getSeatRange(int from, int count) {
+    if (from >= seats.getSeatCount()) {
+      return new Rejected(Rejection.SEAT_NOT_FOUND);
+    }
+    return new SeatRange(from, seats.getStates(from, Math.min(from + count, seats.getSeatCount())));
+  }
+
+  private Result getReservation(ReservationKind kind, long id) {
+    Reservation reservation = getTable(kind).findReservation(id);
+    if (reservation == null) {
+      return new Rejected(
+          kind == ReservationKind.HOLD ? Rejection.HOLD_NOT_FOUND : Rejection.ORDER_NOT_FOUND);
+    }
+    return new FoundReservation(kind, reservation);
+  }
+
+  private Result listReservations(ListReservations query) {
+    ReservationTable table = getTable(query.kind());
+    List<Reservation> page = new ArrayList<>();
+    int seatCount = 0;
+    Reservation next = table.findNextOfBuyer(query.buyer(), query.afterId());
+    while (next != null && page.size() < query.limit() && seatCount < Limits.MAX_PAGE_SEATS) {
+      page.add(next);
+      seatCount += next.seats().length;
+      next = table.findNextOfBuyer(query.buyer(), next.id());
+    }
+    return new ReservationPage(query.kind(), page, next != null);
+  }
+}

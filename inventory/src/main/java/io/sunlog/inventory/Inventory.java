@@ -1,0 +1,212 @@
+package io.sunlog.inventory;
+
+import io.sunlog.inventory.Command.AppendRecord;
+import io.sunlog.inventory.Command.CreateEvent;
+import io.sunlog.inventory.Command.CreateHold;
+import io.sunlog.inventory.Command.CreateOrder;
+import io.sunlog.inventory.Command.DeleteEvent;
+import io.sunlog.inventory.Command.EventCommand;
+import io.sunlog.inventory.Command.ExpireHolds;
+import io.sunlog.inventory.Command.ExtendHold;
+import io.sunlog.inventory.Command.PurchaseHold;
+import io.sunlog.inventory.Command.RefundOrder;
+import io.sunlog.inventory.Command.ReleaseHold;
+import io.sunlog.inventory.Command.SetOnSale;
+import io.sunlog.inventory.Query.EventQuery;
+import io.sunlog.inventory.Query.ListEvents;
+import io.sunlog.inventory.Result.Done;
+import io.sunlog.inventory.Result.EventListing;
+import io.sunlog.inventory.Result.EventPage;
+import io.sunlog.inventory.Result.Expired;
+import io.sunlog.inventory.Result.Rejected;
+import io.sunlog.statemachine.Snapshot;
+import io.sunlog.statemachine.StateMachine;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** The ticket inventory as a state machine. docs/inventory.md states its rules. */
+public final class Inventory implements StateMachine {
+  private static final int SNAPSHOT_VERSION = 1;
+
+  private final Map<ByteSlice, Event> events = new HashMap<>();
+  private final NavigableMap<String, Event> sortedEvents = new TreeMap<>();
+  private final ExpirySchedule schedule = new ExpirySchedule();
+  private final ConflictDetector conflictDetector = new ConflictDetector(events);
+  private final ByteReader scopeReader = new ByteReader();
+  private final ByteSlice scopeText = new ByteSlice();
+  private long totalSeatCount;
+  private long appliedIndex;
+
+  @Override
+  public byte[] apply(long index, long logTimeMillis, byte[] command) {
+    if (index <= appliedIndex) {
+      throw new IllegalStateException("index " + index + " is not above " + appliedIndex);
+    }
+    appliedIndex = index;
+    Command decoded;
+    try {
+      decoded = CommandCodec.decodeCommand(command);
+    } catch (IllegalArgumentException malformed) {
+      return ResultCodec.encodeResult(new Rejected(Rejection.MALFORMED_REQUEST));
+    }
+    return ResultCodec.encodeResult(
+        switch (decoded) {
+          case AppendRecord _ -> new Done();
+          case EventCommand eventCommand -> applyToEvent(index, logTimeMillis, eventCommand);
+        });
+  }
+
+  @Override
+  public byte[] executeQuery(byte[] query) {
+    Query decoded;
+    try {
+      decoded = QueryCodec.decodeQuery(query);
+    } catch (IllegalArgumentException malformed) {
+      return ResultCodec.encodeResult(new Rejected(Rejection.MALFORMED_REQUEST));
+    }
+    return ResultCodec.encodeResult(
+        switch (decoded) {
+          case ListEvents list -> listEvents(list);
+          case EventQuery eventQuery -> {
+            Event event = events.get(ByteSlice.encodeText(eventQuery.eventId()));
+            yield event == null
+                ? new Rejected(Rejection.EVENT_NOT_FOUND)
+                : event.executeQuery(eventQuery);
+          }
+        });
+  }
+
+  @Override
+  public long getCommandScope(byte[] command) {
+    return computeScope(command);
+  }
+
+  @Override
+  public long getQueryScope(byte[] query) {
+    return computeScope(query);
+  }
+
+  @Override
+  public boolean hasConflict(byte[] command, byte[] query) {
+    try {
+      return conflictDetector.hasConflict(command, query, appliedIndex);
+    } catch (IllegalArgumentException malformed) {
+      return true;
+    }
+  }
+
+  @Override
+  public List<byte[]> getDueCommands(long logTimeMillis) {
+    return schedule.getDueCommands(logTimeMillis);
+  }
+
+  @Override
+  public Snapshot captureSnapshot() {
+    long capturedIndex = appliedIndex;
+    List<Event.Image> images = sortedEvents.values().stream().map(Event::captureImage).toList();
+    return output -> {
+      output.writeInt(SNAPSHOT_VERSION);
+      output.writeLong(capturedIndex);
+      output.writeInt(images.size());
+      for (Event.Image image : images) {
+        image.writeTo(output);
+      }
+    };
+  }
+
+  static Inventory restoreSnapshot(DataInputStream input) throws IOException {
+    int version = input.readInt();
+    if (version != SNAPSHOT_VERSION) {
+      throw new IOException(
+          "the inventory snapshot has version " + version + ", expected " + SNAPSHOT_VERSION);
+    }
+    Inventory inventory = new Inventory();
+    inventory.appliedIndex = input.readLong();
+    try {
+      for (int remaining = input.readInt(); remaining > 0; remaining--) {
+        inventory.addEvent(Event.restoreImage(input, inventory.schedule));
+      }
+    } catch (IllegalArgumentException malformed) {
+      throw new IOException(
+          "the inventory snapshot is malformed: " + malformed.getMessage(), malformed);
+    }
+    return inventory;
+  }
+
+  private Result applyToEvent(long index, long timeMillis, EventCommand command) {
+    Event event = events.get(ByteSlice.encodeText(command.eventId()));
+    if (event == null) {
+      return switch (command) {
+        case CreateEvent create -> createEvent(create);
+        case ExpireHolds _ -> new Expired(new long[0]);
+        default -> new Rejected(Rejection.EVENT_NOT_FOUND);
+      };
+    }
+    return switch (command) {
+      case CreateEvent _ -> new Rejected(Rejection.EVENT_EXISTS);
+      case SetOnSale set -> event.setOnSale(set.onSale());
+      case DeleteEvent _ -> deleteEvent(event);
+      case CreateHold hold -> event.createHold(index, timeMillis, hold);
+      case CreateOrder order -> event.createOrder(index, order);
+      case PurchaseHold purchase -> event.purchaseHold(index, purchase);
+      case ReleaseHold release -> event.releaseHold(release);
+      case ExtendHold extend -> event.extendHold(timeMillis, extend);
+      case RefundOrder refund -> event.refundOrder(refund);
+      case ExpireHolds expire -> event.expireHolds(timeMillis, expire);
+    };
+  }
+
+  private Result createEvent(CreateEvent command) {
+    if (events.size() >= Limits.MAX_EVENTS
+        || totalSeatCount + CreateEvent.countSeats(command.sections()) > Limits.MAX_TOTAL_SEATS) {
+      return new Rejected(Rejection.CAPACITY_EXCEEDED);
+    }
+    addEvent(new Event(command, schedule));
+    return new Done();
+  }
+
+  private void addEvent(Event event) {
+    events.put(ByteSlice.encodeText(event.getId()), event);
+    sortedEvents.put(event.getId(), event);
+    totalSeatCount += event.getSeats().getSeatCount();
+  }
+
+  private Result deleteEvent(Event event) {
+    event.cancelExpiries();
+    events.remove(ByteSlice.encodeText(event.getId()));
+    sortedEvents.remove(event.getId());
+    totalSeatCount -= event.getSeats().getSeatCount();
+    return new Done();
+  }
+
+  private Result listEvents(ListEvents query) {
+    List<EventListing> page = new ArrayList<>();
+    Iterator<Event> rest = sortedEvents.tailMap(query.afterEventId(), false).values().iterator();
+    while (rest.hasNext() && page.size() < query.limit()) {
+      Event event = rest.next();
+      page.add(new EventListing(event.getId(), event.isOnSale(), event.getSeats().getSeatCount()));
+    }
+    return new EventPage(page, rest.hasNext());
+  }
+
+  /** Hashes the event id, which follows the header of every command and query. */
+  private long computeScope(byte[] message) {
+    try {
+      scopeReader.startMessage(message);
+      if (scopeReader.readSlice(scopeText).isEmpty()) {
+        return GLOBAL_SCOPE;
+      }
+    } catch (IllegalArgumentException malformed) {
+      return GLOBAL_SCOPE;
+    }
+    long hash = scopeText.computeHash();
+    return hash == GLOBAL_SCOPE ? hash + 1 : hash;
+  }
+}

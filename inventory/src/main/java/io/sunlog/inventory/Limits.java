@@ -1,0 +1,90 @@
+package io.sunlog.inventory;
+
+import java.nio.charset.StandardCharsets;
+
+/** The inventory's size limits, and the checks that name the offending field and value. */
+public final class Limits {
+  public static final int MAX_EVENTS = 100_000;
+  public static final long MAX_TOTAL_SEATS = 200_000_000;
+  public static final int MAX_EVENT_SEATS = 10_000_000;
+  public static final int MAX_EVENT_ID_LENGTH = 128;
+  public static final int MAX_SECTIONS = 4096;
+  public static final int MAX_SECTION_NAME_BYTES = 64;
+  public static final int MAX_SEATS_PER_BUYER = 10_000;
+  public static final int MAX_SEATS_PER_WRITE = 1000;
+  public static final int MAX_TEXT_BYTES = 256;
+  public static final int MAX_TTL_SECONDS = 86_400;
+  public static final int MAX_RECORD_BYTES = 65_536;
+  public static final int MAX_RANGE_SEATS = 100_000;
+  public static final int MAX_PAGE_ITEMS = 1000;
+  public static final int MAX_PAGE_SEATS = 100_000;
+  public static final int REMEMBERED_EXPIRIES = 8192;
+
+  private static final int MAX_QUOTED_LENGTH = 80;
+
+  private Limits() {}
+
+  /** Throws {@link IllegalArgumentException} unless {@code minimum <= value <= maximum}. */
+  public static void checkRange(String field, long value, long minimum, long maximum) {
+    if (value < minimum || value > maximum) {
+      throw new IllegalArgumentException(
+          field + " must be between " + minimum + " and " + maximum + ", but is " + value);
+    }
+  }
+
+  /** Throws {@link IllegalArgumentException} unless {@code value} is a valid event id. */
+  public static void checkEventId(String field, String value) {
+    boolean valid = !value.isEmpty() && value.length() <= MAX_EVENT_ID_LENGTH;
+    for (int i = 0; valid && i < value.length(); i++) {
+      char c = value.charAt(i);
+      valid = (c < 128 && Character.isLetterOrDigit(c)) || (i > 0 && "._:-".indexOf(c) >= 0);
+    }
+    if (!valid) {
+      throw new IllegalArgumentException(
+          field
+              + " must be 1 to "
+              + MAX_EVENT_ID_LENGTH
+              + " characters of A-Z a-z 0-9 . _ : - and start with a letter or digit, but is "
+              + quoteText(value));
+    }
+  }
+
+  /** Returns {@code value} in quotes for a message, truncated and without control characters. */
+  public static String quoteText(String value) {
+    StringBuilder quoted = new StringBuilder("\"");
+    value
+        .codePoints()
+        .limit(MAX_QUOTED_LENGTH)
+        .forEach(c -> quoted.appendCodePoint(Character.isISOControl(c) ? '?' : c));
+    boolean truncated = value.codePointCount(0, value.length()) > MAX_QUOTED_LENGTH;
+    return quoted.append(truncated ? "...\"" : "\"").toString();
+  }
+
+  static void checkEventId(String eventId) {
+    checkEventId("event_id", eventId);
+  }
+
+  static void checkBuyer(String buyer) {
+    checkText("buyer", buyer, 1, MAX_TEXT_BYTES);
+  }
+
+  static void checkText(String field, String value, int minimumBytes, int maximumBytes) {
+    // A UTF-16 code unit takes 1 to 3 bytes, so most values need no encoding.
+    if (value.length() >= minimumBytes && value.length() * 3L <= maximumBytes) {
+      return;
+    }
+    int byteCount = value.getBytes(StandardCharsets.UTF_8).length;
+    if (byteCount < minimumBytes || byteCount > maximumBytes) {
+      throw new IllegalArgumentException(
+          field
+              + " must be "
+              + minimumBytes
+              + " to "
+              + maximumBytes
+              + " bytes of UTF-8, but "
+              + quoteText(value)
+              + " has "
+              + byteCount);
+    }
+  }
+}

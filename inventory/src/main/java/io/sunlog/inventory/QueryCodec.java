@@ -1,0 +1,77 @@
+package io.sunlog.inventory;
+
+import io.sunlog.inventory.Query.EventQuery;
+import io.sunlog.inventory.Query.GetEvent;
+import io.sunlog.inventory.Query.GetReservation;
+import io.sunlog.inventory.Query.GetSeat;
+import io.sunlog.inventory.Query.GetSeatRange;
+import io.sunlog.inventory.Query.ListEvents;
+import io.sunlog.inventory.Query.ListReservations;
+
+/**
+ * The binary form of a {@link Query}: version, type, the event id (empty for the event list), then
+ * the other fields in declaration order. {@link ConflictDetector} scans the same layout.
+ */
+public final class QueryCodec {
+  static final int GET_SEAT = 1;
+  static final int GET_SEAT_RANGE = 2;
+  static final int GET_EVENT = 3;
+  static final int GET_RESERVATION = 4;
+  static final int LIST_RESERVATIONS = 5;
+  static final int LIST_EVENTS = 6;
+
+  private QueryCodec() {}
+
+  /** Returns the bytes of {@code query}. */
+  public static byte[] encodeQuery(Query query) {
+    ByteWriter writer =
+        switch (query) {
+          case GetSeat get -> startQuery(GET_SEAT, get).writeNumber(get.seat());
+          case GetSeatRange get ->
+              startQuery(GET_SEAT_RANGE, get).writeNumber(get.from()).writeNumber(get.count());
+          case GetEvent get -> startQuery(GET_EVENT, get);
+          case GetReservation get ->
+              startQuery(GET_RESERVATION, get).writeKind(get.kind()).writeNumber(get.id());
+          case ListReservations list ->
+              startQuery(LIST_RESERVATIONS, list)
+                  .writeKind(list.kind())
+                  .writeText(list.buyer())
+                  .writeNumber(list.afterId())
+                  .writeNumber(list.limit());
+          case ListEvents list ->
+              ByteWriter.startMessage(LIST_EVENTS)
+                  .writeText("")
+                  .writeText(list.afterEventId())
+                  .writeNumber(list.limit());
+        };
+    return writer.toByteArray();
+  }
+
+  /** Decodes {@code bytes}, or throws {@link IllegalArgumentException}. */
+  public static Query decodeQuery(byte[] bytes) {
+    ByteReader reader = new ByteReader();
+    int type = reader.startMessage(bytes);
+    String eventId = reader.readText();
+    return reader.finishMessage(
+        switch (type) {
+          case GET_SEAT -> new GetSeat(eventId, reader.readInt());
+          case GET_SEAT_RANGE -> new GetSeatRange(eventId, reader.readInt(), reader.readInt());
+          case GET_EVENT -> new GetEvent(eventId);
+          case GET_RESERVATION ->
+              new GetReservation(eventId, reader.readKind(), reader.readNumber());
+          case LIST_RESERVATIONS ->
+              new ListReservations(
+                  eventId,
+                  reader.readKind(),
+                  reader.readText(),
+                  reader.readNumber(),
+                  reader.readInt());
+          case LIST_EVENTS -> new ListEvents(reader.readText(), reader.readInt());
+          default -> throw new IllegalArgumentException("unknown query type " + type);
+        });
+  }
+
+  private static ByteWriter startQuery(int type, EventQuery query) {
+    return ByteWriter.startMessage(type).writeText(query.eventId());
+  }
+}

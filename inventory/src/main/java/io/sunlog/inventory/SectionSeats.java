@@ -1,0 +1,148 @@
+package io.sunlog.inventory;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The seats of one section, addressed by their numbers in the event. It is derived from the holds
+ * and orders, so snapshots omit it.
+ */
+final class SectionSeats {
+  static final int NOT_FOUND = -1;
+
+  /** At least the longest run that a write can request, so a run touches at most two blocks. */
+  private static final int BLOCK_SEATS = 1024;
+
+  private final Section section;
+  private final int firstSeat;
+  private final int rowLength;
+
+  /** One bit for each seat, set if it is held or sold. */
+  private final long[] takenBits;
+
+  /** By block, allocated on first use: 0 if free, the hold id, or the negated order id. */
+  private final long[] @Nullable [] owners;
+
+  /**
+   * By block, an upper bound on the length of the free runs within a row that start there. A failed
+   * search lowers it and a freed seat resets it, so searches skip sold-out and fragmented blocks.
+   */
+  private final int[] runBounds;
+
+  private int heldCount;
+  private int soldCount;
+
+  SectionSeats(Section section, int firstSeat) {
+    this.section = section;
+    this.firstSeat = firstSeat;
+    rowLength = section.rowLength() == 0 ? section.seatCount() : section.rowLength();
+    takenBits = new long[Math.ceilDiv(section.seatCount(), Long.SIZE)];
+    runBounds = new int[Math.ceilDiv(section.seatCount(), BLOCK_SEATS)];
+    owners = new long[runBounds.length][];
+    Arrays.fill(runBounds, rowLength);
+  }
+
+  int getFirstSeat() {
+    return firstSeat;
+  }
+
+  int getEndSeat() {
+    return firstSeat + section.seatCount();
+  }
+
+  int getFreeCount() {
+    return section.seatCount() - heldCount - soldCount;
+  }
+
+  Result.SectionSummary getSummary() {
+    return new Result.SectionSummary(section, heldCount, soldCount);
+  }
+
+  /** Returns 0 if {@code seat} is free, the hold id, or the negated order id. */
+  long getOwner(int seat) {
+    int offset = seat - firstSeat;
+    long[] block = owners[offset / BLOCK_SEATS];
+    return block == null ? 0 : block[offset % BLOCK_SEATS];
+  }
+
+  /** Sets the value that {@link #getOwner} returns. */
+  void setOwner(int seat, long owner) {
+    int offset = seat - firstSeat;
+    int blockIndex = offset / BLOCK_SEATS;
+    long[] block = owners[blockIndex];
+    if (block == null) {
+      block = new long[Math.min(BLOCK_SEATS, section.seatCount() - blockIndex * BLOCK_SEATS)];
+      owners[blockIndex] = block;
+    }
+    long previous = block[offset % BLOCK_SEATS];
+    block[offset % BLOCK_SEATS] = owner;
+    heldCount += (owner > 0 ? 1 : 0) - (previous > 0 ? 1 : 0);
+    soldCount += (owner < 0 ? 1 : 0) - (previous < 0 ? 1 : 0);
+    if (owner != 0) {
+      takenBits[offset / Long.SIZE] |= 1L << offset;
+    } else {
+      takenBits[offset / Long.SIZE] &= ~(1L << offset);
+      runBounds[blockIndex] = rowLength;
+      runBounds[Math.max(0, blockIndex - 1)] = rowLength;
+    }
+  }
+
+  /** Returns whether a seat of this section in [{@code from}, {@code to}) is free. */
+  boolean hasFreeSeat(int from, int to) {
+    int start = Math.max(from, firstSeat) - firstSeat;
+    int end = Math.min(to, getEndSeat()) - firstSeat;
+    return getFreeCount() > 0 && findOffset(false, start, end) < end;
+  }
+
+  /**
+   * Returns the lowest seat from {@code from} on that starts {@code count} free seats in one row,
+   * or {@link #NOT_FOUND}.
+   */
+  int findFreeRun(int from, int count) {
+    if (getFreeCount() < count) {
+      return NOT_FOUND;
+    }
+    int fromOffset = from - firstSeat;
+    for (int block = fromOffset / BLOCK_SEATS; block < runBounds.length; block++) {
+      if (runBounds[block] < count) {
+        continue;
+      }
+      int blockStart = block * BLOCK_SEATS;
+      int blockEnd = Math.min(blockStart + BLOCK_SEATS, section.seatCount());
+      int offset = findRunOffset(Math.max(fromOffset, blockStart), blockEnd, count);
+      if (offset != NOT_FOUND) {
+        return firstSeat + offset;
+      }
+      if (fromOffset <= blockStart) {
+        runBounds[block] = count - 1;
+      }
+    }
+    return NOT_FOUND;
+  }
+
+  /** Searches the runs that start in [{@code start}, {@code end}). */
+  private int findRunOffset(int start, int end, int count) {
+    int offset = findOffset(false, start, end);
+    while (offset < end) {
+      int rowEnd = Math.min((offset / rowLength + 1) * rowLength, section.seatCount());
+      int runEnd = findOffset(true, offset, Math.min(rowEnd, offset + count));
+      if (runEnd - offset == count) {
+        return offset;
+      }
+      offset = findOffset(false, runEnd, end);
+    }
+    return NOT_FOUND;
+  }
+
+  /** Returns the first offset in [start, end) whose bit equals {@code taken}, or {@code end}. */
+  private int findOffset(boolean taken, int start, int end) {
+    for (int offset = start; offset < end; offset = (offset | (Long.SIZE - 1)) + 1) {
+      long word = takenBits[offset / Long.SIZE];
+      long matches = (taken ? word : ~word) >>> offset;
+      if (matches != 0) {
+        return Math.min(end, offset + Long.numberOfTrailingZeros(matches));
+      }
+    }
+    return end;
+  }
+}

@@ -1,0 +1,71 @@
+package io.sunlog.inventory;
+
+import io.sunlog.statemachine.Snapshot;
+import io.sunlog.statemachine.StateMachine;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+
+/** Drives a state machine through its byte interface, with consecutive log indexes. */
+final class InventoryDriver {
+  StateMachine machine = new InventoryFactory().createEmpty();
+  long index;
+  long timeMillis;
+
+  Result applyCommand(Command command) {
+    return ResultCodec.decodeResult(
+        machine.apply(++index, timeMillis, CommandCodec.encodeCommand(command)));
+  }
+
+  Result executeQuery(Query query) {
+    return ResultCodec.decodeResult(machine.executeQuery(QueryCodec.encodeQuery(query)));
+  }
+
+  boolean hasConflict(Command command, Query query) {
+    byte[] commandBytes = CommandCodec.encodeCommand(command);
+    byte[] queryBytes = QueryCodec.encodeQuery(query);
+    long scope = machine.getQueryScope(queryBytes);
+    return scope == StateMachine.GLOBAL_SCOPE
+        || (scope == machine.getCommandScope(commandBytes)
+            && machine.hasConflict(commandBytes, queryBytes));
+  }
+
+  void applyDueCommands() {
+    for (List<byte[]> due = machine.getDueCommands(timeMillis);
+        !due.isEmpty();
+        due = machine.getDueCommands(timeMillis)) {
+      due.forEach(command -> machine.apply(++index, timeMillis, command));
+    }
+  }
+
+  InventoryDriver copyThroughSnapshot() {
+    InventoryDriver copy = new InventoryDriver();
+    copy.machine = restoreSnapshot(writeSnapshot(machine.captureSnapshot()));
+    copy.index = index;
+    copy.timeMillis = timeMillis;
+    return copy;
+  }
+
+  static byte[] writeSnapshot(Snapshot snapshot) {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try {
+      snapshot.writeTo(new DataOutputStream(bytes));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return bytes.toByteArray();
+  }
+
+  static StateMachine restoreSnapshot(byte[] bytes) {
+    try {
+      return new InventoryFactory()
+          .restoreSnapshot(new DataInputStream(new ByteArrayInputStream(bytes)));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
