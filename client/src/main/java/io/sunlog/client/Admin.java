@@ -1,0 +1,61 @@
+package io.sunlog.client;
+
+import com.google.protobuf.Empty;
+import io.sunlog.api.v1.ExplainControllerRequest;
+import io.sunlog.api.v1.Explanation;
+import io.sunlog.api.v1.MoveLeaderRequest;
+import io.sunlog.api.v1.RecoverRequest;
+import io.sunlog.api.v1.RecoveryReport;
+import io.sunlog.api.v1.ReplicaStatus;
+import io.sunlog.api.v1.Request;
+import io.sunlog.api.v1.Response;
+import io.sunlog.api.v1.SetPolicyRequest;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** The status and operations calls. */
+public final class Admin {
+  private final SunlogClient client;
+
+  Admin(SunlogClient client) {
+    this.client = client;
+  }
+
+  /** Returns the status of the nearest replica. */
+  public CompletableFuture<Result<ReplicaStatus>> getStatus() {
+    return execute(Gateway.GET_STATUS.toBuilder(), Response::getStatus);
+  }
+
+  /** Returns the status of the replica at {@code endpoint}, in one attempt. */
+  public CompletableFuture<Result<ReplicaStatus>> getStatus(Endpoint endpoint) {
+    return client.executeAt(endpoint, Gateway.GET_STATUS, Response::getStatus);
+  }
+
+  /** Hands leadership to {@code replicaId}, without pinning it. */
+  public CompletableFuture<Result<Empty>> moveLeader(String replicaId) {
+    var request = MoveLeaderRequest.newBuilder().setReplicaId(replicaId);
+    return execute(Request.newBuilder().setMoveLeader(request), AsyncInventory::readNoValue);
+  }
+
+  /** Pauses, resumes, pins or unpins the controller's choices that are present in the request. */
+  public CompletableFuture<Result<Empty>> setPolicy(SetPolicyRequest request) {
+    return execute(Request.newBuilder().setSetPolicy(request), AsyncInventory::readNoValue);
+  }
+
+  /** Returns the controller's measurements and the reasons for its choices. */
+  public CompletableFuture<Result<Explanation>> explainController() {
+    var request = ExplainControllerRequest.getDefaultInstance();
+    return execute(Request.newBuilder().setExplainController(request), Response::getExplanation);
+  }
+
+  /** Reports what a recovery from lost disks may lose, and starts it if {@code confirm}. */
+  public CompletableFuture<Result<RecoveryReport>> recoverCluster(boolean confirm) {
+    var request = RecoverRequest.newBuilder().setConfirm(confirm);
+    return execute(Request.newBuilder().setRecover(request), Response::getRecovery);
+  }
+
+  private <T> CompletableFuture<Result<T>> execute(
+      Request.Builder request, Function<Response, T> valueReader) {
+    return client.getDefaultSession().executeRequest(request.build(), valueReader);
+  }
+}

@@ -1,0 +1,183 @@
+package io.sunlog.client;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
+import io.sunlog.api.v1.AppendRecordRequest;
+import io.sunlog.api.v1.CloseEventRequest;
+import io.sunlog.api.v1.CreateEventRequest;
+import io.sunlog.api.v1.CreateHoldRequest;
+import io.sunlog.api.v1.CreateOrderRequest;
+import io.sunlog.api.v1.DeleteEventRequest;
+import io.sunlog.api.v1.EventPage;
+import io.sunlog.api.v1.EventSummary;
+import io.sunlog.api.v1.ExtendHoldRequest;
+import io.sunlog.api.v1.GetEventRequest;
+import io.sunlog.api.v1.GetHoldRequest;
+import io.sunlog.api.v1.GetOrderRequest;
+import io.sunlog.api.v1.GetSeatRangeRequest;
+import io.sunlog.api.v1.GetSeatRequest;
+import io.sunlog.api.v1.Hold;
+import io.sunlog.api.v1.HoldPage;
+import io.sunlog.api.v1.HoldResult;
+import io.sunlog.api.v1.ListEventsRequest;
+import io.sunlog.api.v1.ListHoldsRequest;
+import io.sunlog.api.v1.ListOrdersRequest;
+import io.sunlog.api.v1.LogPage;
+import io.sunlog.api.v1.OpenEventRequest;
+import io.sunlog.api.v1.Order;
+import io.sunlog.api.v1.OrderPage;
+import io.sunlog.api.v1.OrderResult;
+import io.sunlog.api.v1.PurchaseHoldRequest;
+import io.sunlog.api.v1.ReadLogRequest;
+import io.sunlog.api.v1.RefundOrderRequest;
+import io.sunlog.api.v1.ReleaseHoldRequest;
+import io.sunlog.api.v1.Request;
+import io.sunlog.api.v1.Response;
+import io.sunlog.api.v1.Seat;
+import io.sunlog.api.v1.SeatRange;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * The inventory operations of one session, without blocking. The futures never complete
+ * exceptionally. They complete on the client's event loop, so dependent stages must not block.
+ * Leave client_id and sequence unset in a request: the session fills them in.
+ */
+public final class AsyncInventory {
+  private final Session session;
+
+  AsyncInventory(Session session) {
+    this.session = session;
+  }
+
+  /** Creates an event. Its seats are numbered from 0 across the sections. */
+  public CompletableFuture<Result<Empty>> createEvent(CreateEventRequest request) {
+    return execute(Request.newBuilder().setCreateEvent(request), AsyncInventory::readNoValue);
+  }
+
+  /** Puts an event on sale. */
+  public CompletableFuture<Result<Empty>> openEvent(String eventId) {
+    var request = OpenEventRequest.newBuilder().setEventId(eventId);
+    return execute(Request.newBuilder().setOpenEvent(request), AsyncInventory::readNoValue);
+  }
+
+  /** Takes an event off sale. */
+  public CompletableFuture<Result<Empty>> closeEvent(String eventId) {
+    var request = CloseEventRequest.newBuilder().setEventId(eventId);
+    return execute(Request.newBuilder().setCloseEvent(request), AsyncInventory::readNoValue);
+  }
+
+  /** Deletes an event. */
+  public CompletableFuture<Result<Empty>> deleteEvent(String eventId) {
+    var request = DeleteEventRequest.newBuilder().setEventId(eventId);
+    return execute(Request.newBuilder().setDeleteEvent(request), AsyncInventory::readNoValue);
+  }
+
+  /** Holds the named or the best available seats, all or none. */
+  public CompletableFuture<Result<HoldResult>> createHold(CreateHoldRequest request) {
+    return execute(Request.newBuilder().setCreateHold(request), Response::getHoldResult);
+  }
+
+  /** Turns a hold into an order. */
+  public CompletableFuture<Result<OrderResult>> purchaseHold(PurchaseHoldRequest request) {
+    return execute(Request.newBuilder().setPurchaseHold(request), Response::getOrderResult);
+  }
+
+  /** Frees the seats of a hold. */
+  public CompletableFuture<Result<Empty>> releaseHold(String eventId, String holdId, String buyer) {
+    var request =
+        ReleaseHoldRequest.newBuilder().setEventId(eventId).setHoldId(holdId).setBuyer(buyer);
+    return execute(Request.newBuilder().setReleaseHold(request), AsyncInventory::readNoValue);
+  }
+
+  /** Extends the lifetime of a hold. */
+  public CompletableFuture<Result<HoldResult>> extendHold(
+      String eventId, String holdId, String buyer, int ttlSeconds) {
+    var request =
+        ExtendHoldRequest.newBuilder()
+            .setEventId(eventId)
+            .setHoldId(holdId)
+            .setBuyer(buyer)
+            .setTtlS(ttlSeconds);
+    return execute(Request.newBuilder().setExtendHold(request), Response::getHoldResult);
+  }
+
+  /** Buys the named or the best available seats in one step, all or none. */
+  public CompletableFuture<Result<OrderResult>> createOrder(CreateOrderRequest request) {
+    return execute(Request.newBuilder().setCreateOrder(request), Response::getOrderResult);
+  }
+
+  /** Frees the seats of an order. */
+  public CompletableFuture<Result<Empty>> refundOrder(
+      String eventId, String orderId, String buyer) {
+    var request =
+        RefundOrderRequest.newBuilder().setEventId(eventId).setOrderId(orderId).setBuyer(buyer);
+    return execute(Request.newBuilder().setRefundOrder(request), AsyncInventory::readNoValue);
+  }
+
+  /** Appends an opaque record to the history. */
+  public CompletableFuture<Result<Empty>> appendRecord(ByteString data) {
+    var request = AppendRecordRequest.newBuilder().setData(data);
+    return execute(Request.newBuilder().setAppendRecord(request), AsyncInventory::readNoValue);
+  }
+
+  /** Reads the state of a seat. */
+  public CompletableFuture<Result<Seat>> getSeat(String eventId, int seat) {
+    var request = GetSeatRequest.newBuilder().setEventId(eventId).setSeat(seat);
+    return execute(Request.newBuilder().setGetSeat(request), Response::getSeat);
+  }
+
+  /** Reads the states of {@code count} seats, starting at seat {@code from}. */
+  public CompletableFuture<Result<SeatRange>> getSeatRange(String eventId, int from, int count) {
+    var request =
+        GetSeatRangeRequest.newBuilder().setEventId(eventId).setFrom(from).setCount(count);
+    return execute(Request.newBuilder().setGetSeatRange(request), Response::getSeatRange);
+  }
+
+  /** Reads the seat counts of an event and its sections. */
+  public CompletableFuture<Result<EventSummary>> getEvent(String eventId) {
+    var request = GetEventRequest.newBuilder().setEventId(eventId);
+    return execute(Request.newBuilder().setGetEvent(request), Response::getEvent);
+  }
+
+  /** Reads a page of the events. */
+  public CompletableFuture<Result<EventPage>> listEvents(ListEventsRequest request) {
+    return execute(Request.newBuilder().setListEvents(request), Response::getEventPage);
+  }
+
+  /** Reads a hold. */
+  public CompletableFuture<Result<Hold>> getHold(String eventId, String holdId) {
+    var request = GetHoldRequest.newBuilder().setEventId(eventId).setHoldId(holdId);
+    return execute(Request.newBuilder().setGetHold(request), Response::getHold);
+  }
+
+  /** Reads an order. */
+  public CompletableFuture<Result<Order>> getOrder(String eventId, String orderId) {
+    var request = GetOrderRequest.newBuilder().setEventId(eventId).setOrderId(orderId);
+    return execute(Request.newBuilder().setGetOrder(request), Response::getOrder);
+  }
+
+  /** Reads a page of a buyer's holds. */
+  public CompletableFuture<Result<HoldPage>> listHolds(ListHoldsRequest request) {
+    return execute(Request.newBuilder().setListHolds(request), Response::getHoldPage);
+  }
+
+  /** Reads a page of a buyer's orders. */
+  public CompletableFuture<Result<OrderPage>> listOrders(ListOrdersRequest request) {
+    return execute(Request.newBuilder().setListOrders(request), Response::getOrderPage);
+  }
+
+  /** Reads a page of the change feed. {@link ChangeFeed} follows it. */
+  public CompletableFuture<Result<LogPage>> readLog(ReadLogRequest request) {
+    return execute(Request.newBuilder().setReadLog(request), Response::getLogPage);
+  }
+
+  private <T> CompletableFuture<Result<T>> execute(
+      Request.Builder request, Function<Response, T> valueReader) {
+    return session.executeRequest(request.build(), valueReader);
+  }
+
+  static Empty readNoValue(Response response) {
+    return Empty.getDefaultInstance();
+  }
+}

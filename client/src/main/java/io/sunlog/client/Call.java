@@ -1,0 +1,53 @@
+package io.sunlog.client;
+
+import io.sunlog.api.WriteIdentity;
+import io.sunlog.api.v1.Request;
+import io.sunlog.api.v1.Response;
+import org.jspecify.annotations.Nullable;
+
+/** One request from its submission to its final response. Owned by the event loop. */
+final class Call {
+  final ResponseCallback callback;
+  final boolean write;
+  final long startNanos = System.nanoTime();
+
+  /** Replaced once, when a write gets its client id and sequence. */
+  Request request;
+
+  /** Orders this call if it is a write, or asks for the session's client id. */
+  @Nullable Sequencer sequencer;
+
+  /** If set, the call makes one attempt, at this gateway. */
+  @Nullable Gateway pinnedGateway;
+
+  /** The client id and sequence of a write that has them. */
+  @Nullable WriteIdentity identity;
+
+  /** Whether an earlier attempt of this write may take effect. */
+  boolean uncertain;
+
+  /** Whether the call counts toward the in-flight limit. */
+  boolean admitted;
+
+  boolean completed;
+  int attemptCount;
+  long attemptId;
+  long attemptStartNanos;
+
+  /** The link that carries the present attempt. */
+  @Nullable Link link;
+
+  @Nullable Gateway lastGateway;
+  @Nullable Response lastResponse;
+
+  /** The neighbours in the {@link CallList}. */
+  @Nullable Call previous;
+
+  @Nullable Call next;
+
+  Call(Request request, ResponseCallback callback) {
+    this.request = request;
+    this.callback = callback;
+    this.write = WriteIdentity.isWrite(request);
+  }
+}

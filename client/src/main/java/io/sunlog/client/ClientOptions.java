@@ -1,0 +1,99 @@
+package io.sunlog.client;
+
+import io.netty.channel.EventLoopGroup;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The settings of a {@link SunlogClient}, which reads them once, when it connects. */
+public final class ClientOptions {
+  private static final int DEFAULT_HTTP_CONNECTION_COUNT = 1024;
+
+  private final List<Endpoint> endpoints;
+  private Transport transport = Transport.STREAM;
+  private Duration timeout = Duration.ofSeconds(15);
+  private int maxInFlightRequests = 200_000;
+  private int connectionsPerReplica;
+  private @Nullable EventLoopGroup eventLoopGroup;
+
+  /** Creates the default options for the replicas at {@code endpoints}, each {@code HOST:PORT}. */
+  public ClientOptions(List<String> endpoints) {
+    if (endpoints.isEmpty()) {
+      throw new IllegalArgumentException("endpoints must not be empty");
+    }
+    this.endpoints = endpoints.stream().map(Endpoint::parseAddress).distinct().toList();
+  }
+
+  /** Sets the wire protocol. The default is {@link Transport#STREAM}. */
+  public ClientOptions setTransport(Transport transport) {
+    this.transport = transport;
+    return this;
+  }
+
+  /** Sets the time from a request's submission to its result, retries included. Default: 15 s. */
+  public ClientOptions setTimeout(Duration timeout) {
+    if (timeout.isNegative() || timeout.isZero() || timeout.compareTo(Duration.ofDays(1)) > 0) {
+      throw new IllegalArgumentException("timeout " + timeout + " must be above 0, at most 1 day");
+    }
+    this.timeout = timeout;
+    return this;
+  }
+
+  /** Sets the number of unanswered requests past which a new one is refused. Default: 200,000. */
+  public ClientOptions setMaxInFlightRequests(int maxInFlightRequests) {
+    this.maxInFlightRequests = requirePositive("maxInFlightRequests", maxInFlightRequests);
+    return this;
+  }
+
+  /**
+   * Sets the maximum number of connections to one replica, which are opened on demand. The default
+   * is 1 for gRPC, and 1,024 for HTTP, where a connection carries one request at a time.
+   */
+  public ClientOptions setConnectionsPerReplica(int connectionsPerReplica) {
+    this.connectionsPerReplica = requirePositive("connectionsPerReplica", connectionsPerReplica);
+    return this;
+  }
+
+  /**
+   * Runs the client on a shared NIO or epoll group, which the caller shuts down after closing the
+   * client. By default the client owns one thread.
+   */
+  public ClientOptions setEventLoopGroup(EventLoopGroup eventLoopGroup) {
+    this.eventLoopGroup = eventLoopGroup;
+    return this;
+  }
+
+  List<Endpoint> getEndpoints() {
+    return endpoints;
+  }
+
+  Transport getTransport() {
+    return transport;
+  }
+
+  Duration getTimeout() {
+    return timeout;
+  }
+
+  int getMaxInFlightRequests() {
+    return maxInFlightRequests;
+  }
+
+  int getConnectionsPerReplica() {
+    if (connectionsPerReplica > 0) {
+      return connectionsPerReplica;
+    }
+    return transport == Transport.HTTP ? DEFAULT_HTTP_CONNECTION_COUNT : 1;
+  }
+
+  @Nullable EventLoopGroup getEventLoopGroup() {
+    return eventLoopGroup;
+  }
+
+  private static int requirePositive(String name, int value) {
+    if (value < 1) {
+      throw new IllegalArgumentException(name + " " + value + " must be at least 1");
+    }
+    return value;
+  }
+}

@@ -1,0 +1,27 @@
+package io.sunlog.client;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.sunlog.client.transport.Connection;
+import io.sunlog.client.transport.StreamConnection;
+import io.sunlog.client.transport.UnaryConnection;
+
+/** Opens the connections of one client, whose events all run on {@code loop}. */
+record ConnectionFactory(
+    Transport transport, int connectionsPerReplica, EventLoopGroup group, EventLoop loop) {
+
+  /** Returns the number of links to a replica. An HTTP link is a whole pool. */
+  int getLinkCount() {
+    return transport == Transport.HTTP ? 1 : connectionsPerReplica;
+  }
+
+  Connection openConnection(Endpoint endpoint, Connection.Listener listener) {
+    String host = endpoint.host();
+    int port = endpoint.port();
+    return switch (transport) {
+      case STREAM -> new StreamConnection(host, port, loop, listener);
+      case GRPC -> new UnaryConnection(host, port, group.next(), loop, listener);
+      case HTTP -> throw new IllegalArgumentException("transport HTTP is not supported");
+    };
+  }
+}

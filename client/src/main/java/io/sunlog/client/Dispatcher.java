@@ -1,0 +1,313 @@
+package io.sunlog.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.channel.EventLoop;
+import io.sunlog.api.v1.Response;
+import io.sunlog.client.transport.Responses;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs every call of a client on one event loop: routing, retries and timeouts. Other threads hand
+ * calls over through a queue, and whatever has queued when the loop wakes forms one batch.
+ */
+final class Dispatcher {
+  private record Retry(long dueNanos, Call call) {}
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(Dispatcher.class);
+  private static final Response CLOSED =
+      Responses.createUnknown("client_closed", "the client is closed");
+  private static final long TICK_MILLIS = 10;
+  private static final int MAX_CALLS_PER_DRAIN = 2_048;
+
+  /** A longer gap between ticks is a pause of this process, not silence of the replicas. */
+  private static final long MAX_TICK_NANOS = MILLISECONDS.toNanos(50);
+
+  /** A replica answers every request within 5 s, so an attempt that is this old is lost. */
+  private static final long ATTEMPT_TIMEOUT_NANOS = MILLISECONDS.toNanos(8_000);
+
+  private static final long ATTEMPT_SCAN_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
+
+  private final EventLoop loop;
+  private final long timeoutNanos;
+  private final int maxInFlightRequests;
+  private final List<Gateway> gateways;
+  private final Router router;
+  private final Queue<Call> submittedCalls = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean drainScheduled = new AtomicBoolean();
+  private final AtomicInteger inFlightCount = new AtomicInteger();
+  private volatile boolean closed;
+
+  private final CallList calls = new CallList();
+  private final Set<Call> unroutedCalls = new LinkedHashSet<>();
+  private final Queue<Retry> retries =
+      new PriorityQueue<>((left, right) -> Long.signum(left.dueNanos() - right.dueNanos()));
+  private final Queue<Link> unflushedLinks = new ArrayDeque<>();
+  private @Nullable Future<?> tickTask;
+  private long lastTickNanos = System.nanoTime();
+  private long lastAttemptScanNanos = lastTickNanos;
+  private int nextRoutingKey = ThreadLocalRandom.current().nextInt(1 << 20);
+
+  Dispatcher(ClientOptions options, ConnectionFactory connectionFactory) {
+    loop = connectionFactory.loop();
+    timeoutNanos = options.getTimeout().toNanos();
+    maxInFlightRequests = options.getMaxInFlightRequests();
+    gateways =
+        options.getEndpoints().stream()
+            .map(endpoint -> new Gateway(this, connectionFactory, endpoint))
+            .toList();
+    router = new Router(gateways);
+  }
+
+  void startTicks() {
+    tickTask = loop.scheduleWithFixedDelay(this::runTick, 0, TICK_MILLIS, MILLISECONDS);
+  }
+
+  Router getRouter() {
+    return router;
+  }
+
+  List<Gateway> getGateways() {
+    return gateways;
+  }
+
+  int getInFlightCount() {
+    return inFlightCount.get();
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  /** Hands {@code call} to the event loop, or refuses it at once. Any thread may call it. */
+  void submitCall(Call call) {
+    call.admitted = true;
+    if (inFlightCount.incrementAndGet() > maxInFlightRequests) {
+      String message = "the client has maxInFlightRequests " + maxInFlightRequests + " in flight";
+      notifyCaller(call, Responses.createUnknown("overloaded", message));
+      return;
+    }
+    submittedCalls.add(call);
+    if (closed) {
+      refuseSubmittedCalls();
+    } else {
+      scheduleDrain();
+    }
+  }
+
+  private void scheduleDrain() {
+    if (!drainScheduled.get() && drainScheduled.compareAndSet(false, true)) {
+      try {
+        loop.execute(this::drainQueues);
+      } catch (RejectedExecutionException e) {
+        closed = true;
+        refuseSubmittedCalls();
+      }
+    }
+  }
+
+  private void drainQueues() {
+    for (int count = 0; count < MAX_CALLS_PER_DRAIN && !closed; count++) {
+      Call call = submittedCalls.poll();
+      if (call == null) {
+        break;
+      }
+      startCall(call);
+    }
+    for (Link link = unflushedLinks.poll(); link != null; link = unflushedLinks.poll()) {
+      link.flushRequests();
+    }
+    drainScheduled.set(false);
+    if (!closed && !submittedCalls.isEmpty()) {
+      scheduleDrain();
+    }
+  }
+
+  /** Flushes {@code link} after the event loop's present task. */
+  void scheduleFlush(Link link) {
+    unflushedLinks.add(link);
+    scheduleDrain();
+  }
+
+  void startCall(Call call) {
+    calls.addCall(call);
+    if (call.sequencer == null) {
+      sendCall(call);
+    } else {
+      call.sequencer.startCall(call);
+    }
+  }
+
+  /** Starts the next attempt of {@code call}, or holds it until a gateway is reachable. */
+  void sendCall(Call call) {
+    int routingKey = call.sequencer == null ? nextRoutingKey++ : call.sequencer.routingKey;
+    Gateway gateway =
+        call.pinnedGateway == null ? router.selectGateway(call, routingKey) : call.pinnedGateway;
+    if (gateway == null) {
+      unroutedCalls.add(call);
+      return;
+    }
+    call.attemptCount++;
+    call.attemptStartNanos = lastTickNanos;
+    call.lastGateway = gateway;
+    gateway.getLink(routingKey / router.getSpreadCount()).sendAttempt(call);
+  }
+
+  /** Ends the present attempt of {@code call} with {@code response}. */
+  void finishAttempt(Call call, Response response) {
+    if (call.pinnedGateway != null || !RetryPolicy.isRetryable(response)) {
+      completeCall(call, response);
+      return;
+    }
+    if (call.link != null) {
+      call.link.removeAttempt(call);
+    }
+    call.uncertain = call.write;
+    call.lastResponse = response;
+    long backoffNanos = RetryPolicy.drawBackoffNanos(call.attemptCount);
+    retries.add(new Retry(System.nanoTime() + backoffNanos, call));
+  }
+
+  /** Reports the final {@code response} of {@code call}, unless it already has one. */
+  void completeCall(Call call, Response response) {
+    if (call.completed) {
+      return;
+    }
+    call.completed = true;
+    calls.removeCall(call);
+    if (call.link != null) {
+      call.link.removeAttempt(call);
+    } else {
+      unroutedCalls.remove(call);
+    }
+    Response finalResponse = RetryPolicy.getFinalResponse(call, response);
+    if (call.sequencer != null) {
+      call.sequencer.recordCompletion(call, finalResponse);
+    }
+    notifyCaller(call, finalResponse);
+  }
+
+  private void notifyCaller(Call call, Response response) {
+    if (call.admitted) {
+      inFlightCount.decrementAndGet();
+    }
+    try {
+      call.callback.onResponse(call.request, response);
+    } catch (RuntimeException | Error e) {
+      LOGGER.error("The callback of a {} request failed", call.request.getOperationCase(), e);
+    }
+  }
+
+  /** Ranks the gateways again, and sends the calls that had none. */
+  void updateRoutes() {
+    router.updateRanking();
+    if (!unroutedCalls.isEmpty() && !router.getViews().isEmpty()) {
+      List<Call> routableCalls = List.copyOf(unroutedCalls);
+      unroutedCalls.clear();
+      routableCalls.forEach(this::sendCall);
+    }
+  }
+
+  private void runTick() {
+    long nowNanos = System.nanoTime();
+    long elapsedNanos = Math.min(nowNanos - lastTickNanos, MAX_TICK_NANOS);
+    lastTickNanos = nowNanos;
+    try {
+      expireCalls(nowNanos);
+      for (Gateway gateway : gateways) {
+        gateway.checkLiveness(nowNanos, elapsedNanos);
+        if (router.shouldAbandon(gateway, nowNanos)) {
+          gateway.abandonAttempts();
+        }
+      }
+      if (nowNanos - lastAttemptScanNanos >= ATTEMPT_SCAN_INTERVAL_NANOS) {
+        lastAttemptScanNanos = nowNanos;
+        expireAttempts(nowNanos);
+      }
+      while (!retries.isEmpty() && nowNanos - retries.element().dueNanos() >= 0) {
+        Call call = retries.remove().call();
+        if (!call.completed) {
+          sendCall(call);
+        }
+      }
+    } catch (RuntimeException e) {
+      // An exception would cancel the periodic task, and with it every timeout.
+      LOGGER.error("The client's periodic task failed", e);
+    }
+  }
+
+  private void expireCalls(long nowNanos) {
+    for (Call call = calls.getFirst();
+        call != null && nowNanos - call.startNanos >= timeoutNanos;
+        call = calls.getFirst()) {
+      completeCall(call, createTimeoutResponse(call));
+    }
+  }
+
+  private Response createTimeoutResponse(Call call) {
+    String message = "no result within " + timeoutNanos / 1_000_000 + " ms";
+    if (call.lastResponse != null) {
+      message += "; the last attempt was " + new SunlogException(call.lastResponse).getMessage();
+    } else if (call.pinnedGateway == null && router.getViews().isEmpty()) {
+      Gateway gateway = gateways.get(0);
+      String failure = gateway.getLastFailure();
+      message += "; no replica is reachable";
+      message += failure == null ? "" : "; " + gateway.endpoint + ": " + failure;
+    }
+    return Responses.createUnknown("timeout", message);
+  }
+
+  /** Retries lost attempts, such as those on a silent connection that carries no probes. */
+  private void expireAttempts(long nowNanos) {
+    List<Call> lostCalls = new ArrayList<>();
+    for (Call call = calls.getFirst();
+        call != null && nowNanos - call.startNanos >= ATTEMPT_TIMEOUT_NANOS;
+        call = call.next) {
+      if (call.link != null && nowNanos - call.attemptStartNanos >= ATTEMPT_TIMEOUT_NANOS) {
+        lostCalls.add(call);
+      }
+    }
+    for (Call call : lostCalls) {
+      Link link = call.link;
+      if (link != null && link.hasAnsweredAfter(call)) {
+        finishAttempt(call, Responses.createUnknown("timeout", "the replica did not respond"));
+      } else if (link != null) {
+        link.onFailure("the connection is silent");
+      }
+    }
+  }
+
+  /** Ends every call as unknown and closes the connections. Runs on the event loop. */
+  void close() {
+    closed = true;
+    if (tickTask != null) {
+      tickTask.cancel(false);
+    }
+    gateways.forEach(Gateway::close);
+    for (Call call = calls.getFirst(); call != null; call = calls.getFirst()) {
+      completeCall(call, CLOSED);
+    }
+    refuseSubmittedCalls();
+  }
+
+  private void refuseSubmittedCalls() {
+    for (Call call = submittedCalls.poll(); call != null; call = submittedCalls.poll()) {
+      notifyCaller(call, CLOSED);
+    }
+  }
+}

@@ -1,0 +1,32 @@
+package io.sunlog.client;
+
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The address of one replica. */
+public record Endpoint(String host, int port) {
+  private static final Pattern ADDRESS =
+      Pattern.compile("(?:http://)?(?:\\[([0-9a-fA-F:.]+)]|([A-Za-z0-9.-]+)):([0-9]{1,5})/?");
+
+  /** Checks the port's range. */
+  public Endpoint {
+    if (port < 1 || port > 65_535) {
+      throw new IllegalArgumentException("endpoint port " + port + " must be from 1 to 65535");
+    }
+  }
+
+  /** Parses {@code HOST:PORT}, {@code [IPV6]:PORT} or {@code http://HOST:PORT}. */
+  public static Endpoint parseAddress(String address) {
+    Matcher matcher = ADDRESS.matcher(address.strip());
+    if (!matcher.matches()) {
+      throw new IllegalArgumentException("endpoint \"" + address + "\" must be HOST:PORT");
+    }
+    String host = matcher.group(1) == null ? matcher.group(2) : matcher.group(1);
+    return new Endpoint(host, Integer.parseInt(matcher.group(3)));
+  }
+
+  @Override
+  public String toString() {
+    return (host.contains(":") ? "[" + host + "]" : host) + ":" + port;
+  }
+}

@@ -1,0 +1,123 @@
+package io.sunlog.client;
+
+import io.sunlog.api.v1.GetStatusRequest;
+import io.sunlog.api.v1.Request;
+import io.sunlog.api.v1.Response;
+import io.sunlog.client.transport.Connection;
+import io.sunlog.client.transport.Responses;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One replica as the client sees it: its links and its health. Owned by the event loop. */
+final class Gateway {
+  static final Request GET_STATUS =
+      Request.newBuilder().setGetStatus(GetStatusRequest.getDefaultInstance()).build();
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(Gateway.class);
+  private static final int PROBE_LINK_INDEX = 0;
+
+  final Endpoint endpoint;
+  final GatewayHealth health = new GatewayHealth();
+
+  /** The number of attempts on all links. */
+  int attemptCount;
+
+  private final Dispatcher dispatcher;
+  private final ConnectionFactory connectionFactory;
+  private final @Nullable Link[] links;
+  private volatile @Nullable String lastFailure;
+
+  Gateway(Dispatcher dispatcher, ConnectionFactory connectionFactory, Endpoint endpoint) {
+    this.dispatcher = dispatcher;
+    this.connectionFactory = connectionFactory;
+    this.endpoint = endpoint;
+    this.links = new Link[connectionFactory.getLinkCount()];
+  }
+
+  /** Returns why the replica is unreachable; null if it is not, or not known to be. */
+  @Nullable String getLastFailure() {
+    return lastFailure;
+  }
+
+  Link getLink(int routingKey) {
+    int index = Math.floorMod(routingKey, links.length);
+    Link link = links[index];
+    if (link == null || link.isClosed()) {
+      link = new Link(dispatcher, this);
+      links[index] = link;
+    }
+    return link;
+  }
+
+  Connection openConnection(Link link) {
+    return connectionFactory.openConnection(endpoint, link);
+  }
+
+  /** Advances the failure detector by {@code elapsedNanos} and sends a probe if one is due. */
+  void checkLiveness(long nowNanos, long elapsedNanos) {
+    if (health.recordElapsedTime(elapsedNanos)) {
+      recordUnreachable("no response to a liveness probe");
+    }
+    if (health.needsReconnect()) {
+      forEachLink(link -> link.onFailure("no response to a liveness probe"));
+    }
+    sendProbeIfDue(nowNanos);
+  }
+
+  private void sendProbeIfDue(long nowNanos) {
+    if (health.isProbeDue(nowNanos, attemptCount > 0)) {
+      health.recordProbeStart(nowNanos);
+      getLink(PROBE_LINK_INDEX).sendProbe();
+    }
+  }
+
+  void recordProbeResponse(Response response) {
+    if (!response.hasStatus()) {
+      health.recordFailure();
+      recordUnreachable("status is " + new SunlogException(response).getMessage());
+      return;
+    }
+    long nowNanos = System.nanoTime();
+    health.recordProbeResponse(nowNanos, response.getStatus());
+    lastFailure = null;
+    dispatcher.updateRoutes();
+    sendProbeIfDue(nowNanos);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  void recordLinkFailure(Link link, String cause) {
+    if (link == links[PROBE_LINK_INDEX]) {
+      health.recordFailure();
+      recordUnreachable(cause);
+    }
+  }
+
+  private void recordUnreachable(String cause) {
+    LOGGER.debug("Replica {} is unreachable: {}", endpoint, cause);
+    lastFailure = cause;
+    dispatcher.updateRoutes();
+  }
+
+  /** Ends the attempts at this replica, so that they are retried at another. */
+  void abandonAttempts() {
+    Response response =
+        health.isReachable()
+            ? Responses.createUnknown("no_leader", endpoint + " is not ready")
+            : Responses.createUnreachable(endpoint + ": " + lastFailure);
+    forEachLink(link -> link.abandonAttempts(response));
+  }
+
+  void close() {
+    forEachLink(Link::close);
+  }
+
+  private void forEachLink(Consumer<Link> action) {
+    for (Link link : links) {
+      if (link != null) {
+        action.accept(link);
+      }
+    }
+  }
+}

@@ -1,0 +1,120 @@
+package io.sunlog.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.sunlog.api.v1.ReplicaStatus;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The failure detector of one replica. A replica is unreachable when a probe is outstanding and no
+ * response of any kind has arrived for the liveness timeout. Slow requests do not count: a healthy
+ * replica holds them during an election.
+ */
+final class GatewayHealth {
+  private static final long MIN_LIVENESS_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
+  private static final long MAX_LIVENESS_TIMEOUT_NANOS = MILLISECONDS.toNanos(4_000);
+  private static final long RECONNECT_TIMEOUT_NANOS = MILLISECONDS.toNanos(6_000);
+  private static final long BUSY_PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+  private static final long IDLE_PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
+  private static final long STABLE_READINESS_NANOS = MILLISECONDS.toNanos(1_000);
+
+  /** The first probes are sent back to back, because they include connection setup. */
+  private static final int WARM_UP_SAMPLE_COUNT = 4;
+
+  private final long[] roundTripSamples = new long[16];
+  private long sampleCount;
+  private long roundTripNanos;
+  private long livenessTimeoutNanos = MAX_LIVENESS_TIMEOUT_NANOS;
+  private @Nullable ReplicaStatus status;
+  private long readinessChangeNanos;
+  private boolean probed;
+  private boolean probeOutstanding;
+  private long probeStartNanos;
+  private long silenceNanos;
+
+  /** Returns the last status, or null while the replica is unreachable. */
+  @Nullable ReplicaStatus getStatus() {
+    return status;
+  }
+
+  boolean isReachable() {
+    return status != null;
+  }
+
+  boolean isReady() {
+    return status != null && status.getReady();
+  }
+
+  /** Returns whether the readiness is old enough for the other replicas' to have been probed. */
+  boolean hasStableReadiness(long nowNanos) {
+    return nowNanos - readinessChangeNanos >= STABLE_READINESS_NANOS;
+  }
+
+  boolean isWarm() {
+    return sampleCount >= WARM_UP_SAMPLE_COUNT;
+  }
+
+  /** Returns the minimum of the recent samples, which excludes queueing. */
+  long getRoundTripNanos() {
+    return roundTripNanos;
+  }
+
+  boolean isProbeDue(long nowNanos, boolean busy) {
+    if (probeOutstanding) {
+      return false;
+    }
+    long intervalNanos = busy ? BUSY_PROBE_INTERVAL_NANOS : IDLE_PROBE_INTERVAL_NANOS;
+    return !probed || (isReachable() && !isWarm()) || nowNanos - probeStartNanos >= intervalNanos;
+  }
+
+  boolean needsReconnect() {
+    return silenceNanos >= RECONNECT_TIMEOUT_NANOS;
+  }
+
+  void recordProbeStart(long nowNanos) {
+    probed = true;
+    probeOutstanding = true;
+    probeStartNanos = nowNanos;
+  }
+
+  void recordProbeResponse(long nowNanos, ReplicaStatus newStatus) {
+    long sampleNanos = nowNanos - probeStartNanos;
+    roundTripSamples[(int) (sampleCount++ % roundTripSamples.length)] = sampleNanos;
+    int length = (int) Math.min(sampleCount, roundTripSamples.length);
+    roundTripNanos = Arrays.stream(roundTripSamples, 0, length).min().orElseThrow();
+    livenessTimeoutNanos =
+        Math.min(MAX_LIVENESS_TIMEOUT_NANOS, MIN_LIVENESS_TIMEOUT_NANOS + 3 * sampleNanos);
+    if (status == null || status.getReady() != newStatus.getReady()) {
+      readinessChangeNanos = nowNanos;
+    }
+    status = newStatus;
+    probeOutstanding = false;
+    silenceNanos = 0;
+  }
+
+  void recordResponse() {
+    silenceNanos = 0;
+  }
+
+  /** Advances the silence. Returns whether that makes the replica unreachable. */
+  boolean recordElapsedTime(long elapsedNanos) {
+    if (probeOutstanding) {
+      silenceNanos += elapsedNanos;
+    }
+    if (status == null || silenceNanos < livenessTimeoutNanos) {
+      return false;
+    }
+    status = null;
+    sampleCount = 0;
+    return true;
+  }
+
+  /** Records that the probe or its connection failed. */
+  void recordFailure() {
+    status = null;
+    sampleCount = 0;
+    probeOutstanding = false;
+    silenceNanos = 0;
+  }
+}

@@ -1,0 +1,137 @@
+package io.sunlog.client;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
+import io.sunlog.api.v1.CreateEventRequest;
+import io.sunlog.api.v1.CreateHoldRequest;
+import io.sunlog.api.v1.CreateOrderRequest;
+import io.sunlog.api.v1.EventPage;
+import io.sunlog.api.v1.EventSummary;
+import io.sunlog.api.v1.Hold;
+import io.sunlog.api.v1.HoldPage;
+import io.sunlog.api.v1.HoldResult;
+import io.sunlog.api.v1.ListEventsRequest;
+import io.sunlog.api.v1.ListHoldsRequest;
+import io.sunlog.api.v1.ListOrdersRequest;
+import io.sunlog.api.v1.LogPage;
+import io.sunlog.api.v1.Order;
+import io.sunlog.api.v1.OrderPage;
+import io.sunlog.api.v1.OrderResult;
+import io.sunlog.api.v1.PurchaseHoldRequest;
+import io.sunlog.api.v1.ReadLogRequest;
+import io.sunlog.api.v1.Seat;
+import io.sunlog.api.v1.SeatRange;
+
+/**
+ * The operations of {@link AsyncInventory}, each blocking until its result or the client timeout.
+ */
+public final class Inventory {
+  private final SunlogClient client;
+  private final AsyncInventory operations;
+
+  Inventory(SunlogClient client, AsyncInventory operations) {
+    this.client = client;
+    this.operations = operations;
+  }
+
+  /** Creates an event. Its seats are numbered from 0 across the sections. */
+  public Result<Empty> createEvent(CreateEventRequest request) {
+    return client.waitForResult(() -> operations.createEvent(request));
+  }
+
+  /** Puts an event on sale. */
+  public Result<Empty> openEvent(String eventId) {
+    return client.waitForResult(() -> operations.openEvent(eventId));
+  }
+
+  /** Takes an event off sale. */
+  public Result<Empty> closeEvent(String eventId) {
+    return client.waitForResult(() -> operations.closeEvent(eventId));
+  }
+
+  /** Deletes an event. */
+  public Result<Empty> deleteEvent(String eventId) {
+    return client.waitForResult(() -> operations.deleteEvent(eventId));
+  }
+
+  /** Holds the named or the best available seats, all or none. */
+  public Result<HoldResult> createHold(CreateHoldRequest request) {
+    return client.waitForResult(() -> operations.createHold(request));
+  }
+
+  /** Turns a hold into an order. */
+  public Result<OrderResult> purchaseHold(PurchaseHoldRequest request) {
+    return client.waitForResult(() -> operations.purchaseHold(request));
+  }
+
+  /** Frees the seats of a hold. */
+  public Result<Empty> releaseHold(String eventId, String holdId, String buyer) {
+    return client.waitForResult(() -> operations.releaseHold(eventId, holdId, buyer));
+  }
+
+  /** Extends the lifetime of a hold. */
+  public Result<HoldResult> extendHold(
+      String eventId, String holdId, String buyer, int ttlSeconds) {
+    return client.waitForResult(() -> operations.extendHold(eventId, holdId, buyer, ttlSeconds));
+  }
+
+  /** Buys the named or the best available seats in one step, all or none. */
+  public Result<OrderResult> createOrder(CreateOrderRequest request) {
+    return client.waitForResult(() -> operations.createOrder(request));
+  }
+
+  /** Frees the seats of an order. */
+  public Result<Empty> refundOrder(String eventId, String orderId, String buyer) {
+    return client.waitForResult(() -> operations.refundOrder(eventId, orderId, buyer));
+  }
+
+  /** Appends an opaque record to the history. */
+  public Result<Empty> appendRecord(ByteString data) {
+    return client.waitForResult(() -> operations.appendRecord(data));
+  }
+
+  /** Reads the state of a seat. */
+  public Result<Seat> getSeat(String eventId, int seat) {
+    return client.waitForResult(() -> operations.getSeat(eventId, seat));
+  }
+
+  /** Reads the states of {@code count} seats, starting at seat {@code from}. */
+  public Result<SeatRange> getSeatRange(String eventId, int from, int count) {
+    return client.waitForResult(() -> operations.getSeatRange(eventId, from, count));
+  }
+
+  /** Reads the seat counts of an event and its sections. */
+  public Result<EventSummary> getEvent(String eventId) {
+    return client.waitForResult(() -> operations.getEvent(eventId));
+  }
+
+  /** Reads a page of the events. */
+  public Result<EventPage> listEvents(ListEventsRequest request) {
+    return client.waitForResult(() -> operations.listEvents(request));
+  }
+
+  /** Reads a hold. */
+  public Result<Hold> getHold(String eventId, String holdId) {
+    return client.waitForResult(() -> operations.getHold(eventId, holdId));
+  }
+
+  /** Reads an order. */
+  public Result<Order> getOrder(String eventId, String orderId) {
+    return client.waitForResult(() -> operations.getOrder(eventId, orderId));
+  }
+
+  /** Reads a page of a buyer's holds. */
+  public Result<HoldPage> listHolds(ListHoldsRequest request) {
+    return client.waitForResult(() -> operations.listHolds(request));
+  }
+
+  /** Reads a page of a buyer's orders. */
+  public Result<OrderPage> listOrders(ListOrdersRequest request) {
+    return client.waitForResult(() -> operations.listOrders(request));
+  }
+
+  /** Reads a page of the change feed. {@link ChangeFeed} follows it. */
+  public Result<LogPage> readLog(ReadLogRequest request) {
+    return client.waitForResult(() -> operations.readLog(request));
+  }
+}

@@ -1,0 +1,129 @@
+package io.sunlog.client;
+
+import io.sunlog.api.v1.Request;
+import io.sunlog.api.v1.Response;
+import io.sunlog.client.transport.Connection;
+import io.sunlog.client.transport.Responses;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One connection to a gateway and the attempts that it carries. Owned by the event loop. */
+final class Link implements Connection.Listener {
+  private final Dispatcher dispatcher;
+  private final Gateway gateway;
+  private final Map<Long, Call> attempts = new HashMap<>();
+  private @Nullable Connection connection;
+  private long lastRequestId;
+  private long highestAnsweredRequestId;
+
+  /** The request id of the outstanding probe, or -1. */
+  private long probeRequestId = -1;
+
+  private boolean flushScheduled;
+  private boolean closed;
+
+  Link(Dispatcher dispatcher, Gateway gateway) {
+    this.dispatcher = dispatcher;
+    this.gateway = gateway;
+  }
+
+  void sendAttempt(Call call) {
+    call.link = this;
+    call.attemptId = sendRequest(call.request);
+    attempts.put(call.attemptId, call);
+    gateway.attemptCount++;
+  }
+
+  void sendProbe() {
+    probeRequestId = sendRequest(Gateway.GET_STATUS);
+  }
+
+  private long sendRequest(Request request) {
+    if (connection == null) {
+      connection = gateway.openConnection(this);
+    }
+    connection.sendRequest(request.toBuilder().setRequestId(++lastRequestId).build());
+    if (!flushScheduled) {
+      flushScheduled = true;
+      dispatcher.scheduleFlush(this);
+    }
+    return lastRequestId;
+  }
+
+  void flushRequests() {
+    flushScheduled = false;
+    if (connection != null) {
+      connection.flushRequests();
+    }
+  }
+
+  /** Forgets the attempt of {@code call}, whose response is then ignored. */
+  void removeAttempt(Call call) {
+    attempts.remove(call.attemptId);
+    call.link = null;
+    gateway.attemptCount--;
+  }
+
+  /** Returns whether the attempt of {@code call} is followed by a request that was answered. */
+  boolean hasAnsweredAfter(Call call) {
+    return highestAnsweredRequestId > call.attemptId;
+  }
+
+  /** Ends the attempts with {@code response}. Pinned ones stay unless the link is closed. */
+  void abandonAttempts(Response response) {
+    List<Call> calls = new ArrayList<>(attempts.values());
+    calls.sort(Comparator.comparingLong(call -> call.attemptId));
+    for (Call call : calls) {
+      if (closed || call.pinnedGateway == null) {
+        dispatcher.finishAttempt(call, response);
+      }
+    }
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  void close() {
+    closed = true;
+    if (connection != null) {
+      connection.close();
+    }
+  }
+
+  @Override
+  public boolean isPending(long requestId) {
+    return requestId == probeRequestId || attempts.containsKey(requestId);
+  }
+
+  @Override
+  public void onResponse(long requestId, Response response) {
+    if (closed) {
+      return;
+    }
+    highestAnsweredRequestId = Math.max(highestAnsweredRequestId, requestId);
+    gateway.health.recordResponse();
+    if (requestId == probeRequestId) {
+      probeRequestId = -1;
+      gateway.recordProbeResponse(response);
+      return;
+    }
+    Call call = attempts.get(requestId);
+    if (call != null) {
+      dispatcher.finishAttempt(call, response);
+    }
+  }
+
+  @Override
+  public void onFailure(String cause) {
+    if (!closed) {
+      close();
+      gateway.recordLinkFailure(this, cause);
+      abandonAttempts(Responses.createUnreachable(gateway.endpoint + ": " + cause));
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package io.sunlog.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.sunlog.api.v1.ReadLogRequest;
+import io.sunlog.api.v1.Request;
+import io.sunlog.api.v1.Response;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Repeated ReadLog requests, for HTTP, which has no streaming feed. */
+final class PollingPageSource implements PageSource {
+  private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+
+  private final SunlogClient client;
+  private final Endpoint endpoint;
+  private ReadLogRequest nextRequest;
+  private long nextRequestNanos = System.nanoTime();
+  private @Nullable CompletableFuture<Result<Response>> pendingResult;
+
+  PollingPageSource(SunlogClient client, Endpoint endpoint, ReadLogRequest request) {
+    this.client = client;
+    this.endpoint = endpoint;
+    this.nextRequest = request;
+  }
+
+  @Override
+  public @Nullable Response pollResponse(long timeoutNanos) throws InterruptedException {
+    if (pendingResult == null) {
+      long delayNanos = nextRequestNanos - System.nanoTime();
+      if (delayNanos > 0) {
+        NANOSECONDS.sleep(Math.min(delayNanos, timeoutNanos));
+        return null;
+      }
+      Request request = Request.newBuilder().setReadLog(nextRequest).build();
+      pendingResult = client.executeAt(endpoint, request, Function.identity());
+    }
+    Response response;
+    try {
+      response = pendingResult.get(timeoutNanos, NANOSECONDS).response();
+    } catch (TimeoutException e) {
+      return null;
+    } catch (ExecutionException e) {
+      throw new IllegalStateException("the ReadLog request to " + endpoint + " failed", e);
+    }
+    pendingResult = null;
+    long nextIndex = Math.max(nextRequest.getFrom(), response.getLogPage().getNextIndex());
+    nextRequest = nextRequest.toBuilder().setFrom(nextIndex).build();
+    if (nextIndex > response.getIndex()) {
+      nextRequestNanos = System.nanoTime() + POLL_INTERVAL_NANOS;
+    }
+    return response;
+  }
+
+  @Override
+  public void close() {
+    pendingResult = null;
+  }
+}

@@ -1,0 +1,113 @@
+package io.sunlog.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.sunlog.api.v1.ReplicaStatus;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses the gateway of each attempt. Owned by the event loop, except where stated. */
+final class Router {
+  private static final long MIN_TIE_TOLERANCE_NANOS = MILLISECONDS.toNanos(3);
+  private static final Comparator<Gateway> PREFERENCE =
+      Comparator.comparing((Gateway gateway) -> !gateway.health.isReady())
+          .thenComparingLong(gateway -> gateway.health.getRoundTripNanos());
+
+  private final List<Gateway> gateways;
+
+  /** The ready gateways, or the reachable ones if none is ready; nearest first. */
+  private List<Gateway> candidates = List.of();
+
+  /** The candidates that tie with the nearest, in endpoint order so that routing is stable. */
+  private List<Gateway> nearest = List.of();
+
+  private volatile List<ReplicaView> views = List.of();
+  private volatile boolean measured;
+
+  Router(List<Gateway> gateways) {
+    this.gateways = gateways;
+  }
+
+  /** Returns the reachable replicas, ready ones first, then by round trip. Thread-safe. */
+  List<ReplicaView> getViews() {
+    return views;
+  }
+
+  /** Returns whether every replica has a warm round trip or has failed. Thread-safe. */
+  boolean isMeasured() {
+    return measured;
+  }
+
+  /** Ranks the gateways by their present health. */
+  void updateRanking() {
+    List<Gateway> ranked =
+        gateways.stream()
+            .filter(gateway -> gateway.health.isReachable())
+            .sorted(PREFERENCE)
+            .toList();
+    List<ReplicaView> newViews = new ArrayList<>();
+    for (Gateway gateway : ranked) {
+      ReplicaStatus status = gateway.health.getStatus();
+      if (status != null) {
+        Duration roundTrip = Duration.ofNanos(gateway.health.getRoundTripNanos());
+        newViews.add(new ReplicaView(gateway.endpoint, roundTrip, status));
+      }
+    }
+    views = List.copyOf(newViews);
+    measured =
+        gateways.stream()
+            .allMatch(gateway -> gateway.health.isWarm() || gateway.getLastFailure() != null);
+    List<Gateway> ready = ranked.stream().filter(gateway -> gateway.health.isReady()).toList();
+    candidates = ready.isEmpty() ? ranked : ready;
+    long bestNanos = candidates.isEmpty() ? 0 : candidates.get(0).health.getRoundTripNanos();
+    long limitNanos = bestNanos + Math.max(MIN_TIE_TOLERANCE_NANOS, bestNanos / 10);
+    nearest =
+        gateways.stream()
+            .filter(candidates::contains)
+            .filter(gateway -> gateway.health.getRoundTripNanos() <= limitNanos)
+            .toList();
+  }
+
+  /** Returns the number of gateways over which new calls are spread, at least 1. */
+  int getSpreadCount() {
+    return Math.max(1, nearest.size());
+  }
+
+  /** Returns the gateway for the next attempt of {@code call}, or null if none is reachable. */
+  @Nullable Gateway selectGateway(Call call, int routingKey) {
+    if (nearest.isEmpty()) {
+      return null;
+    }
+    Gateway selected = nearest.get(Math.floorMod(routingKey, nearest.size()));
+    if (!selected.equals(call.lastGateway)) {
+      return selected;
+    }
+    if (nearest.size() > 1) {
+      return nearest.get(Math.floorMod(routingKey + 1L, nearest.size()));
+    }
+    // Overload is not exported to another region.
+    boolean overloaded =
+        call.lastResponse != null && call.lastResponse.getReason().equals("overloaded");
+    return overloaded || candidates.size() == 1 ? selected : candidates.get(1);
+  }
+
+  /**
+   * Returns whether the attempts at {@code gateway} should move. During an election no replica is
+   * ready, so they stay where they are.
+   */
+  boolean shouldAbandon(Gateway gateway, long nowNanos) {
+    GatewayHealth health = gateway.health;
+    if (health.isReady() || gateway.attemptCount == 0) {
+      return false;
+    }
+    if (!health.isReachable()) {
+      return !candidates.isEmpty();
+    }
+    return health.hasStableReadiness(nowNanos)
+        && candidates.stream()
+            .anyMatch(other -> other.health.isReady() && other.health.hasStableReadiness(nowNanos));
+  }
+}

@@ -1,0 +1,62 @@
+package io.sunlog.client;
+
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import io.netty.channel.EventLoop;
+import io.sunlog.api.v1.ReadLogRequest;
+import io.sunlog.api.v1.Response;
+import io.sunlog.api.v1.SunlogGrpc;
+import io.sunlog.client.transport.Responses;
+import io.sunlog.client.transport.Sockets;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** A StreamLog call on its own connection, so that large pages delay no request. */
+final class StreamingPageSource implements PageSource {
+  private static final int PREFETCHED_PAGE_COUNT = 16;
+
+  private final BlockingQueue<Response> responses =
+      new ArrayBlockingQueue<>(PREFETCHED_PAGE_COUNT + 1);
+  private final ManagedChannel channel;
+  private final ClientCall<ReadLogRequest, Response> call;
+
+  StreamingPageSource(Endpoint endpoint, EventLoop loop, ReadLogRequest request) {
+    channel = Sockets.createGrpcChannel(endpoint.host(), endpoint.port(), loop, Runnable::run);
+    call = channel.newCall(SunlogGrpc.getStreamLogMethod(), CallOptions.DEFAULT);
+    call.start(
+        new ClientCall.Listener<>() {
+          @Override
+          public void onMessage(Response response) {
+            responses.add(response);
+          }
+
+          @Override
+          public void onClose(Status status, Metadata trailers) {
+            responses.add(Responses.createUnreachable(Sockets.describeStatus(status)));
+          }
+        },
+        new Metadata());
+    call.request(PREFETCHED_PAGE_COUNT);
+    call.sendMessage(request);
+    call.halfClose();
+  }
+
+  @Override
+  public @Nullable Response pollResponse(long timeoutNanos) throws InterruptedException {
+    Response response = responses.poll(timeoutNanos, TimeUnit.NANOSECONDS);
+    if (response != null) {
+      call.request(1);
+    }
+    return response;
+  }
+
+  @Override
+  public void close() {
+    channel.shutdownNow();
+  }
+}

@@ -1,0 +1,210 @@
+package io.sunlog.client;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.sunlog.api.v1.ReadLogRequest;
+import io.sunlog.api.v1.Request;
+import io.sunlog.api.v1.Response;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The connections to a sunlog cluster, shared by any number of sessions and threads. It sends each
+ * request to the nearest ready replica, and retries it until it has a result or times out.
+ */
+public final class SunlogClient implements AutoCloseable {
+  private static final long MEASUREMENT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private final EventLoopGroup group;
+  private final boolean ownsGroup;
+  private final EventLoop loop;
+  private final Transport transport;
+  private final Duration timeout;
+  private final Dispatcher dispatcher;
+  private final AtomicInteger nextRoutingKey =
+      new AtomicInteger(ThreadLocalRandom.current().nextInt(1 << 20));
+  private final AtomicBoolean closed = new AtomicBoolean();
+  private final Session defaultSession;
+
+  private SunlogClient(ClientOptions options) {
+    EventLoopGroup sharedGroup = options.getEventLoopGroup();
+    ownsGroup = sharedGroup == null;
+    group =
+        sharedGroup == null
+            ? new MultiThreadIoEventLoopGroup(
+                1, new DefaultThreadFactory("sunlog-client", true), NioIoHandler.newFactory())
+            : sharedGroup;
+    loop = group.next();
+    transport = options.getTransport();
+    timeout = options.getTimeout();
+    var factory = new ConnectionFactory(transport, options.getConnectionsPerReplica(), group, loop);
+    dispatcher = new Dispatcher(options, factory);
+    defaultSession = createSession();
+    loop.execute(dispatcher::startTicks);
+  }
+
+  /** Creates a client with the default options for the gRPC {@code endpoints}. */
+  public static SunlogClient connect(String... endpoints) {
+    return connect(new ClientOptions(List.of(endpoints)));
+  }
+
+  /** Creates a client, which connects in the background. Requests may be submitted at once. */
+  public static SunlogClient connect(ClientOptions options) {
+    return new SunlogClient(options);
+  }
+
+  /**
+   * Waits until a replica is ready and, for at most 2 s more, until all round trips are measured.
+   * Without it the first requests go to the replica that answers first.
+   *
+   * @return false if no replica is ready after {@code maxWait}
+   */
+  public boolean waitUntilReady(Duration maxWait) throws InterruptedException {
+    requireBlockingAllowed();
+    long deadlineNanos = System.nanoTime() + maxWait.toNanos();
+    while (!hasReadyReplica()) {
+      if (System.nanoTime() - deadlineNanos >= 0 || closed.get()) {
+        return false;
+      }
+      Thread.sleep(5);
+    }
+    long startNanos = System.nanoTime();
+    long remainingNanos = Math.min(deadlineNanos - startNanos, MEASUREMENT_TIMEOUT_NANOS);
+    while (!dispatcher.getRouter().isMeasured()
+        && System.nanoTime() - startNanos < remainingNanos) {
+      Thread.sleep(5);
+    }
+    return true;
+  }
+
+  private boolean hasReadyReplica() {
+    return getReachableReplicas().stream().anyMatch(view -> view.status().getReady());
+  }
+
+  /** Returns the blocking inventory operations of the default session. */
+  public Inventory getInventory() {
+    return defaultSession.getInventory();
+  }
+
+  /** Returns the asynchronous inventory operations of the default session. */
+  public AsyncInventory getAsyncInventory() {
+    return defaultSession.getAsyncInventory();
+  }
+
+  /** Returns the session that serves callers who need only one. */
+  public Session getDefaultSession() {
+    return defaultSession;
+  }
+
+  /** Creates a session, without a request. */
+  public Session createSession() {
+    return createSessionAt(null);
+  }
+
+  /** Continues a session from {@link Session#getState}. No other session may use its client id. */
+  public Session resumeSession(SessionState state) {
+    return createSessionAt(state);
+  }
+
+  private Session createSessionAt(@Nullable SessionState state) {
+    var sequencer = new Sequencer(dispatcher, nextRoutingKey.getAndIncrement(), state);
+    return new Session(this, dispatcher, sequencer);
+  }
+
+  /** Returns the status and operations calls. */
+  public Admin getAdmin() {
+    return new Admin(this);
+  }
+
+  /** Opens the change feed at log index {@code from}; 0 is the first index kept. */
+  public ChangeFeed openChangeFeed(long from) {
+    return openChangeFeed(ReadLogRequest.newBuilder().setFrom(from).build());
+  }
+
+  /** Opens the change feed with the first index, page size and event filter of {@code request}. */
+  public ChangeFeed openChangeFeed(ReadLogRequest request) {
+    return new ChangeFeed(this, request);
+  }
+
+  /** Returns the configured endpoints. */
+  public List<Endpoint> getEndpoints() {
+    return dispatcher.getGateways().stream().map(gateway -> gateway.endpoint).toList();
+  }
+
+  /** Returns the replicas that answer probes: the ready ones first, then by round trip. */
+  public List<ReplicaView> getReachableReplicas() {
+    return dispatcher.getRouter().getViews();
+  }
+
+  /** Returns the number of submitted requests that have no result yet. */
+  public int getInFlightCount() {
+    return dispatcher.getInFlightCount();
+  }
+
+  Duration getTimeout() {
+    return timeout;
+  }
+
+  boolean isClosed() {
+    return closed.get();
+  }
+
+  /** Makes one attempt at {@code endpoint}, whatever its health. */
+  <T> CompletableFuture<Result<T>> executeAt(
+      Endpoint endpoint, Request request, Function<Response, T> valueReader) {
+    int index = getEndpoints().indexOf(endpoint);
+    if (index < 0) {
+      throw new IllegalArgumentException("endpoint " + endpoint + " is not in " + getEndpoints());
+    }
+    CompletableFuture<Result<T>> future = new CompletableFuture<>();
+    Call call = new Call(request, Session.createCallback(future, valueReader));
+    call.pinnedGateway = dispatcher.getGateways().get(index);
+    dispatcher.submitCall(call);
+    return future;
+  }
+
+  PageSource openPageSource(Endpoint endpoint, ReadLogRequest request) {
+    return transport == Transport.HTTP
+        ? new PollingPageSource(this, endpoint, request)
+        : new StreamingPageSource(endpoint, group.next(), request);
+  }
+
+  /** Starts {@code operation} and waits for its result, which the client timeout bounds. */
+  <T> T waitForResult(Supplier<CompletableFuture<T>> operation) {
+    requireBlockingAllowed();
+    return operation.get().join();
+  }
+
+  void requireBlockingAllowed() {
+    if (loop.inEventLoop()) {
+      throw new IllegalStateException("a blocking call must not run on the client's event loop");
+    }
+  }
+
+  /** Closes the connections. Unanswered requests end as unknown, with reason client_closed. */
+  @Override
+  public void close() {
+    if (!closed.compareAndSet(false, true) || loop.isShutdown()) {
+      return;
+    }
+    var stopped = loop.submit(dispatcher::close);
+    if (!loop.inEventLoop()) {
+      stopped.awaitUninterruptibly();
+    }
+    if (ownsGroup) {
+      // The quiet period lets gRPC run the tasks that close its sockets.
+      var unused = group.shutdownGracefully(200, 5_000, TimeUnit.MILLISECONDS);
+    }
+  }
+}

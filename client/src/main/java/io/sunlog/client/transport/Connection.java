@@ -1,0 +1,31 @@
+package io.sunlog.client.transport;
+
+import io.sunlog.api.v1.Request;
+import io.sunlog.api.v1.Response;
+
+/**
+ * Carries requests to one replica, without retries or timeouts. One event loop makes every call and
+ * receives every event, and no event is delivered from inside a call.
+ */
+public interface Connection {
+  /** Queues {@code request}, whose request_id is unique on this connection. */
+  void sendRequest(Request request);
+
+  /** Starts the transmission of the queued requests. */
+  void flushRequests();
+
+  /** Closes the sockets. Events that were already queued may still be delivered. */
+  void close();
+
+  /** The events of one connection. */
+  interface Listener {
+    /** Returns whether the response to {@code requestId} is still awaited. */
+    boolean isPending(long requestId);
+
+    /** Delivers the response to {@code requestId}. */
+    void onResponse(long requestId, Response response);
+
+    /** Reports that the connection is unusable and its pending requests have unknown outcomes. */
+    void onFailure(String cause);
+  }
+}

@@ -1,0 +1,28 @@
+package io.sunlog.client.transport;
+
+import io.sunlog.api.v1.Outcome;
+import io.sunlog.api.v1.Response;
+
+/** Creates the responses that originate in the client. */
+public final class Responses {
+  private Responses() {}
+
+  /** Returns a response with outcome unknown. */
+  public static Response createUnknown(String reason, String message) {
+    return createResponse(Outcome.OUTCOME_UNKNOWN, reason, message);
+  }
+
+  /** Returns a response with outcome invalid. */
+  public static Response createInvalid(String reason, String message) {
+    return createResponse(Outcome.OUTCOME_INVALID, reason, message);
+  }
+
+  /** Returns the response to an attempt that the transport could not complete. */
+  public static Response createUnreachable(String message) {
+    return createUnknown("unreachable", message);
+  }
+
+  private static Response createResponse(Outcome outcome, String reason, String message) {
+    return Response.newBuilder().setOutcome(outcome).setReason(reason).setMessage(message).build();
+  }
+}

@@ -1,0 +1,95 @@
+package io.sunlog.client.transport;
+
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import io.netty.channel.EventLoop;
+import io.sunlog.api.v1.Request;
+import io.sunlog.api.v1.Request.OperationCase;
+import io.sunlog.api.v1.Response;
+import io.sunlog.api.v1.SunlogGrpc;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One HTTP/2 connection with a unary gRPC call for each request. */
+public final class UnaryConnection implements Connection {
+  private record Operation(FieldDescriptor field, MethodDescriptor<Object, Response> method) {}
+
+  private static final Map<OperationCase, Operation> OPERATIONS = indexOperations();
+
+  private final Listener listener;
+  private final ManagedChannel channel;
+
+  /** Connects to {@code host:port}, with I/O on {@code ioLoop} and events on {@code loop}. */
+  public UnaryConnection(
+      String host, int port, EventLoop ioLoop, EventLoop loop, Listener listener) {
+    this.listener = listener;
+    channel = Sockets.createGrpcChannel(host, port, ioLoop, loop);
+  }
+
+  @SuppressWarnings("unchecked") // The method takes the field's message type and returns Response.
+  private static Map<OperationCase, Operation> indexOperations() {
+    Map<OperationCase, Operation> operations = new EnumMap<>(OperationCase.class);
+    for (FieldDescriptor field : Request.getDescriptor().getOneofs().get(0).getFields()) {
+      for (MethodDescriptor<?, ?> method : SunlogGrpc.getServiceDescriptor().getMethods()) {
+        if (field.getMessageType().getName().equals(method.getBareMethodName() + "Request")) {
+          operations.put(
+              OperationCase.forNumber(field.getNumber()),
+              new Operation(field, (MethodDescriptor<Object, Response>) method));
+        }
+      }
+    }
+    return operations;
+  }
+
+  @Override
+  public void sendRequest(Request request) {
+    Operation operation = Objects.requireNonNull(OPERATIONS.get(request.getOperationCase()));
+    ClientCall<Object, Response> call = channel.newCall(operation.method(), CallOptions.DEFAULT);
+    call.start(new CallListener(request.getRequestId()), new Metadata());
+    call.request(1);
+    call.sendMessage(request.getField(operation.field()));
+    call.halfClose();
+  }
+
+  @Override
+  public void flushRequests() {
+    // gRPC coalesces the writes of concurrent calls.
+  }
+
+  @Override
+  public void close() {
+    channel.shutdownNow();
+  }
+
+  private final class CallListener extends ClientCall.Listener<Response> {
+    private final long requestId;
+    private @Nullable Response response;
+
+    CallListener(long requestId) {
+      this.requestId = requestId;
+    }
+
+    @Override
+    public void onMessage(Response message) {
+      response = message;
+    }
+
+    @Override
+    public void onClose(Status status, Metadata trailers) {
+      if (response != null) {
+        listener.onResponse(requestId, response);
+      } else if (status.getCode() == Status.Code.UNAVAILABLE) {
+        listener.onFailure(Sockets.describeStatus(status));
+      } else {
+        listener.onResponse(requestId, Responses.createUnreachable(Sockets.describeStatus(status)));
+      }
+    }
+  }
+}
