@@ -1,0 +1,65 @@
+package io.sunlog.controller;
+
+import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.tuning.Observation;
+import io.sunlog.core.tuning.Observation.ReplicaObservation;
+import io.sunlog.core.tuning.TuningPolicy;
+
+/**
+ * The plans that pins, health and a manual move permit.
+ *
+ * @param leaders the set of permitted leaders, never empty
+ */
+record Constraints(int leaders, int minQuorum, int maxQuorum) {
+  static Constraints deriveConstraints(
+      Membership membership, Observation observation, FailureTracker failures, boolean manual) {
+    int healthyCount = 0;
+    int eligible = 0;
+    for (int replica = 0; replica < membership.getReplicaCount(); replica++) {
+      ReplicaObservation report = observation.replicas().get(replica);
+      healthyCount += report.healthy() ? 1 : 0;
+      eligible |= report.healthy() && report.eligibleLeader() ? ReplicaSets.of(replica) : 0;
+    }
+    int leaders = findLeaders(observation, eligible, failures, manual);
+    TuningPolicy policy = observation.policy();
+    int min = membership.getMinReplicationQuorum();
+    int max = membership.getMaxReplicationQuorum();
+    if (policy.pinnedReplicationQuorum() != TuningPolicy.UNPINNED) {
+      int pinned = Math.clamp(policy.pinnedReplicationQuorum(), min, max);
+      return new Constraints(leaders, pinned, pinned);
+    }
+    if (!policy.controllerEnabled()) {
+      int present = observation.quorums().replicationQuorum();
+      return new Constraints(leaders, present, present);
+    }
+    // Commits must survive one more failure.
+    return new Constraints(leaders, min, Math.clamp(healthyCount - 1L, min, max));
+  }
+
+  boolean permitsLeader(int leader) {
+    return ReplicaSets.contains(leaders, leader);
+  }
+
+  boolean permitsQuorum(int quorum) {
+    return quorum >= minQuorum && quorum <= maxQuorum;
+  }
+
+  private static int findLeaders(
+      Observation observation, int eligible, FailureTracker failures, boolean manual) {
+    int present = ReplicaSets.of(observation.leader());
+    int pinned = observation.policy().pinnedLeaders();
+    if ((pinned & present) != 0) {
+      return present;
+    }
+    int available =
+        pinned & eligible & ~failures.getAvoidedReplicas(FailureTracker.PINNED_RECOVERY_SECONDS);
+    if (available != 0) {
+      return available;
+    }
+    if (manual || !observation.policy().controllerEnabled()) {
+      return present;
+    }
+    return present | (eligible & ~failures.getAvoidedReplicas(FailureTracker.RECOVERY_SECONDS));
+  }
+}

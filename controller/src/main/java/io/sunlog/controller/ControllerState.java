@@ -1,0 +1,85 @@
+package io.sunlog.controller;
+
+import io.sunlog.controller.Explanation.Decision;
+import io.sunlog.core.quorum.Membership;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one leader passes to the next. It holds durations, and no clock readings.
+ *
+ * @param manualSeconds the time for which {@code manualLeader} still keeps the leadership
+ */
+record ControllerState(
+    DemandEstimator.State demand,
+    List<FailureTracker.History> failures,
+    List<DecisionRule.Timers> timers,
+    @Nullable Transition transition,
+    int manualLeader,
+    double manualSeconds,
+    int quorumReaders,
+    List<Decision> decisions) {
+  private static final int VERSION = 1;
+  private static final int MAX_ENCODED_BYTES = 64 * 1024;
+
+  ControllerState {
+    Objects.requireNonNull(demand.gateways());
+    failures = List.copyOf(failures);
+    timers = List.copyOf(timers);
+    decisions = List.copyOf(decisions);
+  }
+
+  static ControllerState createInitial(int replicaCount, int regionCount) {
+    return new ControllerState(
+        DemandEstimator.createInitialState(replicaCount),
+        FailureTracker.createInitialState(replicaCount),
+        DecisionRule.createInitialState(regionCount),
+        null,
+        Membership.NO_REPLICA,
+        0,
+        0,
+        List.of());
+  }
+
+  /** Returns the initial state if {@code bytes} is malformed or belongs to another layout. */
+  static ControllerState decodeOrCreate(byte[] bytes, int replicaCount, int regionCount) {
+    ControllerState state;
+    try {
+      state = RecordCodec.decodeRecord(VERSION, ControllerState.class, bytes);
+    } catch (IllegalArgumentException malformed) {
+      return createInitial(replicaCount, regionCount);
+    }
+    boolean compatible =
+        state.demand.gateways().size() == replicaCount
+            && state.failures.size() == replicaCount
+            && state.timers.size() == regionCount
+            && state.decisions.size() <= DecisionHistory.MAX_DECISION_COUNT;
+    return compatible ? state : createInitial(replicaCount, regionCount);
+  }
+
+  /** Returns the part that stays valid after an election, when this state's age is unknown. */
+  ControllerState discardVolatileState() {
+    return new ControllerState(
+        DemandEstimator.createInitialState(failures.size()),
+        failures,
+        DecisionRule.createInitialState(timers.size()),
+        null,
+        Membership.NO_REPLICA,
+        0,
+        quorumReaders,
+        decisions);
+  }
+
+  /** Omits the oldest decisions if long names would exceed the size limit. */
+  byte[] encode() {
+    byte[] bytes = RecordCodec.encodeRecord(VERSION, this);
+    if (bytes.length <= MAX_ENCODED_BYTES || decisions.isEmpty()) {
+      return bytes;
+    }
+    List<Decision> newer = decisions.subList((decisions.size() + 1) / 2, decisions.size());
+    return new ControllerState(
+            demand, failures, timers, transition, manualLeader, manualSeconds, quorumReaders, newer)
+        .encode();
+  }
+}

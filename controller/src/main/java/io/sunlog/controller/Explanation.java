@@ -1,0 +1,164 @@
+package io.sunlog.controller;
+
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The reasons for the controller's present plan.
+ *
+ * @param closedLoop whether {@code demand} is corrected for clients that wait for each answer
+ * @param present the plan in force, or null before the leader's first observation
+ * @param best the cheapest permitted plan, or null before the leader's first observation
+ * @param waitingFor the condition that the next change depends on
+ * @param avoidedReplicas the replicas that failed too recently to receive the leadership
+ * @param decisions the latest decisions, oldest first
+ */
+public record Explanation(
+    boolean controllerEnabled,
+    Pins pins,
+    boolean closedLoop,
+    List<RegionDemand> demand,
+    @Nullable PlanEstimate present,
+    @Nullable PlanEstimate best,
+    String waitingFor,
+    List<String> avoidedReplicas,
+    List<Decision> decisions) {
+  private static final int VERSION = 1;
+
+  /** The operator's pins. An empty list or null pins nothing. */
+  public record Pins(
+      List<String> leaders, @Nullable Integer replicationQuorum, @Nullable String readStrategy) {}
+
+  /** The estimated offered load of one region. */
+  public record RegionDemand(String region, double readsPerSecond, double writesPerSecond) {}
+
+  /** The predicted mean latencies of one region. */
+  public record RegionLatency(String region, double readMs, double writeMs, String readStrategy) {}
+
+  /**
+   * A plan and its predictions.
+   *
+   * @param meanLatencyMs the mean over all operations, a write weighing 4 reads
+   * @param costMs the minimised value: that mean with a dominant region's extra weight
+   */
+  public record PlanEstimate(
+      String leader,
+      int replicationQuorum,
+      int readQuorum,
+      double meanLatencyMs,
+      double costMs,
+      List<RegionLatency> regions) {}
+
+  /**
+   * One change of leader or replication quorum.
+   *
+   * @param predictedGainMs the predicted decrease of the weighted mean latency
+   * @param latencyBeforeMs the weighted mean latency that the gateways measured before the change
+   * @param observedGainMs its measured decrease, or null if it has not been measured
+   */
+  public record Decision(
+      double ageSeconds,
+      String reason,
+      String previousLeader,
+      int previousReplicationQuorum,
+      String leader,
+      int replicationQuorum,
+      List<RegionDemand> demand,
+      double predictedGainMs,
+      @Nullable Double latencyBeforeMs,
+      @Nullable Double observedGainMs) {}
+
+  /**
+   * Decodes a result of {@link AdaptiveController#explainPlan}.
+   *
+   * @throws IllegalArgumentException if {@code bytes} is malformed or has another version
+   */
+  public static Explanation decode(byte[] bytes) {
+    return RecordCodec.decodeRecord(VERSION, Explanation.class, bytes);
+  }
+
+  byte[] encode() {
+    return RecordCodec.encodeRecord(VERSION, this);
+  }
+
+  /** Returns a multi-line report for a terminal. */
+  public String toText() {
+    var text = new StringBuilder();
+    text.append("Controller: ").append(controllerEnabled ? "running\n" : "paused\n");
+    text.append("Pins: leader ")
+        .append(pins.leaders().isEmpty() ? "auto" : String.join(" or ", pins.leaders()))
+        .append(", replication quorum ")
+        .append(pins.replicationQuorum() == null ? "auto" : pins.replicationQuorum().toString())
+        .append(", read strategy ")
+        .append(pins.readStrategy() == null ? "auto" : pins.readStrategy());
+    text.append("\nWaiting for: ").append(waitingFor).append('\n');
+    if (!avoidedReplicas.isEmpty()) {
+      text.append("Avoided after a failure: ").append(String.join(", ", avoidedReplicas));
+      text.append('\n');
+    }
+    text.append(closedLoop ? "\nDemand (closed-loop clients):\n" : "\nDemand:\n");
+    appendDemand(text, "  ", demand);
+    appendPlan(text, "Present", present);
+    appendPlan(text, "Best", best);
+    text.append(decisions.isEmpty() ? "\nDecisions: none\n" : "\nDecisions, newest first:\n");
+    decisions.reversed().forEach(decision -> appendDecision(text, decision));
+    return text.toString();
+  }
+
+  private static void appendDemand(StringBuilder text, String indent, List<RegionDemand> demand) {
+    for (RegionDemand region : demand) {
+      text.append(
+          String.format(
+              Locale.ROOT,
+              "%s%-14s %8.0f reads/s %8.0f writes/s\n",
+              indent,
+              region.region(),
+              region.readsPerSecond(),
+              region.writesPerSecond()));
+    }
+  }
+
+  private static void appendPlan(StringBuilder text, String title, @Nullable PlanEstimate plan) {
+    if (plan == null) {
+      return;
+    }
+    text.append(
+        String.format(
+            Locale.ROOT,
+            "\n%s plan: leader %s, w=%d, r=%d; predicted mean %.1f ms, cost %.1f ms\n",
+            title,
+            plan.leader(),
+            plan.replicationQuorum(),
+            plan.readQuorum(),
+            plan.meanLatencyMs(),
+            plan.costMs()));
+    for (RegionLatency region : plan.regions()) {
+      text.append(
+          String.format(
+              Locale.ROOT,
+              "  %-14s write %6.1f ms   read %6.1f ms (%s)\n",
+              region.region(),
+              region.writeMs(),
+              region.readMs(),
+              region.readStrategy()));
+    }
+  }
+
+  private static void appendDecision(StringBuilder text, Decision decision) {
+    Double observed = decision.observedGainMs();
+    text.append(
+        String.format(
+            Locale.ROOT,
+            "  %.0f s ago: %s w=%d -> %s w=%d (%s); predicted gain %.1f ms, observed %s\n",
+            decision.ageSeconds(),
+            decision.previousLeader(),
+            decision.previousReplicationQuorum(),
+            decision.leader(),
+            decision.replicationQuorum(),
+            decision.reason(),
+            decision.predictedGainMs(),
+            observed == null ? "not measured" : String.format(Locale.ROOT, "%.1f ms", observed)));
+    appendDemand(text, "      ", decision.demand());
+  }
+}

@@ -1,0 +1,79 @@
+package io.sunlog.controller;
+
+import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.tuning.Observation;
+import io.sunlog.core.tuning.Observation.ReplicaObservation;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/** Remembers recent failures. A replica that has never been healthy has not failed. */
+final class FailureTracker {
+  /** How long a replica must be healthy after one failure, before it may lead. */
+  static final double RECOVERY_SECONDS = 20;
+
+  static final double PINNED_RECOVERY_SECONDS = 5;
+
+  /** Each failure up to this count doubles the recovery time. */
+  private static final int MAX_FAILURE_COUNT = 4;
+
+  private static final double MIN_OUTAGE_SECONDS = 0.5;
+  private static final double FAILURE_RETENTION_SECONDS = 300;
+
+  /**
+   * One replica's record.
+   *
+   * @param running whether it has been healthy since its last counted failure
+   */
+  record History(
+      long bootId,
+      boolean running,
+      int failureCount,
+      double healthySeconds,
+      double outageSeconds) {}
+
+  private final List<History> histories;
+
+  FailureTracker(List<History> histories) {
+    this.histories = new ArrayList<>(histories);
+  }
+
+  static List<History> createInitialState(int replicaCount) {
+    return Collections.nCopies(replicaCount, new History(0, false, 0, 0, 0));
+  }
+
+  List<History> exportState() {
+    return List.copyOf(histories);
+  }
+
+  void recordHealth(Observation observation, double elapsedSeconds) {
+    for (int replica = 0; replica < histories.size(); replica++) {
+      History history = histories.get(replica);
+      ReplicaObservation report = observation.replicas().get(replica);
+      long bootId = report.bootId() == 0 ? history.bootId() : report.bootId();
+      double outage = report.healthy() ? 0 : history.outageSeconds() + elapsedSeconds;
+      boolean restarted = history.bootId() != 0 && bootId != history.bootId();
+      boolean failed = history.running() && (restarted || outage >= MIN_OUTAGE_SECONDS);
+      double healthy = report.healthy() && !failed ? history.healthySeconds() + elapsedSeconds : 0;
+      int failureCount =
+          healthy > FAILURE_RETENTION_SECONDS
+              ? 0
+              : Math.min(MAX_FAILURE_COUNT, history.failureCount() + (failed ? 1 : 0));
+      boolean running = report.healthy() || (history.running() && !failed);
+      histories.set(replica, new History(bootId, running, failureCount, healthy, outage));
+    }
+  }
+
+  /** Returns the set of replicas that have not been healthy for long enough since a failure. */
+  int getAvoidedReplicas(double recoverySeconds) {
+    int avoided = 0;
+    for (int replica = 0; replica < histories.size(); replica++) {
+      History history = histories.get(replica);
+      if (history.failureCount() > 0
+          && history.healthySeconds() < Math.scalb(recoverySeconds, history.failureCount() - 1)) {
+        avoided |= ReplicaSets.of(replica);
+      }
+    }
+    return avoided;
+  }
+}
