@@ -42,9 +42,10 @@ public interface StateMachine {
    * Returns whether the unapplied {@code command} could change the answer to {@code query}. Both
    * have the same scope, which is not {@link #GLOBAL_SCOPE}.
    *
-   * <p>Other unapplied commands may precede {@code command}, so a {@code false} may rest only on
-   * facts that no command can change. A wrong {@code false} causes a stale read; a needless {@code
-   * true} only delays one.
+   * <p>If this is {@code false} for each of a set of commands, then applying any of them, in any
+   * order, must leave the answer unchanged. A verdict may rest on the applied state, so once a
+   * conflicting command has been applied, the caller must test the remaining commands again. A
+   * wrong {@code false} causes a stale read; a needless {@code true} only delays one.
    */
   default boolean hasConflict(byte[] command, byte[] query) {
     return true;
