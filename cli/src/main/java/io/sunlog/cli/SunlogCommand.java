@@ -22,7 +22,7 @@ import picocli.CommandLine.ScopeType;
     description = "A replicated log that retunes its leader, quorums and read strategy live.",
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
-      CommandLine.HelpCommand.class,
+      // One line for each subcommand.
     })
 public final class SunlogCommand {
   private static final String DEBUG_VARIABLE = "SUNLOG_DEBUG";
