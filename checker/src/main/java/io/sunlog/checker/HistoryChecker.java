@@ -6,7 +6,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Iterator;
 import java.util.List;
 
 /** Checks that the clients' operations and the change feed form one linearizable history. */
@@ -20,7 +19,7 @@ public final class HistoryChecker {
    */
   public static CheckResult checkHistory(Path directory, CheckOptions options) throws IOException {
     try (HistoryReader reader = new HistoryReader(directory)) {
-      return checkSorted(reader.readOperations(), reader.readFeed(), options);
+      return RealTimeSweep.checkHistory(reader.readOperations(), reader.readFeed(), options);
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
@@ -36,12 +35,6 @@ public final class HistoryChecker {
       List<Operation> operations, List<LogEntry> feed, CheckOptions options) {
     List<Operation> sorted = new ArrayList<>(operations);
     sorted.sort(Comparator.comparingLong(Operation::invokeNanos));
-    return checkSorted(sorted.iterator(), feed.iterator(), options);
-  }
-
-  @SuppressWarnings("UnusedVariable")
-  private static CheckResult checkSorted(
-      Iterator<Operation> operations, Iterator<LogEntry> feed, CheckOptions options) {
-    throw new UnsupportedOperationException("the checks are not implemented yet");
+    return RealTimeSweep.checkHistory(sorted.iterator(), feed.iterator(), options);
   }
 }

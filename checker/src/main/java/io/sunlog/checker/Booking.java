@@ -1,0 +1,59 @@
+package io.sunlog.checker;
+
+import io.sunlog.api.v1.Hold;
+import io.sunlog.api.v1.Order;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A hold or an order in the model.
+ *
+ * @param index the log index of its creation
+ * @param seats in ascending order
+ * @param deadlineMillis 0 for an order
+ * @param paymentReference empty for a hold
+ */
+record Booking(
+    long index, String buyer, int[] seats, long deadlineMillis, String paymentReference) {
+  static final String HOLD_PREFIX = "h";
+  static final String ORDER_PREFIX = "o";
+
+  /** Returns the log index in {@code id}, or 0 if it is not {@code prefix} and a log index. */
+  static long parseId(String prefix, String id) {
+    if (!id.startsWith(prefix)) {
+      return 0;
+    }
+    try {
+      long index = Long.parseLong(id, prefix.length(), id.length(), 10);
+      return index > 0 && id.equals(prefix + index) ? index : 0;
+    } catch (NumberFormatException e) {
+      return 0;
+    }
+  }
+
+  List<Integer> listSeats() {
+    List<Integer> list = new ArrayList<>(seats.length);
+    for (int seat : seats) {
+      list.add(seat);
+    }
+    return list;
+  }
+
+  Hold toHold() {
+    return Hold.newBuilder()
+        .setHoldId(HOLD_PREFIX + index)
+        .setBuyer(buyer)
+        .addAllSeats(listSeats())
+        .setDeadlineLogTimeMs(deadlineMillis)
+        .build();
+  }
+
+  Order toOrder() {
+    return Order.newBuilder()
+        .setOrderId(ORDER_PREFIX + index)
+        .setBuyer(buyer)
+        .addAllSeats(listSeats())
+        .setPaymentReference(paymentReference)
+        .build();
+  }
+}

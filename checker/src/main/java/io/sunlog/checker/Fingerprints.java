@@ -1,0 +1,32 @@
+package io.sunlog.checker;
+
+import io.sunlog.api.v1.Request;
+import io.sunlog.api.v1.Response;
+import java.nio.charset.StandardCharsets;
+
+/** 64-bit FNV-1a hashes, which stand for the bodies and results of millions of writes. */
+final class Fingerprints {
+  private static final long OFFSET_BASIS = 0xcbf29ce484222325L;
+  private static final long PRIME = 0x100000001b3L;
+
+  private Fingerprints() {}
+
+  static long hashBody(Request normalizedWrite) {
+    return hashBytes(OFFSET_BASIS, normalizedWrite.toByteArray());
+  }
+
+  /** Hashes the reason and the result. */
+  static long hashResult(Response response) {
+    long hash = (OFFSET_BASIS ^ response.getResultCase().getNumber()) * PRIME;
+    hash = hashBytes(hash, response.getReason().getBytes(StandardCharsets.UTF_8));
+    return hashBytes(hash, Responses.getResult(response).toByteArray());
+  }
+
+  private static long hashBytes(long seed, byte[] bytes) {
+    long hash = seed;
+    for (byte value : bytes) {
+      hash = (hash ^ (value & 0xff)) * PRIME;
+    }
+    return hash;
+  }
+}

@@ -1,0 +1,235 @@
+package io.sunlog.checker;
+
+import static io.sunlog.checker.Descriptions.describeMessage;
+import static io.sunlog.checker.Descriptions.describeResult;
+import static io.sunlog.checker.Descriptions.escapeText;
+
+import io.sunlog.api.WriteIdentity;
+import io.sunlog.api.v1.ExpiryEntry;
+import io.sunlog.api.v1.LogEntry;
+import io.sunlog.api.v1.Request;
+import io.sunlog.api.v1.Response;
+import io.sunlog.api.v1.WriteEntry;
+import io.sunlog.checker.HoldLifetimes.Lifetime;
+import io.sunlog.checker.Violation.Kind;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Applies the change feed to the model one entry at a time, and compares the recorded results. */
+final class LogReplay {
+  private final Iterator<LogEntry> feed;
+  private final ViolationLog violations;
+  private final WriteMatcher writes;
+  private final List<Integer> changedSeats = new ArrayList<>();
+  private final InventoryModel model = new InventoryModel(changedSeats::add);
+  private final PendingReads pendingReads = new PendingReads(model);
+  private final HoldLifetimes holdLifetimes = new HoldLifetimes();
+  private final boolean isPartial;
+
+  /** In a partial feed, the events that the history created; no other event is replayed. */
+  private final Set<String> ownEventIds = new HashSet<>();
+
+  private @Nullable LogEntry nextEntry;
+  private long appliedIndex;
+  private long entryCount;
+
+  LogReplay(Iterator<LogEntry> feed, WriteMatcher writes, ViolationLog violations) {
+    this.feed = feed;
+    this.writes = writes;
+    this.violations = violations;
+    nextEntry = feed.hasNext() ? feed.next() : null;
+    appliedIndex = nextEntry == null ? 0 : Math.max(0, nextEntry.getIndex() - 1);
+    isPartial = appliedIndex > 0;
+  }
+
+  PendingReads getPendingReads() {
+    return pendingReads;
+  }
+
+  /** Returns whether the feed starts above index 1, so that the earlier state is not known. */
+  boolean isPartial() {
+    return isPartial;
+  }
+
+  long getAppliedIndex() {
+    return appliedIndex;
+  }
+
+  long getEntryCount() {
+    return entryCount;
+  }
+
+  boolean hasNextEntry() {
+    return nextEntry != null;
+  }
+
+  /** Returns whether the next entry executes a write that no client has invoked so far. */
+  boolean isNextEntryUninvoked() {
+    return nextEntry != null
+        && nextEntry.hasWrite()
+        && !writes.isKnownWrite(nextEntry.getWrite())
+        && isReplayed(Requests.getEventId(nextEntry.getWrite().getRequest()));
+  }
+
+  /** Applies the next entry, and passes the lifetime of each hold that it expires. */
+  void applyNextEntry(Consumer<Lifetime> expiryListener) {
+    LogEntry entry = Objects.requireNonNull(nextEntry, "the feed has ended");
+    nextEntry = feed.hasNext() ? feed.next() : null;
+    entryCount++;
+    long previousIndex = appliedIndex;
+    if (entry.getIndex() != previousIndex + 1) {
+      violations.report(
+          Kind.FEED_GAP,
+          () ->
+              "the feed continues after index "
+                  + previousIndex
+                  + " with index "
+                  + entry.getIndex());
+      if (entry.getIndex() <= previousIndex) {
+        return;
+      }
+    }
+    appliedIndex = entry.getIndex();
+    changedSeats.clear();
+    if (entry.hasWrite()) {
+      applyWrite(entry);
+    } else if (entry.hasExpiry() && isReplayed(entry.getExpiry().getEventId())) {
+      applyExpiry(entry, expiryListener);
+    }
+  }
+
+  private boolean isReplayed(String eventId) {
+    return !isPartial || ownEventIds.contains(eventId);
+  }
+
+  private void applyWrite(LogEntry entry) {
+    WriteEntry write = entry.getWrite();
+    if (!WriteIdentity.isWrite(write.getRequest())) {
+      reportWrongResult(entry, "that request is not a write");
+      return;
+    }
+    Request body = Requests.normalizeWrite(write.getRequest());
+    String eventId = Requests.getEventId(body);
+    Operation sender = writes.addExecution(entry.getIndex(), write, body, isReplayed(eventId));
+    if (isPartial && sender != null && body.hasCreateEvent() && Responses.isOk(write.getResult())) {
+      ownEventIds.add(eventId);
+    }
+    if (!isReplayed(eventId)) {
+      return;
+    }
+    checkSoldSeats(entry, eventId);
+    Response expected;
+    try {
+      expected = model.applyNormalizedWrite(entry.getIndex(), entry.getLogTimeMs(), body);
+    } catch (IllegalArgumentException e) {
+      reportWrongResult(entry, "that request is invalid: " + e.getMessage());
+      return;
+    }
+    if (!Responses.hasSameResult(expected, write.getResult())) {
+      reportWrongResult(entry, "the model returns " + describeResult(expected));
+    }
+    if (Responses.isOk(expected)) {
+      holdLifetimes.handleWrite(body, expected, sender);
+      switch (body.getOperationCase()) {
+        case CREATE_EVENT, DELETE_EVENT, OPEN_EVENT, CLOSE_EVENT ->
+            pendingReads.handleLifecycleChange(eventId);
+        default -> pendingReads.handleChange(eventId, changedSeats);
+      }
+    }
+  }
+
+  private void checkSoldSeats(LogEntry entry, String eventId) {
+    Response result = entry.getWrite().getResult();
+    EventModel event = result.hasOrderResult() ? model.findEvent(eventId) : null;
+    if (event == null) {
+      return;
+    }
+    for (int seat : result.getOrderResult().getSeatsList()) {
+      if (event.seatMap.hasSeat(seat) && event.seatMap.getState(seat) == SeatMap.SOLD) {
+        long saleIndex = event.seatMap.getBookingIndex(seat);
+        violations.report(
+            Kind.DOUBLE_SALE,
+            () ->
+                "index "
+                    + entry.getIndex()
+                    + " sells seat "
+                    + seat
+                    + " of event "
+                    + escapeText(eventId)
+                    + ", which was sold at index "
+                    + saleIndex
+                    + " and not refunded");
+        return;
+      }
+    }
+  }
+
+  private void reportWrongResult(LogEntry entry, String finding) {
+    violations.report(
+        Kind.WRONG_RESULT,
+        () ->
+            "index "
+                + entry.getIndex()
+                + " records "
+                + describeResult(entry.getWrite().getResult())
+                + " for "
+                + describeMessage(entry.getWrite().getRequest())
+                + ", but "
+                + finding);
+  }
+
+  private void applyExpiry(LogEntry entry, Consumer<Lifetime> expiryListener) {
+    ExpiryEntry expiry = entry.getExpiry();
+    List<String> expiredIds =
+        model.applyExpiry(entry.getLogTimeMs(), expiry.getEventId(), expiry.getHoldIdsList());
+    if (!expiredIds.equals(expiry.getExpiredHoldIdsList())) {
+      reportWrongExpiry(entry, expiredIds);
+    }
+    for (String holdId : expiredIds) {
+      Lifetime lifetime = holdLifetimes.removeLifetime(holdId);
+      if (lifetime != null) {
+        expiryListener.accept(lifetime);
+      }
+    }
+    pendingReads.handleChange(expiry.getEventId(), changedSeats);
+  }
+
+  private void reportWrongExpiry(LogEntry entry, List<String> expectedIds) {
+    ExpiryEntry expiry = entry.getExpiry();
+    EventModel event = model.findEvent(expiry.getEventId());
+    for (String holdId : expiry.getExpiredHoldIdsList()) {
+      Booking hold =
+          event == null ? null : event.holds.get(Booking.parseId(Booking.HOLD_PREFIX, holdId));
+      if (hold != null && hold.deadlineMillis() > entry.getLogTimeMs()) {
+        violations.report(
+            Kind.EARLY_EXPIRY,
+            () ->
+                "index "
+                    + entry.getIndex()
+                    + " expires hold "
+                    + holdId
+                    + " at log time "
+                    + entry.getLogTimeMs()
+                    + " ms, before its deadline of "
+                    + hold.deadlineMillis()
+                    + " ms");
+        return;
+      }
+    }
+    violations.report(
+        Kind.WRONG_RESULT,
+        () ->
+            "index "
+                + entry.getIndex()
+                + " records the expiry {"
+                + describeMessage(expiry)
+                + "}, but the model expires "
+                + escapeText(expectedIds.toString()));
+  }
+}

@@ -1,0 +1,179 @@
+package io.sunlog.checker;
+
+import static io.sunlog.checker.Booking.HOLD_PREFIX;
+import static io.sunlog.checker.Booking.ORDER_PREFIX;
+import static io.sunlog.checker.Responses.createOk;
+import static io.sunlog.checker.Responses.createRejection;
+
+import io.sunlog.api.v1.EventListing;
+import io.sunlog.api.v1.EventPage;
+import io.sunlog.api.v1.EventSummary;
+import io.sunlog.api.v1.GetSeatRangeRequest;
+import io.sunlog.api.v1.HoldPage;
+import io.sunlog.api.v1.ListEventsRequest;
+import io.sunlog.api.v1.ListHoldsRequest;
+import io.sunlog.api.v1.ListOrdersRequest;
+import io.sunlog.api.v1.OrderPage;
+import io.sunlog.api.v1.Request;
+import io.sunlog.api.v1.Response;
+import io.sunlog.api.v1.Seat;
+import io.sunlog.api.v1.SeatRange;
+import io.sunlog.api.v1.SeatState;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+
+/** The model's answers to reads. */
+final class ModelReads {
+  private static final int DEFAULT_PAGE_LIMIT = 100;
+  private static final int MAX_SEATS_PER_RESULT = 100_000;
+
+  private ModelReads() {}
+
+  private record Page(List<Booking> items, String nextPageToken) {}
+
+  static Response readEvent(EventModel event, Request read) {
+    return switch (read.getOperationCase()) {
+      case GET_SEAT -> getSeat(event.seatMap, read.getGetSeat().getSeat());
+      case GET_SEAT_RANGE -> getSeatRange(event.seatMap, read.getGetSeatRange());
+      case GET_EVENT -> summarizeEvent(event);
+      case GET_HOLD -> {
+        Booking hold = event.holds.get(Booking.parseId(HOLD_PREFIX, read.getGetHold().getHoldId()));
+        yield hold == null
+            ? createRejection("hold_not_found")
+            : createOk().setHold(hold.toHold()).build();
+      }
+      case GET_ORDER -> {
+        Booking order =
+            event.orders.get(Booking.parseId(ORDER_PREFIX, read.getGetOrder().getOrderId()));
+        yield order == null
+            ? createRejection("order_not_found")
+            : createOk().setOrder(order.toOrder()).build();
+      }
+      case LIST_HOLDS -> listHolds(event, read.getListHolds());
+      case LIST_ORDERS -> listOrders(event, read.getListOrders());
+      default ->
+          throw new IllegalArgumentException(read.getOperationCase() + " is not an event read");
+    };
+  }
+
+  static Response listEvents(Collection<EventModel> events, ListEventsRequest request) {
+    List<EventModel> remaining =
+        events.stream()
+            .filter(event -> event.id.compareTo(request.getPageToken()) > 0)
+            .sorted(Comparator.comparing(event -> event.id))
+            .toList();
+    int limit = resolveLimit(request.getLimit());
+    EventPage.Builder page = EventPage.newBuilder();
+    for (EventModel event : remaining.subList(0, Math.min(limit, remaining.size()))) {
+      page.addEvents(
+          EventListing.newBuilder()
+              .setEventId(event.id)
+              .setOnSale(event.onSale)
+              .setSeats(event.seatMap.getSeatCount()));
+    }
+    if (remaining.size() > limit) {
+      page.setNextPageToken(remaining.get(limit - 1).id);
+    }
+    return createOk().setEventPage(page).build();
+  }
+
+  private static Response getSeat(SeatMap seatMap, int seat) {
+    if (!seatMap.hasSeat(seat)) {
+      return createRejection("seat_not_found");
+    }
+    Seat.Builder result = Seat.newBuilder();
+    long index = seatMap.getBookingIndex(seat);
+    switch (seatMap.getState(seat)) {
+      case SeatMap.HELD ->
+          result.setState(SeatState.SEAT_STATE_HELD).setHoldId(HOLD_PREFIX + index);
+      case SeatMap.SOLD ->
+          result.setState(SeatState.SEAT_STATE_SOLD).setOrderId(ORDER_PREFIX + index);
+      default -> result.setState(SeatState.SEAT_STATE_FREE);
+    }
+    return createOk().setSeat(result).build();
+  }
+
+  private static Response getSeatRange(SeatMap seatMap, GetSeatRangeRequest request) {
+    if (!seatMap.hasSeat(request.getFrom())) {
+      return createRejection("seat_not_found");
+    }
+    int count = request.getCount() > 0 ? request.getCount() : MAX_SEATS_PER_RESULT;
+    return createOk()
+        .setSeatRange(
+            SeatRange.newBuilder()
+                .setFrom(request.getFrom())
+                .setStates(seatMap.formatStates(request.getFrom(), count)))
+        .build();
+  }
+
+  private static Response summarizeEvent(EventModel event) {
+    SeatMap seatMap = event.seatMap;
+    return createOk()
+        .setEvent(
+            EventSummary.newBuilder()
+                .setEventId(event.id)
+                .setOnSale(event.onSale)
+                .setMaxSeatsPerBuyer(event.maxSeatsPerBuyer)
+                .setSeats(seatMap.getSeatCount())
+                .setFree(seatMap.getSeatCount() - seatMap.getHeldCount() - seatMap.getSoldCount())
+                .setHeld(seatMap.getHeldCount())
+                .setSold(seatMap.getSoldCount())
+                .addAllSections(seatMap.summarizeSections()))
+        .build();
+  }
+
+  private static Response listHolds(EventModel event, ListHoldsRequest list) {
+    Page page =
+        selectPage(
+            event.holds.values(),
+            HOLD_PREFIX,
+            list.getBuyer(),
+            list.getLimit(),
+            list.getPageToken());
+    return createOk()
+        .setHoldPage(
+            HoldPage.newBuilder()
+                .addAllHolds(page.items().stream().map(Booking::toHold).toList())
+                .setNextPageToken(page.nextPageToken()))
+        .build();
+  }
+
+  private static Response listOrders(EventModel event, ListOrdersRequest list) {
+    Page page =
+        selectPage(
+            event.orders.values(),
+            ORDER_PREFIX,
+            list.getBuyer(),
+            list.getLimit(),
+            list.getPageToken());
+    return createOk()
+        .setOrderPage(
+            OrderPage.newBuilder()
+                .addAllOrders(page.items().stream().map(Booking::toOrder).toList())
+                .setNextPageToken(page.nextPageToken()))
+        .build();
+  }
+
+  private static Page selectPage(
+      Collection<Booking> bookings, String idPrefix, String buyer, int limit, String pageToken) {
+    long afterIndex = Booking.parseId(idPrefix, pageToken);
+    List<Booking> items = new ArrayList<>();
+    int seatCount = 0;
+    for (Booking booking : bookings) {
+      if (booking.index() > afterIndex && booking.buyer().equals(buyer)) {
+        if (items.size() == resolveLimit(limit) || seatCount >= MAX_SEATS_PER_RESULT) {
+          return new Page(items, idPrefix + items.getLast().index());
+        }
+        items.add(booking);
+        seatCount += booking.seats().length;
+      }
+    }
+    return new Page(items, "");
+  }
+
+  private static int resolveLimit(int limit) {
+    return limit > 0 ? limit : DEFAULT_PAGE_LIMIT;
+  }
+}

@@ -1,0 +1,274 @@
+package io.sunlog.checker;
+
+import static io.sunlog.checker.Descriptions.describeOperation;
+import static io.sunlog.checker.Descriptions.describeResult;
+
+import io.sunlog.api.WriteIdentity;
+import io.sunlog.api.v1.LogEntry;
+import io.sunlog.api.v1.Request;
+import io.sunlog.api.v1.Response;
+import io.sunlog.checker.HoldLifetimes.Lifetime;
+import io.sunlog.checker.PendingReads.PendingRead;
+import io.sunlog.checker.Violation.Kind;
+import io.sunlog.checker.WriteMatcher.InvokedWrite;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Visits invocations and completions in time order, and replays the log only as far as completed
+ * operations require.
+ *
+ * <p>The replay therefore always stands at the lowest index that a newly invoked operation may
+ * take. A read takes the first state from there on that gives its answer. Placing a read earlier
+ * never constrains another operation more, so this greedy placement fails only if every placement
+ * does.
+ *
+ * <p>A failed search leaves the replay ahead of {@link #bound}. Reads invoked during that time
+ * cannot be compared with the earlier states, and are counted as ignored; the history has a
+ * violation by then.
+ */
+final class RealTimeSweep {
+  private final long clockOffsetNanos;
+  private final ViolationLog violations;
+  private final WriteMatcher writes;
+  private final LogReplay replay;
+  private final Queue<Completion> completions =
+      new PriorityQueue<>(Comparator.comparingLong(Completion::completeNanos));
+
+  /** The events for which a {@code CreateEvent} that may succeed has been invoked. */
+  private final Set<String> createdEventIds = new HashSet<>();
+
+  /** The holds that expired during the current completion's replay. */
+  private final List<Lifetime> expiredLifetimes = new ArrayList<>();
+
+  private final Consumer<Lifetime> expiryListener = expiredLifetimes::add;
+
+  /** The highest index that a completed operation requires. */
+  private LowerBound bound;
+
+  /** The highest index of a completed write. */
+  private LowerBound writeBound;
+
+  private long readCount;
+  private long writeCount;
+  private long unknownCount;
+  private long ignoredReadCount;
+
+  private sealed interface Completion {
+    long completeNanos();
+  }
+
+  private record WriteCompletion(long completeNanos, InvokedWrite write) implements Completion {}
+
+  /** The bounds are those at the read's invocation. */
+  private record ReadCompletion(
+      long completeNanos, PendingRead read, LowerBound bound, LowerBound writeBound)
+      implements Completion {}
+
+  private RealTimeSweep(Iterator<LogEntry> feed, CheckOptions options) {
+    clockOffsetNanos = options.clockOffset().toNanos();
+    violations = new ViolationLog(options.maxReportedViolations());
+    writes = new WriteMatcher(violations);
+    replay = new LogReplay(feed, writes, violations);
+    bound = new LowerBound(replay.getAppliedIndex(), null);
+    writeBound = bound;
+  }
+
+  /** Checks {@code operations}, which are in invocation order, against {@code feed}. */
+  static CheckResult checkHistory(
+      Iterator<Operation> operations, Iterator<LogEntry> feed, CheckOptions options) {
+    RealTimeSweep sweep = new RealTimeSweep(feed, options);
+    operations.forEachRemaining(sweep::invokeOperation);
+    return sweep.finishCheck();
+  }
+
+  private void invokeOperation(Operation operation) {
+    long certainlyPastNanos = operation.invokeNanos() - clockOffsetNanos;
+    while (!completions.isEmpty() && completions.element().completeNanos() < certainlyPastNanos) {
+      completeOperation(completions.remove());
+    }
+    Response response = operation.response();
+    if (response == null || !(Responses.isDecided(response) || Responses.isInvalid(response))) {
+      unknownCount++;
+    }
+    if (WriteIdentity.isWrite(operation.request())) {
+      invokeWrite(operation);
+    } else {
+      invokeRead(operation);
+    }
+  }
+
+  private void invokeWrite(Operation operation) {
+    writeCount++;
+    InvokedWrite write = writes.addInvocation(operation, bound);
+    boolean isDecided = Responses.isDecided(write.response);
+    if (isDecided) {
+      completions.add(new WriteCompletion(operation.completeNanos(), write));
+    }
+    boolean maySucceed =
+        isDecided ? Responses.isOk(write.response) : !Responses.isInvalid(write.response);
+    if (maySucceed && operation.request().hasCreateEvent()) {
+      createdEventIds.add(operation.request().getCreateEvent().getEventId());
+    }
+  }
+
+  private void invokeRead(Operation operation) {
+    readCount++;
+    Response response = operation.response();
+    if (response == null || !(Responses.isDecided(response) || Responses.isInvalid(response))) {
+      return;
+    }
+    if (Responses.isInvalid(response)
+        || !Requests.isInventoryRead(operation.request())
+        || (replay.isPartial() && operation.request().hasListEvents())
+        || replay.getAppliedIndex() > bound.index()) {
+      ignoredReadCount++;
+      return;
+    }
+    PendingRead read = replay.getPendingReads().addRead(operation, response);
+    if (read != null) {
+      completions.add(new ReadCompletion(operation.completeNanos(), read, bound, writeBound));
+    }
+  }
+
+  private void completeOperation(Completion completion) {
+    switch (completion) {
+      case WriteCompletion write -> completeWrite(write.write());
+      case ReadCompletion read -> completeRead(read);
+    }
+    expiredLifetimes.clear();
+  }
+
+  private void completeWrite(InvokedWrite write) {
+    long index = write.response.getIndex();
+    while (write.executionIndex == 0 && replay.getAppliedIndex() < index && replay.hasNextEntry()) {
+      replay.applyNextEntry(expiryListener);
+    }
+    if (write.executionIndex == 0) {
+      long lastIndex = replay.getAppliedIndex();
+      writes.reportLostWrite(
+          write,
+          () ->
+              lastIndex < index
+                  ? "the feed ends at index " + lastIndex
+                  : "it is not at that index");
+    } else if (write.executionIndex == index && index > writeBound.index()) {
+      writeBound = new LowerBound(index, write.operation);
+      raiseBound(writeBound);
+    }
+  }
+
+  private void completeRead(ReadCompletion completion) {
+    PendingRead read = completion.read();
+    if (!read.waiting) {
+      return;
+    }
+    Request request = read.operation.request();
+    if (replay.isPartial() && !createdEventIds.contains(Requests.getEventId(request))) {
+      read.waiting = false;
+      ignoredReadCount++;
+      return;
+    }
+    while (read.waiting && replay.hasNextEntry() && !replay.isNextEntryUninvoked()) {
+      replay.applyNextEntry(expiryListener);
+    }
+    if (read.waiting) {
+      read.waiting = false;
+      reportRead(completion);
+    } else {
+      raiseBound(new LowerBound(replay.getAppliedIndex(), read.operation));
+    }
+  }
+
+  /** Records that the log reached {@code candidate} before its cause completed. */
+  private void raiseBound(LowerBound candidate) {
+    Operation cause = candidate.cause();
+    if (cause == null || candidate.index() <= bound.index()) {
+      return;
+    }
+    bound = candidate;
+    for (Lifetime lifetime : expiredLifetimes) {
+      long earlyNanos = lifetime.endNanos() - cause.completeNanos() - clockOffsetNanos;
+      if (earlyNanos > 0) {
+        violations.report(
+            Kind.EARLY_EXPIRY,
+            () ->
+                "hold "
+                    + lifetime.holdId()
+                    + " expired at least "
+                    + earlyNanos
+                    + " ns before the end of its ttl of "
+                    + lifetime.ttlSeconds()
+                    + " s: "
+                    + describeOperation(cause)
+                    + " follows the expiry in the log");
+      }
+    }
+  }
+
+  /** Reports a read with no valid position. Its {@code index} only selects the explanation. */
+  private void reportRead(ReadCompletion completion) {
+    PendingRead read = completion.read();
+    long readIndex = read.response.getIndex();
+    long firstIndex = completion.bound().index();
+    long lastIndex = replay.getAppliedIndex();
+    Kind kind;
+    String explanation;
+    if (readIndex < completion.writeBound().index()) {
+      kind = Kind.STALE_READ;
+      explanation = "; " + completion.writeBound().describeCause();
+    } else if (readIndex < firstIndex) {
+      kind = Kind.READ_INVERSION;
+      explanation = "; " + completion.bound().describeCause();
+    } else if (readIndex > lastIndex) {
+      kind = Kind.FUTURE_READ;
+      explanation =
+          replay.hasNextEntry()
+              ? "; the write at index " + (lastIndex + 1) + " had not been invoked"
+              : "; the feed ends at index " + lastIndex;
+    } else {
+      kind = Kind.WRONG_READ;
+      explanation = "";
+    }
+    violations.report(
+        kind,
+        () ->
+            describeOperation(read.operation)
+                + " returned "
+                + describeResult(read.response)
+                + " with index "
+                + readIndex
+                + ", which matches no state from index "
+                + firstIndex
+                + " "
+                + describeResult(read.initialAnswer)
+                + " to index "
+                + lastIndex
+                + explanation);
+  }
+
+  private CheckResult finishCheck() {
+    while (!completions.isEmpty()) {
+      completeOperation(completions.remove());
+    }
+    while (replay.hasNextEntry()) {
+      replay.applyNextEntry(_ -> {});
+    }
+    writes.reportPhantomWrites();
+    return new CheckResult(
+        readCount,
+        writeCount,
+        unknownCount,
+        ignoredReadCount,
+        replay.getEntryCount(),
+        violations.counts,
+        violations.firstViolations);
+  }
+}

@@ -1,0 +1,125 @@
+package io.sunlog.checker;
+
+import io.sunlog.api.WriteIdentity;
+import io.sunlog.api.v1.CreateHoldRequest;
+import io.sunlog.api.v1.CreateOrderRequest;
+import io.sunlog.api.v1.Request;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Classification and normalization of requests. */
+final class Requests {
+  private static final int DEFAULT_TTL_SECONDS = 600;
+  private static final WriteIdentity NO_IDENTITY = new WriteIdentity("", 0, 0);
+
+  private Requests() {}
+
+  static boolean isInventoryRead(Request request) {
+    return switch (request.getOperationCase()) {
+      case GET_SEAT,
+          GET_SEAT_RANGE,
+          GET_EVENT,
+          LIST_EVENTS,
+          GET_HOLD,
+          GET_ORDER,
+          LIST_HOLDS,
+          LIST_ORDERS ->
+          true;
+      default -> false;
+    };
+  }
+
+  /** Returns the event that {@code request} names, or an empty string. */
+  static String getEventId(Request request) {
+    return switch (request.getOperationCase()) {
+      case CREATE_EVENT -> request.getCreateEvent().getEventId();
+      case OPEN_EVENT -> request.getOpenEvent().getEventId();
+      case CLOSE_EVENT -> request.getCloseEvent().getEventId();
+      case DELETE_EVENT -> request.getDeleteEvent().getEventId();
+      case CREATE_HOLD -> request.getCreateHold().getEventId();
+      case PURCHASE_HOLD -> request.getPurchaseHold().getEventId();
+      case RELEASE_HOLD -> request.getReleaseHold().getEventId();
+      case EXTEND_HOLD -> request.getExtendHold().getEventId();
+      case CREATE_ORDER -> request.getCreateOrder().getEventId();
+      case REFUND_ORDER -> request.getRefundOrder().getEventId();
+      case GET_SEAT -> request.getGetSeat().getEventId();
+      case GET_SEAT_RANGE -> request.getGetSeatRange().getEventId();
+      case GET_EVENT -> request.getGetEvent().getEventId();
+      case GET_HOLD -> request.getGetHold().getEventId();
+      case GET_ORDER -> request.getGetOrder().getEventId();
+      case LIST_HOLDS -> request.getListHolds().getEventId();
+      case LIST_ORDERS -> request.getListOrders().getEventId();
+      default -> "";
+    };
+  }
+
+  /** Returns the ttl of a {@code CreateHold} or {@code ExtendHold}. */
+  static int getTtlSeconds(Request request) {
+    if (request.getCreateHold().hasTtlS()) {
+      return request.getCreateHold().getTtlS();
+    }
+    return request.getExtendHold().hasTtlS()
+        ? request.getExtendHold().getTtlS()
+        : DEFAULT_TTL_SECONDS;
+  }
+
+  /**
+   * Returns the body of {@code write} in a form that is equal for writes with the same meaning: no
+   * session fields, explicit defaults, sorted seats, and {@code h0} or {@code o0} for a bad id.
+   */
+  static Request normalizeWrite(Request write) {
+    Request.Builder builder = NO_IDENTITY.applyTo(write).toBuilder().clearRequestId();
+    switch (write.getOperationCase()) {
+      case CREATE_EVENT ->
+          builder
+              .getCreateEventBuilder()
+              .setOnSale(!write.getCreateEvent().hasOnSale() || write.getCreateEvent().getOnSale());
+      case CREATE_HOLD -> {
+        CreateHoldRequest hold = write.getCreateHold();
+        builder
+            .getCreateHoldBuilder()
+            .clearSeats()
+            .addAllSeats(sortSeats(hold.getSeatsList()))
+            .setAdjacent(hold.getSeatsCount() > 0 || !hold.hasAdjacent() || hold.getAdjacent())
+            .setTtlS(getTtlSeconds(write));
+      }
+      case CREATE_ORDER -> {
+        CreateOrderRequest order = write.getCreateOrder();
+        builder
+            .getCreateOrderBuilder()
+            .clearSeats()
+            .addAllSeats(sortSeats(order.getSeatsList()))
+            .setAdjacent(order.getSeatsCount() > 0 || !order.hasAdjacent() || order.getAdjacent());
+      }
+      case PURCHASE_HOLD ->
+          builder
+              .getPurchaseHoldBuilder()
+              .setHoldId(normalizeId(Booking.HOLD_PREFIX, write.getPurchaseHold().getHoldId()));
+      case RELEASE_HOLD ->
+          builder
+              .getReleaseHoldBuilder()
+              .setHoldId(normalizeId(Booking.HOLD_PREFIX, write.getReleaseHold().getHoldId()));
+      case EXTEND_HOLD ->
+          builder
+              .getExtendHoldBuilder()
+              .setHoldId(normalizeId(Booking.HOLD_PREFIX, write.getExtendHold().getHoldId()))
+              .setTtlS(getTtlSeconds(write));
+      case REFUND_ORDER ->
+          builder
+              .getRefundOrderBuilder()
+              .setOrderId(normalizeId(Booking.ORDER_PREFIX, write.getRefundOrder().getOrderId()));
+      default -> {}
+    }
+    return builder.build();
+  }
+
+  private static List<Integer> sortSeats(List<Integer> seats) {
+    List<Integer> sorted = new ArrayList<>(seats);
+    sorted.sort(null);
+    return sorted;
+  }
+
+  private static String normalizeId(String prefix, String id) {
+    return Booking.parseId(prefix, id) == 0 ? prefix + 0 : id;
+  }
+}

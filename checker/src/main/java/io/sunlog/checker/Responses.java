@@ -1,0 +1,56 @@
+package io.sunlog.checker;
+
+import com.google.protobuf.Message;
+import io.sunlog.api.v1.Outcome;
+import io.sunlog.api.v1.Response;
+
+/** Construction and comparison of responses. */
+final class Responses {
+  private Responses() {}
+
+  static Response.Builder createOk() {
+    return Response.newBuilder().setOutcome(Outcome.OUTCOME_OK);
+  }
+
+  static Response createRejection(String reason) {
+    return Response.newBuilder().setOutcome(Outcome.OUTCOME_REJECTED).setReason(reason).build();
+  }
+
+  static boolean isOk(Response response) {
+    return response.getOutcome() == Outcome.OUTCOME_OK;
+  }
+
+  /** Returns whether {@code response} was decided in the history: ok or rejected. */
+  static boolean isDecided(Response response) {
+    return isOk(response) || response.getOutcome() == Outcome.OUTCOME_REJECTED;
+  }
+
+  static boolean isInvalid(Response response) {
+    return response.getOutcome() == Outcome.OUTCOME_INVALID;
+  }
+
+  /** Compares the outcome, the reason and the result, and no other field. */
+  static boolean hasSameResult(Response first, Response second) {
+    return first.getOutcomeValue() == second.getOutcomeValue()
+        && first.getResultCase() == second.getResultCase()
+        && first.getReason().equals(second.getReason())
+        && getResult(first).equals(getResult(second));
+  }
+
+  /** Returns the message in the {@code result} oneof, or an empty message. */
+  static Message getResult(Response response) {
+    return switch (response.getResultCase()) {
+      case SEAT -> response.getSeat();
+      case SEAT_RANGE -> response.getSeatRange();
+      case EVENT -> response.getEvent();
+      case HOLD_RESULT -> response.getHoldResult();
+      case ORDER_RESULT -> response.getOrderResult();
+      case RESULT_NOT_SET -> Response.getDefaultInstance();
+      // Reflection is too slow for the frequent results above.
+      default ->
+          (Message)
+              response.getField(
+                  Response.getDescriptor().findFieldByNumber(response.getResultCase().getNumber()));
+    };
+  }
+}
