@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * a small gain of its best plan, and a reversal score that lengthens the first.
  */
 final class DecisionRule {
-  private static final double LARGE_GAIN_SHARE = 0.2;
+  private static final double LARGE_GAIN_SHARE = 0.25;
   private static final double LARGE_GAIN_MS = 5;
   private static final double DOMINANT_WRITE_GAIN_SHARE = 0.15;
   private static final double SMALL_GAIN_SHARE = 0.03;
@@ -23,9 +23,9 @@ final class DecisionRule {
   private static final double TIMER_DECREASE_FACTOR = 2;
 
   /** Each unit of reversal score above the free score multiplies the delay by the factor. */
-  private static final double FREE_REVERSAL_SCORE = 0.7;
+  private static final double FREE_REVERSAL_SCORE = 1;
 
-  private static final double REVERSAL_DELAY_FACTOR = 5;
+  private static final double REVERSAL_DELAY_FACTOR = 9;
   private static final double MAX_REVERSAL_SCORE = 3;
   private static final double REVERSAL_TIME_CONSTANT_SECONDS = 90;
 
@@ -66,10 +66,12 @@ final class DecisionRule {
                   + (hasLargeGain(present, candidate) ? increase : decrease),
               0,
               MAX_DELAY_SECONDS);
+      // Noise takes a small gain below its threshold often, so only a loss counts against it.
+      double smallStep = candidate != null && candidate.costMs() < present.costMs() ? 0 : decrease;
       double small =
           Math.clamp(
               previous.smallGainSeconds()
-                  + (hasSmallGain(present, candidate) ? increase : decrease),
+                  + (hasSmallGain(present, candidate) ? increase : smallStep),
               0,
               SMALL_GAIN_DELAY_SECONDS);
       double score =

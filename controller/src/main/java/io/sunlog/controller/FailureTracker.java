@@ -18,6 +18,7 @@ final class FailureTracker {
   private static final int MAX_FAILURE_COUNT = 4;
 
   private static final double MIN_OUTAGE_SECONDS = 0.5;
+  private static final double MIN_UPTIME_SECONDS = 0.5;
   private static final double FAILURE_RETENTION_SECONDS = 300;
 
   /**
@@ -59,7 +60,7 @@ final class FailureTracker {
           healthy > FAILURE_RETENTION_SECONDS
               ? 0
               : Math.min(MAX_FAILURE_COUNT, history.failureCount() + (failed ? 1 : 0));
-      boolean running = report.healthy() || (history.running() && !failed);
+      boolean running = healthy >= MIN_UPTIME_SECONDS || (history.running() && !failed);
       histories.set(replica, new History(bootId, running, failureCount, healthy, outage));
     }
   }
