@@ -1,41 +1,98 @@
 package io.sunlog.node.storage;
 
+import static io.sunlog.core.support.Invariants.checkInvariant;
+
 import io.sunlog.core.disk.DiskEvent;
 import io.sunlog.core.disk.DiskRequest;
 import io.sunlog.core.disk.RecoveredState;
+import io.sunlog.core.disk.SnapshotDescriptor;
 import io.sunlog.core.disk.SnapshotReader;
+import io.sunlog.core.log.AppliedEntry;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A replica's data directory. It is synchronous and owns no threads. One thread for each {@link
- * DiskRequest.Queue} may call {@link #execute} at once. Every {@link IOException} is fatal.
+ * DiskRequest.Queue} may call {@link #execute} at once, and another {@link #runMaintenance}. After
+ * either method has thrown, both refuse all further work.
  */
-@SuppressWarnings("DoNotCallSuggester")
 public final class Storage implements Closeable {
-  private Storage() {}
+  /** Writing the feed in steps of this size leaves little for the fsync before a snapshot. */
+  private static final int FEED_SYNC_INTERVAL_BYTES = 1 << 20;
 
-  /** Locks and recovers the directory, and passes the newest snapshot to {@code snapshotReader}. */
+  private final FileSystem fileSystem;
+  private final Closeable lock;
+  private final DirectoryRecords directoryRecords;
+  private final SnapshotStore snapshots;
+  private final LogWriter logWriter;
+  private final LogReader logReader;
+  private final Feed feed;
+  private @Nullable RecoveredState recoveredState;
+  private boolean hasDamageFile;
+  private volatile @Nullable Exception failure;
+
+  private Storage(
+      FileSystem fileSystem,
+      Closeable lock,
+      DirectoryRecords directoryRecords,
+      SnapshotStore snapshots,
+      Recovery.Result recovered) {
+    this.fileSystem = fileSystem;
+    this.lock = lock;
+    this.directoryRecords = directoryRecords;
+    this.snapshots = snapshots;
+    this.logWriter = recovered.logWriter();
+    this.logReader = new LogReader(fileSystem, recovered.logIndex());
+    this.feed = recovered.feed();
+    this.recoveredState = recovered.state();
+    this.hasDamageFile = recovered.state().damage() != null;
+  }
+
+  /**
+   * Locks and recovers the directory, and passes the newest snapshot to {@code snapshotReader}.
+   *
+   * @throws IOException also if the directory is in use, or has another owner or format version
+   */
   public static Storage open(
       FileSystem fileSystem,
       StorageIdentity identity,
       StorageOptions options,
       SnapshotReader snapshotReader)
       throws IOException {
-    throw new UnsupportedOperationException("storage is not implemented yet");
+    Closeable lock = fileSystem.lockDirectory();
+    try {
+      DirectoryRecords records = new DirectoryRecords(fileSystem, identity);
+      SnapshotStore snapshots = new SnapshotStore(fileSystem);
+      Recovery.Result recovered =
+          new Recovery(fileSystem, records, snapshots).recoverDirectory(options, snapshotReader);
+      return new Storage(fileSystem, lock, records, snapshots, recovered);
+    } catch (IOException e) {
+      lock.close();
+      throw isDiskFull(e) ? describeFailure(fileSystem, e) : e;
+    } catch (RuntimeException e) {
+      lock.close();
+      throw e;
+    }
   }
 
   /** Returns what recovery found. Call it once: storage then drops its reference. */
   public RecoveredState getRecoveredState() {
-    throw new UnsupportedOperationException();
+    RecoveredState state = recoveredState;
+    if (state == null) {
+      throw new IllegalStateException("getRecoveredState was already called");
+    }
+    recoveredState = null;
+    return state;
   }
 
   /** Executes {@code batch}, whose requests all belong to {@code queue}, in order. */
   public void execute(DiskRequest.Queue queue, List<DiskRequest> batch, Consumer<DiskEvent> events)
       throws IOException {
-    throw new UnsupportedOperationException();
+    runGuarded(() -> executeBatch(queue, batch, events));
   }
 
   /**
@@ -43,27 +100,132 @@ public final class Storage implements Closeable {
    * thread of its own. It returns at once when there is nothing to do.
    */
   public void runMaintenance() throws IOException {
-    throw new UnsupportedOperationException();
+    runGuarded(
+        () -> {
+          feed.applyRetention();
+          do {
+            logWriter.prepareWrites();
+          } while (logWriter.deleteObsoleteSegment() || feed.deleteObsoleteSegment());
+          feed.syncSegments(FEED_SYNC_INTERVAL_BYTES);
+        });
   }
 
-  /** Reads up to {@code maxCount} records and about {@code maxBytes}. Any thread may call it. */
+  /**
+   * Reads up to {@code maxCount} records and about {@code maxBytes}. Any thread may call it.
+   * Indexes start at 1, so a lower {@code fromIndex} counts as compacted.
+   */
   public FeedPage readFeed(long fromIndex, int maxCount, int maxBytes) throws IOException {
-    throw new UnsupportedOperationException();
+    return feed.readRecords(fromIndex, maxCount, maxBytes);
   }
 
   /** Returns the first index of the change feed. Any thread may call it. */
   public long getFeedFirstIndex() {
-    throw new UnsupportedOperationException();
+    return feed.getFirstIndex();
   }
 
   /** Returns the last index of the change feed. Any thread may call it. */
   public long getFeedLastIndex() {
-    throw new UnsupportedOperationException();
+    return feed.getLastIndex();
   }
 
-  /** Releases the files and the lock. No other call may be running. */
+  /** Releases the files and the lock, and writes nothing. No other call may be running. */
   @Override
   public void close() throws IOException {
-    throw new UnsupportedOperationException();
+    try (lock;
+        snapshots;
+        feed) {
+      logWriter.close();
+    }
+  }
+
+  private void executeBatch(
+      DiskRequest.Queue queue, List<DiskRequest> batch, Consumer<DiskEvent> events)
+      throws IOException {
+    List<DiskRequest.Write> writes = new ArrayList<>();
+    List<AppliedEntry> feedRecords = new ArrayList<>();
+    long compactIndex = -1;
+    for (DiskRequest request : batch) {
+      checkInvariant(request.getQueue() == queue, "a disk request is in the wrong queue");
+      switch (request) {
+        case DiskRequest.Write write -> writes.add(write);
+        case DiskRequest.CompactLog(long index) -> compactIndex = Math.max(compactIndex, index);
+        case DiskRequest.AppendFeed(List<AppliedEntry> records) -> feedRecords.addAll(records);
+        case DiskRequest.ReadEntries read ->
+            events.accept(new DiskEvent.EntriesRead(read, logReader.readEntries(read)));
+        case DiskRequest.ReadSnapshotChunk read ->
+            events.accept(new DiskEvent.ChunkRead(read, snapshots.readChunk(read)));
+        case DiskRequest.SaveSnapshot save -> events.accept(saveSnapshot(save));
+        case DiskRequest.WriteSnapshotChunk(long offset, byte[] data) -> {
+          snapshots.writeChunk(offset, data);
+          events.accept(new DiskEvent.ChunkWritten(data.length));
+        }
+        case DiskRequest.InstallSnapshot(SnapshotDescriptor snapshot, SnapshotReader reader) ->
+            events.accept(
+                new DiskEvent.SnapshotInstalled(
+                    snapshot, snapshots.installSnapshot(snapshot, reader)));
+        case DiskRequest.DeleteSnapshots(long index) -> snapshots.deleteSnapshots(index);
+      }
+    }
+    if (!writes.isEmpty()) {
+      writeLog(writes);
+      events.accept(new DiskEvent.Written(writes.getLast().sequence()));
+    }
+    if (compactIndex >= 0) {
+      logWriter.compactLog(compactIndex);
+    }
+    if (!feedRecords.isEmpty()) {
+      feed.appendRecords(feedRecords);
+      events.accept(new DiskEvent.FeedAppended(feedRecords.getLast().entry().getIndex()));
+    }
+  }
+
+  private void writeLog(List<DiskRequest.Write> writes) throws IOException {
+    logWriter.writeBatch(writes);
+    if (hasDamageFile && writes.stream().anyMatch(write -> write.metadata() != null)) {
+      directoryRecords.deleteDamage();
+      hasDamageFile = false;
+    }
+  }
+
+  private DiskEvent saveSnapshot(DiskRequest.SaveSnapshot request) throws IOException {
+    feed.syncSegments(1);
+    fileSystem.syncDirectory();
+    return new DiskEvent.SnapshotSaved(
+        snapshots.saveSnapshot(request.position(), request.content()));
+  }
+
+  /** An fsync that succeeds after a failed one proves nothing, so the first failure is final. */
+  private void runGuarded(Operation operation) throws IOException {
+    Exception earlierFailure = failure;
+    if (earlierFailure != null) {
+      throw describeFailure(fileSystem, earlierFailure);
+    }
+    try {
+      operation.run();
+    } catch (IOException e) {
+      failure = e;
+      throw describeFailure(fileSystem, e);
+    } catch (RuntimeException e) {
+      failure = e;
+      throw e;
+    }
+  }
+
+  private static IOException describeFailure(FileSystem fileSystem, Exception cause) {
+    String directory = fileSystem.getPath("");
+    return new IOException(
+        isDiskFull(cause)
+            ? "the disk of data directory " + directory + " is full; free space and restart"
+            : "storage in data directory " + directory + " failed: " + cause,
+        cause);
+  }
+
+  private static boolean isDiskFull(Exception cause) {
+    String message = String.valueOf(cause.getMessage());
+    return message.contains("No space left on device") || message.contains("quota exceeded");
+  }
+
+  private interface Operation {
+    void run() throws IOException;
   }
 }

@@ -1,0 +1,84 @@
+package io.sunlog.node.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** The two small files that describe a data directory: its owner, and any damage found in it. */
+final class DirectoryRecords {
+  private static final int MAX_TEXT_CHARS = 4000;
+  private static final char SEPARATOR = '\0';
+
+  private final FileSystem fileSystem;
+  private final StorageIdentity identity;
+
+  DirectoryRecords(FileSystem fileSystem, StorageIdentity identity) {
+    this.fileSystem = fileSystem;
+    this.identity = identity;
+  }
+
+  /** Returns a checksum of the identity. Log segments carry it, in case the file is lost. */
+  int computeFingerprint() {
+    byte[] bytes = encodeIdentity().getBytes(UTF_8);
+    return Records.computeChecksum(ByteBuffer.wrap(bytes), 0, bytes.length);
+  }
+
+  /** Returns whether the existing identity file is intact, and throws if it names another owner. */
+  boolean verifyIdentity() throws IOException {
+    String stored = readText(FileKind.IDENTITY);
+    if (stored == null || stored.equals(encodeIdentity())) {
+      return stored != null;
+    }
+    int separator = stored.indexOf(SEPARATOR);
+    throw new IOException(
+        ("data directory %s has cluster_id \"%s\" and replica_id \"%s\", but this replica has"
+                + " cluster_id \"%s\" and replica_id \"%s\"")
+            .formatted(
+                fileSystem.getPath(""),
+                stored.substring(0, Math.max(0, separator)),
+                stored.substring(separator + 1),
+                identity.clusterId(),
+                identity.replicaId()));
+  }
+
+  void writeIdentity() throws IOException {
+    writeText(FileKind.IDENTITY, encodeIdentity());
+  }
+
+  /** Returns the description in the existing damage file. */
+  String readDamage() throws IOException {
+    String damage = readText(FileKind.DAMAGE);
+    return damage != null
+        ? damage
+        : fileSystem.getPath(FileKind.DAMAGE.getName()) + " is corrupt at offset 0";
+  }
+
+  void writeDamage(String damage) throws IOException {
+    writeText(FileKind.DAMAGE, damage.substring(0, Math.min(damage.length(), MAX_TEXT_CHARS)));
+  }
+
+  void deleteDamage() throws IOException {
+    fileSystem.deleteFile(FileKind.DAMAGE.getName());
+    fileSystem.syncDirectory();
+  }
+
+  private String encodeIdentity() {
+    return identity.clusterId() + SEPARATOR + identity.replicaId();
+  }
+
+  private @Nullable String readText(FileKind kind) throws IOException {
+    try (FileSystem.File file = fileSystem.openFile(kind.getName())) {
+      ByteBuffer fields = kind.readHeader(file, fileSystem.getPath(kind.getName()));
+      return fields == null ? null : UTF_8.decode(fields).toString();
+    }
+  }
+
+  private void writeText(FileKind kind, String text) throws IOException {
+    try (TemporaryFile file = new TemporaryFile(fileSystem, kind.getName())) {
+      file.appendBytes(kind.encodeHeader(text.getBytes(UTF_8)));
+      file.publishAs(kind.getName());
+    }
+  }
+}

@@ -1,0 +1,100 @@
+package io.sunlog.node.storage;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Names the files of one kind, and encodes the header record with which each of them starts. */
+enum FileKind {
+  IDENTITY("identity", 0x534c4944),
+  DAMAGE("damage", 0x534c444d),
+  LOG("log-", 0x534c4c47),
+  SNAPSHOT("snapshot-", 0x534c534e),
+  FEED("feed-", 0x534c4644);
+
+  static final int FORMAT_VERSION = 1;
+
+  /** The size of a header without its fields. */
+  static final int HEADER_BYTES = Records.HEADER_BYTES + 2 * Integer.BYTES;
+
+  /** Marks a file that is not yet published. Recovery deletes such files. */
+  static final String TEMPORARY_SUFFIX = ".tmp";
+
+  private static final int NUMBER_DIGITS = 19;
+  private static final int MAX_HEADER_BYTES = 16 << 10;
+
+  private final String prefix;
+  private final int magic;
+
+  FileKind(String prefix, int magic) {
+    this.prefix = prefix;
+    this.magic = magic;
+  }
+
+  /** Thrown for an intact header that this release cannot read. */
+  static final class VersionException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    VersionException(String path, int version) {
+      super(path + " has format version " + version + "; expected version " + FORMAT_VERSION);
+    }
+  }
+
+  /** Returns the name of a kind's only file. */
+  String getName() {
+    return prefix;
+  }
+
+  String getName(long number) {
+    String digits = Long.toString(number);
+    return prefix + "0".repeat(NUMBER_DIGITS - digits.length()) + digits;
+  }
+
+  /** Returns the numbers of this kind's files among the sorted {@code names}, ascending. */
+  List<Long> findNumbers(List<String> names) {
+    List<Long> numbers = new ArrayList<>();
+    for (String name : names) {
+      if (name.length() == prefix.length() + NUMBER_DIGITS
+          && name.startsWith(prefix)
+          && name.charAt(prefix.length()) != '9'
+          && name.chars().skip(prefix.length()).allMatch(digit -> digit >= '0' && digit <= '9')) {
+        numbers.add(Long.parseLong(name.substring(prefix.length())));
+      }
+    }
+    return numbers;
+  }
+
+  boolean isTemporaryFile(String name) {
+    return name.startsWith(prefix) && name.endsWith(TEMPORARY_SUFFIX);
+  }
+
+  ByteBuffer encodeHeader(long... fields) {
+    ByteBuffer bytes = ByteBuffer.allocate(fields.length * Long.BYTES);
+    bytes.asLongBuffer().put(fields);
+    return encodeHeader(bytes.array());
+  }
+
+  ByteBuffer encodeHeader(byte[] fields) {
+    ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES + fields.length);
+    int start = Records.beginRecord(header);
+    header.putInt(magic).putInt(FORMAT_VERSION).put(fields);
+    Records.endRecord(header, start);
+    return header.flip();
+  }
+
+  /** Returns the fields of the header of {@code file}, or null if the header is corrupt. */
+  @Nullable ByteBuffer readHeader(FileSystem.File file, String path) throws IOException {
+    int length = (int) Math.min(file.getSize(), MAX_HEADER_BYTES);
+    ByteBuffer body = Records.readRecord(Records.readRange(file, 0, length));
+    if (body == null || body.remaining() < 2 * Integer.BYTES || body.getInt() != magic) {
+      return null;
+    }
+    int version = body.getInt();
+    if (version != FORMAT_VERSION) {
+      throw new VersionException(path, version);
+    }
+    return body;
+  }
+}

@@ -1,0 +1,279 @@
+package io.sunlog.node.storage;
+
+import static java.util.Objects.requireNonNull;
+
+import io.sunlog.core.disk.DiskRequest;
+import io.sunlog.core.log.LogEntry;
+import io.sunlog.core.log.LogPosition;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Replays the log's segments without changing them, and then repairs them. */
+final class LogRecovery {
+  private final FileSystem fileSystem;
+  private final int fingerprint;
+  private final List<Long> segments;
+  private final LogPosition snapshot;
+  private final LogIndex index = new LogIndex();
+
+  /** The entries after {@link #snapshot}. */
+  private final List<LogEntry> entries = new ArrayList<>();
+
+  private byte @Nullable [] metadata;
+  private @Nullable String damage;
+
+  // The end of the usable prefix. Segment numbers start at 1.
+  private long tailSegment;
+  private int tailOffset;
+  private int lastFrameOffset;
+  private long preallocatedBytes;
+
+  /** Whether the tail is an {@link LogFormat#END_OF_SEGMENT} trailer. */
+  private boolean sealed;
+
+  /** The offset of that trailer in the segment before {@link #tailSegment}, or 0. */
+  private int previousSealOffset;
+
+  /** Scans {@code segments}. {@code snapshot} is the newest snapshot's position, or the origin. */
+  LogRecovery(FileSystem fileSystem, int fingerprint, List<Long> segments, LogPosition snapshot)
+      throws IOException {
+    this.fileSystem = fileSystem;
+    this.fingerprint = fingerprint;
+    this.segments = segments;
+    this.snapshot = snapshot;
+    for (long segment : segments) {
+      scanSegment(segment);
+    }
+    if (sealed) {
+      reportMissingSegment();
+    }
+    if (damage == null && index.getBase().index() > snapshot.index()) {
+      damage =
+          "%s starts after index %d, but the newest snapshot ends at index %d: a segment or a snapshot is missing"
+              .formatted(getPath(segments.getFirst()), index.getBase().index(), snapshot.index());
+    }
+  }
+
+  @Nullable String getDamage() {
+    return damage;
+  }
+
+  /** Returns the newest readable metadata, which may come from after the damage. */
+  byte @Nullable [] getMetadata() {
+    return metadata;
+  }
+
+  LogIndex getIndex() {
+    return index;
+  }
+
+  List<LogEntry> getEntries() {
+    return entries;
+  }
+
+  /** Returns whether the log has a usable first frame. */
+  boolean hasCheckpoint() {
+    return index.getFirstSegment() != 0;
+  }
+
+  private void scanSegment(long segment) throws IOException {
+    ByteBuffer header;
+    ByteBuffer content;
+    try (FileSystem.File file = fileSystem.openFile(FileKind.LOG.getName(segment))) {
+      header = FileKind.LOG.readHeader(file, getPath(segment));
+      content = Records.readRange(file, 0, Math.toIntExact(file.getSize()));
+    }
+    if (sealed && segment != tailSegment + 1) {
+      reportMissingSegment();
+    }
+    boolean continuesLog = damage == null && (sealed || tailSegment == 0);
+    if (header == null || header.getLong() != segment) {
+      if (continuesLog) {
+        reportDamage(segment, 0, "the file header is invalid");
+      }
+      scanRemainder(content, segment, 0);
+      return;
+    }
+    long expectedBytes = header.getLong();
+    if (header.getLong() != fingerprint) {
+      throw new IOException(getPath(segment) + " belongs to another cluster_id or replica_id");
+    }
+    if (!continuesLog) {
+      scanRemainder(content, segment, 0);
+      return;
+    }
+    previousSealOffset = tailOffset;
+    tailSegment = segment;
+    preallocatedBytes = expectedBytes;
+    replayFrames(content);
+    if (content.limit() < expectedBytes) {
+      reportDamage(
+          segment, content.limit(), "the file is shorter than " + expectedBytes + " bytes");
+    }
+    if (!sealed) {
+      scanRemainder(content, segment, tailOffset + 1);
+    }
+  }
+
+  private void replayFrames(ByteBuffer content) {
+    tailOffset = LogFormat.FIRST_FRAME_OFFSET;
+    lastFrameOffset = tailOffset;
+    int length = LogFormat.readFrameLength(content, tailSegment, tailOffset);
+    while (LogFormat.isBodyValid(content, tailOffset, length)) {
+      replayFrame(content, tailOffset, length, false);
+      lastFrameOffset = tailOffset;
+      tailOffset += LogFormat.FRAME_HEADER_BYTES + length;
+      length = LogFormat.readFrameLength(content, tailSegment, tailOffset);
+    }
+    sealed = length == LogFormat.END_OF_SEGMENT;
+  }
+
+  /** Scans bytes after the usable prefix, in which any valid header proves damage. */
+  private void scanRemainder(ByteBuffer content, long segment, int fromOffset) {
+    int offset = LogFormat.findHeader(content, segment, fromOffset);
+    while (offset >= 0) {
+      reportDamage(tailSegment, tailOffset, "a durable frame is invalid");
+      int length = LogFormat.readFrameLength(content, segment, offset);
+      if (LogFormat.isBodyValid(content, offset, length)) {
+        replayFrame(content, offset, length, true);
+        offset += length;
+      }
+      offset = LogFormat.findHeader(content, segment, offset + LogFormat.FRAME_HEADER_BYTES);
+    }
+  }
+
+  private void replayFrame(ByteBuffer content, int offset, int length, boolean metadataOnly) {
+    int start = offset + LogFormat.FRAME_HEADER_BYTES;
+    ByteBuffer records = content.duplicate().limit(start + length).position(start);
+    while (records.hasRemaining()) {
+      int recordOffset = records.position();
+      ByteBuffer body =
+          requireNonNull(Records.readRecord(records), "a valid frame has an invalid record");
+      byte type = body.get();
+      if (type == LogFormat.METADATA) {
+        metadata = Records.readBytes(body, body.remaining());
+      } else if (!metadataOnly) {
+        replayRecord(type, body, recordOffset);
+      }
+    }
+  }
+
+  private void replayRecord(byte type, ByteBuffer body, int offset) {
+    if (type == LogFormat.ENTRY) {
+      LogEntry entry = LogEntry.wrap(Records.readBytes(body, body.remaining()));
+      index.addEntry(entry, tailSegment, offset);
+      if (entry.getIndex() > snapshot.index()) {
+        entries.add(entry);
+      }
+      return;
+    }
+    LogPosition position = new LogPosition(body.getLong(), body.getLong());
+    switch (type) {
+      case LogFormat.CHECKPOINT -> index.startSegment(tailSegment, position);
+      case LogFormat.TRUNCATE -> {
+        index.truncateAfter(position);
+        while (!entries.isEmpty() && entries.getLast().getIndex() > position.index()) {
+          entries.removeLast();
+        }
+      }
+      case LogFormat.RESET -> {
+        index.resetLog(tailSegment, position);
+        entries.clear();
+      }
+      default -> throw new IllegalStateException("unknown log record type " + type);
+    }
+  }
+
+  private void reportMissingSegment() {
+    if (damage == null) {
+      damage = getPath(tailSegment + 1) + " is missing";
+    }
+  }
+
+  private void reportDamage(long segment, long offset, String reason) {
+    if (damage == null) {
+      damage = getPath(segment) + " is corrupt at offset " + offset + ": " + reason;
+    }
+  }
+
+  private String getPath(long segment) {
+    return fileSystem.getPath(FileKind.LOG.getName(segment));
+  }
+
+  /**
+   * Makes the usable prefix the whole durable log, continuing the snapshot, and returns its writer.
+   * The caller has recorded any damage durably.
+   */
+  LogWriter repairLog(int segmentBytes) throws IOException {
+    boolean restarts = !hasCheckpoint();
+    long lastKeptSegment = restarts ? 0 : tailSegment;
+    for (long segment : segments.reversed()) {
+      if (segment > lastKeptSegment) {
+        fileSystem.deleteFile(FileKind.LOG.getName(segment));
+        fileSystem.syncDirectory();
+      }
+    }
+    if (!restarts) {
+      repairTail();
+    }
+    LogWriter writer =
+        new LogWriter(
+            fileSystem,
+            new SegmentAllocator(fileSystem, segmentBytes, fingerprint, lastKeptSegment),
+            index,
+            restarts ? 1 : segments.getFirst(),
+            restarts
+                ? new LogWriter.Tail(1, LogFormat.FIRST_FRAME_OFFSET)
+                : new LogWriter.Tail(tailSegment, tailOffset),
+            metadata);
+    try {
+      writeRepairFrame(writer, restarts);
+    } catch (IOException e) {
+      writer.close();
+      throw e;
+    }
+    return writer;
+  }
+
+  private void writeRepairFrame(LogWriter writer, boolean restarts) throws IOException {
+    LogPosition resetTo = null;
+    if (restarts || !index.containsPosition(snapshot)) {
+      resetTo = snapshot;
+      entries.clear();
+    }
+    if (resetTo != null || (damage != null && metadata != null)) {
+      writer.writeBatch(
+          List.of(
+              new DiskRequest.Write(
+                  0, metadata, resetTo, DiskRequest.Write.NO_TRUNCATION, List.of())));
+    }
+  }
+
+  /**
+   * Writes the last frame or trailer again before the fsync: after a failed fsync, the page cache
+   * may show bytes that are not on the disk and no longer count as dirty.
+   */
+  private void repairTail() throws IOException {
+    if (tailOffset == LogFormat.FIRST_FRAME_OFFSET) {
+      try (FileSystem.File file = fileSystem.openFile(FileKind.LOG.getName(tailSegment - 1))) {
+        LogFormat.writeTrailer(file, tailSegment - 1, previousSealOffset, LogFormat.END_OF_SEGMENT);
+        file.sync();
+      }
+    }
+    try (FileSystem.File file = fileSystem.openFile(FileKind.LOG.getName(tailSegment))) {
+      ByteBuffer lastFrame = Records.readRange(file, lastFrameOffset, tailOffset - lastFrameOffset);
+      file.write(lastFrame, lastFrameOffset);
+      if (damage != null) {
+        // The remains of a torn frame contain no header, but those of a damaged segment do.
+        long endOffset = Math.max(file.getSize(), preallocatedBytes);
+        file.write(ByteBuffer.allocate(Math.toIntExact(endOffset - tailOffset)), tailOffset);
+      }
+      file.sync();
+      LogFormat.writeTrailer(file, tailSegment, tailOffset, LogFormat.END_OF_LOG);
+      file.sync();
+    }
+  }
+}

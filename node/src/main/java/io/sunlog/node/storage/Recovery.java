@@ -1,0 +1,125 @@
+package io.sunlog.node.storage;
+
+import io.sunlog.core.disk.RecoveredState;
+import io.sunlog.core.disk.SnapshotDescriptor;
+import io.sunlog.core.disk.SnapshotReader;
+import io.sunlog.core.log.LogPosition;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Recovers a data directory in three steps: inspect it, record any damage durably, repair it. */
+final class Recovery {
+  /** The recovered parts of a directory. */
+  record Result(RecoveredState state, LogWriter logWriter, LogIndex logIndex, Feed feed) {}
+
+  private final FileSystem fileSystem;
+  private final DirectoryRecords records;
+  private final SnapshotStore snapshots;
+  private final List<String> names;
+  private final List<String> findings = new ArrayList<>();
+  private final List<String> obsoleteFiles = new ArrayList<>();
+
+  Recovery(FileSystem fileSystem, DirectoryRecords records, SnapshotStore snapshots)
+      throws IOException {
+    this.fileSystem = fileSystem;
+    this.records = records;
+    this.snapshots = snapshots;
+    this.names = fileSystem.listFiles();
+  }
+
+  Result recoverDirectory(StorageOptions options, SnapshotReader reader) throws IOException {
+    boolean identityValid = names.contains(FileKind.IDENTITY.getName()) && records.verifyIdentity();
+    SnapshotDescriptor snapshot = findNewestSnapshot();
+    LogPosition position = snapshot == null ? LogPosition.ORIGIN : snapshot.position();
+    LogRecovery log =
+        new LogRecovery(
+            fileSystem, records.computeFingerprint(), FileKind.LOG.findNumbers(names), position);
+    inspectLog(log, identityValid, snapshot != null);
+
+    // A killed process may have left renames and deletions that are not durable.
+    fileSystem.syncDirectory();
+    String damage = recordDamage();
+    deleteObsoleteFiles();
+    List<FeedSegment> feedSegments =
+        FeedRecovery.recoverSegments(
+            fileSystem, FileKind.FEED.findNumbers(names), position.index());
+    fileSystem.syncDirectory();
+    if (snapshot != null) {
+      snapshots.readContent(snapshot, reader);
+    }
+    LogWriter writer = log.repairLog(options.logSegmentBytes());
+    try {
+      if (!identityValid) {
+        records.writeIdentity();
+      }
+      LogIndex index = log.getIndex();
+      RecoveredState state =
+          new RecoveredState(
+              damage,
+              log.getMetadata(),
+              snapshot,
+              index.getBase(),
+              index.getTermStarts(),
+              log.getEntries());
+      return new Result(
+          state, writer, index, new Feed(fileSystem, options, feedSegments, position.index()));
+    } catch (IOException e) {
+      writer.close();
+      throw e;
+    }
+  }
+
+  private @Nullable SnapshotDescriptor findNewestSnapshot() throws IOException {
+    for (long index : FileKind.SNAPSHOT.findNumbers(names).reversed()) {
+      SnapshotDescriptor snapshot = snapshots.verifySnapshot(index);
+      if (snapshot != null) {
+        return snapshot;
+      }
+      findings.add(snapshots.describeCorruption(index));
+      obsoleteFiles.add(FileKind.SNAPSHOT.getName(index));
+    }
+    return null;
+  }
+
+  /** A new directory gets its log, then its identity, and then data: any other order is damage. */
+  private void inspectLog(LogRecovery log, boolean identityValid, boolean hasSnapshot) {
+    boolean hasIdentityFile = names.contains(FileKind.IDENTITY.getName());
+    boolean hasData =
+        hasSnapshot || log.getMetadata() != null || log.getIndex().getLastPosition().index() > 0;
+    if (log.getDamage() != null) {
+      findings.add(log.getDamage());
+    } else if (hasIdentityFile && !log.hasCheckpoint()) {
+      findings.add("the log segments with the metadata are missing from " + fileSystem.getPath(""));
+    }
+    if (!identityValid && (hasIdentityFile || hasData)) {
+      findings.add(
+          fileSystem.getPath(FileKind.IDENTITY.getName())
+              + (hasIdentityFile ? " is corrupt at offset 0" : " is missing"));
+    }
+  }
+
+  /** Returns the first damage that is not yet acknowledged by a write of metadata, or null. */
+  private @Nullable String recordDamage() throws IOException {
+    if (names.contains(FileKind.DAMAGE.getName())) {
+      return records.readDamage();
+    }
+    if (findings.isEmpty()) {
+      return null;
+    }
+    String damage = String.join("; ", findings);
+    records.writeDamage(damage);
+    return damage;
+  }
+
+  private void deleteObsoleteFiles() throws IOException {
+    for (String name : names) {
+      if (obsoleteFiles.contains(name)
+          || Arrays.stream(FileKind.values()).anyMatch(kind -> kind.isTemporaryFile(name))) {
+        fileSystem.deleteFile(name);
+      }
+    }
+  }
+}

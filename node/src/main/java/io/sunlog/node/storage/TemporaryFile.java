@@ -1,0 +1,54 @@
+package io.sunlog.node.storage;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+
+/** A file that is written sequentially, and then appears under its name complete and durable. */
+final class TemporaryFile implements Closeable {
+  /** Bounds the data that one fsync queues in the device ahead of the log's writes. */
+  static final int SYNC_INTERVAL_BYTES = 256 << 10;
+
+  private final FileSystem fileSystem;
+  private final String name;
+  private final FileSystem.File file;
+  private long sizeBytes;
+  private long syncedBytes;
+
+  /** Creates the file {@code baseName} with the temporary suffix, and replaces an earlier one. */
+  TemporaryFile(FileSystem fileSystem, String baseName) throws IOException {
+    this.fileSystem = fileSystem;
+    this.name = baseName + FileKind.TEMPORARY_SUFFIX;
+    fileSystem.deleteFile(name);
+    this.file = fileSystem.createFile(name);
+  }
+
+  String getName() {
+    return name;
+  }
+
+  long getSize() {
+    return sizeBytes;
+  }
+
+  void appendBytes(ByteBuffer bytes) throws IOException {
+    int length = bytes.remaining();
+    file.write(bytes, sizeBytes);
+    sizeBytes += length;
+    if (sizeBytes - syncedBytes >= SYNC_INTERVAL_BYTES) {
+      file.sync();
+      syncedBytes = sizeBytes;
+    }
+  }
+
+  void publishAs(String finalName) throws IOException {
+    file.sync();
+    fileSystem.renameFile(name, finalName);
+    fileSystem.syncDirectory();
+  }
+
+  @Override
+  public void close() throws IOException {
+    file.close();
+  }
+}

@@ -1,0 +1,152 @@
+package io.sunlog.simulator.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sunlog.core.disk.DiskEvent;
+import io.sunlog.core.disk.DiskRequest;
+import io.sunlog.core.disk.RecoveredState;
+import io.sunlog.core.disk.SnapshotDescriptor;
+import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.log.LogEntry;
+import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.log.Payload;
+import io.sunlog.node.storage.FeedPage;
+import io.sunlog.node.storage.FileSystem;
+import io.sunlog.node.storage.Storage;
+import io.sunlog.node.storage.StorageIdentity;
+import io.sunlog.node.storage.StorageOptions;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+
+/** An open {@link Storage}, with shorthands for requests whose content follows from positions. */
+final class StorageFixture implements AutoCloseable {
+  static final StorageIdentity IDENTITY = new StorageIdentity("cluster-a", "replica-1");
+
+  final Storage storage;
+  final RecoveredState recovered;
+  byte[] snapshotContent;
+  private long sequence;
+
+  StorageFixture(FileSystem fileSystem, StorageOptions options) throws IOException {
+    storage =
+        Storage.open(
+            fileSystem, IDENTITY, options, input -> snapshotContent = input.readAllBytes());
+    recovered = storage.getRecoveredState();
+  }
+
+  static StorageOptions createOptions(int segmentBytes) {
+    return new StorageOptions(
+        segmentBytes,
+        segmentBytes,
+        Long.MAX_VALUE,
+        Duration.ofDays(1),
+        InstantSource.fixed(Instant.EPOCH));
+  }
+
+  static LogEntry createEntry(long term, long index) {
+    SplittableRandom random = new SplittableRandom(term << 32 | index);
+    byte[] command = new byte[random.nextInt(1, 60)];
+    random.nextBytes(command);
+    return LogEntry.create(index, term, 0, new Payload.ScheduledCommand(command));
+  }
+
+  static List<LogEntry> createEntries(long firstIndex, long lastIndex) {
+    return LongStream.rangeClosed(firstIndex, lastIndex).mapToObj(i -> createEntry(1, i)).toList();
+  }
+
+  static AppliedEntry createRecord(long index) {
+    AppliedEntry.Disposition[] dispositions = AppliedEntry.Disposition.values();
+    return new AppliedEntry(
+        createEntry(1, index),
+        dispositions[(int) (index % dispositions.length)],
+        Arrays.copyOf(new byte[] {(byte) index, 7}, (int) (index % 3)));
+  }
+
+  static byte[] createSnapshotContent(LogPosition position) {
+    SplittableRandom random = new SplittableRandom(position.index());
+    byte[] content = new byte[random.nextInt(1200)];
+    random.nextBytes(content);
+    return content;
+  }
+
+  List<DiskEvent> execute(List<DiskRequest> batch) throws IOException {
+    List<DiskEvent> events = new ArrayList<>();
+    storage.execute(batch.getFirst().getQueue(), batch, events::add);
+    return events;
+  }
+
+  /** Returns the request's event, or null if it has none. */
+  DiskEvent execute(DiskRequest request) throws IOException {
+    return execute(List.of(request)).stream().findFirst().orElse(null);
+  }
+
+  void writeLog(byte[] metadata, List<LogEntry> entries) throws IOException {
+    DiskRequest.Write write =
+        new DiskRequest.Write(++sequence, metadata, null, DiskRequest.Write.NO_TRUNCATION, entries);
+    assertThat(execute(write)).isEqualTo(new DiskEvent.Written(sequence));
+  }
+
+  List<LogEntry> readEntries(long fromIndex, long throughIndex, int maxBytes) throws IOException {
+    DiskEvent event = execute(new DiskRequest.ReadEntries(0, fromIndex, throughIndex, maxBytes));
+    return ((DiskEvent.EntriesRead) event).entries();
+  }
+
+  void appendFeed(long firstIndex, long lastIndex) throws IOException {
+    List<AppliedEntry> records =
+        LongStream.rangeClosed(firstIndex, lastIndex).mapToObj(i -> createRecord(i)).toList();
+    assertThat(execute(new DiskRequest.AppendFeed(records)))
+        .isEqualTo(new DiskEvent.FeedAppended(lastIndex));
+  }
+
+  /** Checks the content of a page that is not compacted, and returns its number of records. */
+  static int checkFeedPage(FeedPage page, long fromIndex) {
+    List<AppliedEntry> records = ((FeedPage.Records) page).records();
+    for (int i = 0; i < records.size(); i++) {
+      AppliedEntry expected = createRecord(fromIndex + i);
+      assertThat(records.get(i).entry()).isEqualTo(expected.entry());
+      assertThat(records.get(i).disposition()).isEqualTo(expected.disposition());
+      assertThat(records.get(i).result()).isEqualTo(expected.result());
+    }
+    return records.size();
+  }
+
+  /** Checks that the whole advertised range of the feed is readable. */
+  void checkFeed() throws IOException {
+    long firstIndex = storage.getFeedFirstIndex();
+    FeedPage page = storage.readFeed(firstIndex, Integer.MAX_VALUE, Integer.MAX_VALUE);
+    assertThat(firstIndex + checkFeedPage(page, firstIndex) - 1)
+        .isEqualTo(storage.getFeedLastIndex());
+  }
+
+  SnapshotDescriptor saveSnapshot(LogPosition position) throws IOException {
+    byte[] content = createSnapshotContent(position);
+    DiskEvent event =
+        execute(new DiskRequest.SaveSnapshot(position, output -> output.write(content)));
+    return ((DiskEvent.SnapshotSaved) event).snapshot();
+  }
+
+  byte[] readChunk(SnapshotDescriptor snapshot, long offset, int maxBytes) throws IOException {
+    DiskEvent event = execute(new DiskRequest.ReadSnapshotChunk(0, snapshot, offset, maxBytes));
+    return ((DiskEvent.ChunkRead) event).data();
+  }
+
+  boolean installSnapshot(SnapshotDescriptor snapshot) throws IOException {
+    DiskEvent event =
+        execute(
+            new DiskRequest.InstallSnapshot(
+                snapshot, input -> snapshotContent = input.readAllBytes()));
+    return ((DiskEvent.SnapshotInstalled) event).valid();
+  }
+
+  @Override
+  public void close() throws IOException {
+    storage.close();
+  }
+}
