@@ -1,0 +1,83 @@
+package io.sunlog.server;
+
+import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.tuning.TuningPolicy;
+import io.sunlog.inventory.Limits;
+import io.sunlog.server.translation.PolicyTranslator;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The {@code settings} of a configuration file. */
+public record Settings(TuningPolicy policy, long feedRetentionBytes, Duration feedRetentionAge) {
+  private static final String LOG_RETENTION = "log_retention";
+  private static final Settings DEFAULT =
+      new Settings(TuningPolicy.AUTOMATIC, 2L << 30, Duration.ofDays(7));
+  private static final Pattern QUANTITY =
+      Pattern.compile("\\s*([1-9][0-9]{0,5})\\s*([A-Za-z]+)\\s*");
+  private static final Map<String, Long> BYTES_PER_UNIT =
+      Map.of("KiB", 1L << 10, "MiB", 1L << 20, "GiB", 1L << 30, "TiB", 1L << 40);
+  private static final Map<String, Long> SECONDS_PER_UNIT =
+      Map.of("s", 1L, "m", 60L, "h", 3600L, "d", 86_400L);
+
+  /**
+   * Parses {@code values} for a cluster of {@code replicas}.
+   *
+   * @throws IllegalArgumentException naming the key and value of an invalid setting
+   */
+  public static Settings parse(Map<String, String> values, List<Membership.Member> replicas) {
+    PolicyTranslator translator = new PolicyTranslator(new Membership(replicas));
+    TuningPolicy policy = DEFAULT.policy();
+    List<String> keys = new ArrayList<>();
+    for (TuningPolicy.Setting setting : TuningPolicy.Setting.values()) {
+      String key = PolicyTranslator.getSettingName(setting);
+      keys.add(key);
+      String text = values.get(key);
+      if (text != null) {
+        policy = policy.withValue(setting, translator.parseValue(setting, text));
+      }
+    }
+    keys.add(LOG_RETENTION);
+    for (String key : values.keySet()) {
+      if (!keys.contains(key)) {
+        throw new IllegalArgumentException(
+            "unknown setting "
+                + Limits.quoteText(key)
+                + "; the settings are "
+                + String.join(", ", keys));
+      }
+    }
+    String retention = values.get(LOG_RETENTION);
+    return retention == null
+        ? new Settings(policy, DEFAULT.feedRetentionBytes(), DEFAULT.feedRetentionAge())
+        : parseRetention(policy, retention);
+  }
+
+  private static Settings parseRetention(TuningPolicy policy, String text) {
+    Long bytes = null;
+    Duration age = null;
+    for (String part : text.split(",", -1)) {
+      Matcher quantity = QUANTITY.matcher(part);
+      String unit = quantity.matches() ? quantity.group(2) : "";
+      if (bytes == null && BYTES_PER_UNIT.containsKey(unit)) {
+        bytes = Long.parseLong(quantity.group(1)) * BYTES_PER_UNIT.get(unit);
+      } else if (age == null && SECONDS_PER_UNIT.containsKey(unit)) {
+        age = Duration.ofSeconds(Long.parseLong(quantity.group(1)) * SECONDS_PER_UNIT.get(unit));
+      } else {
+        throw new IllegalArgumentException(
+            LOG_RETENTION
+                + " must be a size (KiB, MiB, GiB, TiB), an age (s, m, h, d) or both, as in"
+                + " 2GiB,7d, but is "
+                + Limits.quoteText(text));
+      }
+    }
+    return new Settings(
+        policy,
+        Objects.requireNonNullElse(bytes, DEFAULT.feedRetentionBytes()),
+        Objects.requireNonNullElse(age, DEFAULT.feedRetentionAge()));
+  }
+}

@@ -1,0 +1,116 @@
+package io.sunlog.server;
+
+import io.sunlog.inventory.InventoryFactory;
+import io.sunlog.node.SunlogNode;
+import io.sunlog.server.grpc.GrpcServer;
+import io.sunlog.server.http.HttpServer;
+import io.sunlog.server.network.ClientNetwork;
+import io.sunlog.server.network.ConnectionLimiter;
+import io.sunlog.server.service.FeedService;
+import io.sunlog.server.service.RequestService;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A replica of the ticket inventory with its gRPC and HTTP listeners. */
+public final class SunlogServer implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SunlogServer.class);
+
+  private final SunlogNode node;
+  private final String replicaId;
+
+  /** Stops what was started, last first. */
+  private final Deque<Runnable> stopActions = new ArrayDeque<>();
+
+  private SunlogServer(SunlogNode node, String replicaId) {
+    this.node = node;
+    this.replicaId = replicaId;
+    stopActions.push(node::close);
+  }
+
+  /**
+   * Recovers the data directory and listens. It does not wait for the other replicas.
+   *
+   * @throws IOException if the data directory or an address cannot be used
+   */
+  public static SunlogServer start(ServerConfiguration configuration) throws IOException {
+    SunlogServer server =
+        new SunlogServer(
+            SunlogNode.start(configuration.node(), new InventoryFactory()),
+            configuration.node().getReplicaId());
+    try {
+      server.startListeners(configuration);
+    } catch (IOException | RuntimeException e) {
+      server.close();
+      throw e;
+    }
+    // Not on the replica's own thread: close waits for that thread to end.
+    var _ = server.node.getTerminationFuture().whenCompleteAsync((_, _) -> server.close());
+    return server;
+  }
+
+  /**
+   * Waits until the server has stopped.
+   *
+   * @throws IOException with the cause in its message, if the replica failed
+   */
+  public void awaitTermination() throws IOException, InterruptedException {
+    try {
+      node.getTerminationFuture().get();
+    } catch (ExecutionException e) {
+      close();
+      throw new IOException("replica " + replicaId + " failed: " + e.getCause(), e);
+    }
+    close();
+  }
+
+  /** Closes all connections and stops the replica. Any thread may call it, more than once. */
+  @Override
+  public synchronized void close() {
+    while (!stopActions.isEmpty()) {
+      stopActions.pop().run();
+    }
+  }
+
+  private synchronized void startListeners(ServerConfiguration configuration) throws IOException {
+    int maxConnections = ConnectionLimiter.computeMaxConnections();
+    ClientNetwork network = new ClientNetwork(maxConnections);
+    stopActions.push(network::close);
+    FeedService feed = new FeedService(node, configuration.node());
+    stopActions.push(feed::close);
+    RequestService service = new RequestService(node, configuration.node(), feed);
+    try {
+      stopActions.push(new GrpcServer(configuration.grpcAddress(), service, feed, network)::close);
+    } catch (IOException e) {
+      throw describeListenFailure("listen.grpc", configuration.grpcAddress(), e);
+    }
+    try {
+      stopActions.push(new HttpServer(configuration.httpAddress(), service, network)::close);
+    } catch (IOException e) {
+      throw describeListenFailure("listen.http", configuration.httpAddress(), e);
+    }
+    LOGGER.info(
+        "Replica {} serves gRPC on {} and HTTP on {}, for at most {} connections",
+        replicaId,
+        formatAddress(configuration.grpcAddress()),
+        formatAddress(configuration.httpAddress()),
+        maxConnections);
+  }
+
+  private static IOException describeListenFailure(
+      String key, InetSocketAddress address, IOException failure) {
+    Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
+    return new IOException(
+        "cannot listen on " + formatAddress(address) + " (" + key + "): " + cause.getMessage(),
+        failure);
+  }
+
+  private static String formatAddress(InetSocketAddress address) {
+    return address.getHostString() + ":" + address.getPort();
+  }
+}

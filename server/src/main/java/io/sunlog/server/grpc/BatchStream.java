@@ -1,0 +1,98 @@
+package io.sunlog.server.grpc;
+
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import io.sunlog.api.v1.Request;
+import io.sunlog.api.v1.RequestBatch;
+import io.sunlog.api.v1.Response;
+import io.sunlog.api.v1.ResponseBatch;
+import io.sunlog.server.service.ReplyQueue;
+import io.sunlog.server.service.RequestService;
+import java.util.concurrent.Executor;
+
+/**
+ * One {@code Execute} call. It sends whatever responses have queued as one batch, and stops reading
+ * while too many requests are unanswered or the client does not read. It runs on one event loop.
+ */
+final class BatchStream implements StreamObserver<RequestBatch> {
+  private static final int MAX_IN_FLIGHT = 32_768;
+  private static final int TARGET_BATCH_BYTES = 256 << 10;
+
+  private final RequestService service;
+  private final ServerCallStreamObserver<ResponseBatch> call;
+  private final ReplyQueue replies;
+  private int inFlightCount;
+  private boolean batchRequested;
+  private boolean inputEnded;
+  private boolean closed;
+
+  BatchStream(
+      RequestService service, ServerCallStreamObserver<ResponseBatch> call, Executor eventLoop) {
+    this.service = service;
+    this.call = call;
+    replies = new ReplyQueue(eventLoop, this::sendResponses);
+    call.disableAutoRequest();
+    call.setOnReadyHandler(this::sendResponses);
+    call.setOnCancelHandler(() -> closed = true);
+    requestBatch();
+  }
+
+  @Override
+  public void onNext(RequestBatch batch) {
+    batchRequested = false;
+    inFlightCount += batch.getRequestsCount();
+    for (Request request : batch.getRequestsList()) {
+      long requestId = request.getRequestId();
+      service.executeRequest(request, reply -> replies.addReply(requestId, reply));
+    }
+    requestBatch();
+  }
+
+  @Override
+  public void onError(Throwable cause) {
+    closed = true;
+  }
+
+  @Override
+  public void onCompleted() {
+    inputEnded = true;
+    sendResponses();
+  }
+
+  private void sendResponses() {
+    while (!closed && call.isReady()) {
+      ResponseBatch batch = pollBatch();
+      if (batch.getResponsesCount() == 0) {
+        break;
+      }
+      inFlightCount -= batch.getResponsesCount();
+      call.onNext(batch);
+    }
+    if (!closed && inputEnded && inFlightCount == 0) {
+      closed = true;
+      call.onCompleted();
+    }
+    requestBatch();
+  }
+
+  private ResponseBatch pollBatch() {
+    ResponseBatch.Builder batch = ResponseBatch.newBuilder();
+    int byteCount = 0;
+    while (byteCount < TARGET_BATCH_BYTES) {
+      Response response = replies.pollResponse();
+      if (response == null) {
+        break;
+      }
+      batch.addResponses(response);
+      byteCount += response.getSerializedSize();
+    }
+    return batch.build();
+  }
+
+  private void requestBatch() {
+    if (!closed && !inputEnded && !batchRequested && inFlightCount < MAX_IN_FLIGHT) {
+      batchRequested = true;
+      call.request(1);
+    }
+  }
+}

@@ -1,0 +1,42 @@
+package io.sunlog.server.grpc;
+
+import io.grpc.stub.ServerCallStreamObserver;
+import io.sunlog.api.v1.Response;
+import io.sunlog.server.service.FeedService;
+import io.sunlog.server.service.Signal;
+import java.time.Duration;
+
+/** Sends a feed stream with flow control. It must be created in the call's handler. */
+final class FeedSubscriber implements FeedService.Subscriber {
+  /** A client that reads nothing for this long loses its stream, which frees a thread. */
+  private static final Duration STALL_TIMEOUT = Duration.ofMinutes(5);
+
+  private final ServerCallStreamObserver<Response> call;
+  private final Signal stateChange = new Signal();
+  private boolean firstResponse = true;
+
+  FeedSubscriber(ServerCallStreamObserver<Response> call) {
+    this.call = call;
+    call.setOnReadyHandler(stateChange::wakeWaiters);
+    call.setOnCancelHandler(stateChange::wakeWaiters);
+  }
+
+  @Override
+  public boolean sendResponse(Response response) {
+    // The first response never waits: a refusal is sent from the event loop.
+    boolean ready =
+        firstResponse
+            || stateChange.waitUntil(() -> call.isReady() || call.isCancelled(), STALL_TIMEOUT);
+    firstResponse = false;
+    if (!ready || call.isCancelled()) {
+      return false;
+    }
+    call.onNext(response);
+    return true;
+  }
+
+  @Override
+  public void endStream() {
+    call.onCompleted();
+  }
+}

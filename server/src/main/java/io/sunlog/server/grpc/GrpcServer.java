@@ -1,0 +1,76 @@
+package io.sunlog.server.grpc;
+
+import io.grpc.Server;
+import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
+import io.grpc.netty.NettyServerBuilder;
+import io.grpc.protobuf.services.HealthStatusManager;
+import io.grpc.protobuf.services.ProtoReflectionService;
+import io.grpc.protobuf.services.ProtoReflectionServiceV1;
+import io.sunlog.api.v1.SunlogGrpc;
+import io.sunlog.server.network.ClientNetwork;
+import io.sunlog.server.service.FeedService;
+import io.sunlog.server.service.RequestService;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.TimeUnit;
+
+/** Serves the API, reflection and the standard health service over gRPC. */
+public final class GrpcServer implements AutoCloseable {
+  private static final int MAX_MESSAGE_BYTES = 4 << 20;
+  private static final int MAX_CALLS_PER_CONNECTION = 4096;
+  private static final int HEALTH_INTERVAL_MILLIS = 100;
+
+  private final Server server;
+  private final ScheduledFuture<?> healthUpdates;
+
+  /** Listens on {@code address}. */
+  public GrpcServer(
+      InetSocketAddress address, RequestService service, FeedService feed, ClientNetwork network)
+      throws IOException {
+    HealthStatusManager health = new HealthStatusManager();
+    updateHealth(health, service);
+    NettyServerBuilder builder =
+        NettyServerBuilder.forAddress(address)
+            .channelFactory(network::createServerChannel)
+            .bossEventLoopGroup(network.getEventLoops())
+            .workerEventLoopGroup(network.getEventLoops())
+            .directExecutor()
+            .maxInboundMessageSize(MAX_MESSAGE_BYTES)
+            .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
+            .keepAliveTime(1, TimeUnit.MINUTES)
+            .permitKeepAliveTime(1, TimeUnit.SECONDS)
+            .permitKeepAliveWithoutCalls(true)
+            .addService(new SunlogService(service, feed, network))
+            .addService(health.getHealthService());
+    addReflection(builder);
+    server = builder.build().start();
+    healthUpdates =
+        network
+            .getEventLoops()
+            .scheduleAtFixedRate(
+                () -> updateHealth(health, service),
+                0,
+                HEALTH_INTERVAL_MILLIS,
+                TimeUnit.MILLISECONDS);
+  }
+
+  @Override
+  public void close() {
+    healthUpdates.cancel(false);
+    server.shutdownNow();
+  }
+
+  @SuppressWarnings("deprecation") // Many tools still speak only the v1alpha reflection protocol.
+  private static void addReflection(NettyServerBuilder builder) {
+    builder
+        .addService(ProtoReflectionServiceV1.newInstance())
+        .addService(ProtoReflectionService.newInstance());
+  }
+
+  private static void updateHealth(HealthStatusManager health, RequestService service) {
+    ServingStatus status = service.isReady() ? ServingStatus.SERVING : ServingStatus.NOT_SERVING;
+    health.setStatus(HealthStatusManager.SERVICE_NAME_ALL_SERVICES, status);
+    health.setStatus(SunlogGrpc.SERVICE_NAME, status);
+  }
+}

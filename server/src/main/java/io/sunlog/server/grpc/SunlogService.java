@@ -1,0 +1,97 @@
+package io.sunlog.server.grpc;
+
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Message;
+import io.grpc.BindableService;
+import io.grpc.MethodDescriptor;
+import io.grpc.ServerServiceDefinition;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.ServerCalls;
+import io.grpc.stub.StreamObserver;
+import io.sunlog.api.v1.Request;
+import io.sunlog.api.v1.Response;
+import io.sunlog.api.v1.ResponseBatch;
+import io.sunlog.api.v1.SunlogGrpc;
+import io.sunlog.server.network.ClientNetwork;
+import io.sunlog.server.service.FeedService;
+import io.sunlog.server.service.RequestService;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+
+/** Binds the {@code Sunlog} service. Each unary method runs as the matching {@link Request}. */
+final class SunlogService implements BindableService {
+  private final RequestService service;
+  private final FeedService feed;
+  private final ClientNetwork network;
+
+  SunlogService(RequestService service, FeedService feed, ClientNetwork network) {
+    this.service = service;
+    this.feed = feed;
+    this.network = network;
+  }
+
+  @Override
+  public ServerServiceDefinition bindService() {
+    ServerServiceDefinition.Builder definition =
+        ServerServiceDefinition.builder(SunlogGrpc.getServiceDescriptor());
+    definition.addMethod(
+        SunlogGrpc.getExecuteMethod(),
+        ServerCalls.asyncBidiStreamingCall(
+            call ->
+                new BatchStream(
+                    service,
+                    (ServerCallStreamObserver<ResponseBatch>) call,
+                    network.getCurrentEventLoop())));
+    definition.addMethod(
+        SunlogGrpc.getStreamLogMethod(),
+        ServerCalls.asyncServerStreamingCall(
+            (request, call) ->
+                feed.streamPages(
+                    request, new FeedSubscriber((ServerCallStreamObserver<Response>) call))));
+    for (MethodDescriptor<?, ?> method : SunlogGrpc.getServiceDescriptor().getMethods()) {
+      if (method.getType() == MethodDescriptor.MethodType.UNARY) {
+        bindUnaryMethod(definition, method);
+      }
+    }
+    return definition.build();
+  }
+
+  @SuppressWarnings("unchecked") // Every unary method returns a Response.
+  private void bindUnaryMethod(
+      ServerServiceDefinition.Builder definition, MethodDescriptor<?, ?> method) {
+    String requestType = method.getBareMethodName() + "Request";
+    FieldDescriptor operation =
+        Request.getDescriptor().getFields().stream()
+            .filter(
+                field ->
+                    field.getContainingOneof() != null
+                        && field.getMessageType().getName().equals(requestType))
+            .findFirst()
+            .orElseThrow(
+                () -> new IllegalStateException("Request has no operation of type " + requestType));
+    definition.addMethod(
+        (MethodDescriptor<Message, Response>) method,
+        ServerCalls.asyncUnaryCall(
+            (message, call) ->
+                executeUnaryCall(Request.newBuilder().setField(operation, message).build(), call)));
+  }
+
+  private void executeUnaryCall(Request request, StreamObserver<Response> call) {
+    // With a handler set, a response to a cancelled call is dropped instead of throwing.
+    ((ServerCallStreamObserver<Response>) call).setOnCancelHandler(() -> {});
+    Executor eventLoop = network.getCurrentEventLoop();
+    service.executeRequest(
+        request,
+        reply -> {
+          try {
+            eventLoop.execute(
+                () -> {
+                  call.onNext(reply.builder().get().build());
+                  call.onCompleted();
+                });
+          } catch (RejectedExecutionException stopped) {
+            // The server is stopping and has closed the connection.
+          }
+        });
+  }
+}

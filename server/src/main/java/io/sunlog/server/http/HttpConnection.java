@@ -1,0 +1,267 @@
+package io.sunlog.server.http;
+
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.sunlog.api.v1.Response;
+import io.sunlog.inventory.Limits;
+import io.sunlog.server.service.ReplyQueue;
+import io.sunlog.server.service.RequestService;
+import io.sunlog.server.translation.InvalidRequestException;
+import io.sunlog.server.translation.Responses;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One HTTP/1.1 connection. Pipelined requests run concurrently and are answered in order. Reading
+ * stops while too many are unanswered.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
+final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
+  private static final Logger LOGGER = LoggerFactory.getLogger(HttpConnection.class);
+  private static final int MAX_BODY_BYTES = 1 << 20;
+  private static final int MAX_IN_FLIGHT = 128;
+  private static final byte[] EMPTY_BODY = {};
+
+  private final RequestService service;
+  private final Channel channel;
+  private final ReplyQueue replies;
+
+  /** The unanswered requests, oldest first. The first {@code startedCount} have been started. */
+  private final List<Exchange> exchanges = new ArrayList<>();
+
+  private int startedCount;
+  private long answeredCount;
+
+  /** The request whose body is arriving, or null while a refused one is discarded. */
+  private @Nullable Exchange incoming;
+
+  private boolean inputEnded;
+
+  private static final class Exchange {
+    final HttpRequest head;
+    boolean keepAlive;
+    @Nullable ByteArrayOutputStream body;
+    @Nullable Response response;
+
+    Exchange(HttpRequest head) {
+      this.head = head;
+      keepAlive = HttpUtil.isKeepAlive(head);
+    }
+
+    /** The codec omits the body of the response to a HEAD request. */
+    HttpMethod getMethod() {
+      return head.method().equals(HttpMethod.HEAD) ? HttpMethod.GET : head.method();
+    }
+  }
+
+  HttpConnection(RequestService service, Channel channel) {
+    this.service = service;
+    this.channel = channel;
+    replies = new ReplyQueue(channel.eventLoop(), this::advanceExchanges);
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
+    if (inputEnded) {
+      return;
+    }
+    if (message instanceof HttpRequest head) {
+      incoming = new Exchange(head);
+    }
+    Exchange exchange = incoming;
+    if (exchange == null) {
+      return;
+    }
+    Throwable failure = message.decoderResult().cause();
+    if (failure != null) {
+      exchange.keepAlive = false;
+      refuseExchange(
+          exchange,
+          failure instanceof TooLongFrameException
+              ? Responses.TOO_LARGE
+              : Responses.INVALID_ARGUMENT,
+          "malformed HTTP request: " + Limits.quoteText(String.valueOf(failure.getMessage())));
+    } else if (message instanceof HttpContent content) {
+      readContent(exchange, content);
+    } else {
+      readHead(exchange);
+    }
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (channel.isWritable()) {
+      // This event can fire inside a flush by advanceExchanges, which is not reentrant.
+      channel.eventLoop().execute(this::advanceExchanges);
+    }
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof ChannelInputShutdownEvent) {
+      inputEnded = true;
+      advanceExchanges();
+    } else if (event instanceof IdleStateEvent) {
+      channel.close();
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (!(cause instanceof IOException
+        || cause instanceof io.netty.handler.codec.PrematureChannelClosureException)) {
+      LOGGER.warn("Closing the HTTP connection from {}", channel.remoteAddress(), cause);
+    }
+    channel.close();
+  }
+
+  private void readHead(Exchange exchange) {
+    boolean expectsContinue = HttpUtil.is100ContinueExpected(exchange.head);
+    long length = HttpUtil.getContentLength(exchange.head, 0L);
+    if (length > MAX_BODY_BYTES) {
+      // A client that expects 100 Continue may or may not send the body now.
+      exchange.keepAlive &= !expectsContinue;
+      refuseExchange(
+          exchange,
+          Responses.TOO_LARGE,
+          "the body must have at most " + MAX_BODY_BYTES + " bytes, but has " + length);
+    } else if (expectsContinue && exchanges.isEmpty()) {
+      channel.writeAndFlush(
+          new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+    }
+  }
+
+  private void readContent(Exchange exchange, HttpContent content) {
+    if (content.content().isReadable()) {
+      if (exchange.body == null) {
+        exchange.body = new ByteArrayOutputStream(content.content().readableBytes());
+      }
+      exchange.body.writeBytes(ByteBufUtil.getBytes(content.content()));
+      if (exchange.body.size() > MAX_BODY_BYTES) {
+        refuseExchange(
+            exchange,
+            Responses.TOO_LARGE,
+            "the body must have at most " + MAX_BODY_BYTES + " bytes");
+        return;
+      }
+    }
+    if (content instanceof LastHttpContent) {
+      enqueueExchange(exchange);
+    }
+  }
+
+  private void refuseExchange(Exchange exchange, String reason, String message) {
+    exchange.response = Responses.createInvalid(reason, message).build();
+    enqueueExchange(exchange);
+  }
+
+  private void enqueueExchange(Exchange exchange) {
+    incoming = null;
+    inputEnded = !exchange.keepAlive;
+    exchanges.add(exchange);
+    advanceExchanges();
+  }
+
+  private void advanceExchanges() {
+    for (Response response = replies.pollResponse();
+        response != null;
+        response = replies.pollResponse()) {
+      exchanges.get((int) (response.getRequestId() - answeredCount)).response = response;
+    }
+    boolean written = false;
+    do {
+      while (startedCount < Math.min(exchanges.size(), MAX_IN_FLIGHT)) {
+        startExchange(exchanges.get(startedCount), answeredCount + startedCount);
+        startedCount++;
+      }
+      if (!writeOldestResponse()) {
+        break;
+      }
+      written = true;
+    } while (!exchanges.isEmpty());
+    if (inputEnded && exchanges.isEmpty()) {
+      channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+    } else if (written) {
+      channel.flush();
+    }
+    channel.config().setAutoRead(exchanges.size() < MAX_IN_FLIGHT);
+  }
+
+  private boolean writeOldestResponse() {
+    Response response = exchanges.isEmpty() ? null : exchanges.getFirst().response;
+    if (response == null || !channel.isWritable()) {
+      return false;
+    }
+    Exchange exchange = exchanges.removeFirst();
+    startedCount--;
+    answeredCount++;
+    FullHttpResponse http =
+        HttpResponses.createResponse(response, exchange.getMethod().equals(HttpMethod.GET));
+    HttpUtil.setKeepAlive(http.headers(), exchange.head.protocolVersion(), exchange.keepAlive);
+    channel.write(http);
+    return true;
+  }
+
+  private void startExchange(Exchange exchange, long requestId) {
+    if (exchange.response != null) {
+      return;
+    }
+    byte[] body = exchange.body == null ? EMPTY_BODY : exchange.body.toByteArray();
+    exchange.body = null;
+    try {
+      checkOrigin(exchange.head);
+      QueryStringDecoder url = HttpRoutes.parseUrl(exchange.head.uri());
+      switch (url.rawPath()) {
+        case "/livez" -> exchange.response = Responses.createOk().build();
+        case "/readyz" ->
+            exchange.response =
+                (service.isReady()
+                        ? Responses.createOk()
+                        : Responses.createUnknown(
+                            Responses.NO_LEADER,
+                            "the replica is not a voter in step with a leader"))
+                    .build();
+        default ->
+            service.executeRequest(
+                HttpRoutes.parseRequest(exchange.getMethod(), url, body),
+                reply -> replies.addReply(requestId, reply));
+      }
+    } catch (IllegalArgumentException invalid) {
+      exchange.response = Responses.createInvalid(invalid).build();
+    }
+  }
+
+  /** Bodies need no content type, so any web page could otherwise post to a local cluster. */
+  private static void checkOrigin(HttpRequest head) {
+    String origin = head.headers().get(HttpHeaderNames.ORIGIN);
+    if (origin != null && !origin.endsWith("://" + head.headers().get(HttpHeaderNames.HOST))) {
+      throw new InvalidRequestException(
+          HttpResponses.FORBIDDEN,
+          "the Origin header " + Limits.quoteText(origin) + " is not this server");
+    }
+  }
+}

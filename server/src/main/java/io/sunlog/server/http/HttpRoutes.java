@@ -1,0 +1,131 @@
+package io.sunlog.server.http;
+
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Message;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.sunlog.api.v1.Request;
+import io.sunlog.inventory.Limits;
+import io.sunlog.server.translation.InvalidRequestException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** Maps a method, a URL and a body to a {@link Request}. */
+final class HttpRoutes {
+  static final String NOT_FOUND = "not_found";
+
+  private static final int MAX_QUERY_PARAMETERS = 1024;
+
+  /** A segment that starts with a colon names the request field that it sets. */
+  private static final List<Route> ROUTES =
+      List.of(
+          createRoute("GET /v1/events/:event_id/seats/:seat", Request.GET_SEAT_FIELD_NUMBER),
+          createRoute("GET /v1/events/:event_id/seats", Request.GET_SEAT_RANGE_FIELD_NUMBER),
+          createRoute("GET /v1/events/:event_id", Request.GET_EVENT_FIELD_NUMBER),
+          createRoute("GET /v1/events", Request.LIST_EVENTS_FIELD_NUMBER),
+          createRoute("GET /v1/events/:event_id/holds/:hold_id", Request.GET_HOLD_FIELD_NUMBER),
+          createRoute("GET /v1/events/:event_id/holds", Request.LIST_HOLDS_FIELD_NUMBER),
+          createRoute("GET /v1/events/:event_id/orders/:order_id", Request.GET_ORDER_FIELD_NUMBER),
+          createRoute("GET /v1/events/:event_id/orders", Request.LIST_ORDERS_FIELD_NUMBER),
+          createRoute("GET /v1/log", Request.READ_LOG_FIELD_NUMBER),
+          createRoute("GET /v1/status", Request.GET_STATUS_FIELD_NUMBER),
+          createRoute("POST /v1/clients", Request.CREATE_CLIENT_FIELD_NUMBER),
+          createRoute("POST /v1/events", Request.CREATE_EVENT_FIELD_NUMBER),
+          createRoute("POST /v1/events/:event_id/open", Request.OPEN_EVENT_FIELD_NUMBER),
+          createRoute("POST /v1/events/:event_id/close", Request.CLOSE_EVENT_FIELD_NUMBER),
+          createRoute("POST /v1/events/:event_id/delete", Request.DELETE_EVENT_FIELD_NUMBER),
+          createRoute("POST /v1/events/:event_id/holds", Request.CREATE_HOLD_FIELD_NUMBER),
+          createRoute(
+              "POST /v1/events/:event_id/holds/:hold_id/purchase",
+              Request.PURCHASE_HOLD_FIELD_NUMBER),
+          createRoute(
+              "POST /v1/events/:event_id/holds/:hold_id/release",
+              Request.RELEASE_HOLD_FIELD_NUMBER),
+          createRoute(
+              "POST /v1/events/:event_id/holds/:hold_id/extend", Request.EXTEND_HOLD_FIELD_NUMBER),
+          createRoute("POST /v1/events/:event_id/orders", Request.CREATE_ORDER_FIELD_NUMBER),
+          createRoute(
+              "POST /v1/events/:event_id/orders/:order_id/refund",
+              Request.REFUND_ORDER_FIELD_NUMBER),
+          createRoute("POST /v1/log", Request.APPEND_RECORD_FIELD_NUMBER),
+          createRoute("GET /v1/admin/status", Request.GET_STATUS_FIELD_NUMBER),
+          createRoute("GET /v1/admin/explain", Request.EXPLAIN_CONTROLLER_FIELD_NUMBER),
+          createRoute("POST /v1/admin/leader", Request.MOVE_LEADER_FIELD_NUMBER),
+          createRoute("POST /v1/admin/policy", Request.SET_POLICY_FIELD_NUMBER),
+          createRoute("POST /v1/admin/recover", Request.RECOVER_FIELD_NUMBER));
+
+  private record Route(HttpMethod method, List<String> segments, FieldDescriptor operation) {
+    boolean matchesPath(String[] path) {
+      if (path.length != segments.size()) {
+        return false;
+      }
+      for (int i = path.length - 1; i >= 0; i--) {
+        if (!segments.get(i).startsWith(":") && !segments.get(i).equals(path[i])) {
+          return false;
+        }
+      }
+      return true;
+    }
+  }
+
+  private HttpRoutes() {}
+
+  static QueryStringDecoder parseUrl(String url) {
+    return new QueryStringDecoder(url, StandardCharsets.UTF_8, true, MAX_QUERY_PARAMETERS, true);
+  }
+
+  /** Throws {@link IllegalArgumentException} for an unknown route or a malformed field. */
+  static Request parseRequest(HttpMethod method, QueryStringDecoder url, byte[] body) {
+    String[] path = url.rawPath().split("/", -1);
+    Route route = findRoute(method, url, path);
+    Request.Builder request = Request.newBuilder();
+    Message.Builder message = request.newBuilderForField(route.operation());
+    if (method.equals(HttpMethod.GET)) {
+      url.parameters()
+          .forEach(
+              (name, values) ->
+                  values.forEach(value -> JsonRequestReader.readParameter(name, value, message)));
+    } else if (url.rawQuery().isEmpty()) {
+      JsonRequestReader.readBody(body, message);
+    } else {
+      throw new IllegalArgumentException(
+          "a POST takes its fields in a JSON body, but has the query "
+              + Limits.quoteText(url.rawQuery()));
+    }
+    for (int i = 0; i < path.length; i++) {
+      String segment = route.segments().get(i);
+      if (segment.startsWith(":")) {
+        JsonRequestReader.readParameter(
+            segment.substring(1), QueryStringDecoder.decodeComponent(path[i]), message);
+      }
+    }
+    return request.setField(route.operation(), message.build()).build();
+  }
+
+  private static Route findRoute(HttpMethod method, QueryStringDecoder url, String[] path) {
+    for (Route route : ROUTES) {
+      if (route.method().equals(method) && route.matchesPath(path)) {
+        return route;
+      }
+    }
+    String methods =
+        ROUTES.stream()
+            .filter(route -> route.matchesPath(path))
+            .map(route -> route.method().name())
+            .collect(Collectors.joining(" or "));
+    throw new InvalidRequestException(
+        NOT_FOUND,
+        "the path "
+            + Limits.quoteText(url.rawPath())
+            + (methods.isEmpty() ? " does not exist" : " takes " + methods + ", not " + method));
+  }
+
+  private static Route createRoute(String pattern, int operationNumber) {
+    String[] parts = pattern.split(" ", 2);
+    return new Route(
+        HttpMethod.valueOf(parts[0]),
+        List.of(parts[1].split("/", -1)),
+        Request.getDescriptor().findFieldByNumber(operationNumber));
+  }
+}

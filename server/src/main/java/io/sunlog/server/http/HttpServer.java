@@ -1,0 +1,57 @@
+package io.sunlog.server.http;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ServerChannel;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.timeout.IdleStateHandler;
+import io.sunlog.server.network.ClientNetwork;
+import io.sunlog.server.service.RequestService;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+
+/** Serves the API over HTTP/JSON. */
+public final class HttpServer implements AutoCloseable {
+  private static final int IDLE_TIMEOUT_SECONDS = 300;
+
+  private final Channel listener;
+
+  /** Listens on {@code address}. */
+  public HttpServer(InetSocketAddress address, RequestService service, ClientNetwork network)
+      throws IOException {
+    io.netty.channel.ChannelFactory<ServerChannel> channelFactory = network::createServerChannel;
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(network.getEventLoops())
+            .channelFactory(channelFactory)
+            .childOption(ChannelOption.TCP_NODELAY, true)
+            .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    channel
+                        .pipeline()
+                        .addLast(
+                            new IdleStateHandler(0, 0, IDLE_TIMEOUT_SECONDS),
+                            new HttpServerCodec(),
+                            new HttpConnection(service, channel));
+                  }
+                })
+            .bind(address)
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      throw new IOException("Failed to bind to address " + address, binding.cause());
+    }
+    listener = binding.channel();
+  }
+
+  /** Stops listening. Open connections close with the {@link ClientNetwork}. */
+  @Override
+  public void close() {
+    listener.close().awaitUninterruptibly();
+  }
+}

@@ -1,0 +1,167 @@
+package io.sunlog.server.http;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Message;
+import io.sunlog.inventory.Limits;
+import java.io.IOException;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Fills a request message from JSON and URL parameters, refusing unknown fields and wrong types.
+ */
+final class JsonRequestReader {
+  private static final int MAX_NESTING_DEPTH = 8;
+  private static final ObjectMapper MAPPER =
+      JsonMapper.builder(
+              JsonFactory.builder()
+                  .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+                  .streamReadConstraints(
+                      StreamReadConstraints.builder().maxNestingDepth(MAX_NESTING_DEPTH).build())
+                  .build())
+          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+          .build();
+
+  private JsonRequestReader() {}
+
+  /** Reads a JSON object. An empty {@code body} sets nothing. */
+  static void readBody(byte[] body, Message.Builder message) {
+    JsonNode root;
+    try {
+      root = MAPPER.readTree(body);
+    } catch (IOException e) {
+      String cause =
+          e instanceof JsonProcessingException json ? json.getOriginalMessage() : e.getMessage();
+      throw new IllegalArgumentException("the body is not valid JSON: " + cause, e);
+    }
+    if (!root.isMissingNode()) {
+      readObject("the body", root, message);
+    }
+  }
+
+  /** Sets a field from a path segment or a query parameter. It may repeat an equal value. */
+  static void readParameter(String name, String text, Message.Builder message) {
+    FieldDescriptor field = findField(name, message);
+    JsonNode node = MAPPER.getNodeFactory().textNode(text);
+    if (field.getJavaType() != FieldDescriptor.JavaType.STRING) {
+      try {
+        node = MAPPER.getNodeFactory().numberNode(Long.parseLong(text));
+      } catch (NumberFormatException e) {
+        throw createException(name, "an integer", node);
+      }
+    }
+    Object value = readValue(field, node, message);
+    if (message.hasField(field) && !message.getField(field).equals(value)) {
+      throw new IllegalArgumentException(
+          name
+              + " is given twice, as "
+              + Limits.quoteText(message.getField(field).toString())
+              + " and "
+              + Limits.quoteText(text));
+    }
+    message.setField(field, value);
+  }
+
+  private static Message.Builder readObject(String name, JsonNode node, Message.Builder message) {
+    if (!node.isObject()) {
+      throw createException(name, "a JSON object", node);
+    }
+    for (Map.Entry<String, JsonNode> property : node.properties()) {
+      FieldDescriptor field = findField(property.getKey(), message);
+      JsonNode value = property.getValue();
+      if (value.isNull()) {
+        continue;
+      }
+      if (!field.isRepeated()) {
+        message.setField(field, readValue(field, value, message));
+      } else if (value.isArray()) {
+        value.forEach(
+            element -> message.addRepeatedField(field, readValue(field, element, message)));
+      } else {
+        throw createException(field.getName(), "an array", value);
+      }
+    }
+    return message;
+  }
+
+  private static Object readValue(FieldDescriptor field, JsonNode node, Message.Builder parent) {
+    String name = field.getName();
+    boolean integral = node.canConvertToExactIntegral();
+    return switch (field.getJavaType()) {
+      case INT ->
+          checkType(integral && node.canConvertToInt(), name, "a 32-bit integer", node).intValue();
+      case LONG ->
+          checkType(integral && node.canConvertToLong(), name, "a 64-bit integer", node)
+              .longValue();
+      case BOOLEAN -> checkType(node.isBoolean(), name, "true or false", node).booleanValue();
+      case STRING ->
+          checkType(
+                  node.isTextual() && isWellFormed(node.textValue()),
+                  name,
+                  "a Unicode string",
+                  node)
+              .textValue();
+      case BYTE_STRING ->
+          decodeBase64(name, checkType(node.isTextual(), name, "a base64 string", node));
+      case MESSAGE -> readObject(name, node, parent.newBuilderForField(field)).build();
+      default ->
+          throw new IllegalStateException(
+              "no JSON form for the request field " + field.getFullName());
+    };
+  }
+
+  /** An unpaired surrogate would become "?" in UTF-8, and so name another buyer. */
+  private static boolean isWellFormed(String text) {
+    return text.codePoints()
+        .noneMatch(codePoint -> Character.getType(codePoint) == Character.SURROGATE);
+  }
+
+  private static ByteString decodeBase64(String name, JsonNode node) {
+    try {
+      return ByteString.copyFrom(Base64.getDecoder().decode(node.textValue()));
+    } catch (IllegalArgumentException e) {
+      throw createException(name, "a base64 string", node);
+    }
+  }
+
+  private static FieldDescriptor findField(String name, Message.Builder message) {
+    Descriptor type = message.getDescriptorForType();
+    FieldDescriptor field = type.findFieldByName(name);
+    if (field == null) {
+      List<String> names = type.getFields().stream().map(FieldDescriptor::getName).toList();
+      throw new IllegalArgumentException(
+          "unknown field "
+              + Limits.quoteText(name)
+              + "; expected "
+              + (names.isEmpty() ? "none" : String.join(", ", names)));
+    }
+    return field;
+  }
+
+  private static JsonNode checkType(boolean valid, String name, String expected, JsonNode node) {
+    if (!valid) {
+      throw createException(name, expected, node);
+    }
+    return node;
+  }
+
+  private static IllegalArgumentException createException(
+      String name, String expected, JsonNode node) {
+    String actual =
+        node.isTextual()
+            ? "the string " + Limits.quoteText(node.textValue())
+            : Limits.quoteText(node.toString());
+    return new IllegalArgumentException(name + " must be " + expected + ", but is " + actual);
+  }
+}

@@ -1,0 +1,141 @@
+package io.sunlog.server.http;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Descriptors.EnumValueDescriptor;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Message;
+import io.sunlog.api.v1.Outcome;
+import io.sunlog.api.v1.Policy;
+import io.sunlog.api.v1.ReplicaStatus;
+import io.sunlog.api.v1.Request;
+import io.sunlog.api.v1.Response;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Locale;
+
+/**
+ * Writes a {@link Response} as one JSON object, with the fields of its result at the top level.
+ * Numbers are JSON numbers, zeros included. An empty string is omitted, or null in a status.
+ */
+final class JsonResponseWriter {
+  private static final JsonFactory FACTORY = new JsonFactory();
+
+  private JsonResponseWriter() {}
+
+  static byte[] encodeResponse(Response response) {
+    ByteArrayOutputStream output = new ByteArrayOutputStream(256);
+    try (JsonGenerator json = FACTORY.createGenerator(output)) {
+      writeMessage(json, response);
+      json.writeRaw('\n');
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return output.toByteArray();
+  }
+
+  private static void writeMessage(JsonGenerator json, Message message) throws IOException {
+    json.writeStartObject();
+    switch (message) {
+      case Response response -> writeResponseFields(json, response);
+      case Request request -> writeRequestFields(json, request);
+      default -> writeFields(json, message);
+    }
+    json.writeEndObject();
+  }
+
+  private static void writeResponseFields(JsonGenerator json, Response response)
+      throws IOException {
+    for (FieldDescriptor field : Response.getDescriptor().getFields()) {
+      if (field.getNumber() == Response.INDEX_FIELD_NUMBER) {
+        if (response.getOutcome() == Outcome.OUTCOME_OK
+            || response.getOutcome() == Outcome.OUTCOME_REJECTED) {
+          json.writeNumberField(field.getName(), response.getIndex());
+        }
+      } else if (field.getContainingOneof() == null
+          && field.getNumber() != Response.REQUEST_ID_FIELD_NUMBER) {
+        writeField(json, response, field);
+      }
+    }
+    FieldDescriptor result =
+        Response.getDescriptor().findFieldByNumber(response.getResultCase().getNumber());
+    if (result != null) {
+      writeFields(json, (Message) response.getField(result));
+    }
+  }
+
+  /** Writes a logged write as its operation's name and the fields that it set. */
+  private static void writeRequestFields(JsonGenerator json, Request request) throws IOException {
+    FieldDescriptor operation =
+        Request.getDescriptor().findFieldByNumber(request.getOperationCase().getNumber());
+    json.writeStringField("operation", operation.getName());
+    Message write = (Message) request.getField(operation);
+    for (FieldDescriptor field : write.getAllFields().keySet()) {
+      writeField(json, write, field);
+    }
+  }
+
+  private static void writeFields(JsonGenerator json, Message message) throws IOException {
+    for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
+      if (field.hasPresence() && !message.hasField(field)) {
+        continue;
+      }
+      if (field.getRealContainingOneof() != null) {
+        json.writeStringField(field.getRealContainingOneof().getName(), field.getName());
+      }
+      writeField(json, message, field);
+    }
+  }
+
+  private static void writeField(JsonGenerator json, Message message, FieldDescriptor field)
+      throws IOException {
+    Object value = message.getField(field);
+    if (value.equals("")) {
+      if (message instanceof ReplicaStatus || message instanceof Policy) {
+        json.writeNullField(field.getName());
+      }
+    } else if (field.isMapField()) {
+      json.writeObjectFieldStart(field.getName());
+      for (Object element : (List<?>) value) {
+        Message entry = (Message) element;
+        json.writeFieldName(
+            entry.getField(field.getMessageType().findFieldByName("key")).toString());
+        writeValue(json, entry.getField(field.getMessageType().findFieldByName("value")));
+      }
+      json.writeEndObject();
+    } else {
+      json.writeFieldName(field.getName());
+      writeValue(json, value);
+    }
+  }
+
+  private static void writeValue(JsonGenerator json, Object value) throws IOException {
+    switch (value) {
+      case String text -> json.writeString(text);
+      case Integer number -> json.writeNumber(number);
+      case Long number -> json.writeNumber(number);
+      case Double number -> json.writeNumber(number);
+      case Boolean flag -> json.writeBoolean(flag);
+      case ByteString bytes -> json.writeBinary(bytes.toByteArray());
+      // The API's enum values end in one word: SEAT_STATE_FREE is "free".
+      case EnumValueDescriptor constant ->
+          json.writeString(
+              constant
+                  .getName()
+                  .substring(constant.getName().lastIndexOf('_') + 1)
+                  .toLowerCase(Locale.ROOT));
+      case Message message -> writeMessage(json, message);
+      case List<?> elements -> {
+        json.writeStartArray();
+        for (Object element : elements) {
+          writeValue(json, element);
+        }
+        json.writeEndArray();
+      }
+      default -> throw new IllegalStateException("no JSON form for " + value.getClass());
+    }
+  }
+}

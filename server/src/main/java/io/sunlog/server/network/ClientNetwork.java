@@ -1,0 +1,61 @@
+package io.sunlog.server.network;
+
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannel;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+
+/** The event loops that serve clients, on epoll where it is available. */
+public final class ClientNetwork implements AutoCloseable {
+  private static final int MAX_EVENT_LOOPS = 4;
+
+  private final EventLoopGroup eventLoops;
+  private final ConnectionLimiter limiter;
+
+  public ClientNetwork(int maxConnections) {
+    int threadCount =
+        Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, MAX_EVENT_LOOPS);
+    eventLoops =
+        new MultiThreadIoEventLoopGroup(
+            threadCount,
+            new DefaultThreadFactory("sunlog-client-io", true),
+            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    limiter = new ConnectionLimiter(maxConnections);
+  }
+
+  public EventLoopGroup getEventLoops() {
+    return eventLoops;
+  }
+
+  /** Returns the event loop that runs the calling thread. */
+  public Executor getCurrentEventLoop() {
+    for (EventExecutor eventLoop : eventLoops) {
+      if (eventLoop.inEventLoop()) {
+        return eventLoop;
+      }
+    }
+    throw new IllegalStateException(Thread.currentThread() + " is not a client event loop");
+  }
+
+  /** Creates a listening channel whose connections count toward the shared cap. */
+  public ServerChannel createServerChannel() {
+    ServerChannel channel =
+        Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel();
+    channel.pipeline().addLast(limiter);
+    return channel;
+  }
+
+  /** Closes every channel and stops the threads. */
+  @Override
+  public void close() {
+    eventLoops.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+}

@@ -1,0 +1,59 @@
+package io.sunlog.server.network;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler.Sharable;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.lang.management.ManagementFactory;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Closes accepted connections beyond a cap, so that clients cannot use up the descriptors that the
+ * log and the peers need. It belongs in the pipeline of listening channels.
+ */
+@Sharable
+public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ConnectionLimiter.class);
+  private static final int MAX_CONNECTIONS = 65_536;
+  private static final int RESERVED_DESCRIPTORS = 1024;
+
+  private final int maxConnections;
+  private final Semaphore permits;
+  private final AtomicLong refusalCount = new AtomicLong();
+
+  public ConnectionLimiter(int maxConnections) {
+    this.maxConnections = maxConnections;
+    permits = new Semaphore(maxConnections);
+  }
+
+  /** Returns the cap for this process's descriptor limit. */
+  public static int computeMaxConnections() {
+    if (ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
+        && system.getMaxFileDescriptorCount() > 0) {
+      long limit = system.getMaxFileDescriptorCount();
+      return (int) Math.min(MAX_CONNECTIONS, Math.max(limit / 2, limit - RESERVED_DESCRIPTORS));
+    }
+    return MAX_CONNECTIONS;
+  }
+
+  @Override
+  @SuppressWarnings("FutureReturnValueIgnored") // addListener returns its receiver.
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    Channel accepted = (Channel) message;
+    if (permits.tryAcquire()) {
+      accepted.closeFuture().addListener(_ -> permits.release());
+      context.fireChannelRead(accepted);
+      return;
+    }
+    // The channel has no event loop yet, which an ordinary close needs.
+    accepted.unsafe().closeForcibly();
+    long count = refusalCount.incrementAndGet();
+    if (Long.bitCount(count) == 1) {
+      LOGGER.warn("Refused {} client connections at the cap of {}", count, maxConnections);
+    }
+  }
+}

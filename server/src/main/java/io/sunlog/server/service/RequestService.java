@@ -1,0 +1,115 @@
+package io.sunlog.server.service;
+
+import io.sunlog.api.v1.RecoveryReport;
+import io.sunlog.api.v1.Response;
+import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.request.Outcome;
+import io.sunlog.core.request.Request;
+import io.sunlog.inventory.Limits;
+import io.sunlog.node.NodeConfiguration;
+import io.sunlog.node.SunlogNode;
+import io.sunlog.server.translation.ExplanationTranslator;
+import io.sunlog.server.translation.PolicyTranslator;
+import io.sunlog.server.translation.RequestTranslator;
+import io.sunlog.server.translation.Responses;
+import io.sunlog.server.translation.StatusTranslator;
+import java.nio.charset.StandardCharsets;
+import java.util.Iterator;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/** Executes API requests on a replica. It is thread-safe and never blocks. */
+public final class RequestService {
+  private final SunlogNode node;
+  private final Membership membership;
+  private final FeedService feed;
+  private final RequestTranslator requests;
+  private final StatusTranslator statuses;
+  private final PolicyTranslator policies;
+
+  public RequestService(SunlogNode node, NodeConfiguration configuration, FeedService feed) {
+    this.node = node;
+    this.feed = feed;
+    membership = configuration.membership();
+    requests = new RequestTranslator(configuration.clusterId());
+    statuses = new StatusTranslator(configuration.clusterId(), membership);
+    policies = new PolicyTranslator(membership);
+  }
+
+  public boolean isReady() {
+    return node.getStatus().ready() && !node.getTerminationFuture().isDone();
+  }
+
+  /** Calls {@code callback} exactly once, on any thread. It must not block. */
+  public void executeRequest(io.sunlog.api.v1.Request request, Consumer<Reply> callback) {
+    try {
+      switch (request.getOperationCase()) {
+        case GET_STATUS ->
+            callback.accept(Reply.wrapResponse(statuses.translateStatus(node.getStatus())));
+        case READ_LOG -> feed.readPage(request.getReadLog(), callback);
+        case MOVE_LEADER ->
+            submitRequest(
+                new Request.MoveLeader(findReplica(request.getMoveLeader().getReplicaId())),
+                callback);
+        case SET_POLICY ->
+            changePolicy(policies.translateRequest(request.getSetPolicy()).iterator(), callback);
+        case EXPLAIN_CONTROLLER -> submitRequest(new Request.ExplainPlan(), callback);
+        case RECOVER ->
+            submitRequest(new Request.Recover(request.getRecover().getConfirm()), callback);
+        default -> submitRequest(requests.translateRequest(request), callback);
+      }
+    } catch (IllegalArgumentException invalid) {
+      callback.accept(Reply.wrapResponse(Responses.createInvalid(invalid)));
+    }
+  }
+
+  private void submitRequest(Request request, Consumer<Reply> callback) {
+    node.submit(request, outcome -> callback.accept(createReply(request, outcome)));
+  }
+
+  /** Submits the changes one after another, and replies with the last outcome. */
+  private void changePolicy(Iterator<Request.ChangePolicy> changes, Consumer<Reply> callback) {
+    Request change = changes.next();
+    node.submit(
+        change,
+        outcome -> {
+          if (outcome instanceof Outcome.Completed && changes.hasNext()) {
+            changePolicy(changes, callback);
+          } else {
+            callback.accept(createReply(change, outcome));
+          }
+        });
+  }
+
+  private Reply createReply(Request request, Outcome outcome) {
+    int byteCount = outcome instanceof Outcome.Answered answered ? answered.result().length : 0;
+    return new Reply(byteCount, () -> buildResponse(request, outcome));
+  }
+
+  private Response.Builder buildResponse(Request request, Outcome outcome) {
+    Response.Builder response = requests.translateOutcome(request, outcome);
+    if (outcome instanceof Outcome.Completed completed) {
+      if (request instanceof Request.ExplainPlan) {
+        response.setExplanation(ExplanationTranslator.translateExplanation(completed.detail()));
+      } else if (request instanceof Request.Recover) {
+        response.setRecovery(
+            RecoveryReport.newBuilder()
+                .setText(new String(completed.detail(), StandardCharsets.UTF_8)));
+      }
+    }
+    return response;
+  }
+
+  private int findReplica(String id) {
+    int replica = membership.findReplica(id);
+    if (replica == Membership.NO_REPLICA) {
+      String ids =
+          membership.members().stream()
+              .map(Membership.Member::id)
+              .collect(Collectors.joining(", "));
+      throw new IllegalArgumentException(
+          "replica_id must be one of " + ids + ", but is " + Limits.quoteText(id));
+    }
+    return replica;
+  }
+}

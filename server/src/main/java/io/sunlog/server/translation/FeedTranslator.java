@@ -1,0 +1,119 @@
+package io.sunlog.server.translation;
+
+import io.sunlog.api.v1.ConfigurationEntry;
+import io.sunlog.api.v1.ExpiryEntry;
+import io.sunlog.api.v1.HandoffEntry;
+import io.sunlog.api.v1.LogEntry;
+import io.sunlog.api.v1.NoOpEntry;
+import io.sunlog.api.v1.PolicyEntry;
+import io.sunlog.api.v1.RejoinEntry;
+import io.sunlog.api.v1.SkippedWriteEntry;
+import io.sunlog.api.v1.WriteEntry;
+import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.log.Payload;
+import io.sunlog.core.quorum.Membership;
+import io.sunlog.inventory.Command;
+import io.sunlog.inventory.CommandCodec;
+import io.sunlog.inventory.Result;
+import io.sunlog.inventory.ResultCodec;
+import java.util.Arrays;
+import java.util.List;
+
+/** Converts applied log entries to change feed entries. It is thread-safe. */
+public final class FeedTranslator {
+  private final ClientIdCodec clientIds;
+  private final Membership membership;
+  private final PolicyTranslator policies;
+
+  public FeedTranslator(String clusterId, Membership membership) {
+    clientIds = new ClientIdCodec(clusterId);
+    this.membership = membership;
+    policies = new PolicyTranslator(membership);
+  }
+
+  /** Returns whether {@code applied} executed a write or an expiry on {@code eventId}. */
+  public static boolean isOnEvent(AppliedEntry applied, String eventId) {
+    if (applied.disposition() != AppliedEntry.Disposition.EXECUTED) {
+      return false;
+    }
+    byte[] command =
+        switch (applied.entry().decodePayload()) {
+          case Payload.ClientCommand client -> client.command();
+          case Payload.ScheduledCommand scheduled -> scheduled.command();
+          default ->
+              throw new IllegalArgumentException(
+                  "executed entry " + applied.entry() + " has no command");
+        };
+    return CommandCodec.decodeCommand(command) instanceof Command.EventCommand eventCommand
+        && eventCommand.eventId().equals(eventId);
+  }
+
+  public LogEntry translateEntry(AppliedEntry applied) {
+    LogEntry.Builder entry =
+        LogEntry.newBuilder()
+            .setIndex(applied.entry().getIndex())
+            .setTerm(applied.entry().getTerm())
+            .setLogTimeMs(applied.entry().getLogTimeMillis());
+    switch (applied.entry().decodePayload()) {
+      case Payload.ClientCommand client -> setClientWrite(entry, client, applied);
+      case Payload.ScheduledCommand scheduled ->
+          entry.setExpiry(formatExpiry(scheduled.command(), applied.result()));
+      case Payload.NoOp noOp ->
+          entry.setNoOp(NoOpEntry.newBuilder().setLeader(membership.getId(noOp.leader())));
+      case Payload.Configuration configuration ->
+          entry.setConfiguration(
+              ConfigurationEntry.newBuilder()
+                  .setReplicationQuorum(configuration.quorums().replicationQuorum())
+                  .setReadQuorum(configuration.quorums().readQuorum()));
+      case Payload.Handoff handoff ->
+          entry.setHandoff(HandoffEntry.newBuilder().setTarget(membership.getId(handoff.target())));
+      case Payload.Rejoin rejoin ->
+          entry.setRejoin(RejoinEntry.newBuilder().addReplicas(membership.getId(rejoin.replica())));
+      case Payload.RejoinAll rejoin ->
+          entry.setRejoin(
+              RejoinEntry.newBuilder()
+                  .setLeader(membership.getId(rejoin.leader()))
+                  .addAllReplicas(
+                      membership.members().stream().map(Membership.Member::id).toList()));
+      case Payload.PolicyChange change ->
+          entry.setPolicy(
+              PolicyEntry.newBuilder()
+                  .setSetting(PolicyTranslator.getSettingName(change.setting()))
+                  .setValue(policies.formatValue(change.setting(), change.value())));
+    }
+    return entry.build();
+  }
+
+  private void setClientWrite(
+      LogEntry.Builder entry, Payload.ClientCommand client, AppliedEntry applied) {
+    String clientId = clientIds.formatClientId(client.clientId());
+    if (applied.disposition() == AppliedEntry.Disposition.EXECUTED) {
+      entry.setWrite(
+          WriteEntry.newBuilder()
+              .setClientId(clientId)
+              .setSequence(client.sequence())
+              .setRequest(
+                  CommandTranslator.formatCommand(CommandCodec.decodeCommand(client.command())))
+              .setResult(ResultTranslator.formatResult(entry.getIndex(), applied.result())));
+    } else {
+      entry.setSkippedWrite(
+          SkippedWriteEntry.newBuilder()
+              .setClientId(clientId)
+              .setSequence(client.sequence())
+              .setReason(Responses.formatName(applied.disposition())));
+    }
+  }
+
+  private static ExpiryEntry.Builder formatExpiry(byte[] command, byte[] result) {
+    Command.ExpireHolds expire = (Command.ExpireHolds) CommandCodec.decodeCommand(command);
+    Result.Expired expired = (Result.Expired) ResultCodec.decodeResult(result);
+    return ExpiryEntry.newBuilder()
+        .setEventId(expire.eventId())
+        .addAllHoldIds(formatHoldIds(expire.holdIds()))
+        .addAllExpiredHoldIds(formatHoldIds(expired.holdIds()));
+  }
+
+  private static List<String> formatHoldIds(long[] ids) {
+    return Arrays.stream(ids).mapToObj(ReservationIds.HOLD::formatId).toList();
+  }
+}

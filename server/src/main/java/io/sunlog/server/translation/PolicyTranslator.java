@@ -1,0 +1,132 @@
+package io.sunlog.server.translation;
+
+import io.sunlog.api.v1.Policy;
+import io.sunlog.api.v1.SetPolicyRequest;
+import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.request.Request;
+import io.sunlog.core.tuning.ReadStrategy;
+import io.sunlog.core.tuning.TuningPolicy;
+import io.sunlog.core.tuning.TuningPolicy.Setting;
+import io.sunlog.inventory.Limits;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Converts between the text of a tuning setting, in a file or a request, and the core's value. */
+public final class PolicyTranslator {
+  private static final String AUTO = "auto";
+
+  private final Membership membership;
+
+  public PolicyTranslator(Membership membership) {
+    this.membership = membership;
+  }
+
+  /** Returns the key of {@code setting} in the configuration file. */
+  public static String getSettingName(Setting setting) {
+    return switch (setting) {
+      case CONTROLLER_ENABLED -> "controller";
+      case PINNED_LEADERS -> "leader";
+      case PINNED_REPLICATION_QUORUM -> "replication_quorum";
+      case PINNED_READ_STRATEGY -> "read_strategy";
+    };
+  }
+
+  /** Parses {@code text}, or throws {@link IllegalArgumentException} with the allowed values. */
+  public int parseValue(Setting setting, String text) {
+    Map<String, Integer> values = listValues(setting);
+    Integer value = values.get(text.isEmpty() ? AUTO : text);
+    if (value == null) {
+      throw new IllegalArgumentException(
+          getSettingName(setting)
+              + " must be one of "
+              + String.join(", ", values.keySet())
+              + ", but is "
+              + Limits.quoteText(text));
+    }
+    return value;
+  }
+
+  /** Validates every field of {@code request}, and returns one change for each that is present. */
+  public List<Request.ChangePolicy> translateRequest(SetPolicyRequest request) {
+    Map<Setting, String> texts = new LinkedHashMap<>();
+    if (request.hasPaused()) {
+      texts.put(Setting.CONTROLLER_ENABLED, String.valueOf(!request.getPaused()));
+    }
+    if (request.hasLeader()) {
+      texts.put(Setting.PINNED_LEADERS, request.getLeader());
+    }
+    if (request.hasReplicationQuorum()) {
+      int quorum = request.getReplicationQuorum();
+      texts.put(Setting.PINNED_REPLICATION_QUORUM, quorum == 0 ? AUTO : String.valueOf(quorum));
+    }
+    if (request.hasReadStrategy()) {
+      texts.put(Setting.PINNED_READ_STRATEGY, request.getReadStrategy());
+    }
+    if (texts.isEmpty()) {
+      throw new IllegalArgumentException(
+          "at least one of paused, leader, replication_quorum and read_strategy is required");
+    }
+    return texts.entrySet().stream()
+        .map(
+            entry ->
+                new Request.ChangePolicy(
+                    entry.getKey(), parseValue(entry.getKey(), entry.getValue())))
+        .toList();
+  }
+
+  String formatValue(Setting setting, int value) {
+    return listValues(setting).entrySet().stream()
+        .filter(entry -> entry.getValue() == value)
+        .map(Map.Entry::getKey)
+        .findFirst()
+        .orElse(String.valueOf(value));
+  }
+
+  Policy formatPolicy(TuningPolicy policy) {
+    return Policy.newBuilder()
+        .setPaused(!policy.controllerEnabled())
+        .setPinnedLeader(formatPin(policy, Setting.PINNED_LEADERS))
+        .setPinnedReplicationQuorum(policy.pinnedReplicationQuorum())
+        .setPinnedReadStrategy(formatPin(policy, Setting.PINNED_READ_STRATEGY))
+        .build();
+  }
+
+  private String formatPin(TuningPolicy policy, Setting setting) {
+    int value = policy.getValue(setting);
+    return value == TuningPolicy.UNPINNED ? "" : formatValue(setting, value);
+  }
+
+  private Map<String, Integer> listValues(Setting setting) {
+    Map<String, Integer> values = new LinkedHashMap<>();
+    if (setting != Setting.CONTROLLER_ENABLED) {
+      values.put(AUTO, TuningPolicy.UNPINNED);
+    }
+    switch (setting) {
+      case CONTROLLER_ENABLED -> {
+        values.put("true", 1);
+        values.put("false", 0);
+      }
+      case PINNED_LEADERS ->
+          Stream.concat(
+                  membership.members().stream().map(Membership.Member::id),
+                  membership.members().stream().map(Membership.Member::region))
+              .forEach(name -> values.put(name, membership.findReplicas(name)));
+      case PINNED_REPLICATION_QUORUM ->
+          IntStream.rangeClosed(
+                  membership.getMinReplicationQuorum(), membership.getMaxReplicationQuorum())
+              .forEach(quorum -> values.put(String.valueOf(quorum), quorum));
+      case PINNED_READ_STRATEGY ->
+          Arrays.stream(ReadStrategy.values())
+              .forEach(
+                  strategy ->
+                      values.put(
+                          Responses.formatName(strategy),
+                          TuningPolicy.encodeReadStrategy(strategy)));
+    }
+    return values;
+  }
+}

@@ -1,0 +1,72 @@
+package io.sunlog.server.translation;
+
+import io.sunlog.api.v1.GetSeatRangeRequest;
+import io.sunlog.api.v1.ListHoldsRequest;
+import io.sunlog.api.v1.ListOrdersRequest;
+import io.sunlog.api.v1.Request;
+import io.sunlog.inventory.Limits;
+import io.sunlog.inventory.Query;
+import io.sunlog.inventory.ReservationKind;
+
+/** Converts API reads to inventory queries. */
+final class QueryTranslator {
+  private static final int DEFAULT_PAGE_ITEMS = 100;
+
+  private QueryTranslator() {}
+
+  /** Validates the read {@code request} and fills in its defaults. */
+  static Query parseQuery(Request request) {
+    return switch (request.getOperationCase()) {
+      case GET_SEAT ->
+          new Query.GetSeat(request.getGetSeat().getEventId(), request.getGetSeat().getSeat());
+      case GET_SEAT_RANGE -> {
+        GetSeatRangeRequest get = request.getGetSeatRange();
+        yield new Query.GetSeatRange(
+            get.getEventId(),
+            get.getFrom(),
+            get.getCount() == 0 ? Limits.MAX_RANGE_SEATS : get.getCount());
+      }
+      case GET_EVENT -> new Query.GetEvent(request.getGetEvent().getEventId());
+      case LIST_EVENTS ->
+          new Query.ListEvents(
+              request.getListEvents().getPageToken(), getLimit(request.getListEvents().getLimit()));
+      case GET_HOLD ->
+          new Query.GetReservation(
+              request.getGetHold().getEventId(),
+              ReservationKind.HOLD,
+              ReservationIds.HOLD.parseId(request.getGetHold().getHoldId()));
+      case GET_ORDER ->
+          new Query.GetReservation(
+              request.getGetOrder().getEventId(),
+              ReservationKind.ORDER,
+              ReservationIds.ORDER.parseId(request.getGetOrder().getOrderId()));
+      case LIST_HOLDS -> {
+        ListHoldsRequest list = request.getListHolds();
+        yield new Query.ListReservations(
+            list.getEventId(),
+            ReservationKind.HOLD,
+            list.getBuyer(),
+            ReservationIds.HOLD.parsePageToken(list.getPageToken()),
+            getLimit(list.getLimit()));
+      }
+      case LIST_ORDERS -> {
+        ListOrdersRequest list = request.getListOrders();
+        yield new Query.ListReservations(
+            list.getEventId(),
+            ReservationKind.ORDER,
+            list.getBuyer(),
+            ReservationIds.ORDER.parsePageToken(list.getPageToken()),
+            getLimit(list.getLimit()));
+      }
+      case OPERATION_NOT_SET ->
+          throw new IllegalArgumentException("operation is missing, or unknown to this server");
+      default ->
+          throw new IllegalArgumentException(
+              request.getOperationCase() + " is not an inventory read");
+    };
+  }
+
+  private static int getLimit(int requested) {
+    return requested == 0 ? DEFAULT_PAGE_ITEMS : requested;
+  }
+}

@@ -1,0 +1,103 @@
+package io.sunlog.server.translation;
+
+import io.sunlog.api.WriteIdentity;
+import io.sunlog.api.v1.ClientResult;
+import io.sunlog.api.v1.Response;
+import io.sunlog.core.log.ClientId;
+import io.sunlog.core.log.Payload;
+import io.sunlog.core.request.Outcome;
+import io.sunlog.core.request.Request;
+import io.sunlog.inventory.CommandCodec;
+import io.sunlog.inventory.Limits;
+import io.sunlog.inventory.QueryCodec;
+
+/** Converts API requests to core requests, and their outcomes back. It is thread-safe. */
+public final class RequestTranslator {
+  private final ClientIdCodec clientIds;
+
+  public RequestTranslator(String clusterId) {
+    clientIds = new ClientIdCodec(clusterId);
+  }
+
+  /**
+   * Translates {@code CreateClient}, a write or an inventory read.
+   *
+   * @throws IllegalArgumentException if it is invalid; see {@link
+   *     Responses#createInvalid(IllegalArgumentException)}
+   */
+  public Request translateRequest(io.sunlog.api.v1.Request request) {
+    if (request.hasCreateClient()) {
+      return new Request.IssueClientId();
+    }
+    if (!WriteIdentity.isWrite(request)) {
+      return new Request.Read(QueryCodec.encodeQuery(QueryTranslator.parseQuery(request)));
+    }
+    WriteIdentity identity = WriteIdentity.readFrom(request);
+    ClientId clientId = clientIds.parseClientId(identity.clientId());
+    // The bound leaves the session table room to add its window without overflow.
+    Limits.checkRange("sequence", identity.sequence(), 1, Long.MAX_VALUE / 2);
+    Limits.checkRange(
+        "first_unanswered_sequence", identity.firstUnansweredSequence(), 0, identity.sequence());
+    byte[] command = CommandCodec.encodeCommand(CommandTranslator.parseCommand(request));
+    return new Request.Write(
+        new Payload.ClientCommand(
+            clientId, identity.sequence(), identity.firstUnansweredSequence(), command));
+  }
+
+  /**
+   * Returns the response to {@code request}, without a request id. It has no result after a read
+   * barrier or an administrative request.
+   */
+  public Response.Builder translateOutcome(Request request, Outcome outcome) {
+    return switch (outcome) {
+      case Outcome.Written written ->
+          ResultTranslator.formatResult(written.index(), written.result());
+      case Outcome.Answered answered -> {
+        Response.Builder response =
+            request instanceof Request.ReadBarrier
+                ? Responses.createOk().setIndex(answered.index())
+                : ResultTranslator.formatResult(answered.index(), answered.result());
+        yield response.setReadStrategy(Responses.formatName(answered.strategy()));
+      }
+      case Outcome.ClientIdIssued issued ->
+          Responses.createOk()
+              .setIndex(issued.clientId().issueIndex())
+              .setClient(
+                  ClientResult.newBuilder()
+                      .setClientId(clientIds.formatClientId(issued.clientId())));
+      case Outcome.Completed completed -> Responses.createOk().setIndex(completed.index());
+      case Outcome.Refused refused -> Responses.createInvalid(Responses.REFUSED, refused.message());
+      case Outcome.SequenceReused _ ->
+          Responses.createInvalid(
+              Responses.SEQUENCE_REUSED,
+              describeSequence(request) + " of this client_id was used for a different write");
+      case Outcome.SessionExpired _ ->
+          Responses.createUnknown(
+              Responses.SESSION_EXPIRED,
+              "the result of "
+                  + describeSequence(request)
+                  + " is no longer kept, and it will never run again; look up the buyer's holds and"
+                  + " orders, then take a new client id");
+      case Outcome.Unknown unknown ->
+          switch (unknown.reason()) {
+            case TIMEOUT ->
+                Responses.createUnknown(
+                    Responses.TIMEOUT, "the request timed out; resend it unchanged");
+            case OVERLOADED ->
+                Responses.createUnknown(
+                    Responses.OVERLOADED,
+                    "the replica is overloaded; resend the request unchanged");
+            case NO_LEADER ->
+                Responses.createUnknown(
+                    Responses.NO_LEADER,
+                    "the replica has no contact with a leader; resend the request unchanged");
+          };
+    };
+  }
+
+  private static String describeSequence(Request request) {
+    return request instanceof Request.Write write
+        ? "sequence " + write.command().sequence()
+        : "the sequence";
+  }
+}

@@ -1,0 +1,146 @@
+package io.sunlog.server.translation;
+
+import com.google.protobuf.ByteString;
+import io.sunlog.api.v1.EventListing;
+import io.sunlog.api.v1.EventPage;
+import io.sunlog.api.v1.EventSummary;
+import io.sunlog.api.v1.Hold;
+import io.sunlog.api.v1.HoldPage;
+import io.sunlog.api.v1.HoldResult;
+import io.sunlog.api.v1.Order;
+import io.sunlog.api.v1.OrderPage;
+import io.sunlog.api.v1.OrderResult;
+import io.sunlog.api.v1.Outcome;
+import io.sunlog.api.v1.Response;
+import io.sunlog.api.v1.Seat;
+import io.sunlog.api.v1.SeatRange;
+import io.sunlog.api.v1.SeatState;
+import io.sunlog.api.v1.SectionSummary;
+import io.sunlog.inventory.Reservation;
+import io.sunlog.inventory.ReservationKind;
+import io.sunlog.inventory.Result;
+import io.sunlog.inventory.ResultCodec;
+
+/** Converts inventory results to API responses. */
+final class ResultTranslator {
+  private ResultTranslator() {}
+
+  /** Returns the response for the encoded result of a client's command or query. */
+  static Response.Builder formatResult(long index, byte[] result) {
+    Response.Builder response = Responses.createOk().setIndex(index);
+    return switch (ResultCodec.decodeResult(result)) {
+      case Result.Done _ -> response;
+      case Result.Rejected rejected ->
+          response.setOutcome(Outcome.OUTCOME_REJECTED).setReason(rejected.rejection().getReason());
+      case Result.Held held ->
+          response.setHoldResult(
+              HoldResult.newBuilder()
+                  .setHoldId(ReservationIds.HOLD.formatId(held.holdId()))
+                  .addAllSeats(CommandTranslator.listSeats(held.seats()))
+                  .setExpiresInS(held.expiresInSeconds()));
+      case Result.Sold sold ->
+          response.setOrderResult(
+              OrderResult.newBuilder()
+                  .setOrderId(ReservationIds.ORDER.formatId(sold.orderId()))
+                  .addAllSeats(CommandTranslator.listSeats(sold.seats())));
+      case Result.Seat seat -> response.setSeat(formatSeat(seat));
+      case Result.SeatRange range ->
+          response.setSeatRange(
+              SeatRange.newBuilder()
+                  .setFrom(range.from())
+                  .setStatesBytes(ByteString.copyFrom(range.states())));
+      case Result.EventSummary summary -> response.setEvent(formatSummary(summary));
+      case Result.EventPage page -> response.setEventPage(formatEventPage(page));
+      case Result.FoundReservation found ->
+          found.kind() == ReservationKind.HOLD
+              ? response.setHold(formatHold(found.reservation()))
+              : response.setOrder(formatOrder(found.reservation()));
+      case Result.ReservationPage page ->
+          page.kind() == ReservationKind.HOLD
+              ? response.setHoldPage(
+                  HoldPage.newBuilder()
+                      .addAllHolds(
+                          page.reservations().stream().map(ResultTranslator::formatHold).toList())
+                      .setNextPageToken(formatPageToken(page, ReservationIds.HOLD)))
+              : response.setOrderPage(
+                  OrderPage.newBuilder()
+                      .addAllOrders(
+                          page.reservations().stream().map(ResultTranslator::formatOrder).toList())
+                      .setNextPageToken(formatPageToken(page, ReservationIds.ORDER)));
+      case Result.Expired _ -> throw new IllegalArgumentException("an expiry has no response");
+    };
+  }
+
+  private static Seat.Builder formatSeat(Result.Seat seat) {
+    Seat.Builder message = Seat.newBuilder();
+    if (seat.holdId() != 0) {
+      return message
+          .setState(SeatState.SEAT_STATE_HELD)
+          .setHoldId(ReservationIds.HOLD.formatId(seat.holdId()));
+    }
+    if (seat.orderId() != 0) {
+      return message
+          .setState(SeatState.SEAT_STATE_SOLD)
+          .setOrderId(ReservationIds.ORDER.formatId(seat.orderId()));
+    }
+    return message.setState(SeatState.SEAT_STATE_FREE);
+  }
+
+  private static EventSummary.Builder formatSummary(Result.EventSummary summary) {
+    EventSummary.Builder event =
+        EventSummary.newBuilder()
+            .setEventId(summary.eventId())
+            .setOnSale(summary.onSale())
+            .setMaxSeatsPerBuyer(summary.maxSeatsPerBuyer());
+    for (Result.SectionSummary item : summary.sections()) {
+      int seatCount = item.section().seatCount();
+      event.addSections(
+          SectionSummary.newBuilder()
+              .setName(item.section().name())
+              .setFirstSeat(event.getSeats())
+              .setSeats(seatCount)
+              .setRowLength(item.section().rowLength())
+              .setFree(seatCount - item.heldCount() - item.soldCount())
+              .setHeld(item.heldCount())
+              .setSold(item.soldCount()));
+      event.setSeats(event.getSeats() + seatCount);
+      event.setHeld(event.getHeld() + item.heldCount());
+      event.setSold(event.getSold() + item.soldCount());
+    }
+    return event.setFree(event.getSeats() - event.getHeld() - event.getSold());
+  }
+
+  private static EventPage.Builder formatEventPage(Result.EventPage page) {
+    EventPage.Builder message = EventPage.newBuilder();
+    for (Result.EventListing item : page.events()) {
+      message.addEvents(
+          EventListing.newBuilder()
+              .setEventId(item.eventId())
+              .setOnSale(item.onSale())
+              .setSeats(item.seatCount()));
+    }
+    return message.setNextPageToken(page.hasMore() ? page.events().getLast().eventId() : "");
+  }
+
+  private static Hold formatHold(Reservation hold) {
+    return Hold.newBuilder()
+        .setHoldId(ReservationIds.HOLD.formatId(hold.id()))
+        .setBuyer(hold.buyer())
+        .addAllSeats(CommandTranslator.listSeats(hold.seats()))
+        .setDeadlineLogTimeMs(hold.deadlineMillis())
+        .build();
+  }
+
+  private static Order formatOrder(Reservation order) {
+    return Order.newBuilder()
+        .setOrderId(ReservationIds.ORDER.formatId(order.id()))
+        .setBuyer(order.buyer())
+        .addAllSeats(CommandTranslator.listSeats(order.seats()))
+        .setPaymentReference(order.paymentReference())
+        .build();
+  }
+
+  private static String formatPageToken(Result.ReservationPage page, ReservationIds ids) {
+    return page.hasMore() ? ids.formatId(page.reservations().getLast().id()) : "";
+  }
+}

@@ -1,0 +1,70 @@
+package io.sunlog.server.translation;
+
+import io.sunlog.api.v1.Response;
+import io.sunlog.core.host.ReplicaStatus;
+import io.sunlog.core.message.Standing;
+import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.tuning.ReadStrategy;
+
+/** Converts the core's status, which names replicas by index, to the API's. */
+public final class StatusTranslator {
+  private final String clusterId;
+  private final Membership membership;
+
+  public StatusTranslator(String clusterId, Membership membership) {
+    this.clusterId = clusterId;
+    this.membership = membership;
+  }
+
+  public Response.Builder translateStatus(ReplicaStatus status) {
+    Response.Builder response = Responses.createOk().setIndex(status.appliedIndex());
+    var message = response.getStatusBuilder();
+    message
+        .setId(membership.getId(status.self()))
+        .setRegion(membership.getRegion(status.self()))
+        .setClusterId(clusterId)
+        .setRole(Responses.formatName(status.role()))
+        .setTerm(status.term())
+        .setLeader(formatReplica(status.leader()))
+        .setHandoffTarget(formatReplica(status.handoffTarget()))
+        .setProxyTarget(formatReplica(status.proxy()))
+        .setReplicationQuorum(status.quorums().replicationQuorum())
+        .setElectionQuorum(status.electionQuorum())
+        .setReadQuorum(status.quorums().readQuorum())
+        .setCommitIndex(status.commitIndex())
+        .setAppliedIndex(status.appliedIndex())
+        .setLastIndex(status.lastIndex())
+        .setSnapshotIndex(status.snapshotIndex())
+        .setVoter(status.standing() == Standing.VOTER)
+        .setReady(status.ready())
+        .setPolicy(new PolicyTranslator(membership).formatPolicy(status.policy()))
+        .setFailuresTolerated(status.toleratedFailures())
+        .setPendingRequests(status.pendingRequestCount());
+    for (int replica = 0; replica < membership.getReplicaCount(); replica++) {
+      // A region reports quorum reads if any of its gateways uses them.
+      String region = membership.getRegion(replica);
+      if (ReplicaSets.contains(status.quorumReaders(), replica)) {
+        message.putReadStrategies(region, Responses.formatName(ReadStrategy.QUORUM));
+      } else if (!message.containsReadStrategies(region)) {
+        message.putReadStrategies(region, Responses.formatName(ReadStrategy.LEADER));
+      }
+      if (replica != status.self()) {
+        ReplicaStatus.PeerStatus peer = status.peers().get(replica);
+        message
+            .addPeersBuilder()
+            .setId(membership.getId(replica))
+            .setRegion(region)
+            .setConnected(peer.connected())
+            .setVoter(peer.voter())
+            .setRoundTripMs(Math.max(0, peer.roundTripMicros()) / 1000.0)
+            .setLag(peer.lagEntries());
+      }
+    }
+    return response;
+  }
+
+  private String formatReplica(int replica) {
+    return replica == Membership.NO_REPLICA ? "" : membership.getId(replica);
+  }
+}
