@@ -1,0 +1,262 @@
+package io.sunlog.node.codec;
+
+import static io.sunlog.node.codec.WireReader.checkRange;
+
+import io.sunlog.core.disk.SnapshotDescriptor;
+import io.sunlog.core.log.LogEntry;
+import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.log.Payload;
+import io.sunlog.core.message.DiskMark;
+import io.sunlog.core.message.Message;
+import io.sunlog.core.message.Standing;
+import io.sunlog.core.quorum.QuorumConfiguration;
+import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.tuning.GatewayLoad;
+import io.sunlog.core.tuning.Observation;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Reads and validates what {@link MessageEncoder} wrote. */
+final class MessageDecoder {
+  private static final List<Standing> STANDINGS = List.of(Standing.values());
+
+  /** An entry's length, index, term, log time and kind. */
+  private static final int MIN_ENTRY_BYTES = 2 + 3 * Long.BYTES;
+
+  private final WireReader reader;
+  private final int replicaCount;
+
+  MessageDecoder(WireReader reader, int replicaCount) {
+    this.reader = reader;
+    this.replicaCount = replicaCount;
+  }
+
+  Message readMessage() {
+    int tag = reader.readByte("message tag");
+    return switch (tag) {
+      case MessageTags.HEARTBEAT -> readHeartbeat();
+      case MessageTags.HEARTBEAT_REPLY ->
+          new Message.HeartbeatReply(
+              reader.readFixedLong("requesterBootId"),
+              reader.readFixedLong("sentNanos"),
+              readMark());
+      case MessageTags.VOTE_REQUEST -> readVoteRequest();
+      case MessageTags.VOTE_REPLY ->
+          new Message.VoteReply(
+              readTerm(),
+              reader.readBoolean("preVote"),
+              reader.readFixedLong("candidateBootId"),
+              readMark());
+      case MessageTags.APPEND -> readAppend();
+      case MessageTags.APPEND_ACCEPTED -> readAppendAccepted();
+      case MessageTags.APPEND_REJECTED ->
+          new Message.AppendRejected(
+              readTerm(), reader.readNonNegativeLong("previousIndex"), readPosition());
+      case MessageTags.CONTROLLER_STATE ->
+          new Message.ControllerState(readTerm(), reader.readBytes("state"));
+      case MessageTags.PROPOSE -> readPropose();
+      case MessageTags.READ_PROBE -> readReadProbe();
+      case MessageTags.PROBE_REPLY -> readProbeReply();
+      case MessageTags.PROXY_REQUEST ->
+          new Message.ProxyRequest(
+              reader.readVarLong("requestId"), RequestCodec.readRequest(reader, replicaCount));
+      case MessageTags.PROXY_REPLY ->
+          new Message.ProxyReply(
+              reader.readFixedLong("requesterBootId"),
+              reader.readVarLong("requestId"),
+              OutcomeCodec.readOutcome(reader));
+      case MessageTags.SNAPSHOT_OFFER -> new Message.SnapshotOffer(readTerm(), readSnapshot());
+      case MessageTags.SNAPSHOT_CHUNK_REQUEST ->
+          new Message.SnapshotChunkRequest(readSnapshot(), reader.readNonNegativeLong("offset"));
+      case MessageTags.SNAPSHOT_CHUNK ->
+          new Message.SnapshotChunk(
+              readSnapshot(), reader.readNonNegativeLong("offset"), reader.readBytes("data"));
+      default -> throw new MalformedMessageException("unknown message tag " + tag);
+    };
+  }
+
+  private Message readHeartbeat() {
+    return new Message.Heartbeat(
+        reader.readNonNegativeLong("generation"),
+        readTerm(),
+        reader.readFixedLong("sentNanos"),
+        reader.readEnum("standing", STANDINGS),
+        readMark(),
+        readPosition(),
+        reader.readBoolean("hasClientEntries"),
+        reader.readBoolean("diskStalled"),
+        reader.readBoolean("electable"),
+        reader.readBoolean("serving"),
+        readRoundTrips(),
+        reader.readSignedInt("syncMicros"),
+        readLoad());
+  }
+
+  private int[] readRoundTrips() {
+    int[] micros = new int[reader.readInt("roundTripMicros.length", replicaCount, replicaCount)];
+    for (int replica = 0; replica < micros.length; replica++) {
+      micros[replica] = reader.readSignedInt("roundTripMicros");
+      checkRange("roundTripMicros", micros[replica], Observation.UNREACHABLE, Integer.MAX_VALUE);
+    }
+    return micros;
+  }
+
+  private GatewayLoad readLoad() {
+    return new GatewayLoad(
+        reader.readFixedLong("sampleNanos"),
+        reader.readNonNegativeLong("readCount"),
+        reader.readNonNegativeLong("writeCount"),
+        reader.readInt("activeClientCount", 0, Integer.MAX_VALUE),
+        reader.readNonNegativeLong("answeredReadCount"),
+        reader.readNonNegativeLong("readLatencySumMicros"),
+        reader.readNonNegativeLong("answeredWriteCount"),
+        reader.readNonNegativeLong("writeLatencySumMicros"),
+        reader.readNonNegativeLong("quorumReadCount"),
+        reader.readNonNegativeLong("conflictingReadCount"));
+  }
+
+  private Message readVoteRequest() {
+    return new Message.VoteRequest(
+        readTerm(),
+        reader.readBoolean("preVote"),
+        readPosition(),
+        readBootIds(),
+        reader.readBoolean("recovery"));
+  }
+
+  private List<Long> readBootIds() {
+    int count = reader.readCount("bootIds.size", Long.BYTES);
+    if (count != 0) {
+      checkRange("bootIds.size", count, replicaCount, replicaCount);
+    }
+    List<Long> bootIds = new ArrayList<>(count);
+    for (int replica = 0; replica < count; replica++) {
+      bootIds.add(reader.readFixedLong("bootIds"));
+    }
+    return bootIds;
+  }
+
+  private Message readAppend() {
+    long term = readTerm();
+    long takeoverIndex = reader.readNonNegativeLong("takeoverIndex");
+    boolean leading = reader.readBoolean("leading");
+    boolean replyRequested = reader.readBoolean("replyRequested");
+    LogPosition previous = readPosition();
+    return new Message.Append(
+        term,
+        takeoverIndex,
+        leading,
+        replyRequested,
+        previous,
+        readEntries(previous, term),
+        reader.readNonNegativeLong("commitIndex"),
+        reader.readInt("quorumReaders", 0, ReplicaSets.ofAll(replicaCount)));
+  }
+
+  private List<LogEntry> readEntries(LogPosition previous, long appendTerm) {
+    int count = reader.readCount("entries.size", MIN_ENTRY_BYTES);
+    List<LogEntry> entries = new ArrayList<>(count);
+    long minTerm = previous.term();
+    for (int offset = 1; offset <= count; offset++) {
+      LogEntry entry = readEntry();
+      long expectedIndex = previous.index() + offset;
+      checkRange("entry index", entry.getIndex(), expectedIndex, expectedIndex);
+      minTerm = checkRange("entry term", entry.getTerm(), minTerm, appendTerm);
+      if (!entry.isClientCommand()) {
+        checkPayload(entry.decodePayload());
+      }
+      entries.add(entry);
+    }
+    return entries;
+  }
+
+  private LogEntry readEntry() {
+    byte[] encoded = reader.readBytes("entry", LogEntry.MAX_ENCODED_BYTES);
+    try {
+      return LogEntry.wrap(encoded);
+    } catch (IllegalArgumentException e) {
+      throw new MalformedMessageException("invalid entry: " + e.getMessage(), e);
+    }
+  }
+
+  /** Checks the values that depend on {@code replicaCount}, which an entry cannot check itself. */
+  private void checkPayload(Payload payload) {
+    int lastReplica = replicaCount - 1;
+    switch (payload) {
+      case Payload.NoOp noOp -> checkRange("leader", noOp.leader(), 0, lastReplica);
+      case Payload.Handoff handoff -> checkRange("target", handoff.target(), 0, lastReplica);
+      case Payload.Rejoin rejoin -> checkRange("replica", rejoin.replica(), 0, lastReplica);
+      case Payload.RejoinAll rejoin -> {
+        checkRange("leader", rejoin.leader(), 0, lastReplica);
+        checkRange("bootIds.size", rejoin.bootIds().size(), replicaCount, replicaCount);
+      }
+      case Payload.Configuration(QuorumConfiguration quorums) -> {
+        checkRange("replicationQuorum", quorums.replicationQuorum(), 1, replicaCount);
+        checkRange("readQuorum", quorums.readQuorum(), 1, replicaCount);
+      }
+      case Payload.ClientCommand _, Payload.ScheduledCommand _, Payload.PolicyChange _ -> {}
+    }
+  }
+
+  private Message readAppendAccepted() {
+    return new Message.AppendAccepted(
+        readTerm(),
+        reader.readNonNegativeLong("matchedIndex"),
+        reader.readNonNegativeLong("durableIndex"),
+        reader.readBoolean("voter"),
+        readMark());
+  }
+
+  private Message readPropose() {
+    int hopCount = readHopCount();
+    int count = reader.readCount("commands.size", RequestCodec.MIN_COMMAND_BYTES);
+    List<Payload.ClientCommand> commands = new ArrayList<>(count);
+    for (int index = 0; index < count; index++) {
+      commands.add(RequestCodec.readCommand(reader));
+    }
+    return new Message.Propose(hopCount, commands);
+  }
+
+  private Message readReadProbe() {
+    return new Message.ReadProbe(
+        reader.readInt("gateway", 0, replicaCount - 1),
+        reader.readFixedLong("gatewayBootId"),
+        reader.readVarLong("round"),
+        reader.readBoolean("forLeader"),
+        readHopCount());
+  }
+
+  private Message readProbeReply() {
+    return new Message.ProbeReply(
+        reader.readFixedLong("gatewayBootId"),
+        reader.readVarLong("round"),
+        readTerm(),
+        checkRange(
+            "leaderCommitIndex",
+            reader.readSignedLong("leaderCommitIndex"),
+            Message.ProbeReply.NOT_LEADER,
+            Long.MAX_VALUE),
+        readPosition(),
+        reader.readInt("readQuorum", 1, replicaCount));
+  }
+
+  private long readTerm() {
+    return reader.readNonNegativeLong("term");
+  }
+
+  private int readHopCount() {
+    return reader.readInt("hopCount", 0, Integer.MAX_VALUE);
+  }
+
+  private LogPosition readPosition() {
+    return new LogPosition(readTerm(), reader.readNonNegativeLong("index"));
+  }
+
+  private DiskMark readMark() {
+    return new DiskMark(readPosition(), readTerm(), reader.readNonNegativeLong("index"));
+  }
+
+  private SnapshotDescriptor readSnapshot() {
+    return new SnapshotDescriptor(readPosition(), reader.readNonNegativeLong("sizeBytes"));
+  }
+}

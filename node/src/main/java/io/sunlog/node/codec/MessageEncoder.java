@@ -1,0 +1,196 @@
+package io.sunlog.node.codec;
+
+import io.sunlog.core.disk.SnapshotDescriptor;
+import io.sunlog.core.log.LogEntry;
+import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.log.Payload;
+import io.sunlog.core.message.DiskMark;
+import io.sunlog.core.message.Message;
+import io.sunlog.core.tuning.GatewayLoad;
+
+/** Writes a message as its tag followed by its record components, in declaration order. */
+final class MessageEncoder {
+  private final WireWriter writer;
+
+  MessageEncoder(WireWriter writer) {
+    this.writer = writer;
+  }
+
+  void writeMessage(Message message) {
+    switch (message) {
+      case Message.Append append -> writeAppend(append);
+      case Message.AppendAccepted accepted -> writeAppendAccepted(accepted);
+      case Message.ReadProbe probe -> writeReadProbe(probe);
+      case Message.ProbeReply reply -> writeProbeReply(reply);
+      case Message.Propose propose -> writePropose(propose);
+      case Message.Heartbeat heartbeat -> writeHeartbeat(heartbeat);
+      case Message.HeartbeatReply reply -> writeHeartbeatReply(reply);
+      case Message.VoteRequest request -> writeVoteRequest(request);
+      case Message.VoteReply reply -> writeVoteReply(reply);
+      case Message.AppendRejected rejected -> {
+        writer.writeByte(MessageTags.APPEND_REJECTED);
+        writer.writeVarLong(rejected.term());
+        writer.writeVarLong(rejected.previousIndex());
+        writePosition(rejected.hint());
+      }
+      case Message.ControllerState state -> {
+        writer.writeByte(MessageTags.CONTROLLER_STATE);
+        writer.writeVarLong(state.term());
+        writer.writeBytes(state.state());
+      }
+      case Message.ProxyRequest request -> {
+        writer.writeByte(MessageTags.PROXY_REQUEST);
+        writer.writeVarLong(request.requestId());
+        RequestCodec.writeRequest(request.request(), writer);
+      }
+      case Message.ProxyReply reply -> {
+        writer.writeByte(MessageTags.PROXY_REPLY);
+        writer.writeFixedLong(reply.requesterBootId());
+        writer.writeVarLong(reply.requestId());
+        OutcomeCodec.writeOutcome(reply.outcome(), writer);
+      }
+      case Message.SnapshotOffer offer -> {
+        writer.writeByte(MessageTags.SNAPSHOT_OFFER);
+        writer.writeVarLong(offer.term());
+        writeSnapshot(offer.snapshot());
+      }
+      case Message.SnapshotChunkRequest request -> {
+        writer.writeByte(MessageTags.SNAPSHOT_CHUNK_REQUEST);
+        writeSnapshot(request.snapshot());
+        writer.writeVarLong(request.offset());
+      }
+      case Message.SnapshotChunk chunk -> {
+        writer.writeByte(MessageTags.SNAPSHOT_CHUNK);
+        writeSnapshot(chunk.snapshot());
+        writer.writeVarLong(chunk.offset());
+        writer.writeBytes(chunk.data());
+      }
+    }
+  }
+
+  private void writeHeartbeat(Message.Heartbeat heartbeat) {
+    writer.writeByte(MessageTags.HEARTBEAT);
+    writer.writeVarLong(heartbeat.generation());
+    writer.writeVarLong(heartbeat.term());
+    writer.writeFixedLong(heartbeat.sentNanos());
+    writer.writeEnum(heartbeat.standing());
+    writeMark(heartbeat.mark());
+    writePosition(heartbeat.lastPosition());
+    writer.writeBoolean(heartbeat.hasClientEntries());
+    writer.writeBoolean(heartbeat.diskStalled());
+    writer.writeBoolean(heartbeat.electable());
+    writer.writeBoolean(heartbeat.serving());
+    writer.writeVarLong(heartbeat.roundTripMicros().length);
+    for (int micros : heartbeat.roundTripMicros()) {
+      writer.writeSigned(micros);
+    }
+    writer.writeSigned(heartbeat.syncMicros());
+    writeLoad(heartbeat.load());
+  }
+
+  private void writeLoad(GatewayLoad load) {
+    writer.writeFixedLong(load.sampleNanos());
+    writer.writeVarLong(load.readCount());
+    writer.writeVarLong(load.writeCount());
+    writer.writeVarLong(load.activeClientCount());
+    writer.writeVarLong(load.answeredReadCount());
+    writer.writeVarLong(load.readLatencySumMicros());
+    writer.writeVarLong(load.answeredWriteCount());
+    writer.writeVarLong(load.writeLatencySumMicros());
+    writer.writeVarLong(load.quorumReadCount());
+    writer.writeVarLong(load.conflictingReadCount());
+  }
+
+  private void writeHeartbeatReply(Message.HeartbeatReply reply) {
+    writer.writeByte(MessageTags.HEARTBEAT_REPLY);
+    writer.writeFixedLong(reply.requesterBootId());
+    writer.writeFixedLong(reply.sentNanos());
+    writeMark(reply.knownMark());
+  }
+
+  private void writeVoteRequest(Message.VoteRequest request) {
+    writer.writeByte(MessageTags.VOTE_REQUEST);
+    writer.writeVarLong(request.term());
+    writer.writeBoolean(request.preVote());
+    writePosition(request.lastPosition());
+    writer.writeVarLong(request.bootIds().size());
+    request.bootIds().forEach(writer::writeFixedLong);
+    writer.writeBoolean(request.recovery());
+  }
+
+  private void writeVoteReply(Message.VoteReply reply) {
+    writer.writeByte(MessageTags.VOTE_REPLY);
+    writer.writeVarLong(reply.term());
+    writer.writeBoolean(reply.preVote());
+    writer.writeFixedLong(reply.candidateBootId());
+    writeMark(reply.mark());
+  }
+
+  private void writeAppend(Message.Append append) {
+    writer.writeByte(MessageTags.APPEND);
+    writer.writeVarLong(append.term());
+    writer.writeVarLong(append.takeoverIndex());
+    writer.writeBoolean(append.leading());
+    writer.writeBoolean(append.replyRequested());
+    writePosition(append.previous());
+    writer.writeVarLong(append.entries().size());
+    for (LogEntry entry : append.entries()) {
+      writer.writeBytes(entry.getEncoded());
+    }
+    writer.writeVarLong(append.commitIndex());
+    writer.writeVarLong(append.quorumReaders());
+  }
+
+  private void writeAppendAccepted(Message.AppendAccepted accepted) {
+    writer.writeByte(MessageTags.APPEND_ACCEPTED);
+    writer.writeVarLong(accepted.term());
+    writer.writeVarLong(accepted.matchedIndex());
+    writer.writeVarLong(accepted.durableIndex());
+    writer.writeBoolean(accepted.voter());
+    writeMark(accepted.mark());
+  }
+
+  private void writePropose(Message.Propose propose) {
+    writer.writeByte(MessageTags.PROPOSE);
+    writer.writeVarLong(propose.hopCount());
+    writer.writeVarLong(propose.commands().size());
+    for (Payload.ClientCommand command : propose.commands()) {
+      RequestCodec.writeCommand(command, writer);
+    }
+  }
+
+  private void writeReadProbe(Message.ReadProbe probe) {
+    writer.writeByte(MessageTags.READ_PROBE);
+    writer.writeVarLong(probe.gateway());
+    writer.writeFixedLong(probe.gatewayBootId());
+    writer.writeVarLong(probe.round());
+    writer.writeBoolean(probe.forLeader());
+    writer.writeVarLong(probe.hopCount());
+  }
+
+  private void writeProbeReply(Message.ProbeReply reply) {
+    writer.writeByte(MessageTags.PROBE_REPLY);
+    writer.writeFixedLong(reply.gatewayBootId());
+    writer.writeVarLong(reply.round());
+    writer.writeVarLong(reply.term());
+    writer.writeSigned(reply.leaderCommitIndex());
+    writePosition(reply.lastPosition());
+    writer.writeVarLong(reply.readQuorum());
+  }
+
+  private void writePosition(LogPosition position) {
+    writer.writeVarLong(position.term());
+    writer.writeVarLong(position.index());
+  }
+
+  private void writeMark(DiskMark mark) {
+    writePosition(mark.rejoin());
+    writer.writeVarLong(mark.term());
+    writer.writeVarLong(mark.index());
+  }
+
+  private void writeSnapshot(SnapshotDescriptor snapshot) {
+    writePosition(snapshot.position());
+    writer.writeVarLong(snapshot.sizeBytes());
+  }
+}

@@ -1,0 +1,23 @@
+package io.sunlog.node.codec;
+
+/** The first byte of each encoded message. */
+final class MessageTags {
+  static final int HEARTBEAT = 1;
+  static final int HEARTBEAT_REPLY = 2;
+  static final int VOTE_REQUEST = 3;
+  static final int VOTE_REPLY = 4;
+  static final int APPEND = 5;
+  static final int APPEND_ACCEPTED = 6;
+  static final int APPEND_REJECTED = 7;
+  static final int CONTROLLER_STATE = 8;
+  static final int PROPOSE = 9;
+  static final int READ_PROBE = 10;
+  static final int PROBE_REPLY = 11;
+  static final int PROXY_REQUEST = 12;
+  static final int PROXY_REPLY = 13;
+  static final int SNAPSHOT_OFFER = 14;
+  static final int SNAPSHOT_CHUNK_REQUEST = 15;
+  static final int SNAPSHOT_CHUNK = 16;
+
+  private MessageTags() {}
+}

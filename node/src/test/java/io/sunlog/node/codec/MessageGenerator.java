@@ -1,0 +1,210 @@
+package io.sunlog.node.codec;
+
+import io.sunlog.core.disk.SnapshotDescriptor;
+import io.sunlog.core.log.ClientId;
+import io.sunlog.core.log.LogEntry;
+import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.log.Payload;
+import io.sunlog.core.message.DiskMark;
+import io.sunlog.core.message.Message;
+import io.sunlog.core.message.Standing;
+import io.sunlog.core.quorum.QuorumConfiguration;
+import io.sunlog.core.request.Outcome;
+import io.sunlog.core.request.Request;
+import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.tuning.GatewayLoad;
+import io.sunlog.core.tuning.ReadStrategy;
+import io.sunlog.core.tuning.TuningPolicy;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Generates valid messages of every type from a seed. */
+final class MessageGenerator {
+  private final Random random;
+  private final int replicaCount;
+
+  MessageGenerator(long seed, int replicaCount) {
+    this.random = new Random(seed);
+    this.replicaCount = replicaCount;
+  }
+
+  /** Returns a message of each type, and a proxy message for each request and outcome type. */
+  List<Message> generateMessages() {
+    Stream<Message> proxyRequests =
+        generateRequests().stream().map(request -> new Message.ProxyRequest(nextCount(), request));
+    Stream<Message> proxyReplies =
+        generateOutcomes().stream()
+            .map(outcome -> new Message.ProxyReply(random.nextLong(), nextCount(), outcome));
+    return Stream.of(generateDirectMessages().stream(), proxyRequests, proxyReplies)
+        .flatMap(messages -> messages)
+        .toList();
+  }
+
+  private List<Message> generateDirectMessages() {
+    return List.of(
+        nextHeartbeat(),
+        new Message.HeartbeatReply(random.nextLong(), random.nextLong(), nextMark()),
+        new Message.VoteRequest(
+            nextCount(),
+            random.nextBoolean(),
+            nextPosition(),
+            random.nextBoolean() ? List.of() : nextBootIds(),
+            random.nextBoolean()),
+        new Message.VoteReply(nextCount(), random.nextBoolean(), random.nextLong(), nextMark()),
+        nextAppend(),
+        new Message.AppendAccepted(
+            nextCount(), nextCount(), nextCount(), random.nextBoolean(), nextMark()),
+        new Message.AppendRejected(nextCount(), nextCount(), nextPosition()),
+        new Message.ControllerState(nextCount(), nextBytes()),
+        new Message.Propose(
+            random.nextInt(4),
+            Stream.generate(this::nextCommand).limit(random.nextInt(4)).toList()),
+        new Message.ReadProbe(
+            nextReplica(), random.nextLong(), nextCount(), random.nextBoolean(), random.nextInt(4)),
+        new Message.ProbeReply(
+            random.nextLong(),
+            nextCount(),
+            nextCount(),
+            random.nextBoolean() ? Message.ProbeReply.NOT_LEADER : nextCount(),
+            nextPosition(),
+            1 + nextReplica()),
+        new Message.SnapshotOffer(nextCount(), nextSnapshot()),
+        new Message.SnapshotChunkRequest(nextSnapshot(), nextCount()),
+        new Message.SnapshotChunk(nextSnapshot(), nextCount(), nextBytes()));
+  }
+
+  private List<Request> generateRequests() {
+    return List.of(
+        new Request.Write(nextCommand()),
+        new Request.Read(nextBytes()),
+        new Request.ReadBarrier(),
+        new Request.IssueClientId(),
+        new Request.MoveLeader(nextReplica()),
+        new Request.ChangePolicy(nextElement(TuningPolicy.Setting.values()), random.nextInt()),
+        new Request.ExplainPlan(),
+        new Request.Recover(random.nextBoolean()));
+  }
+
+  private List<Outcome> generateOutcomes() {
+    return List.of(
+        new Outcome.Written(nextCount(), nextBytes()),
+        new Outcome.SequenceReused(),
+        new Outcome.SessionExpired(),
+        new Outcome.Answered(
+            nextCount(), nextElement(ReadStrategy.values()), nextCount(), nextBytes()),
+        new Outcome.ClientIdIssued(new ClientId(nextCount(), random.nextLong())),
+        new Outcome.Completed(nextCount(), nextBytes()),
+        new Outcome.Refused("région " + random.nextInt()),
+        new Outcome.Unknown(nextElement(Outcome.Reason.values())));
+  }
+
+  private Message nextHeartbeat() {
+    return new Message.Heartbeat(
+        nextCount(),
+        nextCount(),
+        random.nextLong(),
+        nextElement(Standing.values()),
+        nextMark(),
+        nextPosition(),
+        random.nextBoolean(),
+        random.nextBoolean(),
+        random.nextBoolean(),
+        random.nextBoolean(),
+        IntStream.generate(() -> nextSmallCount() - 1).limit(replicaCount).toArray(),
+        nextSmallCount(),
+        new GatewayLoad(
+            random.nextLong(),
+            nextCount(),
+            nextCount(),
+            nextSmallCount(),
+            nextCount(),
+            nextCount(),
+            nextCount(),
+            nextCount(),
+            nextCount(),
+            nextCount()));
+  }
+
+  private Message nextAppend() {
+    LogPosition previous = new LogPosition(nextSmallCount(), nextSmallCount());
+    long term = previous.term() + random.nextInt(3);
+    List<LogEntry> entries =
+        IntStream.rangeClosed(1, random.nextInt(6))
+            .mapToObj(
+                offset ->
+                    LogEntry.create(previous.index() + offset, term, nextCount(), nextPayload()))
+            .toList();
+    return new Message.Append(
+        term,
+        nextCount(),
+        random.nextBoolean(),
+        random.nextBoolean(),
+        previous,
+        entries,
+        nextCount(),
+        random.nextInt() & ReplicaSets.ofAll(replicaCount));
+  }
+
+  private Payload nextPayload() {
+    return nextElement(
+        new Payload[] {
+          nextCommand(),
+          new Payload.ScheduledCommand(nextBytes()),
+          new Payload.NoOp(nextReplica()),
+          new Payload.Configuration(new QuorumConfiguration(1 + nextReplica(), 1 + nextReplica())),
+          new Payload.Handoff(nextReplica(), random.nextLong()),
+          new Payload.Rejoin(nextReplica(), random.nextLong()),
+          new Payload.RejoinAll(nextReplica(), nextBootIds()),
+          new Payload.PolicyChange(TuningPolicy.Setting.CONTROLLER_ENABLED, 0, 1)
+        });
+  }
+
+  private Payload.ClientCommand nextCommand() {
+    return new Payload.ClientCommand(
+        new ClientId(random.nextLong(), random.nextLong()),
+        random.nextLong(),
+        nextCount(),
+        nextBytes());
+  }
+
+  private SnapshotDescriptor nextSnapshot() {
+    return new SnapshotDescriptor(nextPosition(), nextCount());
+  }
+
+  private DiskMark nextMark() {
+    return new DiskMark(nextPosition(), nextCount(), nextCount());
+  }
+
+  private LogPosition nextPosition() {
+    return new LogPosition(nextCount(), nextCount());
+  }
+
+  private List<Long> nextBootIds() {
+    return Stream.generate(random::nextLong).limit(replicaCount).toList();
+  }
+
+  private byte[] nextBytes() {
+    byte[] bytes = new byte[random.nextInt(1 << random.nextInt(9))];
+    random.nextBytes(bytes);
+    return bytes;
+  }
+
+  /** Returns a non-negative value with a uniformly distributed bit length. */
+  private long nextCount() {
+    return random.nextLong() >>> (1 + random.nextInt(63));
+  }
+
+  private int nextSmallCount() {
+    return random.nextInt() >>> (1 + random.nextInt(31));
+  }
+
+  private int nextReplica() {
+    return random.nextInt(replicaCount);
+  }
+
+  private <T> T nextElement(T[] values) {
+    return values[random.nextInt(values.length)];
+  }
+}
