@@ -32,6 +32,10 @@ public record NodeConfiguration(
     Duration feedRetentionAge,
     Limits limits) {
   public static final int MAX_CLUSTER_ID_LENGTH = 64;
+  public static final int MAX_REPLICA_ID_LENGTH = 255;
+
+  /** A batch of this size and the largest entry fit into one frame together. */
+  private static final int MAX_BATCH_BYTES = 1 << 20;
 
   /** Throws {@link IllegalArgumentException} with the name and value of an invalid component. */
   public NodeConfiguration {
@@ -61,10 +65,21 @@ public record NodeConfiguration(
           "feedRetentionAge must be positive, not " + feedRetentionAge);
     }
     policy.validateFor(membership);
+    for (Membership.Member member : membership.members()) {
+      checkMaximum("the length of a replica id", member.id().length(), MAX_REPLICA_ID_LENGTH);
+    }
+    checkMaximum("limits.maxBatchBytes", limits.maxBatchBytes(), MAX_BATCH_BYTES);
+    checkMaximum("limits.snapshotChunkBytes", limits.snapshotChunkBytes(), MAX_BATCH_BYTES);
   }
 
   /** Returns the id of the replica {@code self}. */
   public String getReplicaId() {
     return membership.getId(self);
+  }
+
+  private static void checkMaximum(String name, int value, int maximum) {
+    if (value > maximum) {
+      throw new IllegalArgumentException(name + " must be at most " + maximum + ", not " + value);
+    }
   }
 }

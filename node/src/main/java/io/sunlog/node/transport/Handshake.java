@@ -1,0 +1,174 @@
+package io.sunlog.node.transport;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.sunlog.core.host.Limits;
+import io.sunlog.core.host.ReplicaOptions;
+import io.sunlog.core.message.Lane;
+import io.sunlog.core.quorum.Membership;
+import io.sunlog.node.codec.MalformedMessageException;
+import io.sunlog.node.codec.MessageCodec;
+import io.sunlog.node.codec.WireReader;
+import io.sunlog.node.codec.WireWriter;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The first bytes in each direction of a connection: a magic number, the wire version, and a frame
+ * with these components. Only the first two have the same layout in every version.
+ */
+record Handshake(
+    String clusterId,
+    long membershipDigest,
+    long sessionWindow,
+    long maxSessionCount,
+    long maxSessionBytes,
+    String senderId,
+    String receiverId,
+    Lane lane,
+    long bootId) {
+  /** "SUNL" in ASCII. */
+  private static final int MAGIC = 0x53554E4C;
+
+  private static final int PREAMBLE_BYTES = Integer.BYTES + Short.BYTES;
+  private static final int MAX_BODY_BYTES = 4096;
+  private static final List<Lane> LANES = List.of(Lane.values());
+
+  /** Returns this replica's handshake, which {@link #addressTo} completes. */
+  static Handshake createLocal(TransportOptions options) {
+    ReplicaOptions replica = options.replica();
+    Limits limits = replica.limits();
+    return new Handshake(
+        options.clusterId(),
+        computeDigest(replica.membership()),
+        limits.sessionWindow(),
+        limits.maxSessionCount(),
+        limits.maxSessionBytes(),
+        replica.membership().getId(replica.self()),
+        "",
+        Lane.CONTROL,
+        replica.bootId());
+  }
+
+  /**
+   * Consumes a handshake, or returns null if it is incomplete.
+   *
+   * @throws MalformedMessageException if {@code input} is not a handshake of this wire version
+   */
+  static @Nullable Handshake readFrom(ByteBuf input) {
+    if (!input.isReadable(PREAMBLE_BYTES)) {
+      return null;
+    }
+    int startIndex = input.readerIndex();
+    int magic = input.readInt();
+    if (magic != MAGIC) {
+      throw new MalformedMessageException(
+          "the magic number is %08x, expected %08x: the peer is not a sunlog replica"
+              .formatted(magic, MAGIC));
+    }
+    int version = input.readUnsignedShort();
+    if (version != MessageCodec.WIRE_VERSION) {
+      throw new MalformedMessageException(
+          "the wire version is " + version + ", expected " + MessageCodec.WIRE_VERSION);
+    }
+    ByteBuf body = Frames.readFrame(input, MAX_BODY_BYTES);
+    if (body == null) {
+      input.readerIndex(startIndex);
+      return null;
+    }
+    WireReader reader = new WireReader(body);
+    Handshake handshake =
+        new Handshake(
+            reader.readString("clusterId"),
+            reader.readFixedLong("membershipDigest"),
+            reader.readVarLong("sessionWindow"),
+            reader.readVarLong("maxSessionCount"),
+            reader.readVarLong("maxSessionBytes"),
+            reader.readString("senderId"),
+            reader.readString("receiverId"),
+            reader.readEnum("lane", LANES),
+            reader.readFixedLong("bootId"));
+    reader.requireEnd();
+    if (handshake.bootId == 0) {
+      throw new MalformedMessageException("bootId must not be 0");
+    }
+    return handshake;
+  }
+
+  /** Returns the description of a difference, or null if the values are equal. */
+  static @Nullable String describeMismatch(String field, Object actual, Object expected) {
+    return actual.equals(expected)
+        ? null
+        : "%s is \"%s\", expected \"%s\"".formatted(field, actual, expected);
+  }
+
+  Handshake addressTo(String newReceiverId, Lane newLane) {
+    return new Handshake(
+        clusterId,
+        membershipDigest,
+        sessionWindow,
+        maxSessionCount,
+        maxSessionBytes,
+        senderId,
+        newReceiverId,
+        newLane,
+        bootId);
+  }
+
+  ByteBuf encode() {
+    ByteBuf output = Unpooled.buffer().writeInt(MAGIC).writeShort(MessageCodec.WIRE_VERSION);
+    int headerIndex = Frames.beginFrame(output);
+    WireWriter writer = new WireWriter(output);
+    writer.writeString(clusterId);
+    writer.writeFixedLong(membershipDigest);
+    writer.writeVarLong(sessionWindow);
+    writer.writeVarLong(maxSessionCount);
+    writer.writeVarLong(maxSessionBytes);
+    writer.writeString(senderId);
+    writer.writeString(receiverId);
+    writer.writeEnum(lane);
+    writer.writeFixedLong(bootId);
+    Frames.endFrame(output, headerIndex);
+    return output;
+  }
+
+  /** Returns why the replica of {@code local} must refuse this handshake, or null. */
+  @Nullable String findMismatch(Handshake local) {
+    return Stream.<@Nullable String>of(
+            describeMismatch("the cluster id", clusterId, local.clusterId),
+            describeMismatch(
+                "the digest of the replicas' ids, regions and order",
+                HexFormat.of().toHexDigits(membershipDigest),
+                HexFormat.of().toHexDigits(local.membershipDigest)),
+            describeMismatch("sessionWindow", sessionWindow, local.sessionWindow),
+            describeMismatch("maxSessionCount", maxSessionCount, local.maxSessionCount),
+            describeMismatch("maxSessionBytes", maxSessionBytes, local.maxSessionBytes),
+            describeMismatch("the receiver id", receiverId, local.senderId))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static long computeDigest(Membership membership) {
+    MessageDigest digest;
+    try {
+      digest = MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("this Java runtime has no SHA-256", e);
+    }
+    for (Membership.Member member : membership.members()) {
+      for (String name : List.of(member.id(), member.region())) {
+        digest.update((name.length() + ":" + name).getBytes(UTF_8));
+      }
+    }
+    return ByteBuffer.wrap(digest.digest()).getLong();
+  }
+}

@@ -1,0 +1,186 @@
+package io.sunlog.node.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.sunlog.core.message.Lane;
+import io.sunlog.core.message.Message;
+import io.sunlog.core.quorum.Membership;
+import io.sunlog.node.codec.MalformedMessageException;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The accepted connections: at most one for each peer and lane, all from the peer's latest boot,
+ * and a bounded number that have not identified themselves.
+ */
+final class InboundConnections {
+  /** More than the lanes of the largest cluster. Beyond it, the oldest connection is closed. */
+  static final int MAX_UNIDENTIFIED_COUNT = 128;
+
+  /** This end sends only its handshake and keepalives. */
+  private static final int SEND_CAPACITY_BYTES = 8 << 10;
+
+  /** Is told of each accepted handshake. */
+  interface ContactListener {
+    void handlePeerContact(int peer, long bootId, boolean restarted);
+  }
+
+  private final TransportContext context;
+  private final ContactListener contactListener;
+  private final SequencedSet<InboundConnection> unidentified = new LinkedHashSet<>();
+  private final List<InboundConnection> identified = new ArrayList<>();
+  private final long[] peerBootIds;
+
+  /** For each peer, the accept number of the connection that introduced its latest boot id. */
+  private final long[] bootAcceptNumbers;
+
+  private long acceptCount;
+
+  InboundConnections(TransportContext context, ContactListener contactListener) {
+    this.context = context;
+    this.contactListener = contactListener;
+    this.peerBootIds = new long[context.membership.getReplicaCount()];
+    this.bootAcceptNumbers = new long[peerBootIds.length];
+  }
+
+  void acceptChannel(Channel channel) {
+    if (unidentified.size() == MAX_UNIDENTIFIED_COUNT) {
+      unidentified
+          .getFirst()
+          .abort("more than " + MAX_UNIDENTIFIED_COUNT + " connections have sent no handshake");
+    }
+    InboundConnection connection = new InboundConnection(channel, ++acceptCount);
+    unidentified.add(connection);
+    channel.pipeline().addLast(connection);
+  }
+
+  void checkTimers() {
+    listConnections().forEach(Connection::checkTimers);
+  }
+
+  void close() {
+    listConnections().forEach(Connection::disconnect);
+  }
+
+  /** Returns a copy, because a connection that closes removes itself. */
+  private List<InboundConnection> listConnections() {
+    List<InboundConnection> connections = new ArrayList<>(identified);
+    connections.addAll(unidentified);
+    return connections;
+  }
+
+  /**
+   * Returns whether a connection that was accepted later has replaced {@code candidate}. Handshakes
+   * can arrive in another order than their connections.
+   */
+  private boolean isSuperseded(InboundConnection candidate) {
+    int peer = candidate.peer;
+    if (candidate.bootId != peerBootIds[peer]) {
+      return candidate.acceptNumber < bootAcceptNumbers[peer];
+    }
+    return identified.stream()
+        .anyMatch(
+            other -> other.hasSameLink(candidate) && other.acceptNumber > candidate.acceptNumber);
+  }
+
+  private void registerConnection(InboundConnection connection) {
+    int peer = connection.peer;
+    long formerBootId = peerBootIds[peer];
+    boolean newBoot = connection.bootId != formerBootId;
+    if (newBoot) {
+      peerBootIds[peer] = connection.bootId;
+      bootAcceptNumbers[peer] = connection.acceptNumber;
+    }
+    for (InboundConnection other : List.copyOf(identified)) {
+      if (other.hasSameLink(connection) || (newBoot && other.peer == peer)) {
+        other.disconnect();
+      }
+    }
+    unidentified.remove(connection);
+    identified.add(connection);
+    contactListener.handlePeerContact(peer, connection.bootId, newBoot && formerBootId != 0);
+  }
+
+  private final class InboundConnection extends Connection {
+    private final long acceptNumber;
+    private String origin;
+    private int peer = Membership.NO_REPLICA;
+    private Lane lane = Lane.CONTROL;
+    private long bootId;
+
+    InboundConnection(Channel channel, long acceptNumber) {
+      super(context, channel, SEND_CAPACITY_BYTES);
+      this.acceptNumber = acceptNumber;
+      // It omits the port, so that one warning stands for all attempts from a host.
+      this.origin =
+          channel.remoteAddress() instanceof InetSocketAddress address
+              ? address.getHostString()
+              : "an unknown host";
+    }
+
+    boolean hasSameLink(InboundConnection other) {
+      return peer == other.peer && lane == other.lane;
+    }
+
+    @Override
+    String getDescription() {
+      return "the connection from " + origin;
+    }
+
+    @Override
+    void handleOpen() {}
+
+    @Override
+    @Nullable String checkHandshake(Handshake handshake) {
+      origin = "\"" + handshake.senderId() + "\" at " + origin;
+      String mismatch = handshake.findMismatch(context.localHandshake);
+      if (mismatch != null) {
+        return mismatch;
+      }
+      int sender = context.membership.findReplica(handshake.senderId());
+      if (sender == Membership.NO_REPLICA || sender == context.self) {
+        return "the sender id is not that of a peer";
+      }
+      return null;
+    }
+
+    @Override
+    void handleHandshake(Handshake handshake) {
+      peer = context.membership.findReplica(handshake.senderId());
+      lane = handshake.lane();
+      bootId = handshake.bootId();
+      if (isSuperseded(this)) {
+        disconnect();
+      } else {
+        registerConnection(this);
+        sendHandshake(handshake.senderId(), lane);
+      }
+    }
+
+    /** Answers all the same, so that the peer can report both values too. */
+    @Override
+    void handleRefusal(@Nullable Handshake handshake) {
+      sendHandshake(handshake == null ? "" : handshake.senderId(), lane);
+    }
+
+    @Override
+    void handleFrame(ByteBuf body) {
+      Message message = context.codec.decodeMessage(body);
+      if (message.getLane() != lane) {
+        throw new MalformedMessageException(
+            "a " + message.getLane() + " message arrived on the " + lane + " lane");
+      }
+      context.listener.receiveMessage(peer, bootId, message);
+    }
+
+    @Override
+    void handleClose() {
+      unidentified.remove(this);
+      identified.remove(this);
+    }
+  }
+}

@@ -1,0 +1,62 @@
+package io.sunlog.node.transport;
+
+import io.sunlog.core.quorum.Membership;
+import io.sunlog.node.codec.MessageCodec;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/** What the connections of one transport share: its identity, clock and listener. */
+final class TransportContext {
+  /** A longer step of the clock is a pause of this process, and counts as this much. */
+  private static final long MAX_CLOCK_STEP_NANOS = Duration.ofMillis(100).toNanos();
+
+  private static final long WARNING_PERIOD_NANOS = Duration.ofSeconds(30).toNanos();
+  private static final int MAX_WARNINGS_PER_PERIOD = 128;
+  private static final Pattern CONTROL_CHARACTERS = Pattern.compile("[\\p{Cc}\\p{Zl}\\p{Zp}]");
+
+  final Membership membership;
+  final int self;
+  final Handshake localHandshake;
+  final MessageCodec codec;
+  final TransportListener listener;
+
+  private final Set<String> reportedWarnings = new HashSet<>();
+  private long warningPeriodStartNanos;
+  private long lastClockNanos;
+  private long runningNanos;
+
+  TransportContext(TransportOptions options, TransportListener listener, long nowNanos) {
+    this.membership = options.replica().membership();
+    this.self = options.replica().self();
+    this.localHandshake = Handshake.createLocal(options);
+    this.codec = new MessageCodec(membership.getReplicaCount());
+    this.listener = listener;
+    this.lastClockNanos = nowNanos;
+  }
+
+  /**
+   * Returns the time for which this process has been running. All timeouts use it, because the
+   * absence of input during a pause says nothing about a connection.
+   */
+  long getRunningNanos() {
+    return runningNanos;
+  }
+
+  void advanceTime(long nowNanos) {
+    runningNanos += Math.min(nowNanos - lastClockNanos, MAX_CLOCK_STEP_NANOS);
+    lastClockNanos = nowNanos;
+    if (runningNanos - warningPeriodStartNanos >= WARNING_PERIOD_NANOS) {
+      warningPeriodStartNanos = runningNanos;
+      reportedWarnings.clear();
+    }
+  }
+
+  /** Reports {@code warning}, which may quote a peer, as one line and once in each period. */
+  void reportWarning(String warning) {
+    if (reportedWarnings.size() < MAX_WARNINGS_PER_PERIOD && reportedWarnings.add(warning)) {
+      listener.reportWarning(CONTROL_CHARACTERS.matcher(warning).replaceAll("?"));
+    }
+  }
+}

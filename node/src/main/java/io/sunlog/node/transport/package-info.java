@@ -1,0 +1,5 @@
+/** The TCP connections between replicas. */
+@NullMarked
+package io.sunlog.node.transport;
+
+import org.jspecify.annotations.NullMarked;
