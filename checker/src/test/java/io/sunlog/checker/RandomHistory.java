@@ -93,7 +93,7 @@ final class RandomHistory {
 
   private String formatCreateEvent() {
     return "create_event {EVENT sections {name: 'a' seats: 3 row_length: 2} sections {name: 'b'"
-               + " seats: "
+        + " seats: "
         + random.nextInt(1, 3)
         + "}}";
   }
