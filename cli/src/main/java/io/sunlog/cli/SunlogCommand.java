@@ -22,6 +22,7 @@ import picocli.CommandLine.ScopeType;
     description = "A replicated log that retunes its leader, quorums and read strategy live.",
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
+      CheckCommand.class,
       // One line for each subcommand.
     })
 public final class SunlogCommand {
