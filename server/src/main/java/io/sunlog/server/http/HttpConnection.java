@@ -72,7 +72,6 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       keepAlive = HttpUtil.isKeepAlive(head);
     }
 
-    /** The codec omits the body of the response to a HEAD request. */
     HttpMethod getMethod() {
       return head.method().equals(HttpMethod.HEAD) ? HttpMethod.GET : head.method();
     }
@@ -222,6 +221,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     FullHttpResponse http =
         HttpResponses.createResponse(response, exchange.getMethod().equals(HttpMethod.GET));
     HttpUtil.setKeepAlive(http.headers(), exchange.head.protocolVersion(), exchange.keepAlive);
+    if (exchange.head.method().equals(HttpMethod.HEAD)) {
+      http.content().clear();
+    }
     channel.write(http);
     return true;
   }

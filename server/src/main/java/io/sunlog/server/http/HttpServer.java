@@ -6,7 +6,8 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ServerChannel;
-import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.sunlog.server.network.ClientNetwork;
 import io.sunlog.server.service.RequestService;
@@ -37,7 +38,9 @@ public final class HttpServer implements AutoCloseable {
                         .pipeline()
                         .addLast(
                             new IdleStateHandler(0, 0, IDLE_TIMEOUT_SECONDS),
-                            new HttpServerCodec(),
+                            // Not HttpServerCodec, which closes a deeply pipelined connection.
+                            new HttpRequestDecoder(),
+                            new HttpResponseEncoder(),
                             new HttpConnection(service, channel));
                   }
                 })

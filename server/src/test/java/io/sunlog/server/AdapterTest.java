@@ -1,0 +1,241 @@
+package io.sunlog.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.grpc.ManagedChannel;
+import io.grpc.netty.NettyChannelBuilder;
+import io.sunlog.api.v1.RequestBatch;
+import io.sunlog.api.v1.Response;
+import io.sunlog.api.v1.SunlogGrpc;
+import io.sunlog.core.log.ClientId;
+import io.sunlog.core.request.Outcome;
+import io.sunlog.core.tuning.ReadStrategy;
+import io.sunlog.inventory.Result;
+import io.sunlog.inventory.ResultCodec;
+import io.sunlog.server.RawHttpClient.Answer;
+import io.sunlog.server.grpc.GrpcServer;
+import io.sunlog.server.http.HttpServer;
+import io.sunlog.server.network.ClientNetwork;
+import io.sunlog.server.service.FeedService;
+import io.sunlog.server.service.RequestService;
+import io.sunlog.server.translation.ClientIdCodec;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Tests the adapters on outcomes and orderings that a healthy cluster does not produce. */
+@Timeout(120)
+class AdapterTest {
+  private static final int MAX_CONNECTIONS = 3;
+  private static final String SESSION = formatSession("test");
+
+  private final ManualNode node = new ManualNode();
+  private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+  private ServerConfiguration configuration;
+  private RawHttpClient http;
+
+  @BeforeEach
+  void startAdapters(@TempDir Path directory) throws IOException {
+    configuration = TestConfigurations.createCluster(directory, 1).getFirst();
+    ClientNetwork network = registerResource(new ClientNetwork(MAX_CONNECTIONS));
+    FeedService feed = registerResource(new FeedService(node, configuration.node()));
+    RequestService service = new RequestService(node, configuration.node(), feed);
+    registerResource(new GrpcServer(configuration.grpcAddress(), service, feed, network));
+    registerResource(new HttpServer(configuration.httpAddress(), service, network));
+    http = connectHttp();
+  }
+
+  @AfterEach
+  void closeResources() throws Exception {
+    for (AutoCloseable resource : resources) {
+      resource.close();
+    }
+  }
+
+  @Test
+  void outcomesMapToStatusCodes() throws Exception {
+    assertThat(completeWrite(new Outcome.Unknown(Outcome.Reason.TIMEOUT)).status()).isEqualTo(504);
+    assertThat(completeWrite(new Outcome.SessionExpired()).status()).isEqualTo(410);
+    Answer overloaded = completeWrite(new Outcome.Unknown(Outcome.Reason.OVERLOADED));
+    assertThat(overloaded.status()).isEqualTo(503);
+    assertThat(overloaded.headers()).containsKey("retry-after");
+    assertThat(overloaded.getText("outcome")).isEqualTo("unknown");
+    assertThat(overloaded.getText("reason")).isEqualTo("overloaded");
+  }
+
+  @Test
+  void statusAndLivenessNeedNoQuorum() throws IOException {
+    assertThat(http.sendGet("/livez").status()).isEqualTo(200);
+    assertThat(http.sendGet("/readyz").status()).isEqualTo(503);
+    JsonNode status = http.sendGet("/v1/status").body();
+    assertThat(status.get("role").asText()).isEqualTo("learner");
+    assertThat(status.get("leader").isNull()).isTrue();
+    assertThat(status.get("commit_index").isNumber()).isTrue();
+  }
+
+  @Test
+  void invalidRequestsNameTheFieldAndNeverReachTheReplica() throws IOException {
+    String holds = "/v1/events/e/holds";
+    String start = "{" + SESSION + ",'buyer':'b',";
+    assertInvalid(http.sendPost(holds, start + "'count':'2'}"), 400, "count", "\"2\"");
+    assertInvalid(http.sendPost(holds, start + "'count':1.5}"), 400, "count", "1.5");
+    assertInvalid(
+        http.sendPost(holds, start + "'seats':[4294967297]}"), 400, "seats", "4294967297");
+    assertInvalid(
+        http.sendPost(holds, start + "'seats':[1],'count':1}"), 400, "seats excludes count");
+    assertInvalid(http.sendPost(holds, start + "'count':1,'ttl_s':0}"), 400, "ttl_s", "is 0");
+    assertInvalid(http.sendPost(holds, start + "'count':1,'ttl':5}"), 400, "unknown field \"ttl\"");
+    assertInvalid(
+        http.sendPost(holds, start + "'count':1,'event_id':'f'}"), 400, "event_id", "twice");
+    assertInvalid(http.sendPost(holds, start + "'count':1,'section':'\\ud800'}"), 400, "section");
+    assertInvalid(http.sendPost(holds, start + "'buyer':'c'}"), 400, "Duplicate", "buyer");
+    assertInvalid(http.sendPost(holds, start + "'seats':" + "[".repeat(5000)), 400, "nesting");
+    assertInvalid(http.sendPost(holds, "buyer=b"), 400, "not valid JSON");
+    assertInvalid(
+        http.sendPost(holds, "{" + formatSession("other") + "}"), 400, "client_id", "not issued");
+    assertInvalid(http.sendPost(holds, "{" + SESSION.replace(":1", ":0") + "}"), 400, "sequence");
+    assertInvalid(
+        http.sendPost("/v1/log", "{" + SESSION + ",'data':'" + "A".repeat(90_000) + "'}"),
+        413,
+        "data");
+    assertInvalid(http.sendPost(holds, " ".repeat(2 << 20)), 413, "body");
+    assertInvalid(http.sendPost("/v1/admin/policy", "{'paused':true,'leader':'x'}"), 400, "leader");
+    assertInvalid(http.sendGet("/v1/events/e/seats/x"), 400, "seat", "\"x\"");
+    assertInvalid(http.sendGet("/v1/events/%zz"), 400, "zz");
+    assertInvalid(http.sendGet("/v1/log?limit=-1"), 400, "limit", "-1");
+    assertInvalid(http.sendGet("/v1/clients"), 404, "takes POST");
+    http.sendText("POST /v1/clients HTTP/1.1\r\nHost: test\r\nOrigin: http://other\r\n\r\n");
+    assertInvalid(http.readAnswer(), 403, "Origin");
+    http.sendText("not HTTP at all\r\n\r\n");
+    assertInvalid(http.readAnswer(), 400, "malformed");
+    assertThat(http.isAtEndOfInput()).isTrue();
+    assertThat(node.submissions).isEmpty();
+  }
+
+  @Test
+  void pipelinedRequestsAreAnsweredInOrderAfterAHalfClose() throws Exception {
+    int groupSize = 100;
+    http.sendText(
+        RawHttpClient.formatRequest("GET", "/v1/events/e/seats/1", "").repeat(3 * groupSize));
+    http.closeOutput();
+    for (int group = 0; group < 3; group++) {
+      List<ManualNode.Submission> submissions = takeSubmissions(groupSize);
+      for (int i = groupSize - 1; i >= 0; i--) {
+        submissions.get(i).callback().accept(createAnswer(i, new Result.Seat(0, 0)));
+      }
+      for (int i = 0; i < groupSize; i++) {
+        assertThat(http.readAnswer().body().get("index").asLong()).isEqualTo(i);
+      }
+    }
+    assertThat(http.isAtEndOfInput()).isTrue();
+  }
+
+  @Test
+  void compactedFeedNamesTheFirstIndexKept() throws Exception {
+    http.sendText(RawHttpClient.formatRequest("GET", "/v1/log?from=3", ""));
+    node.submissions
+        .take()
+        .callback()
+        .accept(new Outcome.Answered(10, ReadStrategy.LEADER, 0, new byte[0]));
+    Answer answer = http.readAnswer();
+    assertInvalid(answer, 400, "first index kept is 11");
+    assertThat(answer.body().get("next_index").asLong()).isEqualTo(11);
+  }
+
+  @Test
+  void connectionsBeyondTheCapAreClosed() throws IOException {
+    for (int i = 1; i < MAX_CONNECTIONS; i++) {
+      assertThat(connectHttp().sendGet("/livez").status()).isEqualTo(200);
+    }
+    assertThat(connectHttp().isAtEndOfInput()).isTrue();
+    assertThat(registerResource(new RawHttpClient(configuration.grpcAddress())).isAtEndOfInput())
+        .isTrue();
+    assertThat(http.sendGet("/livez").status()).isEqualTo(200);
+  }
+
+  @Test
+  void streamAnswersEveryRequestOnceBeyondItsInFlightLimit() throws Exception {
+    ManagedChannel channel =
+        NettyChannelBuilder.forAddress(configuration.grpcAddress()).usePlaintext().build();
+    resources.push(channel::shutdownNow);
+    var call = SunlogGrpc.newBlockingV2Stub(channel).execute();
+    int batchSize = 20_000;
+    for (int batchIndex = 0; batchIndex < 3; batchIndex++) {
+      RequestBatch.Builder batch = RequestBatch.newBuilder();
+      for (int i = 0; i < batchSize; i++) {
+        batch
+            .addRequestsBuilder()
+            .setRequestId((long) batchIndex * batchSize + i)
+            .getGetSeatBuilder()
+            .setEventId("e");
+      }
+      call.write(batch.build());
+    }
+    call.halfClose();
+    Set<Long> requestIds = new HashSet<>();
+    for (int batchCount : new int[] {2, 1}) {
+      takeSubmissions(batchCount * batchSize)
+          .forEach(
+              submission -> submission.callback().accept(createAnswer(7, new Result.Seat(5, 0))));
+      int expectedCount = requestIds.size() + batchCount * batchSize;
+      while (requestIds.size() < expectedCount) {
+        for (Response response : call.read().getResponsesList()) {
+          assertThat(requestIds.add(response.getRequestId())).isTrue();
+          assertThat(response.getSeat().getHoldId()).isEqualTo("h5");
+        }
+      }
+    }
+    assertThat(call.read()).isNull();
+  }
+
+  private static String formatSession(String clusterId) {
+    return "'client_id':'"
+        + new ClientIdCodec(clusterId).formatClientId(new ClientId(1, 2))
+        + "','sequence':1";
+  }
+
+  private static Outcome createAnswer(long index, Result result) {
+    return new Outcome.Answered(index, ReadStrategy.LEADER, 0, ResultCodec.encodeResult(result));
+  }
+
+  private static void assertInvalid(Answer answer, int expectedStatus, String... expectedParts) {
+    assertThat(answer.getText("message")).contains(expectedParts);
+    assertThat(answer.getText("outcome")).isEqualTo("invalid");
+    assertThat(answer.status()).isEqualTo(expectedStatus);
+  }
+
+  private Answer completeWrite(Outcome outcome) throws Exception {
+    http.sendText(
+        RawHttpClient.formatRequest("POST", "/v1/events/e/open", "\uFEFF{" + SESSION + "}"));
+    node.submissions.take().callback().accept(outcome);
+    return http.readAnswer();
+  }
+
+  private List<ManualNode.Submission> takeSubmissions(int count) throws InterruptedException {
+    List<ManualNode.Submission> submissions = new ArrayList<>();
+    while (submissions.size() < count) {
+      submissions.add(node.submissions.take());
+    }
+    return submissions;
+  }
+
+  private RawHttpClient connectHttp() throws IOException {
+    return registerResource(new RawHttpClient(configuration.httpAddress()));
+  }
+
+  private <T extends AutoCloseable> T registerResource(T resource) {
+    resources.push(resource);
+    return resource;
+  }
+}

@@ -1,0 +1,81 @@
+package io.sunlog.server;
+
+import io.sunlog.core.host.ReplicaStatus;
+import io.sunlog.core.message.Standing;
+import io.sunlog.core.quorum.QuorumConfiguration;
+import io.sunlog.core.request.Outcome;
+import io.sunlog.core.request.Request;
+import io.sunlog.core.tuning.TuningPolicy;
+import io.sunlog.node.FeedPage;
+import io.sunlog.node.SunlogNode;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+
+/** A replica whose outcomes the test chooses. Its feed is compacted up to index 10. */
+final class ManualNode implements SunlogNode {
+  record Submission(Request request, Consumer<Outcome> callback) {}
+
+  final BlockingQueue<Submission> submissions = new LinkedBlockingQueue<>();
+
+  @Override
+  public void submit(Request request, Consumer<Outcome> callback) {
+    submissions.add(new Submission(request, callback));
+  }
+
+  @Override
+  public ReplicaStatus getStatus() {
+    return new ReplicaStatus(
+        0,
+        ReplicaStatus.Role.LEARNER,
+        Standing.VERIFYING,
+        0,
+        -1,
+        -1,
+        -1,
+        false,
+        new QuorumConfiguration(1, 1),
+        1,
+        0,
+        0,
+        0,
+        0,
+        0,
+        TuningPolicy.AUTOMATIC,
+        0,
+        0,
+        List.of(new ReplicaStatus.PeerStatus(true, false, 0, 0)));
+  }
+
+  @Override
+  public long getFirstFeedIndex() {
+    return 11;
+  }
+
+  @Override
+  public long getLastFeedIndex() {
+    return 10;
+  }
+
+  @Override
+  public FeedPage readFeed(long fromIndex, int maxRecordCount, int maxBytes) {
+    return new FeedPage(11, 10, List.of());
+  }
+
+  @Override
+  public void addFeedListener(LongConsumer listener) {}
+
+  @Override
+  public void removeFeedListener(LongConsumer listener) {}
+
+  @Override
+  public CompletableFuture<Void> getTerminationFuture() {
+    return new CompletableFuture<>();
+  }
+
+  @Override
+  public void close() {}
+}

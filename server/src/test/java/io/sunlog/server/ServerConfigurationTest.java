@@ -1,0 +1,69 @@
+package io.sunlog.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.sunlog.core.tuning.ReadStrategy;
+import io.sunlog.core.tuning.TuningPolicy;
+import io.sunlog.node.NodeConfiguration;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ServerConfigurationTest {
+  private static final String DOCUMENT =
+      """
+      # A comment.
+      cluster_id: test
+      replica_id: b-1
+      data_directory: data
+      listen: {peer: "127.0.0.1:7000", grpc: "127.0.0.1:7001", http: "127.0.0.1:7002"}
+      replicas:
+        - {id: a-1, region: a, peer: "[::1]:7010"}
+        - {id: b-1, region: b, peer: "127.0.0.1:7000"}
+        - {id: b-2, region: b, peer: "127.0.0.1:7020"}
+      settings: {controller: false, leader: b, replication_quorum: "2", read_strategy: quorum, log_retention: "1h, 3MiB"}
+      """;
+
+  @TempDir Path directory;
+
+  @Test
+  void loadsAFileWithAByteOrderMarkAndCrlf() throws IOException {
+    NodeConfiguration node = loadDocument("\uFEFF" + DOCUMENT.replace("\n", "\r\n")).node();
+    assertThat(node.self()).isEqualTo(1);
+    assertThat(node.dataDirectory()).isEqualTo(directory.resolve("data"));
+    assertThat(node.peerAddresses().getFirst().getHostString()).isEqualTo("::1");
+    assertThat(node.policy()).isEqualTo(new TuningPolicy(false, 0b110, 2, ReadStrategy.QUORUM));
+    assertThat(node.feedRetentionBytes()).isEqualTo(3 << 20);
+    assertThat(node.feedRetentionAge()).isEqualTo(Duration.ofHours(1));
+  }
+
+  @Test
+  void errorsNameTheKeyAndTheValue() {
+    assertRefused("replica_id: b-1", "replica_id: c-1", "replica_id", "c-1");
+    assertRefused("data_directory", "data_dir", "unknown key", "data_dir");
+    assertRefused(":7001", ":70001", "listen.grpc", "70001");
+    assertRefused("region: a, ", "", "replicas[0].region", "missing");
+    assertRefused("\"2\"", "3", "replication_quorum", "auto, 2", "\"3\"");
+    assertRefused("leader: b", "leader: mars", "leader", "mars");
+    assertRefused("controller", "controler", "unknown setting", "controler");
+    assertRefused("3MiB", "3 bytes", "log_retention", "3 bytes");
+    assertRefused("# A comment.", "cluster_id: other", "Duplicate", "cluster_id");
+    assertRefused("replicas:", "replicas: [", "not valid YAML", "line");
+    assertRefused(DOCUMENT, "", "the document", "missing");
+  }
+
+  private void assertRefused(String original, String replacement, String... expectedParts) {
+    assertThatThrownBy(() -> loadDocument(DOCUMENT.replace(original, replacement)))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("replica.yaml")
+        .hasMessageContainingAll(expectedParts);
+  }
+
+  private ServerConfiguration loadDocument(String text) throws IOException {
+    return ServerConfiguration.load(Files.writeString(directory.resolve("replica.yaml"), text));
+  }
+}
