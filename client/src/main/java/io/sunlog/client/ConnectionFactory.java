@@ -3,6 +3,7 @@ package io.sunlog.client;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.sunlog.client.transport.Connection;
+import io.sunlog.client.transport.HttpConnectionPool;
 import io.sunlog.client.transport.StreamConnection;
 import io.sunlog.client.transport.UnaryConnection;
 
@@ -21,7 +22,7 @@ record ConnectionFactory(
     return switch (transport) {
       case STREAM -> new StreamConnection(host, port, loop, listener);
       case GRPC -> new UnaryConnection(host, port, group.next(), loop, listener);
-      case HTTP -> throw new IllegalArgumentException("transport HTTP is not supported");
+      case HTTP -> new HttpConnectionPool(host, port, connectionsPerReplica, group, loop, listener);
     };
   }
 }

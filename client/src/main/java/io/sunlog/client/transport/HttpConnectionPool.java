@@ -1,0 +1,145 @@
+package io.sunlog.client.transport;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.sunlog.api.v1.Request;
+import io.sunlog.api.v1.Response;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * HTTP/JSON over keep-alive sockets that are opened on demand. A request waits while all sockets
+ * are busy, except that a status request may open one more, so that probes measure liveness.
+ */
+public final class HttpConnectionPool implements Connection {
+  private static final int CONNECT_TIMEOUT_MILLIS = 5_000;
+
+  private final String host;
+  private final int port;
+  private final int maxSocketCount;
+  private final EventLoopGroup group;
+  private final EventLoop loop;
+  private final Listener listener;
+  private final ArrayDeque<Request> unsentRequests = new ArrayDeque<>();
+  private final ArrayDeque<HttpSocket> idleSockets = new ArrayDeque<>();
+
+  /** The open and the connecting sockets. */
+  private final Set<Channel> channels = new HashSet<>();
+
+  private int busySocketCount;
+  private boolean closed;
+
+  /** Creates an empty pool, with I/O spread over {@code group} and events on {@code loop}. */
+  public HttpConnectionPool(
+      String host,
+      int port,
+      int maxSocketCount,
+      EventLoopGroup group,
+      EventLoop loop,
+      Listener listener) {
+    this.host = host;
+    this.port = port;
+    this.maxSocketCount = maxSocketCount;
+    this.group = group;
+    this.loop = loop;
+    this.listener = listener;
+  }
+
+  @Override
+  public void sendRequest(Request request) {
+    if (request.hasGetStatus()) {
+      unsentRequests.addFirst(request);
+    } else {
+      unsentRequests.addLast(request);
+    }
+  }
+
+  @Override
+  public void flushRequests() {
+    while (!closed && !unsentRequests.isEmpty()) {
+      Request request = unsentRequests.element();
+      if (listener.isPending(request.getRequestId())) {
+        if (busySocketCount >= (request.hasGetStatus() ? maxSocketCount + 1L : maxSocketCount)) {
+          return;
+        }
+        busySocketCount++;
+        HttpSocket socket = idleSockets.pollLast();
+        if (socket == null) {
+          openSocket(request);
+        } else {
+          socket.sendRequest(request);
+        }
+      }
+      unsentRequests.remove();
+    }
+  }
+
+  private void openSocket(Request request) {
+    ChannelFuture connected =
+        new Bootstrap()
+            .group(group)
+            .channel(Sockets.getChannelType(loop))
+            .option(ChannelOption.TCP_NODELAY, true)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+            .handler(new HttpClientCodec())
+            .connect(host, port);
+    channels.add(connected.channel());
+    var unused =
+        connected.addListener(future -> loop.execute(() -> startSocket(connected, request)));
+  }
+
+  private void startSocket(ChannelFuture connected, Request request) {
+    if (!connected.isSuccess()) {
+      listener.onFailure(String.valueOf(connected.cause().getMessage()));
+      return;
+    }
+    Channel channel = connected.channel();
+    String authority = (host.contains(":") ? "[" + host + "]" : host) + ":" + port;
+    HttpSocket socket = new HttpSocket(channel, authority, this::forwardResponse);
+    channel.pipeline().addLast(new HttpObjectAggregator(Sockets.MAX_RESPONSE_BYTES), socket);
+    var unused =
+        channel.closeFuture().addListener(future -> runOnLoop(() -> removeSocket(channel, socket)));
+    socket.sendRequest(request);
+  }
+
+  private void removeSocket(Channel channel, HttpSocket socket) {
+    channels.remove(channel);
+    idleSockets.remove(socket);
+  }
+
+  private void forwardResponse(
+      HttpSocket socket, long requestId, Response response, boolean reusable) {
+    runOnLoop(
+        () -> {
+          busySocketCount--;
+          if (reusable && !closed) {
+            idleSockets.addLast(socket);
+          }
+          listener.onResponse(requestId, response);
+          flushRequests();
+        });
+  }
+
+  private void runOnLoop(Runnable task) {
+    if (!loop.isShutdown()) {
+      loop.execute(task);
+    }
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    unsentRequests.clear();
+    idleSockets.clear();
+    for (Channel channel : channels) {
+      var unused = channel.close();
+    }
+  }
+}

@@ -1,0 +1,83 @@
+package io.sunlog.client.transport;
+
+import static io.netty.handler.codec.http.HttpMethod.GET;
+import static io.netty.handler.codec.http.HttpMethod.POST;
+
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import io.netty.handler.codec.http.HttpMethod;
+import io.sunlog.api.v1.Request.OperationCase;
+import io.sunlog.api.v1.Response;
+import io.sunlog.api.v1.Response.ResultCase;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The HTTP form of an operation.
+ *
+ * @param segments the path after {@code /v1}; {@code :name} stands for that field of the request
+ * @param resultField the field of {@link Response} whose content the JSON has at its top level
+ */
+record HttpRoute(HttpMethod method, List<String> segments, @Nullable FieldDescriptor resultField) {
+  private static final Map<OperationCase, HttpRoute> ROUTES = new EnumMap<>(OperationCase.class);
+
+  static {
+    for (OperationCase operation : OperationCase.values()) {
+      if (operation != OperationCase.OPERATION_NOT_SET) {
+        ROUTES.put(operation, defineRoute(operation));
+      }
+    }
+  }
+
+  static HttpRoute getRoute(OperationCase operation) {
+    HttpRoute route = ROUTES.get(operation);
+    if (route == null) {
+      throw new IllegalArgumentException("operation " + operation + " has no HTTP route");
+    }
+    return route;
+  }
+
+  private static HttpRoute defineRoute(OperationCase operation) {
+    String event = "events/:event_id";
+    String hold = event + "/holds/:hold_id";
+    String order = event + "/orders/:order_id";
+    ResultCase none = ResultCase.RESULT_NOT_SET;
+    return switch (operation) {
+      case CREATE_CLIENT -> createRoute(POST, "clients", ResultCase.CLIENT);
+      case CREATE_EVENT -> createRoute(POST, "events", none);
+      case OPEN_EVENT -> createRoute(POST, event + "/open", none);
+      case CLOSE_EVENT -> createRoute(POST, event + "/close", none);
+      case DELETE_EVENT -> createRoute(POST, event + "/delete", none);
+      case CREATE_HOLD -> createRoute(POST, event + "/holds", ResultCase.HOLD_RESULT);
+      case PURCHASE_HOLD -> createRoute(POST, hold + "/purchase", ResultCase.ORDER_RESULT);
+      case RELEASE_HOLD -> createRoute(POST, hold + "/release", none);
+      case EXTEND_HOLD -> createRoute(POST, hold + "/extend", ResultCase.HOLD_RESULT);
+      case CREATE_ORDER -> createRoute(POST, event + "/orders", ResultCase.ORDER_RESULT);
+      case REFUND_ORDER -> createRoute(POST, order + "/refund", none);
+      case APPEND_RECORD -> createRoute(POST, "log", none);
+      case GET_SEAT -> createRoute(GET, event + "/seats/:seat", ResultCase.SEAT);
+      case GET_SEAT_RANGE -> createRoute(GET, event + "/seats", ResultCase.SEAT_RANGE);
+      case GET_EVENT -> createRoute(GET, event, ResultCase.EVENT);
+      case LIST_EVENTS -> createRoute(GET, "events", ResultCase.EVENT_PAGE);
+      case GET_HOLD -> createRoute(GET, hold, ResultCase.HOLD);
+      case GET_ORDER -> createRoute(GET, order, ResultCase.ORDER);
+      case LIST_HOLDS -> createRoute(GET, event + "/holds", ResultCase.HOLD_PAGE);
+      case LIST_ORDERS -> createRoute(GET, event + "/orders", ResultCase.ORDER_PAGE);
+      case READ_LOG -> createRoute(GET, "log", ResultCase.LOG_PAGE);
+      case GET_STATUS -> createRoute(GET, "status", ResultCase.STATUS);
+      case MOVE_LEADER -> createRoute(POST, "admin/leader", none);
+      case SET_POLICY -> createRoute(POST, "admin/policy", none);
+      case EXPLAIN_CONTROLLER -> createRoute(GET, "admin/explain", ResultCase.EXPLANATION);
+      case RECOVER -> createRoute(POST, "admin/recover", ResultCase.RECOVERY);
+      case OPERATION_NOT_SET -> throw new IllegalArgumentException("operation is not set");
+    };
+  }
+
+  private static HttpRoute createRoute(HttpMethod method, String path, ResultCase result) {
+    return new HttpRoute(
+        method,
+        List.of(path.split("/", -1)),
+        Response.getDescriptor().findFieldByNumber(result.getNumber()));
+  }
+}
