@@ -1,0 +1,309 @@
+package io.sunlog.core;
+
+import io.sunlog.core.apply.AppliedState;
+import io.sunlog.core.apply.Applier;
+import io.sunlog.core.apply.StateLoader;
+import io.sunlog.core.disk.DiskEvent;
+import io.sunlog.core.disk.RecoveredState;
+import io.sunlog.core.disk.SnapshotDescriptor;
+import io.sunlog.core.election.Candidate;
+import io.sunlog.core.election.TermState;
+import io.sunlog.core.election.Voter;
+import io.sunlog.core.gateway.Gateway;
+import io.sunlog.core.gateway.Router;
+import io.sunlog.core.host.Effects;
+import io.sunlog.core.host.LocalState;
+import io.sunlog.core.host.ReplicaContext;
+import io.sunlog.core.host.ReplicaOptions;
+import io.sunlog.core.host.ReplicaStatus;
+import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.leader.Administrator;
+import io.sunlog.core.leader.LeaderRole;
+import io.sunlog.core.log.LogEntry;
+import io.sunlog.core.log.Payload;
+import io.sunlog.core.message.Message;
+import io.sunlog.core.read.ReadCoordinator;
+import io.sunlog.core.recovery.DisasterRecovery;
+import io.sunlog.core.recovery.Recovery;
+import io.sunlog.core.replication.Follower;
+import io.sunlog.core.replication.Replicator;
+import io.sunlog.core.request.Outcome;
+import io.sunlog.core.request.Request;
+import io.sunlog.core.session.SessionTable;
+import io.sunlog.core.snapshot.SnapshotReceiver;
+import io.sunlog.core.snapshot.SnapshotSender;
+import io.sunlog.core.snapshot.Snapshotter;
+import io.sunlog.core.tuning.Controller;
+import io.sunlog.core.tuning.LoadMeter;
+import io.sunlog.core.tuning.Tuner;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica's protocol state. Messages, requests, disk completions and time go in; {@link
+ * Effects} come out. The same inputs always give the same outputs.
+ *
+ * <p>One thread makes all calls, and passes its monotonic clock to each. After any batch of inputs
+ * it calls {@link #flush}, which turns all of them into one write and one message for each peer. An
+ * exception means that the replica must stop.
+ */
+public final class Replica {
+  private final ReplicaContext context;
+  private final LocalState local;
+  private final TermState terms;
+  private final Recovery recovery;
+  private final Applier applier;
+  private final Snapshotter snapshotter;
+  private final SnapshotSender snapshotSender;
+  private final SnapshotReceiver snapshotReceiver;
+  private final Follower follower;
+  private final Tuner tuner;
+  private final LeaderRole leaderRole;
+  private final Voter voter;
+  private final Candidate candidate;
+  private final ReadCoordinator reads;
+  private final Administrator administrator;
+  private final Gateway gateway;
+  private final Reporter reporter;
+  private final Applier.Listener appliedEntryListener = this::handleAppliedEntry;
+  private final ReplicaContext.Stopwatch sinceHeartbeat;
+
+  /** {@code loader} is the reader to which storage passed the snapshot of {@code recovered}. */
+  public Replica(
+      ReplicaOptions options,
+      RecoveredState recovered,
+      StateLoader loader,
+      Controller controller,
+      RandomGenerator random,
+      Effects effects,
+      long nowNanos) {
+    context = new ReplicaContext(options, random, effects, nowNanos);
+    SnapshotDescriptor snapshot = recovered.snapshot();
+    AppliedState state =
+        snapshot == null
+            ? loader.createEmptyState(options.membership())
+            : loader.takeState(snapshot);
+    local = LocalState.recover(context, recovered, state.getPrefix());
+    terms = local.terms();
+    recovery = new Recovery(context, local, recovered.damage());
+    local.log().addListener(recovery);
+    applier = new Applier(context, local.log(), state);
+    snapshotter = new Snapshotter(context, local, applier, snapshot);
+    snapshotSender = new SnapshotSender(context);
+    snapshotReceiver = new SnapshotReceiver(context, local.log(), loader);
+    follower = new Follower(context, local, recovery, applier);
+    LoadMeter loadMeter = new LoadMeter(context);
+    tuner = new Tuner(context, local, applier, loadMeter, controller);
+    leaderRole = new LeaderRole(context, local, recovery, applier, snapshotter, tuner);
+    voter = new Voter(context, local, recovery);
+    candidate = new Candidate(context, local, recovery, voter, leaderRole::startAfterElection);
+    reads = new ReadCoordinator(context, local, recovery, applier, leaderRole, loadMeter);
+    administrator = new Administrator(context, local.log(), applier, leaderRole, tuner);
+    Router router = new Router(context, local, recovery, applier);
+    Gateway.Executors executors =
+        new Gateway.Executors(
+            leaderRole.getProposals(),
+            reads,
+            administrator,
+            new DisasterRecovery(context, local, recovery, candidate));
+    gateway = new Gateway(context, terms, recovery, router, executors, loadMeter);
+    reporter =
+        new Reporter(
+            context,
+            local,
+            recovery,
+            applier,
+            snapshotter,
+            candidate,
+            leaderRole,
+            reads,
+            router,
+            loadMeter);
+    sinceHeartbeat = context.createStopwatch();
+  }
+
+  /** Takes a request. {@code callback} is called once, on this thread, and must not call back. */
+  public void submitRequest(Request request, Consumer<Outcome> callback, long nowNanos) {
+    context.setNowNanos(nowNanos);
+    gateway.submitRequest(request, callback);
+  }
+
+  public void receiveMessage(int sender, long senderBootId, Message message, long nowNanos) {
+    context.setNowNanos(nowNanos);
+    if (message instanceof Message.Heartbeat heartbeat) {
+      handleHeartbeat(sender, senderBootId, heartbeat);
+    } else if (senderBootId == local.peers().getBootId(sender)) {
+      // Only a heartbeat shows that a start of a peer is not fenced.
+      dispatchMessage(sender, senderBootId, message);
+    }
+  }
+
+  public void completeDiskRequest(DiskEvent event, long nowNanos) {
+    context.setNowNanos(nowNanos);
+    Replicator replicator = leaderRole.getReplicator();
+    switch (event) {
+      case DiskEvent.Written(long sequence) -> local.disk().completeWrites(sequence);
+      case DiskEvent.FeedAppended(long lastIndex) -> applier.completeFeedWrites(lastIndex);
+      case DiskEvent.EntriesRead read when replicator != null -> replicator.completeRead(read);
+      case DiskEvent.EntriesRead _ -> {}
+      case DiskEvent.SnapshotSaved(SnapshotDescriptor snapshot) ->
+          snapshotter.completeSave(
+              snapshot,
+              Math.min(
+                  snapshotSender.getNeededIndex(),
+                  replicator == null ? Long.MAX_VALUE : replicator.getNeededIndex()));
+      case DiskEvent.ChunkRead read -> snapshotSender.completeRead(read);
+      case DiskEvent.ChunkWritten(int sizeBytes) -> snapshotReceiver.completeChunkWrite(sizeBytes);
+      case DiskEvent.SnapshotInstalled installed -> installSnapshot(installed);
+    }
+  }
+
+  /** Handles timeouts. The host calls this about every 10 ms. */
+  public void advanceTime(long nowNanos) {
+    context.setNowNanos(nowNanos);
+    recovery.advanceTime();
+    leaderRole.advanceTime();
+    if (!leaderRole.isLeading()) {
+      candidate.advanceTime();
+    }
+    snapshotReceiver.advanceTime();
+    reads.advanceTime();
+    gateway.advanceTime();
+    if (sinceHeartbeat.restartIfElapsed(Timeouts.HEARTBEAT_INTERVAL)) {
+      context.multicastMessage(context.getPeerSet(), reporter.createHeartbeat());
+    }
+  }
+
+  /** Acts on the inputs since the last call. Returns true if it should be called again soon. */
+  public boolean flush(long nowNanos) {
+    context.setNowNanos(nowNanos);
+    leaderRole.takeOverIfAddressed();
+    gateway.flush();
+    leaderRole.flush();
+    local.disk().flush();
+    applier.applyCommitted(appliedEntryListener);
+    follower.sendAcknowledgements();
+    reads.flush();
+    administrator.completeAppliedChanges();
+    snapshotter.saveSnapshotIfDue();
+    recovery.promoteIfEligible();
+    local.disk().flush();
+    local.log().evictThrough(Math.min(applier.getAppliedIndex(), local.disk().getDurableIndex()));
+    return applier.hasWork();
+  }
+
+  public ReplicaStatus getStatus() {
+    return reporter.createStatus(gateway.getPendingCount());
+  }
+
+  private void handleHeartbeat(int sender, long senderBootId, Message.Heartbeat heartbeat) {
+    if (!recovery.admitGeneration(heartbeat.generation())) {
+      return;
+    }
+    boolean newStart = local.peers().getBootId(sender) != senderBootId;
+    terms.observeTerm(heartbeat.term());
+    local.peers().recordHeartbeat(sender, senderBootId, heartbeat);
+    local.metadata().raisePeerMark(sender, heartbeat.mark());
+    if (newStart) {
+      // The peer accepts the reply only after a heartbeat.
+      context.sendMessage(sender, reporter.createHeartbeat());
+    }
+    context.sendMessage(
+        sender,
+        new Message.HeartbeatReply(
+            senderBootId, heartbeat.sentNanos(), local.metadata().getPeerMark(sender)));
+  }
+
+  private void dispatchMessage(int sender, long senderBootId, Message message) {
+    switch (message) {
+      case Message.Heartbeat _ ->
+          throw new IllegalStateException("a heartbeat was dispatched twice");
+      case Message.HeartbeatReply reply -> {
+        if (reply.requesterBootId() == context.getBootId()) {
+          local.peers().recordReply(sender, reply.sentNanos());
+          recovery.handleKnownMark(sender, reply.knownMark());
+        }
+      }
+      case Message.VoteRequest request -> {
+        if (!request.preVote()) {
+          terms.observeTerm(request.term());
+        }
+        voter.handleRequest(sender, senderBootId, request);
+      }
+      case Message.VoteReply reply -> {
+        local.metadata().raisePeerMark(sender, reply.mark());
+        candidate.handleReply(sender, reply);
+      }
+      case Message.Append append -> {
+        if (enterTerm(append.term()) && leaderRole.yieldToSender(append)) {
+          follower.handleAppend(sender, append);
+          leaderRole.takeOverIfAddressed();
+        }
+      }
+      case Message.AppendAccepted reply -> {
+        local.metadata().raisePeerMark(sender, reply.mark());
+        Replicator replicator = findReplicator(reply.term());
+        if (replicator != null) {
+          replicator.handleAccepted(sender, senderBootId, reply);
+        }
+      }
+      case Message.AppendRejected reply -> {
+        Replicator replicator = findReplicator(reply.term());
+        if (replicator != null) {
+          replicator.handleRejected(sender, senderBootId, reply);
+        }
+      }
+      case Message.ControllerState state -> {
+        if (enterTerm(state.term())) {
+          tuner.receiveState(state.state());
+        }
+      }
+      case Message.SnapshotOffer offer -> {
+        if (enterTerm(offer.term())) {
+          snapshotReceiver.handleOffer(sender, offer.snapshot());
+        }
+      }
+      case Message.Propose propose ->
+          propose
+              .commands()
+              .forEach(
+                  command -> leaderRole.getProposals().addCommand(command, propose.hopCount()));
+      case Message.ReadProbe probe -> reads.handleProbe(probe);
+      case Message.ProbeReply reply -> reads.handleReply(sender, reply);
+      case Message.ProxyRequest request ->
+          gateway.handleProxyRequest(sender, senderBootId, request);
+      case Message.ProxyReply reply -> gateway.handleProxyReply(reply);
+      case Message.SnapshotChunkRequest request -> snapshotSender.handleRequest(sender, request);
+      case Message.SnapshotChunk chunk -> snapshotReceiver.handleChunk(sender, chunk);
+    }
+  }
+
+  /** Enters {@code term} if it is later, and returns whether it is then the current one. */
+  private boolean enterTerm(long term) {
+    terms.observeTerm(term);
+    return term == terms.getTerm();
+  }
+
+  private @Nullable Replicator findReplicator(long term) {
+    return enterTerm(term) ? leaderRole.getReplicator() : null;
+  }
+
+  private void handleAppliedEntry(
+      LogEntry entry, Payload payload, SessionTable.Execution execution) {
+    if (payload instanceof Payload.ClientCommand command) {
+      gateway.handleAppliedCommand(command, execution);
+    } else {
+      recovery.handleCommittedEntry(entry, payload);
+    }
+  }
+
+  private void installSnapshot(DiskEvent.SnapshotInstalled event) {
+    AppliedState state = snapshotReceiver.completeInstall(event);
+    if (state != null) {
+      applier.installState(state);
+      snapshotter.completeInstall(event.snapshot());
+      gateway.resendAllRequests();
+    }
+  }
+}

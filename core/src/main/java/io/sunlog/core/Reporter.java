@@ -1,0 +1,106 @@
+package io.sunlog.core;
+
+import io.sunlog.core.apply.Applier;
+import io.sunlog.core.disk.SnapshotDescriptor;
+import io.sunlog.core.election.Candidate;
+import io.sunlog.core.gateway.Router;
+import io.sunlog.core.host.LocalState;
+import io.sunlog.core.host.ReplicaContext;
+import io.sunlog.core.host.ReplicaStatus;
+import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.leader.LeaderRole;
+import io.sunlog.core.log.ReplicatedLog;
+import io.sunlog.core.message.Message;
+import io.sunlog.core.message.Standing;
+import io.sunlog.core.peer.PeerTable;
+import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.read.ReadCoordinator;
+import io.sunlog.core.recovery.Recovery;
+import io.sunlog.core.snapshot.Snapshotter;
+import io.sunlog.core.tuning.LoadMeter;
+import java.util.stream.IntStream;
+
+/** Describes a replica to its peers, in heartbeats, and to its host, in a status. */
+record Reporter(
+    ReplicaContext context,
+    LocalState local,
+    Recovery recovery,
+    Applier applier,
+    Snapshotter snapshotter,
+    Candidate candidate,
+    LeaderRole leaderRole,
+    ReadCoordinator reads,
+    Router router,
+    LoadMeter loadMeter) {
+
+  Message.Heartbeat createHeartbeat() {
+    return new Message.Heartbeat(
+        local.metadata().getGeneration(),
+        local.terms().getTerm(),
+        context.getNowNanos(),
+        recovery.getStanding(),
+        recovery.getMark(),
+        local.log().getLastPosition(),
+        local.log().hasClientEntries(),
+        local.disk().isStalled(),
+        candidate.isElectable(),
+        router.isServing(),
+        local.peers().getAllRoundTripsMicros(),
+        local.disk().getSyncMicros(),
+        loadMeter.sampleLoad());
+  }
+
+  ReplicaStatus createStatus(int pendingRequestCount) {
+    ReplicatedLog log = local.log();
+    PeerTable peers = local.peers();
+    SnapshotDescriptor snapshot = snapshotter.getLatestSnapshot();
+    int electionQuorum = context.getMembership().getElectionQuorum();
+    return new ReplicaStatus(
+        context.getSelf(),
+        getRole(),
+        recovery.getStanding(),
+        local.terms().getTerm(),
+        local.terms().isLeaderSilentFor(Timeouts.VOTE_WITHHOLDING)
+                && !local.terms().hasRecentLeaderMessage()
+            ? Membership.NO_REPLICA
+            : local.terms().getLeader(),
+        leaderRole.getHandoffTarget(),
+        router.getProxy(),
+        router.isServing() && applier.getState().getTerm() == local.terms().getTerm(),
+        log.getQuorums(),
+        electionQuorum,
+        log.getLastIndex(),
+        log.getCommitIndex(),
+        applier.getAppliedIndex(),
+        snapshot == null ? 0 : snapshot.position().index(),
+        reads.getQuorumReaders(),
+        applier.getPolicy(),
+        (recovery.isVoter() ? 1 : 0) + peers.countPeers(peers::isHealthy) - electionQuorum,
+        pendingRequestCount,
+        IntStream.range(0, context.getReplicaCount()).mapToObj(this::createPeerStatus).toList());
+  }
+
+  private ReplicaStatus.Role getRole() {
+    if (leaderRole.isLeading()) {
+      return ReplicaStatus.Role.LEADER;
+    }
+    if (!recovery.isVoter()) {
+      return ReplicaStatus.Role.LEARNER;
+    }
+    return candidate.isCampaigning() ? ReplicaStatus.Role.CANDIDATE : ReplicaStatus.Role.FOLLOWER;
+  }
+
+  private ReplicaStatus.PeerStatus createPeerStatus(int replica) {
+    if (replica == context.getSelf()) {
+      return new ReplicaStatus.PeerStatus(true, recovery.isVoter(), 0, 0);
+    }
+    PeerTable peers = local.peers();
+    Message.Heartbeat heartbeat = peers.getLastHeartbeat(replica);
+    long reportedIndex = heartbeat == null ? 0 : heartbeat.lastPosition().index();
+    return new ReplicaStatus.PeerStatus(
+        peers.isConnected(replica),
+        heartbeat != null && heartbeat.standing() == Standing.VOTER,
+        peers.getRoundTripMicros(replica),
+        Math.max(0, local.log().getCommitIndex() - reportedIndex));
+  }
+}

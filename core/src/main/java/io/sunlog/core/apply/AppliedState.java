@@ -1,0 +1,151 @@
+package io.sunlog.core.apply;
+
+import static io.sunlog.core.support.Invariants.checkInvariant;
+
+import io.sunlog.core.host.Limits;
+import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.log.LogEntry;
+import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.log.LogPrefix;
+import io.sunlog.core.log.Payload;
+import io.sunlog.core.quorum.QuorumConfiguration;
+import io.sunlog.core.session.SessionTable;
+import io.sunlog.core.tuning.TuningPolicy;
+import io.sunlog.statemachine.Snapshot;
+import io.sunlog.statemachine.StateMachine;
+import io.sunlog.statemachine.StateMachineFactory;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+
+/** Everything that the committed entries up to one position determine: a snapshot's content. */
+public final class AppliedState {
+  private static final byte FORMAT_VERSION = 1;
+  private static final byte[] NO_RESULT = {};
+
+  private final StateMachine stateMachine;
+  private final SessionTable sessions;
+  private final Map<TuningPolicy.Setting, Payload.PolicyChange> policyChanges =
+      new EnumMap<>(TuningPolicy.Setting.class);
+  private long index;
+  private long term;
+  private long logTimeMillis;
+  private QuorumConfiguration quorums;
+
+  AppliedState(LogPrefix prefix, SessionTable sessions, StateMachine stateMachine) {
+    this.index = prefix.position().index();
+    this.term = prefix.position().term();
+    this.logTimeMillis = prefix.logTimeMillis();
+    this.quorums = prefix.quorums();
+    this.sessions = sessions;
+    this.stateMachine = stateMachine;
+  }
+
+  public long getIndex() {
+    return index;
+  }
+
+  public long getTerm() {
+    return term;
+  }
+
+  public LogPrefix getPrefix() {
+    return new LogPrefix(new LogPosition(term, index), logTimeMillis, quorums);
+  }
+
+  public StateMachine getStateMachine() {
+    return stateMachine;
+  }
+
+  /** Returns {@code configured} with the operator's changes. */
+  TuningPolicy overridePolicy(TuningPolicy configured) {
+    TuningPolicy policy = configured;
+    for (Payload.PolicyChange change : policyChanges.values()) {
+      if (change.configuredValue() == configured.getValue(change.setting())) {
+        policy = policy.withValue(change.setting(), change.value());
+      }
+    }
+    return policy;
+  }
+
+  SessionTable.Execution applyEntry(LogEntry entry, Payload payload) {
+    checkInvariant(
+        entry.getIndex() == index + 1, "entry %d is applied after %d", entry.getIndex(), index);
+    checkInvariant(
+        entry.getLogTimeMillis() >= logTimeMillis,
+        "log time %d follows %d",
+        entry.getLogTimeMillis(),
+        logTimeMillis);
+    index++;
+    term = entry.getTerm();
+    logTimeMillis = entry.getLogTimeMillis();
+    switch (payload) {
+      case Payload.ClientCommand client -> {
+        return sessions.applyCommand(index, client, () -> executeCommand(client.command()));
+      }
+      case Payload.ScheduledCommand(byte[] command) -> {
+        return new SessionTable.Execution(
+            AppliedEntry.Disposition.EXECUTED, index, executeCommand(command));
+      }
+      case Payload.Configuration configuration -> quorums = configuration.quorums();
+      case Payload.PolicyChange change -> policyChanges.put(change.setting(), change);
+      case Payload.NoOp _, Payload.Handoff _, Payload.Rejoin _, Payload.RejoinAll _ -> {}
+    }
+    return new SessionTable.Execution(AppliedEntry.Disposition.PROTOCOL, index, NO_RESULT);
+  }
+
+  public Snapshot captureSnapshot() {
+    LogPrefix prefix = getPrefix();
+    List<Payload.PolicyChange> changes = List.copyOf(policyChanges.values());
+    Snapshot sessionSnapshot = sessions.captureSnapshot();
+    Snapshot stateMachineSnapshot = stateMachine.captureSnapshot();
+    return output -> {
+      output.writeByte(FORMAT_VERSION);
+      output.writeLong(prefix.position().term());
+      output.writeLong(prefix.position().index());
+      output.writeLong(prefix.logTimeMillis());
+      output.writeByte(prefix.quorums().replicationQuorum());
+      output.writeByte(prefix.quorums().readQuorum());
+      output.writeByte(changes.size());
+      for (Payload.PolicyChange change : changes) {
+        output.writeByte(change.setting().getCode());
+        output.writeInt(change.value());
+        output.writeInt(change.configuredValue());
+      }
+      sessionSnapshot.writeTo(output);
+      stateMachineSnapshot.writeTo(output);
+    };
+  }
+
+  static AppliedState restoreSnapshot(
+      DataInputStream input, StateMachineFactory factory, Limits limits) throws IOException {
+    byte version = input.readByte();
+    if (version != FORMAT_VERSION) {
+      throw new IOException(
+          "the snapshot's content has format version " + version + ", not " + FORMAT_VERSION);
+    }
+    LogPrefix prefix =
+        new LogPrefix(
+            new LogPosition(input.readLong(), input.readLong()),
+            input.readLong(),
+            new QuorumConfiguration(input.readByte(), input.readByte()));
+    List<Payload.PolicyChange> changes = new ArrayList<>();
+    for (int remaining = input.readByte(); remaining > 0; remaining--) {
+      changes.add(
+          new Payload.PolicyChange(
+              TuningPolicy.Setting.fromCode(input.readByte()), input.readInt(), input.readInt()));
+    }
+    AppliedState state =
+        new AppliedState(
+            prefix, SessionTable.restoreSnapshot(input, limits), factory.restoreSnapshot(input));
+    changes.forEach(change -> state.policyChanges.put(change.setting(), change));
+    return state;
+  }
+
+  private byte[] executeCommand(byte[] command) {
+    return stateMachine.apply(index, logTimeMillis, command);
+  }
+}

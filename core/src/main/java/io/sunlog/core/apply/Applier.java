@@ -1,0 +1,118 @@
+package io.sunlog.core.apply;
+
+import io.sunlog.core.disk.DiskRequest;
+import io.sunlog.core.host.ReplicaContext;
+import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.log.LogEntry;
+import io.sunlog.core.log.Payload;
+import io.sunlog.core.log.ReplicatedLog;
+import io.sunlog.core.session.SessionTable;
+import io.sunlog.core.tuning.TuningPolicy;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Applies committed entries in order, and adds them to the change feed. */
+public final class Applier {
+  /** Bounds the time for which a backlog keeps the protocol thread from its messages. */
+  private static final int MAX_ENTRIES_PER_CALL = 4096;
+
+  /** Observes each entry after it has been applied. */
+  @FunctionalInterface
+  public interface Listener {
+    void onApplied(LogEntry entry, Payload payload, SessionTable.Execution execution);
+  }
+
+  private record FeedBatch(long lastIndex, long sizeBytes) {}
+
+  private final ReplicaContext context;
+  private final ReplicatedLog log;
+  private final ArrayDeque<FeedBatch> unwrittenFeed = new ArrayDeque<>();
+  private AppliedState state;
+  private TuningPolicy policy;
+  private long unwrittenFeedBytes;
+  private long appliedBytes;
+
+  public Applier(ReplicaContext context, ReplicatedLog log, AppliedState state) {
+    this.context = context;
+    this.log = log;
+    this.state = state;
+    policy = state.overridePolicy(context.getConfiguredPolicy());
+  }
+
+  public AppliedState getState() {
+    return state;
+  }
+
+  public long getAppliedIndex() {
+    return state.getIndex();
+  }
+
+  /** Returns the configured policy with the operator's committed changes. */
+  public TuningPolicy getPolicy() {
+    return policy;
+  }
+
+  /** Returns the size of all entries that this start of the replica has applied. */
+  public long getAppliedBytes() {
+    return appliedBytes;
+  }
+
+  /** Returns whether the change feed has every applied entry up to {@code index}. */
+  public boolean isFeedWrittenThrough(long index) {
+    return unwrittenFeed.isEmpty() || unwrittenFeed.getFirst().lastIndex() > index;
+  }
+
+  /** Returns whether {@link #applyCommitted} would apply anything. */
+  public boolean hasWork() {
+    return state.getIndex() < log.getCommitIndex()
+        && unwrittenFeedBytes < context.getLimits().maxBacklogBytes();
+  }
+
+  /**
+   * Returns whether the committed entries that await {@link #applyCommitted} are at their bound.
+   */
+  public boolean isBacklogFull() {
+    return log.getBytesAfter(state.getIndex()) - log.getBytesAfter(log.getCommitIndex())
+        >= 2L * context.getLimits().maxBacklogBytes();
+  }
+
+  public void applyCommitted(Listener listener) {
+    if (!hasWork()) {
+      return;
+    }
+    long lastIndex = Math.min(log.getCommitIndex(), state.getIndex() + MAX_ENTRIES_PER_CALL);
+    List<AppliedEntry> records = new ArrayList<>((int) (lastIndex - state.getIndex()));
+    long sizeBytes = 0;
+    while (state.getIndex() < lastIndex) {
+      LogEntry entry = log.getEntry(state.getIndex() + 1);
+      Payload payload = entry.decodePayload();
+      SessionTable.Execution execution = state.applyEntry(entry, payload);
+      if (payload instanceof Payload.PolicyChange) {
+        policy = state.overridePolicy(context.getConfiguredPolicy());
+      }
+      records.add(new AppliedEntry(entry, execution.disposition(), execution.result()));
+      sizeBytes += entry.getEncoded().length;
+      listener.onApplied(entry, payload, execution);
+    }
+    appliedBytes += sizeBytes;
+    unwrittenFeedBytes += sizeBytes;
+    unwrittenFeed.addLast(new FeedBatch(lastIndex, sizeBytes));
+    context.submitDiskRequest(new DiskRequest.AppendFeed(records));
+  }
+
+  public void completeFeedWrites(long lastIndex) {
+    while (!isFeedWrittenThrough(lastIndex)) {
+      unwrittenFeedBytes -= unwrittenFeed.removeFirst().sizeBytes();
+    }
+  }
+
+  /** Replaces the state with that of a snapshot, unless that would move it backwards. */
+  public void installState(AppliedState installed) {
+    if (installed.getIndex() > state.getIndex()) {
+      log.acceptSnapshot(installed.getPrefix());
+      state = installed;
+      policy = state.overridePolicy(context.getConfiguredPolicy());
+    }
+  }
+}

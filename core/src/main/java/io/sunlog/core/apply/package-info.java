@@ -1,0 +1,5 @@
+/** The state that committed entries build. */
+@NullMarked
+package io.sunlog.core.apply;
+
+import org.jspecify.annotations.NullMarked;

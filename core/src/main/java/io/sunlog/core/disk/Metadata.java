@@ -1,0 +1,170 @@
+package io.sunlog.core.disk;
+
+import static io.sunlog.core.support.Invariants.checkInvariant;
+
+import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.message.DiskMark;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The durable state beside the log. {@link DiskWriter} saves it after any change.
+ *
+ * <p>It holds no vote, because a replica never votes in the term in which it started.
+ */
+public final class Metadata {
+  private static final byte FORMAT_VERSION = 1;
+  private static final int MARK_BYTES = 4 * Long.BYTES;
+
+  private final DiskMark[] peerMarks;
+  private long term;
+  private long generation;
+  private long unanimousVoteTerm;
+  private boolean flagged;
+  private LogPosition rejoin = LogPosition.ORIGIN;
+  private @Nullable DiskMark startMark;
+  private boolean changed;
+  private boolean peerMarksChanged;
+
+  /** Decodes {@code stored}. A disk without metadata is empty, and so flagged. */
+  public Metadata(byte @Nullable [] stored, int replicaCount) {
+    peerMarks = new DiskMark[replicaCount];
+    Arrays.fill(peerMarks, DiskMark.NONE);
+    if (stored == null) {
+      flagged = true;
+      return;
+    }
+    ByteBuffer input = ByteBuffer.wrap(stored);
+    byte version = input.get();
+    checkInvariant(
+        version == FORMAT_VERSION,
+        "metadata has format version %d, not %d",
+        version,
+        FORMAT_VERSION);
+    byte storedCount = input.get();
+    checkInvariant(
+        storedCount == replicaCount,
+        "the data directory belongs to a cluster of %d replicas, not %d",
+        storedCount,
+        replicaCount);
+    term = input.getLong();
+    generation = input.getLong();
+    unanimousVoteTerm = input.getLong();
+    flagged = input.get() != 0;
+    rejoin = new LogPosition(input.getLong(), input.getLong());
+    startMark = input.get() != 0 ? readMark(input) : null;
+    Arrays.setAll(peerMarks, _ -> readMark(input));
+  }
+
+  public long getTerm() {
+    return term;
+  }
+
+  public void raiseTerm(long newTerm) {
+    changed |= newTerm > term;
+    term = Math.max(term, newTerm);
+  }
+
+  /** Returns the term of the last known election by all replicas. */
+  public long getGeneration() {
+    return generation;
+  }
+
+  public void setGeneration(long generation) {
+    this.generation = generation;
+    changed = true;
+  }
+
+  /** Returns the last term in which this disk took part in an election by all replicas. */
+  public long getUnanimousVoteTerm() {
+    return unanimousVoteTerm;
+  }
+
+  public void recordUnanimousVote() {
+    unanimousVoteTerm = term;
+    changed = true;
+  }
+
+  /** Returns whether the disk was found empty, damaged or old, and has not rejoined since. */
+  public boolean isFlagged() {
+    return flagged;
+  }
+
+  public void flagDisk() {
+    flagged = true;
+    changed = true;
+  }
+
+  /** Returns the mark by which the disk is judged, or null while the replica is a voter. */
+  public @Nullable DiskMark getStartMark() {
+    return startMark;
+  }
+
+  public void setStartMark(@Nullable DiskMark startMark) {
+    this.startMark = startMark;
+    changed = true;
+  }
+
+  public void recordRejoin(LogPosition position) {
+    rejoin = position;
+    flagged = false;
+    changed = true;
+  }
+
+  /** Returns the mark of a disk with this metadata and a log that ends at {@code last}. */
+  public DiskMark getMark(LogPosition last) {
+    return new DiskMark(rejoin, term, last.term() == term ? last.index() : 0);
+  }
+
+  public DiskMark getPeerMark(int peer) {
+    return peerMarks[peer];
+  }
+
+  /** Keeps the later of the two marks. {@link #savePeerMarks} makes it durable. */
+  public void raisePeerMark(int peer, DiskMark mark) {
+    if (mark.isAfter(peerMarks[peer])) {
+      peerMarks[peer] = mark;
+      peerMarksChanged = true;
+    }
+  }
+
+  public void savePeerMarks() {
+    changed |= peerMarksChanged;
+  }
+
+  boolean hasChanged() {
+    return changed;
+  }
+
+  /** Returns the encoding if anything has changed since the last call, and null otherwise. */
+  byte @Nullable [] takeChanges() {
+    if (!changed) {
+      return null;
+    }
+    changed = false;
+    peerMarksChanged = false;
+    ByteBuffer output = ByteBuffer.allocate(MARK_BYTES * (peerMarks.length + 3));
+    output.put(FORMAT_VERSION).put((byte) peerMarks.length);
+    output.putLong(term).putLong(generation).putLong(unanimousVoteTerm);
+    output.put((byte) (flagged ? 1 : 0)).putLong(rejoin.term()).putLong(rejoin.index());
+    output.put((byte) (startMark != null ? 1 : 0));
+    if (startMark != null) {
+      writeMark(startMark, output);
+    }
+    for (DiskMark mark : peerMarks) {
+      writeMark(mark, output);
+    }
+    return Arrays.copyOf(output.array(), output.position());
+  }
+
+  private static DiskMark readMark(ByteBuffer input) {
+    return new DiskMark(
+        new LogPosition(input.getLong(), input.getLong()), input.getLong(), input.getLong());
+  }
+
+  private static void writeMark(DiskMark mark, ByteBuffer output) {
+    output.putLong(mark.rejoin().term()).putLong(mark.rejoin().index());
+    output.putLong(mark.term()).putLong(mark.index());
+  }
+}

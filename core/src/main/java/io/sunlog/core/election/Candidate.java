@@ -1,0 +1,233 @@
+package io.sunlog.core.election;
+
+import static io.sunlog.core.support.Invariants.checkInvariant;
+
+import io.sunlog.core.host.LocalState;
+import io.sunlog.core.host.ProtocolEvent;
+import io.sunlog.core.host.ReplicaContext;
+import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.log.Payload;
+import io.sunlog.core.message.Message;
+import io.sunlog.core.peer.PeerTable;
+import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.recovery.Recovery;
+import io.sunlog.core.support.ReplicaSets;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Campaigns when no leader is heard: first a pre-vote, which changes no state, then a vote.
+ *
+ * <p>With {@code f} replicas down an election must be unanimous, so competing candidates would
+ * split it. The electable replica with the most up-to-date log therefore starts first, and the
+ * others follow after a bounded delay.
+ */
+public final class Candidate {
+  private static final long HEAD_START = 1000 * Timeouts.MILLISECOND;
+  private static final long RANK_DELAY = 300 * Timeouts.MILLISECOND;
+  private static final long MAX_JITTER = 100 * Timeouts.MILLISECOND;
+  private static final long PRE_VOTE_VALIDITY = 1500 * Timeouts.MILLISECOND;
+
+  /** One request and the set of replicas that have granted it. */
+  private static final class Ballot {
+    final Message.VoteRequest request;
+    final ReplicaContext.Stopwatch sinceStart;
+    int grants;
+
+    Ballot(Message.VoteRequest request, ReplicaContext.Stopwatch sinceStart) {
+      this.request = request;
+      this.sinceStart = sinceStart;
+    }
+  }
+
+  private final ReplicaContext context;
+  private final LocalState local;
+  private final TermState terms;
+  private final PeerTable peers;
+  private final Recovery recovery;
+  private final Voter voter;
+  private final Consumer<Payload> startLeadership;
+  private final ReplicaContext.Stopwatch sinceResend;
+  private final ReplicaContext.Stopwatch sinceRecoveryConsent;
+  private @Nullable Ballot preVote;
+  private @Nullable Ballot vote;
+  private long jitterNanos;
+
+  /** {@code startLeadership} gets the payload of the winner's first entry. */
+  public Candidate(
+      ReplicaContext context,
+      LocalState local,
+      Recovery recovery,
+      Voter voter,
+      Consumer<Payload> startLeadership) {
+    this.context = context;
+    this.local = local;
+    this.terms = local.terms();
+    this.peers = local.peers();
+    this.recovery = recovery;
+    this.voter = voter;
+    this.startLeadership = startLeadership;
+    sinceResend = context.createStopwatch();
+    sinceRecoveryConsent = context.createStopwatch();
+  }
+
+  public boolean isCampaigning() {
+    return vote != null;
+  }
+
+  /** Returns whether this replica could win an election, its log aside. */
+  public boolean isElectable() {
+    return recovery.isVoter()
+        && !local.disk().isStalled()
+        && 1 + peers.countPeers(peers::isHealthy) >= context.getMembership().getElectionQuorum();
+  }
+
+  /** Lets this replica ask all replicas to elect it although data may be lost. */
+  public void consentToRecovery() {
+    sinceRecoveryConsent.restart();
+  }
+
+  public void advanceTime() {
+    dropObsoleteBallots();
+    Message.VoteRequest request = createDuePreVote();
+    if (request == null) {
+      preVote = null;
+    } else if (preVote == null
+        || !preVote.request.equals(request)
+        || preVote.sinceStart.hasElapsed(PRE_VOTE_VALIDITY)) {
+      preVote = new Ballot(request, context.startStopwatch());
+      recordGrant(preVote, context.getSelf());
+      requestMissingGrants(preVote);
+    }
+    if (sinceResend.restartIfElapsed(Timeouts.HEARTBEAT_INTERVAL)) {
+      requestMissingGrants(preVote);
+      requestMissingGrants(vote);
+    }
+  }
+
+  public void handleReply(int sender, Message.VoteReply reply) {
+    dropObsoleteBallots();
+    Ballot ballot = reply.preVote() ? preVote : vote;
+    if (ballot != null
+        && ballot.request.term() == reply.term()
+        && reply.candidateBootId() == context.getBootId()) {
+      recordGrant(ballot, sender);
+    }
+  }
+
+  private void dropObsoleteBallots() {
+    boolean leaderSilent = terms.isLeaderSilentFor(Timeouts.VOTE_WITHHOLDING);
+    if (preVote != null && (!leaderSilent || preVote.request.term() != terms.getTerm() + 1)) {
+      preVote = null;
+    }
+    if (vote != null
+        && (vote.request.term() != terms.getTerm() || terms.getLeader() != Membership.NO_REPLICA)) {
+      vote = null;
+    }
+  }
+
+  private Message.@Nullable VoteRequest createDuePreVote() {
+    if (!terms.isLeaderSilentFor(Timeouts.VOTE_WITHHOLDING)) {
+      return null;
+    }
+    boolean consented = !sinceRecoveryConsent.hasElapsed(Timeouts.REQUEST);
+    boolean unanimous =
+        recovery.needsUnanimousElection() && (consented || recovery.isClusterEmpty());
+    if (!unanimous && !isElectable()) {
+      return null;
+    }
+    int rank = peers.countPeers(peer -> isBetterCandidate(peer, unanimous));
+    long delayNanos =
+        Timeouts.VOTE_WITHHOLDING + jitterNanos + (rank == 0 ? 0 : HEAD_START + rank * RANK_DELAY);
+    if (!terms.isLeaderSilentFor(delayNanos) || voter.hasVotedWithin(delayNanos)) {
+      return null;
+    }
+    return new Message.VoteRequest(
+        terms.getTerm() + 1,
+        true,
+        local.log().getLastPosition(),
+        unanimous ? getBootIds() : List.of(),
+        unanimous && consented);
+  }
+
+  private boolean isBetterCandidate(int peer, boolean unanimous) {
+    return peers.isConnected(
+        peer,
+        heartbeat -> {
+          int order = heartbeat.lastPosition().compareTo(local.log().getLastPosition());
+          return (unanimous || heartbeat.electable())
+              && (order > 0 || (order == 0 && peer < context.getSelf()));
+        });
+  }
+
+  private List<Long> getBootIds() {
+    return IntStream.range(0, context.getReplicaCount())
+        .mapToObj(
+            replica ->
+                replica == context.getSelf() ? context.getBootId() : peers.getBootId(replica))
+        .toList();
+  }
+
+  private void requestMissingGrants(@Nullable Ballot ballot) {
+    // The candidate's own vote, and so its term, is durable before it asks for others.
+    if (ballot != null && ReplicaSets.contains(ballot.grants, context.getSelf())) {
+      context.multicastMessage(context.getPeerSet() & ~ballot.grants, ballot.request);
+    }
+  }
+
+  private void recordGrant(Ballot ballot, int replica) {
+    ballot.grants |= ReplicaSets.of(replica);
+    int requiredCount =
+        ballot.request.bootIds().isEmpty()
+            ? context.getMembership().getElectionQuorum()
+            : context.getReplicaCount();
+    if (ReplicaSets.countMembers(ballot.grants) < requiredCount) {
+      return;
+    }
+    if (ballot.request.preVote()) {
+      startVote(ballot.request);
+    } else {
+      winElection(ballot.request);
+    }
+  }
+
+  private void startVote(Message.VoteRequest granted) {
+    preVote = null;
+    jitterNanos = context.getRandom().nextLong(MAX_JITTER);
+    terms.observeTerm(granted.term());
+    Message.VoteRequest request =
+        new Message.VoteRequest(
+            granted.term(),
+            false,
+            local.log().getLastPosition(),
+            granted.bootIds(),
+            granted.recovery());
+    checkInvariant(
+        voter.castVote(context.getSelf(), request), "a new term's vote is already spent");
+    context.reportEvent(ProtocolEvent.ELECTION_STARTED, "term " + request.term());
+    vote = new Ballot(request, context.startStopwatch());
+    local.disk().runWhenDurable(() -> countOwnVote(request.term()));
+  }
+
+  private void countOwnVote(long term) {
+    dropObsoleteBallots();
+    if (vote != null && vote.request.term() == term) {
+      recordGrant(vote, context.getSelf());
+      requestMissingGrants(vote);
+    }
+  }
+
+  private void winElection(Message.VoteRequest request) {
+    vote = null;
+    preVote = null;
+    context.reportEvent(ProtocolEvent.ELECTION_WON, "term " + request.term());
+    if (request.bootIds().isEmpty()) {
+      startLeadership.accept(new Payload.NoOp(context.getSelf()));
+    } else {
+      local.metadata().setGeneration(request.term());
+      startLeadership.accept(new Payload.RejoinAll(context.getSelf(), request.bootIds()));
+    }
+  }
+}

@@ -1,0 +1,91 @@
+package io.sunlog.core.election;
+
+import io.sunlog.core.disk.Metadata;
+import io.sunlog.core.host.ReplicaContext;
+import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.tuning.Plan;
+
+/** The current term, and what this replica knows of its leader. */
+public final class TermState {
+  private final Metadata metadata;
+  private final ReplicaContext.Stopwatch sinceStart;
+  private final ReplicaContext.Stopwatch sinceLeaderMessage;
+  private int leader = Membership.NO_REPLICA;
+  private long leaderTakeoverIndex;
+  private long heardCommitIndex;
+  private int quorumReaders;
+
+  public TermState(ReplicaContext context, Metadata metadata) {
+    this.metadata = metadata;
+    sinceStart = context.startStopwatch();
+    sinceLeaderMessage = context.createStopwatch();
+  }
+
+  public long getTerm() {
+    return metadata.getTerm();
+  }
+
+  /** Enters {@code term} if it is later than the current one. */
+  public void observeTerm(long term) {
+    if (term > getTerm()) {
+      metadata.raiseTerm(term);
+      leader = Membership.NO_REPLICA;
+      leaderTakeoverIndex = 0;
+    }
+  }
+
+  /** Returns where requests for the leader should go, or {@link Membership#NO_REPLICA}. */
+  public int getLeader() {
+    return leader;
+  }
+
+  /**
+   * Records that {@code replica} took over the current term at {@code takeoverIndex}. Returns
+   * false, and changes nothing, if a later leader of the term is known.
+   */
+  public boolean observeLeader(int replica, long takeoverIndex) {
+    if (takeoverIndex < leaderTakeoverIndex) {
+      return false;
+    }
+    leader = replica;
+    leaderTakeoverIndex = takeoverIndex;
+    return true;
+  }
+
+  public void forgetLeader() {
+    leader = Membership.NO_REPLICA;
+  }
+
+  /** Records that a message was sent in the leader role, by or to this replica. */
+  public void recordLeaderMessage() {
+    sinceLeaderMessage.restart();
+  }
+
+  public boolean hasRecentLeaderMessage() {
+    return leader != Membership.NO_REPLICA && !sinceLeaderMessage.hasElapsed(Timeouts.CONTACT);
+  }
+
+  /** Returns whether there was neither a leader's message nor a start for {@code timeoutNanos}. */
+  public boolean isLeaderSilentFor(long timeoutNanos) {
+    return sinceLeaderMessage.hasElapsed(timeoutNanos) && sinceStart.hasElapsed(timeoutNanos);
+  }
+
+  /** Returns the highest commit index that a leader has announced; the log may end before it. */
+  public long getHeardCommitIndex() {
+    return heardCommitIndex;
+  }
+
+  public void observeCommitIndex(long commitIndex) {
+    heardCommitIndex = Math.max(heardCommitIndex, commitIndex);
+  }
+
+  /** Returns the latest known {@link Plan#quorumReaders}. */
+  public int getQuorumReaders() {
+    return quorumReaders;
+  }
+
+  public void setQuorumReaders(int quorumReaders) {
+    this.quorumReaders = quorumReaders;
+  }
+}

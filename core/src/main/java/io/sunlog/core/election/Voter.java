@@ -1,0 +1,94 @@
+package io.sunlog.core.election;
+
+import io.sunlog.core.disk.DiskWriter;
+import io.sunlog.core.disk.Metadata;
+import io.sunlog.core.host.LocalState;
+import io.sunlog.core.host.ReplicaContext;
+import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.log.ReplicatedLog;
+import io.sunlog.core.message.Message;
+import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.recovery.Recovery;
+
+/** Decides whether to grant a vote or a pre-vote. */
+public final class Voter {
+  private final ReplicaContext context;
+  private final TermState terms;
+  private final ReplicatedLog log;
+  private final Metadata metadata;
+  private final DiskWriter disk;
+  private final Recovery recovery;
+  private final ReplicaContext.Stopwatch sinceVote;
+  private long votedTerm;
+  private int votedFor = Membership.NO_REPLICA;
+
+  public Voter(ReplicaContext context, LocalState local, Recovery recovery) {
+    this.context = context;
+    this.terms = local.terms();
+    this.log = local.log();
+    this.metadata = local.metadata();
+    this.disk = local.disk();
+    this.recovery = recovery;
+    sinceVote = context.createStopwatch();
+    // An earlier start may have voted in this term.
+    votedTerm = terms.getTerm();
+  }
+
+  public void handleRequest(int candidate, long candidateBootId, Message.VoteRequest request) {
+    if (!isAcceptable(request)) {
+      return;
+    }
+    Runnable sendReply =
+        () ->
+            context.sendMessage(
+                candidate,
+                new Message.VoteReply(
+                    request.term(), request.preVote(), candidateBootId, recovery.getMark()));
+    if (request.preVote()) {
+      if (request.term() > terms.getTerm()) {
+        sendReply.run();
+      }
+    } else if (castVote(candidate, request)) {
+      disk.runWhenDurable(sendReply);
+    }
+  }
+
+  /** Votes for {@code candidate}, unless the term is another or its vote is spent. */
+  boolean castVote(int candidate, Message.VoteRequest request) {
+    if (request.term() != terms.getTerm()) {
+      return false;
+    }
+    if (votedTerm == request.term()) {
+      return votedFor == candidate;
+    }
+    votedTerm = request.term();
+    votedFor = candidate;
+    sinceVote.restart();
+    if (!request.bootIds().isEmpty()) {
+      metadata.recordUnanimousVote();
+    }
+    return true;
+  }
+
+  boolean hasVotedWithin(long timeoutNanos) {
+    return !sinceVote.hasElapsed(timeoutNanos);
+  }
+
+  private boolean isAcceptable(Message.VoteRequest request) {
+    return terms.isLeaderSilentFor(Timeouts.VOTE_WITHHOLDING)
+        && !disk.isStalled()
+        && !log.getLastPosition().isAfter(request.lastPosition())
+        && (request.bootIds().isEmpty()
+            ? recovery.mayVoteIn(request.term())
+            : mayVoteUnanimously(request));
+  }
+
+  /**
+   * In an election by all replicas a learner votes too, since no disk is left out. Data that only
+   * lost disks held would be lost, so a log with client entries needs the operator's consent.
+   */
+  private boolean mayVoteUnanimously(Message.VoteRequest request) {
+    return request.bootIds().get(context.getSelf()) == context.getBootId()
+        && (request.recovery() || !log.hasClientEntries());
+  }
+}

@@ -1,0 +1,251 @@
+package io.sunlog.core.gateway;
+
+import io.sunlog.core.election.TermState;
+import io.sunlog.core.host.ReplicaContext;
+import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.leader.Administrator;
+import io.sunlog.core.leader.ProposalQueue;
+import io.sunlog.core.log.ClientId;
+import io.sunlog.core.log.Payload;
+import io.sunlog.core.message.Message;
+import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.read.ReadCoordinator;
+import io.sunlog.core.recovery.DisasterRecovery;
+import io.sunlog.core.recovery.Recovery;
+import io.sunlog.core.request.Outcome;
+import io.sunlog.core.request.Request;
+import io.sunlog.core.session.SessionTable;
+import io.sunlog.core.tuning.LoadMeter;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Holds each request until it has an outcome, and repeats it along whichever route works. */
+public final class Gateway {
+  private final ReplicaContext context;
+  private final TermState terms;
+  private final Recovery recovery;
+  private final Router router;
+  private final WriteTracker writes;
+  private final ReadCoordinator reads;
+  private final Administrator administrator;
+  private final DisasterRecovery disasterRecovery;
+  private final LoadMeter loadMeter;
+  private final BiConsumer<PendingRequest, Outcome> onCompletion = this::finishRequest;
+  private final ReplicaContext.Stopwatch sinceScan;
+
+  /** In order of arrival. */
+  private final Map<Long, PendingRequest> pendingRequests = new LinkedHashMap<>();
+
+  private long pendingBytes;
+  private long lastRequestId;
+  private Router.Route route;
+
+  /** The parts of a replica that execute requests. */
+  public record Executors(
+      ProposalQueue proposals,
+      ReadCoordinator reads,
+      Administrator administrator,
+      DisasterRecovery disasterRecovery) {}
+
+  public Gateway(
+      ReplicaContext context,
+      TermState terms,
+      Recovery recovery,
+      Router router,
+      Executors executors,
+      LoadMeter loadMeter) {
+    this.context = context;
+    this.terms = terms;
+    this.recovery = recovery;
+    this.router = router;
+    this.loadMeter = loadMeter;
+    writes = new WriteTracker(terms, executors.proposals());
+    reads = executors.reads();
+    administrator = executors.administrator();
+    disasterRecovery = executors.disasterRecovery();
+    sinceScan = context.startStopwatch();
+    route = router.getRoute();
+  }
+
+  public int getPendingCount() {
+    return pendingRequests.size();
+  }
+
+  /** Admits a request from this replica's own client. */
+  public void submitRequest(Request request, Consumer<Outcome> callback) {
+    loadMeter.recordArrival(request);
+    admitRequest(request, callback, false);
+  }
+
+  public void handleProxyRequest(int sender, long senderBootId, Message.ProxyRequest message) {
+    admitRequest(
+        message.request(),
+        outcome ->
+            context.sendMessage(
+                sender, new Message.ProxyReply(senderBootId, message.requestId(), outcome)),
+        true);
+  }
+
+  public void handleProxyReply(Message.ProxyReply reply) {
+    PendingRequest pending =
+        reply.requesterBootId() == context.getBootId()
+            ? pendingRequests.get(reply.requestId())
+            : null;
+    if (pending != null) {
+      pending.complete(reply.outcome());
+    }
+  }
+
+  public void handleAppliedCommand(
+      Payload.ClientCommand command, SessionTable.Execution execution) {
+    writes.handleAppliedCommand(command, execution);
+  }
+
+  /**
+   * Repeats every pending request, as its entry may be hidden in a snapshot or lost with a term.
+   */
+  public void resendAllRequests() {
+    List.copyOf(pendingRequests.values()).forEach(this::attemptRequest);
+  }
+
+  public void advanceTime() {
+    router.advanceTime();
+    if (sinceScan.restartIfElapsed(Timeouts.HEARTBEAT_INTERVAL)) {
+      pendingRequests.values().stream()
+          .filter(this::isOverdue)
+          .toList()
+          .forEach(this::handleOverdueRequest);
+    }
+  }
+
+  public void flush() {
+    Router.Route newRoute = router.getRoute();
+    if (!newRoute.equals(route)) {
+      boolean rerouted = newRoute.executor() != route.executor();
+      route = newRoute;
+      if (rerouted || (newRoute.leaderKnown() && newRoute.executor() == context.getSelf())) {
+        resendAllRequests();
+      }
+    }
+    writes.proposeHeldWrites();
+  }
+
+  private void admitRequest(Request request, Consumer<Outcome> callback, boolean proxied) {
+    int sizeBytes = PendingRequest.getSizeBytes(request);
+    String violation = findViolatedLimit(request);
+    if (violation != null) {
+      callback.accept(new Outcome.Refused(violation));
+    } else if (pendingRequests.size() >= context.getLimits().maxPendingRequests()
+        || pendingBytes >= context.getLimits().maxBacklogBytes()) {
+      callback.accept(new Outcome.Unknown(Outcome.Reason.OVERLOADED));
+    } else {
+      PendingRequest pending =
+          new PendingRequest(
+              ++lastRequestId, request, callback, context.getNowNanos(), proxied, onCompletion);
+      pendingRequests.put(pending.id, pending);
+      pendingBytes += sizeBytes;
+      attemptRequest(pending);
+    }
+  }
+
+  private static @Nullable String findViolatedLimit(Request request) {
+    int maxBytes = Payload.ClientCommand.MAX_COMMAND_BYTES;
+    return switch (request) {
+      case Request.Write write when write.command().sequence() < 1 ->
+          "sequence must be at least 1, not " + write.command().sequence();
+      case Request.Write write when write.command().command().length > maxBytes ->
+          "the command exceeds " + maxBytes + " bytes";
+      case Request.Read read when read.query().length > maxBytes ->
+          "the query exceeds " + maxBytes + " bytes";
+      default -> null;
+    };
+  }
+
+  private void attemptRequest(PendingRequest pending) {
+    pending.attemptNanos = context.getNowNanos();
+    pending.attemptLeader = terms.getLeader();
+    int executor = pending.proxied ? context.getSelf() : chooseExecutor(pending.request);
+    if (executor == context.getSelf()) {
+      executeLocally(pending);
+    } else if (executor != Membership.NO_REPLICA) {
+      context.sendMessage(executor, new Message.ProxyRequest(pending.id, pending.request));
+    }
+  }
+
+  private int chooseExecutor(Request request) {
+    return switch (request) {
+      case Request.Administration _ -> terms.getLeader();
+      case Request.Recover _ -> disasterRecovery.findBestSurvivor();
+      default -> route.executor();
+    };
+  }
+
+  private void executeLocally(PendingRequest pending) {
+    switch (pending.request) {
+      case Request.Write write -> writes.proposeWrite(pending, write.command());
+      case Request.Read _, Request.ReadBarrier _ -> {
+        if (!pending.registered && recovery.isVoter()) {
+          pending.registered = true;
+          reads.addRead(pending);
+        }
+      }
+      case Request.IssueClientId _ -> {
+        if (router.isServing()) {
+          pending.complete(
+              new Outcome.ClientIdIssued(
+                  new ClientId(terms.getHeardCommitIndex(), context.getRandom().nextLong())));
+        }
+      }
+      case Request.Administration administration -> {
+        // A peer repeats its own request, so this copy must not take effect at a later time.
+        if (!pending.proxied || !pending.registered) {
+          pending.registered = true;
+          administrator.executeRequest(administration, pending::complete);
+        }
+      }
+      case Request.Recover recover -> {
+        Outcome outcome = disasterRecovery.executeRequest(recover);
+        if (outcome != null) {
+          pending.complete(outcome);
+        }
+      }
+    }
+  }
+
+  private boolean isOverdue(PendingRequest pending) {
+    long nowNanos = context.getNowNanos();
+    return nowNanos - pending.arrivalNanos >= Timeouts.REQUEST
+        || nowNanos - pending.attemptNanos >= Timeouts.RESEND_INTERVAL
+        || (pending.request instanceof Request.Administration
+            && pending.attemptLeader != terms.getLeader())
+        || (pending.request instanceof Request.IssueClientId && router.isServing());
+  }
+
+  private void handleOverdueRequest(PendingRequest pending) {
+    if (context.getNowNanos() - pending.arrivalNanos < Timeouts.REQUEST) {
+      attemptRequest(pending);
+    } else {
+      boolean leaderReachable =
+          terms.hasRecentLeaderMessage() || router.getProxy() != Membership.NO_REPLICA;
+      pending.complete(
+          new Outcome.Unknown(leaderReachable ? Outcome.Reason.TIMEOUT : Outcome.Reason.NO_LEADER));
+    }
+  }
+
+  private void finishRequest(PendingRequest pending, Outcome outcome) {
+    pendingRequests.remove(pending.id);
+    pendingBytes -= PendingRequest.getSizeBytes(pending.request);
+    if (pending.registered && pending.request instanceof Request.Write write) {
+      writes.forgetWrite(pending, write.command());
+    }
+    if (!pending.proxied) {
+      loadMeter.recordAnswer(
+          pending.request, outcome, context.getNowNanos() - pending.arrivalNanos);
+    }
+    pending.callback.accept(outcome);
+  }
+}

@@ -1,0 +1,75 @@
+package io.sunlog.core.gateway;
+
+import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.read.PendingRead;
+import io.sunlog.core.request.Outcome;
+import io.sunlog.core.request.Request;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A request that a gateway holds until it has an outcome. */
+final class PendingRequest implements PendingRead {
+  private static final int OVERHEAD_BYTES = 32;
+
+  final long id;
+  final Request request;
+  final Consumer<Outcome> callback;
+  final long arrivalNanos;
+
+  /** Whether a peer sent it. Such a request is never passed on whole, which bounds the hops. */
+  final boolean proxied;
+
+  long attemptNanos;
+
+  /** The leader that was known at the last attempt. */
+  int attemptLeader = Membership.NO_REPLICA;
+
+  /** Whether the local read or write path holds it, and so will not lose it. */
+  boolean registered;
+
+  private final BiConsumer<PendingRequest, Outcome> onCompletion;
+  private boolean completed;
+
+  PendingRequest(
+      long id,
+      Request request,
+      Consumer<Outcome> callback,
+      long arrivalNanos,
+      boolean proxied,
+      BiConsumer<PendingRequest, Outcome> onCompletion) {
+    this.id = id;
+    this.request = request;
+    this.callback = callback;
+    this.arrivalNanos = arrivalNanos;
+    this.proxied = proxied;
+    this.onCompletion = onCompletion;
+  }
+
+  static int getSizeBytes(Request request) {
+    return OVERHEAD_BYTES
+        + switch (request) {
+          case Request.Write write -> write.command().command().length;
+          case Request.Read read -> read.query().length;
+          default -> 0;
+        };
+  }
+
+  @Override
+  public byte @Nullable [] getQuery() {
+    return request instanceof Request.Read(byte[] query) ? query : null;
+  }
+
+  @Override
+  public boolean isCompleted() {
+    return completed;
+  }
+
+  @Override
+  public void complete(Outcome outcome) {
+    if (!completed) {
+      completed = true;
+      onCompletion.accept(this, outcome);
+    }
+  }
+}

@@ -1,0 +1,92 @@
+package io.sunlog.core.gateway;
+
+import io.sunlog.core.apply.Applier;
+import io.sunlog.core.host.LocalState;
+import io.sunlog.core.host.ProtocolEvent;
+import io.sunlog.core.host.ReplicaContext;
+import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.message.Message;
+import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.recovery.Recovery;
+
+/** Decides whether a gateway executes requests itself, or proxies them to a peer that can. */
+public final class Router {
+  /**
+   * Where requests go. Pending requests are sent again whenever it changes.
+   *
+   * @param executor this replica, a proxy, or {@link Membership#NO_REPLICA} for a lone learner
+   */
+  record Route(int executor, long term, boolean leaderKnown) {}
+
+  private final ReplicaContext context;
+  private final LocalState local;
+  private final Recovery recovery;
+  private final Applier applier;
+
+  // The replica is in step if it applies each sampled commit index within the contact timeout.
+  private final ReplicaContext.Stopwatch sinceSample;
+  private long sampledCommitIndex;
+  private boolean lagging = true;
+
+  private int proxy = Membership.NO_REPLICA;
+
+  public Router(ReplicaContext context, LocalState local, Recovery recovery, Applier applier) {
+    this.context = context;
+    this.local = local;
+    this.recovery = recovery;
+    this.applier = applier;
+    sinceSample = context.createStopwatch();
+  }
+
+  /** Returns whether this replica is a voter that is in contact, and in step, with a leader. */
+  public boolean isServing() {
+    int leader = local.terms().getLeader();
+    return recovery.isVoter()
+        && !lagging
+        && local.terms().hasRecentLeaderMessage()
+        && (leader == context.getSelf() || local.peers().isConnected(leader));
+  }
+
+  /** Returns the peer that executes this replica's requests, or {@link Membership#NO_REPLICA}. */
+  public int getProxy() {
+    return proxy;
+  }
+
+  Route getRoute() {
+    int executor = proxy == Membership.NO_REPLICA && recovery.isVoter() ? context.getSelf() : proxy;
+    return new Route(
+        executor, local.terms().getTerm(), local.terms().getLeader() != Membership.NO_REPLICA);
+  }
+
+  void advanceTime() {
+    updateLag();
+    int earlierProxy = proxy;
+    if (isServing() || local.terms().getLeader() == context.getSelf()) {
+      proxy = Membership.NO_REPLICA;
+    } else if (proxy == Membership.NO_REPLICA || !canProxy(proxy)) {
+      proxy = local.peers().findNearestPeer(this::canProxy);
+    }
+    if (proxy != earlierProxy) {
+      context.reportEvent(
+          ProtocolEvent.ROUTE_CHANGED,
+          proxy == Membership.NO_REPLICA
+              ? "stopped proxying"
+              : "proxying to " + context.getReplicaId(proxy));
+    }
+  }
+
+  private boolean canProxy(int peer) {
+    return local.peers().isConnected(peer, Message.Heartbeat::serving);
+  }
+
+  private void updateLag() {
+    boolean late = sinceSample.hasElapsed(Timeouts.CONTACT);
+    if (applier.getAppliedIndex() >= sampledCommitIndex) {
+      lagging = sampledCommitIndex == 0 || (lagging && late);
+      sampledCommitIndex = local.terms().getHeardCommitIndex();
+      sinceSample.restart();
+    } else {
+      lagging |= late;
+    }
+  }
+}

@@ -1,0 +1,99 @@
+package io.sunlog.core.gateway;
+
+import io.sunlog.core.election.TermState;
+import io.sunlog.core.leader.ProposalQueue;
+import io.sunlog.core.log.ClientId;
+import io.sunlog.core.log.Payload;
+import io.sunlog.core.request.Outcome;
+import io.sunlog.core.session.SessionTable;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Proposes a gateway's writes, and answers each when an entry with its command is applied. */
+final class WriteTracker {
+  private record WriteKey(ClientId clientId, long sequence) {
+    WriteKey(Payload.ClientCommand command) {
+      this(command.clientId(), command.sequence());
+    }
+  }
+
+  private record PendingWrite(PendingRequest pending, Payload.ClientCommand command) {}
+
+  private final TermState terms;
+  private final ProposalQueue proposals;
+
+  /** A key has several writes when a client's retry overlaps its earlier attempt. */
+  private final Map<WriteKey, List<PendingWrite>> writesByKey = new HashMap<>();
+
+  /** Writes whose client id names a commit index that this replica has not heard of. */
+  private final Map<Long, PendingWrite> heldWrites = new LinkedHashMap<>();
+
+  private long checkedCommitIndex;
+
+  WriteTracker(TermState terms, ProposalQueue proposals) {
+    this.terms = terms;
+    this.proposals = proposals;
+  }
+
+  void proposeWrite(PendingRequest pending, Payload.ClientCommand command) {
+    PendingWrite write = new PendingWrite(pending, command);
+    if (!pending.registered) {
+      pending.registered = true;
+      writesByKey.computeIfAbsent(new WriteKey(command), _ -> new ArrayList<>(1)).add(write);
+    }
+    if (!proposeIfIssued(write)) {
+      heldWrites.put(pending.id, write);
+    }
+  }
+
+  void proposeHeldWrites() {
+    if (!heldWrites.isEmpty() && checkedCommitIndex != terms.getHeardCommitIndex()) {
+      checkedCommitIndex = terms.getHeardCommitIndex();
+      heldWrites.values().removeIf(this::proposeIfIssued);
+    }
+  }
+
+  void forgetWrite(PendingRequest pending, Payload.ClientCommand command) {
+    heldWrites.remove(pending.id);
+    writesByKey.computeIfPresent(
+        new WriteKey(command),
+        (_, writes) -> {
+          writes.removeIf(write -> write.pending().id == pending.id);
+          return writes.isEmpty() ? null : writes;
+        });
+  }
+
+  void handleAppliedCommand(Payload.ClientCommand command, SessionTable.Execution execution) {
+    List<PendingWrite> writes = writesByKey.get(new WriteKey(command));
+    if (writes == null) {
+      return;
+    }
+    Outcome outcome =
+        switch (execution.disposition()) {
+          case EXECUTED, DUPLICATE -> new Outcome.Written(execution.index(), execution.result());
+          case SEQUENCE_REUSED -> new Outcome.SequenceReused();
+          case SESSION_EXPIRED -> new Outcome.SessionExpired();
+          case PROTOCOL ->
+              throw new IllegalStateException("a client command was applied as a protocol entry");
+        };
+    for (PendingWrite write : List.copyOf(writes)) {
+      // A write with another body under the same key is answered by its own entry.
+      if (Arrays.equals(write.command().command(), command.command())) {
+        write.pending().complete(outcome);
+      }
+    }
+  }
+
+  /** An id from the future would, once evicted, expire every id issued before that future. */
+  private boolean proposeIfIssued(PendingWrite write) {
+    boolean issued = write.command().clientId().issueIndex() <= terms.getHeardCommitIndex();
+    if (issued) {
+      proposals.addCommand(write.command(), 0);
+    }
+    return issued;
+  }
+}

@@ -1,0 +1,86 @@
+package io.sunlog.core.handoff;
+
+import io.sunlog.core.host.LocalState;
+import io.sunlog.core.host.ProtocolEvent;
+import io.sunlog.core.host.ReplicaContext;
+import io.sunlog.core.log.LogListener;
+import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.log.Payload;
+import io.sunlog.core.message.Message;
+import io.sunlog.core.peer.PeerTable;
+import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.replication.Replicator;
+import org.jspecify.annotations.Nullable;
+
+/** The rules for both sides of a handoff. */
+public final class Handoff implements LogListener {
+  private final ReplicaContext context;
+  private final LocalState local;
+  private LogPosition lastEntryPosition = LogPosition.ORIGIN;
+  private Payload.@Nullable Handoff lastEntry;
+
+  public Handoff(ReplicaContext context, LocalState local) {
+    this.context = context;
+    this.local = local;
+  }
+
+  /** Returns why {@code target} must not be handed the leadership now, or null if it may. */
+  public @Nullable String findObstacle(Replicator replicator, int target) {
+    PeerTable peers = local.peers();
+    if (!peers.isConnected(target)) {
+      return "is not connected to the leader";
+    }
+    if (!peers.isHealthy(target)) {
+      return "is a learner or has a stalled disk";
+    }
+    if (!peers.isConnected(target, Message.Heartbeat::electable)) {
+      return "does not reach an election quorum";
+    }
+    if (!peers.isConnected(target, Message.Heartbeat::serving) || !replicator.isCaughtUp(target)) {
+      return "has not caught up with the leader";
+    }
+    return null;
+  }
+
+  /** Appends the leader's last entry. Requests then follow that entry to {@code target}. */
+  public void appendHandoff(Replicator replicator, int target) {
+    long index =
+        local
+            .log()
+            .appendNew(
+                replicator.getTerm(), new Payload.Handoff(target, local.peers().getBootId(target)));
+    replicator.stopLeading();
+    local.terms().observeLeader(target, index + 1);
+    context.reportEvent(
+        ProtocolEvent.HANDOFF_STARTED, "to " + context.getReplicaId(target) + " at index " + index);
+    // The entry must be on the link before any request that is forwarded to the target.
+    replicator.sendAppends();
+  }
+
+  /** Returns the target of a handoff that ends the current term's log, or no replica. */
+  public int getPendingTarget() {
+    return lastEntry != null
+            && lastEntryPosition.term() == local.terms().getTerm()
+            && lastEntryPosition.equals(local.log().getLastPosition())
+        ? lastEntry.target()
+        : Membership.NO_REPLICA;
+  }
+
+  /**
+   * Returns whether the log ends with a handoff to this start of this replica. An earlier start may
+   * have taken over already and lost its entries, and a term must never have two writers.
+   */
+  public boolean isAddressedToThisStart() {
+    return lastEntry != null
+        && getPendingTarget() == context.getSelf()
+        && lastEntry.targetBootId() == context.getBootId();
+  }
+
+  @Override
+  public void onProtocolEntryAppended(LogPosition position, Payload payload) {
+    if (payload instanceof Payload.Handoff handoff) {
+      lastEntryPosition = position;
+      lastEntry = handoff;
+    }
+  }
+}

@@ -1,0 +1,26 @@
+package io.sunlog.core.host;
+
+import io.sunlog.core.disk.DiskWriter;
+import io.sunlog.core.disk.Metadata;
+import io.sunlog.core.disk.RecoveredState;
+import io.sunlog.core.election.TermState;
+import io.sunlog.core.log.LogPrefix;
+import io.sunlog.core.log.ReplicatedLog;
+import io.sunlog.core.peer.PeerTable;
+
+/** The state that most parts of one replica read. */
+public record LocalState(
+    ReplicatedLog log, Metadata metadata, DiskWriter disk, TermState terms, PeerTable peers) {
+  /** Builds the state from what storage recovered; {@code prefix} is that of its snapshot. */
+  public static LocalState recover(
+      ReplicaContext context, RecoveredState recovered, LogPrefix prefix) {
+    ReplicatedLog log = new ReplicatedLog(context, prefix, recovered);
+    Metadata metadata = new Metadata(recovered.metadata(), context.getReplicaCount());
+    // A snapshot can become durable before the term of its last entry does.
+    metadata.raiseTerm(log.getLastPosition().term());
+    DiskWriter disk = new DiskWriter(context, log, metadata);
+    log.addListener(disk);
+    return new LocalState(
+        log, metadata, disk, new TermState(context, metadata), new PeerTable(context));
+  }
+}

@@ -1,0 +1,133 @@
+package io.sunlog.core.host;
+
+import static io.sunlog.core.support.Invariants.checkInvariant;
+
+import io.sunlog.core.disk.DiskRequest;
+import io.sunlog.core.message.Message;
+import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.tuning.TuningPolicy;
+import java.util.random.RandomGenerator;
+
+/** What all parts of one replica share: its identity, the present time and its outputs. */
+public final class ReplicaContext {
+  private final ReplicaOptions options;
+  private final RandomGenerator random;
+  private final Effects effects;
+  private long nowNanos;
+
+  public ReplicaContext(
+      ReplicaOptions options, RandomGenerator random, Effects effects, long nowNanos) {
+    this.options = options;
+    this.random = random;
+    this.effects = effects;
+    this.nowNanos = nowNanos;
+  }
+
+  /** Measures the time since an event. */
+  public final class Stopwatch {
+    private boolean started;
+    private long startNanos;
+
+    private Stopwatch() {}
+
+    public void restart() {
+      started = true;
+      startNanos = nowNanos;
+    }
+
+    /** Returns whether {@code timeoutNanos} have passed since a restart, or there was none. */
+    public boolean hasElapsed(long timeoutNanos) {
+      return !started || nowNanos - startNanos >= timeoutNanos;
+    }
+
+    /** Restarts, and returns true, if {@code intervalNanos} have elapsed. */
+    public boolean restartIfElapsed(long intervalNanos) {
+      boolean elapsed = hasElapsed(intervalNanos);
+      if (elapsed) {
+        restart();
+      }
+      return elapsed;
+    }
+  }
+
+  /** Returns a stopwatch on which every timeout has elapsed. */
+  public Stopwatch createStopwatch() {
+    return new Stopwatch();
+  }
+
+  /** Returns a stopwatch that starts now. */
+  public Stopwatch startStopwatch() {
+    Stopwatch stopwatch = new Stopwatch();
+    stopwatch.restart();
+    return stopwatch;
+  }
+
+  public void setNowNanos(long nowNanos) {
+    this.nowNanos = nowNanos;
+  }
+
+  public long getNowNanos() {
+    return nowNanos;
+  }
+
+  public Membership getMembership() {
+    return options.membership();
+  }
+
+  public int getReplicaCount() {
+    return options.membership().getReplicaCount();
+  }
+
+  public int getSelf() {
+    return options.self();
+  }
+
+  /** Returns the set of all replicas but this one. */
+  public int getPeerSet() {
+    return ReplicaSets.ofAll(getReplicaCount()) & ~ReplicaSets.of(getSelf());
+  }
+
+  public String getReplicaId(int replica) {
+    return options.membership().getId(replica);
+  }
+
+  public long getBootId() {
+    return options.bootId();
+  }
+
+  public Limits getLimits() {
+    return options.limits();
+  }
+
+  public TuningPolicy getConfiguredPolicy() {
+    return options.policy();
+  }
+
+  public RandomGenerator getRandom() {
+    return random;
+  }
+
+  public void sendMessage(int recipient, Message message) {
+    multicastMessage(ReplicaSets.of(recipient), message);
+  }
+
+  public void multicastMessage(int recipients, Message message) {
+    checkInvariant(
+        (recipients & ~getPeerSet()) == 0,
+        "recipient set %d is not within the peer set %d",
+        recipients,
+        getPeerSet());
+    if (recipients != ReplicaSets.EMPTY) {
+      effects.sendMessage(recipients, message);
+    }
+  }
+
+  public void submitDiskRequest(DiskRequest request) {
+    effects.submitDiskRequest(request);
+  }
+
+  public void reportEvent(ProtocolEvent event, String detail) {
+    effects.reportEvent(event, detail);
+  }
+}

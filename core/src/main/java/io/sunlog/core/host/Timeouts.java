@@ -1,0 +1,32 @@
+package io.sunlog.core.host;
+
+/** The protocol's intervals and timeouts, in nanoseconds. Safety depends on none of them. */
+public final class Timeouts {
+  public static final long MILLISECOND = 1_000_000;
+
+  /** Between heartbeats, and between repeats of an unanswered vote request or log probe. */
+  public static final long HEARTBEAT_INTERVAL = 100 * MILLISECOND;
+
+  /** The silence after which a peer or the leader counts as out of contact. */
+  public static final long CONTACT = 500 * MILLISECOND;
+
+  /** How long a replica withholds its vote after a leader's message, and after its own start. */
+  public static final long VOTE_WITHHOLDING = 1000 * MILLISECOND;
+
+  /** The silence after which a follower no longer counts toward the leader's quorum check. */
+  public static final long CHECK_QUORUM = 2000 * MILLISECOND;
+
+  /** How long a leader may fail to commit before it steps down. */
+  public static final long COMMIT_STALL = 3000 * MILLISECOND;
+
+  /** How long a write may stay without an fsync before the disk counts as stalled. */
+  public static final long DISK_STALL = 1500 * MILLISECOND;
+
+  /** Between a gateway's attempts at one request. */
+  public static final long RESEND_INTERVAL = 1000 * MILLISECOND;
+
+  /** How long a gateway holds a request before it answers that the outcome is unknown. */
+  public static final long REQUEST = 5000 * MILLISECOND;
+
+  private Timeouts() {}
+}

@@ -1,0 +1,254 @@
+package io.sunlog.core.leader;
+
+import static io.sunlog.core.support.Invariants.checkInvariant;
+
+import io.sunlog.core.apply.Applier;
+import io.sunlog.core.election.TermState;
+import io.sunlog.core.handoff.Handoff;
+import io.sunlog.core.host.LocalState;
+import io.sunlog.core.host.ProtocolEvent;
+import io.sunlog.core.host.ReplicaContext;
+import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.log.Payload;
+import io.sunlog.core.message.Message;
+import io.sunlog.core.peer.PeerTable;
+import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.recovery.Recovery;
+import io.sunlog.core.replication.Replicator;
+import io.sunlog.core.snapshot.Snapshotter;
+import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.tuning.Plan;
+import io.sunlog.core.tuning.Tuner;
+import java.util.Objects;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** Starts and ends this replica's leaderships, and directs proposals to the present leader. */
+public final class LeaderRole {
+  /** How long a leader that has handed off retransmits if it does not hear from the target. */
+  private static final long RETRANSMISSION_PERIOD = 3000 * Timeouts.MILLISECOND;
+
+  private final ReplicaContext context;
+  private final LocalState local;
+  private final TermState terms;
+  private final Recovery recovery;
+  private final Applier applier;
+  private final Snapshotter snapshotter;
+  private final Handoff handoff;
+  private final Tuner tuner;
+  private final ProposalQueue proposals;
+  private final ReplicaContext.Stopwatch sinceHandoff;
+  private final ReplicaContext.Stopwatch sinceDiskWorked;
+
+  /** Outlives a handoff, for as long as this replica retransmits its tail. */
+  private @Nullable Leadership leadership;
+
+  public LeaderRole(
+      ReplicaContext context,
+      LocalState local,
+      Recovery recovery,
+      Applier applier,
+      Snapshotter snapshotter,
+      Tuner tuner) {
+    this.context = context;
+    this.local = local;
+    this.terms = local.terms();
+    this.recovery = recovery;
+    this.applier = applier;
+    this.snapshotter = snapshotter;
+    this.tuner = tuner;
+    handoff = new Handoff(context, local);
+    local.log().addListener(handoff);
+    proposals = new ProposalQueue(context);
+    sinceHandoff = context.createStopwatch();
+    sinceDiskWorked = context.startStopwatch();
+  }
+
+  /** Returns whether this replica is the one that may append to the current term. */
+  public boolean isLeading() {
+    return getActiveLeadership() != null;
+  }
+
+  /** Returns whether this replica leads and has committed an entry of its own. */
+  public boolean isEstablished() {
+    Leadership active = getActiveLeadership();
+    return active != null && active.getReplicator().isEstablished();
+  }
+
+  /** Returns the replicator of the current term, which outlives a handoff, or null. */
+  public @Nullable Replicator getReplicator() {
+    return leadership != null && leadership.getReplicator().getTerm() == terms.getTerm()
+        ? leadership.getReplicator()
+        : null;
+  }
+
+  public ProposalQueue getProposals() {
+    return proposals;
+  }
+
+  public int getHandoffTarget() {
+    return handoff.getPendingTarget();
+  }
+
+  /** Starts to lead after an election, with {@code firstEntry}. */
+  public void startAfterElection(Payload firstEntry) {
+    startLeadership(firstEntry);
+    tuner.startLeadership(false);
+  }
+
+  /** Takes over if the log ends with a handoff to this replica. */
+  public void takeOverIfAddressed() {
+    if (recovery.isVoter() && handoff.isAddressedToThisStart()) {
+      startLeadership(new Payload.NoOp(context.getSelf()));
+      tuner.startLeadership(true);
+      context.reportEvent(
+          ProtocolEvent.HANDOFF_COMPLETED, "at index " + local.log().getLastIndex());
+    }
+  }
+
+  /**
+   * Observes an append of the current term, and returns whether to handle it as a follower. Within
+   * a term, the sender that took over at the highest index is the leader.
+   */
+  public boolean yieldToSender(Message.Append append) {
+    Replicator replicator = getReplicator();
+    if (replicator == null) {
+      return true;
+    }
+    if (append.takeoverIndex() < replicator.getTakeoverIndex()) {
+      return false;
+    }
+    checkInvariant(
+        !replicator.isLeading(),
+        "term %d has a second leader from index %d",
+        append.term(),
+        append.takeoverIndex());
+    leadership = null;
+    return true;
+  }
+
+  /** Appends {@code payload} as the leader, and returns its position. */
+  LogPosition appendEntry(Payload payload) {
+    return local
+        .log()
+        .getPosition(Objects.requireNonNull(getActiveLeadership()).appendEntry(payload));
+  }
+
+  /** Hands off to {@code target} for an operator. Returns what prevents that, or null. */
+  @Nullable String moveLeader(int target) {
+    Replicator replicator = Objects.requireNonNull(getActiveLeadership()).getReplicator();
+    String obstacle = handoff.findObstacle(replicator, target);
+    if (obstacle == null) {
+      tuner.recordManualMove(target);
+      handOff(replicator, target);
+    }
+    return obstacle;
+  }
+
+  public void advanceTime() {
+    if (!local.disk().isStalled()) {
+      sinceDiskWorked.restart();
+    }
+    if (leadership == null) {
+      return;
+    }
+    Replicator replicator = leadership.getReplicator();
+    if (replicator.getTerm() != terms.getTerm()) {
+      stepDown(replicator, "term " + terms.getTerm() + " has begun");
+      return;
+    }
+    replicator.advanceTime();
+    if (replicator.isLeading()) {
+      performDuties(leadership);
+    } else if (sinceHandoff.hasElapsed(RETRANSMISSION_PERIOD)) {
+      stepDown(replicator, "the target did not take over");
+    }
+  }
+
+  /** Commits, appends or forwards the queued proposals, and sends the appends that are due. */
+  public void flush() {
+    Replicator replicator = getReplicator();
+    if (replicator != null) {
+      replicator.advanceCommitIndex();
+    }
+    Leadership active = getActiveLeadership();
+    if (active != null) {
+      terms.recordLeaderMessage();
+      active.getQuorumChanger().appendNextStep();
+      active.appendProposals(proposals);
+    }
+    if (replicator != null) {
+      replicator.sendAppends();
+    }
+    if (active == null) {
+      proposals.forwardTo(terms.getLeader());
+    }
+  }
+
+  private @Nullable Leadership getActiveLeadership() {
+    Replicator replicator = getReplicator();
+    return replicator != null && replicator.isLeading() ? leadership : null;
+  }
+
+  private void startLeadership(Payload firstEntry) {
+    Replicator replicator = new Replicator(context, local, recovery, snapshotter);
+    leadership = new Leadership(context, local, applier, replicator);
+    leadership.appendEntry(firstEntry);
+    terms.observeLeader(context.getSelf(), replicator.getTakeoverIndex());
+    terms.recordLeaderMessage();
+  }
+
+  private void performDuties(Leadership active) {
+    Replicator replicator = active.getReplicator();
+    IntPredicate isEligible = peer -> handoff.findObstacle(replicator, peer) == null;
+    String reason = active.findReasonToStepDown();
+    if (reason != null) {
+      stepDown(replicator, reason);
+    } else if (local.disk().isStalled()) {
+      int target = local.peers().findNearestPeer(isEligible);
+      if (target != Membership.NO_REPLICA) {
+        handOff(replicator, target);
+      } else if (sinceDiskWorked.hasElapsed(Timeouts.DISK_STALL)) {
+        stepDown(replicator, "its disk has stalled");
+      }
+    } else if (replicator.isEstablished()) {
+      active.appendDueEntries();
+      followPlan(active, isEligible);
+    }
+  }
+
+  private void followPlan(Leadership active, IntPredicate isEligible) {
+    Plan plan = tuner.choosePlanIfDue(isEligible);
+    if (plan == null) {
+      return;
+    }
+    terms.setQuorumReaders(plan.quorumReaders());
+    if (plan.leader() != context.getSelf() && isEligible.test(plan.leader())) {
+      handOff(active.getReplicator(), plan.leader());
+    } else {
+      PeerTable peers = local.peers();
+      active
+          .getQuorumChanger()
+          .setTarget(plan.replicationQuorum(), 1 + peers.countPeers(peers::isHealthy));
+    }
+  }
+
+  private void handOff(Replicator replicator, int target) {
+    tuner.sendState(ReplicaSets.of(target));
+    handoff.appendHandoff(replicator, target);
+    sinceHandoff.restart();
+  }
+
+  private void stepDown(Replicator replicator, String reason) {
+    leadership = null;
+    if (terms.getLeader() == context.getSelf()) {
+      terms.forgetLeader();
+    }
+    context.reportEvent(
+        replicator.isLeading()
+            ? ProtocolEvent.LEADER_STEPPED_DOWN
+            : ProtocolEvent.HANDOFF_INTERRUPTED,
+        reason);
+  }
+}

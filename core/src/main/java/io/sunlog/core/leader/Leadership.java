@@ -1,0 +1,132 @@
+package io.sunlog.core.leader;
+
+import static io.sunlog.core.support.Invariants.checkInvariant;
+
+import io.sunlog.core.apply.Applier;
+import io.sunlog.core.host.LocalState;
+import io.sunlog.core.host.ReplicaContext;
+import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.log.Payload;
+import io.sunlog.core.log.ReplicatedLog;
+import io.sunlog.core.message.Standing;
+import io.sunlog.core.quorum.QuorumChanger;
+import io.sunlog.core.replication.Replicator;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** One leadership, from the leader's first entry until its handoff or the end of its term. */
+final class Leadership {
+  private static final long REJOIN_REPEAT_INTERVAL = 2000 * Timeouts.MILLISECOND;
+
+  private final ReplicaContext context;
+  private final LocalState local;
+  private final ReplicatedLog log;
+  private final Applier applier;
+  private final Replicator replicator;
+  private final QuorumChanger quorumChanger;
+  private final ReplicaContext.Stopwatch sinceCommitProgress;
+  private final ReplicaContext.Stopwatch sinceScheduling;
+  private final ReplicaContext.Stopwatch[] sinceRejoin;
+  private long observedCommitIndex;
+  private long lastScheduledIndex;
+
+  Leadership(ReplicaContext context, LocalState local, Applier applier, Replicator replicator) {
+    this.context = context;
+    this.local = local;
+    this.log = local.log();
+    this.applier = applier;
+    this.replicator = replicator;
+    quorumChanger = new QuorumChanger(context, log, replicator);
+    sinceCommitProgress = context.startStopwatch();
+    sinceScheduling = context.createStopwatch();
+    sinceRejoin = new ReplicaContext.Stopwatch[context.getReplicaCount()];
+    Arrays.setAll(sinceRejoin, _ -> context.createStopwatch());
+    lastScheduledIndex = replicator.getTakeoverIndex();
+  }
+
+  Replicator getReplicator() {
+    return replicator;
+  }
+
+  QuorumChanger getQuorumChanger() {
+    return quorumChanger;
+  }
+
+  long appendEntry(Payload payload) {
+    checkInvariant(replicator.isLeading(), "an entry follows the leader's handoff entry");
+    return log.appendNew(replicator.getTerm(), payload);
+  }
+
+  /** Appends queued commands while the log's backlog is within its bounds. */
+  void appendProposals(ProposalQueue proposals) {
+    if (proposals.isEmpty() || !isClusterFormed()) {
+      return;
+    }
+    while (!proposals.isEmpty() && !isBacklogFull()) {
+      appendEntry(proposals.removeFirst());
+    }
+  }
+
+  /** Returns why this leader cannot commit, or null if it can. */
+  @Nullable String findReasonToStepDown() {
+    if (log.getCommitIndex() != observedCommitIndex || log.getCommitIndex() == log.getLastIndex()) {
+      observedCommitIndex = log.getCommitIndex();
+      sinceCommitProgress.restart();
+    }
+    if (!replicator.hasQuorumContact()) {
+      return "fewer than " + log.getQuorums().replicationQuorum() + " voters reply";
+    }
+    if (sinceCommitProgress.hasElapsed(Timeouts.COMMIT_STALL)) {
+      return "the commit index has stopped at " + observedCommitIndex;
+    }
+    return null;
+  }
+
+  /** Appends the entries that the leader itself originates. */
+  void appendDueEntries() {
+    if (isBacklogFull()) {
+      return;
+    }
+    if (applier.getAppliedIndex() >= lastScheduledIndex
+        && sinceScheduling.restartIfElapsed(Timeouts.HEARTBEAT_INTERVAL)) {
+      // Log times are rounded down, so the last full millisecond is the one that has surely passed.
+      for (byte[] command :
+          applier.getState().getStateMachine().getDueCommands(log.getLogTimeMillis() - 1)) {
+        lastScheduledIndex = appendEntry(new Payload.ScheduledCommand(command));
+      }
+    }
+    for (int peer = 0; peer < context.getReplicaCount(); peer++) {
+      if (needsRejoin(peer) && sinceRejoin[peer].restartIfElapsed(REJOIN_REPEAT_INTERVAL)) {
+        appendEntry(new Payload.Rejoin(peer, local.peers().getBootId(peer)));
+      }
+    }
+  }
+
+  /** The entry is appended once the learner has caught up, so that no snapshot hides it. */
+  private boolean needsRejoin(int peer) {
+    return replicator.isEstablished()
+        && local
+            .peers()
+            .isConnected(
+                peer,
+                heartbeat ->
+                    heartbeat.standing() == Standing.FLAGGED
+                        || heartbeat.standing() == Standing.UNVERIFIED)
+        && replicator.isCaughtUp(peer);
+  }
+
+  /**
+   * The first client entry waits until an election quorum are voters. Before that, a crash could
+   * leave a cluster that can neither elect a leader nor start anew.
+   */
+  private boolean isClusterFormed() {
+    return log.hasClientEntries()
+        || replicator.getIndexHeldBy(context.getMembership().getElectionQuorum())
+            >= replicator.getTakeoverIndex();
+  }
+
+  private boolean isBacklogFull() {
+    return local.disk().isBacklogFull()
+        || log.getBytesAfter(applier.getAppliedIndex()) >= context.getLimits().maxBacklogBytes();
+  }
+}

@@ -1,0 +1,13 @@
+package io.sunlog.core.log;
+
+/** Observes the changes to a {@link ReplicatedLog}. */
+public interface LogListener {
+  /** An entry other than a client command was appended. */
+  default void onProtocolEntryAppended(LogPosition position, Payload payload) {}
+
+  /** The entries from {@code fromIndex} on were removed. */
+  default void onTruncated(long fromIndex) {}
+
+  /** All entries were removed, and the log now continues after {@code base}. */
+  default void onReset(LogPosition base) {}
+}

@@ -1,0 +1,168 @@
+package io.sunlog.core.peer;
+
+import io.sunlog.core.host.ReplicaContext;
+import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.message.Message;
+import io.sunlog.core.message.Standing;
+import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.tuning.Observation;
+import java.util.Arrays;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The latest heartbeat of each peer, and the state of the link to it. */
+public final class PeerTable {
+  /** A round-trip estimate is the least of this many samples, which discards pauses. */
+  private static final int ROUND_TRIP_SAMPLE_COUNT = 8;
+
+  private static final class Peer {
+    final ReplicaContext.Stopwatch sinceReply;
+    final int[] samplesMicros = new int[ROUND_TRIP_SAMPLE_COUNT];
+    int nextSample;
+    int roundTripMicros = Integer.MAX_VALUE;
+    long bootId;
+    Message.@Nullable Heartbeat heartbeat;
+
+    Peer(ReplicaContext.Stopwatch sinceReply) {
+      this.sinceReply = sinceReply;
+      Arrays.fill(samplesMicros, Integer.MAX_VALUE);
+    }
+  }
+
+  private final ReplicaContext context;
+  private final Peer[] peers;
+  private final int[] peersByDistance;
+
+  public PeerTable(ReplicaContext context) {
+    this.context = context;
+    peers = new Peer[context.getReplicaCount()];
+    Arrays.setAll(peers, _ -> new Peer(context.createStopwatch()));
+    peersByDistance =
+        IntStream.range(0, peers.length).filter(peer -> peer != context.getSelf()).toArray();
+  }
+
+  public void recordHeartbeat(int sender, long bootId, Message.Heartbeat heartbeat) {
+    Peer peer = peers[sender];
+    if (peer.heartbeat == null
+        || peer.bootId != bootId
+        || heartbeat.sentNanos() - peer.heartbeat.sentNanos() >= 0) {
+      peer.bootId = bootId;
+      peer.heartbeat = heartbeat;
+    }
+  }
+
+  /**
+   * Records the reply to the heartbeat that this start of the replica sent at {@code sentNanos}.
+   */
+  public void recordReply(int sender, long sentNanos) {
+    Peer peer = peers[sender];
+    peer.sinceReply.restart();
+    peer.samplesMicros[peer.nextSample] =
+        Math.clamp((context.getNowNanos() - sentNanos) / 1000, 0, Integer.MAX_VALUE);
+    peer.nextSample = (peer.nextSample + 1) % ROUND_TRIP_SAMPLE_COUNT;
+    peer.roundTripMicros = Integer.MAX_VALUE;
+    for (int sample : peer.samplesMicros) {
+      peer.roundTripMicros = Math.min(peer.roundTripMicros, sample);
+    }
+    sortByDistance();
+  }
+
+  /** Returns the boot id of the peer's latest heartbeat, or 0 if there was none. */
+  public long getBootId(int peer) {
+    return peers[peer].bootId;
+  }
+
+  public Message.@Nullable Heartbeat getLastHeartbeat(int peer) {
+    return peers[peer].heartbeat;
+  }
+
+  /** Returns whether messages have recently passed to {@code peer} and back. */
+  public boolean isConnected(int peer) {
+    return !peers[peer].sinceReply.hasElapsed(Timeouts.CONTACT);
+  }
+
+  /** Returns whether {@code peer} is connected and its heartbeat meets {@code condition}. */
+  public boolean isConnected(int peer, Predicate<Message.Heartbeat> condition) {
+    Message.Heartbeat heartbeat = peers[peer].heartbeat;
+    return heartbeat != null && isConnected(peer) && condition.test(heartbeat);
+  }
+
+  public boolean isConnectedVoter(int peer) {
+    return isConnected(peer, heartbeat -> heartbeat.standing() == Standing.VOTER);
+  }
+
+  /** Returns whether {@code peer} is a connected voter that can make writes durable. */
+  public boolean isHealthy(int peer) {
+    return isConnected(
+        peer, heartbeat -> heartbeat.standing() == Standing.VOTER && !heartbeat.diskStalled());
+  }
+
+  public int countPeers(IntPredicate condition) {
+    int count = 0;
+    for (int peer : peersByDistance) {
+      count += condition.test(peer) ? 1 : 0;
+    }
+    return count;
+  }
+
+  /** Returns the set of the {@code count} nearest peers that meet {@code condition}, or fewer. */
+  public int findNearestPeers(int count, IntPredicate condition) {
+    int found = ReplicaSets.EMPTY;
+    for (int peer : peersByDistance) {
+      if (ReplicaSets.countMembers(found) < count && condition.test(peer)) {
+        found |= ReplicaSets.of(peer);
+      }
+    }
+    return found;
+  }
+
+  /** Returns the nearest peer that meets {@code condition}, or {@link Membership#NO_REPLICA}. */
+  public int findNearestPeer(IntPredicate condition) {
+    int found = findNearestPeers(1, condition);
+    return found == ReplicaSets.EMPTY
+        ? Membership.NO_REPLICA
+        : Integer.numberOfTrailingZeros(found);
+  }
+
+  /** Returns the round trip to {@code replica}, or {@link Observation#UNREACHABLE}. */
+  public int getRoundTripMicros(int replica) {
+    if (replica == context.getSelf()) {
+      return 0;
+    }
+    return isConnected(replica) ? peers[replica].roundTripMicros : Observation.UNREACHABLE;
+  }
+
+  public int[] getAllRoundTripsMicros() {
+    int[] roundTrips = new int[peers.length];
+    Arrays.setAll(roundTrips, this::getRoundTripMicros);
+    return roundTrips;
+  }
+
+  /** Returns the longest round trip to a connected member of the set {@code replicas}. */
+  public long getLongestRoundTripNanos(int replicas) {
+    int longestMicros = 0;
+    for (int peer : peersByDistance) {
+      if (ReplicaSets.contains(replicas, peer)) {
+        longestMicros = Math.max(longestMicros, getRoundTripMicros(peer));
+      }
+    }
+    return longestMicros * 1000L;
+  }
+
+  /** An insertion sort, as at most one peer is out of order. */
+  private void sortByDistance() {
+    for (int sorted = 1; sorted < peersByDistance.length; sorted++) {
+      int peer = peersByDistance[sorted];
+      int slot = sorted;
+      while (slot > 0
+          && peers[peersByDistance[slot - 1]].roundTripMicros > peers[peer].roundTripMicros) {
+        peersByDistance[slot] = peersByDistance[slot - 1];
+        slot--;
+      }
+      peersByDistance[slot] = peer;
+    }
+  }
+}

@@ -1,0 +1,14 @@
+package io.sunlog.core.read;
+
+import io.sunlog.core.request.Outcome;
+import org.jspecify.annotations.Nullable;
+
+/** A read that waits for its answer. Several rules may offer one, and the first is taken. */
+public interface PendingRead {
+  /** Returns the query, or null for a barrier, which conflicts with everything. */
+  byte @Nullable [] getQuery();
+
+  boolean isCompleted();
+
+  void complete(Outcome outcome);
+}

@@ -1,0 +1,89 @@
+package io.sunlog.core.read;
+
+import io.sunlog.core.host.LocalState;
+import io.sunlog.core.host.ReplicaContext;
+import io.sunlog.core.leader.LeaderRole;
+import io.sunlog.core.leader.ProposalQueue;
+import io.sunlog.core.log.ReplicatedLog;
+import io.sunlog.core.message.Message;
+import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.recovery.Recovery;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** Answers read probes, this replica's own included. */
+final class ProbeResponder {
+  private final ReplicaContext context;
+  private final LocalState local;
+  private final Recovery recovery;
+  private final LeaderRole leaderRole;
+  private final Consumer<Message.ProbeReply> localGateway;
+
+  /** For each gateway, its last probe to a leader that had not yet committed its first entry. */
+  private final Map<Integer, Message.ReadProbe> deferredProbes = new TreeMap<>();
+
+  ProbeResponder(
+      ReplicaContext context,
+      LocalState local,
+      Recovery recovery,
+      LeaderRole leaderRole,
+      Consumer<Message.ProbeReply> localGateway) {
+    this.context = context;
+    this.local = local;
+    this.recovery = recovery;
+    this.leaderRole = leaderRole;
+    this.localGateway = localGateway;
+  }
+
+  void handleProbe(Message.ReadProbe probe) {
+    int leader = local.terms().getLeader();
+    if (leaderRole.isLeading()) {
+      if (!leaderRole.isEstablished()) {
+        deferredProbes.merge(probe.gateway(), probe, ProbeResponder::chooseLaterProbe);
+      }
+    } else if (probe.forLeader()
+        && leader != Membership.NO_REPLICA
+        && probe.hopCount() < ProposalQueue.MAX_HOP_COUNT) {
+      context.sendMessage(
+          leader,
+          new Message.ReadProbe(
+              probe.gateway(), probe.gatewayBootId(), probe.round(), true, probe.hopCount() + 1));
+    }
+    sendReply(probe);
+  }
+
+  void answerDeferredProbes() {
+    if (!deferredProbes.isEmpty() && leaderRole.isEstablished()) {
+      deferredProbes.values().forEach(this::sendReply);
+      deferredProbes.clear();
+    }
+  }
+
+  private static Message.ReadProbe chooseLaterProbe(
+      Message.ReadProbe held, Message.ReadProbe arrived) {
+    return held.gatewayBootId() == arrived.gatewayBootId() && held.round() > arrived.round()
+        ? held
+        : arrived;
+  }
+
+  private void sendReply(Message.ReadProbe probe) {
+    if (!recovery.isVoter()) {
+      return;
+    }
+    ReplicatedLog log = local.log();
+    Message.ProbeReply reply =
+        new Message.ProbeReply(
+            probe.gatewayBootId(),
+            probe.round(),
+            local.terms().getTerm(),
+            leaderRole.isEstablished() ? log.getCommitIndex() : Message.ProbeReply.NOT_LEADER,
+            log.getLastPosition(),
+            log.getQuorums().readQuorum());
+    if (probe.gateway() == context.getSelf()) {
+      localGateway.accept(reply);
+    } else {
+      context.sendMessage(probe.gateway(), reply);
+    }
+  }
+}

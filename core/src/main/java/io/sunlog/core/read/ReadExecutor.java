@@ -1,0 +1,132 @@
+package io.sunlog.core.read;
+
+import io.sunlog.core.apply.AppliedState;
+import io.sunlog.core.apply.Applier;
+import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.log.ReplicatedLog;
+import io.sunlog.core.request.Outcome;
+import io.sunlog.core.tuning.LoadMeter;
+import io.sunlog.core.tuning.ReadStrategy;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+
+/**
+ * Holds the reads of completed rounds until the applied state is recent enough, and answers them.
+ */
+final class ReadExecutor {
+  private static final byte[] NO_RESULT = {};
+
+  /** Reads that wait for the log to contain a quorum's most up-to-date entry. */
+  private record LogWait(List<PendingRead> reads, LogPosition position) {}
+
+  /**
+   * Reads that wait for {@code index} to be applied, or any entry of a term after {@code lastTerm},
+   * which shows that {@code index} will never be committed as it was seen.
+   */
+  private record ApplyWait(
+      List<PendingRead> reads, long index, long lastTerm, ReadStrategy strategy) {}
+
+  private final ReplicatedLog log;
+  private final Applier applier;
+  private final LoadMeter loadMeter;
+  private final ConflictIndex conflicts;
+  private final ArrayDeque<LogWait> logWaits = new ArrayDeque<>();
+  private final PriorityQueue<ApplyWait> applyWaits =
+      new PriorityQueue<>(Comparator.comparingLong(ApplyWait::index));
+  private long observedTerm;
+
+  ReadExecutor(ReplicatedLog log, Applier applier, LoadMeter loadMeter) {
+    this.log = log;
+    this.applier = applier;
+    this.loadMeter = loadMeter;
+    conflicts = new ConflictIndex(log, applier);
+    log.addListener(conflicts);
+  }
+
+  /** Answers {@code reads} once the committed {@code index} is applied. */
+  void executeAtIndex(List<PendingRead> reads, long index) {
+    applyWaits.add(new ApplyWait(reads, index, Long.MAX_VALUE, ReadStrategy.LEADER));
+  }
+
+  /**
+   * Answers each read once the entries up to {@code position} that conflict with it are applied.
+   */
+  void executeAfterConflicts(List<PendingRead> reads, LogPosition position) {
+    logWaits.addLast(new LogWait(reads, position));
+  }
+
+  void answerReadyReads() {
+    AppliedState state = applier.getState();
+    if (state.getTerm() != observedTerm) {
+      observedTerm = state.getTerm();
+      List<ApplyWait> superseded =
+          applyWaits.stream().filter(wait -> wait.lastTerm() < observedTerm).toList();
+      applyWaits.removeIf(wait -> wait.lastTerm() < observedTerm);
+      superseded.forEach(wait -> answerReads(wait.reads(), wait.strategy()));
+    }
+    while (!applyWaits.isEmpty() && applyWaits.element().index() <= state.getIndex()) {
+      ApplyWait wait = applyWaits.remove();
+      answerReads(wait.reads(), wait.strategy());
+    }
+    while (!logWaits.isEmpty() && resolveLogWait(logWaits.getFirst(), state)) {
+      logWaits.removeFirst();
+    }
+  }
+
+  /** Frees the waits whose reads have timed out, which a cut-off replica would otherwise keep. */
+  void dropCompletedReads() {
+    while (!logWaits.isEmpty() && areCompleted(logWaits.getFirst().reads())) {
+      logWaits.removeFirst();
+    }
+    while (!applyWaits.isEmpty() && areCompleted(applyWaits.element().reads())) {
+      applyWaits.remove();
+    }
+  }
+
+  private static boolean areCompleted(List<PendingRead> reads) {
+    return reads.stream().allMatch(PendingRead::isCompleted);
+  }
+
+  /** Returns false if the log does not yet contain the awaited entry. */
+  private boolean resolveLogWait(LogWait wait, AppliedState state) {
+    LogPosition position = wait.position();
+    boolean applied = state.getIndex() >= position.index() || state.getTerm() > position.term();
+    if (!applied && !log.contains(position)) {
+      return false;
+    }
+    for (PendingRead read : wait.reads()) {
+      if (read.isCompleted()) {
+        continue;
+      }
+      long conflictIndex =
+          applied
+              ? ConflictIndex.NO_CONFLICT
+              : conflicts.findLastConflict(read.getQuery(), position.index());
+      loadMeter.recordConflictTest(conflictIndex != ConflictIndex.NO_CONFLICT);
+      if (conflictIndex == ConflictIndex.NO_CONFLICT) {
+        answerRead(read, ReadStrategy.QUORUM);
+      } else {
+        applyWaits.add(
+            new ApplyWait(List.of(read), conflictIndex, position.term(), ReadStrategy.QUORUM));
+      }
+    }
+    return true;
+  }
+
+  private void answerReads(List<PendingRead> reads, ReadStrategy strategy) {
+    for (PendingRead read : reads) {
+      if (!read.isCompleted()) {
+        answerRead(read, strategy);
+      }
+    }
+  }
+
+  private void answerRead(PendingRead read, ReadStrategy strategy) {
+    AppliedState state = applier.getState();
+    byte[] query = read.getQuery();
+    byte[] result = query == null ? NO_RESULT : state.getStateMachine().executeQuery(query);
+    read.complete(new Outcome.Answered(state.getIndex(), strategy, log.getLogTimeMillis(), result));
+  }
+}

@@ -1,0 +1,5 @@
+/** Linearizable reads: rounds of probes, and the waits that follow them. */
+@NullMarked
+package io.sunlog.core.read;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,114 @@
+package io.sunlog.core.replication;
+
+import io.sunlog.core.apply.Applier;
+import io.sunlog.core.disk.DiskWriter;
+import io.sunlog.core.election.TermState;
+import io.sunlog.core.host.LocalState;
+import io.sunlog.core.host.ReplicaContext;
+import io.sunlog.core.log.LogEntry;
+import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.log.ReplicatedLog;
+import io.sunlog.core.message.Message;
+import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.recovery.Recovery;
+import io.sunlog.core.support.ReplicaSets;
+import java.util.List;
+
+/** Accepts a leader's entries into the log, and acknowledges them once they are durable. */
+public final class Follower {
+  private final ReplicaContext context;
+  private final ReplicatedLog log;
+  private final DiskWriter disk;
+  private final TermState terms;
+  private final Recovery recovery;
+  private final Applier applier;
+
+  /** The term to which {@link #matchedIndex} and {@link #acknowledgedIndex} belong. */
+  private long matchedTerm;
+
+  /** The log equals that of {@link #matchedTerm} up to this index. */
+  private long matchedIndex;
+
+  private long acknowledgedIndex;
+  private boolean acknowledgedAsVoter;
+  private int repliesOwed = ReplicaSets.EMPTY;
+
+  public Follower(ReplicaContext context, LocalState local, Recovery recovery, Applier applier) {
+    this.context = context;
+    this.log = local.log();
+    this.disk = local.disk();
+    this.terms = local.terms();
+    this.recovery = recovery;
+    this.applier = applier;
+  }
+
+  /** Handles an append of the current term, from its leader or from an earlier one of that term. */
+  public void handleAppend(int sender, Message.Append append) {
+    if (terms.observeLeader(sender, append.takeoverIndex()) && append.leading()) {
+      terms.recordLeaderMessage();
+      terms.setQuorumReaders(append.quorumReaders());
+    }
+    terms.observeCommitIndex(append.commitIndex());
+    if (matchedTerm != append.term()) {
+      matchedTerm = append.term();
+      matchedIndex = 0;
+      acknowledgedIndex = 0;
+      repliesOwed = ReplicaSets.EMPTY;
+    }
+    LogPosition previous = append.previous();
+    if (previous.index() > log.getCommitIndex() && !log.contains(previous)) {
+      long hintIndex = Math.max(log.findLastPossibleMatch(previous), log.getCommitIndex());
+      context.sendMessage(
+          sender,
+          new Message.AppendRejected(append.term(), previous.index(), log.getPosition(hintIndex)));
+      return;
+    }
+    // Entries beyond the memory bounds are treated as lost, and the leader sends them again.
+    List<LogEntry> entries =
+        disk.isBacklogFull() || applier.isBacklogFull() ? List.of() : append.entries();
+    entries.forEach(this::acceptEntry);
+    matchedIndex =
+        Math.max(Math.max(matchedIndex, log.getCommitIndex()), previous.index() + entries.size());
+    log.commitThrough(Math.min(append.commitIndex(), matchedIndex));
+    if (append.replyRequested()) {
+      repliesOwed |= ReplicaSets.of(sender);
+    }
+  }
+
+  /** Sends the acknowledgements that are due: at most one to each sender. */
+  public void sendAcknowledgements() {
+    if (matchedTerm != terms.getTerm()) {
+      return;
+    }
+    long durableIndex = Math.min(matchedIndex, disk.getDurableIndex());
+    int leader = terms.getLeader();
+    if (leader != Membership.NO_REPLICA
+        && leader != context.getSelf()
+        && (durableIndex > acknowledgedIndex || recovery.isVoter() != acknowledgedAsVoter)) {
+      repliesOwed |= ReplicaSets.of(leader);
+      acknowledgedIndex = durableIndex;
+      acknowledgedAsVoter = recovery.isVoter();
+    }
+    if (repliesOwed != ReplicaSets.EMPTY) {
+      context.multicastMessage(
+          repliesOwed,
+          new Message.AppendAccepted(
+              matchedTerm, matchedIndex, durableIndex, recovery.isVoter(), recovery.getMark()));
+      repliesOwed = ReplicaSets.EMPTY;
+    }
+  }
+
+  private void acceptEntry(LogEntry entry) {
+    long index = entry.getIndex();
+    if (index <= log.getBase().index()) {
+      return;
+    }
+    if (index <= log.getLastIndex()) {
+      if (log.getTerm(index) == entry.getTerm()) {
+        return;
+      }
+      log.truncateFrom(index);
+    }
+    log.appendReceived(entry);
+  }
+}

@@ -1,0 +1,83 @@
+package io.sunlog.core.replication;
+
+import io.sunlog.core.host.ReplicaContext;
+import io.sunlog.core.log.LogEntry;
+import java.util.ArrayDeque;
+import java.util.List;
+
+/** What a leader knows of one follower's log, and what it has sent there. */
+final class FollowerProgress {
+  private record SentBatch(long lastIndex, long sizeBytes, long sentNanos) {}
+
+  private final ArrayDeque<SentBatch> unacknowledged = new ArrayDeque<>();
+  private long unacknowledgedBytes;
+
+  final int follower;
+  final ReplicaContext.Stopwatch sinceReply;
+  final ReplicaContext.Stopwatch sinceVoterReply;
+
+  /** The start of the follower to which the indexes belong. */
+  long bootId;
+
+  long nextIndex;
+  long matchedIndex;
+
+  /** The last index that the follower has acknowledged as durable while it was a voter. */
+  long votingIndex;
+
+  long announcedCommitIndex;
+
+  /** While true, only empty appends go out, until one shows that the entry before them matches. */
+  boolean probing;
+
+  boolean heartbeatDue = true;
+  boolean readingDisk;
+
+  FollowerProgress(ReplicaContext context, int follower, long bootId, long nextIndex) {
+    this.follower = follower;
+    this.bootId = bootId;
+    this.nextIndex = nextIndex;
+    sinceReply = context.startStopwatch();
+    sinceVoterReply = context.startStopwatch();
+  }
+
+  /** Forgets the acknowledgements of another start, whose disk may be gone. */
+  void observeBootId(long senderBootId) {
+    if (bootId != senderBootId) {
+      bootId = senderBootId;
+      matchedIndex = 0;
+      votingIndex = 0;
+    }
+  }
+
+  void recordBatch(List<LogEntry> entries, long nowNanos) {
+    long sizeBytes = 0;
+    for (LogEntry entry : entries) {
+      sizeBytes += entry.getEncoded().length;
+    }
+    nextIndex += entries.size();
+    unacknowledged.addLast(new SentBatch(nextIndex - 1, sizeBytes, nowNanos));
+    unacknowledgedBytes += sizeBytes;
+  }
+
+  void acknowledgeThrough(long durableIndex) {
+    while (!unacknowledged.isEmpty() && unacknowledged.getFirst().lastIndex() <= durableIndex) {
+      unacknowledgedBytes -= unacknowledged.removeFirst().sizeBytes();
+    }
+  }
+
+  void startProbing(long newNextIndex) {
+    probing = true;
+    nextIndex = newNextIndex;
+    unacknowledged.clear();
+    unacknowledgedBytes = 0;
+  }
+
+  boolean isWindowOpen(long maxBytes) {
+    return !probing && unacknowledgedBytes < maxBytes;
+  }
+
+  long getOldestUnacknowledgedAgeNanos(long nowNanos) {
+    return unacknowledged.isEmpty() ? 0 : nowNanos - unacknowledged.getFirst().sentNanos();
+  }
+}

@@ -1,0 +1,307 @@
+package io.sunlog.core.replication;
+
+import io.sunlog.core.disk.DiskEvent;
+import io.sunlog.core.disk.DiskRequest;
+import io.sunlog.core.disk.SnapshotDescriptor;
+import io.sunlog.core.host.LocalState;
+import io.sunlog.core.host.ReplicaContext;
+import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.log.LogEntry;
+import io.sunlog.core.log.ReplicatedLog;
+import io.sunlog.core.message.Message;
+import io.sunlog.core.recovery.Recovery;
+import io.sunlog.core.snapshot.Snapshotter;
+import io.sunlog.core.support.ReplicaSets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * Sends the log to every follower for one leadership, and commits on the fastest {@code w} fsyncs.
+ *
+ * <p>Appends are pipelined within a window of bytes. Followers at the same index share one message,
+ * so it is encoded once.
+ */
+public final class Replicator {
+  /** How much longer than its round trip a caught-up follower may take to acknowledge. */
+  private static final long CAUGHT_UP_SLACK = 300 * Timeouts.MILLISECOND;
+
+  private final ReplicaContext context;
+  private final LocalState local;
+  private final ReplicatedLog log;
+  private final Recovery recovery;
+  private final Snapshotter snapshotter;
+  private final long term;
+  private final long takeoverIndex;
+  private final List<FollowerProgress> followers = new ArrayList<>();
+  private final long[] votingIndexes;
+  private final ReplicaContext.Stopwatch sinceHeartbeat;
+
+  /** The index of this leader's handoff entry, which it must not commit; absent while it leads. */
+  private long handoffIndex = Long.MAX_VALUE;
+
+  /** Starts replication for a leader that is about to append its first entry. */
+  public Replicator(
+      ReplicaContext context, LocalState local, Recovery recovery, Snapshotter snapshotter) {
+    this.context = context;
+    this.local = local;
+    this.log = local.log();
+    this.recovery = recovery;
+    this.snapshotter = snapshotter;
+    term = local.terms().getTerm();
+    takeoverIndex = log.getLastIndex() + 1;
+    votingIndexes = new long[context.getReplicaCount()];
+    sinceHeartbeat = context.startStopwatch();
+    for (int replica = 0; replica < context.getReplicaCount(); replica++) {
+      if (replica != context.getSelf()) {
+        followers.add(
+            new FollowerProgress(
+                context, replica, local.peers().getBootId(replica), guessNextIndex(replica)));
+      }
+    }
+  }
+
+  public long getTerm() {
+    return term;
+  }
+
+  public long getTakeoverIndex() {
+    return takeoverIndex;
+  }
+
+  /** Returns false once the handoff entry has been appended. */
+  public boolean isLeading() {
+    return handoffIndex == Long.MAX_VALUE;
+  }
+
+  /** Returns whether this leader's first entry, and so every earlier one, is committed. */
+  public boolean isEstablished() {
+    return log.getCommitIndex() >= takeoverIndex;
+  }
+
+  /** Records that the last entry is a handoff. From now on this only retransmits. */
+  public void stopLeading() {
+    handoffIndex = log.getLastIndex();
+  }
+
+  public void handleAccepted(int sender, long senderBootId, Message.AppendAccepted reply) {
+    FollowerProgress progress = recordReply(sender, senderBootId);
+    // After a handoff, a follower may report entries that the next leader wrote.
+    long matchedIndex = Math.min(reply.matchedIndex(), log.getLastIndex());
+    long durableIndex = Math.min(reply.durableIndex(), matchedIndex);
+    progress.matchedIndex = Math.max(progress.matchedIndex, matchedIndex);
+    progress.acknowledgeThrough(durableIndex);
+    if (reply.voter()) {
+      progress.votingIndex = Math.max(progress.votingIndex, durableIndex);
+      progress.sinceVoterReply.restart();
+    }
+    if (matchedIndex >= progress.nextIndex - 1) {
+      progress.probing = false;
+      progress.nextIndex = matchedIndex + 1;
+    }
+  }
+
+  public void handleRejected(int sender, long senderBootId, Message.AppendRejected reply) {
+    FollowerProgress progress = recordReply(sender, senderBootId);
+    boolean obsolete =
+        progress.probing
+            ? reply.previousIndex() != progress.nextIndex - 1
+            : reply.previousIndex() <= progress.matchedIndex;
+    if (obsolete) {
+      return;
+    }
+    long baseIndex = log.getBase().index();
+    SnapshotDescriptor snapshot = snapshotter.getLatestSnapshot();
+    if (reply.previousIndex() <= baseIndex && snapshot != null) {
+      context.sendMessage(sender, new Message.SnapshotOffer(term, snapshot));
+    } else {
+      progress.heartbeatDue = true;
+    }
+    progress.startProbing(Math.max(log.findLastPossibleMatch(reply.hint()), baseIndex) + 1);
+  }
+
+  public void completeRead(DiskEvent.EntriesRead event) {
+    FollowerProgress progress = getProgress(event.request().follower());
+    progress.readingDisk = false;
+    if (!event.entries().isEmpty()
+        && !progress.probing
+        && event.request().fromIndex() == progress.nextIndex
+        && progress.nextIndex > log.getBase().index()) {
+      sendAppend(ReplicaSets.of(progress.follower), progress.nextIndex, event.entries());
+    }
+  }
+
+  public void advanceTime() {
+    if (!sinceHeartbeat.restartIfElapsed(Timeouts.HEARTBEAT_INTERVAL)) {
+      return;
+    }
+    for (FollowerProgress progress : followers) {
+      progress.heartbeatDue = true;
+      if (!progress.probing && progress.sinceReply.hasElapsed(Timeouts.CHECK_QUORUM)) {
+        progress.startProbing(progress.nextIndex);
+      }
+    }
+  }
+
+  /** Commits the highest entry of this term that {@code w} voters hold durably. */
+  public void advanceCommitIndex() {
+    long index = Math.min(getIndexHeldBy(log.getQuorums().replicationQuorum()), handoffIndex - 1);
+    if (index > log.getCommitIndex() && log.getTerm(index) == term) {
+      log.commitThrough(index);
+      local.terms().observeCommitIndex(index);
+    }
+  }
+
+  /** Returns the highest index that {@code voterCount} voters, this one included, hold durably. */
+  public long getIndexHeldBy(int voterCount) {
+    for (FollowerProgress progress : followers) {
+      votingIndexes[progress.follower] = progress.votingIndex;
+    }
+    votingIndexes[context.getSelf()] = recovery.isVoter() ? local.disk().getDurableIndex() : 0;
+    Arrays.sort(votingIndexes);
+    return votingIndexes[votingIndexes.length - voterCount];
+  }
+
+  /** Sends each follower the entries, commit index or heartbeat that it is due. */
+  public void sendAppends() {
+    for (FollowerProgress progress : followers) {
+      if (progress.nextIndex <= log.getBase().index()) {
+        progress.startProbing(log.getBase().index() + 1);
+      }
+    }
+    for (FollowerProgress progress : followers) {
+      while (needsCachedEntries(progress)) {
+        sendAppend(
+            findFollowersAt(progress.nextIndex, this::needsCachedEntries),
+            progress.nextIndex,
+            log.getEntries(progress.nextIndex, context.getLimits().maxBatchBytes()));
+      }
+      readEntriesIfNeeded(progress);
+    }
+    for (FollowerProgress progress : followers) {
+      if (needsEmptyAppend(progress)) {
+        sendAppend(
+            findFollowersAt(progress.nextIndex, this::needsEmptyAppend),
+            progress.nextIndex,
+            List.of());
+      }
+    }
+  }
+
+  /** Returns whether enough voters have replied recently to form a replication quorum. */
+  public boolean hasQuorumContact() {
+    long contactCount =
+        followers.stream()
+            .filter(progress -> !progress.sinceVoterReply.hasElapsed(Timeouts.CHECK_QUORUM))
+            .count();
+    return 1 + contactCount >= log.getQuorums().replicationQuorum();
+  }
+
+  /** Returns whether {@code follower} has all entries but those now in flight to it. */
+  public boolean isCaughtUp(int follower) {
+    FollowerProgress progress = getProgress(follower);
+    long roundTripNanos = local.peers().getLongestRoundTripNanos(ReplicaSets.of(follower));
+    return !progress.probing
+        && progress.bootId == local.peers().getBootId(follower)
+        && progress.matchedIndex >= takeoverIndex
+        && progress.nextIndex > log.getCommitIndex()
+        && !progress.sinceReply.hasElapsed(Timeouts.CONTACT)
+        && progress.getOldestUnacknowledgedAgeNanos(context.getNowNanos())
+            < roundTripNanos + CAUGHT_UP_SLACK;
+  }
+
+  /** Returns the last index before what a responsive follower still has to be sent. */
+  public long getNeededIndex() {
+    return followers.stream()
+        .filter(progress -> !progress.probing)
+        .mapToLong(progress -> progress.nextIndex - 1)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  /**
+   * A follower most likely holds the committed entries. Starting there lets a new leader pipeline
+   * at once, even to a follower that the old leader's last entries have not reached yet.
+   */
+  private long guessNextIndex(int follower) {
+    Message.Heartbeat heartbeat = local.peers().getLastHeartbeat(follower);
+    long reportedIndex =
+        heartbeat == null ? 0 : log.findLastPossibleMatch(heartbeat.lastPosition());
+    return Math.max(log.getCommitIndex(), reportedIndex) + 1;
+  }
+
+  private FollowerProgress getProgress(int follower) {
+    return followers.get(follower < context.getSelf() ? follower : follower - 1);
+  }
+
+  private FollowerProgress recordReply(int sender, long senderBootId) {
+    FollowerProgress progress = getProgress(sender);
+    progress.observeBootId(senderBootId);
+    progress.sinceReply.restart();
+    return progress;
+  }
+
+  private boolean needsEntries(FollowerProgress progress) {
+    return progress.nextIndex <= log.getLastIndex()
+        && progress.isWindowOpen(context.getLimits().maxBacklogBytes() / 2);
+  }
+
+  private boolean needsCachedEntries(FollowerProgress progress) {
+    return needsEntries(progress) && progress.nextIndex >= log.getFirstCachedIndex();
+  }
+
+  private boolean needsEmptyAppend(FollowerProgress progress) {
+    return progress.heartbeatDue
+        || (!progress.probing
+            && progress.announcedCommitIndex
+                < Math.min(log.getCommitIndex(), progress.nextIndex - 1));
+  }
+
+  private void readEntriesIfNeeded(FollowerProgress progress) {
+    if (needsEntries(progress) && !progress.readingDisk) {
+      progress.readingDisk = true;
+      context.submitDiskRequest(
+          new DiskRequest.ReadEntries(
+              progress.follower,
+              progress.nextIndex,
+              log.getFirstCachedIndex() - 1,
+              context.getLimits().maxBatchBytes()));
+    }
+  }
+
+  private int findFollowersAt(long nextIndex, Predicate<FollowerProgress> condition) {
+    int found = ReplicaSets.EMPTY;
+    for (FollowerProgress progress : followers) {
+      if (progress.nextIndex == nextIndex && condition.test(progress)) {
+        found |= ReplicaSets.of(progress.follower);
+      }
+    }
+    return found;
+  }
+
+  private void sendAppend(int recipients, long nextIndex, List<LogEntry> entries) {
+    boolean replyRequested = false;
+    for (FollowerProgress progress : followers) {
+      if (ReplicaSets.contains(recipients, progress.follower)) {
+        replyRequested |= progress.heartbeatDue;
+        progress.heartbeatDue = false;
+        if (!entries.isEmpty()) {
+          progress.recordBatch(entries, context.getNowNanos());
+        }
+        progress.announcedCommitIndex = Math.min(log.getCommitIndex(), progress.nextIndex - 1);
+      }
+    }
+    context.multicastMessage(
+        recipients,
+        new Message.Append(
+            term,
+            takeoverIndex,
+            isLeading(),
+            replyRequested,
+            log.getPosition(nextIndex - 1),
+            entries,
+            log.getCommitIndex(),
+            local.terms().getQuorumReaders()));
+  }
+}

@@ -1,0 +1,146 @@
+package io.sunlog.core.snapshot;
+
+import io.sunlog.core.apply.AppliedState;
+import io.sunlog.core.apply.StateLoader;
+import io.sunlog.core.disk.DiskEvent;
+import io.sunlog.core.disk.DiskRequest;
+import io.sunlog.core.disk.SnapshotDescriptor;
+import io.sunlog.core.host.ProtocolEvent;
+import io.sunlog.core.host.ReplicaContext;
+import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.log.ReplicatedLog;
+import io.sunlog.core.message.Message;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fetches an offered snapshot in chunks and installs it. The receiver sets the pace, with a window
+ * that grows with each chunk and restarts after a timeout.
+ */
+public final class SnapshotReceiver {
+  static final int MAX_WINDOW_CHUNKS = 16;
+  private static final long CHUNK_TIMEOUT = 1000 * Timeouts.MILLISECOND;
+
+  /** A transfer without progress for this long gives way to the next offer. */
+  private static final long ABANDON_TIMEOUT = 3000 * Timeouts.MILLISECOND;
+
+  private static final class Transfer {
+    final int source;
+    final SnapshotDescriptor snapshot;
+    long receivedBytes;
+    long requestedBytes;
+    int windowChunks = 2;
+
+    Transfer(int source, SnapshotDescriptor snapshot) {
+      this.source = source;
+      this.snapshot = snapshot;
+    }
+  }
+
+  private final ReplicaContext context;
+  private final ReplicatedLog log;
+  private final StateLoader loader;
+  private final ReplicaContext.Stopwatch sinceProgress;
+  private final ReplicaContext.Stopwatch sinceAttempt;
+  private @Nullable Transfer transfer;
+  private boolean installing;
+  private long unwrittenBytes;
+
+  public SnapshotReceiver(ReplicaContext context, ReplicatedLog log, StateLoader loader) {
+    this.context = context;
+    this.log = log;
+    this.loader = loader;
+    sinceProgress = context.createStopwatch();
+    sinceAttempt = context.createStopwatch();
+  }
+
+  public void handleOffer(int source, SnapshotDescriptor snapshot) {
+    if (installing || !isUseful(snapshot)) {
+      return;
+    }
+    if (transfer != null
+        && (!sinceProgress.hasElapsed(ABANDON_TIMEOUT)
+            || (transfer.source == source && transfer.snapshot.equals(snapshot)))) {
+      return;
+    }
+    context.reportEvent(
+        ProtocolEvent.SNAPSHOT_TRANSFER_STARTED,
+        "index " + snapshot.position().index() + " from " + context.getReplicaId(source));
+    transfer = new Transfer(source, snapshot);
+    sinceProgress.restart();
+    sinceAttempt.restart();
+    requestChunks();
+  }
+
+  public void handleChunk(int sender, Message.SnapshotChunk chunk) {
+    if (transfer == null
+        || transfer.source != sender
+        || !transfer.snapshot.equals(chunk.snapshot())
+        || transfer.receivedBytes != chunk.offset()) {
+      return;
+    }
+    if (chunk.data().length == 0) {
+      transfer = null;
+      return;
+    }
+    sinceProgress.restart();
+    sinceAttempt.restart();
+    transfer.receivedBytes += chunk.data().length;
+    transfer.windowChunks = Math.min(transfer.windowChunks + 1, MAX_WINDOW_CHUNKS);
+    unwrittenBytes += chunk.data().length;
+    context.submitDiskRequest(new DiskRequest.WriteSnapshotChunk(chunk.offset(), chunk.data()));
+    if (transfer.receivedBytes >= transfer.snapshot.sizeBytes()) {
+      context.submitDiskRequest(new DiskRequest.InstallSnapshot(transfer.snapshot, loader));
+      installing = true;
+      transfer = null;
+    }
+  }
+
+  public void completeChunkWrite(int sizeBytes) {
+    unwrittenBytes -= sizeBytes;
+    requestChunks();
+  }
+
+  /** Returns the snapshot's state, or null if the file was invalid. */
+  public @Nullable AppliedState completeInstall(DiskEvent.SnapshotInstalled event) {
+    installing = false;
+    if (!event.valid()) {
+      return null;
+    }
+    context.reportEvent(
+        ProtocolEvent.SNAPSHOT_INSTALLED, "index " + event.snapshot().position().index());
+    return loader.takeState(event.snapshot());
+  }
+
+  public void advanceTime() {
+    if (transfer == null) {
+      return;
+    }
+    if (!isUseful(transfer.snapshot)) {
+      transfer = null;
+    } else if (sinceAttempt.restartIfElapsed(CHUNK_TIMEOUT)) {
+      transfer.requestedBytes = transfer.receivedBytes;
+      transfer.windowChunks = 1;
+      requestChunks();
+    }
+  }
+
+  private boolean isUseful(SnapshotDescriptor snapshot) {
+    return snapshot.position().index() > log.getCommitIndex();
+  }
+
+  private void requestChunks() {
+    if (transfer == null) {
+      return;
+    }
+    int chunkBytes = context.getLimits().snapshotChunkBytes();
+    long windowEnd =
+        transfer.receivedBytes - unwrittenBytes + (long) transfer.windowChunks * chunkBytes;
+    transfer.requestedBytes = Math.max(transfer.requestedBytes, transfer.receivedBytes);
+    while (transfer.requestedBytes < Math.min(windowEnd, transfer.snapshot.sizeBytes())) {
+      context.sendMessage(
+          transfer.source,
+          new Message.SnapshotChunkRequest(transfer.snapshot, transfer.requestedBytes));
+      transfer.requestedBytes += chunkBytes;
+    }
+  }
+}

@@ -1,0 +1,119 @@
+package io.sunlog.core.tuning;
+
+import io.sunlog.core.apply.Applier;
+import io.sunlog.core.host.LocalState;
+import io.sunlog.core.host.ReplicaContext;
+import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.message.Message;
+import io.sunlog.core.peer.PeerTable;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Feeds the {@link Controller} on the leader, and passes its state to possible successors. */
+public final class Tuner {
+  private static final long STATE_INTERVAL = 1000 * Timeouts.MILLISECOND;
+
+  private final ReplicaContext context;
+  private final LocalState local;
+  private final Applier applier;
+  private final LoadMeter loadMeter;
+  private final Controller controller;
+  private ReplicaContext.Stopwatch sincePlan;
+  private final ReplicaContext.Stopwatch sinceStateSent;
+  private byte[] inheritedState = {};
+
+  public Tuner(
+      ReplicaContext context,
+      LocalState local,
+      Applier applier,
+      LoadMeter loadMeter,
+      Controller controller) {
+    this.context = context;
+    this.local = local;
+    this.applier = applier;
+    this.loadMeter = loadMeter;
+    this.controller = controller;
+    sincePlan = context.createStopwatch();
+    sinceStateSent = context.createStopwatch();
+  }
+
+  public void startLeadership(boolean handoff) {
+    controller.startLeadership(inheritedState, handoff, context.getNowNanos());
+    sincePlan = context.createStopwatch();
+  }
+
+  /** Returns the controller's plan, or null if it was consulted less than an interval ago. */
+  public @Nullable Plan choosePlanIfDue(IntPredicate isEligibleLeader) {
+    if (!sincePlan.restartIfElapsed(Timeouts.HEARTBEAT_INTERVAL)) {
+      return null;
+    }
+    List<Observation.ReplicaObservation> replicas =
+        IntStream.range(0, context.getReplicaCount())
+            .mapToObj(
+                replica ->
+                    replica == context.getSelf()
+                        ? observeSelf()
+                        : observePeer(replica, isEligibleLeader.test(replica)))
+            .toList();
+    Plan plan =
+        controller.choosePlan(
+            new Observation(
+                context.getNowNanos(),
+                context.getSelf(),
+                local.log().getQuorums(),
+                applier.getPolicy(),
+                replicas));
+    if (sinceStateSent.restartIfElapsed(STATE_INTERVAL)) {
+      sendState(context.getPeerSet());
+    }
+    return plan;
+  }
+
+  public void sendState(int recipients) {
+    inheritedState = controller.exportState(context.getNowNanos());
+    context.multicastMessage(
+        recipients, new Message.ControllerState(local.terms().getTerm(), inheritedState));
+  }
+
+  public void receiveState(byte[] state) {
+    inheritedState = state;
+  }
+
+  public void recordManualMove(int target) {
+    controller.recordManualMove(target, context.getNowNanos());
+  }
+
+  public byte[] explainPlan() {
+    return controller.explainPlan(context.getNowNanos());
+  }
+
+  private Observation.ReplicaObservation observeSelf() {
+    return new Observation.ReplicaObservation(
+        context.getBootId(),
+        true,
+        true,
+        local.peers().getAllRoundTripsMicros(),
+        local.disk().getSyncMicros(),
+        loadMeter.sampleLoad());
+  }
+
+  private Observation.ReplicaObservation observePeer(int peer, boolean eligibleLeader) {
+    PeerTable peers = local.peers();
+    Message.Heartbeat heartbeat = peers.getLastHeartbeat(peer);
+    if (heartbeat == null) {
+      int[] roundTrips = new int[context.getReplicaCount()];
+      Arrays.fill(roundTrips, Observation.UNREACHABLE);
+      return new Observation.ReplicaObservation(0, false, false, roundTrips, 0, GatewayLoad.NONE);
+    }
+    return new Observation.ReplicaObservation(
+        peers.getBootId(peer),
+        peers.isHealthy(peer),
+        eligibleLeader,
+        heartbeat.roundTripMicros(),
+        heartbeat.syncMicros(),
+        heartbeat.load());
+  }
+}
