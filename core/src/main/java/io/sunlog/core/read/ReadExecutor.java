@@ -18,15 +18,25 @@ import java.util.PriorityQueue;
 final class ReadExecutor {
   private static final byte[] NO_RESULT = {};
 
-  /** Reads that wait for the log to contain a quorum's most up-to-date entry. */
-  private record LogWait(List<PendingRead> reads, LogPosition position) {}
+  /**
+   * Reads that wait for the log to contain a quorum's most up-to-date entry.
+   *
+   * @param retest whether they have already waited for a conflicting entry
+   */
+  private record LogWait(List<PendingRead> reads, LogPosition position, boolean retest) {}
 
   /**
-   * Reads that wait for {@code index} to be applied, or any entry of a term after {@code lastTerm},
-   * which shows that {@code index} will never be committed as it was seen.
+   * Reads that wait for {@code index} to be applied.
+   *
+   * @param quorumPosition null under the leader rule; otherwise the quorum's most up-to-date entry
    */
   private record ApplyWait(
-      List<PendingRead> reads, long index, long lastTerm, ReadStrategy strategy) {}
+      List<PendingRead> reads, long index, @Nullable LogPosition quorumPosition) {
+    /** An applied entry of a later term shows that {@code index} may never be reached. */
+    boolean isSupersededBy(long appliedTerm) {
+      return quorumPosition != null && quorumPosition.term() < appliedTerm;
+    }
+  }
 
   private final ReplicatedLog log;
   private final Applier applier;
@@ -47,14 +57,14 @@ final class ReadExecutor {
 
   /** Answers {@code reads} once the committed {@code index} is applied. */
   void executeAtIndex(List<PendingRead> reads, long index) {
-    applyWaits.add(new ApplyWait(reads, index, Long.MAX_VALUE, ReadStrategy.LEADER));
+    applyWaits.add(new ApplyWait(reads, index, null));
   }
 
   /**
    * Answers each read once the entries up to {@code position} that conflict with it are applied.
    */
   void executeAfterConflicts(List<PendingRead> reads, LogPosition position) {
-    logWaits.addLast(new LogWait(reads, position));
+    logWaits.addLast(new LogWait(reads, position, false));
   }
 
   void answerReadyReads() {
@@ -62,13 +72,12 @@ final class ReadExecutor {
     if (state.getTerm() != observedTerm) {
       observedTerm = state.getTerm();
       List<ApplyWait> superseded =
-          applyWaits.stream().filter(wait -> wait.lastTerm() < observedTerm).toList();
-      applyWaits.removeIf(wait -> wait.lastTerm() < observedTerm);
-      superseded.forEach(wait -> answerReads(wait.reads(), wait.strategy()));
+          applyWaits.stream().filter(wait -> wait.isSupersededBy(observedTerm)).toList();
+      applyWaits.removeIf(wait -> wait.isSupersededBy(observedTerm));
+      superseded.forEach(wait -> resolveApplyWait(wait, state));
     }
     while (!applyWaits.isEmpty() && applyWaits.element().index() <= state.getIndex()) {
-      ApplyWait wait = applyWaits.remove();
-      answerReads(wait.reads(), wait.strategy());
+      resolveApplyWait(applyWaits.remove(), state);
     }
     while (!logWaits.isEmpty() && resolveLogWait(logWaits.getFirst(), state)) {
       logWaits.removeFirst();
@@ -104,22 +113,32 @@ final class ReadExecutor {
           applied
               ? ConflictIndex.NO_CONFLICT
               : conflicts.findLastConflict(read.getQuery(), position.index());
-      loadMeter.recordConflictTest(conflictIndex != ConflictIndex.NO_CONFLICT);
+      if (!wait.retest()) {
+        loadMeter.recordConflictTest(conflictIndex != ConflictIndex.NO_CONFLICT);
+      }
       if (conflictIndex == ConflictIndex.NO_CONFLICT) {
         answerRead(read, ReadStrategy.QUORUM);
       } else {
-        applyWaits.add(
-            new ApplyWait(List.of(read), conflictIndex, position.term(), ReadStrategy.QUORUM));
+        applyWaits.add(new ApplyWait(List.of(read), conflictIndex, position));
       }
     }
     return true;
   }
 
-  private void answerReads(List<PendingRead> reads, ReadStrategy strategy) {
-    for (PendingRead read : reads) {
-      if (!read.isCompleted()) {
-        answerRead(read, strategy);
+  private void resolveApplyWait(ApplyWait wait, AppliedState state) {
+    LogPosition position = wait.quorumPosition();
+    if (position == null) {
+      for (PendingRead read : wait.reads()) {
+        if (!read.isCompleted()) {
+          answerRead(read, ReadStrategy.LEADER);
+        }
       }
+      return;
+    }
+    // A conflict test may rest on the applied state, which the conflicting entry has changed.
+    LogWait retest = new LogWait(wait.reads(), position, true);
+    if (!resolveLogWait(retest, state)) {
+      logWaits.addLast(retest);
     }
   }
 
