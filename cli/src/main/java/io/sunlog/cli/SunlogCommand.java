@@ -23,7 +23,8 @@ import picocli.CommandLine.ScopeType;
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
       CheckCommand.class,
-      // One line for each subcommand.
+      ClusterCommand.class,
+      ServeCommand.class,
     })
 public final class SunlogCommand {
   private static final String DEBUG_VARIABLE = "SUNLOG_DEBUG";

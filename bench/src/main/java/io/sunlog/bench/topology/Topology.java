@@ -1,5 +1,6 @@
 package io.sunlog.bench.topology;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
@@ -17,6 +18,10 @@ import java.util.Objects;
  */
 public record Topology(
     List<Replica> replicas, Map<String, Map<String, Double>> rttMs, double jitterPercent) {
+  /** The fault targets that are neither a replica nor a region. No region may have such a name. */
+  public static final List<String> SYMBOLIC_TARGETS =
+      List.of("leader", "handoff_target", "leader_region", "nearest", "random");
+
   private static final String DEFAULT_RESOURCE = "/topologies/paired.yaml";
 
   /** A replica's id, such as {@code tokyo-1}, and its region. */
@@ -41,10 +46,12 @@ public record Topology(
   }
 
   /** Returns the region names in file order. */
+  @JsonIgnore
   public List<String> getRegions() {
     return replicas.stream().map(Replica::region).distinct().toList();
   }
 
+  @JsonIgnore
   public List<String> getReplicaIds() {
     return replicas.stream().map(Replica::id).toList();
   }

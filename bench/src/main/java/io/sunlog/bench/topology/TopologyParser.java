@@ -5,7 +5,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.regex.Pattern;
 
 /** Validates the content of a topology file. */
@@ -15,10 +14,6 @@ final class TopologyParser {
 
   /** Region names become file names, as a part of replica ids. */
   private static final Pattern REGION_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,47}");
-
-  /** The fault targets that a region of the same name would make ambiguous. */
-  private static final Set<String> RESERVED_NAMES =
-      Set.of("leader", "handoff_target", "leader_region", "nearest", "random");
 
   private TopologyParser() {}
 
@@ -57,7 +52,7 @@ final class TopologyParser {
           if (!REGION_NAME.matcher(region).matches()) {
             throw value.createError("a region name must match " + REGION_NAME);
           }
-          if (RESERVED_NAMES.contains(region)) {
+          if (Topology.SYMBOLIC_TARGETS.contains(region)) {
             throw value.createError("this region name is reserved for a fault target");
           }
           int replicaCount = value.asInt(1, MAX_REPLICA_COUNT);

@@ -1,0 +1,171 @@
+package io.sunlog.bench.cluster;
+
+import io.sunlog.bench.cluster.ClusterState.ProcessState;
+import io.sunlog.bench.topology.Topology;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.net.URI;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The files of a local cluster, and the lock that serializes changes to them. */
+final class ClusterDirectory {
+  private static final int LOG_TAIL_BYTES = 16 << 10;
+
+  /** A file lock excludes only other processes. */
+  private static final Object THREAD_LOCK = new Object();
+
+  interface LockedOperation<T> {
+    T run() throws IOException;
+  }
+
+  interface StateUpdate {
+    void applyTo(ClusterState state) throws IOException;
+  }
+
+  private record ReplicaEntry(String id, String region, String peer) {}
+
+  private final Path root;
+
+  ClusterDirectory(Path root) {
+    this.root = root.toAbsolutePath().normalize();
+  }
+
+  Path getRoot() {
+    return root;
+  }
+
+  Path getDataDirectory(String replicaId) {
+    return root.resolve("data").resolve(replicaId);
+  }
+
+  Path getCopyDirectory(String replicaId) {
+    return root.resolve("copies").resolve(replicaId);
+  }
+
+  Path getConfigurationFile(String name) {
+    return root.resolve("config").resolve(name + ".json");
+  }
+
+  Path getLogFile(String name) {
+    return root.resolve("logs").resolve(name + ".log");
+  }
+
+  private Path getStateFile() {
+    return root.resolve("state.json");
+  }
+
+  boolean hasState() {
+    return Files.exists(getStateFile());
+  }
+
+  ClusterState readState() throws IOException {
+    if (!hasState()) {
+      throw new IOException(
+          "%s holds no cluster; start one with 'sunlog cluster up --dir %s'".formatted(root, root));
+    }
+    return JsonFiles.readFile(getStateFile(), ClusterState.class);
+  }
+
+  <T> T runLocked(LockedOperation<T> operation) throws IOException {
+    synchronized (THREAD_LOCK) {
+      try (FileChannel channel =
+              FileChannel.open(
+                  root.resolve("state.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+          FileLock _ = channel.lock()) {
+        return operation.run();
+      }
+    }
+  }
+
+  /** Applies {@code update} under the lock, and saves its changes even if it fails partway. */
+  ClusterState updateState(StateUpdate update) throws IOException {
+    return runLocked(
+        () -> {
+          ClusterState state = readState();
+          try {
+            update.applyTo(state);
+          } finally {
+            writeState(state);
+          }
+          return state;
+        });
+  }
+
+  /** Writes {@code state.json} and {@code cluster.json}. The caller holds the lock. */
+  void writeState(ClusterState state) throws IOException {
+    JsonFiles.writeFile(getStateFile(), state);
+    PortLayout ports = new PortLayout(state.topology(), state.basePort());
+    List<ClusterFile.Replica> replicas = new ArrayList<>();
+    for (String id : state.topology().getReplicaIds()) {
+      Endpoint endpoint = ports.getDirectEndpoint(id);
+      ProcessState process = state.processes().get(id);
+      if (process != null) {
+        replicas.add(
+            new ClusterFile.Replica(
+                id,
+                endpoint.region(),
+                endpoint.http(),
+                endpoint.grpc(),
+                process.identity().pid(),
+                getDataDirectory(id).toString()));
+      }
+    }
+    new ClusterFile(ClusterFile.VERSION, state.clusterId(), replicas).write(root);
+  }
+
+  /** Writes the configuration files of the relay and of all replicas. */
+  void writeConfigurations(ClusterState state, Map<String, String> settings) throws IOException {
+    Topology topology = state.topology();
+    PortLayout ports = new PortLayout(topology, state.basePort());
+    Files.createDirectories(root.resolve("config"));
+    Files.createDirectories(root.resolve("logs"));
+    JsonFiles.writeFile(getConfigurationFile(ClusterState.RELAY), ports.createRelayConfiguration());
+    for (String id : topology.getReplicaIds()) {
+      Files.createDirectories(getDataDirectory(id));
+      Endpoint endpoint = ports.getDirectEndpoint(id);
+      Map<String, Object> configuration = new LinkedHashMap<>();
+      configuration.put("cluster_id", state.clusterId());
+      configuration.put("replica_id", id);
+      configuration.put("data_directory", getDataDirectory(id).toString());
+      configuration.put(
+          "listen",
+          Map.of(
+              "peer", ports.getPeerAddress(id, id),
+              "grpc", endpoint.grpc(),
+              "http", URI.create(endpoint.http()).getAuthority()));
+      configuration.put(
+          "replicas",
+          topology.replicas().stream()
+              .map(
+                  peer ->
+                      new ReplicaEntry(
+                          peer.id(), peer.region(), ports.getPeerAddress(id, peer.id())))
+              .toList());
+      configuration.put("settings", settings);
+      JsonFiles.writeFile(getConfigurationFile(id), configuration);
+    }
+  }
+
+  /** Returns the last line of a process's log that is not part of a stack trace. */
+  String readLastLogLine(String name) throws IOException {
+    try (RandomAccessFile log = new RandomAccessFile(getLogFile(name).toFile(), "r")) {
+      long length = log.length();
+      byte[] tail = new byte[(int) Math.min(length, LOG_TAIL_BYTES)];
+      log.seek(length - tail.length);
+      log.readFully(tail);
+      return new String(tail, StandardCharsets.UTF_8)
+          .lines()
+          .filter(line -> !line.isBlank() && !line.startsWith("\t"))
+          .reduce("", (_, later) -> later);
+    }
+  }
+}

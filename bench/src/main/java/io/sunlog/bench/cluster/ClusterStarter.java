@@ -1,0 +1,146 @@
+package io.sunlog.bench.cluster;
+
+import io.sunlog.bench.relay.RelayClient;
+import io.sunlog.bench.topology.Topology;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Checks that a cluster can start, launches its processes, and waits for them. */
+final class ClusterStarter {
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
+
+  private final ClusterDirectory directory;
+
+  ClusterStarter(ClusterDirectory directory) {
+    this.directory = directory;
+  }
+
+  /** Returns when all replicas are ready. After a failure, no process that it started remains. */
+  ClusterState startCluster(ClusterOptions options, String replicaMainClass) throws IOException {
+    Files.createDirectories(directory.getRoot());
+    ClusterState state = directory.runLocked(() -> launchProcesses(options, replicaMainClass));
+    try {
+      RelayClient relay =
+          new RelayClient(new PortLayout(state.topology(), state.basePort()).getControlPort());
+      waitForProcesses(state, List.of(ClusterState.RELAY), _ -> isAnswering(relay));
+      waitForReplicas(state, state.topology().getReplicaIds(), "/readyz");
+      return state;
+    } catch (IOException | RuntimeException failure) {
+      stopCluster();
+      throw failure;
+    }
+  }
+
+  /** Works on an interrupted thread too, as it is the clean-up after an interrupt. */
+  void stopCluster() throws IOException {
+    boolean interrupted = Thread.interrupted();
+    try {
+      directory.updateState(state -> new ProcessControl(directory, state).stopAllProcesses());
+    } finally {
+      if (interrupted) {
+        Thread.currentThread().interrupt();
+      }
+    }
+  }
+
+  /** Waits until each replica answers {@code healthPath} with 200, and fails if one exits. */
+  void waitForReplicas(ClusterState state, Collection<String> replicaIds, String healthPath)
+      throws IOException {
+    PortLayout ports = new PortLayout(state.topology(), state.basePort());
+    waitForProcesses(
+        state, replicaIds, id -> ReplicaProbe.checkHealth(ports.getDirectEndpoint(id), healthPath));
+  }
+
+  private ClusterState launchProcesses(ClusterOptions options, String replicaMainClass)
+      throws IOException {
+    ClusterState previous = directory.hasState() ? directory.readState() : null;
+    if (previous != null && previous.processes().keySet().stream().anyMatch(previous::isRunning)) {
+      throw new IOException(
+          "a cluster is already running in %s; stop it with 'sunlog cluster down --dir %s'"
+              .formatted(directory.getRoot(), directory.getRoot()));
+    }
+    Topology topology = selectTopology(options.topology(), previous);
+    int basePort =
+        options.basePort() != 0
+            ? PortLayout.requireFreePorts(topology, options.basePort())
+            : PortLayout.selectBasePort(topology, previous == null ? 0 : previous.basePort());
+    String clusterId = previous == null ? "local-" + UUID.randomUUID() : previous.clusterId();
+    ClusterState state =
+        new ClusterState(
+            ClusterState.VERSION, clusterId, topology, basePort, replicaMainClass, Map.of());
+    directory.writeConfigurations(state, options.settings());
+    ProcessControl control = new ProcessControl(directory, state);
+    try {
+      control.startRelay();
+      control.startReplicas(topology.getReplicaIds(), /* preTouch= */ true);
+      directory.writeState(state);
+    } catch (IOException | RuntimeException failure) {
+      control.killProcesses(List.copyOf(state.processes().keySet()));
+      throw failure;
+    }
+    return state;
+  }
+
+  /** Returns the topology that {@code options} would start. */
+  Topology selectTopology(ClusterOptions options) throws IOException {
+    return selectTopology(options.topology(), directory.hasState() ? directory.readState() : null);
+  }
+
+  private Topology selectTopology(@Nullable Topology requested, @Nullable ClusterState previous)
+      throws IOException {
+    if (requested == null) {
+      return previous == null ? Topology.loadDefault() : previous.topology();
+    }
+    if (previous != null && !previous.topology().replicas().equals(requested.replicas())) {
+      throw new IOException(
+          "the topology has changed: %s holds the data of replicas %s, but the topology has %s; use another directory"
+              .formatted(
+                  directory.getRoot(),
+                  previous.topology().getReplicaIds(),
+                  requested.getReplicaIds()));
+    }
+    return requested;
+  }
+
+  private void waitForProcesses(
+      ClusterState state, Collection<String> names, Predicate<String> isReady) throws IOException {
+    List<String> pendingNames = new ArrayList<>(names);
+    Polling.Condition allReady =
+        () -> {
+          pendingNames.removeIf(isReady);
+          for (String name : names) {
+            if (!state.isRunning(name)) {
+              throw new IOException(name + " exited at start; " + quoteLog(name));
+            }
+          }
+          return pendingNames.isEmpty();
+        };
+    if (!Polling.waitUntil(allReady, START_TIMEOUT)) {
+      throw new IOException(
+          "%s did not become ready within %d s; %s"
+              .formatted(
+                  pendingNames, START_TIMEOUT.toSeconds(), quoteLog(pendingNames.getFirst())));
+    }
+  }
+
+  private String quoteLog(String name) throws IOException {
+    return directory.getLogFile(name) + " ends with: " + directory.readLastLogLine(name);
+  }
+
+  private static boolean isAnswering(RelayClient relay) {
+    try {
+      relay.resetStatistics();
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+}

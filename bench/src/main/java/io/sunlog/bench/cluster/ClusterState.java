@@ -1,0 +1,66 @@
+package io.sunlog.bench.cluster;
+
+import io.sunlog.bench.topology.Topology;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The content of {@code state.json}: what a later command needs to control a cluster.
+ *
+ * @param replicaMainClass the class that runs a replica when given {@code serve --config FILE}
+ * @param processes by replica id, and the relay under {@link #RELAY}
+ */
+record ClusterState(
+    int version,
+    String clusterId,
+    Topology topology,
+    int basePort,
+    String replicaMainClass,
+    Map<String, ProcessState> processes) {
+  static final int VERSION = 1;
+
+  /** Cannot be a replica id, as those end in a number. */
+  static final String RELAY = "relay";
+
+  /**
+   * The latest process of a replica or of the relay.
+   *
+   * @param earlierCpuNanos the CPU time of its predecessors
+   * @param cpuNanos its own CPU time when last sampled
+   */
+  record ProcessState(
+      ProcessIdentity identity, boolean paused, long earlierCpuNanos, long cpuNanos) {
+    ProcessState withPaused(boolean isPaused) {
+      return new ProcessState(identity, isPaused, earlierCpuNanos, cpuNanos);
+    }
+
+    ProcessState sampleCpuTime() {
+      long sampleNanos = Math.max(cpuNanos, identity.readCpuTime().toNanos());
+      return new ProcessState(identity, paused, earlierCpuNanos, sampleNanos);
+    }
+
+    long getTotalCpuNanos() {
+      return earlierCpuNanos + cpuNanos;
+    }
+  }
+
+  ClusterState {
+    if (version != VERSION) {
+      throw new IllegalArgumentException("the version is " + version + ", expected " + VERSION);
+    }
+    processes = new TreeMap<>(processes);
+  }
+
+  ProcessState getProcess(String name) {
+    ProcessState process = processes.get(name);
+    if (process == null) {
+      throw new IllegalStateException(name + " was never started");
+    }
+    return process;
+  }
+
+  boolean isRunning(String name) {
+    ProcessState process = processes.get(name);
+    return process != null && process.identity().isRunning();
+  }
+}

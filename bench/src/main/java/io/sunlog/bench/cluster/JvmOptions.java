@@ -1,0 +1,75 @@
+package io.sunlog.bench.cluster;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Sizes the JVMs of a cluster to the machine. journal/delay-relay.md has the measurements.
+ *
+ * @param sharedHugePages whether transparent huge pages apply to shared memory, as ZGC's heap is
+ */
+record JvmOptions(int coreCount, long memoryMib, boolean sharedHugePages) {
+  private static final long MAX_HEAP_MIB = 1536;
+  private static final long MIN_HEAP_MIB = 128;
+
+  /** Netty's epoll, protobuf and Agrona fail or print warnings without these. */
+  static final List<String> REQUIRED_OPTIONS =
+      List.of(
+          "--enable-native-access=ALL-UNNAMED",
+          "--sun-misc-unsafe-memory-access=allow",
+          "--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED",
+          "-XX:+ExitOnOutOfMemoryError",
+          "-XX:+PerfDisableSharedMem",
+          "-Dio.netty.leakDetection.level=disabled");
+
+  static JvmOptions detectMachine() {
+    long memoryBytes =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    boolean sharedHugePages =
+        ProcessIdentity.readProcFile(Path.of("/sys/kernel/mm/transparent_hugepage/shmem_enabled"))
+            .filter(mode -> !mode.contains("[never]") && !mode.contains("[deny]"))
+            .isPresent();
+    return new JvmOptions(
+        Runtime.getRuntime().availableProcessors(), memoryBytes >> 20, sharedHugePages);
+  }
+
+  /** {@code preTouch} trades seconds of start-up time for a heap that causes no page faults. */
+  List<String> getReplicaOptions(int replicaCount, boolean preTouch) {
+    // All heaps together take at most 40% of the memory.
+    long heapMib = Math.clamp(memoryMib * 2 / 5 / replicaCount, MIN_HEAP_MIB, MAX_HEAP_MIB);
+    List<String> options = new ArrayList<>();
+    options.add("-Xmx" + heapMib + "m");
+    options.add("-XX:ActiveProcessorCount=" + Math.min(coreCount, 4));
+    if (heapMib == MAX_HEAP_MIB && coreCount >= replicaCount && coreCount >= 8) {
+      options.addAll(List.of("-XX:+UseZGC", "-Xms" + heapMib + "m"));
+      if (preTouch) {
+        options.add("-XX:+AlwaysPreTouch");
+      }
+      if (sharedHugePages) {
+        options.add("-XX:+UseTransparentHugePages");
+      }
+    } else {
+      options.addAll(List.of("-XX:+UseSerialGC", "-Xmn48m", "-Xms" + MIN_HEAP_MIB + "m"));
+      if (coreCount < 4) {
+        // One optimizing compiler for each replica would take these cores for minutes.
+        options.add("-XX:TieredStopAtLevel=1");
+      }
+    }
+    return options;
+  }
+
+  /** The relay runs one event loop for each processor that it sees. */
+  List<String> getRelayOptions() {
+    List<String> options = new ArrayList<>();
+    options.add("-XX:ActiveProcessorCount=" + Math.clamp(coreCount / 4, 1, 6));
+    options.add("-XX:MaxDirectMemorySize=" + Math.max(memoryMib / 8, 256) + "m");
+    options.addAll(List.of("-XX:+UseZGC", "-Xmx256m"));
+    if (coreCount >= 8) {
+      options.addAll(List.of("-Xms256m", "-XX:+AlwaysPreTouch"));
+    }
+    return options;
+  }
+}

@@ -1,0 +1,136 @@
+package io.sunlog.bench.cluster;
+
+import io.sunlog.bench.cluster.ClusterState.ProcessState;
+import io.sunlog.bench.relay.RelayMain;
+import java.io.File;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Starts and signals a cluster's processes, and records them in a state that the caller saves. */
+final class ProcessControl {
+  private static final String REPLICA_OPTIONS_VARIABLE = "SUNLOG_REPLICA_JAVA_OPTIONS";
+  private static final String RELAY_OPTIONS_VARIABLE = "SUNLOG_RELAY_JAVA_OPTIONS";
+  private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration KILL_TIMEOUT = Duration.ofSeconds(30);
+
+  private final ClusterDirectory directory;
+  private final ClusterState state;
+
+  ProcessControl(ClusterDirectory directory, ClusterState state) {
+    this.directory = directory;
+    this.state = state;
+  }
+
+  void startRelay() throws IOException {
+    List<String> arguments = new ArrayList<>(JvmOptions.detectMachine().getRelayOptions());
+    arguments.addAll(readExtraOptions(RELAY_OPTIONS_VARIABLE));
+    arguments.add(RelayMain.class.getName());
+    startJvm(ClusterState.RELAY, arguments);
+  }
+
+  void startReplicas(Collection<String> replicaIds, boolean preTouch) throws IOException {
+    int replicaCount = state.topology().replicas().size();
+    List<String> arguments =
+        new ArrayList<>(JvmOptions.detectMachine().getReplicaOptions(replicaCount, preTouch));
+    arguments.addAll(readExtraOptions(REPLICA_OPTIONS_VARIABLE));
+    arguments.addAll(List.of(state.replicaMainClass(), "serve", "--config"));
+    for (String replicaId : replicaIds) {
+      startJvm(replicaId, arguments);
+    }
+  }
+
+  private void startJvm(String name, List<String> arguments) throws IOException {
+    List<String> command = new ArrayList<>();
+    // Both programs exec the JVM, so the pid stays the same. macOS has no setsid.
+    command.add(isOnPath("setsid") ? "setsid" : "nohup");
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(List.of("-cp", getAbsoluteClassPath()));
+    command.addAll(JvmOptions.REQUIRED_OPTIONS);
+    command.addAll(arguments);
+    command.add(directory.getConfigurationFile(name).toString());
+    Process process =
+        new ProcessBuilder(command)
+            .directory(directory.getRoot().toFile())
+            .redirectInput(new File("/dev/null"))
+            .redirectOutput(Redirect.appendTo(directory.getLogFile(name).toFile()))
+            .redirectErrorStream(true)
+            .start();
+    ProcessState previous = state.processes().get(name);
+    long earlierCpuNanos = previous == null ? 0 : previous.getTotalCpuNanos();
+    ProcessIdentity identity = ProcessIdentity.identifyProcess(process.pid());
+    state.processes().put(name, new ProcessState(identity, false, earlierCpuNanos, 0));
+  }
+
+  /** Sends SIGKILL to all the processes together, and waits until they have exited. */
+  void killProcesses(Collection<String> names) throws IOException {
+    sampleCpuTimes(names);
+    sendSignal(names, Signal.KILL);
+    if (!waitForExit(names, KILL_TIMEOUT)) {
+      throw new IOException(
+          names.stream().filter(state::isRunning).toList() + " did not exit after SIGKILL");
+    }
+  }
+
+  /** Ends all processes, with SIGKILL if SIGTERM does not suffice. */
+  void stopAllProcesses() throws IOException {
+    List<String> names = List.copyOf(state.processes().keySet());
+    sampleCpuTimes(names);
+    sendSignal(names, Signal.TERM);
+    sendSignal(names, Signal.CONT);
+    if (!waitForExit(names, SHUTDOWN_TIMEOUT)) {
+      killProcesses(names);
+    }
+  }
+
+  void setPaused(Collection<String> names, boolean paused) throws IOException {
+    sendSignal(names, paused ? Signal.STOP : Signal.CONT);
+    for (String name : names) {
+      state.processes().put(name, state.getProcess(name).withPaused(paused));
+    }
+  }
+
+  void sampleCpuTimes(Collection<String> names) {
+    for (String name : names) {
+      state.processes().put(name, state.getProcess(name).sampleCpuTime());
+    }
+  }
+
+  private void sendSignal(Collection<String> names, Signal signal) throws IOException {
+    for (String name : names) {
+      state.getProcess(name).identity().sendSignal(signal);
+    }
+  }
+
+  private boolean waitForExit(Collection<String> names, Duration timeout) throws IOException {
+    return Polling.waitUntil(() -> names.stream().noneMatch(state::isRunning), timeout);
+  }
+
+  private static List<String> readExtraOptions(String variable) {
+    return splitVariable(System.getenv().getOrDefault(variable, ""), "\\s+").toList();
+  }
+
+  private static boolean isOnPath(String program) {
+    return splitVariable(System.getenv().getOrDefault("PATH", ""), File.pathSeparator)
+        .anyMatch(entry -> Files.isExecutable(Path.of(entry, program)));
+  }
+
+  private static String getAbsoluteClassPath() {
+    String classPath = Objects.requireNonNull(System.getProperty("java.class.path"));
+    return splitVariable(classPath, File.pathSeparator)
+        .map(entry -> Path.of(entry).toAbsolutePath().toString())
+        .collect(Collectors.joining(File.pathSeparator));
+  }
+
+  private static Stream<String> splitVariable(String value, String separatorPattern) {
+    return Stream.of(value.split(separatorPattern, -1)).filter(part -> !part.isEmpty());
+  }
+}

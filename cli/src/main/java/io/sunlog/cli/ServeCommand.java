@@ -1,0 +1,32 @@
+package io.sunlog.cli;
+
+import io.sunlog.server.ServerConfiguration;
+import io.sunlog.server.SunlogServer;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code sunlog serve}. */
+@Command(
+    name = "serve",
+    description = "Run one replica in the foreground, until SIGTERM or Ctrl-C.")
+@SuppressWarnings("NullAway.Init") // picocli injects the fields.
+final class ServeCommand implements Callable<Integer> {
+  @Option(
+      names = "--config",
+      required = true,
+      paramLabel = "F",
+      description = "The replica's configuration file, in YAML or JSON.")
+  private Path configurationFile;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    try (SunlogServer server = SunlogServer.start(ServerConfiguration.load(configurationFile))) {
+      Runtime.getRuntime().addShutdownHook(new Thread(server::close, "shutdown"));
+      server.awaitTermination();
+    }
+    return 0;
+  }
+}

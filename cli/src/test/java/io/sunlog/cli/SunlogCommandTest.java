@@ -1,0 +1,70 @@
+package io.sunlog.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import picocli.CommandLine;
+
+class SunlogCommandTest {
+  private final StringWriter output = new StringWriter();
+  private final StringWriter errors = new StringWriter();
+
+  @TempDir Path directory;
+
+  private int runCommand(String commandLine) {
+    return SunlogCommand.createCommandLine()
+        .setOut(new PrintWriter(output))
+        .setErr(new PrintWriter(errors))
+        .execute(
+            Stream.of(commandLine.split(" ", -1))
+                .map(word -> word.replace("DIR", directory.toString()))
+                .toArray(String[]::new));
+  }
+
+  private static Stream<CommandLine> listCommands(CommandLine command) {
+    return Stream.concat(
+        Stream.of(command),
+        command.getSubcommands().values().stream().flatMap(SunlogCommandTest::listCommands));
+  }
+
+  @Test
+  void everyCommandHasHelp() {
+    for (CommandLine command : listCommands(SunlogCommand.createCommandLine()).toList()) {
+      String name = command.getCommandSpec().qualifiedName();
+      assertThat(runCommand((name + " --help").substring("sunlog ".length()))).as(name).isZero();
+      assertThat(output.toString()).contains("Usage: " + name);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          cluster                                       | 2 | Missing required subcommand
+          cluster fault --dir DIR explode leader        | 2 | explode
+          cluster fault --dir DIR kill                  | 2 | needs at least one target
+          cluster fault --dir DIR heal leader           | 2 | takes no target
+          cluster fault --dir DIR cut leader            | 2 | needs --peers
+          cluster fault --dir DIR delay leader          | 2 | needs --extra-ms
+          cluster fault --dir DIR kill leader --one-way | 2 | does not take --one-way
+          cluster down --dir DIR                        | 1 | holds no cluster
+          cluster up --dir DIR --set controller         | 2 | KEY=VALUE
+          cluster up --dir DIR --topology DIR/none.yaml | 1 | none.yaml: no such file
+          cluster up --dir DIR --base-port 65500        | 1 | but is 65500
+          cluster up --dir DIR --set leader=atlantis    | 1 | atlantis
+          serve --config DIR/none.yaml                  | 1 | none.yaml
+          """)
+  void aFailureIsOneLine(String commandLine, int expectedExitCode, String expectedMessage) {
+    assertThat(runCommand(commandLine)).isEqualTo(expectedExitCode);
+    assertThat(errors.toString()).startsWith("sunlog: ").contains(expectedMessage).hasLineCount(1);
+    assertThat(output.toString()).isEmpty();
+  }
+}
