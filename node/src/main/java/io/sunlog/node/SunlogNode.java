@@ -17,10 +17,9 @@ public interface SunlogNode extends AutoCloseable {
    *
    * @throws IOException if the data directory or the listen address cannot be used
    */
-  @SuppressWarnings("DoNotCallSuggester")
   static SunlogNode start(NodeConfiguration configuration, StateMachineFactory stateMachineFactory)
       throws IOException {
-    throw new UnsupportedOperationException("the event loop is not implemented");
+    return RunningNode.start(configuration, stateMachineFactory);
   }
 
   /**
@@ -32,7 +31,8 @@ public interface SunlogNode extends AutoCloseable {
 
   /**
    * Returns the status without blocking. It is at most about 10 ms old, and is published at once
-   * when the leader, the handoff target or the quorums change.
+   * when the leader, the handoff target or the quorums change. A callback sees a status that is at
+   * least as new as its outcome.
    */
   ReplicaStatus getStatus();
 
@@ -50,7 +50,8 @@ public interface SunlogNode extends AutoCloseable {
 
   /**
    * Calls {@code listener} with the last readable index whenever the change feed has grown. The
-   * listener runs on the thread that writes the feed, so it must not block.
+   * listener runs on the thread that writes the feed, so it must not block. It is removed if it
+   * throws.
    */
   void addFeedListener(LongConsumer listener);
 
@@ -63,7 +64,8 @@ public interface SunlogNode extends AutoCloseable {
   CompletableFuture<Void> getTerminationFuture();
 
   /**
-   * Stops the replica and waits for its termination. Pending requests get {@link Outcome.Unknown}.
+   * Stops the replica and, unless a callback or listener calls it, waits for its termination.
+   * Pending requests get {@link Outcome.Unknown}.
    */
   @Override
   void close();

@@ -1,0 +1,245 @@
+package io.sunlog.node;
+
+import io.netty.util.concurrent.FastThreadLocalThread;
+import io.sunlog.controller.AdaptiveController;
+import io.sunlog.core.Replica;
+import io.sunlog.core.apply.StateLoader;
+import io.sunlog.core.disk.DiskEvent;
+import io.sunlog.core.host.ReplicaOptions;
+import io.sunlog.core.host.ReplicaStatus;
+import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.request.Outcome;
+import io.sunlog.core.request.Request;
+import io.sunlog.node.loop.BackgroundLogger;
+import io.sunlog.node.loop.DiskWorkers;
+import io.sunlog.node.loop.ProtocolLoop;
+import io.sunlog.node.storage.LocalFileSystem;
+import io.sunlog.node.storage.Storage;
+import io.sunlog.node.storage.StorageIdentity;
+import io.sunlog.node.storage.StorageOptions;
+import io.sunlog.node.transport.TransportOptions;
+import io.sunlog.statemachine.StateMachineFactory;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+
+/** Assembles a replica from its parts, and starts and stops them in order. */
+final class RunningNode implements SunlogNode {
+  private final Storage storage;
+  private final BackgroundLogger logger;
+  private final DiskWorkers diskWorkers;
+  private final ProtocolLoop loop;
+  private final Thread protocolThread;
+  private final List<LongConsumer> feedListeners = new CopyOnWriteArrayList<>();
+  private final CompletableFuture<Void> listening = new CompletableFuture<>();
+  private final CompletableFuture<Void> termination = new CompletableFuture<>();
+
+  /** Keeps storage open while the feed is being read, and guards {@code storageClosed}. */
+  private final ReadWriteLock storageLock = new ReentrantReadWriteLock();
+
+  private boolean storageClosed;
+
+  private RunningNode(
+      NodeConfiguration configuration,
+      Storage storage,
+      StateLoader loader,
+      BackgroundLogger logger) {
+    SecureRandom random = new SecureRandom();
+    ReplicaOptions options =
+        new ReplicaOptions(
+            configuration.membership(),
+            configuration.self(),
+            random.longs().filter(bootId -> bootId != 0).findFirst().orElseThrow(),
+            configuration.policy(),
+            configuration.limits());
+    this.storage = storage;
+    this.logger = logger;
+    this.diskWorkers = new DiskWorkers(storage, this::handleDiskEvent, this::handleDiskFailure);
+    this.loop =
+        new ProtocolLoop(
+            new TransportOptions(
+                configuration.clusterId(),
+                options,
+                configuration.listenAddress(),
+                configuration.peerAddresses()),
+            effects ->
+                new Replica(
+                    options,
+                    storage.getRecoveredState(),
+                    loader,
+                    new AdaptiveController(configuration.membership()),
+                    random,
+                    effects,
+                    System.nanoTime()),
+            diskWorkers::submitRequest,
+            logger);
+    // Netty's allocator keeps its caches only on this kind of thread.
+    this.protocolThread = new FastThreadLocalThread(this::runProtocolThread, "sunlog-protocol");
+  }
+
+  static RunningNode start(NodeConfiguration configuration, StateMachineFactory factory)
+      throws IOException {
+    StateLoader loader = new StateLoader(factory, configuration.limits());
+    Storage storage =
+        Storage.open(
+            LocalFileSystem.open(configuration.dataDirectory()),
+            new StorageIdentity(configuration.clusterId(), configuration.getReplicaId()),
+            StorageOptions.DEFAULT.withFeedRetention(
+                configuration.feedRetentionBytes(), configuration.feedRetentionAge()),
+            loader);
+    BackgroundLogger logger = new BackgroundLogger(configuration.getReplicaId());
+    RunningNode node;
+    try {
+      node = new RunningNode(configuration, storage, loader, logger);
+    } catch (RuntimeException e) {
+      logger.close();
+      storage.close();
+      throw e;
+    }
+    node.protocolThread.start();
+    try {
+      node.listening.join();
+    } catch (CompletionException e) {
+      throw new IOException(e.getCause() == null ? null : e.getCause().getMessage(), e);
+    }
+    return node;
+  }
+
+  @Override
+  public void submit(Request request, Consumer<Outcome> callback) {
+    loop.submitRequest(request, callback);
+  }
+
+  @Override
+  public ReplicaStatus getStatus() {
+    return loop.getStatus();
+  }
+
+  @Override
+  public long getFirstFeedIndex() {
+    return storage.getFeedFirstIndex();
+  }
+
+  @Override
+  public long getLastFeedIndex() {
+    return storage.getFeedLastIndex();
+  }
+
+  @Override
+  public FeedPage readFeed(long fromIndex, int maxRecordCount, int maxBytes) throws IOException {
+    storageLock.readLock().lock();
+    try {
+      if (storageClosed) {
+        throw new IOException("cannot read the change feed: the replica has stopped");
+      }
+      var page = storage.readFeed(fromIndex, maxRecordCount, maxBytes);
+      List<AppliedEntry> records =
+          page instanceof io.sunlog.node.storage.FeedPage.Records found
+              ? found.records()
+              : List.of();
+      return new FeedPage(page.firstIndex(), page.lastIndex(), records);
+    } finally {
+      storageLock.readLock().unlock();
+    }
+  }
+
+  @Override
+  public void addFeedListener(LongConsumer listener) {
+    feedListeners.add(listener);
+  }
+
+  @Override
+  public void removeFeedListener(LongConsumer listener) {
+    feedListeners.remove(listener);
+  }
+
+  @Override
+  public CompletableFuture<Void> getTerminationFuture() {
+    return termination;
+  }
+
+  @Override
+  public void close() {
+    loop.requestStop();
+    Thread caller = Thread.currentThread();
+    if (caller.equals(protocolThread) || diskWorkers.ownsThread(caller)) {
+      return;
+    }
+    try {
+      protocolThread.join();
+    } catch (InterruptedException e) {
+      caller.interrupt();
+    }
+  }
+
+  private void runProtocolThread() {
+    try {
+      loop.listen();
+      diskWorkers.start();
+      listening.complete(null);
+      loop.run();
+    } catch (IOException | RuntimeException | Error e) {
+      loop.reportFailure(e);
+    }
+    releaseResources();
+    Throwable failure = loop.getFailure();
+    if (failure != null && listening.isDone()) {
+      logger.logFailure("the replica has stopped: " + failure.getMessage(), failure);
+    }
+    logger.close();
+    if (failure == null) {
+      termination.complete(null);
+    } else {
+      listening.completeExceptionally(failure);
+      termination.completeExceptionally(failure);
+    }
+  }
+
+  private void releaseResources() {
+    try {
+      try {
+        loop.close();
+      } finally {
+        diskWorkers.stop();
+        closeStorage();
+      }
+    } catch (IOException | InterruptedException | RuntimeException | Error e) {
+      loop.reportFailure(e);
+    }
+  }
+
+  private void closeStorage() throws IOException {
+    storageLock.writeLock().lock();
+    try {
+      storageClosed = true;
+      storage.close();
+    } finally {
+      storageLock.writeLock().unlock();
+    }
+  }
+
+  private void handleDiskEvent(DiskEvent event) {
+    loop.completeDiskRequest(event);
+    if (event instanceof DiskEvent.FeedAppended(long lastIndex)) {
+      for (LongConsumer listener : feedListeners) {
+        try {
+          listener.accept(lastIndex);
+        } catch (RuntimeException e) {
+          removeFeedListener(listener);
+          logger.logFailure("removed a feed listener that failed", e);
+        }
+      }
+    }
+  }
+
+  private void handleDiskFailure(Throwable cause) {
+    loop.reportFailure(cause);
+  }
+}

@@ -1,0 +1,123 @@
+package io.sunlog.node.loop;
+
+import io.sunlog.core.disk.DiskEvent;
+import io.sunlog.core.disk.DiskRequest;
+import io.sunlog.node.storage.Storage;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+
+/**
+ * Runs storage: one thread for each {@link DiskRequest.Queue}, which executes whatever has queued
+ * as one batch, and one for maintenance. The protocol bounds the outstanding requests. The threads
+ * are never interrupted, because an interrupt closes the file in use.
+ */
+public final class DiskWorkers {
+  private static final long MAINTENANCE_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
+
+  private record Worker(Queue<DiskRequest> requests, Thread thread) {}
+
+  private interface DiskTask {
+    void runOnce() throws IOException;
+  }
+
+  private final Storage storage;
+  private final Consumer<DiskEvent> eventSink;
+  private final Consumer<Throwable> failureSink;
+  private final Map<DiskRequest.Queue, Worker> workers = new EnumMap<>(DiskRequest.Queue.class);
+  private final List<Thread> threads = new ArrayList<>();
+  private volatile boolean stopping;
+
+  /** Both sinks are called on the workers' threads. */
+  public DiskWorkers(
+      Storage storage, Consumer<DiskEvent> eventSink, Consumer<Throwable> failureSink) {
+    this.storage = storage;
+    this.eventSink = eventSink;
+    this.failureSink = failureSink;
+    for (DiskRequest.Queue queue : DiskRequest.Queue.values()) {
+      Queue<DiskRequest> requests = new ConcurrentLinkedQueue<>();
+      String name = queue.name().toLowerCase(Locale.ROOT);
+      workers.put(queue, new Worker(requests, addThread(name, () -> runBatch(queue, requests))));
+    }
+    addThread("maintenance", this::runMaintenance);
+  }
+
+  public void start() {
+    threads.forEach(Thread::start);
+  }
+
+  public void submitRequest(DiskRequest request) {
+    Worker worker = Objects.requireNonNull(workers.get(request.getQueue()));
+    worker.requests().add(request);
+    LockSupport.unpark(worker.thread());
+  }
+
+  public boolean ownsThread(Thread thread) {
+    return threads.contains(thread);
+  }
+
+  /**
+   * Waits for the running batches. Queued requests are abandoned, as in a crash.
+   *
+   * @throws IOException if a thread is still using storage after the timeout
+   */
+  public void stop() throws IOException, InterruptedException {
+    stopping = true;
+    threads.forEach(LockSupport::unpark);
+    for (Thread thread : threads) {
+      if (thread.isAlive() && !thread.join(STOP_TIMEOUT)) {
+        throw new IOException(
+            thread.getName() + " did not stop within " + STOP_TIMEOUT.toSeconds() + " s");
+      }
+    }
+  }
+
+  private Thread addThread(String name, DiskTask task) {
+    Thread thread =
+        Thread.ofPlatform()
+            .name("sunlog-disk-" + name)
+            .daemon()
+            .unstarted(() -> runUntilStopped(name, task));
+    threads.add(thread);
+    return thread;
+  }
+
+  private void runUntilStopped(String name, DiskTask task) {
+    try {
+      while (!stopping) {
+        task.runOnce();
+      }
+    } catch (IOException e) {
+      failureSink.accept(e);
+    } catch (RuntimeException | Error e) {
+      failureSink.accept(new IOException("storage failed in its " + name + " thread: " + e, e));
+    }
+  }
+
+  private void runBatch(DiskRequest.Queue queue, Queue<DiskRequest> requests) throws IOException {
+    List<DiskRequest> batch = new ArrayList<>();
+    for (DiskRequest next = requests.poll(); next != null; next = requests.poll()) {
+      batch.add(next);
+    }
+    if (!batch.isEmpty()) {
+      storage.execute(queue, batch, eventSink);
+    } else if (!stopping) {
+      LockSupport.park(this);
+    }
+  }
+
+  private void runMaintenance() throws IOException {
+    storage.runMaintenance();
+    LockSupport.parkNanos(this, MAINTENANCE_INTERVAL_NANOS);
+  }
+}

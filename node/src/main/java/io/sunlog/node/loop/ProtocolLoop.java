@@ -1,0 +1,289 @@
+package io.sunlog.node.loop;
+
+import io.netty.channel.ManualIoEventLoop;
+import io.sunlog.core.Replica;
+import io.sunlog.core.disk.DiskEvent;
+import io.sunlog.core.disk.DiskRequest;
+import io.sunlog.core.host.Effects;
+import io.sunlog.core.host.Limits;
+import io.sunlog.core.host.ProtocolEvent;
+import io.sunlog.core.host.ReplicaStatus;
+import io.sunlog.core.log.Payload;
+import io.sunlog.core.message.Message;
+import io.sunlog.core.request.Outcome;
+import io.sunlog.core.request.Request;
+import io.sunlog.node.transport.Sockets;
+import io.sunlog.node.transport.Transport;
+import io.sunlog.node.transport.TransportListener;
+import io.sunlog.node.transport.TransportOptions;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.event.Level;
+
+/**
+ * The one thread that owns the {@link Replica} and the sockets to its peers, so that a message goes
+ * from socket to replica to socket without a hand-off.
+ *
+ * <p>An iteration reads the sockets, the disk's completions and a bounded number of requests. It
+ * then flushes the replica once, writes each socket once, and delivers the outcomes. Batches
+ * therefore grow with the load, without a timer.
+ */
+public final class ProtocolLoop {
+  private static final long TICK_NANOS = Duration.ofMillis(10).toNanos();
+
+  /** A longer iteration is treated as a pause of the process. */
+  private static final long PAUSE_NANOS = Duration.ofMillis(50).toNanos();
+
+  private static final int MAX_READ_PASSES_AFTER_PAUSE = 16;
+  private static final int MAX_REQUESTS_PER_ITERATION = 1024;
+  private static final int MAX_REQUEST_BYTES = Payload.ClientCommand.MAX_COMMAND_BYTES;
+
+  private final BackgroundLogger logger;
+  private final Consumer<DiskRequest> diskRequestSink;
+  private final int replicaCount;
+  private final RequestQueue requests;
+  private final PendingRequests pendingRequests = new PendingRequests(this::deliverOutcome);
+  private final Queue<DiskEvent> diskEvents = new ConcurrentLinkedQueue<>();
+  private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+  private final AtomicBoolean callbackFailureLogged = new AtomicBoolean();
+  private final ManualIoEventLoop eventLoop;
+  private final Transport transport;
+  private final Replica replica;
+  private volatile ReplicaStatus status;
+  private volatile boolean stopping;
+
+  private long lastFlushNanos = System.nanoTime();
+  private long nextTickNanos = lastFlushNanos;
+  private boolean replicaHasWork;
+
+  /**
+   * Creates the replica. The thread that calls {@link #listen} becomes the protocol thread, and
+   * must then call {@link #run} and {@link #close}.
+   */
+  public ProtocolLoop(
+      TransportOptions options,
+      Function<Effects, Replica> replicaFactory,
+      Consumer<DiskRequest> diskRequestSink,
+      BackgroundLogger logger) {
+    Limits limits = options.replica().limits();
+    this.logger = logger;
+    this.diskRequestSink = diskRequestSink;
+    this.replicaCount = options.replica().membership().getReplicaCount();
+    this.requests =
+        new RequestQueue(
+            limits.maxPendingRequests(),
+            limits.maxBacklogBytes(),
+            System::nanoTime,
+            this::deliverOutcome);
+    this.eventLoop =
+        new ManualIoEventLoop(null, Sockets.createIoHandlerFactory()) {
+          // Netty asks this after it has announced its sleep, so no wake-up is lost.
+          @Override
+          protected boolean canBlock() {
+            return !replicaHasWork && !stopping && diskEvents.isEmpty() && requests.isEmpty();
+          }
+        };
+    Ports ports = new Ports();
+    this.transport = new Transport(options, eventLoop, ports, lastFlushNanos);
+    try {
+      this.replica = replicaFactory.apply(ports);
+    } catch (RuntimeException e) {
+      eventLoop.setOwningThread(Thread.currentThread());
+      closeSockets();
+      throw e;
+    }
+    this.status = replica.getStatus();
+  }
+
+  public void listen() throws IOException {
+    eventLoop.setOwningThread(Thread.currentThread());
+    transport.listen();
+  }
+
+  /** Runs until {@link #requestStop} or a failure. */
+  public void run() {
+    try {
+      while (!stopping) {
+        runIteration();
+      }
+    } catch (RuntimeException | Error e) {
+      reportFailure(e);
+    }
+  }
+
+  /** Closes the sockets and answers every pending request. */
+  public void close() {
+    stopping = true;
+    requests.close();
+    pendingRequests.close();
+    closeSockets();
+  }
+
+  /** Queues {@code request}. Any thread may call it. */
+  public void submitRequest(Request request, Consumer<Outcome> callback) {
+    String problem = findProblem(request);
+    if (problem != null) {
+      deliverOutcome(callback, new Outcome.Refused(problem));
+      return;
+    }
+    requests.offerRequest(request, callback);
+    // Only the first call after the thread has gone to sleep makes a system call.
+    eventLoop.wakeup();
+  }
+
+  /** Queues {@code event}. Any thread may call it. */
+  public void completeDiskRequest(DiskEvent event) {
+    diskEvents.add(event);
+    eventLoop.wakeup();
+  }
+
+  /** Returns the status after the last iteration. Any thread may call it. */
+  public ReplicaStatus getStatus() {
+    return status;
+  }
+
+  /** Makes {@link #run} return. Any thread may call it. */
+  public void requestStop() {
+    stopping = true;
+    eventLoop.wakeup();
+  }
+
+  /** Stops the loop because of {@code cause}. Any thread may call it. */
+  public void reportFailure(Throwable cause) {
+    failure.compareAndSet(null, cause);
+    requestStop();
+  }
+
+  /** Returns the first reported failure, or null. */
+  public @Nullable Throwable getFailure() {
+    return failure.get();
+  }
+
+  private void closeSockets() {
+    transport.close();
+    Future<?> termination = eventLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+    while (!termination.isDone()) {
+      eventLoop.runNow();
+    }
+  }
+
+  private void runIteration() {
+    long waitNanos = nextTickNanos - System.nanoTime();
+    if (waitNanos > 0) {
+      eventLoop.run(waitNanos);
+    } else {
+      eventLoop.runNow();
+    }
+    drainDiskEvents();
+    requests.drainRequests(MAX_REQUESTS_PER_ITERATION, this::passRequestToReplica);
+    long nowNanos = System.nanoTime();
+    if (nowNanos - lastFlushNanos > PAUSE_NANOS) {
+      readInputAfterPause();
+      nowNanos = System.nanoTime();
+    }
+    if (stopping) {
+      return;
+    }
+    if (nowNanos - nextTickNanos >= 0) {
+      nextTickNanos = nowNanos + TICK_NANOS;
+      transport.advanceTime(nowNanos);
+      replica.advanceTime(nowNanos);
+    }
+    replicaHasWork = replica.flush(nowNanos);
+    lastFlushNanos = nowNanos;
+    transport.writeQueuedMessages();
+    status = replica.getStatus();
+    pendingRequests.deliverOutcomes();
+  }
+
+  /** Shows the replica what arrived during a pause, before its timeouts see the elapsed time. */
+  private void readInputAfterPause() {
+    int passCount = 0;
+    while (passCount < MAX_READ_PASSES_AFTER_PAUSE && eventLoop.runNow() > 0) {
+      passCount++;
+    }
+    drainDiskEvents();
+  }
+
+  private void drainDiskEvents() {
+    for (DiskEvent next = diskEvents.poll(); next != null && !stopping; next = diskEvents.poll()) {
+      replica.completeDiskRequest(next, System.nanoTime());
+    }
+  }
+
+  private void passRequestToReplica(Request request, Consumer<Outcome> callback, long nowNanos) {
+    Consumer<Outcome> trackedCallback = pendingRequests.trackRequest(callback);
+    if (!stopping) {
+      replica.submitRequest(request, trackedCallback, nowNanos);
+    }
+  }
+
+  /** Returns why {@code request} could not travel to a peer, or null. */
+  private @Nullable String findProblem(Request request) {
+    int sizeBytes = RequestQueue.getSizeBytes(request);
+    if (sizeBytes > MAX_REQUEST_BYTES) {
+      return "a command or query may have " + MAX_REQUEST_BYTES + " bytes, not " + sizeBytes;
+    }
+    if (request instanceof Request.MoveLeader(int target)
+        && (target < 0 || target >= replicaCount)) {
+      return "target must be from 0 to " + (replicaCount - 1) + ", not " + target;
+    }
+    return null;
+  }
+
+  private void deliverOutcome(Consumer<Outcome> callback, Outcome outcome) {
+    try {
+      callback.accept(outcome);
+    } catch (RuntimeException e) {
+      if (!callbackFailureLogged.getAndSet(true)) {
+        logger.logFailure("a request's callback failed; further such failures are not logged", e);
+      }
+    }
+  }
+
+  /** Connects the replica with the transport, storage and the log. */
+  private final class Ports implements Effects, TransportListener {
+    @Override
+    public void sendMessage(int recipients, Message message) {
+      transport.sendMessage(recipients, message);
+    }
+
+    @Override
+    public void submitDiskRequest(DiskRequest request) {
+      diskRequestSink.accept(request);
+    }
+
+    @Override
+    public void reportEvent(ProtocolEvent event, String detail) {
+      logger.logLine(
+          event == ProtocolEvent.DISK_FLAGGED ? Level.WARN : Level.INFO, event + " " + detail);
+    }
+
+    @Override
+    public void receiveMessage(int sender, long senderBootId, Message message) {
+      if (stopping) {
+        return;
+      }
+      try {
+        replica.receiveMessage(sender, senderBootId, message, System.nanoTime());
+      } catch (RuntimeException | Error e) {
+        // Netty would only close the connection, and keep a broken replica running.
+        reportFailure(e);
+      }
+    }
+
+    @Override
+    public void reportWarning(String warning) {
+      logger.logLine(Level.WARN, warning);
+    }
+  }
+}
