@@ -209,15 +209,17 @@ final class LogRecovery {
    */
   LogWriter repairLog(int segmentBytes) throws IOException {
     boolean restarts = !hasCheckpoint();
+    if (!restarts) {
+      repairTail();
+    }
+    // The tail comes first: a crash in its repair can complete a torn END_OF_SEGMENT trailer, which
+    // needs the next segment.
     long lastKeptSegment = restarts ? 0 : tailSegment;
     for (long segment : segments.reversed()) {
       if (segment > lastKeptSegment) {
         fileSystem.deleteFile(FileKind.LOG.getName(segment));
         fileSystem.syncDirectory();
       }
-    }
-    if (!restarts) {
-      repairTail();
     }
     LogWriter writer =
         new LogWriter(

@@ -45,6 +45,12 @@ class StorageCrashTest {
             "request: No space left on device");
   }
 
+  /** In this seed, a crash during recovery completes a torn end-of-segment trailer. */
+  @Test
+  void keepsTheNextSegmentUntilTheTailIsRepaired() throws IOException {
+    runSeed(18_703, new HashSet<>());
+  }
+
   @Test
   void recoversFromTheLocalFileSystem(@TempDir Path directory) throws IOException {
     for (int seed = 0; seed < 3; seed++) {

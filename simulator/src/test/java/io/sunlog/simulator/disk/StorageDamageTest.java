@@ -152,6 +152,25 @@ class StorageDamageTest {
   }
 
   @Test
+  void reportsCorruptNewestMetadataAfterAKillOrAnIdlePowerLoss() throws IOException {
+    for (int seed = 0; seed < 40; seed++) {
+      MemoryFileSystem disk = new MemoryFileSystem(seed);
+      StorageFixture fixture = new StorageFixture(disk, OPTIONS);
+      fixture.writeLog(new byte[] {1}, List.of());
+      fixture.writeLog(new byte[200], List.of());
+      if (seed % 2 == 0) {
+        disk.killProcess();
+      } else {
+        fixture.storage.runMaintenance();
+        fixture.storage.runMaintenance();
+        disk.losePower();
+      }
+      disk.flipBit(listSegments(disk).getFirst(), 250, 0);
+      assertThat(recoverState(disk).damage()).contains("a durable frame is invalid");
+    }
+  }
+
+  @Test
   void failsAReadOfCorruptData() throws IOException {
     MemoryFileSystem disk = createDisk();
     StorageFixture fixture = new StorageFixture(disk, OPTIONS);
