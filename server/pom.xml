@@ -59,5 +59,10 @@
       <artifactId>slf4j-simple</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.sunlog</groupId>
+      <artifactId>sunlog-checker</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>
