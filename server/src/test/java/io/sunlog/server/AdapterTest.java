@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -123,7 +124,7 @@ class AdapterTest {
     assertThat(node.submissions).isEmpty();
   }
 
-  @Test
+  @RepeatedTest(20) // The half-close races with the responses.
   void pipelinedRequestsAreAnsweredInOrderAfterAHalfClose() throws Exception {
     int groupSize = 100;
     http.sendText(

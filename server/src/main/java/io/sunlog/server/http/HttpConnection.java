@@ -207,7 +207,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     } else if (written) {
       channel.flush();
     }
-    channel.config().setAutoRead(exchanges.size() < MAX_IN_FLIGHT);
+    // Netty's epoll transport fails if reading is resumed after the input has been shut down.
+    if (!inputEnded) {
+      channel.config().setAutoRead(exchanges.size() < MAX_IN_FLIGHT);
+    }
   }
 
   private boolean writeOldestResponse() {
