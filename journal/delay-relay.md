@@ -56,3 +56,6 @@ Wrong guess: that `madvise` mode gives ZGC huge pages. Its heap is shared memory
 `shmem_enabled`, and that was `never`. So the option is passed only where it works, `cluster up`
 pre-touches, and a restart does not. G1 with huge pages starts far faster and is worth comparing
 under load: `SUNLOG_REPLICA_JAVA_OPTIONS='-XX:-UseZGC -XX:+UseG1GC -XX:+UseTransparentHugePages'`.
+
+With real replicas on the same busy VM, `cluster up` took 12.2 s for nine (most of it pre-touch, by
+the 68 s of system time in another start), and `fault restart` took 3.7 s until `/livez`.
