@@ -1,0 +1,112 @@
+package io.sunlog.core.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import io.sunlog.core.host.Limits;
+import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.log.ClientId;
+import io.sunlog.core.log.Payload;
+import io.sunlog.statemachine.Snapshot;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+
+class SessionTableTest {
+  private static final Limits LIMITS = new Limits(4, 2, 1000, 1, 1, 1, 1, 1, 1);
+  private static final ClientId FIRST = new ClientId(1, 11);
+  private static final ClientId SECOND = new ClientId(2, 22);
+  private static final ClientId THIRD = new ClientId(3, 33);
+
+  private SessionTable table = new SessionTable(LIMITS);
+  private long lastIndex = 10;
+  private int executionCount;
+
+  private SessionTable.Execution applyCommand(ClientId id, long sequence, long firstUnanswered, byte[] command) {
+    return table.applyCommand(
+        ++lastIndex,
+        new Payload.ClientCommand(id, sequence, firstUnanswered, command),
+        () -> {
+          executionCount++;
+          return command;
+        });
+  }
+
+  private AppliedEntry.Disposition applyCommand(ClientId id, long sequence) {
+    return applyCommand(id, sequence, 0, new byte[] {1}).disposition();
+  }
+
+  @Test
+  void aRetryGetsTheFirstResultAndIndex() {
+    SessionTable.Execution first = applyCommand(FIRST, 1, 0, new byte[] {7});
+    SessionTable.Execution retry = applyCommand(FIRST, 1, 0, new byte[] {7});
+
+    assertThat(retry.disposition()).isEqualTo(AppliedEntry.Disposition.DUPLICATE);
+    assertThat(retry.index()).isEqualTo(first.index());
+    assertThat(retry.result()).containsExactly(7);
+    assertThat(executionCount).isOne();
+  }
+
+  @Test
+  void anotherCommandUnderAUsedSequenceIsNotExecuted() {
+    applyCommand(FIRST, 1, 0, new byte[] {7});
+
+    assertThat(applyCommand(FIRST, 1, 0, new byte[] {8}).disposition()).isEqualTo(AppliedEntry.Disposition.SEQUENCE_REUSED);
+    assertThat(executionCount).isOne();
+  }
+
+  @Test
+  void sequencesRunInAnyOrderWithinTheWindowOnly() {
+    applyCommand(FIRST, 6);
+
+    assertThat(applyCommand(FIRST, 3)).isEqualTo(AppliedEntry.Disposition.EXECUTED);
+    assertThat(applyCommand(FIRST, 2)).isEqualTo(AppliedEntry.Disposition.SESSION_EXPIRED);
+    assertThat(applyCommand(FIRST, 6)).isEqualTo(AppliedEntry.Disposition.DUPLICATE);
+  }
+
+  @Test
+  void aLateCopyOfAnAnsweredSequenceIsNotExecuted() {
+    applyCommand(FIRST, 1);
+    applyCommand(FIRST, 2, 2, new byte[] {1});
+
+    assertThat(applyCommand(FIRST, 1)).isEqualTo(AppliedEntry.Disposition.SESSION_EXPIRED);
+    assertThat(applyCommand(FIRST, 2)).isEqualTo(AppliedEntry.Disposition.DUPLICATE);
+  }
+
+  @Test
+  void anEvictedIdIsNeverTakenForANewOne() {
+    applyCommand(FIRST, 1);
+    applyCommand(SECOND, 1);
+    applyCommand(THIRD, 1);
+
+    assertThat(applyCommand(FIRST, 1)).isEqualTo(AppliedEntry.Disposition.SESSION_EXPIRED);
+    assertThat(executionCount).isEqualTo(3);
+  }
+
+  @Test
+  void largeResultsEvictBeforeTheSessionCountDoes() {
+    applyCommand(FIRST, 1, 0, new byte[600]);
+    applyCommand(SECOND, 1, 0, new byte[600]);
+
+    assertThat(applyCommand(FIRST, 2)).isEqualTo(AppliedEntry.Disposition.SESSION_EXPIRED);
+  }
+
+  @Test
+  void aSnapshotKeepsResultsAndEvictionOrderAndIgnoresLaterCommands() throws IOException {
+    applyCommand(FIRST, 1);
+    applyCommand(SECOND, 1);
+    applyCommand(FIRST, 1);
+    Snapshot snapshot = table.captureSnapshot();
+    applyCommand(FIRST, 2);
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    snapshot.writeTo(new DataOutputStream(bytes));
+
+    table = SessionTable.restoreSnapshot(new DataInputStream(new ByteArrayInputStream(bytes.toByteArray())), LIMITS);
+    applyCommand(THIRD, 1);
+
+    assertThat(applyCommand(SECOND, 1)).isEqualTo(AppliedEntry.Disposition.SESSION_EXPIRED);
+    assertThat(applyCommand(FIRST, 1)).isEqualTo(AppliedEntry.Disposition.DUPLICATE);
+    assertThat(applyCommand(FIRST, 2)).isEqualTo(AppliedEntry.Disposition.EXECUTED);
+  }
+}
