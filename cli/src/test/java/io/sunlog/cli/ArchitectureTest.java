@@ -30,7 +30,9 @@ class ArchitectureTest {
           Map.entry("client", "api"),
           Map.entry("server", "statemachine core controller node inventory api"),
           Map.entry("checker", "api"),
-          Map.entry("simulator", "statemachine core controller node inventory api checker server.translation"),
+          Map.entry(
+              "simulator",
+              "statemachine core controller node inventory api checker server.translation"),
           Map.entry("bench", "api client checker"));
 
   @Test
@@ -45,7 +47,8 @@ class ArchitectureTest {
               .that()
               .resideInAPackage("io.sunlog." + module + "..")
               .should()
-              .dependOnClassesThat(resideInAPackage("io.sunlog..").and(not(resideInAnyPackage(allowed))))
+              .dependOnClassesThat(
+                  resideInAPackage("io.sunlog..").and(not(resideInAnyPackage(allowed))))
               .check(CLASSES);
         });
   }
@@ -57,7 +60,12 @@ class ArchitectureTest {
         .resideInAnyPackage("io.sunlog.core..", "io.sunlog.controller..", "io.sunlog.inventory..")
         .should()
         .dependOnClassesThat()
-        .resideInAnyPackage("java.util.concurrent..", "java.net..", "java.nio.file..", "java.nio.channels..", "java.time..")
+        .resideInAnyPackage(
+            "java.util.concurrent..",
+            "java.net..",
+            "java.nio.file..",
+            "java.nio.channels..",
+            "java.time..")
         .orShould()
         .dependOnClassesThat()
         .belongToAnyOf(Thread.class)

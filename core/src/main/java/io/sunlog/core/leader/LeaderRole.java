@@ -193,8 +193,7 @@ public final class LeaderRole {
 
   private void startLeadership(Payload firstEntry) {
     Replicator replicator = new Replicator(context, local, recovery, snapshotter);
-    leadership = new Leadership(context, local, applier, replicator);
-    leadership.appendEntry(firstEntry);
+    leadership = new Leadership(context, local, applier, replicator, firstEntry);
     terms.observeLeader(context.getSelf(), replicator.getTakeoverIndex());
     terms.recordLeaderMessage();
   }

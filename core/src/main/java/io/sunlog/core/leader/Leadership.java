@@ -30,7 +30,12 @@ final class Leadership {
   private long observedCommitIndex;
   private long lastScheduledIndex;
 
-  Leadership(ReplicaContext context, LocalState local, Applier applier, Replicator replicator) {
+  Leadership(
+      ReplicaContext context,
+      LocalState local,
+      Applier applier,
+      Replicator replicator,
+      Payload firstEntry) {
     this.context = context;
     this.local = local;
     this.log = local.log();
@@ -40,8 +45,13 @@ final class Leadership {
     sinceCommitProgress = context.startStopwatch();
     sinceScheduling = context.createStopwatch();
     sinceRejoin = new ReplicaContext.Stopwatch[context.getReplicaCount()];
-    Arrays.setAll(sinceRejoin, _ -> context.createStopwatch());
-    lastScheduledIndex = replicator.getTakeoverIndex();
+    Arrays.setAll(
+        sinceRejoin,
+        _ ->
+            firstEntry instanceof Payload.RejoinAll
+                ? context.startStopwatch()
+                : context.createStopwatch());
+    lastScheduledIndex = log.appendNew(replicator.getTerm(), firstEntry);
   }
 
   Replicator getReplicator() {

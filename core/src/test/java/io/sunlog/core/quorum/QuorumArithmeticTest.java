@@ -1,6 +1,7 @@
 package io.sunlog.core.quorum;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -8,7 +9,9 @@ import org.junit.jupiter.api.Test;
 class QuorumArithmeticTest {
   private static Membership createMembership(int replicaCount) {
     return new Membership(
-        IntStream.range(0, replicaCount).mapToObj(index -> new Membership.Member("r-" + index, "r")).toList());
+        IntStream.range(0, replicaCount)
+            .mapToObj(index -> new Membership.Member("r-" + index, "r"))
+            .toList());
   }
 
   @Test
@@ -36,7 +39,8 @@ class QuorumArithmeticTest {
   @Test
   void everyChangeTakesTwoIntersectingStepsAndCanBeRedirectedHalfway() {
     Membership membership = createMembership(9);
-    List<QuorumConfiguration> stable = IntStream.rangeClosed(3, 7).mapToObj(membership::getStableConfiguration).toList();
+    List<QuorumConfiguration> stable =
+        IntStream.rangeClosed(3, 7).mapToObj(membership::getStableConfiguration).toList();
     for (QuorumConfiguration start : stable) {
       for (QuorumConfiguration abandoned : stable) {
         QuorumConfiguration halfway = start.getNextStep(abandoned, 9);
@@ -53,6 +57,7 @@ class QuorumArithmeticTest {
 
   @Test
   void aOneStepChangeDoesNotIntersect() {
-    assertThat(new QuorumConfiguration(3, 7).crossIntersects(new QuorumConfiguration(4, 6), 9)).isFalse();
+    assertThat(new QuorumConfiguration(3, 7).crossIntersects(new QuorumConfiguration(4, 6), 9))
+        .isFalse();
   }
 }

@@ -1,6 +1,7 @@
 package io.sunlog.core.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.message.Message;
 import java.util.List;
@@ -11,8 +12,12 @@ class ReadRoundTest {
 
   private final ReadRound round = new ReadRound(List.of(), 9, 0, 0);
 
-  private void addReply(int sender, long term, long leaderCommitIndex, long lastIndex, int readQuorum) {
-    round.addReply(sender, new Message.ProbeReply(1, 1, term, leaderCommitIndex, new LogPosition(1, lastIndex), readQuorum));
+  private void addReply(
+      int sender, long term, long leaderCommitIndex, long lastIndex, int readQuorum) {
+    round.addReply(
+        sender,
+        new Message.ProbeReply(
+            1, 1, term, leaderCommitIndex, new LogPosition(1, lastIndex), readQuorum));
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.sunlog.core.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.sunlog.core.host.Limits;
 import io.sunlog.core.log.AppliedEntry;
 import io.sunlog.core.log.ClientId;
@@ -23,7 +24,8 @@ class SessionTableTest {
   private long lastIndex = 10;
   private int executionCount;
 
-  private SessionTable.Execution applyCommand(ClientId id, long sequence, long firstUnanswered, byte[] command) {
+  private SessionTable.Execution applyCommand(
+      ClientId id, long sequence, long firstUnanswered, byte[] command) {
     return table.applyCommand(
         ++lastIndex,
         new Payload.ClientCommand(id, sequence, firstUnanswered, command),
@@ -52,7 +54,8 @@ class SessionTableTest {
   void anotherCommandUnderAUsedSequenceIsNotExecuted() {
     applyCommand(FIRST, 1, 0, new byte[] {7});
 
-    assertThat(applyCommand(FIRST, 1, 0, new byte[] {8}).disposition()).isEqualTo(AppliedEntry.Disposition.SEQUENCE_REUSED);
+    assertThat(applyCommand(FIRST, 1, 0, new byte[] {8}).disposition())
+        .isEqualTo(AppliedEntry.Disposition.SEQUENCE_REUSED);
     assertThat(executionCount).isOne();
   }
 
@@ -102,7 +105,9 @@ class SessionTableTest {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     snapshot.writeTo(new DataOutputStream(bytes));
 
-    table = SessionTable.restoreSnapshot(new DataInputStream(new ByteArrayInputStream(bytes.toByteArray())), LIMITS);
+    table =
+        SessionTable.restoreSnapshot(
+            new DataInputStream(new ByteArrayInputStream(bytes.toByteArray())), LIMITS);
     applyCommand(THIRD, 1);
 
     assertThat(applyCommand(SECOND, 1)).isEqualTo(AppliedEntry.Disposition.SESSION_EXPIRED);
