@@ -21,12 +21,12 @@ import java.util.Locale;
  * Writes a {@link Response} as one JSON object, with the fields of its result at the top level.
  * Numbers are JSON numbers, zeros included. An empty string is omitted, or null in a status.
  */
-final class JsonResponseWriter {
+public final class JsonResponseWriter {
   private static final JsonFactory FACTORY = new JsonFactory();
 
   private JsonResponseWriter() {}
 
-  static byte[] encodeResponse(Response response) {
+  public static byte[] encodeResponse(Response response) {
     ByteArrayOutputStream output = new ByteArrayOutputStream(256);
     try (JsonGenerator json = FACTORY.createGenerator(output)) {
       writeMessage(json, response);
