@@ -1,5 +1,15 @@
 package io.sunlog.cli;
 
+import io.sunlog.cli.inventory.EventCommand;
+import io.sunlog.cli.inventory.HoldCommand;
+import io.sunlog.cli.inventory.OrderCommand;
+import io.sunlog.cli.inventory.SeatCommand;
+import io.sunlog.cli.operations.ControllerCommand;
+import io.sunlog.cli.operations.LeaderCommand;
+import io.sunlog.cli.operations.LogCommand;
+import io.sunlog.cli.operations.QuorumCommand;
+import io.sunlog.cli.operations.RecoverCommand;
+import io.sunlog.cli.operations.StatusCommand;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
@@ -25,6 +35,16 @@ import picocli.CommandLine.ScopeType;
       CheckCommand.class,
       ClusterCommand.class,
       ServeCommand.class,
+      StatusCommand.class,
+      LeaderCommand.class,
+      QuorumCommand.class,
+      ControllerCommand.class,
+      RecoverCommand.class,
+      LogCommand.class,
+      EventCommand.class,
+      SeatCommand.class,
+      HoldCommand.class,
+      OrderCommand.class,
     })
 public final class SunlogCommand {
   private static final String DEBUG_VARIABLE = "SUNLOG_DEBUG";

@@ -1,0 +1,43 @@
+package io.sunlog.cli.inventory;
+
+import io.sunlog.api.v1.CreateHoldRequest;
+import io.sunlog.api.v1.CreateOrderRequest;
+import io.sunlog.cli.remote.RemoteOptions;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Option;
+
+/** The options that choose the seats of a hold or an order, as a picocli mixin. */
+final class SeatSelection {
+  @Option(names = "--seats", split = ",", paramLabel = "N", description = "The seats, by number.")
+  private List<Integer> seats = new ArrayList<>();
+
+  @Option(names = "--count", paramLabel = "N", description = "Take the N best available seats.")
+  private int count;
+
+  @Option(names = "--section", paramLabel = "NAME", description = "With --count: the section.")
+  private String section = "";
+
+  @Option(names = "--no-adjacent", description = "With --count: allow seats that are not adjacent.")
+  private boolean allowSeparateSeats;
+
+  CreateHoldRequest.Builder createHoldRequest(RemoteOptions remote) {
+    requireOneSelection(remote);
+    var request =
+        CreateHoldRequest.newBuilder().addAllSeats(seats).setCount(count).setSection(section);
+    return allowSeparateSeats ? request.setAdjacent(false) : request;
+  }
+
+  CreateOrderRequest.Builder createOrderRequest(RemoteOptions remote) {
+    requireOneSelection(remote);
+    var request =
+        CreateOrderRequest.newBuilder().addAllSeats(seats).setCount(count).setSection(section);
+    return allowSeparateSeats ? request.setAdjacent(false) : request;
+  }
+
+  private void requireOneSelection(RemoteOptions remote) {
+    if (seats.isEmpty() == (count == 0)) {
+      throw remote.createUsageError("give exactly one of --seats and a --count from 1");
+    }
+  }
+}

@@ -1,0 +1,115 @@
+package io.sunlog.cli.operations;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.protobuf.ByteString;
+import io.sunlog.api.v1.AppendRecordRequest;
+import io.sunlog.api.v1.LogEntry;
+import io.sunlog.api.v1.ReadLogRequest;
+import io.sunlog.api.v1.Request;
+import io.sunlog.cli.remote.ProtoJson;
+import io.sunlog.cli.remote.RemoteOptions;
+import io.sunlog.cli.remote.TextTable;
+import io.sunlog.cli.remote.WriteOptions;
+import io.sunlog.client.ChangeFeed;
+import io.sunlog.client.SunlogClient;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeoutException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code sunlog log}. */
+@Command(name = "log", description = "Print the change feed: the committed entries, one a line.")
+public final class LogCommand implements Callable<Integer> {
+  private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
+
+  @Option(
+      names = "--from",
+      paramLabel = "INDEX",
+      description = "The first index. Default: the first one kept.")
+  private long from;
+
+  @Option(names = "--limit", paramLabel = "N", description = "Stop after N entries.")
+  private long limit = Long.MAX_VALUE;
+
+  @Option(names = "--event", paramLabel = "EVENT", description = "Only this event's entries.")
+  private String event = "";
+
+  @Option(names = "--follow", description = "Keep printing entries as they commit.")
+  private boolean follow;
+
+  @Mixin private RemoteOptions remote = new RemoteOptions();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException, TimeoutException {
+    if (from < 0) {
+      throw remote.createUsageError("--from " + from + " must not be negative");
+    }
+    if (limit < 1) {
+      throw remote.createUsageError("--limit " + limit + " must be at least 1");
+    }
+    try (SunlogClient client = remote.connectClient()) {
+      // A linearizable read, so the output includes every write acknowledged before the command.
+      var head = client.getInventory().readLog(ReadLogRequest.newBuilder().setLimit(1).build());
+      head.getValueOrThrow();
+      var request = ReadLogRequest.newBuilder().setFrom(from).setEvent(event).build();
+      try (ChangeFeed feed = client.openChangeFeed(request)) {
+        printEntries(feed, follow ? Long.MAX_VALUE : head.getIndex());
+      }
+    }
+    return 0;
+  }
+
+  private void printEntries(ChangeFeed feed, long lastIndex)
+      throws InterruptedException, TimeoutException {
+    long remainingCount = limit;
+    long lastProgressNanos = System.nanoTime();
+    // checkError flushes, and is true once the reader of a pipe has exited.
+    while (!remote.getOutput().checkError()
+        && remainingCount > 0
+        && feed.getNextIndex() <= lastIndex) {
+      long previousIndex = feed.getNextIndex();
+      for (LogEntry entry : feed.pollEntries(POLL_TIMEOUT)) {
+        if (entry.getIndex() <= lastIndex && remainingCount-- > 0) {
+          remote.getOutput().println(formatEntry(entry));
+        }
+      }
+      if (feed.getNextIndex() != previousIndex) {
+        lastProgressNanos = System.nanoTime();
+      } else if (!follow
+          && System.nanoTime() - lastProgressNanos > 2 * remote.getTimeout().toNanos()) {
+        throw new TimeoutException("no replica sent the entry at index " + previousIndex);
+      }
+    }
+  }
+
+  private String formatEntry(LogEntry entry) {
+    ObjectNode fields = ProtoJson.convertEntry(entry);
+    if (remote.isJson()) {
+      return fields.toString();
+    }
+    String kind = entry.getKindCase().name().toLowerCase(Locale.ROOT);
+    fields.remove(List.of("index", "term", "log_time_ms"));
+    String details =
+        TextTable.escapeText((fields.has(kind) ? fields.get(kind) : fields).toString());
+    return "%d  term %d  %s  %s".formatted(entry.getIndex(), entry.getTerm(), kind, details);
+  }
+
+  @Command(name = "append", description = "Append an opaque record to the history.")
+  void appendRecord(
+      @Parameters(paramLabel = "TEXT", description = "The record, stored as UTF-8.") String text,
+      @Mixin RemoteOptions appendRemote,
+      @Mixin WriteOptions write)
+      throws IOException {
+    var request = AppendRecordRequest.newBuilder().setData(ByteString.copyFromUtf8(text));
+    write.runWrite(
+        appendRemote,
+        Request.newBuilder().setAppendRecord(request),
+        response -> "ok, index " + response.getIndex());
+  }
+}

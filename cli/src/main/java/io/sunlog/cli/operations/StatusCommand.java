@@ -1,0 +1,163 @@
+package io.sunlog.cli.operations;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import io.sunlog.api.v1.PeerStatus;
+import io.sunlog.api.v1.Policy;
+import io.sunlog.api.v1.ReplicaStatus;
+import io.sunlog.api.v1.Response;
+import io.sunlog.cli.remote.ProtoJson;
+import io.sunlog.cli.remote.RemoteOptions;
+import io.sunlog.cli.remote.TextTable;
+import io.sunlog.client.Endpoint;
+import io.sunlog.client.Result;
+import io.sunlog.client.SunlogClient;
+import io.sunlog.client.SunlogException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** {@code sunlog status}. It fails only if no replica answers. */
+@Command(name = "status", description = "Show the leader, the quorums and every replica's state.")
+public final class StatusCommand implements Callable<Integer> {
+  /** Orders statuses by how current their view of the cluster is. */
+  private static final Comparator<ReplicaStatus> RECENCY =
+      Comparator.comparingLong(ReplicaStatus::getTerm)
+          .thenComparing(status -> status.getRole().equals("leader"))
+          .thenComparingLong(ReplicaStatus::getCommitIndex);
+
+  @Mixin private RemoteOptions remote = new RemoteOptions();
+
+  @Override
+  public Integer call() throws IOException {
+    Map<Endpoint, Result<ReplicaStatus>> results = new LinkedHashMap<>();
+    try (SunlogClient client = remote.connectClient()) {
+      List<Endpoint> endpoints = client.getEndpoints();
+      var futures = endpoints.stream().map(client.getAdmin()::getStatus).toList();
+      for (int index = 0; index < endpoints.size(); index++) {
+        results.put(endpoints.get(index), futures.get(index).join());
+      }
+    }
+    Optional<ReplicaStatus> newest =
+        results.values().stream()
+            .filter(Result.Ok.class::isInstance)
+            .map(Result::getValueOrThrow)
+            .max(RECENCY);
+    if (remote.isJson()) {
+      remote.printLine(formatJson(results, newest));
+    } else if (newest.isPresent()) {
+      remote.printLine(formatSummary(newest.get()));
+      remote.printLine(formatReplicas(results, newest.get()));
+    }
+    if (newest.isEmpty()) {
+      var failure = new SunlogException(results.values().iterator().next().response());
+      throw new IOException("no replica answered; " + failure.getMessage());
+    }
+    return 0;
+  }
+
+  private static String formatJson(
+      Map<Endpoint, Result<ReplicaStatus>> results, Optional<ReplicaStatus> newest) {
+    var document = JsonNodeFactory.instance.objectNode();
+    if (newest.isPresent()) {
+      document.setAll(
+          ProtoJson.convertResponse(Response.newBuilder().setStatus(newest.get()).build()));
+      document.remove("outcome");
+    }
+    var replicas = document.putArray("replicas");
+    results.forEach(
+        (endpoint, result) ->
+            replicas
+                .addObject()
+                .put("endpoint", endpoint.toString())
+                .setAll(ProtoJson.convertResponse(result.response())));
+    return document.toString();
+  }
+
+  private static String formatSummary(ReplicaStatus status) {
+    String strategies =
+        new TreeMap<>(status.getReadStrategiesMap())
+            .entrySet().stream().map(Object::toString).collect(Collectors.joining(", "));
+    return String.format(
+        Locale.ROOT,
+        """
+        Leader:             %s (term %d)
+        Quorums:            replication %d, read %d, election %d
+        Failures tolerated: %d
+        Read strategies:    %s
+        Controller:         %s
+        """,
+        status.getLeader().isEmpty() ? "none" : status.getLeader(),
+        status.getTerm(),
+        status.getReplicationQuorum(),
+        status.getReadQuorum(),
+        status.getElectionQuorum(),
+        status.getFailuresTolerated(),
+        strategies.isEmpty() ? "-" : strategies,
+        formatPolicy(status.getPolicy()));
+  }
+
+  private static String formatPolicy(Policy policy) {
+    List<String> parts = new ArrayList<>(List.of(policy.getPaused() ? "paused" : "running"));
+    if (!policy.getPinnedLeader().isEmpty()) {
+      parts.add("leader pinned to " + policy.getPinnedLeader());
+    }
+    if (policy.getPinnedReplicationQuorum() != 0) {
+      parts.add("replication quorum pinned to " + policy.getPinnedReplicationQuorum());
+    }
+    if (!policy.getPinnedReadStrategy().isEmpty()) {
+      parts.add("read strategy pinned to " + policy.getPinnedReadStrategy());
+    }
+    return String.join(", ", parts);
+  }
+
+  private static String formatReplicas(
+      Map<Endpoint, Result<ReplicaStatus>> results, ReplicaStatus newest) {
+    TextTable table =
+        new TextTable(
+            "ENDPOINT",
+            "REPLICA",
+            "ROLE",
+            "READY",
+            "TERM",
+            "LEADER",
+            "COMMIT",
+            "APPLIED",
+            "LAG",
+            "RTT MS");
+    results.forEach(
+        (endpoint, result) -> {
+          if (!(result instanceof Result.Ok<ReplicaStatus> ok)) {
+            table.addRow(endpoint, "", "unreachable");
+            return;
+          }
+          ReplicaStatus status = ok.value();
+          Optional<PeerStatus> peer =
+              newest.getPeersList().stream()
+                  .filter(other -> other.getId().equals(status.getId()) && other.getConnected())
+                  .findFirst();
+          table.addRow(
+              endpoint,
+              status.getId(),
+              status.getRole(),
+              status.getReady() ? "yes" : "no",
+              status.getTerm(),
+              status.getLeader(),
+              status.getCommitIndex(),
+              status.getAppliedIndex(),
+              peer.map(found -> Long.toString(found.getLag())).orElse(""),
+              peer.map(found -> String.format(Locale.ROOT, "%.1f", found.getRoundTripMs()))
+                  .orElse(""));
+        });
+    return table.formatRows();
+  }
+}

@@ -1,0 +1,113 @@
+package io.sunlog.cli.remote;
+
+import io.sunlog.bench.cluster.ClusterFile;
+import io.sunlog.cli.JsonOutput;
+import io.sunlog.client.ClientOptions;
+import io.sunlog.client.Result;
+import io.sunlog.client.SunlogClient;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** The options of every command that calls a cluster, as a picocli mixin. */
+@Command(sortOptions = false)
+public final class RemoteOptions {
+  private static final double MAX_TIMEOUT_SECONDS = 86_400;
+
+  @Spec(Spec.Target.MIXEE)
+  @SuppressWarnings("NullAway.Init")
+  private CommandSpec spec;
+
+  @Option(names = "--dir", paramLabel = "D", description = "The directory of a local cluster.")
+  private @Nullable Path directory;
+
+  @Option(
+      names = "--endpoints",
+      split = ",",
+      paramLabel = "HOST:PORT",
+      description = "The gRPC addresses of the replicas.")
+  private @Nullable List<String> endpoints;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "SECONDS",
+      description = "How long to wait for a result. Default: 15.")
+  private double timeoutSeconds = 15;
+
+  @Mixin private JsonOutput json = new JsonOutput();
+
+  public boolean isJson() {
+    return json.isEnabled();
+  }
+
+  public PrintWriter getOutput() {
+    return spec.commandLine().getOut();
+  }
+
+  public Duration getTimeout() {
+    if (!(timeoutSeconds >= 0.001 && timeoutSeconds <= MAX_TIMEOUT_SECONDS)) {
+      throw createUsageError("--timeout " + timeoutSeconds + " must be from 0.001 to 86400");
+    }
+    return Duration.ofMillis((long) (timeoutSeconds * 1000));
+  }
+
+  /** Returns an exception that ends the command with the exit code of a usage error. */
+  public ParameterException createUsageError(String message) {
+    return new ParameterException(spec.commandLine(), message);
+  }
+
+  /** Connects to the replicas that {@code --dir} or {@code --endpoints} names. */
+  public SunlogClient connectClient() throws IOException {
+    return SunlogClient.connect(new ClientOptions(getAddresses()).setTimeout(getTimeout()));
+  }
+
+  private List<String> getAddresses() throws IOException {
+    if (directory != null && endpoints == null) {
+      return ClusterFile.read(directory).replicas().stream()
+          .map(ClusterFile.Replica::grpc)
+          .toList();
+    }
+    if (endpoints != null && directory == null) {
+      return endpoints;
+    }
+    throw createUsageError("give exactly one of --dir and --endpoints");
+  }
+
+  /** Connects, runs {@code operation}, and prints its result as {@link #printResult} does. */
+  public <T> void runOperation(
+      Function<SunlogClient, Result<T>> operation, Function<T, String> formatter)
+      throws IOException {
+    try (SunlogClient client = connectClient()) {
+      printResult(operation.apply(client), formatter);
+    }
+  }
+
+  /**
+   * Prints the response as JSON, or its value as text. If the outcome is not ok it throws, after
+   * printing the JSON.
+   */
+  public <T> void printResult(Result<T> result, Function<T, String> formatter) {
+    if (isJson()) {
+      printLine(ProtoJson.convertResponse(result.response()).toString());
+    }
+    T value = result.getValueOrThrow();
+    if (!isJson()) {
+      printLine(formatter.apply(value));
+    }
+  }
+
+  public void printLine(String line) {
+    getOutput().println(line);
+    getOutput().flush();
+  }
+}

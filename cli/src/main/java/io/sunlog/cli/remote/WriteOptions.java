@@ -1,0 +1,56 @@
+package io.sunlog.cli.remote;
+
+import io.sunlog.api.WriteIdentity;
+import io.sunlog.api.v1.Request;
+import io.sunlog.api.v1.Response;
+import io.sunlog.client.Result;
+import io.sunlog.client.SunlogClient;
+import io.sunlog.client.SunlogException;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that resend a write whose outcome was unknown, as a picocli mixin. */
+public final class WriteOptions {
+  @Option(
+      names = "--client-id",
+      paramLabel = "ID",
+      description = "With --sequence: resend a write whose outcome was unknown.")
+  private @Nullable String clientId;
+
+  @Option(names = "--sequence", paramLabel = "N", description = "The sequence of that write.")
+  private @Nullable Long sequence;
+
+  /** Runs {@code write} and prints its result. If that is unknown, the error says how to resend. */
+  public void runWrite(
+      RemoteOptions remote, Request.Builder write, Function<Response, String> formatter)
+      throws IOException {
+    Request request = write.build();
+    if (clientId != null && !clientId.isEmpty() && sequence != null && sequence >= 1) {
+      request = new WriteIdentity(clientId, sequence, 0).applyTo(request);
+    } else if (clientId != null || sequence != null) {
+      throw remote.createUsageError("give both --client-id and a --sequence from 1, or neither");
+    }
+    Result<Response> result;
+    try (SunlogClient client = remote.connectClient()) {
+      result = client.getDefaultSession().executeRequest(request).join();
+    }
+    try {
+      remote.printResult(result, formatter);
+    } catch (SunlogException failure) {
+      Optional<WriteIdentity> identity = result.getWriteIdentity();
+      if (!(result instanceof Result.Unknown<?>)
+          || identity.isEmpty()
+          || result.getReason().equals("session_expired")) {
+        throw failure;
+      }
+      throw new IOException(
+          "%s; the write may take effect, so repeat the command with --client-id %s --sequence %d"
+              .formatted(
+                  failure.getMessage(), identity.get().clientId(), identity.get().sequence()),
+          failure);
+    }
+  }
+}

@@ -1,0 +1,168 @@
+package io.sunlog.cli.remote;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.sunlog.api.v1.CreateEventRequest;
+import io.sunlog.api.v1.CreateHoldRequest;
+import io.sunlog.api.v1.ListEventsRequest;
+import io.sunlog.api.v1.ListHoldsRequest;
+import io.sunlog.api.v1.ListOrdersRequest;
+import io.sunlog.api.v1.LogEntry;
+import io.sunlog.api.v1.PurchaseHoldRequest;
+import io.sunlog.api.v1.Response;
+import io.sunlog.api.v1.Section;
+import io.sunlog.api.v1.SetPolicyRequest;
+import io.sunlog.client.ChangeFeed;
+import io.sunlog.client.ClientOptions;
+import io.sunlog.client.Inventory;
+import io.sunlog.client.Result;
+import io.sunlog.client.SunlogClient;
+import io.sunlog.client.Transport;
+import io.sunlog.server.ServerConfiguration;
+import io.sunlog.server.SunlogServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Checks, against a real replica, that every transport yields the stream's responses. */
+@Timeout(120)
+class ClientTransportsTest {
+  private static final String BUYER = "Zoë & co/+";
+
+  private final List<SunlogClient> clients = new ArrayList<>();
+  private SunlogServer server;
+  private int grpcPort;
+  private int httpPort;
+
+  @BeforeEach
+  void startServer(@TempDir Path directory) throws IOException {
+    int peerPort;
+    try (var peer = reservePort();
+        var grpc = reservePort();
+        var http = reservePort()) {
+      peerPort = peer.getLocalPort();
+      grpcPort = grpc.getLocalPort();
+      httpPort = http.getLocalPort();
+    }
+    String configuration =
+        """
+        cluster_id: test
+        replica_id: a-1
+        data_directory: '%s'
+        listen: {peer: "127.0.0.1:%d", grpc: "127.0.0.1:%d", http: "127.0.0.1:%d"}
+        replicas: [{id: a-1, region: a, peer: "127.0.0.1:%2$d"}]
+        """
+            .formatted(directory.resolve("data"), peerPort, grpcPort, httpPort);
+    Path file = Files.writeString(directory.resolve("replica.yaml"), configuration);
+    server = SunlogServer.start(ServerConfiguration.load(file));
+  }
+
+  private static ServerSocket reservePort() throws IOException {
+    return new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+  }
+
+  @AfterEach
+  void stopServer() {
+    clients.forEach(SunlogClient::close);
+    server.close();
+  }
+
+  private SunlogClient connectClient(Transport transport) {
+    String address = "127.0.0.1:" + (transport == Transport.HTTP ? httpPort : grpcPort);
+    clients.add(SunlogClient.connect(new ClientOptions(List.of(address)).setTransport(transport)));
+    return clients.getLast();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"GRPC", "HTTP"})
+  void yieldsTheSameResponsesAsTheStream(Transport transport) throws InterruptedException {
+    SunlogClient client = connectClient(transport);
+    SunlogClient reference = connectClient(Transport.STREAM);
+    List<Result<?>> results = new ArrayList<>();
+
+    runInventoryOperations(
+        client.getInventory(),
+        result -> {
+          // A resent write returns its first result, and no write separates the two reads.
+          var repeated = reference.getDefaultSession().executeRequest(result.request()).join();
+          assertThat(removeIdAndIndex(result)).isEqualTo(removeIdAndIndex(repeated));
+          results.add(result);
+        });
+
+    assertThat(results).filteredOn(Result.Rejected.class::isInstance).hasSize(2);
+    assertThat(results).filteredOn(Result.Invalid.class::isInstance).hasSize(1);
+    assertThat(results).noneMatch(Result.Unknown.class::isInstance);
+    var pause = SetPolicyRequest.newBuilder().setPaused(true).build();
+    client.getAdmin().setPolicy(pause).join().getValueOrThrow();
+    assertThat(client.getAdmin().explainController().join().getValueOrThrow().getText())
+        .isNotEmpty();
+    long lastIndex = results.stream().mapToLong(Result::getIndex).max().orElseThrow() + 1;
+    assertThat(readEntries(client, lastIndex)).isEqualTo(readEntries(reference, lastIndex));
+  }
+
+  private static void runInventoryOperations(Inventory inventory, Consumer<Result<?>> check) {
+    var section = Section.newBuilder().setName("floor").setSeats(20);
+    check.accept(
+        inventory.createEvent(
+            CreateEventRequest.newBuilder().setEventId("e").addSections(section).build()));
+    check.accept(inventory.closeEvent("e"));
+    check.accept(inventory.openEvent("e"));
+    var holdRequest = CreateHoldRequest.newBuilder().setEventId("e").setBuyer(BUYER).setCount(2);
+    var hold = inventory.createHold(holdRequest.build());
+    String holdId = hold.getValueOrThrow().getHoldId();
+    check.accept(hold);
+    check.accept(inventory.extendHold("e", holdId, BUYER, 900));
+    check.accept(inventory.getHold("e", holdId));
+    check.accept(
+        inventory.listHolds(ListHoldsRequest.newBuilder().setEventId("e").setBuyer(BUYER).build()));
+    var purchase = PurchaseHoldRequest.newBuilder().setEventId("e").setBuyer(BUYER);
+    var order = inventory.purchaseHold(purchase.setHoldId(holdId).build());
+    String orderId = order.getValueOrThrow().getOrderId();
+    check.accept(order);
+    check.accept(inventory.getOrder("e", orderId));
+    check.accept(
+        inventory.listOrders(
+            ListOrdersRequest.newBuilder().setEventId("e").setBuyer(BUYER).build()));
+    check.accept(inventory.getSeat("e", 0));
+    check.accept(inventory.getSeatRange("e", 0, 5));
+    check.accept(inventory.getEvent("e"));
+    check.accept(inventory.listEvents(ListEventsRequest.getDefaultInstance()));
+    check.accept(inventory.refundOrder("e", orderId, BUYER));
+    check.accept(inventory.releaseHold("e", holdId, BUYER));
+    check.accept(inventory.getEvent("absent"));
+    check.accept(inventory.getSeat("e", -1));
+    check.accept(inventory.deleteEvent("e"));
+    check.accept(inventory.appendRecord(ByteString.copyFromUtf8("record")));
+  }
+
+  private static Response removeIdAndIndex(Result<?> result) {
+    var response = result.response().toBuilder().clearRequestId();
+    return result.getWriteIdentity().isPresent()
+        ? response.build()
+        : response.clearIndex().clearReadStrategy().build();
+  }
+
+  private static List<LogEntry> readEntries(SunlogClient client, long lastIndex)
+      throws InterruptedException {
+    List<LogEntry> entries = new ArrayList<>();
+    try (ChangeFeed feed = client.openChangeFeed(1)) {
+      while (feed.getNextIndex() <= lastIndex) {
+        entries.addAll(feed.pollEntries(Duration.ofSeconds(1)));
+      }
+    }
+    return entries.subList(0, (int) lastIndex);
+  }
+}

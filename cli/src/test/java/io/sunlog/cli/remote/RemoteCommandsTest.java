@@ -1,0 +1,264 @@
+package io.sunlog.cli.remote;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.protobuf.TextFormat;
+import io.grpc.Server;
+import io.grpc.netty.NettyServerBuilder;
+import io.grpc.stub.StreamObserver;
+import io.sunlog.api.v1.ReadLogRequest;
+import io.sunlog.api.v1.Request;
+import io.sunlog.api.v1.RequestBatch;
+import io.sunlog.api.v1.Response;
+import io.sunlog.api.v1.ResponseBatch;
+import io.sunlog.api.v1.SunlogGrpc;
+import io.sunlog.cli.SunlogCommand;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Runs the commands against a scripted gRPC server. Messages are in protobuf text format. */
+@Timeout(60)
+class RemoteCommandsTest {
+  private record Execution(int exitCode, String output, String error) {}
+
+  private static final String OK = "outcome: OUTCOME_OK index: 2 ";
+  private static final String IDENTITY = "client_id: 'c' sequence: 1 first_unanswered_sequence: 1 ";
+
+  private final List<Request> requests = new CopyOnWriteArrayList<>();
+  private final Queue<String> responses = new ConcurrentLinkedQueue<>();
+  private volatile int readQuorum = 2;
+  private Server server;
+
+  @BeforeEach
+  void startServer() throws IOException {
+    var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    server = NettyServerBuilder.forAddress(address).addService(new FakeService()).build().start();
+  }
+
+  @AfterEach
+  void stopServer() {
+    server.shutdownNow();
+  }
+
+  private Execution executeCommand(String arguments) {
+    return executeArguments(arguments + " --endpoints 127.0.0.1:" + server.getPort());
+  }
+
+  private static Execution executeArguments(String arguments) {
+    StringWriter output = new StringWriter();
+    StringWriter error = new StringWriter();
+    int exitCode =
+        SunlogCommand.createCommandLine()
+            .setOut(new PrintWriter(output))
+            .setErr(new PrintWriter(error))
+            .execute(arguments.split(" ", -1));
+    return new Execution(exitCode, output.toString().strip(), error.toString().strip());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          event create e --section a:20:10 --closed | create_event {ID event_id: 'e' sections {name: 'a' seats: 20 row_length: 10} on_sale: false}
+          event open e | open_event {ID event_id: 'e'}
+          event close e | close_event {ID event_id: 'e'}
+          event delete e | delete_event {ID event_id: 'e'}
+          event get e | get_event {event_id: 'e'}
+          event list --limit 5 --page-token t | list_events {limit: 5 page_token: 't'}
+          seat get e 3 | get_seat {event_id: 'e' seat: 3}
+          seat list e --from 4 --count 9 | get_seat_range {event_id: 'e' from: 4 count: 9}
+          hold create e --buyer b --seats 0,1 --ttl 9 | create_hold {ID event_id: 'e' buyer: 'b' seats: [0, 1] ttl_s: 9}
+          hold purchase e h --buyer b --payment-reference p | purchase_hold {ID event_id: 'e' buyer: 'b' hold_id: 'h' payment_reference: 'p'}
+          hold release e h --buyer b | release_hold {ID event_id: 'e' buyer: 'b' hold_id: 'h'}
+          hold extend e h --buyer b | extend_hold {ID event_id: 'e' buyer: 'b' hold_id: 'h'}
+          hold get e h | get_hold {event_id: 'e' hold_id: 'h'}
+          hold list e --buyer b | list_holds {event_id: 'e' buyer: 'b'}
+          order create e --buyer b --count 2 --section a --no-adjacent | create_order {ID event_id: 'e' buyer: 'b' count: 2 section: 'a' adjacent: false}
+          order refund e o --buyer b | refund_order {ID event_id: 'e' buyer: 'b' order_id: 'o'}
+          order get e o | get_order {event_id: 'e' order_id: 'o'}
+          order list e --buyer b | list_orders {event_id: 'e' buyer: 'b'}
+          log append hi --client-id x --sequence 4 | append_record {client_id: 'x' sequence: 4 data: 'hi'}
+          leader move a-1 | move_leader {replica_id: 'a-1'}
+          quorum set 2 | set_policy {replication_quorum: 2}
+          quorum set auto | set_policy {replication_quorum: 0}
+          controller explain | explain_controller {}
+          controller pause | set_policy {paused: true}
+          controller resume | set_policy {paused: false}
+          controller pin --leader a --read-strategy quorum | set_policy {leader: 'a' read_strategy: 'quorum'}
+          controller unpin --leader | set_policy {leader: ''}
+          controller unpin | set_policy {leader: '' replication_quorum: 0 read_strategy: ''}
+          recover | recover {}
+          recover --confirm | recover {confirm: true}
+          """)
+  void sendsTheRequest(String arguments, String expected) throws Exception {
+    Execution execution = executeCommand(arguments);
+
+    assertThat(execution.error()).isEmpty();
+    assertThat(execution.exitCode()).isZero();
+    assertThat(requests)
+        .containsExactly(TextFormat.parse(expected.replace("ID ", IDENTITY), Request.class));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          event create e --section a | --section 'a' must be
+          hold create e --buyer b | exactly one of --seats
+          event open e --sequence 3 | both --client-id
+          quorum set many | W 'many' must be
+          controller pin | give --leader
+          log --limit 0 | --limit 0 must be
+          status --timeout 0 | --timeout 0.0 must be
+          status --dir d | exactly one of --dir
+          """)
+  void refusesBadArgumentsInOneLine(String arguments, String expected) {
+    Execution execution = executeCommand(arguments);
+
+    assertThat(execution.exitCode()).isEqualTo(2);
+    assertThat(execution.error()).hasLineCount(1).contains(expected);
+    assertThat(requests).isEmpty();
+  }
+
+  @Test
+  void printsHelpWithoutACluster() {
+    assertThat(executeArguments("hold create --help").output()).contains("--seats", "--endpoints");
+  }
+
+  @Test
+  void printsARejectionAsJsonAndFails() {
+    responses.add("outcome: OUTCOME_REJECTED reason: 'seat_unavailable' index: 8");
+
+    assertThat(executeCommand("order create e --buyer b --seats 1 --json"))
+        .isEqualTo(
+            new Execution(
+                1,
+                "{\"outcome\":\"rejected\",\"reason\":\"seat_unavailable\",\"index\":8}",
+                "sunlog: rejected: seat_unavailable"));
+  }
+
+  @Test
+  void saysHowToResendAnUnknownWrite() {
+    responses.add("outcome: OUTCOME_UNKNOWN reason: 'timeout'");
+    responses.add("outcome: OUTCOME_INVALID reason: 'too_large'");
+    Execution execution = executeCommand("event open e");
+
+    assertThat(execution.exitCode()).isEqualTo(1);
+    assertThat(execution.error()).hasLineCount(1).endsWith("--client-id c --sequence 1");
+  }
+
+  @Test
+  void escapesControlCharactersInTables() {
+    responses.add(OK + "order {order_id: 'o' buyer: 'a\\033[2Jb' seats: [1, 2]}");
+
+    assertThat(executeCommand("order get e o").output()).contains("a\\u001b[2Jb  1,2");
+  }
+
+  @Test
+  void failsWhileAQuorumChangeIsHalfDone() {
+    readQuorum = 3;
+    Execution execution = executeCommand("quorum set 2 --timeout 3");
+
+    assertThat(execution.exitCode()).isEqualTo(1);
+    assertThat(execution.error()).contains("expected replication quorum 2");
+  }
+
+  @Test
+  void printsTheStatusAndFailsWithoutAnyReplica() throws Exception {
+    assertThat(executeCommand("status").output()).contains("a-1 (term 4)", "replication 2, read 2");
+    var document = new ObjectMapper().readTree(executeCommand("status --json").output());
+    assertThat(document.path("leader").asText()).isEqualTo("a-1");
+    assertThat(document.at("/replicas/0/role").asText()).isEqualTo("leader");
+
+    String arguments = "status --endpoints 127.0.0.1:" + server.getPort();
+    server.shutdownNow().awaitTermination();
+    Execution execution = executeArguments(arguments);
+    assertThat(execution.exitCode()).isEqualTo(1);
+    assertThat(execution.error()).hasLineCount(1).contains("no replica answered");
+  }
+
+  @Test
+  void printsTheLogUpToItsHeadOrTheLimit() {
+    assertThat(executeCommand("log").output().lines())
+        .containsExactly(
+            "1  term 1  no_op  {\"leader\":\"a-1\"}", "2  term 1  handoff  {\"target\":\"b\"}");
+    assertThat(executeCommand("log --limit 1 --json").output())
+        .hasLineCount(1)
+        .startsWith("{\"index\":1,");
+    assertThat(executeCommand("log --follow --limit 3").output()).hasLineCount(3);
+  }
+
+  private static Response.Builder parseResponse(String text) {
+    try {
+      return TextFormat.parse(text, Response.class).toBuilder();
+    } catch (TextFormat.ParseException e) {
+      throw new IllegalArgumentException(e);
+    }
+  }
+
+  private String answerRequest(Request request) {
+    if (request.hasGetStatus()) {
+      return OK
+          + "status {id: 'a-1' role: 'leader' leader: 'a-1' term: 4 ready: true peers {id: 'b'}"
+          + " peers {id: 'c'} replication_quorum: 2 read_quorum: "
+          + readQuorum
+          + "}";
+    }
+    if (request.hasCreateClient()) {
+      return OK + "client {client_id: 'c'}";
+    }
+    requests.add(request.toBuilder().clearRequestId().build());
+    return responses.isEmpty() ? OK : responses.remove();
+  }
+
+  private final class FakeService extends SunlogGrpc.SunlogImplBase {
+    @Override
+    public void streamLog(ReadLogRequest request, StreamObserver<Response> pages) {
+      String page =
+          """
+          log_page {next_index: 4
+            entries {index: 1 term: 1 no_op {leader: 'a-1'}}
+            entries {index: 2 term: 1 handoff {target: 'b'}}
+            entries {index: 3 term: 1 no_op {leader: 'b'}}}
+          """;
+      pages.onNext(parseResponse(OK + page).build());
+    }
+
+    @Override
+    public StreamObserver<RequestBatch> execute(StreamObserver<ResponseBatch> batches) {
+      return new StreamObserver<>() {
+        @Override
+        public void onNext(RequestBatch batch) {
+          for (Request request : batch.getRequestsList()) {
+            var response =
+                parseResponse(answerRequest(request)).setRequestId(request.getRequestId());
+            batches.onNext(ResponseBatch.newBuilder().addResponses(response).build());
+          }
+        }
+
+        @Override
+        public void onError(Throwable failure) {}
+
+        @Override
+        public void onCompleted() {}
+      };
+    }
+  }
+}
