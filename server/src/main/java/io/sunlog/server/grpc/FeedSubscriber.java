@@ -5,6 +5,7 @@ import io.sunlog.api.v1.Response;
 import io.sunlog.server.service.FeedService;
 import io.sunlog.server.service.Signal;
 import java.time.Duration;
+import java.util.concurrent.RejectedExecutionException;
 
 /** Sends a feed stream with flow control. It must be created in the call's handler. */
 final class FeedSubscriber implements FeedService.Subscriber {
@@ -31,12 +32,21 @@ final class FeedSubscriber implements FeedService.Subscriber {
     if (!ready || call.isCancelled()) {
       return false;
     }
-    call.onNext(response);
-    return true;
+    return writeToCall(() -> call.onNext(response));
   }
 
   @Override
   public void endStream() {
-    call.onCompleted();
+    writeToCall(call::onCompleted);
+  }
+
+  /** Returns false if the server has stopped the connection's event loop. */
+  private static boolean writeToCall(Runnable write) {
+    try {
+      write.run();
+      return true;
+    } catch (RejectedExecutionException stopped) {
+      return false;
+    }
   }
 }

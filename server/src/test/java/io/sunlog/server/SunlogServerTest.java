@@ -1,0 +1,237 @@
+package io.sunlog.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.grpc.ManagedChannel;
+import io.grpc.health.v1.HealthCheckRequest;
+import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
+import io.grpc.health.v1.HealthGrpc;
+import io.grpc.netty.NettyChannelBuilder;
+import io.grpc.reflection.v1.ServerReflectionGrpc;
+import io.grpc.reflection.v1.ServerReflectionRequest;
+import io.sunlog.api.v1.CreateHoldRequest;
+import io.sunlog.api.v1.LogEntry;
+import io.sunlog.api.v1.Outcome;
+import io.sunlog.api.v1.ReadLogRequest;
+import io.sunlog.api.v1.RequestBatch;
+import io.sunlog.api.v1.Response;
+import io.sunlog.api.v1.SunlogGrpc;
+import io.sunlog.server.RawHttpClient.Answer;
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs whole clusters in this process, over real sockets and files. */
+@Timeout(120)
+class SunlogServerTest {
+  private static final String EVENT =
+      "'event_id':'gala','sections':[{'name':'floor','seats':10,'row_length':5}]";
+
+  private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+  private final List<RawHttpClient> connections = new ArrayList<>();
+  @TempDir Path directory;
+  private List<ServerConfiguration> configurations;
+  private String clientId;
+  private int sequence;
+
+  @AfterEach
+  void stopCluster() throws Exception {
+    while (!resources.isEmpty()) {
+      resources.pop().close();
+    }
+    connections.clear();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void saleOverHttpSurvivesARestart(int replicaCount) throws Exception {
+    createCluster(replicaCount);
+    Answer hold = sendWrite("/v1/events/gala/holds", "'buyer':'zoë k','count':2");
+    assertThat(hold.body().get("seats").toString()).isEqualTo("[0,1]");
+    assertThat(hold.body().get("expires_in_s").intValue()).isEqualTo(600);
+    RawHttpClient reader = connections.getLast();
+    assertThat(reader.sendGet("/v1/events/gala/seats/1").getText("hold_id"))
+        .isEqualTo(hold.getText("hold_id"));
+    assertThat(reader.sendGet("/v1/events/gala/holds?buyer=zo%C3%AB+k").body().get("holds"))
+        .hasSize(1);
+    assertThat(sendWrite("/v1/events/gala/orders", "'buyer':'ben','seats':[1]").status())
+        .isEqualTo(409);
+    String purchaseUrl = "/v1/events/gala/holds/" + hold.getText("hold_id") + "/purchase";
+    Answer order = sendWrite(purchaseUrl, "'buyer':'zoë k'");
+    assertThat(reader.sendPost(purchaseUrl, formatWrite("'buyer':'ben'")).getText("reason"))
+        .isEqualTo("sequence_reused");
+
+    stopCluster();
+    startCluster();
+    reader = connections.getLast();
+    assertThat(reader.sendPost(purchaseUrl, formatWrite("'buyer':'zoë k'")).body())
+        .isEqualTo(order.body());
+    assertThat(reader.sendGet("/v1/events/gala/seats?from=1&count=3").getText("states"))
+        .isEqualTo("sff");
+    assertThat(
+            reader.sendGet("/v1/events/gala/orders/" + order.getText("order_id")).getText("buyer"))
+        .isEqualTo("zoë k");
+    assertThat(reader.sendGet("/v1/events/gala/holds/" + hold.getText("hold_id")).status())
+        .isEqualTo(404);
+    Answer summary = reader.sendGet("/v1/events/gala");
+    assertThat(Stream.of("free", "held", "sold").map(summary::getText))
+        .containsExactly("8", "0", "2");
+    assertThat(summary.getText("read_strategy")).isIn("leader", "quorum");
+
+    JsonNode entries = reader.sendGet("/v1/log?from=1").body().get("entries");
+    assertThat(entries.valueStream().map(entry -> entry.get("index").intValue()))
+        .isEqualTo(IntStream.rangeClosed(1, entries.size()).boxed().toList());
+    assertThat(
+            entries.findValues("skipped_write").stream().map(entry -> entry.get("reason").asText()))
+        .contains("sequence_reused");
+    assertThat(reader.sendGet("/v1/log?from=1&event=gala").body().findValuesAsText("operation"))
+        .containsExactly("create_event", "create_hold", "create_order", "purchase_hold");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void holdOverGrpcExpiresInTheFeedStream(int replicaCount) throws Exception {
+    createCluster(replicaCount);
+    ManagedChannel channel =
+        NettyChannelBuilder.forAddress(configurations.getLast().grpcAddress())
+            .usePlaintext()
+            .build();
+    resources.push(channel::shutdownNow);
+    var stub = SunlogGrpc.newBlockingV2Stub(channel);
+    var feed = stub.streamLog(ReadLogRequest.newBuilder().setFrom(1).setEvent("gala").build());
+    String holdId =
+        stub.createHold(
+                CreateHoldRequest.newBuilder()
+                    .setClientId(clientId)
+                    .setSequence(2)
+                    .setEventId("gala")
+                    .setBuyer("ana")
+                    .addSeats(4)
+                    .setTtlS(1)
+                    .build())
+            .getHoldResult()
+            .getHoldId();
+    List<LogEntry> entries = new ArrayList<>();
+    while (entries.size() < 3) {
+      Response page = feed.read();
+      assertThat(page.getOutcome()).isEqualTo(Outcome.OUTCOME_OK);
+      entries.addAll(page.getLogPage().getEntriesList());
+    }
+    assertThat(entries.get(2).getExpiry().getExpiredHoldIdsList()).containsExactly(holdId);
+    assertThat(entries.get(2).getLogTimeMs() - entries.get(1).getLogTimeMs())
+        .isGreaterThanOrEqualTo(1000);
+
+    var stream = stub.execute();
+    RequestBatch.Builder batch = RequestBatch.newBuilder();
+    batch
+        .addRequestsBuilder()
+        .setRequestId(9)
+        .getPurchaseHoldBuilder()
+        .setClientId(clientId)
+        .setSequence(3)
+        .setEventId("gala")
+        .setBuyer("ana")
+        .setHoldId(holdId);
+    stream.write(batch.build());
+    assertThat(stream.read().getResponses(0).getReason()).isEqualTo("hold_expired");
+
+    var health =
+        HealthGrpc.newBlockingV2Stub(channel).watch(HealthCheckRequest.getDefaultInstance());
+    ServingStatus status;
+    do {
+      status = health.read().getStatus();
+    } while (status != ServingStatus.SERVING);
+    var reflection = ServerReflectionGrpc.newBlockingV2Stub(channel).serverReflectionInfo();
+    reflection.write(ServerReflectionRequest.newBuilder().setListServices("").build());
+    assertThat(reflection.read().getListServicesResponse().toString())
+        .contains(SunlogGrpc.SERVICE_NAME);
+  }
+
+  @Test
+  void operatorMovesTheLeaderAndPinsTheReadStrategy() throws Exception {
+    createCluster(3);
+    RawHttpClient http = connections.getFirst();
+    assertThat(
+            http.sendPost("/v1/admin/policy", "{'paused':true,'read_strategy':'quorum'}").status())
+        .isEqualTo(200);
+    int target = http.sendGet("/v1/status").getText("leader").equals("replica-1") ? 2 : 1;
+    // The move is refused until a heartbeat shows the leader that the target is ready.
+    Answer move;
+    do {
+      Thread.sleep(10);
+      move = http.sendPost("/v1/admin/leader", "{'replica_id':'replica-" + target + "'}");
+    } while (move.getText("reason").equals("refused"));
+    assertThat(move.status()).isEqualTo(200);
+    RawHttpClient leader = connections.get(target);
+    while (!leader.sendGet("/v1/status").getText("role").equals("leader")) {
+      Thread.sleep(10);
+    }
+    assertThat(leader.sendGet("/v1/log").body().findValuesAsText("target"))
+        .contains("replica-" + target);
+    assertThat(leader.sendGet("/v1/events/gala").getText("read_strategy")).isEqualTo("quorum");
+    Answer explanation = http.sendGet("/v1/admin/explain");
+    assertThat(explanation.getText("text")).contains("paused");
+    assertThat(
+            new ObjectMapper()
+                .readTree(explanation.getText("json"))
+                .at("/pins/read_strategy")
+                .asText())
+        .isEqualTo("quorum");
+  }
+
+  @Test
+  void occupiedPortIsReportedAndTheReplicaIsReleased() throws Exception {
+    configurations = TestConfigurations.createCluster(directory, 1);
+    try (ServerSocket occupant = new ServerSocket()) {
+      occupant.bind(configurations.getFirst().httpAddress());
+      assertThatThrownBy(() -> SunlogServer.start(configurations.getFirst()))
+          .hasMessageContainingAll("listen.http", String.valueOf(occupant.getLocalPort()));
+    }
+    startCluster();
+    assertThat(connections.getFirst().sendGet("/v1/events").body().get("events")).isEmpty();
+  }
+
+  private void createCluster(int replicaCount) throws Exception {
+    configurations = TestConfigurations.createCluster(directory, replicaCount);
+    startCluster();
+    clientId = connections.getFirst().sendPost("/v1/clients", "").getText("client_id");
+    assertThat(sendWrite("/v1/events", EVENT).getText("outcome")).isEqualTo("ok");
+  }
+
+  private void startCluster() throws Exception {
+    for (ServerConfiguration configuration : configurations) {
+      resources.push(SunlogServer.start(configuration));
+      connections.add(new RawHttpClient(configuration.httpAddress()));
+      resources.push(connections.getLast());
+    }
+    for (RawHttpClient connection : connections) {
+      while (connection.sendGet("/readyz").status() != 200) {
+        Thread.sleep(10);
+      }
+    }
+  }
+
+  private Answer sendWrite(String url, String fields) throws IOException {
+    sequence++;
+    return connections.getFirst().sendPost(url, formatWrite(fields));
+  }
+
+  private String formatWrite(String fields) {
+    return "{'client_id':'" + clientId + "','sequence':" + sequence + "," + fields + "}";
+  }
+}
