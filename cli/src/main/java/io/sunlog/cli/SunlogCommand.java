@@ -32,8 +32,10 @@ import picocli.CommandLine.ScopeType;
     description = "A replicated log that retunes its leader, quorums and read strategy live.",
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
+      BenchCommand.class,
       CheckCommand.class,
       ClusterCommand.class,
+      DemoCommand.class,
       ServeCommand.class,
       StatusCommand.class,
       LeaderCommand.class,

@@ -1,0 +1,42 @@
+package io.sunlog.bench.load;
+
+import io.sunlog.api.WriteIdentity;
+import io.sunlog.api.v1.Outcome;
+import io.sunlog.api.v1.Request;
+import io.sunlog.api.v1.Response;
+import io.sunlog.checker.HistoryWriter;
+import io.sunlog.checker.Operation;
+import io.sunlog.client.Session;
+import io.sunlog.client.SunlogClient;
+import java.util.List;
+
+/**
+ * A part of one region's clients, with its own connections, event loop and history file.
+ *
+ * @param fraction the part of the region's load that this shard generates
+ * @param buyers the buyer name of each session
+ */
+record ClientShard(
+    String region,
+    double fraction,
+    SunlogClient client,
+    List<Session> sessions,
+    List<String> buyers,
+    HistoryWriter<Operation> history) {
+
+  /** Appends an operation to the history. The times are {@link System#nanoTime} values. */
+  void recordOperation(
+      Request request,
+      Response response,
+      boolean write,
+      long invokeNanoTime,
+      long completeNanoTime) {
+    boolean neverSent =
+        write
+            && response.getOutcome() == Outcome.OUTCOME_UNKNOWN
+            && WriteIdentity.readFrom(request).clientId().isEmpty();
+    if (!neverSent) {
+      history.append(new Operation(request, response, invokeNanoTime, completeNanoTime));
+    }
+  }
+}

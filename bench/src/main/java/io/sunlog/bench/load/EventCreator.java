@@ -1,0 +1,80 @@
+package io.sunlog.bench.load;
+
+import io.sunlog.api.v1.CreateEventRequest;
+import io.sunlog.api.v1.CreateOrderRequest;
+import io.sunlog.api.v1.Request;
+import io.sunlog.api.v1.Section;
+import io.sunlog.bench.workload.Workload;
+import java.io.IOException;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/** Creates a workload's events and presells their seats, from all regions in rotation. */
+final class EventCreator {
+  private final List<ClientShard> shards;
+  private final SetupRequests requests = new SetupRequests("creating the events");
+  private int requestCount;
+
+  EventCreator(List<ClientShard> shards) {
+    this.shards = shards;
+  }
+
+  void createEvents(List<EventSet> sets) throws IOException, InterruptedException {
+    for (EventSet set : sets) {
+      CreateEventRequest.Builder event = CreateEventRequest.newBuilder();
+      for (int first = 0; first < set.seatCount(); first += Workload.SECTION_SEAT_COUNT) {
+        event.addSections(
+            Section.newBuilder()
+                .setName(RequestFactory.getSectionName(first))
+                .setSeats(Math.min(Workload.SECTION_SEAT_COUNT, set.seatCount() - first)));
+      }
+      for (String eventId : set.eventIds()) {
+        submitWrite(Request.newBuilder().setCreateEvent(event.setEventId(eventId)).build());
+      }
+    }
+    requests.awaitAll();
+  }
+
+  /** Sells each seat with probability {@code share}, in one order for each section. */
+  void presellSeats(List<EventSet> sets, double share, SplittableRandom random)
+      throws IOException, InterruptedException {
+    for (EventSet set : sets) {
+      for (String eventId : set.eventIds()) {
+        for (int first = 0; first < set.seatCount(); first += Workload.SECTION_SEAT_COUNT) {
+          CreateOrderRequest.Builder order =
+              CreateOrderRequest.newBuilder().setEventId(eventId).setBuyer("presale");
+          int end = Math.min(first + Workload.SECTION_SEAT_COUNT, set.seatCount());
+          for (int seat = first; seat < end; seat++) {
+            if (random.nextDouble() < share) {
+              order.addSeats(seat);
+            }
+          }
+          if (order.getSeatsCount() > 0) {
+            submitWrite(Request.newBuilder().setCreateOrder(order).build());
+          }
+        }
+      }
+    }
+    requests.awaitAll();
+  }
+
+  private void submitWrite(Request write) throws IOException, InterruptedException {
+    requests.beginRequest();
+    ClientShard shard = shards.get(requestCount % shards.size());
+    int sessionIndex = requestCount / shards.size() % shard.sessions().size();
+    requestCount++;
+    long invokeNanoTime = System.nanoTime();
+    shard
+        .sessions()
+        .get(sessionIndex)
+        .submitRequest(
+            write,
+            (request, response) -> {
+              try {
+                shard.recordOperation(request, response, true, invokeNanoTime, System.nanoTime());
+              } finally {
+                requests.endRequest(response);
+              }
+            });
+  }
+}

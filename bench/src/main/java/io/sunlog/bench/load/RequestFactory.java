@@ -1,0 +1,147 @@
+package io.sunlog.bench.load;
+
+import io.sunlog.api.v1.CreateHoldRequest;
+import io.sunlog.api.v1.GetEventRequest;
+import io.sunlog.api.v1.GetSeatRangeRequest;
+import io.sunlog.api.v1.GetSeatRequest;
+import io.sunlog.api.v1.PurchaseHoldRequest;
+import io.sunlog.api.v1.RefundOrderRequest;
+import io.sunlog.api.v1.ReleaseHoldRequest;
+import io.sunlog.api.v1.Request;
+import io.sunlog.api.v1.Response;
+import io.sunlog.bench.load.ReservationPool.Reservation;
+import io.sunlog.bench.workload.OperationType;
+import io.sunlog.bench.workload.Schedule;
+import io.sunlog.bench.workload.Workload;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/**
+ * Builds one region's requests, and keeps its acknowledged holds and orders for each event set.
+ * Thread-safe.
+ */
+final class RequestFactory {
+  private static final int POOL_CAPACITY = 65_536;
+
+  /** A hold is used for this part of its ttl, so that it outlives the request that acts on it. */
+  private static final double USABLE_TTL_SHARE = 0.8;
+
+  private final Workload.OrderSettings settings;
+  private final long holdLifetimeNanos;
+  private final List<ReservationPool> holds;
+  private final List<ReservationPool> orders;
+
+  RequestFactory(Workload.OrderSettings settings, List<EventSet> sets) {
+    this.settings = settings;
+    this.holdLifetimeNanos = Schedule.toNanos(USABLE_TTL_SHARE * settings.holdTtlSeconds());
+    this.holds = sets.stream().map(_ -> new ReservationPool(POOL_CAPACITY)).toList();
+    this.orders = sets.stream().map(_ -> new ReservationPool(POOL_CAPACITY)).toList();
+  }
+
+  static String getSectionName(int seat) {
+    return "s" + seat / Workload.SECTION_SEAT_COUNT;
+  }
+
+  /** Returns a request for {@code set}. A write that finds nothing to act on becomes a hold. */
+  Request createRequest(
+      OperationType type,
+      EventSet set,
+      OperationSampler sampler,
+      String buyer,
+      long nowNanos,
+      SplittableRandom random) {
+    Reservation reservation =
+        switch (type) {
+          case PURCHASE, RELEASE -> holds.get(set.index()).takeReservation(nowNanos);
+          case REFUND -> orders.get(set.index()).takeReservation(nowNanos);
+          default -> null;
+        };
+    if (reservation != null) {
+      return createFollowUp(type, reservation);
+    }
+    String eventId = sampler.drawEventId(set, random);
+    int firstSeat = sampler.drawBlockIndex(set, random) * Workload.BLOCK_SEAT_COUNT;
+    int blockSize = Math.min(Workload.BLOCK_SEAT_COUNT, set.seatCount() - firstSeat);
+    Request.Builder request = Request.newBuilder();
+    switch (type) {
+      case SEAT ->
+          request.setGetSeat(
+              GetSeatRequest.newBuilder()
+                  .setEventId(eventId)
+                  .setSeat(firstSeat + random.nextInt(blockSize)));
+      case RANGE ->
+          request.setGetSeatRange(
+              GetSeatRangeRequest.newBuilder()
+                  .setEventId(eventId)
+                  .setFrom(firstSeat)
+                  .setCount(blockSize));
+      case SUMMARY -> request.setGetEvent(GetEventRequest.newBuilder().setEventId(eventId));
+      default ->
+          request.setCreateHold(
+              createHold(firstSeat, blockSize, random).setEventId(eventId).setBuyer(buyer));
+    }
+    return request.build();
+  }
+
+  /** Keeps the hold or order that a write, sent at {@code sentNanos}, created. */
+  void recordResponse(EventSet set, Request request, Response response, long sentNanos) {
+    if (response.hasHoldResult()) {
+      CreateHoldRequest hold = request.getCreateHold();
+      String id = response.getHoldResult().getHoldId();
+      holds
+          .get(set.index())
+          .addReservation(
+              new Reservation(
+                  hold.getEventId(), id, hold.getBuyer(), sentNanos + holdLifetimeNanos));
+    } else if (response.hasOrderResult()) {
+      PurchaseHoldRequest purchase = request.getPurchaseHold();
+      String id = response.getOrderResult().getOrderId();
+      orders
+          .get(set.index())
+          .addReservation(
+              new Reservation(purchase.getEventId(), id, purchase.getBuyer(), Long.MAX_VALUE));
+    }
+  }
+
+  private CreateHoldRequest.Builder createHold(
+      int firstSeat, int blockSize, SplittableRandom random) {
+    CreateHoldRequest.Builder hold =
+        CreateHoldRequest.newBuilder().setTtlS(settings.holdTtlSeconds());
+    int count = 1 + random.nextInt(Math.min(settings.maxSeatsPerOrder(), blockSize));
+    if (random.nextDouble() < settings.bestAvailableShare()) {
+      return hold.setCount(count).setSection(getSectionName(firstSeat));
+    }
+    int start = firstSeat + random.nextInt(blockSize - count + 1);
+    for (int seat = start; seat < start + count; seat++) {
+      hold.addSeats(seat);
+    }
+    return hold;
+  }
+
+  private static Request createFollowUp(OperationType type, Reservation reservation) {
+    String eventId = reservation.eventId();
+    String buyer = reservation.buyer();
+    Request.Builder request = Request.newBuilder();
+    switch (type) {
+      case PURCHASE ->
+          request.setPurchaseHold(
+              PurchaseHoldRequest.newBuilder()
+                  .setEventId(eventId)
+                  .setBuyer(buyer)
+                  .setHoldId(reservation.id()));
+      case RELEASE ->
+          request.setReleaseHold(
+              ReleaseHoldRequest.newBuilder()
+                  .setEventId(eventId)
+                  .setBuyer(buyer)
+                  .setHoldId(reservation.id()));
+      default ->
+          request.setRefundOrder(
+              RefundOrderRequest.newBuilder()
+                  .setEventId(eventId)
+                  .setBuyer(buyer)
+                  .setOrderId(reservation.id()));
+    }
+    return request.build();
+  }
+}

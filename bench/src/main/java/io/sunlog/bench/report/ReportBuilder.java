@@ -1,0 +1,162 @@
+package io.sunlog.bench.report;
+
+import io.sunlog.bench.fault.FaultRecord;
+import io.sunlog.bench.fault.OutageCalculator;
+import io.sunlog.bench.relay.RelayStatistics;
+import io.sunlog.bench.report.Report.FaultReport;
+import io.sunlog.bench.report.Report.PhaseReport;
+import io.sunlog.bench.report.Report.Second;
+import io.sunlog.bench.report.Report.TimelineEntry;
+import io.sunlog.bench.statistics.WriteGaps;
+import io.sunlog.bench.topology.Topology;
+import io.sunlog.bench.workload.Schedule;
+import io.sunlog.bench.workload.ScheduledPhase;
+import io.sunlog.bench.workload.Workload;
+import io.sunlog.checker.CheckResult;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Combines the measurements of a run and the result of its history check. */
+public final class ReportBuilder {
+  /** A run is void if the p99 lateness of the generator or of the relay exceeds this. */
+  static final double LATENESS_LIMIT_P99_MILLIS = 2;
+
+  private final Workload workload;
+  private final @Nullable Topology topology;
+  private final Measurements measurements;
+
+  /** {@code topology} is null if the cluster is not local. */
+  public ReportBuilder(Workload workload, @Nullable Topology topology, Measurements measurements) {
+    this.workload = workload;
+    this.topology = topology;
+    this.measurements = measurements;
+  }
+
+  public Report buildReport(Report.Parameters parameters, CheckResult check) {
+    List<PhaseReport> phases = new ArrayList<>();
+    List<Second> seconds = new ArrayList<>();
+    for (ScheduledPhase phase : Schedule.create(workload).phases()) {
+      PhaseReportBuilder builder = new PhaseReportBuilder(phase, measurements);
+      phases.add(builder.buildReport(workload, topology));
+      seconds.addAll(builder.getSeconds());
+    }
+    long operationCount = phases.stream().mapToLong(phase -> phase.all().count()).sum();
+    long unknownCount = phases.stream().mapToLong(PhaseReport::unknown).sum();
+    long failedCount = phases.stream().mapToLong(PhaseReport::failed).sum();
+    List<String> errors = new ArrayList<>(measurements.errors());
+    check.violations().forEach(violation -> errors.add(violation.toString()));
+    if (failedCount > 0) {
+      errors.add(failedCount + " valid operations were refused as invalid");
+    }
+    List<String> voidReasons = findVoidReasons();
+    return new Report(
+        Report.VERSION,
+        parameters,
+        check.linearizable(),
+        check.lostWrites(),
+        check.duplicateWrites(),
+        check.falseFailures(),
+        operationCount,
+        unknownCount,
+        failedCount,
+        errors,
+        !voidReasons.isEmpty(),
+        voidReasons,
+        LATENESS_LIMIT_P99_MILLIS,
+        measurements.generatorLateness(),
+        measurements.relayLateness(),
+        phases.stream().mapToLong(PhaseReport::leaderMoves).sum(),
+        phases.stream().mapToLong(PhaseReport::quorumChanges).sum(),
+        getCpuSecondsPerMillion(operationCount - unknownCount - failedCount),
+        phases.stream().mapToDouble(PhaseReport::worstSecondP99Ms).max().orElse(0),
+        buildFaults(),
+        phases,
+        buildTimeline(),
+        seconds);
+  }
+
+  private List<String> findVoidReasons() {
+    List<String> reasons = new ArrayList<>();
+    checkLateness("generator", measurements.generatorLateness().p99Ms(), reasons);
+    RelayStatistics.Lateness relay = measurements.relayLateness();
+    if (relay != null) {
+      checkLateness("relay", relay.p99Ms(), reasons);
+    }
+    return reasons;
+  }
+
+  private static void checkLateness(String component, double p99Millis, List<String> reasons) {
+    if (p99Millis > LATENESS_LIMIT_P99_MILLIS) {
+      reasons.add(
+          String.format(
+              Locale.ROOT,
+              "the %s's p99 lateness of %.2f ms exceeds %.0f ms",
+              component,
+              p99Millis,
+              LATENESS_LIMIT_P99_MILLIS));
+    }
+  }
+
+  private @Nullable Double getCpuSecondsPerMillion(long answeredCount) {
+    Duration cpuTime = measurements.serverCpuTime();
+    if (cpuTime == null || answeredCount == 0) {
+      return null;
+    }
+    return Math.round(cpuTime.toMillis() * 1e4 / (double) answeredCount) / 10.0;
+  }
+
+  private List<FaultReport> buildFaults() {
+    Map<String, String> regionByReplica = new LinkedHashMap<>();
+    if (topology != null) {
+      topology.replicas().forEach(replica -> regionByReplica.put(replica.id(), replica.region()));
+    }
+    Map<String, WriteGaps> gapsByRegion = new LinkedHashMap<>();
+    measurements.regions().forEach(region -> gapsByRegion.put(region.region(), region.writeGaps()));
+    OutageCalculator calculator =
+        new OutageCalculator(regionByReplica, measurements.faults(), gapsByRegion);
+    return measurements.faults().stream()
+        .map(fault -> buildFault(fault, calculator.computeOutage(fault)))
+        .toList();
+  }
+
+  private static FaultReport buildFault(FaultRecord fault, OutageCalculator.Outage outage) {
+    Map<String, Double> gapSeconds = new LinkedHashMap<>();
+    outage
+        .gapNanosByRegion()
+        .forEach((region, nanos) -> gapSeconds.put(region, Schedule.toSeconds(nanos)));
+    return new FaultReport(
+        Schedule.toSeconds(fault.startNanos()),
+        Schedule.toSeconds(Schedule.toNanos(fault.fault().atSeconds())),
+        Schedule.toSeconds(fault.endNanos()),
+        formatConstant(fault.fault().action()),
+        fault.targets(),
+        fault.peers(),
+        formatConstant(fault.cause()),
+        Schedule.toSeconds(outage.outageNanos()),
+        outage.connectedRegions(),
+        gapSeconds);
+  }
+
+  private List<TimelineEntry> buildTimeline() {
+    return measurements.timeline().getChanges(measurements.clockStartNanoTime()).stream()
+        .map(
+            change ->
+                new TimelineEntry(
+                    Schedule.toSeconds(change.timeNanos()),
+                    formatConstant(change.kind()),
+                    change.index(),
+                    change.state().leader(),
+                    change.state().replicationQuorum(),
+                    change.state().readQuorum()))
+        .toList();
+  }
+
+  private static String formatConstant(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT);
+  }
+}

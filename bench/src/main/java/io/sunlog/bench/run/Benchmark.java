@@ -1,0 +1,210 @@
+package io.sunlog.bench.run;
+
+import io.sunlog.api.v1.ReplicaStatus;
+import io.sunlog.bench.cluster.LocalCluster;
+import io.sunlog.bench.cluster.TargetResolver;
+import io.sunlog.bench.fault.FaultInjector;
+import io.sunlog.bench.load.ClientPool;
+import io.sunlog.bench.load.LoadGenerator;
+import io.sunlog.bench.monitor.ClusterState;
+import io.sunlog.bench.monitor.FeedRecorder;
+import io.sunlog.bench.monitor.StatusMonitor;
+import io.sunlog.bench.monitor.Timeline;
+import io.sunlog.bench.report.Measurements;
+import io.sunlog.bench.report.Report;
+import io.sunlog.bench.report.ReportBuilder;
+import io.sunlog.bench.report.ReportFiles;
+import io.sunlog.bench.topology.Topology;
+import io.sunlog.bench.workload.Fault;
+import io.sunlog.bench.workload.RegionMapping;
+import io.sunlog.bench.workload.Schedule;
+import io.sunlog.bench.workload.WarmUp;
+import io.sunlog.bench.workload.Workload;
+import io.sunlog.checker.CheckOptions;
+import io.sunlog.checker.CheckResult;
+import io.sunlog.checker.HistoryChecker;
+import io.sunlog.client.ClientOptions;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One run of a workload: set-up, warm-up, load with faults, recovery, and the history check. */
+public final class Benchmark {
+  private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration CATCH_UP_TIMEOUT = Duration.ofMinutes(2);
+
+  private final BenchOptions options;
+  private final OutputDirectory output;
+  private final @Nullable Topology topology;
+  private final Consumer<String> progress;
+  private final RegionMapping regionMapping;
+  private final Workload workload;
+  private String eventPrefix = "";
+
+  /**
+   * Scales and validates the workload, so that an error is found before a cluster is started.
+   *
+   * @param regions the cluster's regions
+   * @param topology null if the cluster is not local
+   */
+  public Benchmark(
+      BenchOptions options,
+      OutputDirectory output,
+      List<String> regions,
+      @Nullable Topology topology,
+      Consumer<String> progress) {
+    this.options = options;
+    this.output = output;
+    this.topology = topology;
+    this.progress = progress;
+    this.regionMapping = RegionMapping.create(options.workload().getRegions(), regions);
+    this.workload =
+        regionMapping
+            .applyTo(options.workload())
+            .applyScales(options.timeScale(), options.rateScale());
+    var _ = Schedule.create(workload);
+    if (topology != null) {
+      for (Fault fault : workload.faults()) {
+        TargetResolver.validateTargets(topology, fault.targets());
+        TargetResolver.validateTargets(topology, fault.peers());
+      }
+    } else if (!workload.faults().isEmpty()) {
+      throw new IllegalArgumentException(
+          options.workloadName() + " has faults, which need a local cluster, not --endpoints");
+    }
+  }
+
+  /** Loads the cluster and records the history. The cluster can be stopped afterwards. */
+  public Measurements measureCluster(TargetCluster target)
+      throws IOException, InterruptedException {
+    eventPrefix = target.fresh() ? "" : Long.toString(Instant.now().toEpochMilli(), 36) + ".";
+    try (StatusMonitor monitor =
+        StatusMonitor.start(target.monitorAddresses(), target.monitorTransport())) {
+      ReplicaStatus leader = monitor.awaitLeader(LEADER_TIMEOUT);
+      Timeline timeline =
+          new Timeline(
+              new ClusterState(
+                  leader.getId(), leader.getReplicationQuorum(), leader.getReadQuorum()),
+              leader.getCommitIndex());
+      monitor.addListener(
+          status -> timeline.recordCommitIndex(status.getCommitIndex(), System.nanoTime()));
+      ClientOptions feedOptions =
+          new ClientOptions(target.monitorAddresses()).setTransport(target.monitorTransport());
+      long firstIndex = target.fresh() ? 1 : leader.getCommitIndex() + 1;
+      try (FeedRecorder feed =
+              FeedRecorder.start(feedOptions, timeline, output.getHistoryDirectory(), firstIndex);
+          ClientPool clients = new ClientPool(options.transport(), output.getHistoryDirectory());
+          LoadGenerator load = prepareLoad(clients, target)) {
+        return runLoad(load, target.local(), monitor, feed, timeline);
+      }
+    }
+  }
+
+  /** Checks the history, and writes and returns the report. */
+  public Report createReport(Measurements measurements) throws IOException {
+    progress.accept("checking the history");
+    CheckResult check =
+        HistoryChecker.checkHistory(output.getHistoryDirectory(), CheckOptions.DEFAULT);
+    Report.Parameters parameters =
+        new Report.Parameters(
+            options.workloadName(),
+            options.clusterName(),
+            options.transport().name().toLowerCase(Locale.ROOT),
+            workload.seed(),
+            options.timeScale(),
+            options.rateScale(),
+            workload.clientCount(),
+            options.connectionCount(),
+            options.warmUpSeconds(),
+            options.settings(),
+            regionMapping.renamedRegions(),
+            eventPrefix);
+    Report report =
+        new ReportBuilder(workload, topology, measurements).buildReport(parameters, check);
+    ReportFiles.writeFiles(report, output.getPath());
+    return report;
+  }
+
+  private LoadGenerator prepareLoad(ClientPool clients, TargetCluster target)
+      throws IOException, InterruptedException {
+    progress.accept("taking " + workload.clientCount() + " client ids and creating the events");
+    clients.connectClients(workload, target.routes(), options.connectionCount());
+    LoadGenerator load = new LoadGenerator(clients, workload, eventPrefix);
+    load.createEvents();
+    if (options.warmUpSeconds() > 0) {
+      progress.accept("warming up for " + options.warmUpSeconds() + " s");
+      Workload warmUpWorkload = WarmUp.createWorkload(workload, options.warmUpSeconds());
+      try (LoadGenerator warmUp =
+          new LoadGenerator(clients, warmUpWorkload, eventPrefix + "warm-up.")) {
+        warmUp.createEvents();
+        warmUp.startLoad();
+        warmUp.awaitCompletion();
+      }
+    }
+    return load;
+  }
+
+  private Measurements runLoad(
+      LoadGenerator load,
+      @Nullable LocalCluster local,
+      StatusMonitor monitor,
+      FeedRecorder feed,
+      Timeline timeline)
+      throws IOException, InterruptedException {
+    progress.accept(
+        "running the load for " + Schedule.toSeconds(load.getSchedule().getEndNanos()) + " s");
+    Duration initialCpuTime = Duration.ZERO;
+    if (local != null) {
+      local.resetRelayStatistics();
+      initialCpuTime = local.getReplicaCpuTime();
+    }
+    long clockStartNanoTime = load.startLoad();
+    FaultInjector faults =
+        local == null ? null : new FaultInjector(local, monitor, clockStartNanoTime, progress);
+    try {
+      if (faults != null) {
+        faults.scheduleFaults(workload.faults(), workload.seed());
+      }
+      new LiveView(load.getSchedule(), load.getStatistics(), monitor, progress)
+          .printUntilEnd(clockStartNanoTime, options.liveIntervalSeconds());
+    } finally {
+      if (faults != null) {
+        faults.endFaults();
+      }
+    }
+    load.awaitCompletion();
+    Duration cpuTime = local == null ? null : local.getReplicaCpuTime().minus(initialCpuTime);
+    var relayLateness = local == null ? null : local.getRelayStatistics().sinceReset();
+    List<String> errors = new ArrayList<>(faults == null ? List.of() : faults.getErrors());
+    try {
+      awaitRecovery(monitor, feed, load.getHighestIndex());
+    } catch (IOException failure) {
+      errors.add(String.valueOf(failure.getMessage()));
+    }
+    return new Measurements(
+        clockStartNanoTime,
+        load.getStatistics(),
+        timeline,
+        faults == null ? List.of() : faults.getRecords(),
+        load.getLateness(),
+        relayLateness,
+        cpuTime,
+        errors);
+  }
+
+  /** Waits until the feed and every replica have all that was committed when the load ended. */
+  private static void awaitRecovery(
+      StatusMonitor monitor, FeedRecorder feed, long highestAnsweredIndex)
+      throws IOException, InterruptedException {
+    // A leader that has not yet learned of its successor can report an old commit index.
+    long index =
+        Math.max(highestAnsweredIndex, monitor.awaitLeader(LEADER_TIMEOUT).getCommitIndex());
+    feed.awaitIndex(index, LEADER_TIMEOUT);
+    monitor.awaitAppliedIndex(index, CATCH_UP_TIMEOUT);
+  }
+}

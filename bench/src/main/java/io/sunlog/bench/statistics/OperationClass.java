@@ -1,0 +1,9 @@
+package io.sunlog.bench.statistics;
+
+/** The disjoint classes for which latency is recorded. */
+public enum OperationClass {
+  READ,
+  /** A write of a sale's home region to that open sale. */
+  SALE_WRITE,
+  OTHER_WRITE
+}

@@ -1,0 +1,87 @@
+package io.sunlog.bench.statistics;
+
+import io.sunlog.bench.workload.Schedule;
+import io.sunlog.bench.workload.ScheduledPhase;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The results of the operations that one region scheduled during one phase. An operation belongs to
+ * the second of its scheduled send, counted from the start of the phase. Thread-safe.
+ */
+public final class PhaseStatistics {
+  /** The client timeout, which is also the latency of an operation with no definite answer. */
+  public static final long TIMEOUT_NANOS = 15 * Schedule.NANOS_PER_SECOND;
+
+  /** The start of a phase that the settled figures leave out. */
+  public static final long SETTLING_NANOS = 10 * Schedule.NANOS_PER_SECOND;
+
+  /** The age at which a second no longer receives results, so that it can be packed. */
+  private static final int PACKING_AGE_SECONDS = 20;
+
+  private final long startNanos;
+  private final LatencySet unsettled = new LatencySet(LatencyHistogram::createPrecise);
+  private final LatencySet settled = new LatencySet(LatencyHistogram::createPrecise);
+  private final List<LatencySet> seconds = new ArrayList<>();
+  private final Map<Completion, long[]> completionCounts = new EnumMap<>(Completion.class);
+  private final Map<String, long[]> readStrategyCounts = new HashMap<>();
+
+  PhaseStatistics(ScheduledPhase phase) {
+    this.startNanos = phase.startNanos();
+  }
+
+  /** Records an operation; {@code readStrategy} is null unless it is an answered read. */
+  public synchronized void recordOperation(
+      OperationClass operationClass,
+      long scheduledNanos,
+      long completedNanos,
+      Completion completion,
+      @Nullable String readStrategy) {
+    long latencyNanos =
+        completion.isAcknowledged() ? completedNanos - scheduledNanos : TIMEOUT_NANOS;
+    long offsetNanos = scheduledNanos - startNanos;
+    (offsetNanos < SETTLING_NANOS ? unsettled : settled).recordNanos(operationClass, latencyNanos);
+    int second = (int) (offsetNanos / Schedule.NANOS_PER_SECOND);
+    while (seconds.size() <= second) {
+      seconds.add(new LatencySet(LatencyHistogram::createCoarse));
+      if (seconds.size() > PACKING_AGE_SECONDS) {
+        seconds.get(seconds.size() - 1 - PACKING_AGE_SECONDS).packCounts();
+      }
+    }
+    seconds.get(second).recordNanos(operationClass, latencyNanos);
+    completionCounts.computeIfAbsent(completion, _ -> new long[1])[0]++;
+    if (readStrategy != null) {
+      readStrategyCounts.computeIfAbsent(readStrategy, _ -> new long[1])[0]++;
+    }
+  }
+
+  public synchronized LatencySet copyWholePhase() {
+    return copySettled().addAll(unsettled);
+  }
+
+  public synchronized LatencySet copySettled() {
+    return new LatencySet(LatencyHistogram::createPrecise).addAll(settled);
+  }
+
+  public synchronized LatencySet copySecond(int second) {
+    LatencySet copy = new LatencySet(LatencyHistogram::createCoarse);
+    return second < seconds.size() ? copy.addAll(seconds.get(second)) : copy;
+  }
+
+  public synchronized long getCount(Completion completion) {
+    long[] count = completionCounts.get(completion);
+    return count == null ? 0 : count[0];
+  }
+
+  /** Returns the number of answered reads by the name of their strategy. */
+  public synchronized Map<String, Long> getReadStrategyCounts() {
+    Map<String, Long> counts = new TreeMap<>();
+    readStrategyCounts.forEach((strategy, count) -> counts.put(strategy, count[0]));
+    return counts;
+  }
+}

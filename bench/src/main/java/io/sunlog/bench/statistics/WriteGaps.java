@@ -1,0 +1,56 @@
+package io.sunlog.bench.statistics;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The intervals in which a region had unacknowledged writes and received no acknowledgement. Time
+ * in which it offered no write is not a gap. Gaps under {@link #MIN_GAP_NANOS} are not kept.
+ * Thread-safe.
+ */
+public final class WriteGaps {
+  public static final long MIN_GAP_NANOS = 10_000_000;
+  private static final long NO_GAP = Long.MIN_VALUE;
+
+  private record Gap(long startNanos, long endNanos) {}
+
+  private final List<Gap> gaps = new ArrayList<>();
+  private long gapStartNanos = NO_GAP;
+  private long lastCompletionNanos;
+  private int pendingCount;
+
+  public synchronized void recordSend(long nowNanos) {
+    pendingCount++;
+    if (gapStartNanos == NO_GAP) {
+      gapStartNanos = nowNanos;
+    }
+  }
+
+  public synchronized void recordCompletion(long nowNanos, boolean acknowledged) {
+    pendingCount--;
+    lastCompletionNanos = Math.max(lastCompletionNanos, nowNanos);
+    if (!acknowledged) {
+      return;
+    }
+    if (lastCompletionNanos - gapStartNanos >= MIN_GAP_NANOS) {
+      gaps.add(new Gap(gapStartNanos, lastCompletionNanos));
+    }
+    gapStartNanos = pendingCount > 0 ? lastCompletionNanos : NO_GAP;
+  }
+
+  /** Returns the longest part of any gap that lies between the two times. */
+  public synchronized long getLongestNanos(long fromNanos, long toNanos) {
+    long longest = 0;
+    for (Gap gap : gaps) {
+      longest =
+          Math.max(
+              longest, Math.min(gap.endNanos(), toNanos) - Math.max(gap.startNanos(), fromNanos));
+    }
+    if (gapStartNanos != NO_GAP) {
+      longest =
+          Math.max(
+              longest, Math.min(lastCompletionNanos, toNanos) - Math.max(gapStartNanos, fromNanos));
+    }
+    return longest;
+  }
+}

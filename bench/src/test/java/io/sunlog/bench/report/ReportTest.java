@@ -1,0 +1,206 @@
+package io.sunlog.bench.report;
+
+import static io.sunlog.bench.workload.Schedule.toNanos;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.sunlog.api.v1.ConfigurationEntry;
+import io.sunlog.api.v1.HandoffEntry;
+import io.sunlog.api.v1.LogEntry;
+import io.sunlog.api.v1.NoOpEntry;
+import io.sunlog.bench.fault.FaultRecord;
+import io.sunlog.bench.monitor.ClusterState;
+import io.sunlog.bench.monitor.Timeline;
+import io.sunlog.bench.report.Report.PhaseReport;
+import io.sunlog.bench.statistics.Completion;
+import io.sunlog.bench.statistics.Latency;
+import io.sunlog.bench.statistics.OperationClass;
+import io.sunlog.bench.statistics.PhaseStatistics;
+import io.sunlog.bench.statistics.RegionStatistics;
+import io.sunlog.bench.topology.Topology;
+import io.sunlog.bench.workload.Fault;
+import io.sunlog.bench.workload.Schedule;
+import io.sunlog.bench.workload.Workload;
+import io.sunlog.bench.workload.WorkloadReader;
+import io.sunlog.checker.CheckResult;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The Tokyo sale of follow-the-sun.yaml runs from 20 s to 200 s, and its ramp ends at 22 s. */
+class ReportTest {
+  private final Timeline timeline = new Timeline(new ClusterState("virginia-1", 7, 3), 1);
+  private Workload workload;
+  private List<RegionStatistics> regions;
+  private PhaseStatistics tokyoSale;
+
+  @BeforeEach
+  void createStatistics() throws IOException {
+    workload = WorkloadReader.readFile(Path.of("../workloads/follow-the-sun.yaml"));
+    Schedule schedule = Schedule.create(workload);
+    regions =
+        workload.getRegions().stream()
+            .map(region -> RegionStatistics.create(region, schedule))
+            .toList();
+    tokyoSale = regions.getFirst().phases().get(1);
+  }
+
+  @Test
+  void separatesSettledOperationsAndCountsUnknownAsTimeout() throws IOException {
+    recordOperation(OperationClass.SALE_WRITE, 29.9, 1, Completion.UNKNOWN);
+    for (int millis = 1; millis <= 100; millis++) {
+      recordOperation(OperationClass.SALE_WRITE, 29 + millis, millis, Completion.OK);
+    }
+    recordOperation(OperationClass.OTHER_WRITE, 31, 500, Completion.REJECTED);
+    recordOperation(OperationClass.READ, 31, 2, Completion.OK);
+
+    PhaseReport phase = buildReport(0.1).phases().get(1);
+
+    Report.RegionReport tokyo = phase.regions().get("tokyo");
+    Latency settled = tokyo.settledSaleWrites();
+    assertThat(settled.count()).isEqualTo(100);
+    assertThat(settled.meanMs()).isEqualTo(50.5);
+    assertThat(settled.p50Ms()).isCloseTo(50, within(0.05));
+    assertThat(settled.p99Ms()).isCloseTo(99, within(0.1));
+    assertThat(tokyo.saleWrites().maxMs()).isEqualTo(15_000);
+    assertThat(tokyo.writes().count()).isEqualTo(102);
+    assertThat(tokyo.readStrategyShares()).isEqualTo(Map.of("leader", 1.0));
+    assertThat(phase.worstSecondP99Ms()).isEqualTo(15_000);
+    assertThat(phase.unknown()).isEqualTo(1);
+    assertThat(phase.rejectedShare()).isCloseTo(1 / 102.0, within(1e-6));
+  }
+
+  @Test
+  void countsEachChangeOnceAtItsCommitTime() throws IOException {
+    timeline.recordCommitIndex(3, toNanos(21.5));
+    timeline.recordCommitIndex(5, toNanos(23));
+    timeline.recordEntries(
+        List.of(
+            createEntry(1).setNoOp(NoOpEntry.newBuilder().setLeader("virginia-1")).build(),
+            createEntry(2).setHandoff(HandoffEntry.newBuilder().setTarget("tokyo-1")).build(),
+            createEntry(3).setNoOp(NoOpEntry.newBuilder().setLeader("tokyo-1")).build(),
+            createConfiguration(4, 7, 7),
+            createConfiguration(5, 3, 7)),
+        toNanos(30));
+
+    Report report = buildReport(0.1);
+
+    assertThat(report.leaderMoves()).isEqualTo(1);
+    assertThat(report.quorumChanges()).isEqualTo(1);
+    assertThat(report.timeline())
+        .map(Report.TimelineEntry::kind)
+        .containsExactly("handoff", "read_quorum", "replication_quorum");
+    assertThat(report.phases())
+        .map(PhaseReport::leader)
+        .containsExactly("virginia-1", "tokyo-1", "tokyo-1", "tokyo-1");
+    assertThat(report.phases().get(1).lastLeaderMoveS()).isEqualTo(1.5);
+    assertThat(report.phases().get(1).settleS()).isEqualTo(1);
+    assertThat(report.phases().get(1).replicationQuorum()).isEqualTo(3);
+  }
+
+  @Test
+  void reportsNetworkFloorOfEachSale() throws IOException {
+    assertThat(buildReport(0.1).phases())
+        .flatMap(PhaseReport::sales)
+        .map(Report.SaleReport::floorMs)
+        .containsExactly(33.0, 21.0, 77.0);
+  }
+
+  @Test
+  void voidsRunWithLateGenerator() throws IOException {
+    assertThat(buildReport(1.9).voided()).isFalse();
+    assertThat(buildReport(2.1).voidReasons()).singleElement().asString().contains("generator");
+  }
+
+  @Test
+  void writesDocumentedNamesAndEscapesText(@TempDir Path directory) throws IOException {
+    recordOperation(OperationClass.SALE_WRITE, 40, 33, Completion.OK);
+    ReportFiles.writeFiles(buildReport(0.1), directory);
+
+    JsonNode json = new ObjectMapper().readTree(directory.resolve("report.json").toFile());
+    assertThat(json.fieldNames())
+        .toIterable()
+        .contains(
+            "linearizable",
+            "lost_writes",
+            "duplicate_writes",
+            "unknown",
+            "leader_moves",
+            "quorum_changes",
+            "server_cpu_s_per_million_ops",
+            "void");
+    assertThat(json.at("/faults/0").fieldNames())
+        .toIterable()
+        .contains("at_s", "action", "write_outage_s");
+    assertThat(json.at("/phases/1").fieldNames())
+        .toIterable()
+        .contains(
+            "name",
+            "achieved_rate",
+            "all",
+            "settled_all",
+            "worst_second_p99_ms",
+            "settle_s",
+            "rejected_share",
+            "leader",
+            "replication_quorum");
+    assertThat(json.at("/phases/1/regions/tokyo/settled_sale_writes").fieldNames())
+        .toIterable()
+        .containsExactly("count", "mean_ms", "p50_ms", "p99_ms", "max_ms");
+    assertThat(Files.readString(directory.resolve("report.html")))
+        .contains("<svg", "&lt;script&gt;")
+        .doesNotContain("<script>");
+  }
+
+  private void recordOperation(
+      OperationClass operationClass, double atSeconds, int millis, Completion completion) {
+    long scheduledNanos = toNanos(atSeconds);
+    String strategy = operationClass == OperationClass.READ ? "leader" : null;
+    tokyoSale.recordOperation(
+        operationClass, scheduledNanos, scheduledNanos + millis * 1_000_000L, completion, strategy);
+  }
+
+  private Report buildReport(double latenessP99Millis) throws IOException {
+    List<String> targets = List.of("seoul-1");
+    Fault fault = new Fault(5, null, Fault.Action.KILL, targets, List.of(), 1, false, 0, 0);
+    FaultRecord record =
+        new FaultRecord(fault, FaultRecord.Cause.TIME, targets, List.of(), toNanos(5), toNanos(6));
+    Latency lateness = new Latency(1, 0, 0, latenessP99Millis, latenessP99Millis);
+    Measurements measurements =
+        new Measurements(
+            0,
+            regions,
+            timeline,
+            List.of(record),
+            lateness,
+            null,
+            Duration.ofSeconds(1),
+            List.of());
+    return new ReportBuilder(workload, Topology.loadDefault(), measurements)
+        .buildReport(
+            new Report.Parameters(
+                "<script>", "paired", "stream", 1, 1, 1, 10, 0, 0, Map.of(), Map.of(), ""),
+            new CheckResult(0, 0, 0, 0, 0, Map.of(), List.of()));
+  }
+
+  private static LogEntry.Builder createEntry(long index) {
+    return LogEntry.newBuilder().setIndex(index).setTerm(1);
+  }
+
+  private static LogEntry createConfiguration(long index, int replicationQuorum, int readQuorum) {
+    return createEntry(index)
+        .setConfiguration(
+            ConfigurationEntry.newBuilder()
+                .setReplicationQuorum(replicationQuorum)
+                .setReadQuorum(readQuorum))
+        .build();
+  }
+}

@@ -1,0 +1,279 @@
+package io.sunlog.cli;
+
+import io.sunlog.bench.cluster.ClusterOptions;
+import io.sunlog.bench.cluster.LocalCluster;
+import io.sunlog.bench.report.Measurements;
+import io.sunlog.bench.report.Report;
+import io.sunlog.bench.report.ReportFiles;
+import io.sunlog.bench.report.Summary;
+import io.sunlog.bench.run.BenchOptions;
+import io.sunlog.bench.run.Benchmark;
+import io.sunlog.bench.run.OutputDirectory;
+import io.sunlog.bench.run.TargetCluster;
+import io.sunlog.bench.run.TemporaryCluster;
+import io.sunlog.bench.topology.Topology;
+import io.sunlog.bench.workload.Workload;
+import io.sunlog.bench.workload.WorkloadReader;
+import io.sunlog.client.Transport;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** {@code sunlog bench}. */
+@Command(
+    name = "bench",
+    sortOptions = false,
+    description = "Start a cluster, load it, inject faults, check the history and write a report.")
+@SuppressWarnings("NullAway.Init")
+public final class BenchCommand implements Callable<Integer> {
+  private static final int LIVE_INTERVAL_SECONDS = 5;
+
+  @Spec private CommandSpec spec;
+
+  @Option(names = "--workload", paramLabel = "F", required = true, description = "A workload file.")
+  private Path workloadFile;
+
+  @Option(
+      names = "--out",
+      paramLabel = "DIR",
+      required = true,
+      description = "The directory for the reports, history and logs. Replaces an earlier run's.")
+  private Path outputPath;
+
+  @Option(
+      names = "--topology",
+      paramLabel = "F",
+      description = "A topology file. Default: the bundled paired.yaml.")
+  private @Nullable Path topologyFile;
+
+  @Option(
+      names = "--set",
+      paramLabel = "KEY=VALUE",
+      description = "A setting for all replicas, such as controller=false. Repeatable.")
+  private Map<String, String> settings = new LinkedHashMap<>();
+
+  @Option(
+      names = "--time-scale",
+      paramLabel = "X",
+      defaultValue = "1",
+      description = "Multiply the times of phases and faults by X.")
+  private double timeScale;
+
+  @Option(
+      names = "--rate-scale",
+      paramLabel = "X",
+      defaultValue = "1",
+      description = "Multiply the rates by X.")
+  private double rateScale;
+
+  @Option(
+      names = "--target",
+      paramLabel = "NAME",
+      defaultValue = "sunlog",
+      description = "The system to measure: sunlog.")
+  private String targetName;
+
+  @Option(
+      names = "--api",
+      paramLabel = "API",
+      defaultValue = "stream",
+      description = "The clients' protocol: stream (default), grpc or http.")
+  private Transport transport;
+
+  @Option(
+      names = "--connections",
+      paramLabel = "N",
+      description = "Spread the load over about N connections. Default: as few as the API needs.")
+  private @Nullable Integer connectionCount;
+
+  @Option(names = "--seed", paramLabel = "N", description = "Replace the workload's seed.")
+  private @Nullable Long seed;
+
+  @Option(
+      names = "--warm-up",
+      paramLabel = "SECONDS",
+      defaultValue = "5",
+      description = "The unmeasured load before the clock starts. Default: ${DEFAULT-VALUE}.")
+  private double warmUpSeconds;
+
+  @Option(
+      names = "--base-port",
+      paramLabel = "P",
+      description = "The first of the cluster's consecutive ports. Default: a free range.")
+  private int basePort;
+
+  @Option(
+      names = "--dir",
+      paramLabel = "D",
+      description = "Load the local cluster that runs in D instead of starting one.")
+  private @Nullable Path clusterDirectory;
+
+  @Option(
+      names = "--endpoints",
+      paramLabel = "HOST:PORT",
+      split = ",",
+      description =
+          "Load the running cluster with these replicas: gRPC addresses, or HTTP ones with --api"
+              + " http.")
+  private List<String> endpoints = new ArrayList<>();
+
+  @Mixin private JsonOutput json;
+
+  @Override
+  public Integer call() throws IOException {
+    validateOptions();
+    Workload workload = WorkloadReader.readFile(workloadFile);
+    Report report;
+    try {
+      report = runBenchmark(seed == null ? workload : workload.withSeed(seed));
+    } catch (InterruptedException interruption) {
+      throw new IOException("interrupted; no report was written", interruption);
+    }
+    json.printResult(
+        spec.commandLine().getOut(),
+        report,
+        Summary.formatText(report) + "\nreport: " + outputPath.resolve(ReportFiles.HTML_FILE_NAME));
+    requireNoErrors(report);
+    return 0;
+  }
+
+  /** Fails the command if the run had a wrong answer or could not be completed. */
+  static void requireNoErrors(Report report) {
+    if (!report.errors().isEmpty()) {
+      throw new IllegalStateException("the run failed: " + report.errors().getFirst());
+    }
+  }
+
+  private Report runBenchmark(Workload workload) throws IOException, InterruptedException {
+    if (clusterDirectory != null) {
+      LocalCluster cluster = LocalCluster.open(clusterDirectory);
+      return runOnExistingCluster(
+          createOptions(workload, clusterDirectory.toString()),
+          TargetCluster.createLocal(cluster, false, transport));
+    }
+    if (!endpoints.isEmpty()) {
+      return runOnExistingCluster(
+          createOptions(workload, String.join(",", endpoints)),
+          TargetCluster.discoverRemote(endpoints, transport));
+    }
+    return topologyFile == null
+        ? runOnNewCluster(createOptions(workload, "paired.yaml"), Topology.loadDefault())
+        : runOnNewCluster(
+            createOptions(workload, topologyFile.toString()), Topology.load(topologyFile));
+  }
+
+  private Report runOnNewCluster(BenchOptions options, Topology topology)
+      throws IOException, InterruptedException {
+    ClusterSettings.validateSettings(settings, topology);
+    try (OutputDirectory output = OutputDirectory.open(outputPath)) {
+      Benchmark benchmark =
+          new Benchmark(options, output, topology.getRegions(), topology, this::printProgress);
+      ClusterOptions clusterOptions =
+          new ClusterOptions(output.getClusterDirectory(), topology, basePort, settings);
+      output.deleteResults();
+      Measurements measurements;
+      try (ShutdownGuard _ = new ShutdownGuard();
+          TemporaryCluster cluster = new TemporaryCluster(clusterOptions)) {
+        printProgress("starting " + topology.replicas().size() + " replicas");
+        measurements =
+            benchmark.measureCluster(
+                TargetCluster.createLocal(cluster.startCluster(), true, transport));
+      }
+      Report report = benchmark.createReport(measurements);
+      if (report.errors().isEmpty()) {
+        output.deleteClusterData();
+      }
+      return report;
+    }
+  }
+
+  private Report runOnExistingCluster(BenchOptions options, TargetCluster target)
+      throws IOException, InterruptedException {
+    LocalCluster local = target.local();
+    Topology topology = local == null ? null : local.getTopology();
+    try (OutputDirectory output = OutputDirectory.open(outputPath)) {
+      Benchmark benchmark =
+          new Benchmark(
+              options,
+              output,
+              List.copyOf(target.routes().keySet()),
+              topology,
+              this::printProgress);
+      output.deleteResults();
+      Measurements measurements;
+      try (ShutdownGuard _ = new ShutdownGuard()) {
+        measurements = benchmark.measureCluster(target);
+      }
+      return benchmark.createReport(measurements);
+    }
+  }
+
+  private BenchOptions createOptions(Workload workload, String clusterName) {
+    return new BenchOptions(
+        workloadFile.toString(),
+        clusterName,
+        workload,
+        timeScale,
+        rateScale,
+        transport,
+        connectionCount == null ? 0 : connectionCount,
+        warmUpSeconds,
+        settings,
+        LIVE_INTERVAL_SECONDS);
+  }
+
+  private void validateOptions() {
+    requireUsage(
+        targetName.equals("sunlog"), "--target must be sunlog, but is '" + targetName + "'");
+    requireRange("--time-scale", timeScale, 0.001, 1000);
+    requireRange("--rate-scale", rateScale, 0.0001, 1000);
+    requireRange("--warm-up", warmUpSeconds, 0, 600);
+    if (connectionCount != null) {
+      requireRange("--connections", connectionCount, 1, 1_000_000);
+    }
+    requireUsage(
+        clusterDirectory == null || endpoints.isEmpty(),
+        "--dir and --endpoints exclude each other");
+    boolean startsCluster = clusterDirectory == null && endpoints.isEmpty();
+    requireUsage(
+        startsCluster || (topologyFile == null && settings.isEmpty() && basePort == 0),
+        "--topology, --set and --base-port describe a new cluster, so they exclude --dir and"
+            + " --endpoints");
+  }
+
+  private void requireRange(String option, double value, double minimum, double maximum) {
+    requireUsage(
+        value >= minimum && value <= maximum,
+        "%s must be from %s to %s, but is %s"
+            .formatted(option, formatNumber(minimum), formatNumber(maximum), formatNumber(value)));
+  }
+
+  private static String formatNumber(double value) {
+    return Double.isFinite(value)
+        ? BigDecimal.valueOf(value).stripTrailingZeros().toPlainString()
+        : Double.toString(value);
+  }
+
+  private void requireUsage(boolean condition, String message) {
+    if (!condition) {
+      throw new ParameterException(spec.commandLine(), message);
+    }
+  }
+
+  private void printProgress(String line) {
+    spec.commandLine().getErr().println(line);
+    spec.commandLine().getErr().flush();
+  }
+}
