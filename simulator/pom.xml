@@ -22,5 +22,9 @@
       <groupId>io.sunlog</groupId>
       <artifactId>sunlog-checker</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.sunlog</groupId>
+      <artifactId>sunlog-server</artifactId>
+    </dependency>
   </dependencies>
 </project>

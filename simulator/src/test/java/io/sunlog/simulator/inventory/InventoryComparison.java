@@ -1,0 +1,167 @@
+package io.sunlog.simulator.inventory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
+
+import com.google.protobuf.TextFormat;
+import io.sunlog.api.WriteIdentity;
+import io.sunlog.api.v1.ExpiryEntry;
+import io.sunlog.api.v1.Request;
+import io.sunlog.api.v1.Response;
+import io.sunlog.checker.InventoryModel;
+import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.log.ClientId;
+import io.sunlog.core.log.LogEntry;
+import io.sunlog.core.log.Payload;
+import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.request.Outcome;
+import io.sunlog.core.request.Request.IssueClientId;
+import io.sunlog.core.request.Request.Read;
+import io.sunlog.core.request.Request.Write;
+import io.sunlog.core.tuning.ReadStrategy;
+import io.sunlog.inventory.Command;
+import io.sunlog.inventory.CommandCodec;
+import io.sunlog.inventory.InventoryFactory;
+import io.sunlog.server.translation.FeedTranslator;
+import io.sunlog.server.translation.RequestTranslator;
+import io.sunlog.statemachine.Snapshot;
+import io.sunlog.statemachine.StateMachine;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Executes each operation on the inventory, through the server's translation, and on the checker's
+ * model, and fails if the results differ. A second model replays the change feed.
+ */
+final class InventoryComparison {
+  private static final RequestTranslator REQUESTS = new RequestTranslator("cluster");
+  private static final FeedTranslator FEED =
+      new FeedTranslator(
+          "cluster",
+          new Membership(
+              Stream.of("a", "b", "c").map(id -> new Membership.Member(id, "region")).toList()));
+  private static final String CLIENT_ID =
+      REQUESTS
+          .translateOutcome(new IssueClientId(), new Outcome.ClientIdIssued(new ClientId(1, 1)))
+          .getClient()
+          .getClientId();
+
+  private record AppliedCommand(long index, long timeMillis, byte[] command, byte[] result) {}
+
+  private final InventoryModel model = new InventoryModel();
+  private final InventoryModel feedModel = new InventoryModel();
+  private final List<AppliedCommand> commandsSinceCapture = new ArrayList<>();
+  private StateMachine inventory = new InventoryFactory().createEmpty();
+  private Snapshot capturedSnapshot = inventory.captureSnapshot();
+  private long index;
+  private long timeMillis;
+
+  void advanceLog(long indexCount, long durationMillis) {
+    index += indexCount;
+    timeMillis += durationMillis;
+  }
+
+  /** Executes a valid write or read, and returns the inventory's response. */
+  Response executeRequest(Request.Builder builder) {
+    Request request = builder.build();
+    if (WriteIdentity.isWrite(request)) {
+      return executeWrite(new WriteIdentity(CLIENT_ID, index + 1, 0).applyTo(request));
+    }
+    Read read = (Read) REQUESTS.translateRequest(request);
+    byte[] result = inventory.executeQuery(read.query());
+    Outcome outcome = new Outcome.Answered(index, ReadStrategy.LEADER, timeMillis, result);
+    Response actual = REQUESTS.translateOutcome(read, outcome).build();
+    compareResults(request, actual, model.executeRead(request));
+    return actual;
+  }
+
+  /** Applies an expiry of {@code holdIds}, due or not, and returns the number that expired. */
+  int expireHolds(String eventId, List<String> holdIds) {
+    long[] ids = holdIds.stream().mapToLong(id -> Long.parseLong(id.substring(1))).toArray();
+    return applyExpiry(CommandCodec.encodeCommand(new Command.ExpireHolds(eventId, ids)));
+  }
+
+  /** Applies the inventory's due commands until none remains, and returns the expiry count. */
+  int expireDueHolds() {
+    int totalCount = 0;
+    List<byte[]> commands = inventory.getDueCommands(timeMillis);
+    while (!commands.isEmpty()) {
+      int expiredCount = commands.stream().mapToInt(this::applyExpiry).sum();
+      assertThat(expiredCount).as("holds expired by the due commands").isPositive();
+      totalCount += expiredCount;
+      commands = inventory.getDueCommands(timeMillis);
+    }
+    return totalCount;
+  }
+
+  /**
+   * Replaces the inventory with the snapshot that the previous call captured, replays the commands
+   * since then, and captures the next snapshot. Later commands must not have changed the image.
+   */
+  void restoreSnapshot() throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    capturedSnapshot.writeTo(new DataOutputStream(bytes));
+    DataInputStream input = new DataInputStream(new ByteArrayInputStream(bytes.toByteArray()));
+    inventory = new InventoryFactory().restoreSnapshot(input);
+    assertThat(input.available()).as("unread snapshot bytes").isZero();
+    for (AppliedCommand applied : commandsSinceCapture) {
+      assertThat(inventory.apply(applied.index(), applied.timeMillis(), applied.command()))
+          .as("the replayed result at index %d", applied.index())
+          .isEqualTo(applied.result());
+    }
+    commandsSinceCapture.clear();
+    capturedSnapshot = inventory.captureSnapshot();
+  }
+
+  private Response executeWrite(Request request) {
+    Write write = (Write) REQUESTS.translateRequest(request);
+    byte[] result = applyCommand(write.command().command());
+    Response actual = REQUESTS.translateOutcome(write, new Outcome.Written(index, result)).build();
+    compareResults(request, actual, model.applyWrite(index, timeMillis, request));
+    var feedEntry = translateEntry(write.command(), result).getWrite();
+    compareResults(request, feedEntry.getResult(), actual);
+    compareResults(
+        request, actual, feedModel.applyWrite(index, timeMillis, feedEntry.getRequest()));
+    return actual;
+  }
+
+  private int applyExpiry(byte[] command) {
+    byte[] result = applyCommand(command);
+    ExpiryEntry expiry = translateEntry(new Payload.ScheduledCommand(command), result).getExpiry();
+    for (InventoryModel replica : List.of(model, feedModel)) {
+      assertThat(List.copyOf(expiry.getExpiredHoldIdsList()))
+          .as("the holds that expired at index %d", index)
+          .isEqualTo(replica.applyExpiry(timeMillis, expiry.getEventId(), expiry.getHoldIdsList()));
+    }
+    return expiry.getExpiredHoldIdsCount();
+  }
+
+  private byte[] applyCommand(byte[] command) {
+    byte[] result = inventory.apply(++index, timeMillis, command);
+    commandsSinceCapture.add(new AppliedCommand(index, timeMillis, command, result));
+    return result;
+  }
+
+  private io.sunlog.api.v1.LogEntry translateEntry(Payload payload, byte[] result) {
+    LogEntry entry = LogEntry.create(index, 1, timeMillis, payload);
+    return FEED.translateEntry(new AppliedEntry(entry, AppliedEntry.Disposition.EXECUTED, result));
+  }
+
+  private void compareResults(Request request, Response actual, Response expected) {
+    if (!InventoryModel.hasSameResult(actual, expected)) {
+      TextFormat.Printer printer = TextFormat.printer().emittingSingleLine(true);
+      fail(
+          "at index %d, request {%s} returned {%s}, expected {%s}",
+          index,
+          printer.printToString(request),
+          printer.printToString(actual),
+          printer.printToString(expected));
+    }
+  }
+}

@@ -1,0 +1,173 @@
+package io.sunlog.simulator.inventory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sunlog.api.v1.HoldPage;
+import io.sunlog.api.v1.Outcome;
+import io.sunlog.api.v1.Request;
+import io.sunlog.api.v1.Response;
+import io.sunlog.api.v1.Section;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
+
+/** Compares the inventory with the checker's independent model of docs/inventory.md. */
+final class InventoryDifferentialTest {
+  private static final int SEED_COUNT = Integer.getInteger("inventory.seedCount", 100);
+  private static final int STEP_COUNT = 1500;
+  private static final int INVENTORY_OPERATION_COUNT = 19;
+
+  private final InventoryComparison comparison = new InventoryComparison();
+  private final Set<Request.OperationCase> successfulOperations = new TreeSet<>();
+  private final Set<String> rejectionReasons = new TreeSet<>();
+
+  @Test
+  void matchesModelOnRandomSequences() throws IOException {
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      try {
+        runSequence(new Random(seed));
+      } catch (AssertionError | RuntimeException failure) {
+        throw new AssertionError("seed " + seed + ": " + failure.getMessage(), failure);
+      }
+    }
+    assertThat(successfulOperations).hasSize(INVENTORY_OPERATION_COUNT);
+    assertThat(rejectionReasons)
+        .containsExactly(
+            "buyer_limit",
+            "event_closed",
+            "event_exists",
+            "event_not_found",
+            "hold_expired",
+            "hold_not_found",
+            "order_not_found",
+            "seat_not_found",
+            "seat_unavailable",
+            "section_not_found",
+            "wrong_buyer");
+  }
+
+  @Test
+  void remembersLast8192ExpiredHolds() throws IOException {
+    createEvent("e", 10_000);
+    List<String> holdIds = new ArrayList<>();
+    for (int round = 0; round < 3; round++) {
+      holdIds.addAll(createHolds(5000, 1));
+      comparison.advanceLog(0, 600_000);
+      assertThat(comparison.expireDueHolds()).isEqualTo(5000);
+      comparison.restoreSnapshot();
+    }
+    comparison.restoreSnapshot();
+    List<String> reasons = new ArrayList<>();
+    for (String holdId : holdIds) {
+      Request.Builder request = Request.newBuilder();
+      request.getReleaseHoldBuilder().setEventId("e").setBuyer("other").setHoldId(holdId);
+      reasons.add(comparison.executeRequest(request).getReason());
+    }
+    assertThat(reasons).filteredOn("hold_expired"::equals).hasSize(8192);
+  }
+
+  @Test
+  void endsPagesAtItemAndSeatLimits() {
+    createEvent("e", 250_000);
+    createHolds(205, 1000);
+    createHolds(1100, 1);
+    assertThat(listPageSizes(1000)).containsExactly(100, 100, 1000, 105);
+    assertThat(listPageSizes(0)).hasSize(14).startsWith(100).endsWith(5);
+    Request.Builder range = Request.newBuilder();
+    range.getGetSeatRangeBuilder().setEventId("e").setFrom(140_000);
+    assertThat(comparison.executeRequest(range).getSeatRange().getStates()).hasSize(100_000);
+  }
+
+  @Test
+  void rejectsEventBeyondEventLimit() {
+    for (int i = 0; i < 100_000; i++) {
+      assertThat(createEvent("e" + i, 1).getOutcome()).isEqualTo(Outcome.OUTCOME_OK);
+    }
+    assertThat(createEvent("e0", 1).getReason()).isEqualTo("event_exists");
+    assertThat(createEvent("last", 1).getReason()).isEqualTo("capacity_exceeded");
+    Request.Builder deletion = Request.newBuilder();
+    deletion.getDeleteEventBuilder().setEventId("e0");
+    comparison.executeRequest(deletion);
+    assertThat(createEvent("last", 1).getOutcome()).isEqualTo(Outcome.OUTCOME_OK);
+  }
+
+  private void runSequence(Random random) throws IOException {
+    InventoryComparison sequence = new InventoryComparison();
+    RequestGenerator generator = new RequestGenerator(random);
+    sequence.advanceLog(random.nextBoolean() ? 0 : 1L << 40, random.nextLong(1L << 40));
+    for (int step = 0; step < STEP_COUNT; step++) {
+      // Steps of 250 ms reach deadlines exactly, and the others miss them by 1 ms.
+      sequence.advanceLog(
+          random.nextInt(3), List.of(0, 0, 0, 0, 250, 249, 1).get(random.nextInt(7)));
+      Request.Builder request = generator.generateRequest();
+      Response response = sequence.executeRequest(request);
+      generator.recordResponse(request, response);
+      if (response.getOutcome() == Outcome.OUTCOME_OK) {
+        successfulOperations.add(request.getOperationCase());
+      } else {
+        rejectionReasons.add(response.getReason());
+      }
+      switch (random.nextInt(150)) {
+        case 0, 1 -> sequence.restoreSnapshot();
+        case 2, 3, 4 -> expireRandomHolds(sequence, generator, random);
+        case 5, 6, 7 -> expireAllDueHolds(sequence, generator);
+        case 8 -> sequence.advanceLog(0, random.nextInt(700) * 1000L);
+        default -> {}
+      }
+    }
+  }
+
+  /** Names holds in any order, with duplicates, of other events, and before their deadlines. */
+  private static void expireRandomHolds(
+      InventoryComparison sequence, RequestGenerator generator, Random random) {
+    List<RequestGenerator.Reservation> holds = generator.getHolds();
+    if (!holds.isEmpty()) {
+      sequence.expireHolds(
+          generator.chooseEventId(),
+          random.ints(20, 0, holds.size()).mapToObj(i -> holds.get(i).id()).toList());
+    }
+  }
+
+  private static void expireAllDueHolds(InventoryComparison sequence, RequestGenerator generator) {
+    sequence.expireDueHolds();
+    List<String> ids = generator.getHolds().stream().map(RequestGenerator.Reservation::id).toList();
+    for (String eventId : RequestGenerator.EVENT_IDS) {
+      assertThat(sequence.expireHolds(eventId, ids)).as("due holds without a command").isZero();
+    }
+  }
+
+  private Response createEvent(String eventId, int seatCount) {
+    Request.Builder request = Request.newBuilder();
+    request
+        .getCreateEventBuilder()
+        .setEventId(eventId)
+        .addSections(Section.newBuilder().setName("all").setSeats(seatCount));
+    return comparison.executeRequest(request);
+  }
+
+  private List<String> createHolds(int holdCount, int seatsPerHold) {
+    Request.Builder request = Request.newBuilder();
+    request.getCreateHoldBuilder().setEventId("e").setBuyer("ann").setCount(seatsPerHold);
+    List<String> holdIds = new ArrayList<>();
+    for (int i = 0; i < holdCount; i++) {
+      holdIds.add(comparison.executeRequest(request).getHoldResult().getHoldId());
+    }
+    return holdIds;
+  }
+
+  private List<Integer> listPageSizes(int limit) {
+    Request.Builder request = Request.newBuilder();
+    request.getListHoldsBuilder().setEventId("e").setBuyer("ann").setLimit(limit);
+    List<Integer> pageSizes = new ArrayList<>();
+    do {
+      HoldPage page = comparison.executeRequest(request).getHoldPage();
+      pageSizes.add(page.getHoldsCount());
+      request.getListHoldsBuilder().setPageToken(page.getNextPageToken());
+    } while (!request.getListHolds().getPageToken().isEmpty());
+    return pageSizes;
+  }
+}
