@@ -22,6 +22,7 @@
       <groupId>io.sunlog</groupId>
       <artifactId>sunlog-checker</artifactId>
     </dependency>
+    <!-- Only for io.sunlog.server.translation. -->
     <dependency>
       <groupId>io.sunlog</groupId>
       <artifactId>sunlog-server</artifactId>

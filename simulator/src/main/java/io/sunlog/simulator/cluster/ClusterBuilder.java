@@ -1,0 +1,95 @@
+package io.sunlog.simulator.cluster;
+
+import io.sunlog.controller.AdaptiveController;
+import io.sunlog.core.host.Limits;
+import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.tuning.Controller;
+import io.sunlog.core.tuning.TuningPolicy;
+import java.time.Duration;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The parameters of a {@link SimulatedCluster}. The defaults are those of production. */
+public final class ClusterBuilder {
+  long seed = 1;
+  SimulatedTopology topology = SimulatedTopology.createPaired();
+  TuningPolicy policy = TuningPolicy.AUTOMATIC;
+  Limits limits = Limits.DEFAULT;
+  Function<Membership, Controller> controllerFactory = AdaptiveController::new;
+  long tickNanos = 10 * Timeouts.MILLISECOND;
+  long diskLatencyNanos = Timeouts.MILLISECOND;
+  long maxFlushDelayNanos;
+  int segmentBytes = 4096;
+  boolean encodesMessages = true;
+  @Nullable Consumer<String> trace;
+
+  public ClusterBuilder setSeed(long seed) {
+    this.seed = seed;
+    return this;
+  }
+
+  public ClusterBuilder setTopology(SimulatedTopology topology) {
+    this.topology = topology;
+    return this;
+  }
+
+  /** Sets the settings of every replica's configuration file. */
+  public ClusterBuilder setPolicy(TuningPolicy policy) {
+    this.policy = policy;
+    return this;
+  }
+
+  public ClusterBuilder setLimits(Limits limits) {
+    this.limits = limits;
+    return this;
+  }
+
+  /** {@code factory} is called at each start of each replica. */
+  public ClusterBuilder setControllerFactory(Function<Membership, Controller> factory) {
+    controllerFactory = factory;
+    return this;
+  }
+
+  /** Sets the interval between calls of {@link Replica#advanceTime}. */
+  public ClusterBuilder setTickInterval(Duration interval) {
+    tickNanos = interval.toNanos();
+    return this;
+  }
+
+  /** Sets the mean time of a batch of disk requests. */
+  public ClusterBuilder setDiskLatency(Duration latency) {
+    diskLatencyNanos = latency.toNanos();
+    return this;
+  }
+
+  /** Lets inputs accumulate for up to {@code delay} before {@link Replica#flush}. */
+  public ClusterBuilder setMaxFlushDelay(Duration delay) {
+    maxFlushDelayNanos = delay.toNanos();
+    return this;
+  }
+
+  /** Sets the size of log and feed segments. */
+  public ClusterBuilder setSegmentBytes(int segmentBytes) {
+    this.segmentBytes = segmentBytes;
+    return this;
+  }
+
+  /** Sets whether each message passes through the codec. */
+  public ClusterBuilder setEncodesMessages(boolean encodesMessages) {
+    this.encodesMessages = encodesMessages;
+    return this;
+  }
+
+  /** Passes {@code trace} a line for each fault, event, outcome and message but heartbeats. */
+  public ClusterBuilder setTrace(@Nullable Consumer<String> trace) {
+    this.trace = trace;
+    return this;
+  }
+
+  /** Starts every replica on an empty disk. No simulated time passes. */
+  public SimulatedCluster startCluster() {
+    return new SimulatedCluster(this);
+  }
+}

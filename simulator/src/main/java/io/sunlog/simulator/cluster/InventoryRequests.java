@@ -1,0 +1,53 @@
+package io.sunlog.simulator.cluster;
+
+import com.google.protobuf.ByteString;
+import io.sunlog.api.v1.Request;
+import io.sunlog.api.v1.Section;
+
+/** Shorthands for common inventory requests. {@link ClientSession} adds a write's identity. */
+public final class InventoryRequests {
+  private InventoryRequests() {}
+
+  public static Request createEvent(String eventId, int seatCount) {
+    Request.Builder request = Request.newBuilder();
+    request
+        .getCreateEventBuilder()
+        .setEventId(eventId)
+        .addSections(Section.newBuilder().setName("floor").setSeats(seatCount));
+    return request.build();
+  }
+
+  public static Request createOrder(String eventId, String buyer, int seat) {
+    Request.Builder request = Request.newBuilder();
+    request
+        .getCreateOrderBuilder()
+        .setEventId(eventId)
+        .setBuyer(buyer)
+        .addSeats(seat)
+        .setPaymentReference("payment");
+    return request.build();
+  }
+
+  public static Request createHold(String eventId, String buyer, int seat, int ttlSeconds) {
+    Request.Builder request = Request.newBuilder();
+    request
+        .getCreateHoldBuilder()
+        .setEventId(eventId)
+        .setBuyer(buyer)
+        .addSeats(seat)
+        .setTtlS(ttlSeconds);
+    return request.build();
+  }
+
+  public static Request appendRecord(int sizeBytes) {
+    Request.Builder request = Request.newBuilder();
+    request.getAppendRecordBuilder().setData(ByteString.copyFrom(new byte[sizeBytes]));
+    return request.build();
+  }
+
+  public static Request getSeat(String eventId, int seat) {
+    Request.Builder request = Request.newBuilder();
+    request.getGetSeatBuilder().setEventId(eventId).setSeat(seat);
+    return request.build();
+  }
+}

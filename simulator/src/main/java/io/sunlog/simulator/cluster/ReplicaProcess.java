@@ -1,0 +1,269 @@
+package io.sunlog.simulator.cluster;
+
+import io.sunlog.core.Replica;
+import io.sunlog.core.apply.StateLoader;
+import io.sunlog.core.disk.DiskEvent;
+import io.sunlog.core.disk.DiskRequest;
+import io.sunlog.core.disk.RecoveredState;
+import io.sunlog.core.host.Effects;
+import io.sunlog.core.host.ProtocolEvent;
+import io.sunlog.core.host.ReplicaOptions;
+import io.sunlog.core.host.ReplicaStatus;
+import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.message.Message;
+import io.sunlog.core.request.Outcome;
+import io.sunlog.core.request.Request;
+import io.sunlog.node.storage.Storage;
+import io.sunlog.simulator.invariant.ProcessMonitor;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** One start of a replica: the event loop and the disk threads around the production code. */
+final class ReplicaProcess implements Effects {
+  private static final long MAINTENANCE_INTERVAL = 200 * Timeouts.MILLISECOND;
+  private static final long MAX_COMPLETION_DELAY = Timeouts.MILLISECOND / 5;
+
+  /** One of storage's threads. */
+  private static final class DiskQueue {
+    final List<DiskRequest> requests = new ArrayList<>();
+    boolean busy;
+  }
+
+  private final Environment environment;
+  private final SimulatedReplica host;
+  private final SimulatedNetwork network;
+  private final Storage storage;
+  private final ProcessMonitor monitor;
+  private final Replica replica;
+  private final int self;
+  private final long bootId;
+  private final long clockOriginNanos;
+  private final Map<DiskRequest.Queue, DiskQueue> diskQueues =
+      new EnumMap<>(DiskRequest.Queue.class);
+
+  /** The actions that became due during a pause, or that wait for a hung disk. */
+  private final List<Runnable> blockedActions = new ArrayList<>();
+
+  private boolean stopped;
+  private boolean paused;
+  private boolean flushScheduled;
+
+  ReplicaProcess(
+      Environment environment,
+      SimulatedReplica host,
+      SimulatedNetwork network,
+      Storage storage,
+      StateLoader loader) {
+    this.environment = environment;
+    this.host = host;
+    this.network = network;
+    this.storage = storage;
+    self = host.getIndex();
+    bootId = environment.random.nextLong() | 1;
+    clockOriginNanos = environment.random.nextLong();
+    RecoveredState recovered = storage.getRecoveredState();
+    monitor = new ProcessMonitor(environment.logs, host.getDiskMonitor(), self, bootId, recovered);
+    ClusterBuilder options = environment.options;
+    replica =
+        new Replica(
+            new ReplicaOptions(
+                environment.membership, self, bootId, options.policy, options.limits),
+            recovered,
+            loader,
+            options.controllerFactory.apply(environment.membership),
+            environment.random.split(),
+            this,
+            readClock());
+    scheduleAction(environment.random.nextLong(options.tickNanos), this::runTick);
+    scheduleAction(MAINTENANCE_INTERVAL, this::runMaintenance);
+  }
+
+  ReplicaStatus getStatus() {
+    return replica.getStatus();
+  }
+
+  boolean isPaused() {
+    return paused;
+  }
+
+  void setPaused(boolean paused) {
+    this.paused = paused;
+    retryBlockedActions();
+  }
+
+  void stopProcess() {
+    stopped = true;
+  }
+
+  void retryBlockedActions() {
+    blockedActions.forEach(action -> scheduleAction(0, action));
+    blockedActions.clear();
+  }
+
+  void receiveMessage(Envelope envelope) {
+    runAction(
+        () -> {
+          Message message = envelope.message();
+          environment.addToDigest(envelope.senderBootId() + self);
+          if (environment.isTracing()
+              && !(message instanceof Message.Heartbeat
+                  || message instanceof Message.HeartbeatReply)) {
+            environment.traceLine(
+                self,
+                "from "
+                    + environment.membership.getId(envelope.sender())
+                    + " "
+                    + formatValue(message));
+          }
+          monitor.observeReceivedMessage(envelope.sender(), envelope.senderBootId(), message);
+          replica.receiveMessage(envelope.sender(), envelope.senderBootId(), message, readClock());
+          requestFlush();
+        });
+  }
+
+  /**
+   * Calls {@code callback} after the step that produces the outcome, or never if the process ends.
+   */
+  void submitRequest(Request request, Consumer<Outcome> callback) {
+    Consumer<Outcome> deliverOutcome =
+        outcome -> {
+          if (environment.isTracing()) {
+            environment.traceLine(self, formatValue(request) + " gave " + formatValue(outcome));
+          }
+          environment.logs.observeOutcome(outcome);
+          callback.accept(outcome);
+        };
+    runAction(
+        () -> {
+          replica.submitRequest(
+              request,
+              outcome ->
+                  environment.scheduler.scheduleAction(0, () -> deliverOutcome.accept(outcome)),
+              readClock());
+          requestFlush();
+        });
+  }
+
+  @Override
+  public void sendMessage(int recipients, Message message) {
+    monitor.observeSentMessage(message);
+    network.sendMessage(self, bootId, recipients, message);
+  }
+
+  @Override
+  public void submitDiskRequest(DiskRequest request) {
+    monitor.observeDiskRequest(request);
+    DiskQueue queue = diskQueues.computeIfAbsent(request.getQueue(), _ -> new DiskQueue());
+    queue.requests.add(request);
+    startBatch(queue);
+  }
+
+  @Override
+  public void reportEvent(ProtocolEvent event, String detail) {
+    environment.publishEvent(
+        new ObservedEvent(self, event, detail, environment.scheduler.getNowNanos()));
+    monitor.observeEvent(event, detail);
+  }
+
+  /** Omits the identity hashes of byte arrays, which differ between replays. */
+  private static String formatValue(Object value) {
+    return value.toString().replaceAll("\\[B@\\p{XDigit}+", "bytes");
+  }
+
+  private long readClock() {
+    return clockOriginNanos + host.getClockNanos();
+  }
+
+  private void scheduleAction(long delayNanos, Runnable action) {
+    environment.scheduler.scheduleAction(delayNanos, () -> runAction(action));
+  }
+
+  private void runAction(Runnable action) {
+    if (stopped) {
+      return;
+    }
+    if (paused) {
+      blockedActions.add(action);
+      return;
+    }
+    try {
+      action.run();
+    } catch (RuntimeException failure) {
+      host.handleFailure(failure);
+    }
+  }
+
+  private void runTick() {
+    replica.advanceTime(readClock());
+    requestFlush();
+    scheduleAction(environment.options.tickNanos, this::runTick);
+  }
+
+  private void requestFlush() {
+    long maxDelayNanos = environment.options.maxFlushDelayNanos;
+    if (flushScheduled) {
+      return;
+    }
+    if (maxDelayNanos > 0 && environment.random.nextBoolean()) {
+      flushScheduled = true;
+      scheduleAction(environment.random.nextLong(maxDelayNanos), this::flushReplica);
+    } else {
+      flushReplica();
+    }
+  }
+
+  private void flushReplica() {
+    monitor.observeFlushStart();
+    flushScheduled = replica.flush(readClock());
+    if (flushScheduled) {
+      scheduleAction(0, this::flushReplica);
+    }
+  }
+
+  private void startBatch(DiskQueue queue) {
+    if (!queue.busy && !queue.requests.isEmpty()) {
+      queue.busy = true;
+      List<DiskRequest> batch = List.copyOf(queue.requests);
+      queue.requests.clear();
+      scheduleAction(host.drawDiskLatencyNanos(), () -> executeBatch(queue, batch));
+    }
+  }
+
+  private void executeBatch(DiskQueue queue, List<DiskRequest> batch) {
+    if (host.isDiskHung()) {
+      blockedActions.add(() -> executeBatch(queue, batch));
+      return;
+    }
+    List<DiskEvent> events = new ArrayList<>();
+    try {
+      storage.execute(batch.getFirst().getQueue(), batch, events::add);
+    } catch (IOException failure) {
+      host.handleFailure(failure);
+      return;
+    }
+    events.forEach(monitor::observeDiskEvent);
+    scheduleAction(
+        environment.random.nextLong(MAX_COMPLETION_DELAY),
+        () -> {
+          events.forEach(event -> replica.completeDiskRequest(event, readClock()));
+          queue.busy = false;
+          startBatch(queue);
+          requestFlush();
+        });
+  }
+
+  private void runMaintenance() {
+    scheduleAction(MAINTENANCE_INTERVAL, this::runMaintenance);
+    try {
+      if (!host.isDiskHung()) {
+        storage.runMaintenance();
+      }
+    } catch (IOException failure) {
+      host.handleFailure(failure);
+    }
+  }
+}

@@ -1,0 +1,274 @@
+package io.sunlog.simulator.cluster;
+
+import io.sunlog.api.v1.Response;
+import io.sunlog.checker.CheckOptions;
+import io.sunlog.checker.CheckResult;
+import io.sunlog.checker.HistoryChecker;
+import io.sunlog.core.host.ProtocolEvent;
+import io.sunlog.core.host.ReplicaStatus;
+import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.message.Standing;
+import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.request.Request;
+import io.sunlog.server.translation.FeedTranslator;
+import io.sunlog.server.translation.RequestTranslator;
+import io.sunlog.simulator.invariant.Coverage;
+import io.sunlog.simulator.invariant.InvariantViolation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/**
+ * Production replicas on simulated time, driven by one thread. Replicas are named by their index.
+ *
+ * <p>Time passes only in {@link #runFor}, {@link #runUntil} and the {@code await} methods, which
+ * throw {@link InvariantViolation} at the first step that breaks an invariant. Faults are methods
+ * of {@link #getReplica} and {@link #getNetwork}. End a script with {@link #checkHistory}.
+ */
+public final class SimulatedCluster {
+  private static final Duration AWAIT_TIMEOUT = Duration.ofSeconds(30);
+
+  private record RecordedCall(io.sunlog.api.v1.Request request, Call call) {}
+
+  private final Environment environment;
+  private final SimulatedNetwork network;
+  private final List<SimulatedReplica> replicas = new ArrayList<>();
+  private final RequestTranslator translator = new RequestTranslator(Environment.CLUSTER_ID);
+  private final List<RecordedCall> history = new ArrayList<>();
+  private final List<ObservedEvent> events = new ArrayList<>();
+
+  SimulatedCluster(ClusterBuilder options) {
+    environment = new Environment(options);
+    environment.eventListeners.add(events::add);
+    network = new SimulatedNetwork(environment, this::deliverMessage);
+    for (int index = 0; index < environment.membership.getReplicaCount(); index++) {
+      replicas.add(new SimulatedReplica(environment, network, index));
+    }
+    replicas.forEach(SimulatedReplica::startProcess);
+  }
+
+  public Membership getMembership() {
+    return environment.membership;
+  }
+
+  public SimulatedNetwork getNetwork() {
+    return network;
+  }
+
+  public SimulatedReplica getReplica(int index) {
+    return replicas.get(index);
+  }
+
+  public List<SimulatedReplica> getReplicas() {
+    return Collections.unmodifiableList(replicas);
+  }
+
+  public ReplicaStatus getStatus(int replica) {
+    return replicas.get(replica).getStatus();
+  }
+
+  /** Returns the running leader with the highest term, or {@link Membership#NO_REPLICA}. */
+  public int findLeader() {
+    return replicas.stream()
+        .filter(SimulatedReplica::isRunning)
+        .map(SimulatedReplica::getStatus)
+        .filter(status -> status.role() == ReplicaStatus.Role.LEADER)
+        .max(Comparator.comparingLong(ReplicaStatus::term))
+        .map(ReplicaStatus::self)
+        .orElse(Membership.NO_REPLICA);
+  }
+
+  public long getNowNanos() {
+    return environment.scheduler.getNowNanos();
+  }
+
+  public Coverage getCoverage() {
+    return environment.coverage;
+  }
+
+  /** Returns a hash of the times and order of all deliveries, events and outcomes so far. */
+  public long getTraceDigest() {
+    return environment.getDigest();
+  }
+
+  /** Returns each entry that any replica has applied, from index 1. */
+  public List<AppliedEntry> getAppliedEntries() {
+    return environment.logs.getAppliedEntries();
+  }
+
+  /** Returns the events of {@code kind} so far, oldest first. */
+  public List<ObservedEvent> getEvents(ProtocolEvent kind) {
+    return events.stream().filter(event -> event.kind() == kind).toList();
+  }
+
+  /**
+   * Returns whether a replica took part in a quorum on a disk whose rollback no peer could detect.
+   */
+  public boolean hasUndetectedRollbackCounted() {
+    return replicas.stream().anyMatch(replica -> replica.getDiskMonitor().wasCountedWhileBehind());
+  }
+
+  public void runFor(Duration duration) {
+    runUntil(() -> false, duration);
+  }
+
+  /** Runs until {@code condition}, tested after each step, holds. Returns false at the timeout. */
+  public boolean runUntil(BooleanSupplier condition, Duration timeout) {
+    long deadlineNanos = getNowNanos() + timeout.toNanos();
+    while (!condition.getAsBoolean()) {
+      if (!environment.scheduler.runNextAction(deadlineNanos)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Runs until {@code condition} holds, and reports a liveness violation after 30 s. */
+  public void awaitCondition(String description, BooleanSupplier condition) {
+    if (!runUntil(condition, AWAIT_TIMEOUT)) {
+      throw new InvariantViolation(
+          InvariantViolation.Kind.LIVENESS,
+          "timed out waiting for " + description + "; " + describeReplicas());
+    }
+  }
+
+  /**
+   * Runs until there is a leader and every running, unpaused replica is ready. Returns the leader.
+   */
+  public int awaitReady() {
+    awaitCondition(
+        "all running replicas to be ready",
+        () ->
+            replicas.stream()
+                    .allMatch(
+                        replica ->
+                            !replica.isRunning()
+                                || replica.isPaused()
+                                || replica.getStatus().ready())
+                && findLeader() != Membership.NO_REPLICA);
+    return findLeader();
+  }
+
+  /** Runs until {@code call} is done, and returns it. */
+  public Call awaitCall(Call call) {
+    awaitCondition("the outcome of a call", call::isDone);
+    return call;
+  }
+
+  /**
+   * Runs until the next event of {@code kind}. Messages of the event's step are still in flight.
+   */
+  public ObservedEvent awaitEvent(ProtocolEvent kind) {
+    List<ObservedEvent> found = new ArrayList<>();
+    runOnNextEvent(kind, found::add);
+    awaitCondition(kind.name(), () -> !found.isEmpty());
+    return found.getFirst();
+  }
+
+  /** Runs until {@code gateway} has issued a client id. */
+  public ClientSession awaitSession(int gateway) {
+    Call call = awaitCall(submitRequest(gateway, new Request.IssueClientId()));
+    if (!call.isOk()) {
+      throw new InvariantViolation(
+          InvariantViolation.Kind.LIVENESS, "no client id was issued: " + call.getOutcome());
+    }
+    return new ClientSession(call.getResponse().getClient().getClientId());
+  }
+
+  /** Runs {@code action} after {@code delay}. It must not advance the time itself. */
+  public void scheduleAction(Duration delay, Runnable action) {
+    environment.scheduler.scheduleAction(delay.toNanos(), action);
+  }
+
+  /** Calls {@code listener} right after each step that reports an event. */
+  public void addEventListener(Consumer<ObservedEvent> listener) {
+    environment.eventListeners.add(listener);
+  }
+
+  /** Calls {@code action} once, right after the next step that reports an event of {@code kind}. */
+  public void runOnNextEvent(ProtocolEvent kind, Consumer<ObservedEvent> action) {
+    addEventListener(
+        new Consumer<>() {
+          @Override
+          public void accept(ObservedEvent event) {
+            if (event.kind() == kind) {
+              environment.eventListeners.remove(this);
+              action.accept(event);
+            }
+          }
+        });
+  }
+
+  /** Submits an inventory request, and records it in the history. */
+  public Call submitRequest(int gateway, io.sunlog.api.v1.Request request) {
+    Call call = submitRequest(gateway, translator.translateRequest(request));
+    history.add(new RecordedCall(request, call));
+    return call;
+  }
+
+  /** Submits a request outside the history, such as {@link Request.MoveLeader}. */
+  public Call submitRequest(int gateway, Request request) {
+    Call call = new Call(getNowNanos());
+    ReplicaProcess process = replicas.get(gateway).getProcess();
+    if (process != null) {
+      process.submitRequest(
+          request,
+          outcome -> {
+            Response response = translator.translateOutcome(request, outcome).build();
+            environment.addToDigest(response.getIndex());
+            call.complete(outcome, response, getNowNanos());
+          });
+    }
+    return call;
+  }
+
+  /** Checks all recorded calls against the applied entries, and throws at a violation. */
+  public CheckResult checkHistory() {
+    FeedTranslator feed = new FeedTranslator(Environment.CLUSTER_ID, environment.membership);
+    CheckResult result =
+        HistoryChecker.checkHistory(
+            history.stream()
+                .map(recorded -> recorded.call().createOperation(recorded.request(), getNowNanos()))
+                .toList(),
+            getAppliedEntries().stream().map(feed::translateEntry).toList(),
+            CheckOptions.DEFAULT);
+    if (!result.linearizable()) {
+      throw new InvariantViolation(
+          InvariantViolation.Kind.HISTORY, result.violations().getFirst().toString());
+    }
+    return result;
+  }
+
+  /** Describes each replica's state in one line, for failure messages. */
+  public String describeReplicas() {
+    return replicas.stream().map(this::describeReplica).collect(Collectors.joining("; "));
+  }
+
+  private String describeReplica(SimulatedReplica replica) {
+    String id = environment.membership.getId(replica.getIndex());
+    if (!replica.isRunning()) {
+      return id + " stopped";
+    }
+    ReplicaStatus status = replica.getStatus();
+    return "%s %s term %d last %d applied %d w %d"
+        .formatted(
+            id,
+            status.standing() == Standing.VOTER ? status.role() : status.standing(),
+            status.term(),
+            status.lastIndex(),
+            status.appliedIndex(),
+            status.quorums().replicationQuorum());
+  }
+
+  private void deliverMessage(Envelope envelope) {
+    ReplicaProcess process = replicas.get(envelope.recipient()).getProcess();
+    if (process != null) {
+      process.receiveMessage(envelope);
+    }
+  }
+}

@@ -1,0 +1,215 @@
+package io.sunlog.simulator.cluster;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.sunlog.core.message.Lane;
+import io.sunlog.core.message.Message;
+import io.sunlog.node.codec.MessageCodec;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * The links between replicas. Each lane of a link keeps its order, unless {@link Noise} reorders
+ * it. Cuts and rules apply when a message arrives, so they also affect messages that are in flight.
+ */
+public final class SimulatedNetwork {
+  private static final int JITTER_DIVISOR = 25;
+
+  /**
+   * Random faults of every link. A duplicate or reordered message is late by up to {@code
+   * maxDelay}.
+   */
+  public record Noise(
+      double lossProbability,
+      double duplicationProbability,
+      double reorderProbability,
+      Duration maxDelay) {
+    public static final Noise NONE = new Noise(0, 0, 0, Duration.ZERO);
+  }
+
+  /** Drops or holds the messages that match a predicate, until it is released. */
+  public final class Rule {
+    private final Predicate<Envelope> predicate;
+    private final boolean holds;
+    private final List<Envelope> held = new ArrayList<>();
+    private int matchCount;
+
+    private Rule(Predicate<Envelope> predicate, boolean holds) {
+      this.predicate = predicate;
+      this.holds = holds;
+    }
+
+    public int getMatchCount() {
+      return matchCount;
+    }
+
+    public List<Envelope> getHeldMessages() {
+      return List.copyOf(held);
+    }
+
+    /** Ends the rule, and delivers the held messages in order. Cuts and other rules still apply. */
+    public void releaseMessages() {
+      rules.remove(this);
+      held.forEach(envelope -> scheduleDelivery(0, envelope));
+      held.clear();
+    }
+  }
+
+  private final Environment environment;
+  private final Consumer<Envelope> receiver;
+  private final int replicaCount;
+  private final MessageCodec codec;
+  private final ByteBuf buffer = Unpooled.buffer();
+  private final boolean[][] cut;
+  private final long[][] extraDelayNanos;
+  private final Map<Lane, long[][]> lastArrivalNanos = new EnumMap<>(Lane.class);
+  private final List<Rule> rules = new ArrayList<>();
+  private Noise noise = Noise.NONE;
+
+  SimulatedNetwork(Environment environment, Consumer<Envelope> receiver) {
+    this.environment = environment;
+    this.receiver = receiver;
+    replicaCount = environment.membership.getReplicaCount();
+    codec = new MessageCodec(replicaCount);
+    cut = new boolean[replicaCount][replicaCount];
+    extraDelayNanos = new long[replicaCount][replicaCount];
+    for (Lane lane : Lane.values()) {
+      lastArrivalNanos.put(lane, new long[replicaCount][replicaCount]);
+    }
+  }
+
+  public void cutOneWay(int sender, int recipient) {
+    if (sender != recipient && environment.isTracing()) {
+      environment.traceLine(sender, "FAULT cut to " + environment.membership.getId(recipient));
+    }
+    cut[sender][recipient] = true;
+  }
+
+  public void cutLink(int first, int second) {
+    cutOneWay(first, second);
+    cutOneWay(second, first);
+  }
+
+  /** Cuts every link between {@code replicas} and the others. */
+  public void isolateReplicas(int... replicas) {
+    for (int other = 0; other < replicaCount; other++) {
+      int candidate = other;
+      if (Arrays.stream(replicas).noneMatch(replica -> replica == candidate)) {
+        Arrays.stream(replicas).forEach(replica -> cutLink(replica, candidate));
+      }
+    }
+  }
+
+  /** Adds {@code delay} to the messages that {@code sender} sends to {@code recipient} from now. */
+  public void delayOneWay(int sender, int recipient, Duration delay) {
+    environment.traceLine(
+        sender, "FAULT delay " + delay + " to " + environment.membership.getId(recipient));
+    extraDelayNanos[sender][recipient] = delay.toNanos();
+  }
+
+  /** Removes the cuts and delays between two replicas, in both directions. */
+  public void healLink(int first, int second) {
+    cut[first][second] = false;
+    cut[second][first] = false;
+    extraDelayNanos[first][second] = 0;
+    extraDelayNanos[second][first] = 0;
+  }
+
+  /** Removes all cuts and delays. Rules and noise stay. */
+  public void healAllLinks() {
+    environment.traceLine(0, "FAULT all links healed");
+    for (int replica = 0; replica < replicaCount; replica++) {
+      Arrays.fill(cut[replica], false);
+      Arrays.fill(extraDelayNanos[replica], 0);
+    }
+  }
+
+  public void setNoise(Noise noise) {
+    environment.traceLine(0, "FAULT " + noise);
+    this.noise = noise;
+  }
+
+  public Rule dropMessages(Predicate<Envelope> predicate) {
+    rules.add(new Rule(predicate, false));
+    return rules.getLast();
+  }
+
+  public Rule holdMessages(Predicate<Envelope> predicate) {
+    rules.add(new Rule(predicate, true));
+    return rules.getLast();
+  }
+
+  public void releaseAllRules() {
+    List.copyOf(rules).forEach(Rule::releaseMessages);
+  }
+
+  void sendMessage(int sender, long senderBootId, int recipients, Message message) {
+    Message received = message;
+    if (environment.options.encodesMessages) {
+      codec.encodeMessage(message, buffer.clear());
+      received = codec.decodeMessage(buffer);
+    }
+    long[] arrivals = Objects.requireNonNull(lastArrivalNanos.get(message.getLane()))[sender];
+    for (int remaining = recipients; remaining != 0; remaining &= remaining - 1) {
+      int recipient = Integer.numberOfTrailingZeros(remaining);
+      if (!cut[sender][recipient] && !isDrawn(noise.lossProbability())) {
+        transmitMessage(new Envelope(sender, senderBootId, recipient, received), arrivals);
+      }
+    }
+  }
+
+  private void transmitMessage(Envelope envelope, long[] arrivals) {
+    int recipient = envelope.recipient();
+    long baseNanos =
+        environment.options.topology.roundTripMicros()[envelope.sender()][recipient] * 500L;
+    long delayNanos =
+        baseNanos
+            + environment.random.nextLong(baseNanos / JITTER_DIVISOR + 1)
+            + extraDelayNanos[envelope.sender()][recipient];
+    if (isDrawn(noise.duplicationProbability())) {
+      scheduleDelivery(delayNanos + drawLateness(), envelope);
+    }
+    if (isDrawn(noise.reorderProbability())) {
+      scheduleDelivery(delayNanos + drawLateness(), envelope);
+      return;
+    }
+    long nowNanos = environment.scheduler.getNowNanos();
+    arrivals[recipient] = Math.max(arrivals[recipient], nowNanos + delayNanos);
+    scheduleDelivery(arrivals[recipient] - nowNanos, envelope);
+  }
+
+  private boolean isDrawn(double probability) {
+    return probability > 0 && environment.random.nextDouble() < probability;
+  }
+
+  private long drawLateness() {
+    return environment.random.nextLong(noise.maxDelay().toNanos() + 1);
+  }
+
+  private void scheduleDelivery(long delayNanos, Envelope envelope) {
+    environment.scheduler.scheduleAction(delayNanos, () -> deliverMessage(envelope));
+  }
+
+  private void deliverMessage(Envelope envelope) {
+    if (cut[envelope.sender()][envelope.recipient()]) {
+      return;
+    }
+    for (Rule rule : rules) {
+      if (rule.predicate.test(envelope)) {
+        rule.matchCount++;
+        if (rule.holds) {
+          rule.held.add(envelope);
+        }
+        return;
+      }
+    }
+    receiver.accept(envelope);
+  }
+}

@@ -1,0 +1,287 @@
+package io.sunlog.simulator.cluster;
+
+import io.sunlog.core.apply.StateLoader;
+import io.sunlog.core.host.ReplicaStatus;
+import io.sunlog.inventory.InventoryFactory;
+import io.sunlog.node.storage.Storage;
+import io.sunlog.node.storage.StorageIdentity;
+import io.sunlog.node.storage.StorageOptions;
+import io.sunlog.simulator.disk.MemoryFileSystem;
+import io.sunlog.simulator.invariant.DiskMonitor;
+import io.sunlog.simulator.invariant.InvariantViolation;
+import io.sunlog.simulator.invariant.RareState;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One replica's machine: its clock, its disk, and its process if one runs. */
+public final class SimulatedReplica {
+  /** Clocks run slow, by at most 0.1%, so that a hold never expires early on the clients' clock. */
+  private static final double MAX_CLOCK_DRIFT = 0.001;
+
+  private final Environment environment;
+  private final SimulatedNetwork network;
+  private final int index;
+  private final double clockRate;
+  private final DiskMonitor diskMonitor;
+  private MemoryFileSystem fileSystem;
+  private @Nullable ReplicaProcess process;
+  private @Nullable String stopReason;
+  private long diskLatencyNanos;
+  private boolean diskHung;
+  private boolean crashLosesPower;
+  private boolean syncFailureScheduled;
+  private boolean mayBeCorrupt;
+  private boolean failureExpected;
+
+  SimulatedReplica(Environment environment, SimulatedNetwork network, int index) {
+    this.environment = environment;
+    this.network = network;
+    this.index = index;
+    clockRate = 1 - environment.random.nextDouble(MAX_CLOCK_DRIFT);
+    diskMonitor = new DiskMonitor(environment.coverage);
+    fileSystem = new MemoryFileSystem(environment.random.nextLong());
+    diskLatencyNanos = environment.options.diskLatencyNanos;
+  }
+
+  public int getIndex() {
+    return index;
+  }
+
+  /** Returns whether a process exists. It may be paused. */
+  public boolean isRunning() {
+    return process != null;
+  }
+
+  public boolean isPaused() {
+    return process != null && process.isPaused();
+  }
+
+  /** Returns the status of the running process. */
+  public ReplicaStatus getStatus() {
+    if (process == null) {
+      throw new IllegalStateException(
+          environment.membership.getId(index) + " is not running; stop reason: " + stopReason);
+    }
+    return process.getStatus();
+  }
+
+  /** Returns the message of the exception that last stopped the process, or null. */
+  public @Nullable String getStopReason() {
+    return stopReason;
+  }
+
+  /** Returns false for a new, wiped, rolled-back or corrupted disk until it has caught up. */
+  public boolean isDiskSound() {
+    return diskMonitor.isSound();
+  }
+
+  /** Returns the data directory, for faults that this class does not name. */
+  public MemoryFileSystem getFileSystem() {
+    return fileSystem;
+  }
+
+  /** Lets the next exception stop the process, where it would otherwise be a violation. */
+  public void expectFailure() {
+    failureExpected = true;
+  }
+
+  /** Starts a process, unless one runs. An injected disk fault can stop it at once. */
+  public void startProcess() {
+    if (process != null) {
+      return;
+    }
+    traceFault("start");
+    ClusterBuilder options = environment.options;
+    StateLoader loader = new StateLoader(new InventoryFactory(), options.limits);
+    try {
+      Storage storage =
+          Storage.open(
+              fileSystem,
+              new StorageIdentity(Environment.CLUSTER_ID, environment.membership.getId(index)),
+              new StorageOptions(
+                  options.segmentBytes,
+                  options.segmentBytes,
+                  8L * options.segmentBytes,
+                  Duration.ofDays(1),
+                  InstantSource.fixed(Instant.EPOCH)),
+              loader);
+      process = new ReplicaProcess(environment, this, network, storage, loader);
+    } catch (IOException | RuntimeException failure) {
+      handleFailure(failure);
+    }
+  }
+
+  /**
+   * Ends the process. Unsynced writes stay in the page cache. Scheduled disk faults are cancelled.
+   */
+  public void killProcess() {
+    traceFault("kill");
+    if (process != null) {
+      process.stopProcess();
+      process = null;
+    }
+    fileSystem.killProcess();
+    syncFailureScheduled = false;
+  }
+
+  public void restartProcess() {
+    killProcess();
+    startProcess();
+  }
+
+  /** Ends the process, and keeps a random subset of the unsynced blocks. */
+  public void losePower() {
+    killProcess();
+    traceFault("power loss");
+    fileSystem.losePower();
+  }
+
+  /** Freezes the process. Its inputs queue up, and its clock continues. */
+  public void pauseProcess() {
+    setPaused(true);
+  }
+
+  public void resumeProcess() {
+    setPaused(false);
+  }
+
+  /** Ends the process, and empties its data directory. */
+  public void wipeDisk() {
+    killProcess();
+    traceFault("wipe");
+    fileSystem.wipe();
+    diskMonitor.observeAlteration();
+  }
+
+  /** Returns a copy of the data directory, for {@link #rollBackDisk}. */
+  public MemoryFileSystem copyDisk() {
+    return fileSystem.copy();
+  }
+
+  /** Ends the process, and replaces its data directory with a copy of {@code backup}. */
+  public void rollBackDisk(MemoryFileSystem backup) {
+    killProcess();
+    traceFault("rollback");
+    fileSystem = backup.copy();
+    diskMonitor.observeAlteration();
+  }
+
+  /** Inverts a random bit of a random file. A running process continues. */
+  public void corruptDisk() {
+    corruptDisk(MemoryFileSystem::flipRandomBit);
+  }
+
+  /** Lets {@code corruption} alter the data directory. A running process continues. */
+  public void corruptDisk(Consumer<MemoryFileSystem> corruption) {
+    traceFault("corruption");
+    corruption.accept(fileSystem);
+    mayBeCorrupt = true;
+    diskMonitor.observeAlteration();
+  }
+
+  /** Keeps all disk requests from executing, until {@link #repairDiskSpeed}. */
+  public void hangDisk() {
+    traceFault("disk hung");
+    diskHung = true;
+  }
+
+  /** Sets the mean time of a batch of disk requests, until {@link #repairDiskSpeed}. */
+  public void slowDisk(Duration latency) {
+    traceFault("disk latency " + latency);
+    diskLatencyNanos = latency.toNanos();
+  }
+
+  public void repairDiskSpeed() {
+    traceFault("disk speed repaired");
+    diskHung = false;
+    diskLatencyNanos = environment.options.diskLatencyNanos;
+    if (process != null) {
+      process.retryBlockedActions();
+    }
+  }
+
+  /** Fails the fsync that follows {@code successCount} others, which stops the process. */
+  public void failSync(int successCount) {
+    traceFault("fsync fails after " + successCount);
+    fileSystem.scheduleSyncFailure(successCount);
+    syncFailureScheduled = true;
+  }
+
+  /** Ends the process in the middle of the disk operation that follows {@code operationCount}. */
+  public void crashDuringDiskOperation(int operationCount, boolean losesPower) {
+    traceFault("crash after " + operationCount + " disk operations");
+    fileSystem.scheduleCrash(operationCount);
+    crashLosesPower = losesPower;
+  }
+
+  /** Cancels what {@link #failSync} and {@link #crashDuringDiskOperation} have scheduled. */
+  public void cancelDiskFaults() {
+    fileSystem.scheduleCrash(Long.MAX_VALUE);
+    fileSystem.scheduleSyncFailure(Long.MAX_VALUE);
+    syncFailureScheduled = false;
+  }
+
+  @Nullable ReplicaProcess getProcess() {
+    return process;
+  }
+
+  DiskMonitor getDiskMonitor() {
+    return diskMonitor;
+  }
+
+  long getClockNanos() {
+    return (long) (environment.scheduler.getNowNanos() * clockRate);
+  }
+
+  boolean isDiskHung() {
+    return diskHung;
+  }
+
+  long drawDiskLatencyNanos() {
+    return diskLatencyNanos / 2 + environment.random.nextLong(diskLatencyNanos + 1);
+  }
+
+  /** Stops the process if an injected fault explains {@code failure}, and throws otherwise. */
+  void handleFailure(Exception failure) {
+    if (failure instanceof InvariantViolation violation) {
+      throw violation;
+    }
+    Throwable cause = failure;
+    while (cause.getCause() != null) {
+      cause = cause.getCause();
+    }
+    stopReason = String.valueOf(failure.getMessage());
+    traceFault("stopped by " + failure);
+    if (cause instanceof MemoryFileSystem.CrashException) {
+      environment.coverage.countState(RareState.CRASH_DURING_DISK_OPERATION);
+      if (crashLosesPower) {
+        losePower();
+      }
+    } else if (syncFailureScheduled && "Input/output error".equals(cause.getMessage())) {
+      environment.coverage.countState(RareState.FSYNC_FAILED);
+    } else if (failureExpected) {
+      failureExpected = false;
+    } else if (!(mayBeCorrupt && process != null && failure instanceof IOException)) {
+      throw new InvariantViolation(
+          InvariantViolation.Kind.REPLICA_FAILURE,
+          environment.membership.getId(index) + " threw " + failure,
+          failure);
+    }
+    killProcess();
+  }
+
+  private void setPaused(boolean paused) {
+    if (process != null && process.isPaused() != paused) {
+      traceFault(paused ? "pause" : "resume");
+      process.setPaused(paused);
+    }
+  }
+
+  private void traceFault(String description) {
+    environment.traceLine(index, "FAULT " + description);
+  }
+}

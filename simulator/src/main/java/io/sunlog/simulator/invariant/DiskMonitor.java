@@ -1,0 +1,112 @@
+package io.sunlog.simulator.invariant;
+
+import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.message.DiskMark;
+import io.sunlog.simulator.invariant.InvariantViolation.Kind;
+
+/** Tracks, across restarts, whether one replica's disk holds all that the replica has promised. */
+public final class DiskMonitor {
+  private enum Condition {
+    SOUND,
+    /** Wiped, rolled back or corrupted, and not recovered by storage since. */
+    ALTERED,
+    /** New, or recovered after an alteration, and its replica has not been a voter since. */
+    UNVERIFIED,
+    /** Vouched for, although it lacks some of what it held. */
+    BEHIND
+  }
+
+  private final Coverage coverage;
+  private Condition condition = Condition.UNVERIFIED;
+  private LogPosition durablePosition = LogPosition.ORIGIN;
+  private DiskMark latestMark = DiskMark.NONE;
+  private LogPosition lostPosition = LogPosition.ORIGIN;
+  private DiskMark lostMark = DiskMark.NONE;
+  private boolean countedWhileBehind;
+
+  public DiskMonitor(Coverage coverage) {
+    this.coverage = coverage;
+  }
+
+  /** Returns false from the loss of data, and for a new disk, until the replica has caught up. */
+  public boolean isSound() {
+    return condition == Condition.SOUND;
+  }
+
+  /**
+   * Returns whether the triple fault outside the fault model has occurred: the disk lost durable
+   * state, no replying peer remembered a later mark, and the replica took part in an election or a
+   * read quorum before it had caught up.
+   */
+  public boolean wasCountedWhileBehind() {
+    return countedWhileBehind;
+  }
+
+  /** Records a wipe, a rollback or a corruption. */
+  public void observeAlteration() {
+    condition = Condition.ALTERED;
+  }
+
+  void observeStart(LogPosition recoveredPosition) {
+    if (condition == Condition.ALTERED) {
+      condition = Condition.UNVERIFIED;
+      lostPosition = durablePosition.isAfter(lostPosition) ? durablePosition : lostPosition;
+      lostMark = latestMark;
+    }
+    durablePosition = recoveredPosition;
+  }
+
+  void observeDurablePosition(LogPosition position) {
+    durablePosition = position;
+  }
+
+  /** Records a mark that the replica has told a peer. */
+  void observeMark(DiskMark mark) {
+    latestMark = mark.isAfter(latestMark) ? mark : latestMark;
+    if (condition == Condition.BEHIND && hasCaughtUp(mark)) {
+      markSound();
+    }
+  }
+
+  void observeFlag(String reason) {
+    if (condition == Condition.SOUND) {
+      throw new InvariantViolation(Kind.SOUND_DISK_FLAGGED, reason);
+    }
+  }
+
+  void observeRejoin() {
+    if (condition != Condition.ALTERED) {
+      markSound();
+    }
+  }
+
+  void observeVouching(DiskMark startMark) {
+    if (condition != Condition.UNVERIFIED) {
+      return;
+    }
+    if (hasCaughtUp(startMark)) {
+      markSound();
+    } else {
+      condition = Condition.BEHIND;
+      coverage.countState(RareState.OLD_DISK_UNDETECTED);
+    }
+  }
+
+  /** Records a vote or a probe reply. */
+  void observeParticipation() {
+    countedWhileBehind |= condition == Condition.BEHIND;
+  }
+
+  /** A log from before the lost mark's term may still allow a second vote in that term. */
+  private boolean hasCaughtUp(DiskMark mark) {
+    return !lostMark.isAfter(mark)
+        && !lostPosition.isAfter(durablePosition)
+        && durablePosition.term() >= lostMark.term();
+  }
+
+  private void markSound() {
+    condition = Condition.SOUND;
+    lostPosition = LogPosition.ORIGIN;
+    lostMark = DiskMark.NONE;
+  }
+}

@@ -1,0 +1,52 @@
+package io.sunlog.simulator.invariant;
+
+import org.jspecify.annotations.Nullable;
+
+/** Ends a simulation that has broken an invariant or a promise. */
+public final class InvariantViolation extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  /** What was broken. */
+  public enum Kind {
+    /** A replica, its storage or the codec threw although no fault was injected. */
+    REPLICA_FAILURE,
+    /** One position has two different entries, or two different predecessors. */
+    LOG_MISMATCH,
+    /** Two replicas got different results at one index. */
+    APPLY_MISMATCH,
+    /** An entry was committed or acknowledged before enough replicas had fsynced it. */
+    PREMATURE_COMMIT,
+    LOST_COMMITTED_ENTRY,
+    /** An election was won without an election quorum of distinct votes. */
+    INVALID_ELECTION,
+    /** A term had two election winners. */
+    SECOND_LEADER,
+    /** A takeover did not follow a handoff entry for that start of that replica. */
+    INVALID_TAKEOVER,
+    UNSAFE_QUORUM_CHANGE,
+    /** A learner voted, acknowledged as a voter or answered a read probe. */
+    LEARNER_COUNTED,
+    /** A learner became a voter without meeting any of the three conditions. */
+    INVALID_PROMOTION,
+    SOUND_DISK_FLAGGED,
+    /** The history checker refused the clients' history. */
+    HISTORY,
+    /** Writes did not resume in time, or the replicas did not converge. */
+    LIVENESS
+  }
+
+  private final Kind kind;
+
+  public InvariantViolation(Kind kind, String message) {
+    this(kind, message, null);
+  }
+
+  public InvariantViolation(Kind kind, String message, @Nullable Throwable cause) {
+    super(kind + ": " + message, cause);
+    this.kind = kind;
+  }
+
+  public Kind getKind() {
+    return kind;
+  }
+}

@@ -1,0 +1,251 @@
+package io.sunlog.simulator.invariant;
+
+import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.log.LogEntry;
+import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.log.Payload;
+import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.quorum.QuorumConfiguration;
+import io.sunlog.core.request.Outcome;
+import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.tuning.ReadStrategy;
+import io.sunlog.simulator.invariant.InvariantViolation.Kind;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** Checks the invariants that span replicas: log matching, commits, results and elections. */
+public final class LogMonitor {
+  private final Membership membership;
+  private final Coverage coverage;
+  private final Map<LogPosition, EntryNode> nodes = new HashMap<>();
+
+  /** By index, from the origin. */
+  private final List<EntryNode> committed = new ArrayList<>();
+
+  private final List<AppliedEntry> applied = new ArrayList<>();
+  private final Map<Long, Integer> winnersByTerm = new HashMap<>();
+  private EntryNode newest;
+
+  public LogMonitor(Membership membership, Coverage coverage) {
+    this.membership = membership;
+    this.coverage = coverage;
+    newest = new EntryNode(membership.getInitialConfiguration());
+    nodes.put(newest.position, newest);
+    committed.add(newest);
+  }
+
+  /** Returns each entry that any replica has applied, from index 1. */
+  public List<AppliedEntry> getAppliedEntries() {
+    return Collections.unmodifiableList(applied);
+  }
+
+  public long getCommitIndex() {
+    return committed.size() - 1L;
+  }
+
+  /** Checks an outcome that a client has received. */
+  public void observeOutcome(Outcome outcome) {
+    switch (outcome) {
+      case Outcome.Written written when written.index() > getCommitIndex() ->
+          throw new InvariantViolation(
+              Kind.PREMATURE_COMMIT,
+              "index %d is acknowledged, but the commit index is %d"
+                  .formatted(written.index(), getCommitIndex()));
+      case Outcome.Answered answered ->
+          coverage.countState(
+              answered.strategy() == ReadStrategy.QUORUM
+                  ? RareState.QUORUM_READ
+                  : RareState.LEADER_READ);
+      case Outcome.Unknown unknown when unknown.reason() == Outcome.Reason.OVERLOADED ->
+          coverage.countState(RareState.REQUEST_OVERLOADED);
+      default -> {}
+    }
+  }
+
+  Membership getMembership() {
+    return membership;
+  }
+
+  Coverage getCoverage() {
+    return coverage;
+  }
+
+  EntryNode getNode(LogPosition position) {
+    EntryNode node = nodes.get(position);
+    if (node == null) {
+      throw new InvariantViolation(Kind.LOG_MISMATCH, "no leader has written " + position);
+    }
+    return node;
+  }
+
+  boolean isKnown(LogPosition position) {
+    return nodes.containsKey(position);
+  }
+
+  boolean isCommitted(EntryNode node) {
+    return node.getIndex() <= getCommitIndex()
+        && committed.get((int) node.getIndex()).position.equals(node.position);
+  }
+
+  /** Checks that {@code entries} may follow {@code previous}, and returns the last one's node. */
+  EntryNode observeEntries(EntryNode previous, List<LogEntry> entries) {
+    EntryNode parent = previous;
+    for (LogEntry entry : entries) {
+      EntryNode node = nodes.get(entry.getPosition());
+      if (node == null) {
+        node = addNode(parent, entry);
+      } else if (!Objects.equals(entry, node.entry)
+          || !node.getParent().position.equals(parent.position)) {
+        throw new InvariantViolation(
+            Kind.LOG_MISMATCH,
+            "entry %s after %s differs from entry %s after %s"
+                .formatted(entry, parent.position, node.entry, node.getParent().position));
+      }
+      parent = node;
+    }
+    return parent;
+  }
+
+  /** Checks that the log {@code last} may be committed through {@code index}. */
+  void observeCommit(EntryNode last, long index, QuorumConfiguration leaderQuorums) {
+    if (index <= getCommitIndex()) {
+      return;
+    }
+    EntryNode node = last.findAncestor(index);
+    // A commit can become visible after the leader has appended a larger quorum.
+    int requiredCount =
+        Math.max(
+            membership.getMinReplicationQuorum(),
+            Math.min(leaderQuorums.replicationQuorum(), node.quorums.replicationQuorum()));
+    int durableCount =
+        node.getIndex() == index ? ReplicaSets.countMembers(node.durableReplicas) : 0;
+    if (durableCount < requiredCount) {
+      throw new InvariantViolation(
+          Kind.PREMATURE_COMMIT,
+          "index %d is committed with %d fsyncs, not %d"
+              .formatted(index, durableCount, requiredCount));
+    }
+    requireAncestor(node, committed.getLast());
+    List<EntryNode> path = new ArrayList<>();
+    for (EntryNode step = node; step.getIndex() > getCommitIndex(); step = step.getParent()) {
+      step.commitTerm = node.position.term();
+      path.add(step);
+    }
+    committed.addAll(path.reversed());
+  }
+
+  void observeApplied(AppliedEntry record) {
+    int index = (int) record.entry().getIndex();
+    if (index > applied.size() + 1 || !Objects.equals(record.entry(), committed.get(index).entry)) {
+      throw new InvariantViolation(
+          Kind.LOST_COMMITTED_ENTRY,
+          "entry %s is applied, but %s is committed"
+              .formatted(record.entry(), committed.get(index).entry));
+    }
+    if (index > applied.size()) {
+      applied.add(record);
+      countDisposition(record);
+      return;
+    }
+    AppliedEntry first = applied.get(index - 1);
+    if (first.disposition() != record.disposition()
+        || !Arrays.equals(first.result(), record.result())) {
+      throw new InvariantViolation(
+          Kind.APPLY_MISMATCH,
+          "entry %s gave %s %s, and now %s %s"
+              .formatted(
+                  record.entry(),
+                  first.disposition(),
+                  Arrays.toString(first.result()),
+                  record.disposition(),
+                  Arrays.toString(record.result())));
+    }
+  }
+
+  void observeElectionStart() {
+    if (newest.decodePayload() instanceof Payload.Handoff) {
+      coverage.countState(RareState.HANDOFF_RACED_BY_ELECTION);
+    }
+    if (!newest.quorums.equals(committed.getLast().quorums)) {
+      coverage.countState(RareState.QUORUM_CHANGE_RACED_BY_ELECTION);
+    }
+  }
+
+  void observeElectionWinner(long term, int winner) {
+    Integer earlier = winnersByTerm.put(term, winner);
+    if (earlier != null) {
+      throw new InvariantViolation(
+          Kind.SECOND_LEADER,
+          "%s and %s have both won term %d"
+              .formatted(membership.getId(earlier), membership.getId(winner), term));
+    }
+  }
+
+  private EntryNode addNode(EntryNode parent, LogEntry entry) {
+    if (entry.getIndex() != parent.getIndex() + 1 || entry.getTerm() < parent.position.term()) {
+      throw new InvariantViolation(
+          Kind.LOG_MISMATCH, "entry " + entry + " follows " + parent.position);
+    }
+    QuorumConfiguration quorums = parent.quorums;
+    if (!entry.isClientCommand()
+        && entry.decodePayload() instanceof Payload.Configuration(QuorumConfiguration next)) {
+      checkQuorumChange(quorums, next);
+      quorums = next;
+    }
+    EntryNode node = new EntryNode(parent, entry, quorums);
+    if (entry.getTerm() > parent.position.term()) {
+      // A leader can be overtaken before it appends, so later terms' commits do not bind it.
+      int index = committed.size() - 1;
+      while (committed.get(index).commitTerm >= entry.getTerm()) {
+        index--;
+      }
+      requireAncestor(node, committed.get(index));
+    }
+    nodes.put(node.position, node);
+    if (node.position.isAfter(newest.position)) {
+      newest = node;
+    }
+    return node;
+  }
+
+  private void checkQuorumChange(QuorumConfiguration present, QuorumConfiguration next) {
+    int count = membership.getReplicaCount();
+    if (present.replicationQuorum() + next.readQuorum() <= count
+        || next.replicationQuorum() + present.readQuorum() <= count
+        || next.replicationQuorum() + next.readQuorum() <= count
+        || next.replicationQuorum() < membership.getMinReplicationQuorum()
+        || next.replicationQuorum() > membership.getMaxReplicationQuorum()) {
+      throw new InvariantViolation(
+          Kind.UNSAFE_QUORUM_CHANGE,
+          next + " follows " + present + " among " + count + " replicas");
+    }
+  }
+
+  private static void requireAncestor(EntryNode log, EntryNode committedEntry) {
+    if (!log.contains(committedEntry)) {
+      throw new InvariantViolation(
+          Kind.LOST_COMMITTED_ENTRY,
+          "the leader's log that ends at %s lacks the committed %s"
+              .formatted(log.position, committedEntry.position));
+    }
+  }
+
+  private void countDisposition(AppliedEntry record) {
+    switch (record.disposition()) {
+      case DUPLICATE -> coverage.countState(RareState.DUPLICATE_SUPPRESSED);
+      case SEQUENCE_REUSED -> coverage.countState(RareState.SEQUENCE_REUSED);
+      case SESSION_EXPIRED -> coverage.countState(RareState.SESSION_EXPIRED);
+      case EXECUTED, PROTOCOL -> {
+        if (record.disposition() == AppliedEntry.Disposition.EXECUTED
+            && !record.entry().isClientCommand()) {
+          coverage.countState(RareState.HOLD_EXPIRED);
+        }
+      }
+    }
+  }
+}

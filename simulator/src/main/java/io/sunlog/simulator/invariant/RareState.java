@@ -1,0 +1,41 @@
+package io.sunlog.simulator.invariant;
+
+/** States that a run may or may not reach. A campaign counts them to show what it has tested. */
+public enum RareState {
+  ELECTION_WON,
+  HANDOFF_COMPLETED,
+  /** An election started before the target of the newest handoff had taken over. */
+  HANDOFF_RACED_BY_ELECTION,
+  /** A log ended with a handoff to an earlier start of its own replica. */
+  TAKEOVER_REFUSED_AFTER_RESTART,
+  QUORUM_CHANGE_APPENDED,
+  /** An election started while the newest configuration entry was uncommitted. */
+  QUORUM_CHANGE_RACED_BY_ELECTION,
+  QUORUM_CHANGE_TRUNCATED,
+  LOG_TRUNCATED,
+  SNAPSHOT_INSTALLED,
+  SNAPSHOT_INSTALLED_OVER_DIVERGENT_LOG,
+  ENTRIES_READ_FROM_DISK,
+  /** A replica became a voter by a rejoin entry of its own. */
+  REJOINED,
+  DISK_VOUCHED_FOR,
+  OLD_DISK_REFUSED,
+  /** A disk that had lost durable state was vouched for, as no replying peer knew a later mark. */
+  OLD_DISK_UNDETECTED,
+  DAMAGED_DISK_DETECTED,
+  CRASH_DURING_DISK_OPERATION,
+  FSYNC_FAILED,
+  REQUEST_PROXIED,
+  REQUEST_OVERLOADED,
+  DUPLICATE_SUPPRESSED,
+  SEQUENCE_REUSED,
+  SESSION_EXPIRED,
+  HOLD_EXPIRED,
+  LEADER_READ,
+  QUORUM_READ,
+  CONFLICTING_QUORUM_READ,
+  /** A probe reply with a more up-to-date log had a larger read quorum than the gateway's log. */
+  QUORUM_READ_WITH_STALE_CONFIGURATION,
+  /** Writes resumed with only an election quorum connected. */
+  WRITES_RESUMED
+}
