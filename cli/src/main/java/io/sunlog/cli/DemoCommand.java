@@ -33,7 +33,7 @@ import picocli.CommandLine.Spec;
 @SuppressWarnings("NullAway.Init")
 public final class DemoCommand implements Callable<Integer> {
   private static final String WORKLOAD_RESOURCE = "/io/sunlog/cli/demo.yaml";
-  private static final double RATE_PER_CORE = 250;
+  private static final double RATE_PER_CORE = 100;
   private static final double WARM_UP_SECONDS = 4;
 
   @Spec private CommandSpec spec;
