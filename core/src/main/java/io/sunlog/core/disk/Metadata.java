@@ -4,6 +4,7 @@ import static io.sunlog.core.support.Invariants.checkInvariant;
 
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.message.DiskMark;
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +36,15 @@ public final class Metadata {
       flagged = true;
       return;
     }
-    ByteBuffer input = ByteBuffer.wrap(stored);
+    try {
+      decodeFields(ByteBuffer.wrap(stored), replicaCount);
+    } catch (BufferUnderflowException e) {
+      throw new IllegalStateException(
+          "the metadata is truncated at " + stored.length + " bytes", e);
+    }
+  }
+
+  private void decodeFields(ByteBuffer input, int replicaCount) {
     byte version = input.get();
     checkInvariant(
         version == FORMAT_VERSION,

@@ -144,13 +144,14 @@ final class Feed implements Closeable {
         FeedSegment.Cursor cursor = segment.openCursor(file, index);
         for (; index <= endIndex && remainingBytes > 0; index++) {
           ByteBuffer body = cursor.readRecord(index);
-          if (body == null) {
+          AppliedEntry record = body == null ? null : FeedSegment.decodeRecord(body);
+          if (body == null || record == null) {
             // The readable range has no gap, so it now starts after the corrupt segment.
             dropSegmentsThrough(segment.header.firstIndex());
             break;
           }
-          remainingBytes -= body.remaining();
-          records.add(FeedSegment.decodeRecord(body));
+          remainingBytes -= body.limit();
+          records.add(record);
         }
       } catch (NoSuchFileException _) {
         dropSegmentsThrough(segment.header.firstIndex());

@@ -43,10 +43,11 @@ final class FeedRecovery {
       if (fields == null) {
         return null;
       }
-      FeedSegment segment = new FeedSegment(FeedSegment.Header.decode(fields), file.getSize());
-      if (segment.header.firstIndex() != firstIndex) {
+      FeedSegment.Header header = FeedSegment.Header.decode(fields);
+      if (header.firstIndex() != firstIndex) {
         return null;
       }
+      FeedSegment segment = new FeedSegment(header, file.getSize());
       if (successor != null) {
         segment.syncedBytes = segment.sizeBytes;
         return successor.header.previousFirstIndex() == firstIndex

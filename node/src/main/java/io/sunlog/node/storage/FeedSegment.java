@@ -99,10 +99,19 @@ final class FeedSegment {
     return (byte) disposition.ordinal();
   }
 
-  static AppliedEntry decodeRecord(ByteBuffer body) {
-    AppliedEntry.Disposition disposition = DISPOSITIONS[body.get()];
-    LogEntry entry = LogEntry.wrap(Records.readBytes(body, body.getInt()));
-    return new AppliedEntry(entry, disposition, Records.readBytes(body, body.remaining()));
+  /** Decodes a result of {@link Cursor#readRecord}, or returns null if it is malformed. */
+  static @Nullable AppliedEntry decodeRecord(ByteBuffer body) {
+    int code = Byte.toUnsignedInt(body.get());
+    int entryBytes = body.getInt();
+    if (code >= DISPOSITIONS.length || entryBytes < 0 || entryBytes > body.remaining()) {
+      return null;
+    }
+    try {
+      LogEntry entry = LogEntry.wrap(Records.readBytes(body, entryBytes));
+      return new AppliedEntry(entry, DISPOSITIONS[code], Records.readBytes(body, body.remaining()));
+    } catch (IllegalArgumentException _) {
+      return null;
+    }
   }
 
   /** Reads forward through the segment, and indexes what it passes. */
@@ -126,7 +135,9 @@ final class FeedSegment {
       while (true) {
         long offset = reader.getOffset();
         ByteBuffer body = reader.readRecord();
-        if (body == null || body.getLong(ENTRY_OFFSET) != nextIndex) {
+        if (body == null
+            || body.limit() < ENTRY_OFFSET + Long.BYTES
+            || body.getLong(ENTRY_OFFSET) != nextIndex) {
           return null;
         }
         indexedOffset = indexRecord(nextIndex, offset, indexedOffset);

@@ -8,11 +8,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Names the files of one kind, and encodes the header record with which each of them starts. */
 enum FileKind {
-  IDENTITY("identity", 0x534c4944),
-  DAMAGE("damage", 0x534c444d),
-  LOG("log-", 0x534c4c47),
-  SNAPSHOT("snapshot-", 0x534c534e),
-  FEED("feed-", 0x534c4644);
+  IDENTITY("identity", 0x534c4944, 0),
+  DAMAGE("damage", 0x534c444d, 0),
+  LOG("log-", 0x534c4c47, 3),
+  SNAPSHOT("snapshot-", 0x534c534e, 2),
+  FEED("feed-", 0x534c4644, 4);
 
   static final int FORMAT_VERSION = 1;
 
@@ -27,10 +27,12 @@ enum FileKind {
 
   private final String prefix;
   private final int magic;
+  private final int longFieldCount;
 
-  FileKind(String prefix, int magic) {
+  FileKind(String prefix, int magic, int longFieldCount) {
     this.prefix = prefix;
     this.magic = magic;
+    this.longFieldCount = longFieldCount;
   }
 
   /** Thrown for an intact header that this release cannot read. */
@@ -95,6 +97,6 @@ enum FileKind {
     if (version != FORMAT_VERSION) {
       throw new VersionException(path, version);
     }
-    return body;
+    return body.remaining() >= longFieldCount * Long.BYTES ? body : null;
   }
 }

@@ -1,11 +1,10 @@
 package io.sunlog.node.storage;
 
-import static java.util.Objects.requireNonNull;
-
 import io.sunlog.core.disk.DiskRequest;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
 import java.io.IOException;
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -90,7 +89,9 @@ final class LogRecovery {
       reportMissingSegment();
     }
     boolean continuesLog = damage == null && (sealed || tailSegment == 0);
-    if (header == null || header.getLong() != segment) {
+    if (header == null
+        || header.getLong() != segment
+        || header.getLong(header.position()) > StorageOptions.MAX_LOG_SEGMENT_BYTES) {
       if (continuesLog) {
         reportDamage(segment, 0, "the file header is invalid");
       }
@@ -118,12 +119,12 @@ final class LogRecovery {
     }
   }
 
-  private void replayFrames(ByteBuffer content) {
+  private void replayFrames(ByteBuffer content) throws IOException {
     tailOffset = LogFormat.FIRST_FRAME_OFFSET;
     lastFrameOffset = tailOffset;
     int length = LogFormat.readFrameLength(content, tailSegment, tailOffset);
     while (LogFormat.isBodyValid(content, tailOffset, length)) {
-      replayFrame(content, tailOffset, length, false);
+      replayFrame(content, tailSegment, tailOffset, length, false);
       lastFrameOffset = tailOffset;
       tailOffset += LogFormat.FRAME_HEADER_BYTES + length;
       length = LogFormat.readFrameLength(content, tailSegment, tailOffset);
@@ -132,26 +133,40 @@ final class LogRecovery {
   }
 
   /** Scans bytes after the usable prefix, in which any valid header proves damage. */
-  private void scanRemainder(ByteBuffer content, long segment, int fromOffset) {
+  private void scanRemainder(ByteBuffer content, long segment, int fromOffset) throws IOException {
     int offset = LogFormat.findHeader(content, segment, fromOffset);
     while (offset >= 0) {
       reportDamage(tailSegment, tailOffset, "a durable frame is invalid");
       int length = LogFormat.readFrameLength(content, segment, offset);
       if (LogFormat.isBodyValid(content, offset, length)) {
-        replayFrame(content, offset, length, true);
+        replayFrame(content, segment, offset, length, true);
         offset += length;
       }
       offset = LogFormat.findHeader(content, segment, offset + LogFormat.FRAME_HEADER_BYTES);
     }
   }
 
-  private void replayFrame(ByteBuffer content, int offset, int length, boolean metadataOnly) {
+  /** A crash cannot produce a malformed frame with valid checksums, so it is not repaired. */
+  private void replayFrame(
+      ByteBuffer content, long segment, int offset, int length, boolean metadataOnly)
+      throws IOException {
+    try {
+      replayRecords(content, offset, length, metadataOnly);
+    } catch (IllegalArgumentException | IllegalStateException | BufferUnderflowException e) {
+      throw new IOException(
+          getPath(segment) + " has a malformed frame at offset " + offset + ": " + e, e);
+    }
+  }
+
+  private void replayRecords(ByteBuffer content, int offset, int length, boolean metadataOnly) {
     int start = offset + LogFormat.FRAME_HEADER_BYTES;
     ByteBuffer records = content.duplicate().limit(start + length).position(start);
     while (records.hasRemaining()) {
       int recordOffset = records.position();
-      ByteBuffer body =
-          requireNonNull(Records.readRecord(records), "a valid frame has an invalid record");
+      ByteBuffer body = Records.readRecord(records);
+      if (body == null) {
+        throw new IllegalStateException("the record at offset " + recordOffset + " is invalid");
+      }
       byte type = body.get();
       if (type == LogFormat.METADATA) {
         metadata = Records.readBytes(body, body.remaining());

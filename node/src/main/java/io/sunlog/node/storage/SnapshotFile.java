@@ -53,9 +53,17 @@ final class SnapshotFile {
   }
 
   /** Passes the content of the verified {@code file} to {@code reader}. */
-  static void readContent(FileSystem.File file, SnapshotReader reader) throws IOException {
-    reader.readFrom(
-        new DataInputStream(new RangeInput(file, CONTENT_OFFSET, file.getSize() - Integer.BYTES)));
+  static void readContent(FileSystem.File file, String path, SnapshotReader reader)
+      throws IOException {
+    RangeInput input = new RangeInput(file, CONTENT_OFFSET, file.getSize() - Integer.BYTES);
+    try {
+      reader.readFrom(new DataInputStream(input));
+    } catch (IOException | RuntimeException e) {
+      if (input.readFailed) {
+        throw e;
+      }
+      throw new IOException(path + " has content that cannot be restored: " + e, e);
+    }
   }
 
   /** Buffers without a lock, and starts small because simulated snapshots are tiny and many. */
@@ -102,6 +110,9 @@ final class SnapshotFile {
     private final ByteBuffer buffer;
     private long offset;
 
+    /** Distinguishes an error of the file from an error of the parser that reads it. */
+    private boolean readFailed;
+
     RangeInput(FileSystem.File file, long startOffset, long endOffset) {
       this.file = file;
       this.offset = startOffset;
@@ -113,8 +124,13 @@ final class SnapshotFile {
     /** Returns false at the end of the range. */
     boolean fillBuffer() throws IOException {
       if (!buffer.hasRemaining()) {
-        file.read(
-            buffer.clear().limit((int) Math.min(buffer.capacity(), endOffset - offset)), offset);
+        try {
+          file.read(
+              buffer.clear().limit((int) Math.min(buffer.capacity(), endOffset - offset)), offset);
+        } catch (IOException e) {
+          readFailed = true;
+          throw e;
+        }
         offset += buffer.flip().remaining();
       }
       return buffer.hasRemaining();

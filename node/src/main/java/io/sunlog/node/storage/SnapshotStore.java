@@ -34,8 +34,9 @@ final class SnapshotStore implements Closeable {
   }
 
   void readContent(SnapshotDescriptor snapshot, SnapshotReader reader) throws IOException {
-    try (FileSystem.File file = fileSystem.openFile(getName(snapshot.position()))) {
-      SnapshotFile.readContent(file, reader);
+    String name = getName(snapshot.position());
+    try (FileSystem.File file = fileSystem.openFile(name)) {
+      SnapshotFile.readContent(file, fileSystem.getPath(name), reader);
     }
   }
 

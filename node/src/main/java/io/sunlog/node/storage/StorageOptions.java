@@ -20,11 +20,18 @@ public record StorageOptions(
     InstantSource clock) {
   private static final int MIN_SEGMENT_BYTES = 64;
 
+  /** Recovery holds a whole log segment in memory. */
+  static final int MAX_LOG_SEGMENT_BYTES = 64 << 20;
+
   public static final StorageOptions DEFAULT =
       new StorageOptions(8 << 20, 16 << 20, 2L << 30, Duration.ofDays(7), InstantSource.system());
 
   public StorageOptions {
     checkMinimum("logSegmentBytes", logSegmentBytes, MIN_SEGMENT_BYTES);
+    if (logSegmentBytes > MAX_LOG_SEGMENT_BYTES) {
+      throw new IllegalArgumentException(
+          "logSegmentBytes must be at most " + MAX_LOG_SEGMENT_BYTES + ", not " + logSegmentBytes);
+    }
     checkMinimum("feedSegmentBytes", feedSegmentBytes, MIN_SEGMENT_BYTES);
     checkMinimum("feedRetentionBytes", feedRetentionBytes, 0);
     if (feedRetentionAge.isNegative()) {
