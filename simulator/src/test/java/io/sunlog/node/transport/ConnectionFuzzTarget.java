@@ -1,0 +1,83 @@
+package io.sunlog.node.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.sunlog.core.message.Lane;
+import io.sunlog.node.codec.MalformedMessageException;
+import io.sunlog.node.codec.MessageCodec;
+import io.sunlog.simulator.fuzz.FuzzTarget;
+import io.sunlog.simulator.fuzz.MessageFuzzTarget;
+import io.sunlog.simulator.fuzz.SampleData;
+import java.util.List;
+
+/**
+ * Parses the bytes of a connection from a buffer: a handshake and then frames. An incomplete
+ * handshake or frame must consume nothing. The package gives access to the parsers.
+ */
+public final class ConnectionFuzzTarget implements FuzzTarget {
+  private static final int FIRST_FRAME_INDEX = Integer.BYTES + Short.BYTES;
+  private static final Handshake HANDSHAKE =
+      new Handshake("cluster", 1, 2, 3, 4, "a", "b", Lane.CONTROL, 5);
+
+  private final MessageCodec codec = new MessageCodec(SampleData.REPLICA_COUNT);
+
+  @Override
+  public List<byte[]> createSeeds() {
+    return new MessageFuzzTarget()
+        .createSeeds().stream().map(ConnectionFuzzTarget::createStream).toList();
+  }
+
+  @Override
+  public boolean testInput(byte[] input) {
+    parseStream(Unpooled.wrappedBuffer(input));
+    return parseStream(repairChecksums(Unpooled.copiedBuffer(input)));
+  }
+
+  private static byte[] createStream(byte[] message) {
+    ByteBuf output = HANDSHAKE.encode().writeBytes(Frames.createKeepalive());
+    int headerIndex = Frames.beginFrame(output);
+    Frames.endFrame(output.writeBytes(message), headerIndex);
+    return ByteBufUtil.getBytes(output);
+  }
+
+  private static ByteBuf repairChecksums(ByteBuf stream) {
+    int index = FIRST_FRAME_INDEX;
+    while (index + Frames.HEADER_BYTES <= stream.writerIndex()) {
+      long endIndex = index + Frames.HEADER_BYTES + stream.getUnsignedInt(index);
+      if (endIndex > stream.writerIndex()) {
+        break;
+      }
+      Frames.endFrame(stream.slice(0, (int) endIndex), index);
+      index = (int) endIndex;
+    }
+    return stream;
+  }
+
+  private boolean parseStream(ByteBuf stream) {
+    try {
+      Handshake handshake = Handshake.readFrom(stream);
+      if (handshake == null) {
+        assertThat(stream.readerIndex()).isZero();
+        return false;
+      }
+      var _ = handshake.findMismatch(HANDSHAKE);
+      while (stream.isReadable()) {
+        int startIndex = stream.readerIndex();
+        ByteBuf body = Frames.readFrame(stream, Frames.MAX_BODY_BYTES);
+        if (body == null) {
+          assertThat(stream.readerIndex()).isEqualTo(startIndex);
+          return false;
+        }
+        if (body.isReadable()) {
+          codec.decodeMessage(body);
+        }
+      }
+      return true;
+    } catch (MalformedMessageException _) {
+      return false;
+    }
+  }
+}
