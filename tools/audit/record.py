@@ -1,0 +1,241 @@
+#!/usr/bin/env python3
+"""Runs contending ticket buyers at every gateway, and records each attempt as JSON lines."""
+
+import argparse
+import asyncio
+import json
+import os
+import random
+import time
+
+from transport import is_definite, parse_endpoints
+
+FORMAT_VERSION = 1
+EVENT_COUNT = 3
+SEAT_COUNT = 60
+DRAIN_TIMEOUT_S = 90
+
+
+class Recorder:
+    """Owns the record file, the monotonic clock and the background readers."""
+
+    def __init__(self, arguments, output):
+        self.arguments = arguments
+        self.endpoints = arguments.endpoints
+        self.output = output
+        self.origin = time.monotonic()
+        self.events = [f"audit-{time.time_ns()}-{number}" for number in range(EVENT_COUNT)]
+        self.stopping = False
+        self.write_record(
+            "header", version=FORMAT_VERSION, origin=self.origin, seed=arguments.seed,
+            events=self.events, seat_count=SEAT_COUNT, gateways=list(self.endpoints))
+
+    def get_time(self):
+        return time.monotonic() - self.origin
+
+    def write_record(self, record_type, **fields):
+        self.output.write(json.dumps({"type": record_type, **fields}) + "\n")
+
+    async def send_attempt(self, gateway, path, body=None, timeout_s=6.0):
+        start = self.get_time()
+        answer = await self.endpoints[gateway].send_request(path, body, timeout_s)
+        return {"gateway": gateway, "start": start, "end": self.get_time(), "answer": answer}
+
+    async def read_event(self, gateway, event, query, path, final=False):
+        attempt = await self.send_attempt(gateway, f"/v1/events/{event}{path}")
+        self.write_record("read", event=event, query=query, final=final, **attempt)
+        return is_definite(attempt["answer"])
+
+    async def read_feed_page(self, gateway, event, first_index, final=False):
+        """Records one page, and returns the answer or None."""
+        path = f"/v1/log?from={first_index}&limit=2000&event={event}"
+        attempt = await self.send_attempt(gateway, path)
+        if attempt["answer"]["outcome"] != "ok":
+            return None
+        self.write_record("feed", event=event, first_index=first_index, final=final, **attempt)
+        return attempt["answer"]
+
+    async def follow_feed(self, event, next_index, generator):
+        """Reads the feed from random replicas, until it is complete after the last write."""
+        while True:
+            is_last_pass = self.stopping == "feed"
+            page = await self.read_feed_page(generator.choice(list(self.endpoints)), event, next_index)
+            if page:
+                next_index = page["next_index"]
+                if next_index <= page["index"] and len(page["entries"]) > 500:
+                    continue
+                if is_last_pass and next_index > page["index"]:
+                    return
+            await asyncio.sleep(0.2)
+
+    async def reread_feed(self, event, next_index):
+        """Reads the whole feed again, so that a later change of a committed entry shows."""
+        for gateway in self.endpoints:
+            while page := await self.read_feed_page(gateway, event, next_index, final=True):
+                next_index = page["next_index"]
+                if next_index > page["index"]:
+                    return
+
+    async def poll_status(self, gateway):
+        keys = ("role", "term", "leader", "replication_quorum", "ready", "voter")
+        previous = None
+        while not self.stopping:
+            answer = await self.endpoints[gateway].send_request("/v1/status", timeout_s=1)
+            current = {key: answer.get(key) for key in keys}
+            if current != previous:
+                self.write_record("status", gateway=gateway, time=self.get_time(), **current)
+            previous = current
+            await asyncio.sleep(0.1)
+
+    async def read_final_state(self, gateway, event):
+        while not await self.read_event(gateway, event, ["range"], "/seats", final=True):
+            await asyncio.sleep(0.5)
+
+
+class Buyer:
+    """One client id with one operation in flight. A pinned buyer only writes, at one gateway."""
+
+    def __init__(self, recorder, home, name, pinned=False):
+        self.recorder = recorder
+        self.home = home
+        self.name = name
+        self.pinned = pinned
+        self.generator = random.Random(f"{recorder.arguments.seed}/{name}")
+        self.client_id = None
+        self.sequence = 0
+
+    def choose_gateway(self):
+        return self.home if self.pinned else self.generator.choice(list(self.recorder.endpoints))
+
+    async def send_write(self, event, operation, path, **fields):
+        """Resends the write unchanged until it has a final answer, and returns that answer."""
+        while not self.client_id:
+            attempt = await self.recorder.send_attempt(self.choose_gateway(), "/v1/clients", {})
+            self.client_id = attempt["answer"].get("client_id")
+            await asyncio.sleep(0.1)
+        self.sequence += 1
+        identity = {"client_id": self.client_id, "sequence": self.sequence}
+        body = {**identity, **fields}
+        url = "/v1/events" if operation == "create_event" else f"/v1/events/{event}{path}"
+        target = path.split("/")[2] if path.count("/") == 3 else None
+        attempts = []
+
+        async def send_once(gateway):
+            attempts.append(
+                await self.recorder.send_attempt(gateway, url, body, 2.5 if self.pinned else 6))
+
+        start = self.recorder.get_time()
+        try:
+            gateways = [self.home]
+            if self.generator.random() < 0.05:  # A concurrent duplicate.
+                gateways.append(self.choose_gateway())
+            await asyncio.gather(*map(send_once, gateways))
+            while all(attempt["answer"]["outcome"] == "unknown" for attempt in attempts):
+                await asyncio.sleep(0.1)
+                await send_once(self.choose_gateway())
+            answer = next(a["answer"] for a in attempts if a["answer"]["outcome"] != "unknown")
+            if self.generator.random() < 0.05:  # A duplicate after the answer.
+                await send_once(self.choose_gateway())
+            return answer
+        finally:
+            self.recorder.write_record(
+                "write", event=event, operation=operation, target=target, fields=fields,
+                start=start, attempts=attempts, **identity)
+
+    async def read_seats(self, event, seats):
+        """Reads at any gateway, so that a stale replica is asked about a recent write."""
+        if self.pinned:
+            return
+        seat = self.generator.choice(seats)
+        query, path = self.generator.choice(
+            [(["seat", seat], f"/seats/{seat}")] * 3 + [(["range"], "/seats"), (["summary"], "")])
+        gateway = self.generator.choice([self.home, self.choose_gateway()])
+        await self.recorder.read_event(gateway, event, query, path)
+
+    async def run_purchase(self):
+        draw = self.generator.random
+        event = self.generator.choice(self.recorder.events)
+        seats = self.generator.sample(range(SEAT_COUNT), self.generator.choice([1, 1, 2]))
+        selection = {"seats": seats} if draw() < 0.7 else {"count": len(seats)}
+
+        async def write_and_read(operation, path, **fields):
+            answer = await self.send_write(event, operation, path, buyer=self.name, **fields)
+            await self.read_seats(event, answer.get("seats", seats))
+            return answer
+
+        await self.read_seats(event, seats)
+        if draw() < 0.2:
+            answer = await write_and_read("create_order", "/orders", **selection)
+        else:
+            ttl_s = self.generator.choice([1, 1, 2, 3, 8])
+            answer = await write_and_read("create_hold", "/holds", ttl_s=ttl_s, **selection)
+            if answer["outcome"] != "ok" or draw() < 0.2:  # The hold is left to expire.
+                return
+            path = f"/holds/{answer['hold_id']}"
+            if draw() < 0.15:
+                await write_and_read("extend_hold", path + "/extend", ttl_s=2)
+            if draw() < 0.1 and not self.pinned:  # The next write races the expiry.
+                await asyncio.sleep(ttl_s * draw())
+            action = self.generator.choice(["purchase", "purchase", "release"])
+            answer = await write_and_read(action + "_hold", f"{path}/{action}")
+        if "order_id" in answer:
+            await write_and_read("refund_order", f"/orders/{answer['order_id']}/refund")
+
+    async def run_purchases(self):
+        while not self.recorder.stopping:
+            await self.run_purchase()
+            await asyncio.sleep(0.05)
+
+
+async def wait_for_tasks(coroutines):
+    """Cancels what has not ended within the timeout; the checker reports what is missing."""
+    done, pending = await asyncio.wait(map(asyncio.ensure_future, coroutines), timeout=DRAIN_TIMEOUT_S)
+    for task in pending:
+        task.cancel()
+    await asyncio.gather(*pending, return_exceptions=True)
+    for task in done:
+        task.result()
+
+
+async def record_history(recorder):
+    arguments, gateways = recorder.arguments, list(recorder.endpoints)
+    creator = Buyer(recorder, gateways[0], "creator")
+    first_indexes = {}
+    for event in recorder.events:
+        sections = [{"name": "floor", "seats": SEAT_COUNT}]
+        answer = await creator.send_write(event, "create_event", "", event_id=event, sections=sections)
+        first_indexes[event] = answer["index"]
+    generator = random.Random(arguments.seed)
+    followers = [asyncio.create_task(recorder.follow_feed(event, index, generator))
+                 for event, index in first_indexes.items() for _ in range(2)]
+    tasks = [asyncio.create_task(recorder.poll_status(gateway)) for gateway in gateways]
+    tasks += [
+        asyncio.create_task(Buyer(recorder, gateway, f"{gateway}/{number}", number < 2).run_purchases())
+        for gateway in gateways for number in range(arguments.clients_per_gateway)]
+    while recorder.get_time() < arguments.duration and not os.path.exists(arguments.stop_file):
+        await asyncio.sleep(0.2)
+    recorder.stopping = "load"
+    recorder.write_record("stop", time=recorder.get_time())
+    await wait_for_tasks(tasks)
+    await wait_for_tasks(
+        recorder.read_final_state(gateway, event) for gateway in gateways for event in recorder.events)
+    recorder.stopping = "feed"
+    await wait_for_tasks(followers)
+    await wait_for_tasks(recorder.reread_feed(*item) for item in first_indexes.items())
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--endpoints", type=parse_endpoints, required=True, help="ID=HOST:PORT,... (HTTP)")
+    parser.add_argument("--output", required=True, help="the record file")
+    parser.add_argument("--duration", type=float, default=60, help="seconds of load")
+    parser.add_argument("--stop-file", default="", help="the load ends early once this file exists")
+    parser.add_argument("--clients-per-gateway", type=int, default=20)
+    parser.add_argument("--seed", type=int, default=1)
+    arguments = parser.parse_args()
+    with open(arguments.output, "w", encoding="utf-8") as output:
+        asyncio.run(record_history(Recorder(arguments, output)))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,191 @@
+"""Checks a record against the safety promises.
+
+The change feed only proposes an order. It is accepted if the model, replaying the clients' own
+requests in that order, gives every answer that they saw, and the order respects real time.
+"""
+
+import bisect
+import heapq
+import itertools
+import math
+from collections import Counter, defaultdict
+
+from model import EventModel, matches_state
+from transport import is_definite
+
+
+def get_key(write):
+    return write["client_id"], write["sequence"]
+
+
+def get_definite_attempts(write):
+    return [attempt for attempt in write["attempts"] if is_definite(attempt["answer"])]
+
+
+def get_end_time(write):
+    return min((attempt["end"] for attempt in get_definite_attempts(write)), default=math.inf)
+
+
+def get_answer(write):
+    return next((attempt["answer"] for attempt in get_definite_attempts(write)), None)
+
+
+def compute_suffix_minima(values):
+    return list(itertools.accumulate(reversed(values), min))[::-1]
+
+
+class SafetyChecker:
+    """records maps a record type to its records. violations holds (kind, message) pairs."""
+
+    def __init__(self, records):
+        self.records = records
+        self.header = records["header"][0]
+        self.writes = {get_key(write): write for write in records["write"]}
+        self.executed_indexes = defaultdict(list)
+        self.violations = []
+        self.expiry_margins = []
+
+    def report_violation(self, kind, message):
+        self.violations.append((kind, message))
+
+    def check_all(self):
+        for event in self.header["events"]:
+            self.check_event(event)
+        self.check_answers()
+        self.check_write_order()
+        self.check_sales()
+        return self.violations
+
+    def merge_feed(self, event):
+        """Returns the event's entries and when each was first seen. All pages must agree."""
+        pages = [page for page in self.records["feed"] if page["event"] == event]
+        entries, seen_times = {}, {}
+        for page in pages:
+            for entry in page["answer"]["entries"]:
+                entries[entry["index"]] = entry
+                seen_times.setdefault(entry["index"], page["end"])
+        indexes = sorted(entries)
+        for page in pages:
+            first = bisect.bisect_left(indexes, page["first_index"])
+            last = bisect.bisect_left(indexes, page["answer"]["next_index"])
+            if page["answer"]["entries"] != [entries[index] for index in indexes[first:last]]:
+                self.report_violation(
+                    "divergent_log", f"{page['gateway']} at {page['end']:.2f} s, from {page['first_index']}")
+        if not any(page["final"] and page["answer"]["next_index"] > page["answer"]["index"] for page in pages):
+            self.report_violation("incomplete", f"the feed of {event} was not read again to its end")
+        return [entries[index] for index in indexes], seen_times
+
+    def check_event(self, event):
+        entries, seen_times = self.merge_feed(event)
+        model = EventModel(self.header["seat_count"])
+        # states[p] follows entries[p], which took effect between starts[p] and ends[p].
+        states, starts, ends, expiries, deadlines = [], [], [], [], {}
+        for position, entry in enumerate(entries):
+            start, end = -math.inf, seen_times[entry["index"]]
+            if entry["kind"] == "expiry":
+                for hold_id in entry["expiry"].get("expired_hold_ids", []):
+                    if model.expire_hold(hold_id):
+                        expiries.append((position, hold_id, deadlines[hold_id]))
+                    else:
+                        self.report_violation("wrong_answer", f"absent hold {hold_id} expired")
+            elif write := self.writes.get(get_key(entry["write"])):
+                start, end = write["start"], min(end, get_end_time(write))
+                self.replay_write(model, write, entry, deadlines)
+            else:
+                self.report_violation("phantom_write", f"no client sent index {entry['index']}")
+            states.append(model.capture_state())
+            starts.append(start)
+            ends.append(end)
+        self.check_reads(event, states, starts, ends)
+        ends = compute_suffix_minima(ends)
+        for position, hold_id, deadline in expiries:
+            self.expiry_margins.append(ends[position] - deadline)
+            if ends[position] < deadline:
+                self.report_violation(
+                    "early_expiry", f"{hold_id} was gone at {ends[position]:.3f} s, before {deadline:.3f} s")
+
+    def replay_write(self, model, write, entry, deadlines):
+        self.executed_indexes[get_key(write)].append(entry["index"])
+        expected = model.apply_write(write, entry["index"])
+        if "hold_id" in expected:
+            deadline = write["start"] + write["fields"]["ttl_s"]
+            deadlines[expected["hold_id"]] = max(deadline, deadlines.get(expected["hold_id"], 0))
+        for answer in filter(None, (entry["write"]["result"], get_answer(write))):
+            if any(answer.get(name) != value for name, value in expected.items()):
+                is_false_failure = expected["outcome"] == "ok" != answer["outcome"]
+                self.report_violation(
+                    "false_failure" if is_false_failure else "wrong_answer",
+                    f"index {entry['index']} at {write['start']:.2f} s: expected {expected}, got {answer}")
+
+    def check_reads(self, event, states, starts, ends):
+        """Gives each read its earliest legal position, and lowers ends to when it saw that entry."""
+        reads = [r for r in self.records["read"] if r["event"] == event and is_definite(r["answer"])]
+        final_gateways = {read["gateway"] for read in reads if read["final"]}
+        for gateway in set(self.header["gateways"]) - final_gateways:
+            self.report_violation("incomplete", f"{gateway} gave no final state of {event}")
+        latest_starts = list(itertools.accumulate(starts, max))
+        completions = sorted((end, position) for position, end in enumerate(ends))
+        lowest = 0
+        for read in sorted(reads, key=lambda read: read["start"]):
+            while completions and completions[0][0] < read["start"]:
+                lowest = max(lowest, heapq.heappop(completions)[1])
+            candidates = range(lowest, bisect.bisect_right(latest_starts, read["end"]))
+            position = next((p for p in candidates if matches_state(read["query"], read["answer"], states[p])), None)
+            if position is None:
+                self.report_violation("nonlinearizable_read", f"no state in {candidates} explains {read}")
+            else:
+                heapq.heappush(completions, (read["end"], position))
+                ends[position] = min(ends[position], read["end"])
+
+    def check_answers(self):
+        for key, write in self.writes.items():
+            indexes, answer = self.executed_indexes[key], get_answer(write)
+            description = f"{write['operation']} {key} at {write['start']:.2f} s"
+            if len(indexes) > 1 or any(a["answer"] != answer for a in get_definite_attempts(write)):
+                self.report_violation("duplicate_write", f"{description}: indexes {indexes}, {write['attempts']}")
+            for attempt in write["attempts"]:
+                if attempt["answer"]["outcome"] == "invalid":
+                    self.report_violation("false_failure", f"{description} was valid: {attempt}")
+            if not answer:
+                self.report_violation("incomplete", f"{description} never got a definite answer")
+            elif answer["index"] not in indexes:
+                self.report_violation("lost_write", f"index {answer['index']}: {description}")
+        for read in self.records["read"]:
+            if read["answer"]["outcome"] == "invalid":
+                self.report_violation("false_failure", f"a valid read was refused: {read}")
+
+    def check_write_order(self):
+        """Across events: indexes are distinct, and follow real time."""
+        answered = [write for write in self.writes.values() if get_answer(write)]
+        latest_start, previous_index = -math.inf, None
+        for write in sorted(answered, key=lambda write: get_answer(write)["index"]):
+            index = get_answer(write)["index"]
+            if index == previous_index or get_end_time(write) < latest_start:
+                self.report_violation("write_order", f"index {index} is reused, or was answered too early")
+            latest_start, previous_index = max(latest_start, write["start"]), index
+
+    def check_sales(self):
+        """Uses neither feed nor model: no two orders certainly own one seat at the same time."""
+        refund_starts = {w["target"]: w["start"] for w in self.writes.values() if w["operation"] == "refund_order"}
+        ownerships = defaultdict(list)
+        for write in self.writes.values():
+            answer = get_answer(write) or {}
+            if order_id := answer.get("order_id"):
+                for seat in answer["seats"]:
+                    interval = get_end_time(write), refund_starts.get(order_id, math.inf), order_id
+                    ownerships[write["event"], seat].append(interval)
+        for seat, intervals in ownerships.items():
+            for earlier, later in itertools.pairwise(sorted(intervals)):
+                if later[0] < earlier[1]:
+                    self.report_violation("double_sale", f"seat {seat}: {earlier} and {later}")
+
+    def count_operations(self):
+        counts = Counter()
+        for write in self.writes.values():
+            counts["writes_" + (get_answer(write) or {"outcome": "unknown"})["outcome"]] += 1
+            counts["writes_with_unknown_attempt"] += any(not is_definite(a["answer"]) for a in write["attempts"])
+            counts["writes_answered_twice"] += len(get_definite_attempts(write)) > 1
+        for read in self.records["read"]:
+            counts["reads_" + read["answer"].get("read_strategy", "unanswered")] += 1
+        counts["expiries"] = len(self.expiry_margins)
+        return dict(sorted(counts.items()))

@@ -1,0 +1,131 @@
+"""Shows that each check can fail: a valid record passes, and each doctored copy does not.
+
+Run with: python3 -m unittest discover tools/audit
+"""
+
+import copy
+import unittest
+from collections import defaultdict
+
+from availability import Window, check_availability
+from safety import SafetyChecker
+
+UNKNOWN = {"outcome": "unknown", "reason": "timeout"}
+
+
+def create_attempt(start, answer, duration=0.1):
+    return {"gateway": "a", "start": start, "end": start + duration, "answer": dict(answer)}
+
+
+class CheckTest(unittest.TestCase):
+    """In the valid record, the write at log index I starts at I seconds."""
+
+    def setUp(self):
+        self.records = defaultdict(list, header=[{"events": ["e"], "seat_count": 2, "gateways": ["a"]}])
+        self.entries = []
+        self.writes = {}
+        self.add_write(1, "create_event", {"outcome": "ok"})
+        self.add_write(2, "create_hold", {"outcome": "ok", "hold_id": "h2", "seats": [0]}, seats=[0], ttl_s=2)
+        self.add_write(3, "create_order", {"outcome": "ok", "order_id": "o3", "seats": [1]}, count=1)
+        self.add_write(4, "create_order", {"outcome": "rejected", "reason": "seat_unavailable"}, seats=[1])
+        self.entries.append({"index": 5, "kind": "expiry", "expiry": {"expired_hold_ids": ["h2"]}})
+        self.add_write(6, "purchase_hold", {"outcome": "rejected", "reason": "hold_expired"}, target="h2")
+        self.add_write(7, "refund_order", {"outcome": "ok"}, target="o3")
+        self.add_read(3.5, "hs")
+        self.add_read(8, "ff")
+        page = {"outcome": "ok", "entries": self.entries, "index": 9, "next_index": 10}
+        self.records["feed"].append({"event": "e", "first_index": 1, "final": True, **create_attempt(9, page)})
+
+    def add_write(self, index, operation, result, target=None, **fields):
+        identity = {"client_id": "c", "sequence": index}
+        result = {**result, "index": index}
+        self.writes[index] = {
+            **identity, "event": "e", "operation": operation, "target": target, "start": index,
+            "fields": {"buyer": "b", **fields}, "attempts": [create_attempt(index, result)]}
+        self.records["write"].append(self.writes[index])
+        self.entries.append({"index": index, "kind": "write", "write": {**identity, "result": result}})
+
+    def add_read(self, start, states):
+        attempt = create_attempt(start, {"outcome": "ok", "states": states})
+        self.records["read"].append({"event": "e", "query": ["range"], "final": start == 8, **attempt})
+
+    def find_violations(self, mode="planned", end=9):
+        violations, _ = check_availability(self.records, [Window(0, end, "test", mode)])
+        return {kind for kind, _ in violations + SafetyChecker(self.records).check_all()}
+
+    def test_valid_record_passes(self):
+        self.assertEqual(set(), self.find_violations())
+
+    def test_acknowledged_write_missing_from_log(self):
+        del self.entries[3]
+        self.assertEqual({"lost_write"}, self.find_violations())
+
+    def test_write_executed_twice(self):
+        self.entries.append({**self.entries[-1], "index": 8})
+        self.assertIn("duplicate_write", self.find_violations())
+
+    def test_retry_with_another_answer(self):
+        self.writes[7]["attempts"].append(create_attempt(8, {"outcome": "ok", "index": 8}))
+        self.assertEqual({"duplicate_write"}, self.find_violations())
+
+    def test_effective_write_reported_as_rejected(self):
+        self.writes[7]["attempts"][0]["answer"].update(outcome="rejected", reason="order_not_found")
+        self.assertEqual({"false_failure"}, self.find_violations())
+
+    def test_valid_write_reported_as_invalid(self):
+        self.writes[7]["attempts"].append(create_attempt(8, {"outcome": "invalid"}))
+        self.assertEqual({"false_failure"}, self.find_violations("all"))
+
+    def test_seat_sold_twice(self):
+        self.writes[4]["attempts"][0]["answer"].update(outcome="ok", order_id="o4", seats=[1])
+        self.assertEqual({"double_sale", "wrong_answer"}, self.find_violations())
+
+    def test_stale_read(self):
+        self.add_read(3.2, "hf")
+        self.assertEqual({"nonlinearizable_read"}, self.find_violations())
+
+    def test_read_of_write_not_yet_sent(self):
+        self.add_read(2.5, "hs")
+        self.assertEqual({"nonlinearizable_read"}, self.find_violations())
+
+    def test_read_older_than_earlier_read(self):
+        self.add_read(4.5, "fs")
+        self.assertEqual(set(), self.find_violations())
+        self.add_read(4.7, "hs")
+        self.assertEqual({"nonlinearizable_read"}, self.find_violations())
+
+    def test_log_order_against_real_time(self):
+        self.writes[4].update(start=6.5, attempts=[create_attempt(6.5, self.entries[3]["write"]["result"])])
+        self.assertEqual({"write_order"}, self.find_violations())
+
+    def test_hold_expires_before_ttl(self):
+        self.writes[2]["fields"]["ttl_s"] = 3
+        self.assertEqual(set(), self.find_violations())
+        self.add_read(4.5, "fs")
+        self.assertEqual({"early_expiry"}, self.find_violations())
+
+    def test_replicas_with_different_logs(self):
+        page = copy.deepcopy(self.records["feed"][0])
+        del page["answer"]["entries"][2]
+        self.records["feed"].append(page)
+        self.assertEqual({"divergent_log"}, self.find_violations())
+
+    def test_logged_write_that_no_client_sent(self):
+        self.records["write"].remove(self.writes[4])
+        self.assertEqual({"phantom_write"}, self.find_violations())
+
+    def test_missing_final_state(self):
+        self.records["read"].pop()
+        self.assertEqual({"incomplete"}, self.find_violations())
+
+    def test_write_gap_above_limit(self):
+        self.assertEqual(set(), self.find_violations("all", end=17))
+        self.assertEqual({"write_outage"}, self.find_violations("all", end=17.2))
+
+    def test_unknown_outcome_during_planned_change(self):
+        self.writes[7]["attempts"].insert(0, create_attempt(7, UNKNOWN))
+        self.assertEqual({"planned_failure"}, self.find_violations())
+
+    def test_slow_second_during_planned_change(self):
+        self.writes[7]["attempts"][0]["end"] = 9.5
+        self.assertEqual({"planned_latency"}, self.find_violations())
