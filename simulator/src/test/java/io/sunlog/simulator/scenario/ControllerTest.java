@@ -1,0 +1,132 @@
+package io.sunlog.simulator.scenario;
+
+import static io.sunlog.core.host.ProtocolEvent.ELECTION_STARTED;
+import static io.sunlog.core.host.ProtocolEvent.ELECTION_WON;
+import static io.sunlog.core.host.ProtocolEvent.HANDOFF_COMPLETED;
+import static io.sunlog.core.host.ProtocolEvent.QUORUM_CHANGE_APPENDED;
+import static io.sunlog.core.host.ProtocolEvent.SNAPSHOT_INSTALLED;
+import static io.sunlog.core.host.ProtocolEvent.SNAPSHOT_SAVED;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sunlog.controller.AdaptiveController;
+import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.request.Request.ChangePolicy;
+import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.tuning.ReadStrategy;
+import io.sunlog.core.tuning.TuningPolicy;
+import io.sunlog.simulator.cluster.SimulatedReplica;
+import io.sunlog.simulator.invariant.RareState;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ControllerTest extends Scenario {
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(longs = {1, 2, 3})
+  void flappingControllerFailsNoRequestAndCausesNoElection(long seed) {
+    builder.setSeed(seed);
+    startCluster();
+    startLoad(getAllReplicas());
+
+    startFlapping(seed);
+    cluster.runFor(ofSeconds(20));
+
+    assertLoadSucceeded(ofSeconds(2));
+    assertThat(getEvents(HANDOFF_COMPLETED)).hasSizeGreaterThan(15);
+    assertThat(getEvents(QUORUM_CHANGE_APPENDED)).hasSizeGreaterThan(15);
+    assertThat(getCount(RareState.QUORUM_READ)).isPositive();
+    assertThat(getCount(RareState.LEADER_READ)).isPositive();
+    assertThat(getEvents(ELECTION_STARTED)).isEmpty();
+    healAndCheckHistory();
+  }
+
+  @Test
+  void flappingControllerLosesNothingWhileHandoffTargetsLosePower() {
+    startCluster();
+    startLoad(getAllReplicas());
+    startFlapping(1);
+
+    for (int round = 0; round < 4; round++) {
+      int target = cluster.awaitEvent(HANDOFF_COMPLETED).replica();
+      getReplica(target).losePower();
+      assertWritesResume(getReplicasExcept(target));
+      getReplica(target).startProcess();
+    }
+
+    assertThat(getEvents(ELECTION_WON)).hasSizeGreaterThanOrEqualTo(4);
+    healAndCheckHistory();
+  }
+
+  @Test
+  void adaptiveControllerIgnoresSwingsAndFollowsLastingShift() {
+    builder.setControllerFactory(AdaptiveController::new);
+    startCluster();
+    startMixedLoad(55, TOKYO_2, FRANKFURT_2);
+    // A manual move is respected for 60 s.
+    cluster.runFor(ofSeconds(62));
+    int earlierMoveCount = getEvents(HANDOFF_COMPLETED).size();
+
+    for (int swing = 0; swing < 4; swing++) {
+      startMixedLoad(swing % 2 == 0 ? 45 : 55, TOKYO_2, FRANKFURT_2);
+      cluster.runFor(ofSeconds(10));
+    }
+    assertThat(getEvents(HANDOFF_COMPLETED)).hasSizeLessThanOrEqualTo(earlierMoveCount + 1);
+    startMixedLoad(80, VIRGINIA_1, TOKYO_2);
+    cluster.runFor(ofSeconds(15));
+
+    assertThat(cluster.findLeader()).isIn(VIRGINIA_1, VIRGINIA_2);
+    assertLoadSucceeded(ofSeconds(2));
+    assertThat(getEvents(ELECTION_STARTED)).isEmpty();
+    healAndCheckHistory();
+  }
+
+  @Test
+  void pinsSurviveElectionRestartsAndSnapshotInstall() {
+    builder.setControllerFactory(AdaptiveController::new).setLimits(SmallLimits.LIMITS);
+    startCluster();
+    TuningPolicy pins = new TuningPolicy(false, ReplicaSets.of(LONDON_1), 5, ReadStrategy.QUORUM);
+    for (TuningPolicy.Setting setting : TuningPolicy.Setting.values()) {
+      awaitOk(cluster.submitRequest(SEOUL, new ChangePolicy(setting, pins.getValue(setting))));
+    }
+    pollUntil("the pinned leader", () -> cluster.findLeader() == LONDON_1);
+
+    getReplica(LONDON_1).wipeDisk();
+    assertThat(cluster.getStatus(awaitElection()).policy()).isEqualTo(pins);
+    startRecordLoad(SEOUL, ofMillis(50), 2000);
+    pollUntil("three snapshots each", () -> getEvents(SNAPSHOT_SAVED).size() > 3 * REPLICA_COUNT);
+    stopLoad();
+    applyToReplicas(SimulatedReplica::restartProcess, getAllReplicas());
+    healCluster();
+
+    assertThat(getReporters(SNAPSHOT_INSTALLED)).contains(LONDON_1);
+    awaitStatus("all to report the pins", status -> status.policy().equals(pins));
+    awaitQuorums(5, 5);
+    pollUntil("the pinned leader's return", () -> cluster.findLeader() == LONDON_1);
+    healAndCheckHistory();
+  }
+
+  /** Proposes a random leader, quorum size and set of quorum readers every 300 ms. */
+  private void startFlapping(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    repeatAction(
+        ofMillis(300),
+        () -> {
+          controller.setLeader(
+              random.nextBoolean() ? random.nextInt(REPLICA_COUNT) : Membership.NO_REPLICA);
+          controller.setReplicationQuorum(random.nextInt(3, 8));
+          controller.setQuorumReaders(random.nextInt(1 << REPLICA_COUNT));
+        });
+  }
+
+  /**
+   * Replaces the load with one that sends {@code firstPercent} of its requests to {@code first}.
+   */
+  private void startMixedLoad(int firstPercent, int first, int second) {
+    stopLoad();
+    startLoad(IntStream.range(0, 100).map(slot -> slot < firstPercent ? first : second).toArray());
+  }
+}

@@ -1,0 +1,203 @@
+package io.sunlog.simulator.scenario;
+
+import static io.sunlog.api.v1.SeatState.SEAT_STATE_SOLD;
+import static io.sunlog.core.host.ProtocolEvent.DISK_FLAGGED;
+import static io.sunlog.core.host.ProtocolEvent.DISK_VOUCHED_FOR;
+import static io.sunlog.core.host.ProtocolEvent.ELECTION_STARTED;
+import static io.sunlog.core.host.ProtocolEvent.ELECTION_WON;
+import static io.sunlog.core.host.ProtocolEvent.HANDOFF_COMPLETED;
+import static io.sunlog.simulator.scenario.Messages.carriesEntry;
+import static io.sunlog.simulator.scenario.Messages.isTo;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sunlog.core.request.Request.MoveLeader;
+import io.sunlog.simulator.cluster.Call;
+import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
+import io.sunlog.simulator.cluster.SimulatedReplica;
+import io.sunlog.simulator.disk.MemoryFileSystem;
+import io.sunlog.simulator.invariant.RareState;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DiskFaultTest extends Scenario {
+  @ParameterizedTest(name = "disks of tokyo-2 and replica {0} work")
+  @ValueSource(ints = {TOKYO_1, SEOUL})
+  void saleIsNotAcknowledgedBeforeThreeFsyncs(int workingReplica) {
+    startCluster();
+    applyToReplicas(SimulatedReplica::hangDisk, getReplicasExcept(workingReplica, TOKYO_2));
+
+    Call order = submitOrder(TOKYO_1, SEAT);
+    cluster.runFor(ofSeconds(1));
+
+    assertThat(order.isDone()).isFalse();
+    getReplica(VIRGINIA_1).repairDiskSpeed();
+    awaitOk(order);
+    healAndCheckHistory();
+  }
+
+  @Test
+  void voteIsNotSentBeforeItsTermIsDurable() {
+    useShortLinks();
+    startCluster();
+    applyToReplicas(SimulatedReplica::killProcess, TOKYO_1, SEOUL);
+    cluster.awaitEvent(ELECTION_STARTED);
+
+    getReplica(LONDON_1).hangDisk();
+    cluster.runFor(ofMillis(500));
+
+    assertThat(getEvents(ELECTION_WON)).isEmpty();
+    getReplica(LONDON_1).repairDiskSpeed();
+    assertThat(awaitElection()).isEqualTo(TOKYO_2);
+    healAndCheckHistory();
+  }
+
+  @Test
+  void salesSurvivePowerLossOfAllReplicasDuringCatchUpOnSlowDisks() {
+    startCluster();
+    startLoad(getAllReplicas());
+    int[] distantReplicas = getReplicasExcept(TOKYO_1, TOKYO_2, SEOUL);
+    applyToReplicas(replica -> replica.slowDisk(ofMillis(400)), distantReplicas);
+    Rule lag = network.dropMessages(isTo(distantReplicas).and(carriesEntry(_ -> true)));
+    cluster.runFor(ofSeconds(1));
+    getReplica(TOKYO_1).killProcess();
+    int leader = awaitElection();
+    lag.releaseMessages();
+    sellSeat(leader, SEAT);
+
+    applyToReplicas(SimulatedReplica::losePower, getAllReplicas());
+    applyToReplicas(SimulatedReplica::repairDiskSpeed, getAllReplicas());
+    applyToReplicas(SimulatedReplica::startProcess, getReplicasExcept(TOKYO_2, SEOUL));
+
+    assertWritesResume(getReplicasExcept(TOKYO_2, SEOUL));
+    assertThat(readSeat(LONDON_1, SEAT)).isEqualTo(SEAT_STATE_SOLD);
+    healAndCheckHistory();
+  }
+
+  @ParameterizedTest(name = "replica {0}")
+  @ValueSource(ints = {TOKYO_1, TOKYO_2})
+  void failedFsyncStopsReplicaUntilItRecoversFromItsDisk(int victim) {
+    startCluster();
+    startLoad(getAllReplicas());
+
+    getReplica(victim).failSync(3);
+    pollUntil("the stop", () -> !getReplica(victim).isRunning());
+    assertWritesResume(getReplicasExcept(victim));
+    int[] killed = {victim == TOKYO_1 ? TOKYO_2 : TOKYO_1, SEOUL};
+    applyToReplicas(SimulatedReplica::killProcess, killed);
+    getReplica(victim).startProcess();
+
+    assertThat(getReplica(victim).getStopReason()).contains("Input/output error");
+    assertWritesResume(getReplicasExcept(killed));
+    healAndCheckHistory();
+  }
+
+  @Test
+  void fullDiskStopsLeaderUntilSpaceIsFreed() {
+    startCluster();
+    startRecordLoad(SEOUL, ofMillis(50), 1000);
+    MemoryFileSystem disk = getReplica(TOKYO_1).getFileSystem();
+
+    getReplica(TOKYO_1).expectFailure();
+    disk.setCapacity(disk.getUsedBytes() + 5000);
+    pollUntil("the stop", () -> !getReplica(TOKYO_1).isRunning());
+
+    assertThat(getReplica(TOKYO_1).getStopReason()).contains("is full");
+    assertWritesResume(getReplicasExcept(TOKYO_1));
+    disk.setCapacity(Long.MAX_VALUE);
+    healAndCheckHistory();
+    assertThat(getReporters(DISK_VOUCHED_FOR)).containsExactly(TOKYO_1);
+  }
+
+  @Test
+  void replicasRestartUnaidedAfterHundredTornWrites() {
+    useShortLinks();
+    startCluster();
+    startLoad(getAllReplicas());
+
+    for (int round = 0; getCount(RareState.CRASH_DURING_DISK_OPERATION) < 100; round++) {
+      int operationCount = round % 7;
+      int[] victims = round % 20 == 0 ? getAllReplicas() : new int[] {round % REPLICA_COUNT};
+      applyToReplicas(replica -> replica.crashDuringDiskOperation(operationCount, true), victims);
+      cluster.runFor(ofMillis(300));
+      // A second crash interrupts the repair of the first.
+      applyToReplicas(replica -> replica.crashDuringDiskOperation(operationCount, true), victims);
+      applyToReplicas(SimulatedReplica::startProcess, victims);
+      applyToReplicas(SimulatedReplica::cancelDiskFaults, victims);
+      applyToReplicas(SimulatedReplica::startProcess, victims);
+      assertWritesResume(victims);
+    }
+
+    assertThat(getEvents(DISK_FLAGGED)).isEmpty();
+    healAndCheckHistory();
+  }
+
+  @ParameterizedTest(name = "{0} disks, offset {1}")
+  @CsvSource({"1, 150", "1, 200", "2, 250"})
+  void replicaWithCorruptOldRecordLeadsOnlyAfterItRejoins(int victimCount, int offset) {
+    startCluster();
+    sellSeat(TOKYO_1, SEAT);
+    int[] victims = Arrays.copyOf(new int[] {TOKYO_2, SEOUL}, victimCount);
+    applyToReplicas(SimulatedReplica::killProcess, victims);
+    applyToReplicas(replica -> replica.corruptDisk(disk -> flipLogBit(disk, offset)), victims);
+    Rule repair = network.dropMessages(isTo(victims).and(carriesEntry(_ -> true)));
+
+    applyToReplicas(SimulatedReplica::startProcess, victims);
+    cluster.runFor(ofSeconds(2));
+
+    assertThat(getEvents(DISK_FLAGGED))
+        .hasSize(victimCount)
+        .allSatisfy(event -> assertThat(event.detail()).contains("log-", "offset"));
+    assertRefused(cluster.submitRequest(TOKYO_1, new MoveLeader(TOKYO_2)), "is a learner");
+    repair.releaseMessages();
+    cluster.awaitReady();
+    moveLeader(TOKYO_2);
+    assertThat(readSeat(TOKYO_2, SEAT)).isEqualTo(SEAT_STATE_SOLD);
+    healAndCheckHistory();
+  }
+
+  @Test
+  void leaderWithHungDiskHandsOff() {
+    startCluster();
+    startLoad(getReplicasExcept(TOKYO_1));
+
+    getReplica(TOKYO_1).hangDisk();
+    cluster.runFor(ofSeconds(15));
+
+    assertThat(getReporters(HANDOFF_COMPLETED)).containsExactly(TOKYO_2);
+    assertLoadSucceeded(ofMillis(500));
+    assertWritesResume(TOKYO_1);
+    healAndCheckHistory();
+  }
+
+  @Test
+  void followerWithHungDiskCostsTheRoundTripToTheNextReplica() {
+    startCluster();
+    startLoad(TOKYO_1);
+
+    getReplica(TOKYO_2).hangDisk();
+    cluster.runFor(ofSeconds(15));
+
+    assertThat(sellSeat(TOKYO_1, SEAT).getLatency()).isGreaterThan(ofMillis(148));
+    assertLoadSucceeded(ofMillis(160));
+    assertThat(getEvents(ELECTION_STARTED)).isEmpty();
+    healAndCheckHistory();
+  }
+
+  private static void flipLogBit(MemoryFileSystem disk, int offset) {
+    try {
+      List<String> segments =
+          disk.listFiles().stream().filter(name -> name.startsWith("log-")).sorted().toList();
+      disk.flipBit(segments.getFirst(), offset, 0);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,145 @@
+package io.sunlog.simulator.scenario;
+
+import static io.sunlog.api.v1.SeatState.SEAT_STATE_FREE;
+import static io.sunlog.api.v1.SeatState.SEAT_STATE_SOLD;
+import static io.sunlog.core.host.ProtocolEvent.DISK_VOUCHED_FOR;
+import static io.sunlog.core.host.ProtocolEvent.ELECTION_STARTED;
+import static io.sunlog.core.host.ProtocolEvent.ELECTION_WON;
+import static io.sunlog.simulator.scenario.Messages.carriesEntry;
+import static io.sunlog.simulator.scenario.Messages.hasType;
+import static io.sunlog.simulator.scenario.Messages.isFrom;
+import static io.sunlog.simulator.scenario.Messages.isTo;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sunlog.core.message.Message.Append;
+import io.sunlog.core.message.Message.VoteReply;
+import io.sunlog.core.message.Message.VoteRequest;
+import io.sunlog.core.request.Outcome;
+import io.sunlog.simulator.cluster.Call;
+import io.sunlog.simulator.cluster.Envelope;
+import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
+import io.sunlog.simulator.cluster.SimulatedReplica;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ElectionTest extends Scenario {
+  @Test
+  void replicasThatMissedSaleElectNoLeaderUntilOneOfItsHoldersReturns() {
+    startCluster();
+    network.isolateReplicas(TOKYO_1, TOKYO_2, SEOUL);
+    sellSeat(TOKYO_1, SEAT);
+    applyToReplicas(SimulatedReplica::losePower, TOKYO_1, TOKYO_2, SEOUL);
+    network.healAllLinks();
+
+    assertThat(awaitOutcome(submitOrder(VIRGINIA_1, SEAT + 1)))
+        .isEqualTo(new Outcome.Unknown(Outcome.Reason.NO_LEADER));
+    getReplica(SEOUL).startProcess();
+
+    assertWritesResume(getReplicasExcept(TOKYO_1, TOKYO_2));
+    assertThat(getReporters(ELECTION_WON)).containsExactly(SEOUL);
+    assertThat(readSeat(VIRGINIA_1, SEAT)).isEqualTo(SEAT_STATE_SOLD);
+    healAndCheckHistory();
+  }
+
+  @Test
+  void candidateWithoutSaleGetsNoVoteFromItsHolder() {
+    startCluster();
+    network.isolateReplicas(TOKYO_1, TOKYO_2, SEOUL);
+    sellSeat(TOKYO_1, SEAT);
+    applyToReplicas(SimulatedReplica::losePower, TOKYO_1, TOKYO_2);
+    network.healAllLinks();
+
+    Rule seoulCampaign = network.dropMessages(isFrom(SEOUL).and(hasType(VoteRequest.class)));
+    List<Envelope> rivalRequests = recordMessages(isTo(SEOUL).and(hasType(VoteRequest.class)));
+    cluster.runFor(ofSeconds(6));
+
+    assertThat(rivalRequests).isNotEmpty();
+    assertThat(getEvents(ELECTION_STARTED)).isEmpty();
+    seoulCampaign.releaseMessages();
+    assertThat(awaitElection()).isEqualTo(SEOUL);
+    healAndCheckHistory();
+  }
+
+  @Test
+  void entryOfEarlierTermIsNotCommittedByCountingItsCopies() {
+    builder.setLimits(SmallLimits.LIMITS);
+    useShortLinks();
+    startCluster();
+    long saleIndex = cluster.getStatus(TOKYO_1).lastIndex() + 1;
+    long saleTerm = cluster.getStatus(TOKYO_1).term();
+    network.dropMessages(carriesEntry(entry -> entry.getTerm() > saleTerm));
+    network.isolateReplicas(TOKYO_1, TOKYO_2);
+    Call order = submitOrder(TOKYO_1, SEAT);
+    // The rival alone holds another entry at the sale's index, with a later term.
+    int rival = awaitElection();
+    cluster.runFor(ofMillis(50));
+    getReplica(rival).killProcess();
+
+    network.healAllLinks();
+    int leader = awaitElection();
+    cluster.runFor(ofMillis(500));
+
+    assertThat(cluster.getStatus(VIRGINIA_2).lastIndex()).isGreaterThanOrEqualTo(saleIndex);
+    assertThat(cluster.getStatus(leader).commitIndex()).isLessThan(saleIndex);
+    applyToReplicas(SimulatedReplica::killProcess, TOKYO_1, TOKYO_2);
+    getReplica(rival).startProcess();
+    assertThat(awaitElection()).isEqualTo(rival);
+    network.releaseAllRules();
+    assertThat(readSeat(VIRGINIA_2, SEAT)).isEqualTo(SEAT_STATE_FREE);
+    assertThat(order.isOk()).isFalse();
+    healAndCheckHistory();
+  }
+
+  @Test
+  void restartedReplicaWithholdsItsVoteForOneSecond() {
+    useShortLinks();
+    startCluster();
+    network.dropMessages(hasType(Append.class));
+    Rule grants = network.holdMessages(isFrom(LONDON_1).and(hasType(VoteReply.class)));
+    network.dropMessages(hasType(VoteReply.class));
+    pollUntil("a first grant", () -> grants.getMatchCount() > 0);
+
+    getReplica(LONDON_1).restartProcess();
+    cluster.awaitEvent(DISK_VOUCHED_FOR);
+    int earlierGrantCount = grants.getMatchCount();
+    List<Envelope> requests = recordMessages(isTo(LONDON_1).and(hasType(VoteRequest.class)));
+    cluster.runFor(ofMillis(900));
+
+    assertThat(requests).isNotEmpty();
+    assertThat(grants.getMatchCount()).isEqualTo(earlierGrantCount);
+    cluster.runFor(ofMillis(300));
+    assertThat(grants.getMatchCount()).isGreaterThan(earlierGrantCount);
+    healAndCheckHistory();
+  }
+
+  @Test
+  void replicaThatRestartsBetweenTwoCandidatesVotesOnceInTheTerm() {
+    useShortLinks();
+    startCluster();
+    Rule preVotes = network.holdMessages(hasType(VoteReply.class, VoteReply::preVote));
+    getReplica(TOKYO_1).killProcess();
+    pollUntil("two candidates", () -> preVotes.getHeldMessages().stream().anyMatch(isTo(SEOUL)));
+    cluster.runFor(ofMillis(20));
+    network.dropMessages(hasType(VoteRequest.class, VoteRequest::preVote));
+    Rule seoulRequests = network.holdMessages(isFrom(SEOUL).and(hasType(VoteRequest.class)));
+    Rule londonVotes =
+        network.holdMessages(
+            isFrom(LONDON_1).and(hasType(VoteReply.class, vote -> !vote.preVote())));
+    network.dropMessages(hasType(VoteReply.class, vote -> !vote.preVote()));
+    preVotes.releaseMessages();
+    cluster.runFor(ofMillis(100));
+
+    network.dropMessages(isFrom(TOKYO_2).and(hasType(VoteRequest.class)));
+    getReplica(LONDON_1).restartProcess();
+    cluster.awaitEvent(DISK_VOUCHED_FOR);
+    seoulRequests.releaseMessages();
+    cluster.runFor(ofMillis(500));
+
+    assertThat(getReporters(ELECTION_STARTED)).containsExactlyInAnyOrder(TOKYO_2, SEOUL);
+    assertThat(cluster.getStatus(SEOUL).term()).isEqualTo(cluster.getStatus(TOKYO_2).term());
+    assertThat(londonVotes.getHeldMessages()).map(Envelope::recipient).containsOnly(TOKYO_2);
+    healAndCheckHistory();
+  }
+}

@@ -1,0 +1,112 @@
+package io.sunlog.simulator.scenario;
+
+import static io.sunlog.api.v1.SeatState.SEAT_STATE_SOLD;
+import static io.sunlog.core.host.ProtocolEvent.ELECTION_WON;
+import static io.sunlog.core.host.ProtocolEvent.HANDOFF_COMPLETED;
+import static io.sunlog.core.host.ProtocolEvent.HANDOFF_INTERRUPTED;
+import static io.sunlog.core.host.ProtocolEvent.HANDOFF_STARTED;
+import static io.sunlog.simulator.scenario.Messages.carriesEntry;
+import static io.sunlog.simulator.scenario.Messages.crossesBoundaryOf;
+import static io.sunlog.simulator.scenario.Messages.hasType;
+import static io.sunlog.simulator.scenario.Messages.isFrom;
+import static io.sunlog.simulator.scenario.Messages.isTo;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static java.util.function.Predicate.not;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sunlog.core.message.Message.Append;
+import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.request.Request.MoveLeader;
+import io.sunlog.simulator.cluster.Call;
+import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
+import io.sunlog.simulator.invariant.RareState;
+import org.junit.jupiter.api.Test;
+
+class HandoffTest extends Scenario {
+  @Test
+  void handoffDeliveredAfterElectionHasNoEffect() {
+    startCluster();
+    Rule handoff = network.holdMessages(isFrom(TOKYO_1).and(isTo(LONDON_1)));
+    cluster.submitRequest(TOKYO_1, new MoveLeader(LONDON_1));
+    cluster.awaitEvent(HANDOFF_INTERRUPTED);
+
+    network.dropMessages(crossesBoundaryOf(TOKYO_1).and(not(isTo(LONDON_1))));
+    handoff.releaseMessages();
+    assertWritesResume(VIRGINIA_1);
+    sellSeat(VIRGINIA_1, SEAT);
+    Call read = submitRead(TOKYO_1, SEAT);
+    cluster.runFor(ofSeconds(1));
+
+    assertThat(getEvents(HANDOFF_STARTED)).isNotEmpty();
+    assertThat(getCount(RareState.HANDOFF_RACED_BY_ELECTION)).isPositive();
+    assertThat(read.isOk()).isFalse();
+    healAndCheckHistory();
+  }
+
+  @Test
+  void handoffToTargetThatPausesEndsInElection() {
+    startCluster();
+    startLoad(getReplicasExcept(LONDON_1));
+
+    Call move = cluster.submitRequest(TOKYO_1, new MoveLeader(LONDON_1));
+    getReplica(LONDON_1).pauseProcess();
+
+    assertWritesResume(getReplicasExcept(LONDON_1));
+    assertThat(getEvents(HANDOFF_STARTED)).hasSize(1);
+    assertThat(getEvents(ELECTION_WON)).hasSize(1);
+    assertRefused(move, "london-1 is not connected");
+    healAndCheckHistory();
+  }
+
+  @Test
+  void handoffToDeadTargetIsRefusedWithoutPause() {
+    startCluster();
+    startLoad(TOKYO_1);
+    getReplica(LONDON_1).killProcess();
+    cluster.runFor(ofSeconds(1));
+
+    Call move = cluster.submitRequest(SEOUL, new MoveLeader(LONDON_1));
+
+    assertRefused(move, "london-1 is not connected");
+    assertLoadSucceeded(ofMillis(50));
+    healAndCheckHistory();
+  }
+
+  @Test
+  void handoffToLaggingTargetIsRefusedWithoutPause() {
+    startCluster();
+    startLoad(TOKYO_1);
+    network.dropMessages(isTo(LONDON_1).and(carriesEntry(_ -> true)));
+    cluster.runFor(ofSeconds(2));
+
+    Call move = cluster.submitRequest(SEOUL, new MoveLeader(LONDON_1));
+
+    assertRefused(move, "london-1 has not caught up");
+    assertLoadSucceeded(ofMillis(50));
+    healAndCheckHistory();
+  }
+
+  @Test
+  void targetThatLosesItsUnsyncedEntriesDoesNotTakeOverTwice() {
+    useShortLinks();
+    startCluster();
+    // The old leader never hears of the takeover, so it retransmits the handoff entry.
+    network.dropMessages(isTo(TOKYO_1).and(isFrom(LONDON_1)).and(hasType(Append.class)));
+    getReplica(LONDON_1).hangDisk();
+    controller.setLeader(LONDON_1);
+    cluster.awaitEvent(HANDOFF_COMPLETED);
+    controller.setLeader(Membership.NO_REPLICA);
+    sellSeat(LONDON_2, SEAT);
+
+    getReplica(LONDON_1).losePower();
+    getReplica(LONDON_1).repairDiskSpeed();
+    getReplica(LONDON_1).startProcess();
+    awaitElection();
+
+    assertThat(getCount(RareState.TAKEOVER_REFUSED_AFTER_RESTART)).isPositive();
+    assertThat(getEvents(HANDOFF_COMPLETED)).hasSize(1);
+    assertThat(readSeat(LONDON_1, SEAT)).isEqualTo(SEAT_STATE_SOLD);
+    healAndCheckHistory();
+  }
+}

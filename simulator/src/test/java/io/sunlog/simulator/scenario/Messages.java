@@ -1,0 +1,43 @@
+package io.sunlog.simulator.scenario;
+
+import io.sunlog.core.log.LogEntry;
+import io.sunlog.core.message.Message;
+import io.sunlog.core.message.Message.Append;
+import io.sunlog.simulator.cluster.Envelope;
+import java.util.Arrays;
+import java.util.function.Predicate;
+
+/** Predicates for the simulated network's rules. */
+final class Messages {
+  private Messages() {}
+
+  static Predicate<Envelope> isFrom(int... senders) {
+    return envelope -> Arrays.stream(senders).anyMatch(sender -> sender == envelope.sender());
+  }
+
+  static Predicate<Envelope> isTo(int... recipients) {
+    return envelope ->
+        Arrays.stream(recipients).anyMatch(recipient -> recipient == envelope.recipient());
+  }
+
+  /** Matches the messages between {@code side} and the other replicas, in both directions. */
+  static Predicate<Envelope> crossesBoundaryOf(int... side) {
+    return envelope -> isFrom(side).test(envelope) != isTo(side).test(envelope);
+  }
+
+  static Predicate<Envelope> hasType(Class<? extends Message> type) {
+    return envelope -> type.isInstance(envelope.message());
+  }
+
+  static <T extends Message> Predicate<Envelope> hasType(Class<T> type, Predicate<T> condition) {
+    return hasType(type).and(envelope -> condition.test(type.cast(envelope.message())));
+  }
+
+  static Predicate<Envelope> carriesEntry(Predicate<LogEntry> condition) {
+    return hasType(Append.class, append -> append.entries().stream().anyMatch(condition));
+  }
+
+  static Predicate<Envelope> announcesCommitOf(long index) {
+    return hasType(Append.class, append -> append.commitIndex() >= index);
+  }
+}

@@ -1,0 +1,181 @@
+package io.sunlog.simulator.scenario;
+
+import static io.sunlog.api.v1.SeatState.SEAT_STATE_SOLD;
+import static io.sunlog.core.host.ProtocolEvent.DISK_FLAGGED;
+import static io.sunlog.core.host.ProtocolEvent.DISK_VOUCHED_FOR;
+import static io.sunlog.core.host.ProtocolEvent.ELECTION_STARTED;
+import static io.sunlog.core.host.ProtocolEvent.ELECTION_WON;
+import static io.sunlog.core.host.ProtocolEvent.REJOINED;
+import static io.sunlog.simulator.scenario.Messages.hasType;
+import static io.sunlog.simulator.scenario.Messages.isFrom;
+import static io.sunlog.simulator.scenario.Messages.isTo;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sunlog.core.host.ProtocolEvent;
+import io.sunlog.core.message.Message.Append;
+import io.sunlog.core.message.Message.HeartbeatReply;
+import io.sunlog.core.message.Message.VoteRequest;
+import io.sunlog.core.message.Standing;
+import io.sunlog.simulator.cluster.Call;
+import io.sunlog.simulator.cluster.Envelope;
+import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
+import io.sunlog.simulator.cluster.SimulatedReplica;
+import io.sunlog.simulator.disk.MemoryFileSystem;
+import io.sunlog.simulator.invariant.RareState;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class RestartTest extends Scenario {
+  @Test
+  void allReplicasRestartAfterPowerLossUnderLoad() {
+    startCluster();
+    startLoad(getAllReplicas());
+    sellSeat(LONDON_1, SEAT);
+
+    applyToReplicas(SimulatedReplica::losePower, getAllReplicas());
+    applyToReplicas(SimulatedReplica::startProcess, getAllReplicas());
+
+    assertWritesResume(getAllReplicas());
+    assertThat(getEvents(DISK_VOUCHED_FOR)).hasSize(REPLICA_COUNT);
+    assertThat(readSeat(VIRGINIA_1, SEAT)).isEqualTo(SEAT_STATE_SOLD);
+    healAndCheckHistory();
+  }
+
+  static Stream<Arguments> listFirstStartCrashes() {
+    return Stream.of(ELECTION_STARTED, ELECTION_WON, REJOINED)
+        .flatMap(
+            event ->
+                Stream.of(0, 80, 120, 250)
+                    .flatMap(
+                        delayMillis ->
+                            Stream.of(1, 3, 9)
+                                .map(count -> Arguments.of(count, delayMillis, event))));
+  }
+
+  @ParameterizedTest(name = "{0} replicas lose power {1} ms after {2}")
+  @MethodSource("listFirstStartCrashes")
+  void firstStartInterruptedByCrashesNeedsNoOperator(
+      int victimCount, int delayMillis, ProtocolEvent event) {
+    startProcesses();
+    cluster.awaitEvent(event);
+    cluster.runFor(ofMillis(delayMillis));
+    int[] victims = Arrays.copyOf(getAllReplicas(), victimCount);
+
+    applyToReplicas(SimulatedReplica::losePower, victims);
+    applyToReplicas(SimulatedReplica::startProcess, victims);
+
+    cluster.awaitReady();
+    createEvent();
+    healAndCheckHistory();
+  }
+
+  @Test
+  void wipedHolderOfSaleDoesNotVoteUntilItIsRebuilt() {
+    startCluster();
+    network.isolateReplicas(TOKYO_1, TOKYO_2, SEOUL);
+    sellSeat(TOKYO_1, SEAT);
+    applyToReplicas(SimulatedReplica::killProcess, TOKYO_1, SEOUL);
+    getReplica(TOKYO_2).wipeDisk();
+    cluster.runFor(ofMillis(500));
+    network.healAllLinks();
+
+    getReplica(TOKYO_2).startProcess();
+    cluster.runFor(ofSeconds(15));
+
+    assertThat(getEvents(ELECTION_STARTED)).isEmpty();
+    assertThat(cluster.getStatus(TOKYO_2).standing()).isEqualTo(Standing.FLAGGED);
+    getReplica(SEOUL).startProcess();
+    assertWritesResume(getReplicasExcept(TOKYO_1));
+    assertThat(readSeat(TOKYO_2, SEAT)).isEqualTo(SEAT_STATE_SOLD);
+    cluster.awaitReady();
+    assertThat(getReporters(REJOINED)).containsExactly(TOKYO_2);
+    healAndCheckHistory();
+  }
+
+  @Test
+  void wipedReplicaGivesNoVoteToCandidateThatStillCountsIt() {
+    useShortLinks();
+    startCluster();
+    network.isolateReplicas(TOKYO_1, TOKYO_2, SEOUL);
+    sellSeat(TOKYO_1, SEAT);
+    getReplica(TOKYO_1).killProcess();
+    network.healAllLinks();
+    // Seoul's heartbeats keep the others electable, but it takes no part in an election.
+    network.dropMessages(isFrom(SEOUL).and(hasType(VoteRequest.class)));
+    getReplica(TOKYO_2).wipeDisk();
+
+    getReplica(TOKYO_2).startProcess();
+    List<Envelope> requests = recordMessages(isTo(TOKYO_2).and(hasType(VoteRequest.class)));
+    cluster.runFor(ofSeconds(6));
+
+    assertThat(requests).isNotEmpty();
+    assertThat(getEvents(ELECTION_STARTED)).isEmpty();
+    healAndCheckHistory();
+  }
+
+  @Test
+  void acknowledgementsOfLearnersCommitNothing() {
+    startCluster();
+    network.isolateReplicas(TOKYO_1, TOKYO_2, SEOUL);
+    getReplica(SEOUL).wipeDisk();
+    getReplica(SEOUL).startProcess();
+    long saleIndex = cluster.getStatus(TOKYO_1).lastIndex() + 1;
+
+    Call order = submitOrder(TOKYO_1, SEAT);
+    cluster.runFor(ofMillis(1500));
+
+    assertThat(cluster.getStatus(SEOUL).lastIndex()).isGreaterThanOrEqualTo(saleIndex);
+    assertThat(order.isDone()).isFalse();
+    healAndCheckHistory();
+  }
+
+  @Test
+  void rolledBackDiskIsRefusedAlsoAfterSecondRestart() {
+    rollBackSeoulPastSale();
+    Rule replication = network.dropMessages(isTo(SEOUL).and(hasType(Append.class)));
+
+    getReplica(SEOUL).startProcess();
+    cluster.runFor(ofSeconds(2));
+    getReplica(SEOUL).restartProcess();
+    cluster.runFor(ofSeconds(2));
+
+    assertThat(getCount(RareState.OLD_DISK_REFUSED)).isPositive();
+    assertThat(cluster.getStatus(SEOUL).standing()).isEqualTo(Standing.FLAGGED);
+    assertThat(readSeat(SEOUL, SEAT)).isEqualTo(SEAT_STATE_SOLD);
+    replication.releaseMessages();
+    assertThat(cluster.awaitEvent(REJOINED).replica()).isEqualTo(SEOUL);
+    healAndCheckHistory();
+  }
+
+  @Test
+  void rolledBackDiskThatReplicatesBeforeItIsJudgedIsStillRefused() {
+    rollBackSeoulPastSale();
+    Rule verdicts = network.dropMessages(isTo(SEOUL).and(hasType(HeartbeatReply.class)));
+    getReplica(SEOUL).startProcess();
+    cluster.runFor(ofMillis(600));
+    assertThat(cluster.getStatus(SEOUL).lastIndex())
+        .isEqualTo(cluster.getStatus(TOKYO_1).lastIndex());
+
+    getReplica(SEOUL).restartProcess();
+    verdicts.releaseMessages();
+    healCluster();
+
+    assertThat(getReporters(DISK_FLAGGED)).containsExactly(SEOUL);
+    assertThat(getReporters(REJOINED)).containsExactly(SEOUL);
+    healAndCheckHistory();
+  }
+
+  private void rollBackSeoulPastSale() {
+    startCluster();
+    MemoryFileSystem backup = getReplica(SEOUL).copyDisk();
+    sellSeat(TOKYO_1, SEAT);
+    getReplica(SEOUL).rollBackDisk(backup);
+  }
+}

@@ -1,0 +1,144 @@
+package io.sunlog.simulator.scenario;
+
+import static io.sunlog.api.v1.SeatState.SEAT_STATE_FREE;
+import static io.sunlog.core.host.ProtocolEvent.DISK_FLAGGED;
+import static io.sunlog.core.host.ProtocolEvent.ELECTION_STARTED;
+import static io.sunlog.core.host.ProtocolEvent.SNAPSHOT_INSTALLED;
+import static io.sunlog.core.host.ProtocolEvent.SNAPSHOT_SAVED;
+import static io.sunlog.core.host.ProtocolEvent.SNAPSHOT_TRANSFER_STARTED;
+import static io.sunlog.simulator.scenario.Messages.hasType;
+import static io.sunlog.simulator.scenario.Messages.isFrom;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sunlog.api.v1.Request;
+import io.sunlog.core.message.Message.SnapshotChunk;
+import io.sunlog.core.message.Message.SnapshotOffer;
+import io.sunlog.core.quorum.QuorumConfiguration;
+import io.sunlog.simulator.cluster.Call;
+import io.sunlog.simulator.cluster.Envelope;
+import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
+import io.sunlog.simulator.invariant.RareState;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SnapshotTest extends Scenario {
+  @BeforeEach
+  void useSmallLimits() {
+    builder.setLimits(SmallLimits.LIMITS);
+  }
+
+  @Test
+  void transferThatSpansTwoSnapshotsIsNotRepeated() {
+    startCluster();
+    getReplica(FRANKFURT_1).killProcess();
+    startRecordLoad(TOKYO_1, ofMillis(25), 1000);
+    awaitLeaderSnapshots(TOKYO_1, 6);
+
+    network.delayOneWay(TOKYO_1, FRANKFURT_1, ofMillis(150));
+    getReplica(FRANKFURT_1).startProcess();
+    cluster.awaitEvent(SNAPSHOT_TRANSFER_STARTED);
+    long earlierSnapshotCount = countSnapshots(TOKYO_1);
+    cluster.awaitEvent(SNAPSHOT_INSTALLED);
+    assertThat(countSnapshots(TOKYO_1)).isGreaterThanOrEqualTo(earlierSnapshotCount + 2);
+    cluster.awaitReady();
+
+    assertThat(getReporters(SNAPSHOT_TRANSFER_STARTED)).containsExactly(FRANKFURT_1);
+    assertLoadSucceeded(ofMillis(50));
+    assertThat(getEvents(ELECTION_STARTED)).isEmpty();
+    healAndCheckHistory();
+  }
+
+  @Test
+  void snapshotReplacesDivergentLogWithSessionsAndQuorums() {
+    Request order = divergeOldLeader();
+
+    network.healAllLinks();
+    cluster.awaitReady();
+
+    assertThat(getReporters(SNAPSHOT_INSTALLED)).containsExactly(TOKYO_1);
+    assertThat(getCount(RareState.SNAPSHOT_INSTALLED_OVER_DIVERGENT_LOG)).isEqualTo(1);
+    assertThat(cluster.getStatus(TOKYO_1).quorums()).isEqualTo(new QuorumConfiguration(5, 5));
+    assertThat(readSeat(TOKYO_1, SEAT)).isEqualTo(SEAT_STATE_FREE);
+    awaitOk(cluster.submitRequest(TOKYO_1, order));
+    healAndCheckHistory();
+  }
+
+  @ParameterizedTest(name = "after {0} disk operations")
+  @ValueSource(ints = {0, 1, 2, 3, 4, 6, 8})
+  void powerLossDuringInstallOverDivergentLogIsSurvived(int operationCount) {
+    divergeOldLeader();
+    List<Envelope> lastChunks =
+        recordMessages(
+            hasType(
+                SnapshotChunk.class,
+                chunk -> chunk.offset() + chunk.data().length == chunk.snapshot().sizeBytes()));
+    network.healAllLinks();
+    cluster.awaitCondition("the last chunk", () -> !lastChunks.isEmpty());
+
+    getReplica(TOKYO_1).crashDuringDiskOperation(operationCount, true);
+    pollUntil("the crash", () -> !getReplica(TOKYO_1).isRunning());
+    healCluster();
+
+    assertThat(getEvents(DISK_FLAGGED)).isEmpty();
+    assertThat(readSeat(TOKYO_1, SEAT)).isEqualTo(SEAT_STATE_FREE);
+    healAndCheckHistory();
+  }
+
+  @Test
+  void lateOlderSnapshotDoesNotMoveStateBackwards() {
+    divergeOldLeader();
+    int firstSender = cluster.findLeader();
+    Rule olderSnapshot =
+        network.holdMessages(
+            isFrom(firstSender).and(hasType(SnapshotOffer.class).or(hasType(SnapshotChunk.class))));
+    network.healAllLinks();
+    startRecordLoad(LONDON_1, ofMillis(50), 2000);
+    moveLeader(LONDON_1);
+    stopLoad();
+    long appliedIndex = cluster.getStatus(TOKYO_1).appliedIndex();
+
+    olderSnapshot.releaseMessages();
+    cluster.runFor(ofSeconds(3));
+
+    assertThat(olderSnapshot.getMatchCount()).isPositive();
+    assertThat(getEvents(SNAPSHOT_INSTALLED)).hasSize(1);
+    assertThat(cluster.getStatus(TOKYO_1).appliedIndex()).isGreaterThanOrEqualTo(appliedIndex);
+    healAndCheckHistory();
+  }
+
+  /**
+   * Leaves tokyo-1 isolated, with uncommitted orders for {@link #SEAT} that extend beyond the new
+   * leader's snapshot. Returns an order for another seat that the new leader has executed.
+   */
+  private Request divergeOldLeader() {
+    startCluster();
+    network.isolateReplicas(TOKYO_1);
+    List<Call> abandoned = Stream.generate(() -> submitOrder(TOKYO_1, SEAT)).limit(60).toList();
+    abandoned.forEach(cluster::awaitCall);
+    controller.setReplicationQuorum(5);
+    Request order = createOrder(SEAT + 1);
+    awaitOk(cluster.submitRequest(SEOUL, order));
+    int leader = cluster.findLeader();
+    startRecordLoad(leader, ofMillis(200), 8000);
+    awaitLeaderSnapshots(leader, 3);
+    stopLoad();
+    assertThat(cluster.getStatus(leader).snapshotIndex())
+        .isLessThan(cluster.getStatus(TOKYO_1).lastIndex());
+    return order;
+  }
+
+  private void awaitLeaderSnapshots(int leader, int count) {
+    pollUntil(count + " snapshots", () -> countSnapshots(leader) >= count);
+  }
+
+  private long countSnapshots(int replica) {
+    return Collections.frequency(getReporters(SNAPSHOT_SAVED), replica);
+  }
+}
