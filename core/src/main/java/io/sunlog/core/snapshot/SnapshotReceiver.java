@@ -23,6 +23,12 @@ public final class SnapshotReceiver {
   /** A transfer without progress for this long gives way to the next offer. */
   private static final long ABANDON_TIMEOUT = 3000 * Timeouts.MILLISECOND;
 
+  /**
+   * How long after an install offers are ignored. They answer rejections from before the install,
+   * and a leader that still lacks the next entries repeats its offer.
+   */
+  private static final long STALE_OFFER_PERIOD = 1000 * Timeouts.MILLISECOND;
+
   private static final class Transfer {
     final int source;
     final SnapshotDescriptor snapshot;
@@ -41,6 +47,7 @@ public final class SnapshotReceiver {
   private final StateLoader loader;
   private final ReplicaContext.Stopwatch sinceProgress;
   private final ReplicaContext.Stopwatch sinceAttempt;
+  private final ReplicaContext.Stopwatch sinceInstall;
   private @Nullable Transfer transfer;
   private boolean installing;
   private long unwrittenBytes;
@@ -51,10 +58,11 @@ public final class SnapshotReceiver {
     this.loader = loader;
     sinceProgress = context.createStopwatch();
     sinceAttempt = context.createStopwatch();
+    sinceInstall = context.createStopwatch();
   }
 
   public void handleOffer(int source, SnapshotDescriptor snapshot) {
-    if (installing || !isUseful(snapshot)) {
+    if (installing || !sinceInstall.hasElapsed(STALE_OFFER_PERIOD) || !isUseful(snapshot)) {
       return;
     }
     if (transfer != null
@@ -106,6 +114,7 @@ public final class SnapshotReceiver {
     if (!event.valid()) {
       return null;
     }
+    sinceInstall.restart();
     context.reportEvent(
         ProtocolEvent.SNAPSHOT_INSTALLED, "index " + event.snapshot().position().index());
     return loader.takeState(event.snapshot());
