@@ -1,0 +1,73 @@
+#!/usr/bin/env bash
+# Checks sunlog.pml exhaustively at several sizes, and checks that removing any one rule fails.
+#
+# Usage: models/check.sh [PATTERN]   runs the cases whose name matches the regular expression
+# Environment: JOB_COUNT (default 2) cases run at once, with up to 4 GiB each. OUTPUT_DIRECTORY
+# (default: a temporary directory that is deleted) receives each case's output and trace.
+set -euo pipefail
+
+model_directory=$(cd "$(dirname "$0")" && pwd)
+
+# name, N, F, MAX_TERM, MAX_ENTRIES, MAX_CRASHES, reader, removed rule, expected violation
+list_cases() {
+  cat <<'CASES'
+majority-election   5 1 2 3 0 NO_READS     MAJORITY_ELECTION         committedEntryIsInLaterTerm
+one-step-change     4 1 2 4 1 QUORUM_READS ONE_STEP_QUORUM_CHANGE    readIsFresh
+uncommitted-change  4 1 2 4 1 QUORUM_READS UNCOMMITTED_QUORUM_CHANGE readIsFresh
+gateway-read-quorum 4 1 2 4 1 QUORUM_READS GATEWAY_READ_QUORUM       readIsFresh
+no-boot-id          4 1 2 3 1 LEADER_READS HANDOFF_WITHOUT_BOOT_ID   indexHasOneWriter
+read-before-no-op   4 1 2 3 1 LEADER_READS READ_BEFORE_NO_OP         readIsFresh
+unconfirmed-leader  4 1 2 3 1 LEADER_READS UNCONFIRMED_LEADER_READ   readIsFresh
+ack-before-fsync    4 1 2 3 1 LEADER_READS ACK_BEFORE_FSYNC          committedEntryIsDurable
+crash-quorum-reads  4 1 2 4 1 QUORUM_READS NONE                      none
+crash-leader-reads  4 1 2 3 1 LEADER_READS NONE                      none
+terms-quorum-reads  4 1 3 4 0 QUORUM_READS NONE                      none
+terms-leader-reads  4 1 3 3 0 LEADER_READS NONE                      none
+five-replicas       5 1 2 3 0 QUORUM_READS NONE                      none
+long-term           4 1 1 5 1 QUORUM_READS NONE                      none
+CASES
+}
+
+run_case() {
+  set -euo pipefail
+  local name=$1 expected=$9 actual
+  local options=("-DN=$2" "-DF=$3" "-DMAX_TERM=$4" "-DMAX_ENTRIES=$5" "-DMAX_CRASHES=$6" "-D$7" "-D$8")
+  mkdir -p "$output_directory/$name"
+  cd "$output_directory/$name"
+  cp "$model_directory"/*.pml .
+  spin "${options[@]}" -a sunlog.pml
+  gcc -O2 -w -DSAFETY -DNOREDUCE -DMEMLIM=4000 -o pan pan.c
+  # -b makes reaching the depth limit an error, so no search is cut off silently.
+  ./pan -b -m100000 -w25 -n > pan.txt
+  if grep -q 'errors: 0' pan.txt && ! grep -q 'Search not completed' pan.txt; then
+    actual=none
+  else
+    actual=$(sed -n 's/^pan:1: assertion violated \([A-Za-z]*\) .*/\1/p' pan.txt)
+    if [[ -n $actual ]]; then
+      ./pan -r > trace.txt
+    fi
+  fi
+  printf '%-20s violation: %-28s %9s states %5s s\n' "$name" "${actual:-incomplete search}" \
+    "$(awk '/states, stored/ { print $1 }' pan.txt)" "$(awk '/elapsed time/ { print $4 }' pan.txt)"
+  if [[ $actual != "$expected" ]]; then
+    echo "$name: expected violation: $expected" >&2
+    cat pan.txt >&2
+    return 1
+  fi
+}
+
+for program in spin gcc; do
+  command -v "$program" > /dev/null || { echo "$program is not installed" >&2; exit 2; }
+done
+cases=$(list_cases | awk -v pattern="${1:-}" '$1 ~ pattern')
+[[ -n $cases ]] || { echo "no case name matches \"${1:-}\"" >&2; exit 2; }
+if [[ -n ${OUTPUT_DIRECTORY:-} ]]; then
+  output_directory=$(realpath -m "$OUTPUT_DIRECTORY")
+else
+  output_directory=$(mktemp -d)
+  trap 'rm -rf "$output_directory"' EXIT
+fi
+export model_directory output_directory
+export -f run_case
+xargs -L 1 -P "${JOB_COUNT:-2}" bash -c 'run_case "$@"' run_case <<< "$cases"
+echo "All cases gave the expected result."
