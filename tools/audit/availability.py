@@ -21,10 +21,10 @@ def parse_windows(lines, records):
             for (start, name, mode), end in zip(rows, ends) if start < stop]
 
 
-def compute_worst_p99(attempts):
+def compute_worst_p99(attempts, cutoff):
     latencies = defaultdict(list)
     for attempt in attempts:
-        latencies[int(attempt["start"])].append(attempt["end"] - attempt["start"])
+        latencies[int(attempt["start"])].append(min(attempt["end"], cutoff) - attempt["start"])
     return max((sorted(v)[math.ceil(0.99 * len(v)) - 1] for v in latencies.values()), default=0)
 
 
@@ -48,7 +48,7 @@ def check_availability(records, windows):
         if is_definite(attempt["answer"]):
             answer_times[attempt["gateway"]].append(attempt["end"])
     violations, lines = [], []
-    for window in windows:
+    for window, successor in itertools.zip_longest(windows, windows[1:]):
         excluded = window.mode.removeprefix("except:").split(",")
         gaps = {}
         for gateway in records["header"][0]["gateways"]:
@@ -59,8 +59,12 @@ def check_availability(records, windows):
         if window.mode != "none" and required[worst] > MAX_WRITE_GAP_S:
             violations.append(("write_outage", f"{window.name}: { {g: round(v, 1) for g, v in required.items()} }"))
         attempts = [a for a in write_attempts + records["read"] if window.start <= a["start"] < window.end]
-        failures = Counter(a["answer"].get("reason") for a in attempts if not is_definite(a["answer"]))
-        p99 = compute_worst_p99(attempts)
+        # A planned window is not charged with what the next window's fault does to requests in flight.
+        precedes_fault = window.mode == "planned" and successor and successor.mode != "planned"
+        cutoff = window.end if precedes_fault else math.inf
+        failures = Counter(
+            a["answer"].get("reason") for a in attempts if not is_definite(a["answer"]) and a["end"] < cutoff)
+        p99 = compute_worst_p99(attempts, cutoff)
         if window.mode == "planned" and failures:
             violations.append(("planned_failure", f"{window.name}: {dict(failures)}"))
         if window.mode == "planned" and p99 > MAX_PLANNED_P99_S:

@@ -129,3 +129,9 @@ class CheckTest(unittest.TestCase):
     def test_slow_second_during_planned_change(self):
         self.writes[7]["attempts"][0]["end"] = 9.5
         self.assertEqual({"planned_latency"}, self.find_violations())
+
+    def test_planned_window_is_charged_only_until_next_fault(self):
+        self.writes[7]["attempts"].insert(0, create_attempt(7, UNKNOWN, duration=2.5))
+        for fault_start, expected_count in ((7.5, 0), (9.2, 1), (9.6, 2)):
+            windows = [Window(0, fault_start, "changes", "planned"), Window(fault_start, 10, "fault", "all")]
+            self.assertEqual(expected_count, len(check_availability(self.records, windows)[0]))
