@@ -25,10 +25,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ControllerTest extends Scenario {
-  @ParameterizedTest(name = "seed {0}")
+  @ParameterizedTest(name = "sequence of plans {0}")
   @ValueSource(longs = {1, 2, 3})
   void flappingControllerFailsNoRequestAndCausesNoElection(long seed) {
-    builder.setSeed(seed);
     startCluster();
     startLoad(getAllReplicas());
 

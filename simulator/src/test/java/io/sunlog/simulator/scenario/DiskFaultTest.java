@@ -20,11 +20,11 @@ import io.sunlog.simulator.disk.MemoryFileSystem;
 import io.sunlog.simulator.invariant.RareState;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DiskFaultTest extends Scenario {
@@ -139,14 +139,33 @@ class DiskFaultTest extends Scenario {
     healAndCheckHistory();
   }
 
-  @ParameterizedTest(name = "{0} disks, offset {1}")
-  @CsvSource({"1, 150", "1, 200", "2, 250"})
-  void replicaWithCorruptOldRecordLeadsOnlyAfterItRejoins(int victimCount, int offset) {
+  @Test
+  void holderOfSaleWithCorruptRecordDoesNotVoteOnItsShortenedLog() {
+    startCluster();
+    network.isolateReplicas(TOKYO_1, TOKYO_2, SEOUL);
+    sellSeat(TOKYO_1, SEAT);
+    applyToReplicas(SimulatedReplica::killProcess, TOKYO_1, TOKYO_2, SEOUL);
+    cluster.runFor(ofMillis(500));
+    network.healAllLinks();
+
+    // No running peer knows that this disk held the sale.
+    getReplica(SEOUL).corruptDisk(disk -> corruptRecord(disk, "buyer-1"));
+    getReplica(SEOUL).startProcess();
+    cluster.runFor(ofSeconds(10));
+
+    assertThat(getEvents(ELECTION_STARTED)).isEmpty();
+    assertThat(getCount(RareState.DAMAGED_DISK_DETECTED)).isEqualTo(1);
+    healAndCheckHistory();
+  }
+
+  @ParameterizedTest(name = "{0} disks")
+  @ValueSource(ints = {1, 2})
+  void replicaWithCorruptOldRecordLeadsOnlyAfterItRejoins(int victimCount) {
     startCluster();
     sellSeat(TOKYO_1, SEAT);
     int[] victims = Arrays.copyOf(new int[] {TOKYO_2, SEOUL}, victimCount);
     applyToReplicas(SimulatedReplica::killProcess, victims);
-    applyToReplicas(replica -> replica.corruptDisk(disk -> flipLogBit(disk, offset)), victims);
+    applyToReplicas(replica -> replica.corruptDisk(disk -> corruptRecord(disk, EVENT_ID)), victims);
     Rule repair = network.dropMessages(isTo(victims).and(carriesEntry(_ -> true)));
 
     applyToReplicas(SimulatedReplica::startProcess, victims);
@@ -191,11 +210,19 @@ class DiskFaultTest extends Scenario {
     healAndCheckHistory();
   }
 
-  private static void flipLogBit(MemoryFileSystem disk, int offset) {
+  /** Inverts a bit of the first log record that contains {@code text}. */
+  private static void corruptRecord(MemoryFileSystem disk, String text) {
     try {
-      List<String> segments =
-          disk.listFiles().stream().filter(name -> name.startsWith("log-")).sorted().toList();
-      disk.flipBit(segments.getFirst(), offset, 0);
+      String segment =
+          disk.listFiles().stream()
+              .filter(name -> name.startsWith("log-"))
+              .sorted()
+              .findFirst()
+              .orElseThrow();
+      ByteBuffer content = ByteBuffer.allocate(disk.getFileSize(segment));
+      disk.openFile(segment).read(content, 0);
+      disk.flipBit(
+          segment, new String(content.array(), StandardCharsets.ISO_8859_1).indexOf(text), 0);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -3,6 +3,7 @@ package io.sunlog.simulator.scenario;
 import static io.sunlog.core.host.ProtocolEvent.ELECTION_STARTED;
 import static io.sunlog.core.host.ProtocolEvent.ELECTION_WON;
 import static io.sunlog.core.host.ProtocolEvent.LEADER_STEPPED_DOWN;
+import static io.sunlog.simulator.scenario.Messages.crossesBoundaryOf;
 import static io.sunlog.simulator.scenario.Messages.isFrom;
 import static io.sunlog.simulator.scenario.Messages.isTo;
 import static java.time.Duration.ofMillis;
@@ -13,6 +14,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.SimulatedNetwork;
+import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -76,6 +78,21 @@ class PartitionTest extends Scenario {
 
     assertWritesResume(getReplicasExcept(TOKYO_1, SEOUL));
     assertThat(getReporters(LEADER_STEPPED_DOWN)).containsExactly(TOKYO_1);
+    healAndCheckHistory();
+  }
+
+  @Test
+  void writesResumeWhenThreeSilentConnectionsAreReplacedAfterLeaderDies() {
+    startCluster();
+    Rule halfOpen = network.dropMessages(crossesBoundaryOf(FRANKFURT_1, LONDON_1, VIRGINIA_1));
+    // The transport's idle timeout, and a new handshake.
+    cluster.scheduleAction(ofSeconds(4), halfOpen::releaseMessages);
+
+    getReplica(TOKYO_1).killProcess();
+
+    assertWritesResume(getReplicasExcept(TOKYO_1));
+    assertThat(halfOpen.getMatchCount()).isPositive();
+    assertThat(getEvents(ELECTION_WON)).hasSize(1);
     healAndCheckHistory();
   }
 

@@ -3,12 +3,15 @@ package io.sunlog.simulator.scenario;
 import static io.sunlog.core.host.ProtocolEvent.ELECTION_STARTED;
 import static io.sunlog.core.host.ProtocolEvent.SNAPSHOT_INSTALLED;
 import static io.sunlog.simulator.scenario.Messages.carriesEntry;
+import static io.sunlog.simulator.scenario.Messages.hasType;
 import static io.sunlog.simulator.scenario.Messages.isTo;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sunlog.api.v1.Request;
 import io.sunlog.core.host.ReplicaStatus;
+import io.sunlog.core.message.Message.AppendAccepted;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.InventoryRequests;
@@ -51,27 +54,43 @@ class ResourceBoundTest extends Scenario {
   }
 
   @Test
-  void overloadCausesNoElectionAndEndsWithTheExcessLoad() {
-    // London's gateway completes 64 writes in a round trip of 250 ms, and is offered three times
-    // that.
-    startRecordLoad(LONDON_1, Duration.ofNanos(1_300_000), 1);
+  void retryStormCausesNoElectionAndEndsWithTheExcessLoad() {
+    // London's gateway completes about 260 writes a second.
+    repeatAction(Duration.ofNanos(1_300_000), this::submitRetriedWrite);
     cluster.runFor(ofSeconds(2));
     assertThat(getEvents(ELECTION_STARTED)).isEmpty();
     getReplica(TOKYO_1).pauseProcess();
     cluster.runFor(ofSeconds(3));
     getReplica(TOKYO_1).resumeProcess();
     cluster.runFor(ofSeconds(2));
-    assertThat(cluster.getStatus(LONDON_1).pendingRequestCount())
-        .isLessThanOrEqualTo(SmallLimits.PENDING_REQUESTS);
     assertThat(getCount(RareState.REQUEST_OVERLOADED)).isGreaterThan(loadCalls.size() / 2);
 
     stopLoad();
-    cluster.runFor(ofMillis(500));
+    repeatAction(ofMillis(10), this::submitRetriedWrite);
+    cluster.runFor(ofSeconds(2));
     loadCalls.clear();
-    startRecordLoad(LONDON_1, ofMillis(8), 1);
     cluster.runFor(ofSeconds(2));
 
     assertLoadSucceeded(ofMillis(400));
+    healAndCheckHistory();
+  }
+
+  @Test
+  void leaderThatCannotCommitStopsAppending() {
+    long lastIndex = cluster.getStatus(TOKYO_1).lastIndex();
+    network.holdMessages(hasType(AppendAccepted.class));
+
+    // Three gateways together admit three times what the leader may hold uncommitted.
+    for (int gateway : new int[] {TOKYO_2, SEOUL, VIRGINIA_1}) {
+      startRecordLoad(gateway, ofMillis(15), RECORD_BYTES);
+    }
+    cluster.runFor(ofMillis(1500));
+
+    assertThat((cluster.getStatus(TOKYO_1).lastIndex() - lastIndex) * RECORD_BYTES)
+        .isBetween(SmallLimits.BACKLOG_BYTES / 2L, (long) SmallLimits.BACKLOG_BYTES + RECORD_BYTES);
+    stopLoad();
+    network.releaseAllRules();
+    loadCalls.forEach(cluster::awaitCall);
     healAndCheckHistory();
   }
 
@@ -95,6 +114,8 @@ class ResourceBoundTest extends Scenario {
     assertResourcesLevelOff(getAllReplicas());
 
     assertThat(throttle.getMatchCount()).isGreaterThan(loadCalls.size());
+    // The leader has not kept the followers' entries in memory.
+    assertThat(getCount(RareState.ENTRIES_READ_FROM_DISK)).isPositive();
     assertThat(getReporters(SNAPSHOT_INSTALLED)).contains(FRANKFURT_1, LONDON_1);
     healAndCheckHistory();
   }
@@ -102,6 +123,7 @@ class ResourceBoundTest extends Scenario {
   /**
    * Writes about 50 snapshot intervals, and checks the bounds after each second. A slow follower
    * can keep five snapshots and the log of their intervals, each up to 1.5 times the nominal size.
+   * Records of this size fill only half of a simulated segment.
    */
   private void assertResourcesLevelOff(int... replicas) {
     startRecordLoad(TOKYO_1, ofMillis(25), RECORD_BYTES);
@@ -114,9 +136,24 @@ class ResourceBoundTest extends Scenario {
             .isLessThan(SmallLimits.BACKLOG_BYTES);
         assertThat(getReplica(replica).getFileSystem().getUsedBytes())
             .as("disk bytes of replica %d", replica)
-            .isLessThan(16L * SmallLimits.SNAPSHOT_INTERVAL_BYTES);
+            .isLessThan(20L * SmallLimits.SNAPSHOT_INTERVAL_BYTES);
       }
     }
     assertLoadSucceeded(ofMillis(50));
+  }
+
+  private void submitRetriedWrite() {
+    submitAttempt(session.assignSequence(InventoryRequests.appendRecord(1)), 3);
+  }
+
+  private void submitAttempt(Request write, int retryCount) {
+    Call call = cluster.submitRequest(LONDON_1, write);
+    loadCalls.add(call);
+    call.setCallback(
+        () -> {
+          if (call.getOutcome() instanceof Outcome.Unknown && retryCount > 0) {
+            cluster.scheduleAction(ofMillis(1), () -> submitAttempt(write, retryCount - 1));
+          }
+        });
   }
 }

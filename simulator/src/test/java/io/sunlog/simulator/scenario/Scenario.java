@@ -55,6 +55,9 @@ abstract class Scenario {
   static final int VIRGINIA_2 = 8;
   static final int REPLICA_COUNT = 9;
 
+  /** Decides jitter, disk latencies and what a power loss keeps. */
+  static final long SEED = Long.getLong("scenario.seed", 1);
+
   static final String EVENT_ID = "show";
 
   /** The seat that scripts buy and read. The load never touches it. */
@@ -65,7 +68,8 @@ abstract class Scenario {
   private static final Duration FAILOVER_LIMIT = ofSeconds(10);
 
   final ScriptedController controller = new ScriptedController();
-  final ClusterBuilder builder = new ClusterBuilder().setControllerFactory(_ -> controller);
+  final ClusterBuilder builder =
+      new ClusterBuilder().setSeed(SEED).setControllerFactory(_ -> controller);
 
   /** The calls of {@link #startLoad}, oldest first. */
   final List<Call> loadCalls = new ArrayList<>();
@@ -159,6 +163,8 @@ abstract class Scenario {
 
   /** Returns the events of {@code kind} since {@link #startCluster} returned. */
   List<ObservedEvent> getEvents(ProtocolEvent kind) {
+    // The last step's events are published by an action of the same instant.
+    cluster.runFor(Duration.ZERO);
     return cluster.getEvents(kind).stream()
         .filter(event -> event.timeNanos() >= scriptStartNanos)
         .toList();
