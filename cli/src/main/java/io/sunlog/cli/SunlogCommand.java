@@ -37,6 +37,7 @@ import picocli.CommandLine.ScopeType;
       ClusterCommand.class,
       DemoCommand.class,
       ServeCommand.class,
+      SimulateCommand.class,
       StatusCommand.class,
       LeaderCommand.class,
       QuorumCommand.class,

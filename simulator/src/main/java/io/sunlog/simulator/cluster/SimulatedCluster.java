@@ -4,6 +4,7 @@ import io.sunlog.api.v1.Response;
 import io.sunlog.checker.CheckOptions;
 import io.sunlog.checker.CheckResult;
 import io.sunlog.checker.HistoryChecker;
+import io.sunlog.checker.Violation;
 import io.sunlog.core.host.ProtocolEvent;
 import io.sunlog.core.host.ReplicaStatus;
 import io.sunlog.core.log.AppliedEntry;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -238,8 +240,12 @@ public final class SimulatedCluster {
             getAppliedEntries().stream().map(feed::translateEntry).toList(),
             CheckOptions.DEFAULT);
     if (!result.linearizable()) {
+      boolean onlyReads =
+          Set.of(Violation.Kind.STALE_READ, Violation.Kind.READ_INVERSION)
+              .containsAll(result.violationCounts().keySet());
       throw new InvariantViolation(
-          InvariantViolation.Kind.HISTORY, result.violations().getFirst().toString());
+          onlyReads ? InvariantViolation.Kind.OUTDATED_READ : InvariantViolation.Kind.HISTORY,
+          result.violations().getFirst().toString());
     }
     return result;
   }

@@ -14,7 +14,7 @@ final class EntryNode {
   final QuorumConfiguration quorums;
   private final @Nullable EntryNode parent;
 
-  /** The replicas that have ever fsynced the entry. */
+  /** The replicas that have ever held the entry durably while they were voters. */
   int durableReplicas;
 
   /** The term of the leader that first committed the entry. */

@@ -29,7 +29,9 @@ public final class InvariantViolation extends RuntimeException {
     /** A learner became a voter without meeting any of the three conditions. */
     INVALID_PROMOTION,
     SOUND_DISK_FLAGGED,
-    /** The history checker refused the clients' history. */
+    /** The history checker found reads of an outdated state, and nothing else. */
+    OUTDATED_READ,
+    /** The history checker found another violation. */
     HISTORY,
     /** Writes did not resume in time, or the replicas did not converge. */
     LIVENESS

@@ -127,7 +127,7 @@ public final class LogMonitor {
     if (durableCount < requiredCount) {
       throw new InvariantViolation(
           Kind.PREMATURE_COMMIT,
-          "index %d is committed with %d fsyncs, not %d"
+          "index %d is committed with fsyncs on %d voters, not %d"
               .formatted(index, durableCount, requiredCount));
     }
     requireAncestor(node, committed.getLast());

@@ -25,7 +25,7 @@ import java.util.Set;
 
 /** Checks one start of a replica against its inputs and outputs. */
 public final class ProcessMonitor {
-  private record PendingWrite(long sequence, List<LogEntry> entries, EntryNode last) {}
+  private record PendingWrite(long sequence, EntryNode last) {}
 
   private final LogMonitor logs;
   private final DiskMonitor disk;
@@ -40,6 +40,9 @@ public final class ProcessMonitor {
 
   /** The log as of the last submitted write. */
   private EntryNode last;
+
+  /** The log as of the last completed write. */
+  private EntryNode durable;
 
   private QuorumConfiguration quorumsBeforeFlush;
   private DiskMark startMark = DiskMark.NONE;
@@ -67,7 +70,7 @@ public final class ProcessMonitor {
             logs.getNode(snapshot == null ? LogPosition.ORIGIN : snapshot.position()),
             recovered.entries());
     quorumsBeforeFlush = last.quorums;
-    markDurable(recovered.entries());
+    durable = last;
     disk.observeStart(last.position);
     if (recovered.damage() != null) {
       coverage.countState(RareState.DAMAGED_DISK_DETECTED);
@@ -108,7 +111,7 @@ public final class ProcessMonitor {
     switch (message) {
       case Message.Heartbeat heartbeat -> observeHeartbeat(heartbeat);
       case Message.Append append -> {
-        logs.observeCommit(last, append.commitIndex(), quorumsBeforeFlush);
+        observeCommitIndex(append);
         observeNewEntries(append);
       }
       case Message.AppendAccepted reply -> {
@@ -153,7 +156,8 @@ public final class ProcessMonitor {
     if (event instanceof DiskEvent.Written(long sequence)) {
       while (!pendingWrites.isEmpty() && pendingWrites.getFirst().sequence() <= sequence) {
         PendingWrite write = pendingWrites.removeFirst();
-        markDurable(write.entries());
+        durable = write.last();
+        countDurableEntries();
         disk.observeDurablePosition(write.last().position);
       }
     } else if (event instanceof DiskEvent.EntriesRead read && !read.entries().isEmpty()) {
@@ -183,6 +187,7 @@ public final class ProcessMonitor {
       }
       case DISK_VOUCHED_FOR -> {
         voter = true;
+        countDurableEntries();
         coverage.countState(RareState.DISK_VOUCHED_FOR);
         disk.observeVouching(startMark);
       }
@@ -198,6 +203,21 @@ public final class ProcessMonitor {
       conflictingReadCount = heartbeat.load().conflictingReadCount();
       coverage.countState(RareState.CONFLICTING_QUORUM_READ);
     }
+  }
+
+  /** Fsyncs alone do not protect an entry of an earlier term from a later election. */
+  private void observeCommitIndex(Message.Append append) {
+    if (append.commitIndex() <= logs.getCommitIndex()) {
+      return;
+    }
+    LogPosition position = new LogPosition(append.term(), append.commitIndex());
+    if (!logs.isKnown(position)) {
+      throw new InvariantViolation(
+          Kind.PREMATURE_COMMIT,
+          "index %d is committed without an entry of term %d"
+              .formatted(append.commitIndex(), append.term()));
+    }
+    logs.observeCommit(logs.getNode(position), append.commitIndex(), quorumsBeforeFlush);
   }
 
   /** A leader sends entries before it submits them to its disk, and may refer to them at once. */
@@ -216,7 +236,7 @@ public final class ProcessMonitor {
       last = logs.getNode(resetTo);
     }
     last = logs.observeEntries(last.findAncestor(write.truncateFrom() - 1), write.entries());
-    pendingWrites.addLast(new PendingWrite(write.sequence(), write.entries(), last));
+    pendingWrites.addLast(new PendingWrite(write.sequence(), last));
     for (LogEntry entry : write.entries()) {
       if (!entry.isClientCommand()) {
         observeProtocolEntry(entry);
@@ -269,6 +289,7 @@ public final class ProcessMonitor {
           Kind.INVALID_PROMOTION, membership.getId(self) + " rejoined without a rejoin entry");
     }
     voter = true;
+    countDurableEntries();
     disk.observeRejoin();
     if (unanimousTerms.isEmpty()) {
       coverage.countState(RareState.REJOINED);
@@ -308,9 +329,12 @@ public final class ProcessMonitor {
     }
   }
 
-  private void markDurable(List<LogEntry> entries) {
-    for (LogEntry entry : entries) {
-      logs.getNode(entry.getPosition()).durableReplicas |= ReplicaSets.of(self);
+  /** A learner's fsyncs count only once it is a voter. */
+  private void countDurableEntries() {
+    for (EntryNode node = durable;
+        voter && node.getIndex() > 0 && !ReplicaSets.contains(node.durableReplicas, self);
+        node = node.getParent()) {
+      node.durableReplicas |= ReplicaSets.of(self);
     }
   }
 

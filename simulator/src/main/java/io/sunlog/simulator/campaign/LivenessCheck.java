@@ -1,0 +1,168 @@
+package io.sunlog.simulator.campaign;
+
+import io.sunlog.core.request.Outcome;
+import io.sunlog.core.request.Request;
+import io.sunlog.simulator.cluster.Call;
+import io.sunlog.simulator.cluster.ClientSession;
+import io.sunlog.simulator.cluster.InventoryRequests;
+import io.sunlog.simulator.cluster.SimulatedCluster;
+import io.sunlog.simulator.cluster.SimulatedNetwork;
+import io.sunlog.simulator.cluster.SimulatedReplica;
+import io.sunlog.simulator.invariant.InvariantViolation;
+import io.sunlog.simulator.invariant.RareState;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** The end of a run: writes must resume on an election quorum, and then all must converge. */
+final class LivenessCheck {
+  private static final Duration RESUMPTION_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration CONVERGENCE_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+
+  private final SimulatedCluster cluster;
+  private final SimulatedNetwork network;
+  private final RandomChoices choices;
+  private final Set<Integer> waitingGateways = new TreeSet<>();
+
+  LivenessCheck(SimulatedCluster cluster, RandomChoices choices) {
+    this.cluster = cluster;
+    this.choices = choices;
+    network = cluster.getNetwork();
+  }
+
+  /** Connects only {@code N - f} replicas with sound disks, and requires a write through each. */
+  void requireWritesToResume() {
+    List<SimulatedReplica> quorum =
+        new ArrayList<>(
+            cluster.getReplicas().stream().filter(SimulatedReplica::isDiskSound).toList());
+    int quorumSize = cluster.getMembership().getElectionQuorum();
+    if (quorum.size() < quorumSize) {
+      return; // The faults kept the new cluster from forming, which needs all replicas.
+    }
+    int leader = cluster.findLeader();
+    if (quorum.size() > quorumSize && choices.drawBoolean(0.5)) {
+      quorum.removeIf(replica -> replica.getIndex() == leader);
+    }
+    while (quorum.size() > quorumSize) {
+      quorum.remove(choices.drawIndex(quorum.size()));
+    }
+    repairNetwork();
+    for (SimulatedReplica replica : cluster.getReplicas()) {
+      if (quorum.contains(replica)) {
+        repairReplica(replica);
+      } else {
+        impairReplica(replica);
+      }
+    }
+    requireWrites(quorum, RESUMPTION_TIMEOUT);
+    cluster.getCoverage().countState(RareState.WRITES_RESUMED);
+  }
+
+  /** Ends all faults, and requires every replica to serve a write and apply all entries so far. */
+  void requireConvergence() {
+    repairNetwork();
+    for (SimulatedReplica replica : cluster.getReplicas()) {
+      if (!replica.isDiskSound()) {
+        replica.killProcess(); // A corruption may stop a running process at any later time.
+      }
+      repairReplica(replica);
+    }
+    requireWrites(cluster.getReplicas(), CONVERGENCE_TIMEOUT);
+    long appliedIndex = cluster.getAppliedEntries().size();
+    long deadlineNanos = cluster.getNowNanos() + CONVERGENCE_TIMEOUT.toNanos();
+    while (!cluster.getReplicas().stream()
+        .allMatch(replica -> hasConverged(replica, appliedIndex))) {
+      if (cluster.getNowNanos() >= deadlineNanos) {
+        throw createViolation(
+            "not all replicas are ready at index " + appliedIndex, CONVERGENCE_TIMEOUT);
+      }
+      cluster.runFor(RETRY_DELAY);
+    }
+  }
+
+  private static boolean hasConverged(SimulatedReplica replica, long appliedIndex) {
+    replica.startProcess();
+    return replica.getStatus().ready() && replica.getStatus().appliedIndex() >= appliedIndex;
+  }
+
+  private void repairNetwork() {
+    network.healAllLinks();
+    network.setNoise(SimulatedNetwork.Noise.NONE);
+    network.releaseAllRules();
+  }
+
+  private static void repairReplica(SimulatedReplica replica) {
+    replica.cancelDiskFaults();
+    replica.repairDiskSpeed();
+    replica.resumeProcess();
+    replica.startProcess();
+  }
+
+  /** Kills {@code replica}, or leaves its faults and cuts a random part of its links. */
+  private void impairReplica(SimulatedReplica replica) {
+    if (choices.drawBoolean(0.3)) {
+      replica.killProcess();
+      return;
+    }
+    replica.startProcess();
+    double inboundProbability = choices.drawInteger(0, 4) / 4.0;
+    double outboundProbability = choices.drawInteger(0, 4) / 4.0;
+    for (int peer = 0; peer < cluster.getReplicas().size(); peer++) {
+      if (choices.drawBoolean(inboundProbability)) {
+        network.cutOneWay(peer, replica.getIndex());
+      }
+      if (choices.drawBoolean(outboundProbability)) {
+        network.cutOneWay(replica.getIndex(), peer);
+      }
+    }
+  }
+
+  private void requireWrites(List<SimulatedReplica> gateways, Duration timeout) {
+    for (SimulatedReplica gateway : gateways) {
+      waitingGateways.add(gateway.getIndex());
+      requestSession(gateway.getIndex());
+    }
+    if (!cluster.runUntil(waitingGateways::isEmpty, timeout)) {
+      throw createViolation(
+          "no write succeeded through "
+              + waitingGateways.stream().map(cluster.getMembership()::getId).toList(),
+          timeout);
+    }
+  }
+
+  private void requestSession(int gateway) {
+    Call call = cluster.submitRequest(gateway, new Request.IssueClientId());
+    call.setCallback(
+        () -> {
+          if (call.isOk()) {
+            sendWrite(gateway, new ClientSession(call.getResponse().getClient().getClientId()));
+          } else {
+            cluster.scheduleAction(RETRY_DELAY, () -> requestSession(gateway));
+          }
+        });
+  }
+
+  private void sendWrite(int gateway, ClientSession session) {
+    Call call =
+        cluster.submitRequest(gateway, session.assignSequence(InventoryRequests.appendRecord(1)));
+    call.setCallback(
+        () -> {
+          if (call.isOk()) {
+            waitingGateways.remove(gateway);
+          } else if (call.getOutcome() instanceof Outcome.SessionExpired) {
+            requestSession(gateway);
+          } else {
+            cluster.scheduleAction(RETRY_DELAY, () -> sendWrite(gateway, session));
+          }
+        });
+  }
+
+  private InvariantViolation createViolation(String finding, Duration timeout) {
+    return new InvariantViolation(
+        InvariantViolation.Kind.LIVENESS,
+        finding + " after " + timeout.toSeconds() + " s; " + cluster.describeReplicas());
+  }
+}

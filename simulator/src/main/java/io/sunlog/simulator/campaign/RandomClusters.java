@@ -1,0 +1,114 @@
+package io.sunlog.simulator.campaign;
+
+import io.sunlog.core.host.Limits;
+import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.tuning.ReadStrategy;
+import io.sunlog.core.tuning.TuningPolicy;
+import io.sunlog.simulator.cluster.ClusterBuilder;
+import io.sunlog.simulator.cluster.SimulatedTopology;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Draws the topology, limits, settings and controller of a run. */
+final class RandomClusters {
+  private static final List<Integer> REPLICA_COUNTS =
+      List.of(1, 2, 4, 3, 3, 3, 3, 3, 5, 5, 5, 5, 5, 7, 7, 7, 9, 9, 9, 9);
+
+  private RandomClusters() {}
+
+  static int drawReplicaCount(RandomChoices choices) {
+    return choices.drawElement(REPLICA_COUNTS);
+  }
+
+  static ClusterBuilder drawCluster(RandomChoices choices, int replicaCount) {
+    SimulatedTopology topology = drawTopology(choices, replicaCount);
+    ClusterBuilder builder =
+        new ClusterBuilder()
+            .setSeed(choices.random().nextLong())
+            .setTopology(topology)
+            .setLimits(drawLimits(choices))
+            .setPolicy(drawPolicy(choices, topology.membership()))
+            .setTickInterval(choices.drawDuration(15, 50))
+            .setDiskLatency(choices.drawDuration(1, 30))
+            .setMaxFlushDelay(
+                choices.drawBoolean(0.5) ? Duration.ZERO : choices.drawDuration(1, 10))
+            .setSegmentBytes(choices.drawLogUniform(1024, 16_384))
+            .setEncodesMessages(choices.drawBoolean(0.1));
+    if (choices.drawBoolean(0.8)) {
+      RandomChoices controllerChoices = choices.split();
+      double changeProbability = 1.0 / choices.drawLogUniform(1, 20);
+      builder.setControllerFactory(
+          membership -> new HostileController(membership, controllerChoices, changeProbability));
+    }
+    return builder;
+  }
+
+  private static SimulatedTopology drawTopology(RandomChoices choices, int replicaCount) {
+    if (replicaCount == 9 && choices.drawBoolean(0.25)) {
+      return SimulatedTopology.createPaired();
+    }
+    int regionCount = choices.drawInteger(1, replicaCount);
+    int[] replicaCounts = new int[regionCount];
+    for (int replica = 0; replica < replicaCount; replica++) {
+      replicaCounts[replica < regionCount ? replica : choices.drawIndex(regionCount)]++;
+    }
+    int maxMillis = choices.drawElement(List.of(10, 100, 300, 300));
+    int[][] roundTripMillis = new int[regionCount][regionCount];
+    for (int first = 0; first < regionCount; first++) {
+      roundTripMillis[first][first] = 1;
+      for (int second = 0; second < first; second++) {
+        roundTripMillis[first][second] = choices.drawInteger(2, maxMillis);
+        roundTripMillis[second][first] = roundTripMillis[first][second];
+      }
+    }
+    return SimulatedTopology.fromRegions(
+        IntStream.range(0, regionCount).mapToObj(region -> "region" + region).toList(),
+        replicaCounts,
+        roundTripMillis);
+  }
+
+  private static Limits drawLimits(RandomChoices choices) {
+    if (choices.drawBoolean(0.1)) {
+      return Limits.DEFAULT;
+    }
+    return new Limits(
+        choices.drawLogUniform(2, 16),
+        choices.drawLogUniform(4, 64),
+        choices.drawLogUniform(2048, 16_384),
+        choices.drawLogUniform(8, 256),
+        choices.drawLogUniform(128, 4096),
+        choices.drawLogUniform(4096, 65_536),
+        choices.drawLogUniform(64, 8192),
+        choices.drawLogUniform(256, 8192),
+        choices.drawLogUniform(256, 4096));
+  }
+
+  private static TuningPolicy drawPolicy(RandomChoices choices, Membership membership) {
+    TuningPolicy policy = TuningPolicy.AUTOMATIC;
+    for (TuningPolicy.Setting setting : TuningPolicy.Setting.values()) {
+      if (choices.drawBoolean(setting == TuningPolicy.Setting.PINNED_READ_STRATEGY ? 0.5 : 0.15)) {
+        policy = policy.withValue(setting, drawSettingValue(choices, membership, setting));
+      }
+    }
+    return policy;
+  }
+
+  static int drawSettingValue(
+      RandomChoices choices, Membership membership, TuningPolicy.Setting setting) {
+    if (choices.drawBoolean(0.25)) {
+      return TuningPolicy.UNPINNED;
+    }
+    return switch (setting) {
+      case CONTROLLER_ENABLED -> 1;
+      case PINNED_LEADERS -> ReplicaSets.of(choices.drawIndex(membership.getReplicaCount()));
+      case PINNED_REPLICATION_QUORUM ->
+          choices.drawInteger(
+              membership.getMinReplicationQuorum(), membership.getMaxReplicationQuorum());
+      case PINNED_READ_STRATEGY ->
+          TuningPolicy.encodeReadStrategy(
+              choices.drawBoolean(0.7) ? ReadStrategy.QUORUM : ReadStrategy.LEADER);
+    };
+  }
+}

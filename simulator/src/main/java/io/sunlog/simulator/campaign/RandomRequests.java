@@ -1,0 +1,168 @@
+package io.sunlog.simulator.campaign;
+
+import io.sunlog.api.v1.Request;
+import io.sunlog.api.v1.Response;
+import io.sunlog.api.v1.Section;
+import io.sunlog.simulator.cluster.InventoryRequests;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Draws inventory requests on few seats, so that they conflict and a stale read is visible. */
+final class RandomRequests {
+  private static final List<String> EVENT_IDS = List.of("first", "first", "first", "second");
+  private static final List<String> BUYERS = List.of("ann", "bob", "eve");
+  private static final int SEAT_COUNT = 8;
+  private static final int MAX_REMEMBERED_HOLDS = 4;
+
+  private record Reservation(String eventId, String buyer, String id, int seat) {}
+
+  private final RandomChoices choices;
+  private final List<Reservation> holds = new ArrayList<>();
+  private final List<Reservation> orders = new ArrayList<>();
+  private final Set<String> createdEvents = new HashSet<>();
+
+  RandomRequests(RandomChoices choices) {
+    this.choices = choices;
+  }
+
+  /** Returns a write without a client id and a sequence. */
+  Request drawWrite() {
+    String eventId = choices.drawElement(EVENT_IDS);
+    String buyer = choices.drawElement(BUYERS);
+    int seat = choices.drawIndex(SEAT_COUNT);
+    Reservation hold = drawReservation(holds, "h1");
+    Reservation order = drawReservation(orders, "o1");
+    Request.Builder request = Request.newBuilder();
+    switch (createdEvents.contains(eventId) ? choices.drawIndex(40) : 0) {
+      case 0 ->
+          request
+              .getCreateEventBuilder()
+              .setEventId(eventId)
+              .setMaxSeatsPerBuyer(choices.drawIndex(2) * 4)
+              .addSections(
+                  Section.newBuilder().setName("floor").setSeats(SEAT_COUNT / 2).setRowLength(2))
+              .addSections(Section.newBuilder().setName("balcony").setSeats(SEAT_COUNT / 2));
+      case 1, 2, 3 -> request.getOpenEventBuilder().setEventId(eventId);
+      case 4 -> request.getCloseEventBuilder().setEventId(eventId);
+      case 5 -> request.getDeleteEventBuilder().setEventId(eventId);
+      case 6, 7 ->
+          request
+              .getCreateHoldBuilder()
+              .setEventId(eventId)
+              .setBuyer(buyer)
+              .setCount(choices.drawInteger(1, 2))
+              .setTtlS(1);
+      case 8, 9 ->
+          request
+              .getCreateOrderBuilder()
+              .setEventId(eventId)
+              .setBuyer(buyer)
+              .setCount(1)
+              .setSection("balcony")
+              .setPaymentReference("payment");
+      case 10, 11, 12 ->
+          request
+              .getPurchaseHoldBuilder()
+              .setEventId(hold.eventId())
+              .setBuyer(hold.buyer())
+              .setHoldId(hold.id())
+              .setPaymentReference("payment");
+      case 13, 14, 15, 16 ->
+          request
+              .getReleaseHoldBuilder()
+              .setEventId(hold.eventId())
+              .setBuyer(hold.buyer())
+              .setHoldId(hold.id());
+      case 17, 18 ->
+          request
+              .getExtendHoldBuilder()
+              .setEventId(hold.eventId())
+              .setBuyer(hold.buyer())
+              .setHoldId(hold.id())
+              .setTtlS(choices.drawInteger(1, 2));
+      case 19, 20, 21, 22, 23, 24, 25, 26 ->
+          request
+              .getRefundOrderBuilder()
+              .setEventId(order.eventId())
+              .setBuyer(order.buyer())
+              .setOrderId(order.id());
+      case 27, 28 ->
+          request.mergeFrom(InventoryRequests.appendRecord(choices.drawLogUniform(1, 1000)));
+      case 29, 30, 31 -> request.mergeFrom(InventoryRequests.createOrder(eventId, buyer, seat));
+      default ->
+          request.mergeFrom(
+              InventoryRequests.createHold(eventId, buyer, seat, choices.drawInteger(1, 2)));
+    }
+    return request.build();
+  }
+
+  Request drawRead() {
+    String eventId = choices.drawElement(EVENT_IDS);
+    Reservation hold = drawReservation(holds, "h1");
+    Reservation order = drawReservation(orders, "o1");
+    Request.Builder request = Request.newBuilder();
+    switch (choices.drawIndex(14)) {
+      case 0 -> request.getListEventsBuilder();
+      case 1 -> request.getGetHoldBuilder().setEventId(hold.eventId()).setHoldId(hold.id());
+      case 2 -> request.getGetOrderBuilder().setEventId(order.eventId()).setOrderId(order.id());
+      case 3 ->
+          request.getListHoldsBuilder().setEventId(eventId).setBuyer(choices.drawElement(BUYERS));
+      case 4 ->
+          request.getListOrdersBuilder().setEventId(eventId).setBuyer(choices.drawElement(BUYERS));
+      case 5, 6 -> request.getGetEventBuilder().setEventId(eventId);
+      case 7, 8, 9, 10 ->
+          request.getGetSeatRangeBuilder().setEventId(eventId).setFrom(choices.drawIndex(2));
+      default ->
+          request.mergeFrom(InventoryRequests.getSeat(eventId, choices.drawIndex(SEAT_COUNT)));
+    }
+    return request.build();
+  }
+
+  /** Remembers what {@code write} created, and returns a read that is likely to show its effect. */
+  Request observeWrite(Request write, Response response) {
+    if (response.hasHoldResult() && write.hasCreateHold()) {
+      var hold = response.getHoldResult();
+      return addReservation(
+          holds,
+          new Reservation(
+              write.getCreateHold().getEventId(),
+              write.getCreateHold().getBuyer(),
+              hold.getHoldId(),
+              hold.getSeats(0)));
+    }
+    if (response.hasOrderResult()) {
+      boolean direct = write.hasCreateOrder();
+      return addReservation(
+          orders,
+          new Reservation(
+              direct ? write.getCreateOrder().getEventId() : write.getPurchaseHold().getEventId(),
+              direct ? write.getCreateOrder().getBuyer() : write.getPurchaseHold().getBuyer(),
+              response.getOrderResult().getOrderId(),
+              response.getOrderResult().getSeats(0)));
+    }
+    if (write.hasRefundOrder()) {
+      orders.removeIf(order -> order.id().equals(write.getRefundOrder().getOrderId()));
+    } else if (write.hasCreateEvent()) {
+      createdEvents.add(write.getCreateEvent().getEventId());
+    } else if (write.hasDeleteEvent()) {
+      createdEvents.remove(write.getDeleteEvent().getEventId());
+    }
+    return drawRead();
+  }
+
+  private Request addReservation(List<Reservation> reservations, Reservation reservation) {
+    reservations.add(reservation);
+    if (holds.size() > MAX_REMEMBERED_HOLDS) {
+      holds.removeFirst();
+    }
+    return InventoryRequests.getSeat(reservation.eventId(), reservation.seat());
+  }
+
+  private Reservation drawReservation(List<Reservation> reservations, String absentId) {
+    return reservations.isEmpty()
+        ? new Reservation(EVENT_IDS.getFirst(), BUYERS.getFirst(), absentId, 0)
+        : choices.drawElement(reservations);
+  }
+}

@@ -1,0 +1,82 @@
+package io.sunlog.simulator.campaign;
+
+import io.sunlog.simulator.cluster.SimulatedCluster;
+import io.sunlog.simulator.invariant.InvariantViolation;
+import io.sunlog.simulator.invariant.InvariantViolation.Kind;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One random run, which depends only on its seed and its replica count. */
+public final class Simulation {
+  /** The replica count that lets the seed choose one. */
+  public static final int ANY_REPLICA_COUNT = 0;
+
+  /** What a voter with an undetected rollback can cause. The other invariants hold even then. */
+  private static final Set<Kind> ROLLBACK_CONSEQUENCES =
+      EnumSet.of(Kind.LOST_COMMITTED_ENTRY, Kind.SECOND_LEADER, Kind.OUTDATED_READ);
+
+  private Simulation() {}
+
+  public static SimulationResult runSeed(long seed) {
+    return runSeed(seed, ANY_REPLICA_COUNT, null);
+  }
+
+  /** Runs {@code seed}, and passes each line of its trace to {@code trace} if that is not null. */
+  public static SimulationResult runSeed(
+      long seed, int replicaCount, @Nullable Consumer<String> trace) {
+    RandomChoices choices = new RandomChoices(new SplittableRandom(seed));
+    int drawnCount = RandomClusters.drawReplicaCount(choices);
+    SimulatedCluster cluster =
+        RandomClusters.drawCluster(
+                choices.split(), replicaCount == ANY_REPLICA_COUNT ? drawnCount : replicaCount)
+            .setTrace(trace)
+            .startCluster();
+    String violation = null;
+    boolean outsideFaultModel = false;
+    try {
+      runPhases(cluster, choices);
+    } catch (RuntimeException failure) {
+      violation = failure instanceof InvariantViolation ? failure.getMessage() : failure.toString();
+      outsideFaultModel =
+          failure instanceof InvariantViolation broken
+              && ROLLBACK_CONSEQUENCES.contains(broken.getKind())
+              && cluster.hasUndetectedRollbackCounted();
+      if (trace != null) {
+        StringWriter stackTrace = new StringWriter();
+        failure.printStackTrace(new PrintWriter(stackTrace));
+        stackTrace.toString().lines().forEach(trace);
+      }
+    }
+    return new SimulationResult(
+        seed,
+        cluster.getReplicas().size(),
+        Duration.ofNanos(cluster.getNowNanos()).toMillis(),
+        cluster.getTraceDigest(),
+        violation,
+        outsideFaultModel,
+        cluster.getCoverage().getReachedStates());
+  }
+
+  private static void runPhases(SimulatedCluster cluster, RandomChoices choices) {
+    Workload workload = new Workload(cluster, choices.split());
+    FaultInjector faults = new FaultInjector(cluster, choices.split());
+    if (choices.drawBoolean(0.85)) {
+      cluster.runFor(Duration.ofMillis(2500));
+    }
+    workload.startClients();
+    faults.startFaults();
+    cluster.runFor(choices.drawDuration(6000, 20_000));
+    faults.stopFaults();
+    workload.stopClients();
+    LivenessCheck liveness = new LivenessCheck(cluster, choices.split());
+    liveness.requireWritesToResume();
+    liveness.requireConvergence();
+    cluster.checkHistory();
+  }
+}

@@ -1,0 +1,117 @@
+package io.sunlog.simulator.campaign;
+
+import io.sunlog.api.WriteIdentity;
+import io.sunlog.api.v1.Request;
+import io.sunlog.core.request.Outcome;
+import io.sunlog.simulator.cluster.Call;
+import io.sunlog.simulator.cluster.ClientSession;
+import io.sunlog.simulator.cluster.SimulatedCluster;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Clients that send requests at a steady mean rate, whether or not answers come. A write is retried
+ * unchanged at other gateways, sometimes long after its answer.
+ */
+final class Workload {
+  private static final int MAX_ATTEMPT_COUNT = 4;
+
+  private final SimulatedCluster cluster;
+  private final RandomChoices choices;
+  private final RandomRequests requests;
+  private final @Nullable ClientSession[] sessions;
+  private final int meanGapMicros;
+  private boolean stopped;
+
+  Workload(SimulatedCluster cluster, RandomChoices choices) {
+    this.cluster = cluster;
+    this.choices = choices;
+    requests = new RandomRequests(choices);
+    sessions = new ClientSession[choices.drawInteger(2, 8)];
+    meanGapMicros = choices.drawLogUniform(15_000, 80_000);
+  }
+
+  void startClients() {
+    cluster.scheduleAction(Duration.ZERO, this::sendNextRequest);
+  }
+
+  void stopClients() {
+    stopped = true;
+  }
+
+  private void sendNextRequest() {
+    if (stopped) {
+      return;
+    }
+    cluster.scheduleAction(
+        Duration.ofNanos(1000L * choices.drawIndex(2 * meanGapMicros)), this::sendNextRequest);
+    int client = choices.drawIndex(sessions.length);
+    ClientSession session = sessions[client];
+    if (session == null || choices.drawBoolean(0.02)) {
+      requestSession(client);
+    } else if (choices.drawBoolean(0.4)) {
+      sendRead(requests.drawRead());
+    } else {
+      Request write = session.assignSequence(requests.drawWrite());
+      sendWrite(client, write, 1);
+      if (choices.drawBoolean(0.01)) {
+        // Another body under the same sequence.
+        sendWrite(client, WriteIdentity.readFrom(write).applyTo(requests.drawWrite()), 1);
+      }
+    }
+  }
+
+  private void requestSession(int client) {
+    Call call =
+        cluster.submitRequest(drawGateway(), new io.sunlog.core.request.Request.IssueClientId());
+    call.setCallback(
+        () -> {
+          if (call.isOk()) {
+            sessions[client] = new ClientSession(call.getResponse().getClient().getClientId());
+          }
+        });
+  }
+
+  /** A second read right after the answer exposes a read that saw more than it should have. */
+  private void sendRead(Request read) {
+    Call call = cluster.submitRequest(drawGateway(), read);
+    call.setCallback(
+        () -> {
+          if (!stopped && call.isOk() && choices.drawBoolean(0.2)) {
+            sendRead(read);
+          }
+        });
+  }
+
+  private void sendWrite(int client, Request write, int attemptCount) {
+    Call call = cluster.submitRequest(drawGateway(), write);
+    call.setCallback(
+        () -> {
+          if (call.getOutcome() instanceof Outcome.SessionExpired) {
+            sessions[client] = null;
+          } else if (call.isOk() && !stopped) {
+            Request read = requests.observeWrite(write, call.getResponse());
+            sendRead(read);
+            if (choices.drawBoolean(0.1)) {
+              cluster
+                  .getReplicas()
+                  .forEach(replica -> cluster.submitRequest(replica.getIndex(), read));
+            }
+          }
+        });
+    if (attemptCount < MAX_ATTEMPT_COUNT) {
+      cluster.scheduleAction(
+          choices.drawDuration(150, 4000),
+          () -> {
+            boolean unknown = !call.isDone() || call.getOutcome() instanceof Outcome.Unknown;
+            if (!stopped && choices.drawBoolean(unknown ? 0.6 : 0.05)) {
+              sendWrite(client, write, attemptCount + 1);
+            }
+          });
+    }
+  }
+
+  private int drawGateway() {
+    return choices.drawIndex(cluster.getReplicas().size());
+  }
+}

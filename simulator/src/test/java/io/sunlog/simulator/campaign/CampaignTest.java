@@ -1,0 +1,54 @@
+package io.sunlog.simulator.campaign;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class CampaignTest {
+  private static final int DEFAULT_SEED_COUNT = 2000;
+  private static final int MAX_THREAD_COUNT = 8;
+
+  @Test
+  void findsNoViolationAndReachesEveryRareState() throws Exception {
+    int seedCount = Integer.getInteger("simulator.seedCount", DEFAULT_SEED_COUNT);
+    int threadCount = Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors());
+
+    Campaign.Summary summary =
+        Campaign.runSeeds(
+            Long.getLong("simulator.firstSeed", 1), seedCount, threadCount, Simulation::runSeed);
+
+    assertThat(summary.failures()).isEmpty();
+    assertThat(summary.seedCount()).isEqualTo(seedCount);
+    assertThat(summary.excludedCount())
+        .as("runs outside the fault model")
+        .isLessThanOrEqualTo(1 + seedCount / 500);
+    if (seedCount >= DEFAULT_SEED_COUNT) {
+      assertThat(summary.seedCounts())
+          .allSatisfy((state, count) -> assertThat(count).as(state.name()).isPositive());
+    }
+  }
+
+  @Test
+  void replaysSeedExactly() {
+    for (long seed = 1; seed <= 8; seed++) {
+      List<String> firstTrace = new ArrayList<>();
+      List<String> secondTrace = new ArrayList<>();
+      SimulationResult untraced = Simulation.runSeed(seed);
+
+      assertThat(Simulation.runSeed(seed, Simulation.ANY_REPLICA_COUNT, firstTrace::add))
+          .isEqualTo(untraced);
+      assertThat(Simulation.runSeed(seed, Simulation.ANY_REPLICA_COUNT, secondTrace::add))
+          .isEqualTo(untraced);
+      assertThat(secondTrace).isNotEmpty().isEqualTo(firstTrace);
+      assertThat(Simulation.runSeed(seed + 1).traceDigest()).isNotEqualTo(untraced.traceDigest());
+    }
+  }
+
+  @Test
+  void givesSameSummaryOnAnyThreadCount() throws Exception {
+    assertThat(Campaign.runSeeds(1, 12, 4, Simulation::runSeed))
+        .isEqualTo(Campaign.runSeeds(1, 12, 1, Simulation::runSeed));
+  }
+}
