@@ -28,6 +28,7 @@ final class Leadership {
   private final ReplicaContext.Stopwatch sinceScheduling;
   private final ReplicaContext.Stopwatch[] sinceRejoin;
   private long observedCommitIndex;
+  private long observedQuorumIndex;
   private long lastScheduledIndex;
 
   Leadership(
@@ -79,7 +80,12 @@ final class Leadership {
 
   /** Returns why this leader cannot commit, or null if it can. */
   @Nullable String findReasonToStepDown() {
-    if (log.getCommitIndex() != observedCommitIndex || log.getCommitIndex() == log.getLastIndex()) {
+    // Followers that are catching up are progress too: another leader would have to wait for them.
+    long quorumIndex = replicator.getIndexHeldByResponsiveQuorum();
+    if (log.getCommitIndex() != observedCommitIndex
+        || log.getCommitIndex() == log.getLastIndex()
+        || quorumIndex != observedQuorumIndex) {
+      observedQuorumIndex = quorumIndex;
       observedCommitIndex = log.getCommitIndex();
       sinceCommitProgress.restart();
     }

@@ -155,8 +155,19 @@ public final class Replicator {
 
   /** Returns the highest index that {@code voterCount} voters, this one included, hold durably. */
   public long getIndexHeldBy(int voterCount) {
+    return getIndexHeldBy(voterCount, _ -> true);
+  }
+
+  /** Returns the highest index that {@code w} voters which have replied recently hold durably. */
+  public long getIndexHeldByResponsiveQuorum() {
+    return getIndexHeldBy(
+        log.getQuorums().replicationQuorum(),
+        progress -> !progress.sinceVoterReply.hasElapsed(Timeouts.CHECK_QUORUM));
+  }
+
+  private long getIndexHeldBy(int voterCount, Predicate<FollowerProgress> isCounted) {
     for (FollowerProgress progress : followers) {
-      votingIndexes[progress.follower] = progress.votingIndex;
+      votingIndexes[progress.follower] = isCounted.test(progress) ? progress.votingIndex : 0;
     }
     votingIndexes[context.getSelf()] = recovery.isVoter() ? local.disk().getDurableIndex() : 0;
     Arrays.sort(votingIndexes);

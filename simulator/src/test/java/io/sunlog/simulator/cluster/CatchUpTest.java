@@ -1,0 +1,41 @@
+package io.sunlog.simulator.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sunlog.core.host.Limits;
+import io.sunlog.core.host.ProtocolEvent;
+import io.sunlog.core.host.Timeouts;
+import org.junit.jupiter.api.Test;
+
+class CatchUpTest {
+  @Test
+  void leaderStaysWhileRequiredFollowerCatchesUp() {
+    Limits smallWindow = new Limits(16, 64, 1 << 20, 256, 1024, 4096, 1 << 20, 1 << 20, 1024);
+    SimulatedCluster cluster =
+        new ClusterBuilder()
+            .setTopology(SimulatedTopology.createUniform(3, 200))
+            .setLimits(smallWindow)
+            .startCluster();
+    int leader = cluster.awaitReady();
+    ClientSession session = cluster.awaitSession(leader);
+    cluster.getReplica((leader + 1) % 3).pauseProcess();
+    cluster.getNetwork().isolateReplicas((leader + 1) % 3);
+    for (int count = 0; count < 100; count++) {
+      cluster.awaitCall(
+          cluster.submitRequest(
+              leader, session.assignSequence(InventoryRequests.appendRecord(1000))));
+    }
+
+    cluster.getReplica((leader + 2) % 3).killProcess();
+    cluster.getReplica((leader + 1) % 3).resumeProcess();
+    cluster.getNetwork().healAllLinks();
+    long commitIndex = cluster.getStatus(leader).commitIndex();
+    cluster.submitRequest(leader, session.assignSequence(InventoryRequests.appendRecord(1)));
+    long startNanos = cluster.getNowNanos();
+    cluster.awaitCondition("a commit", () -> cluster.getStatus(leader).commitIndex() > commitIndex);
+
+    assertThat(cluster.getNowNanos() - startNanos).isGreaterThan(Timeouts.COMMIT_STALL);
+    assertThat(cluster.getEvents(ProtocolEvent.LEADER_STEPPED_DOWN)).isEmpty();
+    cluster.checkHistory();
+  }
+}
