@@ -227,9 +227,11 @@ public final class LeaderRole {
       handOff(active.getReplicator(), plan.leader());
     } else {
       PeerTable peers = local.peers();
-      active
-          .getQuorumChanger()
-          .setTarget(plan.replicationQuorum(), 1 + peers.countPeers(peers::isHealthy));
+      // A quorum that needs a lagging follower would block all commits until it has caught up.
+      int caughtUpCount =
+          peers.countPeers(
+              peer -> peers.isHealthy(peer) && active.getReplicator().isCaughtUp(peer));
+      active.getQuorumChanger().setTarget(plan.replicationQuorum(), 1 + caughtUpCount);
     }
   }
 

@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sunlog.core.host.Limits;
 import io.sunlog.core.host.ProtocolEvent;
 import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.message.Message;
+import io.sunlog.core.request.Request;
+import io.sunlog.core.tuning.TuningPolicy;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class CatchUpTest {
@@ -37,5 +41,32 @@ class CatchUpTest {
     assertThat(cluster.getNowNanos() - startNanos).isGreaterThan(Timeouts.COMMIT_STALL);
     assertThat(cluster.getEvents(ProtocolEvent.LEADER_STEPPED_DOWN)).isEmpty();
     cluster.checkHistory();
+  }
+
+  @Test
+  void raisesQuorumOnlyOnceEnoughFollowersHaveCaughtUp() {
+    SimulatedCluster cluster =
+        new ClusterBuilder()
+            .setTopology(SimulatedTopology.createUniform(7, 20))
+            .setPolicy(new TuningPolicy(false, 0, 3, null))
+            .startCluster();
+    int leader = cluster.awaitReady();
+    SimulatedNetwork.Rule rule =
+        cluster
+            .getNetwork()
+            .dropMessages(
+                envelope ->
+                    envelope.message() instanceof Message.Append
+                        && (envelope.recipient() - leader + 7) % 7 > 3);
+    cluster.runFor(Duration.ofSeconds(1));
+    cluster.awaitCall(
+        cluster.submitRequest(
+            leader, new Request.ChangePolicy(TuningPolicy.Setting.PINNED_REPLICATION_QUORUM, 5)));
+    cluster.runFor(Duration.ofSeconds(1));
+    assertThat(cluster.getStatus(leader).quorums().replicationQuorum()).isEqualTo(3);
+
+    rule.releaseMessages();
+    cluster.runFor(Duration.ofSeconds(2));
+    assertThat(cluster.getStatus(leader).quorums().replicationQuorum()).isEqualTo(5);
   }
 }
