@@ -1,0 +1,49 @@
+# What the simulator found, and what it misses
+
+## Bugs in the core
+
+| Seed | Symptom | Cause | Fix |
+|---|---|---|---|
+| 10159 (9 replicas, w = 7) | Writes did not resume within 10 s | Three of the seven replicas had to catch up by some 470 entries through a small window. The leader saw no commit for 3 s and stepped down, twice, although they advanced steadily. Each election cost about 1.6 s of catch-up and chose the same leader | A change of the index that `w` responsive voters hold counts as progress (a first try counted dead voters too, whose index hid the progress). `CatchUpTest` |
+| 4397 (9 replicas) | The same | The leader raised `w` from 3 to 6 while four of the followers that it then needed were hundreds of entries behind: they counted as healthy | `w` rises only as far as followers have caught up. `CatchUpTest` |
+
+The first 11,000 seeds found nothing. These came from later campaigns, after the hostile controller was made to swing
+between the extreme quorum sizes. The seed numbers belong to the code before each fix. No seed showed a safety violation within the fault model.
+
+One wrong alarm, seed 3752: the monitor looked for a committed entry in the leader's submitted writes, but a leader can
+send an entry, and commit it on `w` followers, before its own next flush. It now looks among all sent entries.
+
+## The excluded triple fault
+
+The options were to avoid rollbacks that might go undetected, to end a run at the first undetected one, or to go on and
+excuse only its possible consequences. The last tests the most. Of 20,000 seeds, 405 had an undetected rollback, and 6
+of those broke a promise, all on 3 replicas, where one peer's word is enough to vouch for a disk. The excuse first
+covered every history violation; planted deduplication bugs were then excused on about 1% of seeds, so it now covers
+only stale and inverted reads.
+
+## Planted bugs
+
+Each was a one-line change to a copy of one core class, placed first on the class path. Failing seeds of 500:
+
+| Bug | Seeds |
+|---|---|
+| A majority election quorum | 171 |
+| A one-step quorum change | 185 |
+| A handoff without the boot id | 17 |
+| Reads before the no-op commits | 53 |
+| An acknowledgement before the fsync | 371 |
+| A learner votes | 180 |
+| No deduplication | 481 |
+| An evicted client id is accepted | 136 |
+| A peer's later mark is ignored | 137 |
+| Quorum reads skip the conflict test | 235 |
+| A read quorum of `r - 1` | 85 |
+| Leader reads without term confirmation | 7 |
+| Votes ignore the log | 35 |
+| No proxying | 4 |
+| `r` from the gateway's own view | 0; 2 of 1,000 after adding a partition of a lagging replica at quorum changes |
+| A commit by counting an earlier term's entry | 0; 627 of 1,000 after adding a check of the rule itself |
+| A learner's acknowledgements count | 0; the commit check now counts only voters' fsyncs |
+
+Checks of a rule catch its removal on a third of the seeds or more; checks of only the consequence need a rare
+coincidence. A stale `r` is still caught only by its consequence, because a gateway that lags proxies within 500 ms.
