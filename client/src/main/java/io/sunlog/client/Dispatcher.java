@@ -32,6 +32,12 @@ final class Dispatcher {
   private static final Logger LOGGER = LoggerFactory.getLogger(Dispatcher.class);
   private static final Response CLOSED =
       Responses.createUnknown("client_closed", "the client is closed");
+  private static final Response BACKLOGGED =
+      Responses.createUnknown("overloaded", "the replica is not accepting more requests");
+
+  /** A longer queue for one connection would only add to every request's latency. */
+  private static final long MAX_SEND_DELAY_NANOS = MILLISECONDS.toNanos(500);
+
   private static final long TICK_MILLIS = 10;
   private static final int MAX_CALLS_PER_DRAIN = 2_048;
 
@@ -54,6 +60,7 @@ final class Dispatcher {
   private volatile boolean closed;
 
   private final CallList calls = new CallList();
+  private final OverloadDetector overloadDetector = new OverloadDetector();
   private final Set<Call> unroutedCalls = new LinkedHashSet<>();
   private final Queue<Retry> retries =
       new PriorityQueue<>((left, right) -> Long.signum(left.dueNanos() - right.dueNanos()));
@@ -165,12 +172,21 @@ final class Dispatcher {
     call.attemptCount++;
     call.attemptStartNanos = lastTickNanos;
     call.lastGateway = gateway;
-    gateway.getLink(routingKey / router.getSpreadCount()).sendAttempt(call);
+    Link link = gateway.getLink(routingKey / router.getSpreadCount());
+    if (call.pinnedGateway == null
+        && link.getSendDelayNanos(lastTickNanos) > MAX_SEND_DELAY_NANOS) {
+      finishAttempt(call, BACKLOGGED);
+    } else {
+      link.sendAttempt(call);
+    }
   }
 
   /** Ends the present attempt of {@code call} with {@code response}. */
   void finishAttempt(Call call, Response response) {
-    if (call.pinnedGateway != null || !RetryPolicy.isRetryable(response)) {
+    if (call.pinnedGateway != null
+        || !RetryPolicy.isRetryable(response)
+        || (response.getReason().equals("overloaded")
+            && overloadDetector.recordRefusal(lastTickNanos))) {
       completeCall(call, response);
       return;
     }

@@ -38,6 +38,10 @@ final class Link implements Connection.Listener {
     gateway.attemptCount++;
   }
 
+  long getSendDelayNanos(long nowNanos) {
+    return connection == null ? 0 : connection.getSendDelayNanos(nowNanos);
+  }
+
   void sendProbe() {
     probeRequestId = sendRequest(Gateway.GET_STATUS);
   }

@@ -88,7 +88,7 @@ public final class Replica {
     terms = local.terms();
     recovery = new Recovery(context, local, recovered.damage());
     local.log().addListener(recovery);
-    applier = new Applier(context, local.log(), state);
+    applier = new Applier(context, local, state);
     snapshotter = new Snapshotter(context, local, applier, snapshot);
     snapshotSender = new SnapshotSender(context);
     snapshotReceiver = new SnapshotReceiver(context, local.log(), loader);
@@ -107,7 +107,7 @@ public final class Replica {
             reads,
             administrator,
             new DisasterRecovery(context, local, recovery, candidate));
-    gateway = new Gateway(context, terms, recovery, router, executors, loadMeter);
+    gateway = new Gateway(context, local, recovery, router, executors, loadMeter);
     reporter =
         new Reporter(
             context,
@@ -144,7 +144,8 @@ public final class Replica {
     Replicator replicator = leaderRole.getReplicator();
     switch (event) {
       case DiskEvent.Written(long sequence) -> local.disk().completeWrites(sequence);
-      case DiskEvent.FeedAppended(long lastIndex) -> applier.completeFeedWrites(lastIndex);
+      case DiskEvent.FeedAppended(long lastIndex) ->
+          local.disk().getFeed().completeWrites(lastIndex);
       case DiskEvent.EntriesRead read when replicator != null -> replicator.completeRead(read);
       case DiskEvent.EntriesRead _ -> {}
       case DiskEvent.SnapshotSaved(SnapshotDescriptor snapshot) ->

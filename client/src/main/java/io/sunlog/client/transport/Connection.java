@@ -14,6 +14,11 @@ public interface Connection {
   /** Starts the transmission of the queued requests. */
   void flushRequests();
 
+  /** Returns how long the oldest request has waited for the replica to accept more input. */
+  default long getSendDelayNanos(long nowNanos) {
+    return 0;
+  }
+
   /** Closes the sockets. Events that were already queued may still be delivered. */
   void close();
 

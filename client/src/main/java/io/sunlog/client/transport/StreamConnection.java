@@ -18,7 +18,9 @@ public final class StreamConnection implements Connection {
   private static final int MAX_BATCH_BYTES = 128 << 10;
   private static final int PREFETCHED_BATCH_COUNT = 64;
 
-  private final ArrayDeque<Request> unsentRequests = new ArrayDeque<>();
+  private record UnsentRequest(Request request, long queuedNanos) {}
+
+  private final ArrayDeque<UnsentRequest> unsentRequests = new ArrayDeque<>();
   private final Listener listener;
   private final ManagedChannel channel;
   private final ClientCall<RequestBatch, ResponseBatch> call;
@@ -37,10 +39,18 @@ public final class StreamConnection implements Connection {
   public void sendRequest(Request request) {
     if (request.hasGetStatus()) {
       // A liveness probe must not wait behind a backlog.
-      unsentRequests.addFirst(request);
+      UnsentRequest oldest = unsentRequests.peek();
+      unsentRequests.addFirst(
+          new UnsentRequest(request, oldest == null ? System.nanoTime() : oldest.queuedNanos()));
     } else {
-      unsentRequests.addLast(request);
+      unsentRequests.addLast(new UnsentRequest(request, System.nanoTime()));
     }
+  }
+
+  @Override
+  public long getSendDelayNanos(long nowNanos) {
+    UnsentRequest oldest = unsentRequests.peek();
+    return oldest == null ? 0 : nowNanos - oldest.queuedNanos();
   }
 
   @Override
@@ -56,7 +66,8 @@ public final class StreamConnection implements Connection {
   private RequestBatch takeBatch() {
     RequestBatch.Builder batch = RequestBatch.newBuilder();
     int batchBytes = 0;
-    for (Request next = unsentRequests.peek(); next != null; next = unsentRequests.peek()) {
+    while (!unsentRequests.isEmpty()) {
+      Request next = unsentRequests.element().request();
       if (listener.isPending(next.getRequestId())) {
         batchBytes += next.getSerializedSize();
         if (batchBytes > MAX_BATCH_BYTES && batch.getRequestsCount() > 0) {

@@ -1,6 +1,7 @@
 package io.sunlog.core.apply;
 
-import io.sunlog.core.disk.DiskRequest;
+import io.sunlog.core.disk.FeedWriter;
+import io.sunlog.core.host.LocalState;
 import io.sunlog.core.host.ReplicaContext;
 import io.sunlog.core.log.AppliedEntry;
 import io.sunlog.core.log.LogEntry;
@@ -8,7 +9,6 @@ import io.sunlog.core.log.Payload;
 import io.sunlog.core.log.ReplicatedLog;
 import io.sunlog.core.session.SessionTable;
 import io.sunlog.core.tuning.TuningPolicy;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -23,19 +23,18 @@ public final class Applier {
     void onApplied(LogEntry entry, Payload payload, SessionTable.Execution execution);
   }
 
-  private record FeedBatch(long lastIndex, long sizeBytes) {}
-
   private final ReplicaContext context;
   private final ReplicatedLog log;
-  private final ArrayDeque<FeedBatch> unwrittenFeed = new ArrayDeque<>();
+  private final FeedWriter feed;
   private AppliedState state;
   private TuningPolicy policy;
-  private long unwrittenFeedBytes;
+
   private long appliedBytes;
 
-  public Applier(ReplicaContext context, ReplicatedLog log, AppliedState state) {
+  public Applier(ReplicaContext context, LocalState local, AppliedState state) {
     this.context = context;
-    this.log = log;
+    this.log = local.log();
+    this.feed = local.disk().getFeed();
     this.state = state;
     policy = state.overridePolicy(context.getConfiguredPolicy());
   }
@@ -58,15 +57,9 @@ public final class Applier {
     return appliedBytes;
   }
 
-  /** Returns whether the change feed has every applied entry up to {@code index}. */
-  public boolean isFeedWrittenThrough(long index) {
-    return unwrittenFeed.isEmpty() || unwrittenFeed.getFirst().lastIndex() > index;
-  }
-
   /** Returns whether {@link #applyCommitted} would apply anything. */
   public boolean hasWork() {
-    return state.getIndex() < log.getCommitIndex()
-        && unwrittenFeedBytes < context.getLimits().maxBacklogBytes();
+    return state.getIndex() < log.getCommitIndex() && !feed.isBacklogFull();
   }
 
   /**
@@ -96,15 +89,7 @@ public final class Applier {
       listener.onApplied(entry, payload, execution);
     }
     appliedBytes += sizeBytes;
-    unwrittenFeedBytes += sizeBytes;
-    unwrittenFeed.addLast(new FeedBatch(lastIndex, sizeBytes));
-    context.submitDiskRequest(new DiskRequest.AppendFeed(records));
-  }
-
-  public void completeFeedWrites(long lastIndex) {
-    while (!isFeedWrittenThrough(lastIndex)) {
-      unwrittenFeedBytes -= unwrittenFeed.removeFirst().sizeBytes();
-    }
+    feed.appendRecords(records, sizeBytes);
   }
 
   /** Replaces the state with that of a snapshot, unless that would move it backwards. */

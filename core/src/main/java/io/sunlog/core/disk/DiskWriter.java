@@ -37,6 +37,8 @@ public final class DiskWriter implements LogListener {
   private final Metadata metadata;
   private final ArrayDeque<PendingWrite> pendingWrites = new ArrayDeque<>();
   private final ArrayDeque<Continuation> continuations = new ArrayDeque<>();
+  private final FeedWriter feed;
+  private final ReplicaContext.Stopwatch sinceCompletion;
   private long submittedSequence;
   private long submittedIndex;
   private long truncateFrom = DiskRequest.Write.NO_TRUNCATION;
@@ -49,6 +51,8 @@ public final class DiskWriter implements LogListener {
     this.context = context;
     this.log = log;
     this.metadata = metadata;
+    feed = new FeedWriter(context);
+    sinceCompletion = context.createStopwatch();
     submittedIndex = log.getLastIndex();
     durableIndex = submittedIndex;
     durableMark = metadata.getMark(log.getLastPosition());
@@ -67,9 +71,17 @@ public final class DiskWriter implements LogListener {
     return Math.clamp(syncNanos / 1000, 0, Integer.MAX_VALUE);
   }
 
+  public FeedWriter getFeed() {
+    return feed;
+  }
+
+  /** Returns whether the disk has stopped. One that works through a long queue has not. */
   public boolean isStalled() {
     PendingWrite oldest = pendingWrites.peekFirst();
-    return oldest != null && context.getNowNanos() - oldest.submitNanos >= Timeouts.DISK_STALL;
+    return feed.isStalled()
+        || (oldest != null
+            && context.getNowNanos() - oldest.submitNanos >= Timeouts.DISK_STALL
+            && sinceCompletion.hasElapsed(Timeouts.DISK_STALL));
   }
 
   /** Returns whether the entries that await an fsync have reached their bound. */
@@ -110,6 +122,7 @@ public final class DiskWriter implements LogListener {
   }
 
   public void completeWrites(long sequence) {
+    sinceCompletion.restart();
     while (!pendingWrites.isEmpty() && pendingWrites.getFirst().sequence <= sequence) {
       PendingWrite write = pendingWrites.removeFirst();
       checkInvariant(!durableMark.isAfter(write.mark), "the disk mark decreased");

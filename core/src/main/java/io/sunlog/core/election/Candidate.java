@@ -141,7 +141,7 @@ public final class Candidate {
     int rank = peers.countPeers(peer -> isBetterCandidate(peer, unanimous));
     long delayNanos =
         Timeouts.VOTE_WITHHOLDING + jitterNanos + (rank == 0 ? 0 : HEAD_START + rank * RANK_DELAY);
-    if (!terms.isLeaderSilentFor(delayNanos) || voter.hasVotedWithin(delayNanos)) {
+    if (!terms.isLeaderSilentFor(delayNanos) || voter.isAwaitingElection(delayNanos)) {
       return null;
     }
     return new Message.VoteRequest(
@@ -226,7 +226,7 @@ public final class Candidate {
     if (request.bootIds().isEmpty()) {
       startLeadership.accept(new Payload.NoOp(context.getSelf()));
     } else {
-      local.metadata().setGeneration(request.term());
+      terms.enterGeneration(request.term());
       startLeadership.accept(new Payload.RejoinAll(context.getSelf(), request.bootIds()));
     }
   }

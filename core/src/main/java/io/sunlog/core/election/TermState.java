@@ -76,6 +76,12 @@ public final class TermState {
     return heardCommitIndex;
   }
 
+  /** Enters a later generation, whose log may end before the commit indexes heard so far. */
+  public void enterGeneration(long generation) {
+    metadata.setGeneration(generation);
+    heardCommitIndex = 0;
+  }
+
   public void observeCommitIndex(long commitIndex) {
     heardCommitIndex = Math.max(heardCommitIndex, commitIndex);
   }

@@ -12,6 +12,9 @@ import io.sunlog.core.recovery.Recovery;
 
 /** Decides whether to grant a vote or a pre-vote. */
 public final class Voter {
+  private static final long BACKOFF_STEP = 500 * Timeouts.MILLISECOND;
+  private static final int MAX_BACKOFF_STEPS = 4;
+
   private final ReplicaContext context;
   private final TermState terms;
   private final ReplicatedLog log;
@@ -21,6 +24,9 @@ public final class Voter {
   private final ReplicaContext.Stopwatch sinceVote;
   private long votedTerm;
   private int votedFor = Membership.NO_REPLICA;
+
+  /** The earlier votes in a row that were followed by no leader. */
+  private int failedVoteCount;
 
   public Voter(ReplicaContext context, LocalState local, Recovery recovery) {
     this.context = context;
@@ -63,6 +69,8 @@ public final class Voter {
     }
     votedTerm = request.term();
     votedFor = candidate;
+    failedVoteCount =
+        terms.isLeaderSilentFor(sinceVote.getElapsedNanos()) ? failedVoteCount + 1 : 0;
     sinceVote.restart();
     if (!request.bootIds().isEmpty()) {
       metadata.recordUnanimousVote();
@@ -70,8 +78,14 @@ public final class Voter {
     return true;
   }
 
-  boolean hasVotedWithin(long timeoutNanos) {
-    return !sinceVote.hasElapsed(timeoutNanos);
+  /**
+   * Returns whether the election of the last vote may still succeed. The timeout grows with each
+   * failure, or slow disks would never finish an election before the next one began.
+   */
+  boolean isAwaitingElection(long timeoutNanos) {
+    return !sinceVote.hasElapsed(
+            timeoutNanos + Math.min(failedVoteCount, MAX_BACKOFF_STEPS) * BACKOFF_STEP)
+        && terms.isLeaderSilentFor(sinceVote.getElapsedNanos());
   }
 
   private boolean isAcceptable(Message.VoteRequest request) {

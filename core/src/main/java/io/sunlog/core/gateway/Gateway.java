@@ -1,6 +1,7 @@
 package io.sunlog.core.gateway;
 
 import io.sunlog.core.election.TermState;
+import io.sunlog.core.host.LocalState;
 import io.sunlog.core.host.ReplicaContext;
 import io.sunlog.core.host.Timeouts;
 import io.sunlog.core.leader.Administrator;
@@ -16,6 +17,7 @@ import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
 import io.sunlog.core.session.SessionTable;
 import io.sunlog.core.tuning.LoadMeter;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,13 +36,15 @@ public final class Gateway {
   private final Administrator administrator;
   private final DisasterRecovery disasterRecovery;
   private final LoadMeter loadMeter;
+  private final AdmissionControl admission;
   private final BiConsumer<PendingRequest, Outcome> onCompletion = this::finishRequest;
   private final ReplicaContext.Stopwatch sinceScan;
 
   /** In order of arrival. */
-  private final Map<Long, PendingRequest> pendingRequests = new LinkedHashMap<>();
+  private final LinkedHashMap<Long, PendingRequest> pendingRequests = new LinkedHashMap<>();
 
-  private long pendingBytes;
+  private final Map<PendingRequest.Origin, PendingRequest> proxiedRequests = new HashMap<>();
+
   private long lastRequestId;
   private Router.Route route;
 
@@ -53,17 +57,18 @@ public final class Gateway {
 
   public Gateway(
       ReplicaContext context,
-      TermState terms,
+      LocalState local,
       Recovery recovery,
       Router router,
       Executors executors,
       LoadMeter loadMeter) {
     this.context = context;
-    this.terms = terms;
+    this.terms = local.terms();
     this.recovery = recovery;
     this.router = router;
     this.loadMeter = loadMeter;
-    writes = new WriteTracker(terms, executors.proposals());
+    admission = new AdmissionControl(context, local.peers());
+    writes = new WriteTracker(terms, executors.proposals(), executors.reads());
     reads = executors.reads();
     administrator = executors.administrator();
     disasterRecovery = executors.disasterRecovery();
@@ -78,16 +83,23 @@ public final class Gateway {
   /** Admits a request from this replica's own client. */
   public void submitRequest(Request request, Consumer<Outcome> callback) {
     loadMeter.recordArrival(request);
-    admitRequest(request, callback, false);
+    admitRequest(request, callback, null);
   }
 
   public void handleProxyRequest(int sender, long senderBootId, Message.ProxyRequest message) {
-    admitRequest(
-        message.request(),
-        outcome ->
-            context.sendMessage(
-                sender, new Message.ProxyReply(senderBootId, message.requestId(), outcome)),
-        true);
+    PendingRequest.Origin origin =
+        new PendingRequest.Origin(sender, senderBootId, message.requestId());
+    PendingRequest earlier = proxiedRequests.get(origin);
+    if (earlier == null) {
+      admitRequest(
+          message.request(),
+          outcome ->
+              context.sendMessage(
+                  sender, new Message.ProxyReply(senderBootId, message.requestId(), outcome)),
+          origin);
+    } else if (earlier.request instanceof Request.Administration) {
+      attemptRequest(earlier);
+    }
   }
 
   public void handleProxyReply(Message.ProxyReply reply) {
@@ -109,7 +121,7 @@ public final class Gateway {
    * Repeats every pending request, as its entry may be hidden in a snapshot or lost with a term.
    */
   public void resendAllRequests() {
-    List.copyOf(pendingRequests.values()).forEach(this::attemptRequest);
+    List.copyOf(pendingRequests.values()).forEach(this::repeatRequest);
   }
 
   public void advanceTime() {
@@ -119,6 +131,11 @@ public final class Gateway {
           .filter(this::isOverdue)
           .toList()
           .forEach(this::handleOverdueRequest);
+      long oldestAgeNanos =
+          pendingRequests.isEmpty()
+              ? 0
+              : context.getNowNanos() - pendingRequests.firstEntry().getValue().arrivalNanos;
+      admission.updateLimit(oldestAgeNanos, isLeaderReachable());
     }
   }
 
@@ -134,20 +151,21 @@ public final class Gateway {
     writes.proposeHeldWrites();
   }
 
-  private void admitRequest(Request request, Consumer<Outcome> callback, boolean proxied) {
-    int sizeBytes = PendingRequest.getSizeBytes(request);
+  private void admitRequest(
+      Request request, Consumer<Outcome> callback, PendingRequest.@Nullable Origin origin) {
     String violation = findViolatedLimit(request);
     if (violation != null) {
       callback.accept(new Outcome.Refused(violation));
-    } else if (pendingRequests.size() >= context.getLimits().maxPendingRequests()
-        || pendingBytes >= context.getLimits().maxBacklogBytes()) {
+    } else if (!admission.tryAdmit(request)) {
       callback.accept(new Outcome.Unknown(Outcome.Reason.OVERLOADED));
     } else {
       PendingRequest pending =
           new PendingRequest(
-              ++lastRequestId, request, callback, context.getNowNanos(), proxied, onCompletion);
+              ++lastRequestId, request, callback, context.getNowNanos(), origin, onCompletion);
       pendingRequests.put(pending.id, pending);
-      pendingBytes += sizeBytes;
+      if (origin != null) {
+        proxiedRequests.put(origin, pending);
+      }
       attemptRequest(pending);
     }
   }
@@ -165,10 +183,20 @@ public final class Gateway {
     };
   }
 
+  /** A peer repeats its own administrative request, so a copy here must not take effect late. */
+  private void repeatRequest(PendingRequest pending) {
+    if (pending.origin == null || !(pending.request instanceof Request.Administration)) {
+      attemptRequest(pending);
+    }
+  }
+
   private void attemptRequest(PendingRequest pending) {
     pending.attemptNanos = context.getNowNanos();
     pending.attemptLeader = terms.getLeader();
-    int executor = pending.proxied ? context.getSelf() : chooseExecutor(pending.request);
+    int executor =
+        pending.origin == null
+            ? chooseExecutor(pending.request)
+            : chooseExecutorAsProxy(pending.request, pending.origin.sender());
     if (executor == context.getSelf()) {
       executeLocally(pending);
     } else if (executor != Membership.NO_REPLICA) {
@@ -178,10 +206,19 @@ public final class Gateway {
 
   private int chooseExecutor(Request request) {
     return switch (request) {
-      case Request.Administration _ -> terms.getLeader();
+      case Request.Administration _ when route.executor() == context.getSelf() -> terms.getLeader();
       case Request.Recover _ -> disasterRecovery.findBestSurvivor();
       default -> route.executor();
     };
+  }
+
+  /** A proxy executes requests itself, except those that only the leader can. */
+  private int chooseExecutorAsProxy(Request request, int sender) {
+    return request instanceof Request.Administration
+            && router.isServing()
+            && terms.getLeader() != sender
+        ? terms.getLeader()
+        : context.getSelf();
   }
 
   private void executeLocally(PendingRequest pending) {
@@ -200,13 +237,8 @@ public final class Gateway {
                   new ClientId(terms.getHeardCommitIndex(), context.getRandom().nextLong())));
         }
       }
-      case Request.Administration administration -> {
-        // A peer repeats its own request, so this copy must not take effect at a later time.
-        if (!pending.proxied || !pending.registered) {
-          pending.registered = true;
+      case Request.Administration administration ->
           administrator.executeRequest(administration, pending::complete);
-        }
-      }
       case Request.Recover recover -> {
         Outcome outcome = disasterRecovery.executeRequest(recover);
         if (outcome != null) {
@@ -219,7 +251,7 @@ public final class Gateway {
   private boolean isOverdue(PendingRequest pending) {
     long nowNanos = context.getNowNanos();
     return nowNanos - pending.arrivalNanos >= Timeouts.REQUEST
-        || nowNanos - pending.attemptNanos >= Timeouts.RESEND_INTERVAL
+        || nowNanos - pending.attemptNanos >= admission.getResendIntervalNanos()
         || (pending.request instanceof Request.Administration
             && pending.attemptLeader != terms.getLeader())
         || (pending.request instanceof Request.IssueClientId && router.isServing());
@@ -227,22 +259,27 @@ public final class Gateway {
 
   private void handleOverdueRequest(PendingRequest pending) {
     if (context.getNowNanos() - pending.arrivalNanos < Timeouts.REQUEST) {
-      attemptRequest(pending);
+      repeatRequest(pending);
     } else {
-      boolean leaderReachable =
-          terms.hasRecentLeaderMessage() || router.getProxy() != Membership.NO_REPLICA;
       pending.complete(
-          new Outcome.Unknown(leaderReachable ? Outcome.Reason.TIMEOUT : Outcome.Reason.NO_LEADER));
+          new Outcome.Unknown(
+              isLeaderReachable() ? Outcome.Reason.TIMEOUT : Outcome.Reason.NO_LEADER));
     }
+  }
+
+  private boolean isLeaderReachable() {
+    return terms.hasRecentLeaderMessage() || router.getProxy() != Membership.NO_REPLICA;
   }
 
   private void finishRequest(PendingRequest pending, Outcome outcome) {
     pendingRequests.remove(pending.id);
-    pendingBytes -= PendingRequest.getSizeBytes(pending.request);
+    admission.recordCompletion(pending.request, outcome);
     if (pending.registered && pending.request instanceof Request.Write write) {
       writes.forgetWrite(pending, write.command());
     }
-    if (!pending.proxied) {
+    if (pending.origin != null) {
+      proxiedRequests.remove(pending.origin);
+    } else {
       loadMeter.recordAnswer(
           pending.request, outcome, context.getNowNanos() - pending.arrivalNanos);
     }

@@ -12,13 +12,16 @@ import org.jspecify.annotations.Nullable;
 final class PendingRequest implements PendingRead {
   private static final int OVERHEAD_BYTES = 32;
 
+  /** Names a request at the peer that proxied it here. */
+  record Origin(int sender, long bootId, long requestId) {}
+
   final long id;
   final Request request;
   final Consumer<Outcome> callback;
   final long arrivalNanos;
 
-  /** Whether a peer sent it. Such a request is never passed on whole, which bounds the hops. */
-  final boolean proxied;
+  /** Null for a request from this replica's own client. */
+  final @Nullable Origin origin;
 
   long attemptNanos;
 
@@ -36,13 +39,13 @@ final class PendingRequest implements PendingRead {
       Request request,
       Consumer<Outcome> callback,
       long arrivalNanos,
-      boolean proxied,
+      @Nullable Origin origin,
       BiConsumer<PendingRequest, Outcome> onCompletion) {
     this.id = id;
     this.request = request;
     this.callback = callback;
     this.arrivalNanos = arrivalNanos;
-    this.proxied = proxied;
+    this.origin = origin;
     this.onCompletion = onCompletion;
   }
 

@@ -81,7 +81,9 @@ public final class Router {
 
   private void updateLag() {
     boolean late = sinceSample.hasElapsed(Timeouts.CONTACT);
-    if (applier.getAppliedIndex() >= sampledCommitIndex) {
+    // The heard index falls when a recovery has lost entries.
+    if (applier.getAppliedIndex()
+        >= Math.min(sampledCommitIndex, local.terms().getHeardCommitIndex())) {
       lagging = sampledCommitIndex == 0 || (lagging && late);
       sampledCommitIndex = local.terms().getHeardCommitIndex();
       sinceSample.restart();

@@ -4,6 +4,8 @@ import io.sunlog.core.election.TermState;
 import io.sunlog.core.leader.ProposalQueue;
 import io.sunlog.core.log.ClientId;
 import io.sunlog.core.log.Payload;
+import io.sunlog.core.read.PendingRead;
+import io.sunlog.core.read.ReadCoordinator;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.session.SessionTable;
 import java.util.ArrayList;
@@ -12,6 +14,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Proposes a gateway's writes, and answers each when an entry with its command is applied. */
 final class WriteTracker {
@@ -23,6 +26,31 @@ final class WriteTracker {
 
   private record PendingWrite(PendingRequest pending, Payload.ClientCommand command) {}
 
+  /**
+   * A barrier that began after {@code write} arrived, and so covers the issue index of any id from
+   * this log. An id beyond it comes from a log that a recovery has cut short.
+   */
+  private record IssueCheck(PendingWrite write) implements PendingRead {
+    @Override
+    public byte @Nullable [] getQuery() {
+      return null;
+    }
+
+    @Override
+    public boolean isCompleted() {
+      return write.pending().isCompleted();
+    }
+
+    @Override
+    public void complete(Outcome outcome) {
+      if (outcome instanceof Outcome.Answered answer
+          && answer.index() < write.command().clientId().issueIndex()) {
+        write.pending().complete(new Outcome.SessionExpired());
+      }
+    }
+  }
+
+  private final ReadCoordinator reads;
   private final TermState terms;
   private final ProposalQueue proposals;
 
@@ -34,7 +62,8 @@ final class WriteTracker {
 
   private long checkedCommitIndex;
 
-  WriteTracker(TermState terms, ProposalQueue proposals) {
+  WriteTracker(TermState terms, ProposalQueue proposals, ReadCoordinator reads) {
+    this.reads = reads;
     this.terms = terms;
     this.proposals = proposals;
   }
@@ -45,8 +74,8 @@ final class WriteTracker {
       pending.registered = true;
       writesByKey.computeIfAbsent(new WriteKey(command), _ -> new ArrayList<>(1)).add(write);
     }
-    if (!proposeIfIssued(write)) {
-      heldWrites.put(pending.id, write);
+    if (!proposeIfIssued(write) && heldWrites.put(pending.id, write) != null) {
+      reads.addRead(new IssueCheck(write));
     }
   }
 

@@ -36,9 +36,13 @@ public final class ReplicaContext {
       startNanos = nowNanos;
     }
 
-    /** Returns whether {@code timeoutNanos} have passed since a restart, or there was none. */
+    /** Returns the time since the last restart, or {@link Long#MAX_VALUE} if there was none. */
+    public long getElapsedNanos() {
+      return started ? nowNanos - startNanos : Long.MAX_VALUE;
+    }
+
     public boolean hasElapsed(long timeoutNanos) {
-      return !started || nowNanos - startNanos >= timeoutNanos;
+      return getElapsedNanos() >= timeoutNanos;
     }
 
     /** Restarts, and returns true, if {@code intervalNanos} have elapsed. */

@@ -22,7 +22,7 @@ public final class Timeouts {
   /** How long a write may stay without an fsync before the disk counts as stalled. */
   public static final long DISK_STALL = 1500 * MILLISECOND;
 
-  /** Between a gateway's attempts at one request. */
+  /** The least time between a gateway's attempts at one request. */
   public static final long RESEND_INTERVAL = 1000 * MILLISECOND;
 
   /** How long a gateway holds a request before it answers that the outcome is unknown. */

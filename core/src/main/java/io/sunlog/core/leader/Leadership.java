@@ -27,6 +27,8 @@ final class Leadership {
   private final ReplicaContext.Stopwatch sinceCommitProgress;
   private final ReplicaContext.Stopwatch sinceScheduling;
   private final ReplicaContext.Stopwatch[] sinceRejoin;
+  private final ReplicaContext.Stopwatch sinceStart;
+  private boolean clusterFormed;
   private long observedCommitIndex;
   private long observedQuorumIndex;
   private long lastScheduledIndex;
@@ -44,6 +46,7 @@ final class Leadership {
     this.replicator = replicator;
     quorumChanger = new QuorumChanger(context, log, replicator);
     sinceCommitProgress = context.startStopwatch();
+    sinceStart = context.startStopwatch();
     sinceScheduling = context.createStopwatch();
     sinceRejoin = new ReplicaContext.Stopwatch[context.getReplicaCount()];
     Arrays.setAll(
@@ -95,6 +98,9 @@ final class Leadership {
     if (sinceCommitProgress.hasElapsed(Timeouts.COMMIT_STALL)) {
       return "the commit index has stopped at " + observedCommitIndex;
     }
+    if (!isClusterFormed() && sinceStart.hasElapsed(Timeouts.COMMIT_STALL)) {
+      return "an election quorum does not hold the first entry of a new cluster's leader";
+    }
     return null;
   }
 
@@ -118,7 +124,7 @@ final class Leadership {
     }
   }
 
-  /** The entry is appended once the learner has caught up, so that no snapshot hides it. */
+  /** The entry is appended once the learner is fed from the log, so that no snapshot hides it. */
   private boolean needsRejoin(int peer) {
     return replicator.isEstablished()
         && local
@@ -128,7 +134,7 @@ final class Leadership {
                 heartbeat ->
                     heartbeat.standing() == Standing.FLAGGED
                         || heartbeat.standing() == Standing.UNVERIFIED)
-        && replicator.isCaughtUp(peer);
+        && replicator.isReceivingLog(peer);
   }
 
   /**
@@ -136,9 +142,12 @@ final class Leadership {
    * leave a cluster that can neither elect a leader nor start anew.
    */
   private boolean isClusterFormed() {
-    return log.hasClientEntries()
-        || replicator.getIndexHeldBy(context.getMembership().getElectionQuorum())
-            >= replicator.getTakeoverIndex();
+    clusterFormed =
+        clusterFormed
+            || log.hasClientEntries()
+            || replicator.getIndexHeldBy(context.getMembership().getElectionQuorum())
+                >= replicator.getTakeoverIndex();
+    return clusterFormed;
   }
 
   private boolean isBacklogFull() {

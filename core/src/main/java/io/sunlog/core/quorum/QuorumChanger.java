@@ -24,9 +24,9 @@ public final class QuorumChanger {
 
   /**
    * Aims for {@code replicationQuorum}, within the legal range. It does not raise {@code w} beyond
-   * {@code healthyCount} replicas, since lowering it again would take a commit at that size.
+   * {@code caughtUpCount} replicas, since lowering it again would take a commit at that size.
    */
-  public void setTarget(int replicationQuorum, int healthyCount) {
+  public void setTarget(int replicationQuorum, int caughtUpCount) {
     Membership membership = context.getMembership();
     int size =
         Math.clamp(
@@ -35,7 +35,8 @@ public final class QuorumChanger {
             membership.getMaxReplicationQuorum());
     int presentSize = log.getQuorums().replicationQuorum();
     target =
-        membership.getStableConfiguration(size > healthyCount ? Math.min(size, presentSize) : size);
+        membership.getStableConfiguration(
+            size > caughtUpCount ? Math.min(size, presentSize) : size);
   }
 
   /** Appends the next step once the last one, and an entry of this leader, are committed. */

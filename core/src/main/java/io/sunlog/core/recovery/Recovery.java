@@ -125,7 +125,7 @@ public final class Recovery implements LogListener {
                 + generation
                 + "; move the directory away and start the replica on an empty one");
       }
-      metadata.setGeneration(generation);
+      local.terms().enterGeneration(generation);
     }
     return generation == metadata.getGeneration();
   }

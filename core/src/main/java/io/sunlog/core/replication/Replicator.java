@@ -209,12 +209,19 @@ public final class Replicator {
     return 1 + contactCount >= log.getQuorums().replicationQuorum();
   }
 
+  /** Returns whether the present start of {@code follower} is fed from the log, not a snapshot. */
+  public boolean isReceivingLog(int follower) {
+    FollowerProgress progress = getProgress(follower);
+    return !progress.probing
+        && progress.matchedIndex > 0
+        && progress.bootId == local.peers().getBootId(follower);
+  }
+
   /** Returns whether {@code follower} has all entries but those now in flight to it. */
   public boolean isCaughtUp(int follower) {
     FollowerProgress progress = getProgress(follower);
     long roundTripNanos = local.peers().getLongestRoundTripNanos(ReplicaSets.of(follower));
-    return !progress.probing
-        && progress.bootId == local.peers().getBootId(follower)
+    return isReceivingLog(follower)
         && progress.matchedIndex >= takeoverIndex
         && progress.nextIndex > log.getCommitIndex()
         && !progress.sinceReply.hasElapsed(Timeouts.CONTACT)

@@ -48,6 +48,26 @@ record Session(ClientId clientId, long lastUsedIndex, long firstKeptSequence, Re
     return new Session(clientId, result.index(), firstKept, kept);
   }
 
+  /** Returns the index of the result with the lowest sequence, or {@link Long#MAX_VALUE}. */
+  long getFirstResultIndex() {
+    return results.length == 0 ? Long.MAX_VALUE : results[0].index();
+  }
+
+  /** Drops the leading results that were executed up to {@code index}. */
+  Session withoutResultsThrough(long index) {
+    int dropCount = 0;
+    while (dropCount < results.length && results[dropCount].index() <= index) {
+      dropCount++;
+    }
+    return dropCount == 0
+        ? this
+        : new Session(
+            clientId,
+            lastUsedIndex,
+            results[dropCount - 1].sequence() + 1,
+            Arrays.copyOfRange(results, dropCount, results.length));
+  }
+
   /** Returns the counted size of the results below {@code sequence}. */
   long getResultBytesBelow(long sequence) {
     long sizeBytes = 0;

@@ -75,6 +75,9 @@ public final class SessionTable {
       execution = new Execution(AppliedEntry.Disposition.EXECUTED, index, result.bytes());
     }
     evictLeastRecentlyUsed();
+    while (resultBytes > limits.maxSessionBytes()) {
+      dropOldestResults(index);
+    }
     return execution;
   }
 
@@ -134,13 +137,35 @@ public final class SessionTable {
   }
 
   private void evictLeastRecentlyUsed() {
-    while (slotsById.size() > limits.maxSessionCount() || resultBytes > limits.maxSessionBytes()) {
+    while (slotsById.size() > limits.maxSessionCount()) {
       int slot = slotsById.pollFirstEntry().getValue();
       Session evicted = Objects.requireNonNull(slots.set(slot, null));
       freeSlots.addLast(slot);
       resultBytes -= evicted.getResultBytes();
       highestEvictedIssueIndex =
           Math.max(highestEvictedIssueIndex, evicted.clientId().issueIndex());
+    }
+  }
+
+  /**
+   * Drops the results from the oldest eighth of the indexes that have any. Their sessions remain,
+   * so that only late retries, and not new writes, are answered as expired.
+   */
+  private void dropOldestResults(long index) {
+    long oldestIndex =
+        slots.stream()
+            .filter(Objects::nonNull)
+            .mapToLong(Session::getFirstResultIndex)
+            .min()
+            .orElseThrow();
+    long throughIndex = oldestIndex + (index - oldestIndex) / 8;
+    for (int slot = 0; slot < slots.size(); slot++) {
+      Session session = slots.get(slot);
+      if (session != null) {
+        Session trimmed = session.withoutResultsThrough(throughIndex);
+        resultBytes -= session.getResultBytesBelow(trimmed.firstKeptSequence());
+        slots.set(slot, trimmed);
+      }
     }
   }
 

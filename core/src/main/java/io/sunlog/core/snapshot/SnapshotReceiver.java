@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SnapshotReceiver {
   static final int MAX_WINDOW_CHUNKS = 16;
-  private static final long CHUNK_TIMEOUT = 1000 * Timeouts.MILLISECOND;
+  private static final long MIN_CHUNK_TIMEOUT = 1000 * Timeouts.MILLISECOND;
+  private static final long MAX_CHUNK_TIMEOUT = 4000 * Timeouts.MILLISECOND;
 
   /** A transfer without progress for this long gives way to the next offer. */
   private static final long ABANDON_TIMEOUT = 3000 * Timeouts.MILLISECOND;
@@ -126,11 +127,17 @@ public final class SnapshotReceiver {
     }
     if (!isUseful(transfer.snapshot)) {
       transfer = null;
-    } else if (sinceAttempt.restartIfElapsed(CHUNK_TIMEOUT)) {
+    } else if (sinceAttempt.restartIfElapsed(getChunkTimeoutNanos())) {
       transfer.requestedBytes = transfer.receivedBytes;
       transfer.windowChunks = 1;
       requestChunks();
     }
+  }
+
+  /** The timeout doubles without progress, so that a slow link does not fill with duplicates. */
+  private long getChunkTimeoutNanos() {
+    long lastAttemptDelayNanos = sinceProgress.getElapsedNanos() - sinceAttempt.getElapsedNanos();
+    return Math.min(MIN_CHUNK_TIMEOUT + lastAttemptDelayNanos, MAX_CHUNK_TIMEOUT);
   }
 
   private boolean isUseful(SnapshotDescriptor snapshot) {

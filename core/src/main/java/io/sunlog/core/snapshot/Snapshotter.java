@@ -52,7 +52,7 @@ public final class Snapshotter {
       captured =
           new DiskRequest.SaveSnapshot(state.getPrefix().position(), state.captureSnapshot());
     }
-    if (captured != null && applier.isFeedWrittenThrough(captured.position().index())) {
+    if (captured != null && local.disk().getFeed().isWrittenThrough(captured.position().index())) {
       context.submitDiskRequest(captured);
       captured = null;
       saving = true;

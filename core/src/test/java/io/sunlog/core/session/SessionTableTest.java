@@ -88,11 +88,14 @@ class SessionTableTest {
   }
 
   @Test
-  void largeResultsEvictBeforeTheSessionCountDoes() {
+  void theByteLimitDropsTheOldestResultsAndKeepsTheirSessions() {
     applyCommand(FIRST, 1, 0, new byte[600]);
     applyCommand(SECOND, 1, 0, new byte[600]);
 
-    assertThat(applyCommand(FIRST, 2)).isEqualTo(AppliedEntry.Disposition.SESSION_EXPIRED);
+    assertThat(applyCommand(FIRST, 1)).isEqualTo(AppliedEntry.Disposition.SESSION_EXPIRED);
+    assertThat(applyCommand(SECOND, 1, 0, new byte[600]).disposition())
+        .isEqualTo(AppliedEntry.Disposition.DUPLICATE);
+    assertThat(applyCommand(FIRST, 2)).isEqualTo(AppliedEntry.Disposition.EXECUTED);
   }
 
   @Test

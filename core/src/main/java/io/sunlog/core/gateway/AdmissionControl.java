@@ -1,0 +1,96 @@
+package io.sunlog.core.gateway;
+
+import io.sunlog.core.host.Limits;
+import io.sunlog.core.host.ReplicaContext;
+import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.peer.PeerTable;
+import io.sunlog.core.request.Outcome;
+import io.sunlog.core.request.Request;
+
+/**
+ * Bounds a gateway's pending requests by count, by size and by the time that they take.
+ *
+ * <p>A queue that outlasts its clients' timeouts does only wasted work. Once a request exceeds the
+ * latency target, the gateway therefore holds no more than it has just shown that it can answer
+ * within that target.
+ */
+final class AdmissionControl {
+  /** The allowance for queueing, beyond two round trips to the farthest peer. */
+  private static final long QUEUEING_ALLOWANCE = 250 * Timeouts.MILLISECOND;
+
+  /** How long the limit outlasts the last late request, so that it does not oscillate. */
+  private static final long CONGESTION_HOLD = 2000 * Timeouts.MILLISECOND;
+
+  private static final int MIN_PENDING_LIMIT = 1024;
+
+  /** The weight of the latest interval in the smoothed answer rate. */
+  private static final double RATE_SMOOTHING = 0.25;
+
+  private final ReplicaContext context;
+  private final PeerTable peers;
+  private final ReplicaContext.Stopwatch sinceLateRequest;
+  private int pendingCount;
+  private long pendingBytes;
+  private int pendingLimit;
+  private long latencyTargetNanos = QUEUEING_ALLOWANCE;
+  private int answerCount;
+  private long intervalStartNanos;
+  private double answersPerNano;
+
+  AdmissionControl(ReplicaContext context, PeerTable peers) {
+    this.context = context;
+    this.peers = peers;
+    sinceLateRequest = context.createStopwatch();
+    pendingLimit = context.getLimits().maxPendingRequests();
+    intervalStartNanos = context.getNowNanos();
+  }
+
+  /** Returns the time after which a request is more likely lost than queued. */
+  long getResendIntervalNanos() {
+    return Math.clamp(
+        2 * latencyTargetNanos, Timeouts.RESEND_INTERVAL, 2 * Timeouts.RESEND_INTERVAL);
+  }
+
+  /** Counts {@code request} as pending, or returns false. Operators' requests skip the limit. */
+  boolean tryAdmit(Request request) {
+    Limits limits = context.getLimits();
+    int limit =
+        request instanceof Request.Administration ? limits.maxPendingRequests() : pendingLimit;
+    if (pendingCount >= limit || pendingBytes >= limits.maxBacklogBytes()) {
+      return false;
+    }
+    pendingCount++;
+    pendingBytes += PendingRequest.getSizeBytes(request);
+    return true;
+  }
+
+  void recordCompletion(Request request, Outcome outcome) {
+    pendingCount--;
+    pendingBytes -= PendingRequest.getSizeBytes(request);
+    answerCount += outcome instanceof Outcome.Unknown ? 0 : 1;
+  }
+
+  /**
+   * Sets the limit for the next interval. Without a reachable leader the delay says nothing about
+   * the load, so the gateway holds requests for the next leader.
+   */
+  void updateLimit(long oldestRequestAgeNanos, boolean leaderReachable) {
+    long nowNanos = context.getNowNanos();
+    double intervalRate = (double) answerCount / Math.max(1, nowNanos - intervalStartNanos);
+    answersPerNano += RATE_SMOOTHING * (intervalRate - answersPerNano);
+    answerCount = 0;
+    intervalStartNanos = nowNanos;
+    latencyTargetNanos =
+        QUEUEING_ALLOWANCE + 2 * peers.getLongestRoundTripNanos(context.getPeerSet());
+    if (leaderReachable && oldestRequestAgeNanos > latencyTargetNanos) {
+      sinceLateRequest.restart();
+    }
+    pendingLimit = context.getLimits().maxPendingRequests();
+    if (leaderReachable && !sinceLateRequest.hasElapsed(CONGESTION_HOLD)) {
+      pendingLimit =
+          Math.min(
+              pendingLimit,
+              Math.max(MIN_PENDING_LIMIT, (int) (answersPerNano * latencyTargetNanos)));
+    }
+  }
+}
