@@ -89,12 +89,12 @@ def apply_edit(source, file, old, new, replaces_all):
     return edited
 
 
-def edit_sources(table, bug):
+def edit_sources(build, table, bug):
     """Returns the edited text of each file that `bug` or the common edits change."""
     sources = {}
     for edits, replaces_all in ((table["common_edits"], True), (bug["edits"], False)):
         for file, old, new in edits:
-            path = ROOT_DIRECTORY / table["source_directory"] / file
+            path = build.directory / table["source_directory"] / file
             if not path.is_file():
                 raise ToolError(f"no longer applies: {file} does not exist")
             source = sources.get(file) or path.read_text()
@@ -105,7 +105,7 @@ def edit_sources(table, bug):
 def plant_bug(build, table, bug):
     """Returns a directory with the edited classes, which precedes the build on the class path."""
     directory = build.directory / "planted" / bug["name"]
-    sources = edit_sources(table, bug)
+    sources = edit_sources(build, table, bug)
     for file, source in sources.items():
         (directory / file).parent.mkdir(parents=True, exist_ok=True)
         (directory / file).write_text(source)
@@ -189,14 +189,12 @@ def check_bug(build, table, bug, runs_both_suites):
     return caught, "\n".join(lines)
 
 
-def check_baseline(build, table):
+def check_baseline(build, table, name, suite):
     """A test that fails without a bug would seem to catch every bug."""
-    directory = plant_bug(build, table, {"name": "baseline", "edits": []})
-    for suite in (SCENARIO_SUITE, CAMPAIGN_SUITE):
-        case = run_tests(build, directory, suite)
-        if case is not None:
-            raise ToolError(
-                f"{get_test_name(case)} fails without a planted bug: {get_message(case)[:2000]}")
+    case = run_tests(build, plant_bug(build, table, {"name": name, "edits": []}), suite)
+    if case is not None:
+        raise ToolError(
+            f"{get_test_name(case)} fails without a planted bug: {get_message(case)[:2000]}")
 
 
 def main():
@@ -216,12 +214,16 @@ def main():
     caught_count = 0
     with tempfile.TemporaryDirectory(prefix="sunlog-planted-bugs-") as temporary_directory:
         build = build_copy(Path(temporary_directory) / "tree")
-        check_baseline(build, table)
         with ThreadPoolExecutor(arguments.jobs) as executor:
+            baselines = [
+                executor.submit(check_baseline, build, table, "baseline-seeds", CAMPAIGN_SUITE),
+                executor.submit(check_baseline, build, table, "baseline-scenarios", SCENARIO_SUITE)]
             for caught, text in executor.map(
                     lambda bug: check_bug(build, table, bug, arguments.both_suites), bugs):
                 caught_count += caught
                 print(text, flush=True)
+            for baseline in baselines:
+                baseline.result()
     print(f"{caught_count} of {len(bugs)} planted bugs were caught")
     return 0 if caught_count == len(bugs) else 1
 

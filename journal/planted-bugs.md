@@ -1,0 +1,77 @@
+# Planted bugs
+
+A passing test says little until it has been seen to fail. Each bug below removes one rule from the core, from outside.
+
+## Design
+
+| Question | Choice | Not chosen |
+|---|---|---|
+| How to state a bug | A string replacement that ignores whitespace. One of 42 went stale in a large rewrite of the core | Patch files, which break with any nearby edit |
+| How to build | Maven once; then `javac` on the edited files, placed first on the class path. All 42 take about 2 minutes with 4 jobs | A Maven run for each bug |
+| The core's own checks | Disabled for every bug; an exception is not a catch | Removing only the check that trips, which is easy to get wrong |
+
+## Results
+
+The scenarios catch 41 of 42. They were written with these bugs in mind, so that shows that each test can fail, and not that
+the tests find unknown bugs. Of the 28 bugs that also ran against the campaign's 2,000 seeds, the seeds missed 5.
+The seed column is mostly from a slightly earlier core; `--both-suites` fills it again.
+
+| Bug | What is wrong | Scenario | First failing seed |
+|---|---|---|---|
+| `election-quorum-5` | A majority elects a leader | `ElectionTest#replicasThatMissedSaleElectNoLeaderUntilOneOfItsHoldersReturns` | seed 3: INVALID_ELECTION |
+| `vote-for-shorter-log` | A voter does not compare the candidate's log with its own | `ElectionTest#candidateWithoutSaleGetsNoVoteFromItsHolder` | seed 5: LOST_COMMITTED_ENTRY |
+| `vote-in-start-term` | A replica votes in the term in which it started | `ElectionTest#replicaThatRestartsBetweenTwoCandidatesVotesOnceInTheTerm` | not caught |
+| `no-withholding-after-start` | A replica votes in the first second after its start | `ElectionTest#restartedReplicaWithholdsItsVoteForOneSecond` | not caught |
+| `commit-earlier-term` | A leader commits by counting an earlier term's entry | `ElectionTest#entryOfEarlierTermIsNotCommittedByCountingItsCopies` | seed 1: PREMATURE_COMMIT |
+| `no-step-down` | A leader that cannot commit stays the leader | `PartitionTest#leaderThatReceivesNothingStepsDown` | seed 19: LIVENESS |
+| `one-step-quorum-change` | A quorum change takes one entry | `QuorumChangeTest#sixReplicasCutFromChangingLeaderNeitherSellNorReadStale` | seed 3: UNSAFE_QUORUM_CHANGE |
+| `overlapping-quorum-steps` | The second step of a quorum change does not wait for the first to commit | `QuorumChangeTest#sixReplicasCutFromChangingLeaderNeitherSellNorReadStale` | seed 13: OUTDATED_READ |
+| `configuration-not-reverted` | A truncated configuration stays in force | `QuorumChangeTest#overwrittenQuorumChangeIsReverted` | seed 371: UNSAFE_QUORUM_CHANGE |
+| `read-quorum-from-gateway` | A quorum read takes r from the gateway's own log | `QuorumChangeTest#quorumReadAtGatewayWithStaleConfigurationSeesSale` | seed 935: OUTDATED_READ |
+| `handoff-without-boot-id` | Any start of the target takes over | `HandoffTest#targetThatLosesItsUnsyncedEntriesDoesNotTakeOverTwice` | seed 135: INVALID_TAKEOVER |
+| `retransmission-delays-election` | Retransmissions after a handoff count as a leader's messages, and never end | `HandoffTest#handoffToTargetThatPausesEndsInElection` | seed 14: LIVENESS |
+| `read-before-no-op` | A new leader answers probes before its first entry commits | `StaleReadTest#newLeaderAnswersNoReadBeforeItsFirstEntryCommits` | seed 2: OUTDATED_READ |
+| `no-term-confirmation` | The leader's reply alone completes a leader read | `StaleReadTest#deposedLeaderAnswersNoReadOnDuplicateOrLaterTermReplies` | seed 16: OUTDATED_READ |
+| `later-term-confirms` | A reply from a later term confirms the leader | `StaleReadTest#deposedLeaderAnswersNoReadOnDuplicateOrLaterTermReplies` | seed 461: OUTDATED_READ |
+| `probe-reply-counted-twice` | A duplicate probe reply counts again | `StaleReadTest#deposedLeaderAnswersNoReadOnDuplicateOrLaterTermReplies` | seed 16: OUTDATED_READ |
+| `probe-reply-from-other-boot` | A gateway accepts probe replies to its earlier start | `StaleReadTest#probeRepliesToEarlierStartOfGatewayAreIgnored` | not caught |
+| `probe-reply-serves-later-round` | A probe reply counts for the newest round, whichever it answers | `StaleReadTest#lateProbeRepliesDoNotConfirmLaterReads` | seed 10: OUTDATED_READ |
+| `no-apply-wait` | A leader read does not wait for the leader's commit index to be applied | `StaleReadTest#leaderReadWaitsUntilGatewayHasAppliedTheSale` | seed 3: OUTDATED_READ |
+| `no-conflict-wait` | A quorum read does not wait for conflicting entries | `StaleReadTest#quorumReadWaitsOnlyForUnappliedEntryThatConflicts` | seed 1: OUTDATED_READ |
+| `no-conflict-retest` | A quorum read that has waited is not tested again | `StaleReadTest#quorumReadThatWaitedForRefundAlsoWaitsForResale` | seed 181: OUTDATED_READ |
+| `acknowledgement-before-fsync` | A follower acknowledges entries before its fsync | `DiskFaultTest#saleIsNotAcknowledgedBeforeThreeFsyncs` | seed 1: PREMATURE_COMMIT |
+| `leader-counts-itself-before-fsync` | A leader counts its own entries before its fsync | `DiskFaultTest#saleIsNotAcknowledgedBeforeThreeFsyncs` | seed 1: PREMATURE_COMMIT |
+| `vote-before-fsync` | A voter replies before its term is durable | `DiskFaultTest#voteIsNotSentBeforeItsTermIsDurable` | not run |
+| `damage-ignored` | A log that recovery has shortened is not flagged | `DiskFaultTest#holderOfSaleWithCorruptRecordDoesNotVoteOnItsShortenedLog` | not run |
+| `wiped-replica-votes` | A learner on an empty disk votes | `RestartTest#wipedReplicaGivesNoVoteToCandidateThatStillCountsIt` | not run |
+| `learner-acknowledgement-counted` | A learner's acknowledgement counts toward a commit | `RestartTest#acknowledgementsOfLearnersCommitNothing` | seed 1: PREMATURE_COMMIT |
+| `rollback-not-detected` | A peer's later mark does not refuse the disk | `RestartTest#rolledBackDiskIsRefusedAlsoAfterSecondRestart` | not run |
+| `start-mark-forgotten` | A learner that restarts is judged by its new mark | `RestartTest#rolledBackDiskThatReplicatesBeforeItIsJudgedIsStillRefused` | not run |
+| `recovery-without-consent` | All replicas elect a leader after three lost disks, without the operator | `DisasterRecoveryTest#dryRunNamesTheLossAndChangesNothing` | not run |
+| `no-fencing` | A directory from before a recovery is admitted | `DisasterRecoveryTest#directoryFromBeforeRecoveryIsFenced` | not run |
+| `no-deduplication` | A retry is executed again | `NormalOperationTest#retryAtAnotherGatewayGetsTheFirstResult` | not run |
+| `evicted-session-accepted` | An evicted client id starts a new session | `RetryTest#retryOfEvictedClientIsNotExecutedAgain` | not run |
+| `sessions-lost-in-snapshot` | A snapshot's sessions are not restored | `RetryTest#retryAfterSnapshotElectionAndRestartGetsTheFirstResult` | not run |
+| `pins-lost-in-snapshot` | A snapshot's pins are not restored | `ControllerTest#pinsSurviveElectionRestartsAndSnapshotInstall` | not caught |
+| `log-time-runs-ahead` | A follower's log time restarts one second ahead, so holds expire early | `NormalOperationTest#holdExpiresAfterLeaderChangeButNeverEarly` | seed 2: HISTORY |
+| `no-proxying` | A gateway without contact to the leader does not proxy | `PartitionTest#leaderThatReachesOnlyTwoFollowersServesEveryRegionThroughThem` | seed 56: LIVENESS |
+| `no-admission-limit` | A gateway holds any number of requests | not run | not run |
+| `unbounded-retention` | A slow follower keeps any length of log | `ResourceBoundTest#logLengthAndDiskUseLevelOffWhileTwoFollowersGetOneEntryInTen` | not run |
+| `compaction-during-transfer` | The leader deletes the snapshot that a follower is fetching | `SnapshotTest#transferThatSpansTwoSnapshotsIsNotRepeated` | not run |
+| `cache-never-evicted` | The whole log stays in memory | `ResourceBoundTest#logLengthAndDiskUseLevelOffWhileTwoFollowersGetOneEntryInTen` | not caught |
+| `unbounded-backlog` | A leader that cannot commit keeps appending | `ResourceBoundTest#leaderThatCannotCommitStopsAppending` | not run |
+
+## Wrong guesses
+
+- `damage-ignored` was first caught only by the text of a message: the peers' marks exposed the shortened log anyway. Its
+  present scenario kills every peer that knows the mark, and the bug then loses a sale.
+- The first tool read sources from the working tree, not from its copy, so an update during a run broke 14 bugs.
+- The disk bound of the slow-follower scenario was first 12 snapshot intervals, then 16. Both overlooked part of what the design
+  retains: five intervals of up to 1.5 times the nominal size, in half-filled segments. At 20 it still catches `unbounded-retention`.
+- The slow-transfer scenario first demanded exactly one transfer. A second is legitimate if the offered snapshot is deleted before
+  the first chunk request arrives, so it now allows two before the install and none after.
+
+## A real bug
+
+After an install, an offer that was still in flight started a second snapshot transfer, which competed with the log entries.
+A follower now ignores offers for 1 s after an install (`SnapshotTest#transferThatSpansTwoSnapshotsIsNotRepeated`).
