@@ -12,7 +12,7 @@ A passing test says little until it has been seen to fail. Each bug below remove
 
 ## Results
 
-The scenarios catch 41 of 42. They were written with these bugs in mind, so that shows that each test can fail, and not that
+The scenarios catch 42 of 42. They were written with these bugs in mind, so that shows that each test can fail, and not that
 the tests find unknown bugs. Of the 28 bugs that also ran against the campaign's 2,000 seeds, the seeds missed 5.
 The seed column is mostly from a slightly earlier core; `--both-suites` fills it again.
 
@@ -55,7 +55,7 @@ The seed column is mostly from a slightly earlier core; `--both-suites` fills it
 | `pins-lost-in-snapshot` | A snapshot's pins are not restored | `ControllerTest#pinsSurviveElectionRestartsAndSnapshotInstall` | not caught |
 | `log-time-runs-ahead` | A follower's log time restarts one second ahead, so holds expire early | `NormalOperationTest#holdExpiresAfterLeaderChangeButNeverEarly` | seed 2: HISTORY |
 | `no-proxying` | A gateway without contact to the leader does not proxy | `PartitionTest#leaderThatReachesOnlyTwoFollowersServesEveryRegionThroughThem` | seed 56: LIVENESS |
-| `no-admission-limit` | A gateway holds any number of requests | not run | not run |
+| `no-admission-limit` | A gateway holds any number of requests | `ResourceBoundTest#excessWritesAreAnsweredAtOnceAndNeverEnterTheLog` | not run |
 | `unbounded-retention` | A slow follower keeps any length of log | `ResourceBoundTest#logLengthAndDiskUseLevelOffWhileTwoFollowersGetOneEntryInTen` | not run |
 | `compaction-during-transfer` | The leader deletes the snapshot that a follower is fetching | `SnapshotTest#transferThatSpansTwoSnapshotsIsNotRepeated` | not run |
 | `cache-never-evicted` | The whole log stays in memory | `ResourceBoundTest#logLengthAndDiskUseLevelOffWhileTwoFollowersGetOneEntryInTen` | not caught |
