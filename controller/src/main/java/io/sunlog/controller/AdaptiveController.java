@@ -29,6 +29,7 @@ public final class AdaptiveController implements Controller {
   private final Regions regions;
   private DemandEstimator estimator;
   private FailureTracker failures;
+  private OverloadTracker overload;
   private DecisionRule rule;
   private DecisionHistory history;
   private @Nullable Transition transition;
@@ -57,7 +58,8 @@ public final class AdaptiveController implements Controller {
     double elapsed = latest == null ? 0 : Math.max(0, observation.nowNanos() - previousNanos) / 1e9;
     previousNanos = observation.nowNanos();
     manualSeconds = Math.max(0, manualSeconds - elapsed);
-    failures.recordHealth(observation, elapsed);
+    overload.recordLoad(observation, elapsed);
+    failures.recordHealth(observation, elapsed, overload.isOverloaded());
     Demand demand = estimator.estimateDemand(observation, elapsed);
     history.advanceTime(elapsed, demand.measuredLatencyMs());
 
@@ -145,6 +147,7 @@ public final class AdaptiveController implements Controller {
   private void restoreState(ControllerState state) {
     estimator = new DemandEstimator(state.demand());
     failures = new FailureTracker(state.failures());
+    overload = new OverloadTracker();
     rule = new DecisionRule(state.timers());
     history = new DecisionHistory(state.decisions());
     transition = state.transition();
@@ -158,6 +161,10 @@ public final class AdaptiveController implements Controller {
       Evaluation evaluation, PlanSearch search, double elapsedSeconds) {
     Candidate present = evaluation.present();
     Candidate best = evaluation.best();
+    if (overload.isOverloaded()) {
+      rule.resetTimers();
+      return null;
+    }
     rule.advanceTimers(present, search, evaluation.demand().arrivalCount(), elapsedSeconds);
     String reason = rule.findDueReason(present, best, regions.getRegionOf(best.leader()));
     if (reason == null || best.hasSamePlan(present) || !evaluation.costs().hasDemand()) {
@@ -220,6 +227,8 @@ public final class AdaptiveController implements Controller {
       return "the controller to be resumed";
     } else if (isManualLeader(present.leader()) && best.hasSamePlan(present)) {
       return "the manual move to expire in " + Math.round(manualSeconds) + " s";
+    } else if (overload.isOverloaded()) {
+      return "the overload to end";
     } else if (!evaluation.costs().hasDemand()) {
       return "demand";
     }

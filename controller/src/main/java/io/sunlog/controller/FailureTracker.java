@@ -47,12 +47,13 @@ final class FailureTracker {
     return List.copyOf(histories);
   }
 
-  void recordHealth(Observation observation, double elapsedSeconds) {
+  /** Missed heartbeats are no failure while the cluster is {@code overloaded}; a restart is. */
+  void recordHealth(Observation observation, double elapsedSeconds, boolean overloaded) {
     for (int replica = 0; replica < histories.size(); replica++) {
       History history = histories.get(replica);
       ReplicaObservation report = observation.replicas().get(replica);
       long bootId = report.bootId() == 0 ? history.bootId() : report.bootId();
-      double outage = report.healthy() ? 0 : history.outageSeconds() + elapsedSeconds;
+      double outage = report.healthy() || overloaded ? 0 : history.outageSeconds() + elapsedSeconds;
       boolean restarted = history.bootId() != 0 && bootId != history.bootId();
       boolean failed = history.running() && (restarted || outage >= MIN_OUTAGE_SECONDS);
       double healthy = report.healthy() && !failed ? history.healthySeconds() + elapsedSeconds : 0;

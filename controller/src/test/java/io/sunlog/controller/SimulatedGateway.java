@@ -66,7 +66,8 @@ final class SimulatedGateway {
             writes,
             writeMicros,
             testedReads,
-            conflictingReads);
+            conflictingReads,
+            0);
     inTransit.add(new Heartbeat(seconds + delaySeconds, bootId, load));
   }
 

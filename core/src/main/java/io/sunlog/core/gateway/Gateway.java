@@ -157,6 +157,7 @@ public final class Gateway {
     if (violation != null) {
       callback.accept(new Outcome.Refused(violation));
     } else if (!admission.tryAdmit(request)) {
+      loadMeter.recordRefusal();
       callback.accept(new Outcome.Unknown(Outcome.Reason.OVERLOADED));
     } else {
       PendingRequest pending =

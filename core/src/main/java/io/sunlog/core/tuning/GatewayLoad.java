@@ -13,6 +13,7 @@ package io.sunlog.core.tuning;
  * @param writeLatencySumMicros the total latency of the answered writes
  * @param quorumReadCount the reads that were tested for conflicts
  * @param conflictingReadCount the tested reads that conflicted with an unapplied entry
+ * @param refusedCount the requests that it refused as overloaded
  */
 public record GatewayLoad(
     long sampleNanos,
@@ -24,6 +25,7 @@ public record GatewayLoad(
     long answeredWriteCount,
     long writeLatencySumMicros,
     long quorumReadCount,
-    long conflictingReadCount) {
-  public static final GatewayLoad NONE = new GatewayLoad(0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+    long conflictingReadCount,
+    long refusedCount) {
+  public static final GatewayLoad NONE = new GatewayLoad(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
 }

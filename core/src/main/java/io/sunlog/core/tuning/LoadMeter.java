@@ -26,6 +26,7 @@ public final class LoadMeter {
   private long writeLatencySumMicros;
   private long quorumReadCount;
   private long conflictingReadCount;
+  private long refusedCount;
 
   public LoadMeter(ReplicaContext context) {
     this.context = context;
@@ -51,6 +52,10 @@ public final class LoadMeter {
     }
   }
 
+  public void recordRefusal() {
+    refusedCount++;
+  }
+
   public void recordConflictTest(boolean conflicting) {
     quorumReadCount++;
     conflictingReadCount += conflicting ? 1 : 0;
@@ -74,6 +79,7 @@ public final class LoadMeter {
         answeredWriteCount,
         writeLatencySumMicros,
         quorumReadCount,
-        conflictingReadCount);
+        conflictingReadCount,
+        refusedCount);
   }
 }

@@ -112,7 +112,8 @@ final class MessageDecoder {
         reader.readNonNegativeLong("answeredWriteCount"),
         reader.readNonNegativeLong("writeLatencySumMicros"),
         reader.readNonNegativeLong("quorumReadCount"),
-        reader.readNonNegativeLong("conflictingReadCount"));
+        reader.readNonNegativeLong("conflictingReadCount"),
+        reader.readNonNegativeLong("refusedCount"));
   }
 
   private Message readVoteRequest() {

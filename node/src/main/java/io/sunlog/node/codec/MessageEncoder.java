@@ -99,6 +99,7 @@ final class MessageEncoder {
     writer.writeVarLong(load.writeLatencySumMicros());
     writer.writeVarLong(load.quorumReadCount());
     writer.writeVarLong(load.conflictingReadCount());
+    writer.writeVarLong(load.refusedCount());
   }
 
   private void writeHeartbeatReply(Message.HeartbeatReply reply) {

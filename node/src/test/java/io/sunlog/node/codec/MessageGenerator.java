@@ -124,6 +124,7 @@ final class MessageGenerator {
             nextCount(),
             nextCount(),
             nextCount(),
+            nextCount(),
             nextCount()));
   }
 
