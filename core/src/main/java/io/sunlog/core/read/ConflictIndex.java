@@ -16,6 +16,12 @@ import org.jspecify.annotations.Nullable;
 final class ConflictIndex implements LogListener {
   static final long NO_CONFLICT = 0;
 
+  /**
+   * The tests between two calls of {@link #renewBudget}. After an outage, every pending read would
+   * otherwise be tested against a long backlog, and stop the protocol thread for seconds.
+   */
+  private static final int TEST_BUDGET = 16_384;
+
   private record UnappliedCommand(long index, long scope, byte[] command) {}
 
   private final ReplicatedLog log;
@@ -23,15 +29,20 @@ final class ConflictIndex implements LogListener {
   private final ArrayDeque<UnappliedCommand> commands = new ArrayDeque<>();
   private final Map<Long, ArrayDeque<UnappliedCommand>> commandsByScope = new HashMap<>();
   private long lastIndexed;
+  private int remainingTests;
 
   ConflictIndex(ReplicatedLog log, Applier applier) {
     this.log = log;
     this.applier = applier;
   }
 
+  void renewBudget() {
+    remainingTests = TEST_BUDGET;
+  }
+
   /**
    * Returns the last index up to {@code throughIndex}, which is unapplied, whose entry could change
-   * the answer to {@code query}, or {@link #NO_CONFLICT}.
+   * the answer to {@code query}, or {@link #NO_CONFLICT}. Without budget it assumes a conflict.
    */
   long findLastConflict(byte @Nullable [] query, long throughIndex) {
     StateMachine stateMachine = applier.getState().getStateMachine();
@@ -44,6 +55,10 @@ final class ConflictIndex implements LogListener {
     ArrayDeque<UnappliedCommand> candidates = commandsByScope.get(scope);
     if (candidates != null) {
       for (UnappliedCommand candidate : candidates.reversed()) {
+        if (remainingTests == 0) {
+          return throughIndex;
+        }
+        remainingTests--;
         if (candidate.index() <= throughIndex
             && stateMachine.hasConflict(candidate.command(), query)) {
           return candidate.index();

@@ -69,6 +69,7 @@ final class ReadExecutor {
   }
 
   void answerReadyReads() {
+    conflicts.renewBudget();
     AppliedState state = applier.getState();
     if (state.getTerm() != observedTerm) {
       observedTerm = state.getTerm();
