@@ -1,0 +1,49 @@
+# Overload control
+
+## Problem
+Every queue was bounded, and the cluster still collapsed. With the nine replicas confined to 3 cores
+and 40,000 to 130,000 operations a second offered, the live view showed 0 answers a second, 74% of all
+operations timed out, and load alone caused an election.
+
+The bounds were sizes. 131,072 pending requests are 3 s at 40,000 a second, and far more when the CPU
+is short. Behind them the stream's flow control pushed the queue into the client, where requests
+waited out most of their 15 s before they were sent. After 1 s each gateway proposed its writes again,
+and each repeat of a proxied request became a new request with repeats of its own.
+
+## Method
+All nine replicas on 4 cores, after a warm-up on 24; the relay and the generator on other cores.
+Unconfined, the cluster carried 300,000 a second and fell behind at 400,000, where the generator was
+late as well, so three times that could not be offered.
+
+## Options
+| Option | Result |
+|---|---|
+| Sizes only | The collapse above |
+| Refuse while the oldest request is late | Not built. The gate reopens to the full offered rate, so the queue swings to several times the target |
+| Deduplicate proposals on the leader | Not built. It costs a hash for every write, to save repeats that a short queue does not make |
+| Limit pending requests to the answer rate times a latency target, while requests are late (chosen) | See below |
+
+Four changes went in together, and their separate gains were not measured: the limit; one admission
+for each proxied request; the client's refusal to queue for more than 500 ms behind a stream; and its
+end of retries after 5 s of continuous refusals. Retries are what carry a client through the backlog
+after an election, so they stop only once an overload lasts.
+
+| Offered, a second | Answered, a second |
+|---|---|
+| 30,000 | 30,100, with the sale's write p99 at 82 ms |
+| 70,000 | 38,600 |
+| 120,000 for 60 s | 53,500, as the JIT compilers had finished and batches were larger. No election; normal 6 s after the drop |
+
+## The controller made it worse
+In the first run with shedding, the controller moved the leader from Tokyo, which had 65% of the
+demand, to London. It predicted a gain of 85 ms from measurements that were mostly queueing. It then
+avoided Tokyo's replicas as failed, because they had missed heartbeats. It now keeps its plan, and
+counts no silence as a failure, while more than 5% of requests are refused.
+
+## Related faults, found by reading
+| Fault | Fix |
+|---|---|
+| A long queue of writes counted as a stalled disk, which would have caused handoffs under load | A stall is 1.5 s without any completion |
+| A leader whose change feed hung stopped appending and stayed leader | A full feed backlog without progress counts as a stalled disk |
+| One unanswered write pins a session's results, and at 256 MiB live sessions were evicted | The byte limit drops the oldest results and keeps the sessions |
+| With fsyncs over about 0.5 s, a candidate replaced each ballot before it could finish | Each failed election adds 0.5 s to the timeout |
