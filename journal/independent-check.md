@@ -1,0 +1,56 @@
+# Independent check
+
+The project's own client and checker could share a mistake with the replicas. `tools/audit` was written from the documents alone, by a model that wrote none of the product, and was run while machines failed under load.
+
+**Result.** No wrong answer and no lost write within the fault model. Two promises failed and were still open at 45d08eb: planned leader moves fail requests, and writes can take over 10 s to resume after a power loss on all replicas.
+
+## Set-up
+Nine 4-core virtual machines in five sites with the round trips of `topologies/paired.yaml`, each with one `sunlog serve` (ZGC, 1.5 GiB heap). Their processors may differ by a factor of 2, and their network tunnels use their cores; median CPU use was 58 to 77%.
+One 8-core machine, with no added delay to any site, ran `record.py` (180 buyers, about 900 operations a second) and `sunlog bench --endpoints` at 40,000 operations a second (80% reads, 60% from Tokyo, 30,000 client ids).
+The cluster carried that rate. The generator ran late (p99 58 to 124 ms where noted), so these are not latency measurements. A power loss drops unsynced writes.
+
+| Pass | Commit | Audit writes | Audit reads | Expiries | Bench operations | Safety, both checkers |
+|---|---|---|---|---|---|---|
+| A | dd10693 | 146,320 | 177,138 | 6,634 | 13,793,653 | passed |
+| B | d3b192b | 116,180 | 144,096 | 5,351 | 13,793,653 | passed |
+| C | b356d0f | 132,578 | 166,029 | 6,263 | 15,993,975 | passed |
+| D | b356d0f | 23,625 | 29,157 | 900 | 3,196,197 | three disks lost; see below |
+| E | 45d08eb | 61,248 | 76,832 | 2,777 | 4,993,394 | passed |
+| F | 45d08eb | 36,316 | 45,939 | 1,718 | 4,594,193 | passed |
+
+Outside D, 12,278 audit writes had an attempt with an unknown outcome, and 46,181 were answered more than once, always identically. No expiry was seen sooner than 32 ms after first send plus ttl.
+
+## Outages
+The longest write gap at any gateway that had to be available. The limit is 10 s. A restarted replica counts from when `/livez` answers.
+
+| Fault | Passes | Gap, s |
+|---|---|---|
+| Power loss on the leader and its nearest follower | A, C | 2.2, 2.5 |
+| Power loss on all nine | A, B, C, F, F | **19.0, 39 (see 2), 18.6**, 6.3, **11.1** |
+| Leader destroyed, and replaced by an empty machine | B | 2.6; it rejoined by snapshot 17 s after it began serving |
+| Leader and nearest follower rolled back by 12 s | B | 2.0; the old disk was refused |
+| One disk damaged and one wiped, after the power loss in C | C | included above; both flagged, and rejoined in 15 s |
+| Wall clocks an hour forward and back, on the leader and five others | A, C | 0.4, 0.3; no failed request |
+| Leader's region isolated | A | 2.6 |
+| Leader cannot send; cannot receive | A; A, E | 2.1; 3.2, 3.9 |
+| Leader paused with its nearest follower, 15 s | A | 1.8 |
+| Full disk on the leader | B, E | 2.2, 1.9; it stopped with the documented message |
+| Leader's disk at 10 operations and 1 MiB a second | B, C | 0.7, 1.0; it handed off |
+| During continuous planned changes: power loss on two followers; one-way partition of the leader's region; heal of a 4 to 5 split; pause of two followers, and their resume | C | 0.3; 4.0; 5.2; 1.1, 4.3 |
+
+A also cut one replica from six others (0.4 s). It was meant to hit the leader, which had not yet moved back, so a leader that reaches only two peers was not tested.
+No replica crashed except on the full disk. Resident memory peaked at 2.1 GB and a data directory at 1.2 GB, in passes A to C. The runs were too short to reach the feed's retention limit.
+
+## Findings
+1. **Planned leader moves fail requests (open).** In C, 648 of 53,756 attempts got `unknown: overloaded` during 14 moves and 15 quorum changes with no fault. In E, single moves gave 35 (Tokyo to Frankfurt), 25 (to Virginia) and 0 (to Tokyo). Resends succeeded.
+   A had none, before `AdmissionControl` existed. Likely cause: one request that a handoff delays past the latency target starts a 2 s limit, computed from an answer rate that the same handoff lowered.
+   In A one second's p99 was 2.04 s, at one gateway after a Virginia to Frankfurt move; C's worst was 1.53 s. After distant moves, gateways also proxy for about 300 ms, often to each other, and resend everything at each route change.
+2. **A restart stalled the protocol thread for up to 104 s (not seen since 45d08eb).** Thread dumps in B and C showed `ConflictIndex.findLastConflict`: each quorum read was tested against the whole log after the snapshot, none of it applied yet. B's 39 s is only the end of its window.
+3. **A full restart can still exceed 10 s (open).** In F's second power loss, two gateways took 10.5 and 11.1 s, and the others 5.1 to 9.6 s. Seven replicas were voters 2.5 s before that window began.
+   Thread dumps show replicas applying the log after their snapshot, which starts only once a leader commits. The leader also handed off 0.6 s after its election, to the pinned replica, and that cost a second election. Four replicas had allocation stalls.
+4. **`sunlog recover` did what it announced.** The leader and two followers were isolated for 2 s, and then wiped. The dry run named index 3,794,424, and the 361 acknowledged audit writes that were lost all had later indexes. Both checkers reported the loss.
+   Without the answers from the discarded entries, the audit record passes every safety check. The survivors answered writes within 1 s of the command's return, and the three had rejoined 13 s later.
+   Indexes after the named one are used again, so a hold or order id can be too, although no audit client saw that.
+
+## A mistake in the check
+The first version charged a planned window with requests that were in flight when the next window's fault struck, and so reported two failures in A. It now counts such a request only up to the fault. A was checked again from the same record, and its 2.04 s violation remained.
