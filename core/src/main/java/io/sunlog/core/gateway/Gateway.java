@@ -39,6 +39,7 @@ public final class Gateway {
   private final AdmissionControl admission;
   private final BiConsumer<PendingRequest, Outcome> onCompletion = this::finishRequest;
   private final ReplicaContext.Stopwatch sinceScan;
+  private final ReplicaContext.Stopwatch sinceWriteProgress;
 
   /** In order of arrival. */
   private final LinkedHashMap<Long, PendingRequest> pendingRequests = new LinkedHashMap<>();
@@ -46,6 +47,7 @@ public final class Gateway {
   private final Map<PendingRequest.Origin, PendingRequest> proxiedRequests = new HashMap<>();
 
   private long lastRequestId;
+  private long highestWrittenRequestId;
   private Router.Route route;
 
   /** The parts of a replica that execute requests. */
@@ -72,6 +74,7 @@ public final class Gateway {
     reads = executors.reads();
     administrator = executors.administrator();
     disasterRecovery = executors.disasterRecovery();
+    sinceWriteProgress = context.createStopwatch();
     sinceScan = context.startStopwatch();
     route = router.getRoute();
   }
@@ -252,10 +255,21 @@ public final class Gateway {
   private boolean isOverdue(PendingRequest pending) {
     long nowNanos = context.getNowNanos();
     return nowNanos - pending.arrivalNanos >= Timeouts.REQUEST
-        || nowNanos - pending.attemptNanos >= admission.getResendIntervalNanos()
+        || (nowNanos - pending.attemptNanos >= admission.getResendIntervalNanos()
+            && !isQueuedWrite(pending))
         || (pending.request instanceof Request.Administration
             && pending.attemptLeader != terms.getLeader())
         || (pending.request instanceof Request.IssueClientId && router.isServing());
+  }
+
+  /**
+   * Writes commit in order, so one is not lost while only earlier ones are being answered. Sending
+   * it again would add a duplicate entry to the queue that delays it.
+   */
+  private boolean isQueuedWrite(PendingRequest pending) {
+    return pending.request instanceof Request.Write
+        && pending.id > highestWrittenRequestId
+        && !sinceWriteProgress.hasElapsed(admission.getResendIntervalNanos());
   }
 
   private void handleOverdueRequest(PendingRequest pending) {
@@ -275,6 +289,10 @@ public final class Gateway {
   private void finishRequest(PendingRequest pending, Outcome outcome) {
     pendingRequests.remove(pending.id);
     admission.recordCompletion(pending.request, outcome);
+    if (outcome instanceof Outcome.Written && pending.id > highestWrittenRequestId) {
+      highestWrittenRequestId = pending.id;
+      sinceWriteProgress.restart();
+    }
     if (pending.registered && pending.request instanceof Request.Write write) {
       writes.forgetWrite(pending, write.command());
     }
