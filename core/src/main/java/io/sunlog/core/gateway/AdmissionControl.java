@@ -18,7 +18,9 @@ final class AdmissionControl {
   /** The allowance for queueing, beyond two round trips to the farthest peer. */
   private static final long QUEUEING_ALLOWANCE = 250 * Timeouts.MILLISECOND;
 
-  /** How long the limit outlasts the last late request, so that it does not oscillate. */
+  /**
+   * How long the limit outlasts the last late or refused request, so that it does not oscillate.
+   */
   private static final long CONGESTION_HOLD = 2000 * Timeouts.MILLISECOND;
 
   private static final int MIN_PENDING_LIMIT = 1024;
@@ -28,7 +30,7 @@ final class AdmissionControl {
 
   private final ReplicaContext context;
   private final PeerTable peers;
-  private final ReplicaContext.Stopwatch sinceLateRequest;
+  private final ReplicaContext.Stopwatch sinceCongestion;
   private int pendingCount;
   private long pendingBytes;
   private int pendingLimit;
@@ -40,7 +42,7 @@ final class AdmissionControl {
   AdmissionControl(ReplicaContext context, PeerTable peers) {
     this.context = context;
     this.peers = peers;
-    sinceLateRequest = context.createStopwatch();
+    sinceCongestion = context.createStopwatch();
     pendingLimit = context.getLimits().maxPendingRequests();
     intervalStartNanos = context.getNowNanos();
   }
@@ -57,6 +59,10 @@ final class AdmissionControl {
     int limit =
         request instanceof Request.Administration ? limits.maxPendingRequests() : pendingLimit;
     if (pendingCount >= limit || pendingBytes >= limits.maxBacklogBytes()) {
+      // Latency is within the target only because of the limit, so the overload has not ended.
+      if (pendingLimit < limits.maxPendingRequests()) {
+        sinceCongestion.restart();
+      }
       return false;
     }
     pendingCount++;
@@ -83,10 +89,10 @@ final class AdmissionControl {
     latencyTargetNanos =
         QUEUEING_ALLOWANCE + 2 * peers.getLongestRoundTripNanos(context.getPeerSet());
     if (leaderReachable && oldestRequestAgeNanos > latencyTargetNanos) {
-      sinceLateRequest.restart();
+      sinceCongestion.restart();
     }
     pendingLimit = context.getLimits().maxPendingRequests();
-    if (leaderReachable && !sinceLateRequest.hasElapsed(CONGESTION_HOLD)) {
+    if (leaderReachable && !sinceCongestion.hasElapsed(CONGESTION_HOLD)) {
       pendingLimit =
           Math.min(
               pendingLimit,
