@@ -90,6 +90,7 @@ public final class Candidate {
   }
 
   public void advanceTime() {
+    voter.observeElectionStart();
     dropObsoleteBallots();
     Message.VoteRequest request = createDuePreVote();
     if (request == null) {

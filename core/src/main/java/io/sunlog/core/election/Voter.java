@@ -21,12 +21,13 @@ public final class Voter {
   private final Metadata metadata;
   private final DiskWriter disk;
   private final Recovery recovery;
-  private final ReplicaContext.Stopwatch sinceVote;
+  private final ReplicaContext.Stopwatch sinceElectionStart;
+  private long observedTerm;
   private long votedTerm;
   private int votedFor = Membership.NO_REPLICA;
 
-  /** The earlier votes in a row that were followed by no leader. */
-  private int failedVoteCount;
+  /** The earlier terms in a row in which no leader was heard. */
+  private int failedElectionCount;
 
   public Voter(ReplicaContext context, LocalState local, Recovery recovery) {
     this.context = context;
@@ -35,9 +36,10 @@ public final class Voter {
     this.metadata = local.metadata();
     this.disk = local.disk();
     this.recovery = recovery;
-    sinceVote = context.createStopwatch();
+    sinceElectionStart = context.createStopwatch();
     // An earlier start may have voted in this term.
     votedTerm = terms.getTerm();
+    observedTerm = votedTerm;
   }
 
   public void handleRequest(int candidate, long candidateBootId, Message.VoteRequest request) {
@@ -69,9 +71,8 @@ public final class Voter {
     }
     votedTerm = request.term();
     votedFor = candidate;
-    failedVoteCount =
-        terms.isLeaderSilentFor(sinceVote.getElapsedNanos()) ? failedVoteCount + 1 : 0;
-    sinceVote.restart();
+    observeElectionStart();
+    sinceElectionStart.restart();
     if (!request.bootIds().isEmpty()) {
       metadata.recordUnanimousVote();
     }
@@ -79,13 +80,28 @@ public final class Voter {
   }
 
   /**
-   * Returns whether the election of the last vote may still succeed. The timeout grows with each
-   * failure, or slow disks would never finish an election before the next one began.
+   * Starts the timeout of a new term's election. Heartbeats announce the term before its candidate
+   * has finished its fsync and asks for votes, and a rival must wait from then on.
+   */
+  void observeElectionStart() {
+    if (observedTerm != terms.getTerm()) {
+      observedTerm = terms.getTerm();
+      failedElectionCount =
+          terms.isLeaderSilentFor(sinceElectionStart.getElapsedNanos())
+              ? failedElectionCount + 1
+              : 0;
+      sinceElectionStart.restart();
+    }
+  }
+
+  /**
+   * Returns whether the latest election may still succeed. The timeout grows with each failure, or
+   * slow disks would never finish an election before the next one began.
    */
   boolean isAwaitingElection(long timeoutNanos) {
-    return !sinceVote.hasElapsed(
-            timeoutNanos + Math.min(failedVoteCount, MAX_BACKOFF_STEPS) * BACKOFF_STEP)
-        && terms.isLeaderSilentFor(sinceVote.getElapsedNanos());
+    return !sinceElectionStart.hasElapsed(
+            timeoutNanos + Math.min(failedElectionCount, MAX_BACKOFF_STEPS) * BACKOFF_STEP)
+        && terms.isLeaderSilentFor(sinceElectionStart.getElapsedNanos());
   }
 
   private boolean isAcceptable(Message.VoteRequest request) {
