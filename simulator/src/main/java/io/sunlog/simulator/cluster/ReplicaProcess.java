@@ -234,7 +234,7 @@ final class ReplicaProcess implements Effects {
   }
 
   private void executeBatch(DiskQueue queue, List<DiskRequest> batch) {
-    if (host.isDiskHung()) {
+    if (host.isQueueHung(batch.getFirst().getQueue())) {
       blockedActions.add(() -> executeBatch(queue, batch));
       return;
     }
@@ -259,7 +259,7 @@ final class ReplicaProcess implements Effects {
   private void runMaintenance() {
     scheduleAction(MAINTENANCE_INTERVAL, this::runMaintenance);
     try {
-      if (!host.isDiskHung()) {
+      if (!host.isQueueHung(DiskRequest.Queue.FEED)) {
         storage.runMaintenance();
       }
     } catch (IOException failure) {

@@ -229,6 +229,14 @@ public final class SimulatedCluster {
     return call;
   }
 
+  /**
+   * Lets a confirmed recovery lose the committed entries after {@code index}. {@link #checkHistory}
+   * still reports the acknowledged writes among them as lost.
+   */
+  public void acceptLossAfter(long index) {
+    environment.logs.discardCommitsAfter(index);
+  }
+
   /** Checks all recorded calls against the applied entries, and throws at a violation. */
   public CheckResult checkHistory() {
     FeedTranslator feed = new FeedTranslator(Environment.CLUSTER_ID, environment.membership);

@@ -72,6 +72,7 @@ public final class SimulatedNetwork {
   private final Map<Lane, long[][]> lastArrivalNanos = new EnumMap<>(Lane.class);
   private final List<Rule> rules = new ArrayList<>();
   private Noise noise = Noise.NONE;
+  private long transmitNanosPerByte;
 
   SimulatedNetwork(Environment environment, Consumer<Envelope> receiver) {
     this.environment = environment;
@@ -136,6 +137,12 @@ public final class SimulatedNetwork {
     this.noise = noise;
   }
 
+  /** Limits each lane of each link to {@code bytesPerSecond}. The excess queues without bound. */
+  public void limitBandwidth(long bytesPerSecond) {
+    environment.traceLine(0, "FAULT bandwidth " + bytesPerSecond + " bytes a second");
+    transmitNanosPerByte = Duration.ofSeconds(1).toNanos() / bytesPerSecond;
+  }
+
   public Rule dropMessages(Predicate<Envelope> predicate) {
     rules.add(new Rule(predicate, false));
     return rules.getLast();
@@ -152,20 +159,23 @@ public final class SimulatedNetwork {
 
   void sendMessage(int sender, long senderBootId, int recipients, Message message) {
     Message received = message;
-    if (environment.options.encodesMessages) {
+    long transmitNanos = 0;
+    if (environment.options.encodesMessages || transmitNanosPerByte > 0) {
       codec.encodeMessage(message, buffer.clear());
+      transmitNanos = buffer.readableBytes() * transmitNanosPerByte;
       received = codec.decodeMessage(buffer);
     }
     long[] arrivals = Objects.requireNonNull(lastArrivalNanos.get(message.getLane()))[sender];
     for (int remaining = recipients; remaining != 0; remaining &= remaining - 1) {
       int recipient = Integer.numberOfTrailingZeros(remaining);
       if (!cut[sender][recipient] && !isDrawn(noise.lossProbability())) {
-        transmitMessage(new Envelope(sender, senderBootId, recipient, received), arrivals);
+        transmitMessage(
+            new Envelope(sender, senderBootId, recipient, received), arrivals, transmitNanos);
       }
     }
   }
 
-  private void transmitMessage(Envelope envelope, long[] arrivals) {
+  private void transmitMessage(Envelope envelope, long[] arrivals, long transmitNanos) {
     int recipient = envelope.recipient();
     long baseNanos =
         environment.options.topology.roundTripMicros()[envelope.sender()][recipient] * 500L;
@@ -181,7 +191,7 @@ public final class SimulatedNetwork {
       return;
     }
     long nowNanos = environment.scheduler.getNowNanos();
-    arrivals[recipient] = Math.max(arrivals[recipient], nowNanos + delayNanos);
+    arrivals[recipient] = Math.max(arrivals[recipient], nowNanos + delayNanos) + transmitNanos;
     scheduleDelivery(arrivals[recipient] - nowNanos, envelope);
   }
 

@@ -1,6 +1,7 @@
 package io.sunlog.simulator.cluster;
 
 import io.sunlog.core.apply.StateLoader;
+import io.sunlog.core.disk.DiskRequest;
 import io.sunlog.core.host.ReplicaStatus;
 import io.sunlog.inventory.InventoryFactory;
 import io.sunlog.node.storage.Storage;
@@ -14,6 +15,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.EnumSet;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,11 +30,12 @@ public final class SimulatedReplica {
   private final int index;
   private final double clockRate;
   private final DiskMonitor diskMonitor;
+  private final Set<DiskRequest.Queue> hungQueues = EnumSet.noneOf(DiskRequest.Queue.class);
   private MemoryFileSystem fileSystem;
   private @Nullable ReplicaProcess process;
   private @Nullable String stopReason;
-  private long diskLatencyNanos;
-  private boolean diskHung;
+  private long minDiskLatencyNanos;
+  private long diskLatencySpreadNanos;
   private boolean crashLosesPower;
   private boolean syncFailureScheduled;
   private boolean mayBeCorrupt;
@@ -44,7 +48,7 @@ public final class SimulatedReplica {
     clockRate = 1 - environment.random.nextDouble(MAX_CLOCK_DRIFT);
     diskMonitor = new DiskMonitor(environment.coverage);
     fileSystem = new MemoryFileSystem(environment.random.nextLong());
-    diskLatencyNanos = environment.options.diskLatencyNanos;
+    setMeanDiskLatency(environment.options.diskLatencyNanos);
   }
 
   public int getIndex() {
@@ -186,19 +190,32 @@ public final class SimulatedReplica {
   /** Keeps all disk requests from executing, until {@link #repairDiskSpeed}. */
   public void hangDisk() {
     traceFault("disk hung");
-    diskHung = true;
+    hungQueues.addAll(EnumSet.allOf(DiskRequest.Queue.class));
+  }
+
+  /** Keeps only the requests of {@code queue} from executing, until {@link #repairDiskSpeed}. */
+  public void hangDiskQueue(DiskRequest.Queue queue) {
+    traceFault("disk queue " + queue + " hung");
+    hungQueues.add(queue);
   }
 
   /** Sets the mean time of a batch of disk requests, until {@link #repairDiskSpeed}. */
   public void slowDisk(Duration latency) {
     traceFault("disk latency " + latency);
-    diskLatencyNanos = latency.toNanos();
+    setMeanDiskLatency(latency.toNanos());
+  }
+
+  /** Sets the range of the time of a batch of disk requests, until {@link #repairDiskSpeed}. */
+  public void slowDisk(Duration minLatency, Duration maxLatency) {
+    traceFault("disk latency " + minLatency + " to " + maxLatency);
+    minDiskLatencyNanos = minLatency.toNanos();
+    diskLatencySpreadNanos = maxLatency.minus(minLatency).toNanos();
   }
 
   public void repairDiskSpeed() {
     traceFault("disk speed repaired");
-    diskHung = false;
-    diskLatencyNanos = environment.options.diskLatencyNanos;
+    hungQueues.clear();
+    setMeanDiskLatency(environment.options.diskLatencyNanos);
     if (process != null) {
       process.retryBlockedActions();
     }
@@ -237,12 +254,12 @@ public final class SimulatedReplica {
     return (long) (environment.scheduler.getNowNanos() * clockRate);
   }
 
-  boolean isDiskHung() {
-    return diskHung;
+  boolean isQueueHung(DiskRequest.Queue queue) {
+    return hungQueues.contains(queue);
   }
 
   long drawDiskLatencyNanos() {
-    return diskLatencyNanos / 2 + environment.random.nextLong(diskLatencyNanos + 1);
+    return minDiskLatencyNanos + environment.random.nextLong(diskLatencySpreadNanos + 1);
   }
 
   /** Stops the process if an injected fault explains {@code failure}, and throws otherwise. */
@@ -272,6 +289,11 @@ public final class SimulatedReplica {
           failure);
     }
     killProcess();
+  }
+
+  private void setMeanDiskLatency(long latencyNanos) {
+    minDiskLatencyNanos = latencyNanos / 2;
+    diskLatencySpreadNanos = latencyNanos;
   }
 
   private void setPaused(boolean paused) {

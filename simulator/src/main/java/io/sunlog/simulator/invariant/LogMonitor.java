@@ -48,6 +48,12 @@ public final class LogMonitor {
     return committed.size() - 1L;
   }
 
+  /** Forgets that the entries after {@code index} were committed and applied. */
+  public void discardCommitsAfter(long index) {
+    committed.removeIf(node -> node.getIndex() > index);
+    applied.removeIf(record -> record.entry().getIndex() > index);
+  }
+
   /** Checks an outcome that a client has received. */
   public void observeOutcome(Outcome outcome) {
     switch (outcome) {

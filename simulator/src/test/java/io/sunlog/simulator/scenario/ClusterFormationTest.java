@@ -1,0 +1,36 @@
+package io.sunlog.simulator.scenario;
+
+import static io.sunlog.core.host.ProtocolEvent.LEADER_STEPPED_DOWN;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sunlog.simulator.cluster.InventoryRequests;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+
+class ClusterFormationTest extends Scenario {
+  @Test
+  void firstLeaderThatOnlyReplicationQuorumAcknowledgesStepsDown() {
+    startProcesses();
+    int firstLeader = awaitElection();
+    int[] followers = getReplicasExcept(firstLeader);
+    int replicationQuorum = cluster.getStatus(firstLeader).quorums().replicationQuorum();
+
+    // All followers receive the first entry, but the leader hears from only w - 1 of them.
+    Arrays.stream(followers)
+        .skip(replicationQuorum - 1)
+        .forEach(follower -> network.cutOneWay(follower, firstLeader));
+    cluster.runFor(ofSeconds(2));
+    assertThat(cluster.getStatus(firstLeader).commitIndex()).isPositive();
+    cluster.runFor(ofSeconds(2));
+
+    assertThat(getReporters(LEADER_STEPPED_DOWN)).containsExactly(firstLeader);
+    // Exactly N - f others remain, and the first leader keeps running.
+    getReplica(followers[0]).killProcess();
+    int successor = awaitElection();
+    session = cluster.awaitSession(successor);
+    awaitOk(submitWrite(successor, InventoryRequests.createEvent(EVENT_ID, 100)));
+    assertWritesResume(getReplicasExcept(firstLeader, followers[0]));
+    healAndCheckHistory();
+  }
+}

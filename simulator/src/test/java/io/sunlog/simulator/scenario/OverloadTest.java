@@ -1,0 +1,92 @@
+package io.sunlog.simulator.scenario;
+
+import static io.sunlog.core.host.ProtocolEvent.ELECTION_STARTED;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.request.Outcome;
+import io.sunlog.simulator.cluster.Call;
+import io.sunlog.simulator.cluster.InventoryRequests;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class OverloadTest extends Scenario {
+  private static final Outcome OVERLOADED = new Outcome.Unknown(Outcome.Reason.OVERLOADED);
+  private static final int RECORD_BYTES = 100;
+
+  /** Carries about 1,850 entries of {@link #RECORD_BYTES} a second. */
+  private static final int LINK_BYTES_PER_SECOND = 330_000;
+
+  @BeforeEach
+  void startClusterWithSlowLinks() {
+    builder.setSegmentBytes(1 << 20);
+    startCluster();
+    network.limitBandwidth(LINK_BYTES_PER_SECOND);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {TOKYO_1, SEOUL})
+  void writesAboveLinkBandwidthAreShedWhileAdmittedOnesComplete(int gateway) {
+    startExcessLoad(gateway);
+    cluster.runFor(ofSeconds(4));
+    int firstSettledIndex = loadCalls.size();
+    cluster.runFor(ofSeconds(4));
+    stopLoad();
+    List<Call> excessCalls = List.copyOf(loadCalls);
+    startRecordLoad(gateway, ofMillis(10), RECORD_BYTES);
+    cluster.runFor(ofSeconds(1));
+
+    assertThat(excessCalls.stream().filter(call -> !call.isOk() && !isShed(call)).count())
+        .as("admitted writes that did not succeed")
+        .isZero();
+    List<Call> settledCalls = excessCalls.subList(firstSettledIndex, excessCalls.size());
+    List<Duration> latencies =
+        settledCalls.stream().filter(Call::isOk).map(Call::getLatency).sorted().toList();
+    assertThat(latencies.size())
+        .as("writes admitted in 4 s")
+        .isBetween(6000, settledCalls.size() / 2);
+    assertThat(latencies.getLast()).isLessThan(ofSeconds(1));
+    assertThat(getEvents(ELECTION_STARTED)).isEmpty();
+
+    loadCalls.clear();
+    cluster.runFor(ofSeconds(2));
+    assertLoadSucceeded(ofMillis(100));
+    healAndCheckHistory();
+  }
+
+  @Test
+  void queuedWritesAreNotResent() {
+    startExcessLoad(TOKYO_1);
+    cluster.runFor(ofSeconds(2));
+    stopLoad();
+    cluster.runFor(ofSeconds(5));
+
+    assertThat(loadCalls)
+        .anyMatch(call -> call.getLatency().toNanos() > 2 * Timeouts.RESEND_INTERVAL);
+    assertThat(cluster.getAppliedEntries().stream().map(AppliedEntry::disposition).distinct())
+        .containsOnly(AppliedEntry.Disposition.PROTOCOL, AppliedEntry.Disposition.EXECUTED);
+    healAndCheckHistory();
+  }
+
+  private static boolean isShed(Call call) {
+    return call.isDone() && call.getOutcome().equals(OVERLOADED) && call.getLatency().isZero();
+  }
+
+  /** Offers 6,000 writes a second, which stay far below the fixed bounds on pending requests. */
+  private void startExcessLoad(int gateway) {
+    repeatAction(
+        ofMillis(10),
+        () -> {
+          for (int count = 0; count < 60; count++) {
+            loadCalls.add(submitWrite(gateway, InventoryRequests.appendRecord(RECORD_BYTES)));
+          }
+        });
+  }
+}

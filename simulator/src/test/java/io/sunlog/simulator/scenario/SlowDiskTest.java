@@ -1,0 +1,97 @@
+package io.sunlog.simulator.scenario;
+
+import static io.sunlog.core.host.ProtocolEvent.ELECTION_STARTED;
+import static io.sunlog.core.host.ProtocolEvent.ELECTION_WON;
+import static io.sunlog.core.host.ProtocolEvent.HANDOFF_COMPLETED;
+import static io.sunlog.core.host.ProtocolEvent.REJOINED;
+import static io.sunlog.simulator.scenario.Messages.hasType;
+import static io.sunlog.simulator.scenario.Messages.isFrom;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sunlog.core.disk.DiskRequest;
+import io.sunlog.core.message.Message.HeartbeatReply;
+import io.sunlog.core.message.Standing;
+import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
+import io.sunlog.simulator.cluster.SimulatedReplica;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SlowDiskTest extends Scenario {
+  @Test
+  void leaderWithHungFeedQueueHandsOff() {
+    builder.setLimits(SmallLimits.LIMITS);
+    startCluster();
+    startRecordLoad(SEOUL, ofMillis(25), 2000);
+
+    getReplica(TOKYO_1).hangDiskQueue(DiskRequest.Queue.FEED);
+    cluster.runFor(ofSeconds(8));
+
+    assertThat(getReporters(HANDOFF_COMPLETED)).containsExactly(TOKYO_2);
+    assertThat(getEvents(ELECTION_STARTED)).isEmpty();
+    assertLoadSucceeded(ofMillis(500));
+    assertWritesResume(getAllReplicas());
+    healAndCheckHistory();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void electionCompletesWhenEveryFsyncIsSlow(int deadCount) {
+    assertElectionOnSlowDisks(Arrays.copyOf(new int[] {TOKYO_1, TOKYO_2}, deadCount));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void rivalsWaitForCandidateWhoseFsyncIsSlow(long seed) {
+    builder.setSeed(seed);
+    useShortLinks();
+
+    assertElectionOnSlowDisks(TOKYO_1);
+
+    assertThat(getEvents(ELECTION_STARTED)).hasSizeLessThan(REPLICA_COUNT);
+  }
+
+  @Test
+  void learnerWithSlowDiskRejoinsUnderLoad() {
+    startCluster();
+    startLoad(getReplicasExcept(LONDON_1));
+    getReplica(LONDON_1).wipeDisk();
+    slowEveryFsync(getReplica(LONDON_1));
+
+    // The leader comes into contact with the learner only once its fsyncs are behind.
+    Rule lostReplies = network.dropMessages(isFrom(LONDON_1).and(hasType(HeartbeatReply.class)));
+    getReplica(LONDON_1).startProcess();
+    cluster.runFor(ofSeconds(3));
+    assertThat(cluster.getStatus(LONDON_1).lastIndex()).isPositive();
+    assertThat(getEvents(REJOINED)).isEmpty();
+    lostReplies.releaseMessages();
+    cluster.runFor(ofSeconds(10));
+
+    assertThat(getReporters(REJOINED)).containsExactly(LONDON_1);
+    assertThat(cluster.getStatus(LONDON_1).standing()).isEqualTo(Standing.VOTER);
+    assertLoadSucceeded(ofMillis(500));
+    healAndCheckHistory();
+  }
+
+  private void assertElectionOnSlowDisks(int... deadReplicas) {
+    startCluster();
+    applyToReplicas(SlowDiskTest::slowEveryFsync, getAllReplicas());
+    // Under load, the fsync of a new term waits for the fsync of the last entries.
+    startLoad(SEOUL, FRANKFURT_1, LONDON_1, VIRGINIA_1);
+    cluster.runFor(ofSeconds(2));
+
+    applyToReplicas(SimulatedReplica::killProcess, deadReplicas);
+    cluster.runFor(ofSeconds(10));
+
+    assertThat(getEvents(ELECTION_WON)).hasSize(1);
+    assertWritesResume(getReplicasExcept(deadReplicas));
+    healAndCheckHistory();
+  }
+
+  private static void slowEveryFsync(SimulatedReplica replica) {
+    replica.slowDisk(ofMillis(600), ofMillis(900));
+  }
+}
