@@ -107,13 +107,16 @@ class ResourceBoundTest extends Scenario {
   @Test
   void logLengthAndDiskUseLevelOffWhileTwoFollowersGetOneEntryInTen() {
     SplittableRandom random = new SplittableRandom(1);
-    Rule throttle =
-        network.dropMessages(
-            isTo(FRANKFURT_1, LONDON_1).and(carriesEntry(_ -> random.nextInt(10) > 0)));
+    network.dropMessages(
+        isTo(FRANKFURT_1, LONDON_1).and(carriesEntry(_ -> random.nextInt(10) > 0)));
 
     assertResourcesLevelOff(getAllReplicas());
 
-    assertThat(throttle.getMatchCount()).isGreaterThan(loadCalls.size());
+    // The fault has kept both followers behind by more than a snapshot interval.
+    for (int follower : new int[] {FRANKFURT_1, LONDON_1}) {
+      long lagEntries = cluster.getStatus(TOKYO_1).lastIndex() - cluster.getStatus(follower).lastIndex();
+      assertThat(lagEntries * RECORD_BYTES).isGreaterThan(SmallLimits.SNAPSHOT_INTERVAL_BYTES);
+    }
     // The leader has not kept the followers' entries in memory.
     assertThat(getCount(RareState.ENTRIES_READ_FROM_DISK)).isPositive();
     assertThat(getReporters(SNAPSHOT_INSTALLED)).contains(FRANKFURT_1, LONDON_1);
