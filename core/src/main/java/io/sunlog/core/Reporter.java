@@ -45,6 +45,7 @@ record Reporter(
         local.disk().isStalled(),
         candidate.isElectable(),
         router.isServing(),
+        local.peers().findBestCandidacy(Message.Heartbeat::electable),
         local.peers().getAllRoundTripsMicros(),
         local.disk().getSyncMicros(),
         loadMeter.sampleLoad());

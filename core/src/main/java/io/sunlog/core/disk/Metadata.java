@@ -22,6 +22,7 @@ public final class Metadata {
   private long term;
   private long generation;
   private long unanimousVoteTerm;
+  private long commitIndex;
   private boolean flagged;
   private LogPosition rejoin = LogPosition.ORIGIN;
   private @Nullable DiskMark startMark;
@@ -60,6 +61,7 @@ public final class Metadata {
     term = input.getLong();
     generation = input.getLong();
     unanimousVoteTerm = input.getLong();
+    commitIndex = input.getLong();
     flagged = input.get() != 0;
     rejoin = new LogPosition(input.getLong(), input.getLong());
     startMark = input.get() != 0 ? readMark(input) : null;
@@ -93,6 +95,16 @@ public final class Metadata {
   public void recordUnanimousVote() {
     unanimousVoteTerm = term;
     changed = true;
+  }
+
+  /** Returns an index up to which the durable log was committed when this was last saved. */
+  public long getCommitIndex() {
+    return commitIndex;
+  }
+
+  public void setCommitIndex(long index) {
+    changed |= index != commitIndex;
+    commitIndex = index;
   }
 
   /** Returns whether the disk was found empty, damaged or old, and has not rejoined since. */
@@ -155,7 +167,7 @@ public final class Metadata {
     peerMarksChanged = false;
     ByteBuffer output = ByteBuffer.allocate(MARK_BYTES * (peerMarks.length + 3));
     output.put(FORMAT_VERSION).put((byte) peerMarks.length);
-    output.putLong(term).putLong(generation).putLong(unanimousVoteTerm);
+    output.putLong(term).putLong(generation).putLong(unanimousVoteTerm).putLong(commitIndex);
     output.put((byte) (flagged ? 1 : 0)).putLong(rejoin.term()).putLong(rejoin.index());
     output.put((byte) (startMark != null ? 1 : 0));
     if (startMark != null) {

@@ -7,6 +7,7 @@ import io.sunlog.core.host.ProtocolEvent;
 import io.sunlog.core.host.ReplicaContext;
 import io.sunlog.core.host.Timeouts;
 import io.sunlog.core.log.Payload;
+import io.sunlog.core.message.Candidacy;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.peer.PeerTable;
 import io.sunlog.core.quorum.Membership;
@@ -139,7 +140,7 @@ public final class Candidate {
     if (!unanimous && !isElectable()) {
       return null;
     }
-    int rank = peers.countPeers(peer -> isBetterCandidate(peer, unanimous));
+    int rank = countBetterCandidates(unanimous);
     long delayNanos =
         Timeouts.VOTE_WITHHOLDING + jitterNanos + (rank == 0 ? 0 : HEAD_START + rank * RANK_DELAY);
     if (!terms.isLeaderSilentFor(delayNanos) || voter.isAwaitingElection(delayNanos)) {
@@ -153,14 +154,27 @@ public final class Candidate {
         unanimous && consented);
   }
 
-  private boolean isBetterCandidate(int peer, boolean unanimous) {
-    return peers.isConnected(
-        peer,
-        heartbeat -> {
-          int order = heartbeat.lastPosition().compareTo(local.log().getLastPosition());
-          return (unanimous || heartbeat.electable())
-              && (order > 0 || (order == 0 && peer < context.getSelf()));
-        });
+  /**
+   * Counts those that peers report too: two candidates that cannot reach each other still share a
+   * peer, and would otherwise both start first and split every vote.
+   */
+  private int countBetterCandidates(boolean unanimous) {
+    Candidacy own = new Candidacy(context.getSelf(), local.log().getLastPosition());
+    int better = ReplicaSets.EMPTY;
+    for (int peer = 0; peer < context.getReplicaCount(); peer++) {
+      Message.Heartbeat heartbeat = peers.getLastHeartbeat(peer);
+      if (heartbeat == null || !peers.isConnected(peer)) {
+        continue;
+      }
+      if ((unanimous || heartbeat.electable())
+          && new Candidacy(peer, heartbeat.lastPosition()).isBetterThan(own)) {
+        better |= ReplicaSets.of(peer);
+      }
+      if (heartbeat.bestPeer().isBetterThan(own)) {
+        better |= ReplicaSets.of(heartbeat.bestPeer().replica());
+      }
+    }
+    return ReplicaSets.countMembers(better & context.getPeerSet());
   }
 
   private List<Long> getBootIds() {

@@ -10,17 +10,18 @@ import io.sunlog.core.request.Request;
 /**
  * Bounds a gateway's pending requests by count, by size and by the time that they take.
  *
- * <p>A queue that outlasts its clients' timeouts does only wasted work. Once a request exceeds the
- * latency target, the gateway therefore holds no more than it has just shown that it can answer
- * within that target.
+ * <p>A queue that outlasts its clients' timeouts does only wasted work. Once requests take too
+ * long, the gateway therefore holds no more than it has just shown that it can answer within a
+ * latency target.
  */
 final class AdmissionControl {
   /** The allowance for queueing, beyond two round trips to the farthest peer. */
   private static final long QUEUEING_ALLOWANCE = 250 * Timeouts.MILLISECOND;
 
-  /**
-   * How long the limit outlasts the last late or refused request, so that it does not oscillate.
-   */
+  /** The wait that starts the limit. A handoff or a quorum change delays no request this long. */
+  private static final long CONGESTION_ONSET = 2000 * Timeouts.MILLISECOND;
+
+  /** How long the limit outlasts the last late or refused request, so that it does not oscillate. */
   private static final long CONGESTION_HOLD = 2000 * Timeouts.MILLISECOND;
 
   private static final int MIN_PENDING_LIMIT = 1024;
@@ -88,7 +89,11 @@ final class AdmissionControl {
     intervalStartNanos = nowNanos;
     latencyTargetNanos =
         QUEUEING_ALLOWANCE + 2 * peers.getLongestRoundTripNanos(context.getPeerSet());
-    if (leaderReachable && oldestRequestAgeNanos > latencyTargetNanos) {
+    long lateNanos =
+        sinceCongestion.hasElapsed(CONGESTION_HOLD)
+            ? Math.max(CONGESTION_ONSET, latencyTargetNanos)
+            : latencyTargetNanos;
+    if (leaderReachable && oldestRequestAgeNanos > lateNanos) {
       sinceCongestion.restart();
     }
     pendingLimit = context.getLimits().maxPendingRequests();

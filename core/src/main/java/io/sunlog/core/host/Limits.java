@@ -28,5 +28,5 @@ public record Limits(
   /** The first three limits shape the replicated state, so all replicas must agree on them. */
   public static final Limits DEFAULT =
       new Limits(
-          1024, 1 << 20, 256L << 20, 1 << 17, 256 << 10, 16 << 20, 8 << 20, 64L << 20, 512 << 10);
+          1024, 1 << 20, 256L << 20, 1 << 17, 256 << 10, 16 << 20, 8 << 20, 16L << 20, 512 << 10);
 }

@@ -18,6 +18,11 @@ public record LocalState(
     Metadata metadata = new Metadata(recovered.metadata(), context.getReplicaCount());
     // A snapshot can become durable before the term of its last entry does.
     metadata.raiseTerm(log.getLastPosition().term());
+    // Applying starts now rather than after an election. A damaged log may end in other entries.
+    if (recovered.damage() != null) {
+      metadata.setCommitIndex(0);
+    }
+    log.commitThrough(metadata.getCommitIndex());
     DiskWriter disk = new DiskWriter(context, log, metadata);
     log.addListener(disk);
     return new LocalState(

@@ -137,6 +137,12 @@ public final class ReplicatedLog {
     return cache.getBytesAfter(index);
   }
 
+  /** Estimates the size of {@code entryCount} entries from that of the cached ones. */
+  public long estimateBytes(long entryCount) {
+    long cachedCount = getLastIndex() - cache.getFirstIndex() + 1;
+    return entryCount * (getBytesAfter(base.index()) / Math.max(1, cachedCount));
+  }
+
   /** Returns the newest configuration in the log, committed or not. */
   public QuorumConfiguration getQuorums() {
     return configurations.getLast().quorums();

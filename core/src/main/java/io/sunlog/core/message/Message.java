@@ -27,6 +27,7 @@ public sealed interface Message {
    * @param generation the term of the last election by all replicas
    * @param electable whether the sender could win an election, its log aside
    * @param serving whether the sender executes requests itself, and so can be a proxy
+   * @param bestPeer the best of the electable peers that the sender is connected to
    * @param roundTripMicros the sender's round trip to each replica, or {@link
    *     Observation#UNREACHABLE}
    */
@@ -41,6 +42,7 @@ public sealed interface Message {
       boolean diskStalled,
       boolean electable,
       boolean serving,
+      Candidacy bestPeer,
       int[] roundTripMicros,
       int syncMicros,
       GatewayLoad load)

@@ -2,6 +2,7 @@ package io.sunlog.core.peer;
 
 import io.sunlog.core.host.ReplicaContext;
 import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.message.Candidacy;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.message.Standing;
 import io.sunlog.core.quorum.Membership;
@@ -125,6 +126,19 @@ public final class PeerTable {
     return found == ReplicaSets.EMPTY
         ? Membership.NO_REPLICA
         : Integer.numberOfTrailingZeros(found);
+  }
+
+  /** Returns the best of the connected peers that meet {@code condition}, or none. */
+  public Candidacy findBestCandidacy(Predicate<Message.Heartbeat> condition) {
+    Candidacy best = Candidacy.NONE;
+    for (int peer : peersByDistance) {
+      Message.Heartbeat heartbeat = peers[peer].heartbeat;
+      if (heartbeat != null && isConnected(peer, condition)) {
+        Candidacy candidacy = new Candidacy(peer, heartbeat.lastPosition());
+        best = candidacy.isBetterThan(best) ? candidacy : best;
+      }
+    }
+    return best;
   }
 
   /** Returns the round trip to {@code replica}, or {@link Observation#UNREACHABLE}. */

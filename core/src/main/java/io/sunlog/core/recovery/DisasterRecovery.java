@@ -4,8 +4,7 @@ import io.sunlog.core.election.Candidate;
 import io.sunlog.core.host.LocalState;
 import io.sunlog.core.host.ReplicaContext;
 import io.sunlog.core.host.Timeouts;
-import io.sunlog.core.log.LogPosition;
-import io.sunlog.core.message.Message;
+import io.sunlog.core.message.Candidacy;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
 import io.sunlog.core.support.ReplicaSets;
@@ -33,19 +32,9 @@ public final class DisasterRecovery {
 
   /** Returns the replica that must lead a recovery: the one with the most up-to-date log. */
   public int findBestSurvivor() {
-    int best = context.getSelf();
-    LogPosition bestPosition = local.log().getLastPosition();
-    for (int peer = 0; peer < context.getReplicaCount(); peer++) {
-      Message.Heartbeat heartbeat = local.peers().getLastHeartbeat(peer);
-      if (heartbeat != null && local.peers().isConnected(peer)) {
-        int order = heartbeat.lastPosition().compareTo(bestPosition);
-        if (order > 0 || (order == 0 && peer < best)) {
-          best = peer;
-          bestPosition = heartbeat.lastPosition();
-        }
-      }
-    }
-    return best;
+    Candidacy own = new Candidacy(context.getSelf(), local.log().getLastPosition());
+    Candidacy bestPeer = local.peers().findBestCandidacy(_ -> true);
+    return bestPeer.isBetterThan(own) ? bestPeer.replica() : own.replica();
   }
 
   /**

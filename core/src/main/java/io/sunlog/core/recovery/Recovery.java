@@ -27,14 +27,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Recovery implements LogListener {
   private static final long VOUCH_WAIT = 1000 * Timeouts.MILLISECOND;
-  private static final long PEER_MARK_SAVE_INTERVAL = 1000 * Timeouts.MILLISECOND;
+  private static final long METADATA_SAVE_INTERVAL = 1000 * Timeouts.MILLISECOND;
 
   private final ReplicaContext context;
   private final LocalState local;
   private final Metadata metadata;
   private final DiskMark startMark;
   private final ReplicaContext.Stopwatch sinceStart;
-  private final ReplicaContext.Stopwatch sincePeerMarkSave;
+  private final ReplicaContext.Stopwatch sinceMetadataSave;
   private int vouchingPeers = ReplicaSets.EMPTY;
   private @Nullable LogPosition rejoinEntry;
   private boolean promotionStarted;
@@ -47,7 +47,7 @@ public final class Recovery implements LogListener {
     this.local = local;
     this.metadata = local.metadata();
     sinceStart = context.startStopwatch();
-    sincePeerMarkSave = context.startStopwatch();
+    sinceMetadataSave = context.startStopwatch();
     // A learner replicates, which advances its mark. The first mark must outlast restarts, or an
     // old disk could pass as current.
     startMark = Objects.requireNonNullElse(metadata.getStartMark(), local.disk().getDurableMark());
@@ -166,8 +166,13 @@ public final class Recovery implements LogListener {
   }
 
   public void advanceTime() {
-    if (!local.disk().isStalled() && sincePeerMarkSave.restartIfElapsed(PEER_MARK_SAVE_INTERVAL)) {
+    if (!local.disk().isStalled() && sinceMetadataSave.restartIfElapsed(METADATA_SAVE_INTERVAL)) {
       metadata.savePeerMarks();
+      long commitIndex = Math.min(local.log().getCommitIndex(), local.disk().getDurableIndex());
+      // A log without client entries counts as empty, and a new first leader may replace it.
+      if (local.log().hasClientEntriesThrough(commitIndex)) {
+        metadata.setCommitIndex(commitIndex);
+      }
     }
   }
 

@@ -30,6 +30,9 @@ final class FollowerProgress {
   /** While true, only empty appends go out, until one shows that the entry before them matches. */
   boolean probing;
 
+  /** Where the follower's log ended when it was last offered a snapshot, until it next matches. */
+  long snapshotOfferIndex = Long.MAX_VALUE;
+
   boolean heartbeatDue = true;
   boolean readingDisk;
 

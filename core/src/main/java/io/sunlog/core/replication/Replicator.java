@@ -98,6 +98,7 @@ public final class Replicator {
     }
     if (matchedIndex >= progress.nextIndex - 1) {
       progress.probing = false;
+      progress.snapshotOfferIndex = Long.MAX_VALUE;
       progress.nextIndex = matchedIndex + 1;
     }
   }
@@ -111,14 +112,29 @@ public final class Replicator {
     if (obsolete) {
       return;
     }
-    long baseIndex = log.getBase().index();
+    long matchIndex = log.findLastPossibleMatch(reply.hint());
     SnapshotDescriptor snapshot = snapshotter.getLatestSnapshot();
-    if (reply.previousIndex() <= baseIndex && snapshot != null) {
+    if (snapshot != null && isSnapshotNeeded(progress, matchIndex, snapshot)) {
       context.sendMessage(sender, new Message.SnapshotOffer(term, snapshot));
+      progress.snapshotOfferIndex = matchIndex;
+      progress.startProbing(snapshot.position().index() + 1);
     } else {
       progress.heartbeatDue = true;
+      progress.startProbing(matchIndex + 1);
     }
-    progress.startProbing(Math.max(log.findLastPossibleMatch(reply.hint()), baseIndex) + 1);
+  }
+
+  /**
+   * A snapshot replaces compacted entries, and also a far longer stretch of the log. A follower
+   * that has just installed one continues from the log, so that it does not fetch one after
+   * another.
+   */
+  private boolean isSnapshotNeeded(
+      FollowerProgress progress, long matchIndex, SnapshotDescriptor snapshot) {
+    long replacedBytes = log.estimateBytes(snapshot.position().index() - matchIndex);
+    return matchIndex < log.getBase().index()
+        || (matchIndex <= progress.snapshotOfferIndex
+            && replacedBytes > snapshot.sizeBytes() + context.getLimits().maxBacklogBytes());
   }
 
   public void completeRead(DiskEvent.EntriesRead event) {

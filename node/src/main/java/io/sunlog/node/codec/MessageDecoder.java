@@ -6,6 +6,7 @@ import io.sunlog.core.disk.SnapshotDescriptor;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.Payload;
+import io.sunlog.core.message.Candidacy;
 import io.sunlog.core.message.DiskMark;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.message.Standing;
@@ -87,6 +88,7 @@ final class MessageDecoder {
         reader.readBoolean("diskStalled"),
         reader.readBoolean("electable"),
         reader.readBoolean("serving"),
+        new Candidacy(reader.readInt("bestPeer", 0, Candidacy.NONE.replica()), readPosition()),
         readRoundTrips(),
         reader.readSignedInt("syncMicros"),
         readLoad());

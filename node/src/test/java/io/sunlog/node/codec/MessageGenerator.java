@@ -5,6 +5,7 @@ import io.sunlog.core.log.ClientId;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.Payload;
+import io.sunlog.core.message.Candidacy;
 import io.sunlog.core.message.DiskMark;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.message.Standing;
@@ -112,6 +113,9 @@ final class MessageGenerator {
         random.nextBoolean(),
         random.nextBoolean(),
         random.nextBoolean(),
+        random.nextBoolean()
+            ? Candidacy.NONE
+            : new Candidacy(random.nextInt(replicaCount), nextPosition()),
         IntStream.generate(() -> nextSmallCount() - 1).limit(replicaCount).toArray(),
         nextSmallCount(),
         new GatewayLoad(
