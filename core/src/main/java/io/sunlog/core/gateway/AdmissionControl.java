@@ -18,16 +18,21 @@ final class AdmissionControl {
   /** The allowance for queueing, beyond two round trips to the farthest peer. */
   private static final long QUEUEING_ALLOWANCE = 250 * Timeouts.MILLISECOND;
 
-  /** The wait that starts the limit. A handoff or a quorum change delays no request this long. */
+  /** The queue that starts the limit. A handoff or a quorum change delays no request this long. */
   private static final long CONGESTION_ONSET = 2000 * Timeouts.MILLISECOND;
 
-  /** How long the limit outlasts the last late or refused request, so that it does not oscillate. */
+  /**
+   * How long the limit outlasts the last late or refused request, so that it does not oscillate.
+   */
   private static final long CONGESTION_HOLD = 2000 * Timeouts.MILLISECOND;
 
   private static final int MIN_PENDING_LIMIT = 1024;
 
   /** The weight of the latest interval in the smoothed answer rate. */
   private static final double RATE_SMOOTHING = 0.25;
+
+  /** The share of the peak answer rate that remains after each interval. */
+  private static final double PEAK_RETENTION = 0.98;
 
   private final ReplicaContext context;
   private final PeerTable peers;
@@ -39,6 +44,7 @@ final class AdmissionControl {
   private int answerCount;
   private long intervalStartNanos;
   private double answersPerNano;
+  private double peakAnswersPerNano;
 
   AdmissionControl(ReplicaContext context, PeerTable peers) {
     this.context = context;
@@ -85,15 +91,17 @@ final class AdmissionControl {
     long nowNanos = context.getNowNanos();
     double intervalRate = (double) answerCount / Math.max(1, nowNanos - intervalStartNanos);
     answersPerNano += RATE_SMOOTHING * (intervalRate - answersPerNano);
+    peakAnswersPerNano = Math.max(answersPerNano, PEAK_RETENTION * peakAnswersPerNano);
     answerCount = 0;
     intervalStartNanos = nowNanos;
     latencyTargetNanos =
         QUEUEING_ALLOWANCE + 2 * peers.getLongestRoundTripNanos(context.getPeerSet());
-    long lateNanos =
-        sinceCongestion.hasElapsed(CONGESTION_HOLD)
-            ? Math.max(CONGESTION_ONSET, latencyTargetNanos)
-            : latencyTargetNanos;
-    if (leaderReachable && oldestRequestAgeNanos > lateNanos) {
+    // A late request alone may be a handoff's doing. The queue must also be too long for the rate
+    // at which requests were answered before any pause.
+    boolean congested =
+        !sinceCongestion.hasElapsed(CONGESTION_HOLD)
+            || pendingCount > peakAnswersPerNano * CONGESTION_ONSET;
+    if (leaderReachable && congested && oldestRequestAgeNanos > latencyTargetNanos) {
       sinceCongestion.restart();
     }
     pendingLimit = context.getLimits().maxPendingRequests();

@@ -15,7 +15,6 @@ import io.sunlog.core.message.Message.AppendAccepted;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.InventoryRequests;
-import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import io.sunlog.simulator.invariant.RareState;
 import java.time.Duration;
@@ -114,7 +113,8 @@ class ResourceBoundTest extends Scenario {
 
     // The fault has kept both followers behind by more than a snapshot interval.
     for (int follower : new int[] {FRANKFURT_1, LONDON_1}) {
-      long lagEntries = cluster.getStatus(TOKYO_1).lastIndex() - cluster.getStatus(follower).lastIndex();
+      long lagEntries =
+          cluster.getStatus(TOKYO_1).lastIndex() - cluster.getStatus(follower).lastIndex();
       assertThat(lagEntries * RECORD_BYTES).isGreaterThan(SmallLimits.SNAPSHOT_INTERVAL_BYTES);
     }
     // The leader has not kept the followers' entries in memory.
