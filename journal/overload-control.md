@@ -47,3 +47,15 @@ counts no silence as a failure, while more than 5% of requests are refused.
 | A leader whose change feed hung stopped appending and stayed leader | A full feed backlog without progress counts as a stalled disk |
 | One unanswered write pins a session's results, and at 256 MiB live sessions were evicted | The byte limit drops the oldest results and keeps the sessions |
 | With fsyncs over about 0.5 s, a candidate replaced each ballot before it could finish | Each failed election adds 0.5 s to the timeout |
+
+## When the limit starts and ends
+| Rule | Result |
+|---|---|
+| Start when one request exceeds the target | On nine separate machines, leader moves delayed a few requests that long and lowered the answer rate. 648 of 53,756 attempts were refused with no overload |
+| Start when a request is 2 s old | At three times a simulated link's capacity the queue was by then 6 s long, and 4,742 admitted writes timed out |
+| Start when a request is late and the queue exceeds 2 s of the recent peak answer rate (chosen) | No admitted write timed out in that simulation |
+| End 2 s after the last late request | The limit itself kept requests on time, so it ended during the overload. Latency swung between 0.7 s and over 2 s every 6 s |
+| End 2 s after the last late or refused request (chosen) | Latency stays at about 0.7 s |
+
+At the onset, resends of writes that were only queued stopped all completions for over 1 s in the
+simulation. A gateway no longer resends a write while it is still answering only earlier ones.

@@ -47,3 +47,14 @@ Each was a one-line change to a copy of one core class, placed first on the clas
 
 Checks of a rule catch its removal on a third of the seeds or more; checks of only the consequence need a rare
 coincidence. A stale `r` is still caught only by its consequence, because a gateway that lags proxies within 500 ms.
+
+## The first 100,000 seeds
+
+At 45d08eb no seed broke safety within the fault model, and three took over 10 s to resume writes.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 39201, 86292 | Two electable replicas could not reach each other, so each ranked itself first. Their jitter of 100 ms is less than a round trip, and they split every vote | Heartbeats name the best candidate that their sender knows. Any two election quorums share a replica, so both candidates hear of each other. More jitter would only have made the split less likely, and every election slower |
+| 11205 | A leader needed two followers that were 1,000 entries behind, and fed them its retained log although its snapshot had 2 KB | The leader offers the snapshot when that saves more than a backlog's worth of bytes, but not twice in a row |
+
+Seeds replay only on the commit that they ran on.
