@@ -165,7 +165,9 @@ public final class Replicator {
     long index = Math.min(getIndexHeldBy(log.getQuorums().replicationQuorum()), handoffIndex - 1);
     if (index > log.getCommitIndex() && log.getTerm(index) == term) {
       log.commitThrough(index);
-      local.terms().observeCommitIndex(index);
+    }
+    if (isEstablished()) {
+      local.terms().observeCommitIndex(log.getCommitIndex());
     }
   }
 

@@ -4,7 +4,9 @@ import static io.sunlog.core.host.ProtocolEvent.LEADER_STEPPED_DOWN;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sunlog.core.message.Message;
 import io.sunlog.simulator.cluster.InventoryRequests;
+import java.time.Duration;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 
@@ -32,5 +34,27 @@ class ClusterFormationTest extends Scenario {
     awaitOk(submitWrite(successor, InventoryRequests.createEvent(EVENT_ID, 100)));
     assertWritesResume(getReplicasExcept(firstLeader, followers[0]));
     healAndCheckHistory();
+  }
+
+  @Test
+  void idleLeaderThatLearnsTheGenerationLateStaysReady() {
+    startProcesses();
+    network.dropMessages(
+        envelope ->
+            envelope.message() instanceof Message.Heartbeat heartbeat
+                && heartbeat.generation() > 0);
+    int firstLeader = awaitElection();
+    cluster.runFor(Duration.ofMillis(400));
+    getReplica(firstLeader).killProcess();
+    int successor = awaitElection();
+    cluster.awaitReady();
+
+    network.releaseAllRules();
+    getReplica(firstLeader).startProcess();
+    cluster.runFor(ofSeconds(3));
+
+    assertThat(cluster.findLeader()).isEqualTo(successor);
+    assertThat(cluster.getStatus(successor).ready()).isTrue();
+    cluster.checkHistory();
   }
 }
