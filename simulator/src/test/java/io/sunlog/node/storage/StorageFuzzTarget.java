@@ -129,7 +129,7 @@ public final class StorageFuzzTarget implements FuzzTarget {
 
   private void writeDirectory() throws IOException {
     List<LogEntry> entries = SampleData.createEntries();
-    byte[] metadata = new byte[44 + 32 * SampleData.REPLICA_COUNT];
+    byte[] metadata = new byte[52 + 32 * SampleData.REPLICA_COUNT];
     metadata[0] = 1;
     metadata[1] = SampleData.REPLICA_COUNT;
     try (Storage storage = openStorage(original)) {
