@@ -2,7 +2,7 @@
 
 The project's own client and checker could share a mistake with the replicas. `tools/audit` was written from the documents alone, by a model that wrote none of the product, and was run while machines failed under load.
 
-**Result.** No wrong answer and no lost write within the fault model. Two promises failed and were still open at 45d08eb: planned leader moves fail requests, and writes can take over 10 s to resume after a power loss on all replicas.
+**Result.** No wrong answer and no lost write within the fault model. Two promises failed at 45d08eb. At 4933743 (pass G), writes resume in time after a power loss on all replicas, but a planned leader move can still fail requests.
 
 ## Set-up
 Nine 4-core virtual machines in five sites with the round trips of `topologies/paired.yaml`, each with one `sunlog serve` (ZGC, 1.5 GiB heap). Their processors may differ by a factor of 2, and their network tunnels use their cores; median CPU use was 58 to 77%.
@@ -17,8 +17,9 @@ The cluster carried that rate. The generator ran late (p99 58 to 124 ms where no
 | D | b356d0f | 23,625 | 29,157 | 900 | 3,196,197 | three disks lost; see below |
 | E | 45d08eb | 61,248 | 76,832 | 2,777 | 4,993,394 | passed |
 | F | 45d08eb | 36,316 | 45,939 | 1,718 | 4,594,193 | passed |
+| G | 4933743 | 155,271 | 199,395 | 6,994 | 13,793,653 | passed |
 
-Outside D, 12,278 audit writes had an attempt with an unknown outcome, and 46,181 were answered more than once, always identically. No expiry was seen sooner than 32 ms after first send plus ttl.
+Outside D, 13,151 audit writes had an attempt with an unknown outcome, and 61,265 were answered more than once, always identically. No expiry was seen sooner than 32 ms after first send plus ttl.
 
 ## Outages
 The longest write gap at any gateway that had to be available. The limit is 10 s. A restarted replica counts from when `/livez` answers.
@@ -27,6 +28,7 @@ The longest write gap at any gateway that had to be available. The limit is 10 s
 |---|---|---|
 | Power loss on the leader and its nearest follower | A, C | 2.2, 2.5 |
 | Power loss on all nine | A, B, C, F, F | **19.0, 39 (see 2), 18.6**, 6.3, **11.1** |
+| Power loss on all nine, after the fix | G, G, G | 2.3, 2.6, 2.4 |
 | Leader destroyed, and replaced by an empty machine | B | 2.6; it rejoined by snapshot 17 s after it began serving |
 | Leader and nearest follower rolled back by 12 s | B | 2.0; the old disk was refused |
 | One disk damaged and one wiped, after the power loss in C | C | included above; both flagged, and rejoined in 15 s |
@@ -42,15 +44,45 @@ A also cut one replica from six others (0.4 s). It was meant to hit the leader, 
 No replica crashed except on the full disk. Resident memory peaked at 2.1 GB and a data directory at 1.2 GB, in passes A to C. The runs were too short to reach the feed's retention limit.
 
 ## Findings
-1. **Planned leader moves fail requests (open).** In C, 648 of 53,756 attempts got `unknown: overloaded` during 14 moves and 15 quorum changes with no fault. In E, single moves gave 35 (Tokyo to Frankfurt), 25 (to Virginia) and 0 (to Tokyo). Resends succeeded.
+1. **Planned leader moves fail requests (rarer, but still open; see pass G).** In C, 648 of 53,756 attempts got `unknown: overloaded` during 14 moves and 15 quorum changes with no fault. In E, single moves gave 35 (Tokyo to Frankfurt), 25 (to Virginia) and 0 (to Tokyo). Resends succeeded.
    A had none, before `AdmissionControl` existed. Likely cause: one request that a handoff delays past the latency target starts a 2 s limit, computed from an answer rate that the same handoff lowered.
    In A one second's p99 was 2.04 s, at one gateway after a Virginia to Frankfurt move; C's worst was 1.53 s. After distant moves, gateways also proxy for about 300 ms, often to each other, and resend everything at each route change.
 2. **A restart stalled the protocol thread for up to 104 s (not seen since 45d08eb).** Thread dumps in B and C showed `ConflictIndex.findLastConflict`: each quorum read was tested against the whole log after the snapshot, none of it applied yet. B's 39 s is only the end of its window.
-3. **A full restart can still exceed 10 s (open).** In F's second power loss, two gateways took 10.5 and 11.1 s, and the others 5.1 to 9.6 s. Seven replicas were voters 2.5 s before that window began.
+3. **A full restart could exceed 10 s (fixed in 5049d2b; see pass G).** In F's second power loss, two gateways took 10.5 and 11.1 s, and the others 5.1 to 9.6 s. Seven replicas were voters 2.5 s before that window began.
    Thread dumps show replicas applying the log after their snapshot, which starts only once a leader commits. The leader also handed off 0.6 s after its election, to the pinned replica, and that cost a second election. Four replicas had allocation stalls.
 4. **`sunlog recover` did what it announced.** The leader and two followers were isolated for 2 s, and then wiped. The dry run named index 3,794,424, and the 361 acknowledged audit writes that were lost all had later indexes. Both checkers reported the loss.
    Without the answers from the discarded entries, the audit record passes every safety check. The survivors answered writes within 1 s of the command's return, and the three had rejoined 13 s later.
    Indexes after the named one are used again, so a hold or order id can be too, although no audit client saw that.
+
+## Pass G
+A second model, which also wrote none of the product, repeated the two failed checks: 5 leader moves, 17 quorum changes and 3 power losses on all nine. It stopped at the violation, so the other faults were not repeated on 4933743.
+
+**Full restart: fixed.** The power losses came after about 175, 245 and 315 s of load. Counted from the power loss, with the start of the JVMs, every gateway answered writes within about 9 s. No replica had an allocation stall.
+About 1 to 2% of the attempts in the window after each restart were `unknown`, mostly `overloaded`.
+
+**Planned changes: not fixed.** The quorum changes and four moves failed no request, and the worst second's p99 was 1.05 s. The move from virginia-1 to frankfurt-2 answered 62 attempts with `unknown: overloaded`: 53 at seoul-1 and 9 at tokyo-2.
+
+| After the handoff began, ms | Event |
+|---|---|
+| 106 | frankfurt-2 leads |
+| 555 to 564 | Both Tokyo gateways, still following virginia-1, pass the 500 ms contact timeout and proxy to each other |
+| 636 to 670 | Both proxy to seoul-1, and resend every pending request |
+| 729 to 737 | Both stop proxying, and now follow frankfurt-2 |
+| about 800 to 1,270 | seoul-1 refuses its own clients at once. The refusals at tokyo-2 take 190 to 480 ms, as a proxy's would |
+
+The cause is inferred from these times and the code. `AdmissionControl` compares all pending requests, proxied ones included, with 2 s of the gateway's own peak answer rate. Seoul answers 4,000 a second, and received Tokyo's backlog of roughly 15,000.
+Why Tokyo followed the new leader only 620 ms after its takeover, with 112 ms one way, is not known.
+
+## Review of two changed tests
+**8f9dc04, the planned window: less strict, and rightly so.** Only attempts in flight when a fault's window begins are affected; their latency up to then still counts. They are charged to no window, so a run must leave a client timeout (6 s) between its last planned change and the next fault. Pass G left 30 s.
+
+**f931e6e, the throttled follower: as strict about the product, less strict about the fault.** The resource bounds are unchanged, and both versions of the assertion only show that the fault took effect. The new one needs a lag above 16 entries at each follower.
+
+| Appends dropped | Old measure (above 801) | Lags | New assertion |
+|---|---|---|---|
+| 9 in 10, four seeds | 612 to 724 | 89 to 140 | passes |
+| 1 in 10 | 118 | 143, 103 | passes |
+| none | 0 | 4, 3 | fails |
 
 ## A mistake in the check
 The first version charged a planned window with requests that were in flight when the next window's fault struck, and so reported two failures in A. It now counts such a request only up to the fault. A was checked again from the same record, and its 2.04 s violation remained.
