@@ -56,7 +56,7 @@ The seed column is mostly from a slightly earlier core; `--both-suites` fills it
 | `log-time-runs-ahead` | A follower's log time restarts one second ahead, so holds expire early | `NormalOperationTest#holdExpiresAfterLeaderChangeButNeverEarly` | seed 2: HISTORY |
 | `no-proxying` | A gateway without contact to the leader does not proxy | `PartitionTest#leaderThatReachesOnlyTwoFollowersServesEveryRegionThroughThem` | seed 56: LIVENESS |
 | `no-admission-limit` | A gateway holds any number of requests | `ResourceBoundTest#excessWritesAreAnsweredAtOnceAndNeverEnterTheLog` | not run |
-| `unbounded-retention` | A slow follower keeps any length of log | `ResourceBoundTest#logLengthAndDiskUseLevelOffWhileTwoFollowersGetOneEntryInTen` | not run |
+| `unbounded-retention` | A slow follower keeps any length of log | `ResourceBoundTest#logLengthAndDiskUseLevelOffWhileFollowerAcknowledgesSlowly` | not run |
 | `compaction-during-transfer` | The leader deletes the snapshot that a follower is fetching | `SnapshotTest#transferThatSpansTwoSnapshotsIsNotRepeated` | not run |
 | `cache-never-evicted` | The whole log stays in memory | `ResourceBoundTest#logLengthAndDiskUseLevelOffWhileTwoFollowersGetOneEntryInTen` | not caught |
 | `unbounded-backlog` | A leader that cannot commit keeps appending | `ResourceBoundTest#leaderThatCannotCommitStopsAppending` | not run |
@@ -70,6 +70,8 @@ The seed column is mostly from a slightly earlier core; `--both-suites` fills it
   retains: five intervals of up to 1.5 times the nominal size, in half-filled segments. At 20 it still catches `unbounded-retention`.
 - The slow-transfer scenario first demanded exactly one transfer. A second is legitimate if the offered snapshot is deleted before
   the first chunk request arrives, so it now allows two before the install and none after.
+- `unbounded-retention` later survived, once a follower that loses entries got a snapshot and no longer held back compaction.
+  A follower with a slow disk loses none, and a new scenario with one catches it.
 
 ## A real bug
 

@@ -100,7 +100,7 @@ public final class Replica {
     candidate = new Candidate(context, local, recovery, voter, leaderRole::startAfterElection);
     reads = new ReadCoordinator(context, local, recovery, applier, leaderRole, loadMeter);
     administrator = new Administrator(context, local.log(), applier, leaderRole, tuner);
-    Router router = new Router(context, local, recovery, applier);
+    Router router = new Router(context, local, recovery, applier, leaderRole);
     Gateway.Executors executors =
         new Gateway.Executors(
             leaderRole.getProposals(),

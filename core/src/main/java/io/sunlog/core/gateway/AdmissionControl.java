@@ -87,7 +87,7 @@ final class AdmissionControl {
    * Sets the limit for the next interval. Without a reachable leader the delay says nothing about
    * the load, so the gateway holds requests for the next leader.
    */
-  void updateLimit(long oldestRequestAgeNanos, boolean leaderReachable) {
+  void updateLimit(int ownPendingCount, long oldestRequestAgeNanos, boolean leaderReachable) {
     long nowNanos = context.getNowNanos();
     double intervalRate = (double) answerCount / Math.max(1, nowNanos - intervalStartNanos);
     answersPerNano += RATE_SMOOTHING * (intervalRate - answersPerNano);
@@ -97,10 +97,11 @@ final class AdmissionControl {
     latencyTargetNanos =
         QUEUEING_ALLOWANCE + 2 * peers.getLongestRoundTripNanos(context.getPeerSet());
     // A late request alone may be a handoff's doing. The queue must also be too long for the rate
-    // at which requests were answered before any pause.
+    // at which requests were answered before any pause. A peer's backlog does not count, as that
+    // peer limits it.
     boolean congested =
         !sinceCongestion.hasElapsed(CONGESTION_HOLD)
-            || pendingCount > peakAnswersPerNano * CONGESTION_ONSET;
+            || ownPendingCount > peakAnswersPerNano * CONGESTION_ONSET;
     if (leaderReachable && congested && oldestRequestAgeNanos > latencyTargetNanos) {
       sinceCongestion.restart();
     }

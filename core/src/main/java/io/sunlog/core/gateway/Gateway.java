@@ -138,7 +138,8 @@ public final class Gateway {
           pendingRequests.isEmpty()
               ? 0
               : context.getNowNanos() - pendingRequests.firstEntry().getValue().arrivalNanos;
-      admission.updateLimit(oldestAgeNanos, isLeaderReachable());
+      admission.updateLimit(
+          pendingRequests.size() - proxiedRequests.size(), oldestAgeNanos, isLeaderReachable());
     }
   }
 

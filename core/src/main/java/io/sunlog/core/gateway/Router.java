@@ -5,6 +5,7 @@ import io.sunlog.core.host.LocalState;
 import io.sunlog.core.host.ProtocolEvent;
 import io.sunlog.core.host.ReplicaContext;
 import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.leader.LeaderRole;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.recovery.Recovery;
@@ -22,6 +23,7 @@ public final class Router {
   private final LocalState local;
   private final Recovery recovery;
   private final Applier applier;
+  private final LeaderRole leaderRole;
 
   // The replica is in step if it applies each sampled commit index within the contact timeout.
   private final ReplicaContext.Stopwatch sinceSample;
@@ -30,7 +32,13 @@ public final class Router {
 
   private int proxy = Membership.NO_REPLICA;
 
-  public Router(ReplicaContext context, LocalState local, Recovery recovery, Applier applier) {
+  public Router(
+      ReplicaContext context,
+      LocalState local,
+      Recovery recovery,
+      Applier applier,
+      LeaderRole leaderRole) {
+    this.leaderRole = leaderRole;
     this.context = context;
     this.local = local;
     this.recovery = recovery;
@@ -63,7 +71,7 @@ public final class Router {
     int earlierProxy = proxy;
     if (isServing() || local.terms().getLeader() == context.getSelf()) {
       proxy = Membership.NO_REPLICA;
-    } else if (proxy == Membership.NO_REPLICA || !canProxy(proxy)) {
+    } else if (proxy == Membership.NO_REPLICA ? !isAwaitingHandoff() : !canProxy(proxy)) {
       proxy = local.peers().findNearestPeer(this::canProxy);
     }
     if (proxy != earlierProxy) {
@@ -73,6 +81,15 @@ public final class Router {
               ? "stopped proxying"
               : "proxying to " + context.getReplicaId(proxy));
     }
+  }
+
+  /**
+   * Every replica waits for a handoff's target, so a proxy would only receive a copy of the queue.
+   */
+  private boolean isAwaitingHandoff() {
+    return recovery.isVoter()
+        && leaderRole.getHandoffTarget() != Membership.NO_REPLICA
+        && !local.terms().isLeaderSilentFor(Timeouts.VOTE_WITHHOLDING);
   }
 
   private boolean canProxy(int peer) {

@@ -5,6 +5,7 @@ import static io.sunlog.core.host.ProtocolEvent.ELECTION_WON;
 import static io.sunlog.core.host.ProtocolEvent.HANDOFF_COMPLETED;
 import static io.sunlog.core.host.ProtocolEvent.HANDOFF_INTERRUPTED;
 import static io.sunlog.core.host.ProtocolEvent.HANDOFF_STARTED;
+import static io.sunlog.core.host.ProtocolEvent.ROUTE_CHANGED;
 import static io.sunlog.simulator.scenario.Messages.carriesEntry;
 import static io.sunlog.simulator.scenario.Messages.crossesBoundaryOf;
 import static io.sunlog.simulator.scenario.Messages.hasType;
@@ -107,6 +108,27 @@ class HandoffTest extends Scenario {
     assertThat(getCount(RareState.TAKEOVER_REFUSED_AFTER_RESTART)).isPositive();
     assertThat(getEvents(HANDOFF_COMPLETED)).hasSize(1);
     assertThat(readSeat(LONDON_1, SEAT)).isEqualTo(SEAT_STATE_SOLD);
+    healAndCheckHistory();
+  }
+
+  @Test
+  void gatewayWaitsForSlowTargetWithoutProxying() {
+    startCluster();
+    startLoad(SEOUL);
+    cluster.runFor(ofSeconds(1));
+    int routeChangeCount = getEvents(ROUTE_CHANGED).size();
+    Rule slowLink =
+        network.holdMessages(isFrom(FRANKFURT_1).and(isTo(SEOUL)).and(hasType(Append.class)));
+
+    cluster.submitRequest(TOKYO_1, new MoveLeader(FRANKFURT_1));
+    cluster.awaitEvent(HANDOFF_STARTED);
+    cluster.runFor(ofMillis(700));
+    slowLink.releaseMessages();
+    cluster.runFor(ofSeconds(2));
+
+    assertThat(slowLink.getMatchCount()).isPositive();
+    assertThat(getEvents(ROUTE_CHANGED)).hasSize(routeChangeCount);
+    assertLoadSucceeded(ofSeconds(1));
     healAndCheckHistory();
   }
 }

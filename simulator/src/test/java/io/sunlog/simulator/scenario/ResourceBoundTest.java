@@ -104,6 +104,18 @@ class ResourceBoundTest extends Scenario {
   }
 
   @Test
+  void logLengthAndDiskUseLevelOffWhileFollowerAcknowledgesSlowly() {
+    getReplica(FRANKFURT_1).slowDisk(ofSeconds(30), ofSeconds(31));
+
+    assertResourcesLevelOff(TOKYO_1);
+
+    assertThat(cluster.getStatus(FRANKFURT_1).lastIndex())
+        .isLessThan(cluster.getStatus(TOKYO_1).lastIndex() / 2);
+    getReplica(FRANKFURT_1).killProcess();
+    healAndCheckHistory();
+  }
+
+  @Test
   void logLengthAndDiskUseLevelOffWhileTwoFollowersGetOneEntryInTen() {
     SplittableRandom random = new SplittableRandom(1);
     network.dropMessages(
