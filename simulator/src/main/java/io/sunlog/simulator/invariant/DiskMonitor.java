@@ -8,8 +8,6 @@ import io.sunlog.simulator.invariant.InvariantViolation.Kind;
 public final class DiskMonitor {
   private enum Condition {
     SOUND,
-    /** Wiped, rolled back or corrupted, and not recovered by storage since. */
-    ALTERED,
     /** New, or recovered after an alteration, and its replica has not been a voter since. */
     UNVERIFIED,
     /** Vouched for, although it lacks some of what it held. */
@@ -24,13 +22,18 @@ public final class DiskMonitor {
   private DiskMark lostMark = DiskMark.NONE;
   private boolean countedWhileBehind;
 
+  /**
+   * Whether the files have been altered since the last start. A running replica does not notice.
+   */
+  private boolean altered;
+
   public DiskMonitor(Coverage coverage) {
     this.coverage = coverage;
   }
 
   /** Returns false from the loss of data, and for a new disk, until the replica has caught up. */
   public boolean isSound() {
-    return condition == Condition.SOUND;
+    return condition == Condition.SOUND && !altered;
   }
 
   /**
@@ -44,11 +47,12 @@ public final class DiskMonitor {
 
   /** Records a wipe, a rollback or a corruption. */
   public void observeAlteration() {
-    condition = Condition.ALTERED;
+    altered = true;
   }
 
   void observeStart(LogPosition recoveredPosition) {
-    if (condition == Condition.ALTERED) {
+    if (altered) {
+      altered = false;
       condition = Condition.UNVERIFIED;
       lostPosition = durablePosition.isAfter(lostPosition) ? durablePosition : lostPosition;
       lostMark = latestMark;
@@ -69,15 +73,13 @@ public final class DiskMonitor {
   }
 
   void observeFlag(String reason) {
-    if (condition == Condition.SOUND) {
+    if (isSound()) {
       throw new InvariantViolation(Kind.SOUND_DISK_FLAGGED, reason);
     }
   }
 
   void observeRejoin() {
-    if (condition != Condition.ALTERED) {
-      markSound();
-    }
+    markSound();
   }
 
   void observeVouching(DiskMark startMark) {
