@@ -87,9 +87,7 @@ public final class Router {
    * Every replica waits for a handoff's target, so a proxy would only receive a copy of the queue.
    */
   private boolean isAwaitingHandoff() {
-    return recovery.isVoter()
-        && leaderRole.getHandoffTarget() != Membership.NO_REPLICA
-        && !local.terms().isLeaderSilentFor(Timeouts.VOTE_WITHHOLDING);
+    return recovery.isVoter() && leaderRole.isHandoffInProgress();
   }
 
   private boolean canProxy(int peer) {

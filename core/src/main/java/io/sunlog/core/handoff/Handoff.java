@@ -3,6 +3,7 @@ package io.sunlog.core.handoff;
 import io.sunlog.core.host.LocalState;
 import io.sunlog.core.host.ProtocolEvent;
 import io.sunlog.core.host.ReplicaContext;
+import io.sunlog.core.host.Timeouts;
 import io.sunlog.core.log.LogListener;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.Payload;
@@ -16,12 +17,14 @@ import org.jspecify.annotations.Nullable;
 public final class Handoff implements LogListener {
   private final ReplicaContext context;
   private final LocalState local;
+  private final ReplicaContext.Stopwatch sinceLastEntry;
   private LogPosition lastEntryPosition = LogPosition.ORIGIN;
   private Payload.@Nullable Handoff lastEntry;
 
   public Handoff(ReplicaContext context, LocalState local) {
     this.context = context;
     this.local = local;
+    sinceLastEntry = context.createStopwatch();
   }
 
   /** Returns why {@code target} must not be handed the leadership now, or null if it may. */
@@ -66,6 +69,12 @@ public final class Handoff implements LogListener {
         : Membership.NO_REPLICA;
   }
 
+  /** Returns whether the log ends with a handoff whose target may still be on time. */
+  public boolean isInProgress() {
+    return getPendingTarget() != Membership.NO_REPLICA
+        && !sinceLastEntry.hasElapsed(Timeouts.VOTE_WITHHOLDING);
+  }
+
   /**
    * Returns whether the log ends with a handoff to this start of this replica. An earlier start may
    * have taken over already and lost its entries, and a term must never have two writers.
@@ -81,6 +90,7 @@ public final class Handoff implements LogListener {
     if (payload instanceof Payload.Handoff handoff) {
       lastEntryPosition = position;
       lastEntry = handoff;
+      sinceLastEntry.restart();
     }
   }
 }

@@ -87,6 +87,10 @@ public final class LeaderRole {
     return proposals;
   }
 
+  public boolean isHandoffInProgress() {
+    return handoff.isInProgress();
+  }
+
   public int getHandoffTarget() {
     return handoff.getPendingTarget();
   }
@@ -204,7 +208,7 @@ public final class LeaderRole {
     String reason = active.findReasonToStepDown();
     if (reason != null) {
       stepDown(replicator, reason);
-    } else if (local.disk().isStalled()) {
+    } else if (local.disk().isStalled() || active.isLimitedByOwnDisk()) {
       int target = local.peers().findNearestPeer(isEligible);
       if (target != Membership.NO_REPLICA) {
         handOff(replicator, target);

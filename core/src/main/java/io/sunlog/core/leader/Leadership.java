@@ -25,6 +25,7 @@ final class Leadership {
   private final Replicator replicator;
   private final QuorumChanger quorumChanger;
   private final ReplicaContext.Stopwatch sinceCommitProgress;
+  private final ReplicaContext.Stopwatch sinceCommit;
   private final ReplicaContext.Stopwatch sinceScheduling;
   private final ReplicaContext.Stopwatch[] sinceRejoin;
   private final ReplicaContext.Stopwatch sinceStart;
@@ -47,6 +48,7 @@ final class Leadership {
     quorumChanger = new QuorumChanger(context, log, replicator);
     sinceCommitProgress = context.startStopwatch();
     sinceStart = context.startStopwatch();
+    sinceCommit = context.startStopwatch();
     sinceScheduling = context.createStopwatch();
     sinceRejoin = new ReplicaContext.Stopwatch[context.getReplicaCount()];
     Arrays.setAll(
@@ -83,11 +85,14 @@ final class Leadership {
 
   /** Returns why this leader cannot commit, or null if it can. */
   @Nullable String findReasonToStepDown() {
+    boolean committing =
+        log.getCommitIndex() != observedCommitIndex || log.getCommitIndex() == log.getLastIndex();
+    if (committing) {
+      sinceCommit.restart();
+    }
     // Followers that are catching up are progress too: another leader would have to wait for them.
     long quorumIndex = replicator.getIndexHeldByResponsiveQuorum();
-    if (log.getCommitIndex() != observedCommitIndex
-        || log.getCommitIndex() == log.getLastIndex()
-        || quorumIndex != observedQuorumIndex) {
+    if (committing || quorumIndex != observedQuorumIndex) {
       observedQuorumIndex = quorumIndex;
       observedCommitIndex = log.getCommitIndex();
       sinceCommitProgress.restart();
@@ -102,6 +107,11 @@ final class Leadership {
       return "an election quorum does not hold the first entry of a new cluster's leader";
     }
     return null;
+  }
+
+  /** Returns whether commits wait for followers that another leader could feed faster. */
+  boolean isLimitedByOwnDisk() {
+    return sinceCommit.hasElapsed(Timeouts.DISK_STALL) && replicator.isReadingSlowly();
   }
 
   /** Appends the entries that the leader itself originates. */

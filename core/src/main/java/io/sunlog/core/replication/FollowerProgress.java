@@ -35,6 +35,7 @@ final class FollowerProgress {
 
   boolean heartbeatDue = true;
   boolean readingDisk;
+  long readStartNanos;
 
   FollowerProgress(ReplicaContext context, int follower, long bootId, long nextIndex) {
     this.follower = follower;

@@ -27,6 +27,9 @@ public final class Replicator {
   /** How much longer than its round trip a caught-up follower may take to acknowledge. */
   private static final long CAUGHT_UP_SLACK = 300 * Timeouts.MILLISECOND;
 
+  /** A read of one batch that takes this long shows a failing disk. */
+  private static final long SLOW_READ = 200 * Timeouts.MILLISECOND;
+
   private final ReplicaContext context;
   private final LocalState local;
   private final ReplicatedLog log;
@@ -40,6 +43,8 @@ public final class Replicator {
 
   /** The index of this leader's handoff entry, which it must not commit; absent while it leads. */
   private long handoffIndex = Long.MAX_VALUE;
+
+  private boolean lastReadSlow;
 
   /** Starts replication for a leader that is about to append its first entry. */
   public Replicator(
@@ -139,6 +144,8 @@ public final class Replicator {
 
   public void completeRead(DiskEvent.EntriesRead event) {
     FollowerProgress progress = getProgress(event.request().follower());
+    lastReadSlow =
+        progress.readingDisk && context.getNowNanos() - progress.readStartNanos >= SLOW_READ;
     progress.readingDisk = false;
     if (!event.entries().isEmpty()
         && !progress.probing
@@ -216,6 +223,11 @@ public final class Replicator {
             List.of());
       }
     }
+  }
+
+  /** Returns whether this replica's disk slows the followers that are catching up. */
+  public boolean isReadingSlowly() {
+    return lastReadSlow && followers.stream().anyMatch(progress -> progress.readingDisk);
   }
 
   /** Returns whether enough voters have replied recently to form a replication quorum. */
@@ -297,6 +309,7 @@ public final class Replicator {
   private void readEntriesIfNeeded(FollowerProgress progress) {
     if (needsEntries(progress) && !progress.readingDisk) {
       progress.readingDisk = true;
+      progress.readStartNanos = context.getNowNanos();
       context.submitDiskRequest(
           new DiskRequest.ReadEntries(
               progress.follower,

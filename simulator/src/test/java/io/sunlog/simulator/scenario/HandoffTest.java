@@ -131,4 +131,22 @@ class HandoffTest extends Scenario {
     assertLoadSucceeded(ofSeconds(1));
     healAndCheckHistory();
   }
+
+  @Test
+  void oldLeaderThatCannotReachItsSuccessorProxies() {
+    startCluster();
+    startLoad(LONDON_1);
+    cluster.submitRequest(TOKYO_1, new MoveLeader(FRANKFURT_1));
+    cluster.awaitEvent(HANDOFF_COMPLETED);
+
+    // It keeps hearing the successor, but its log ends with the handoff entry.
+    network.cutOneWay(TOKYO_1, FRANKFURT_1);
+    network.dropMessages(isTo(TOKYO_1).and(carriesEntry(_ -> true)));
+    cluster.runFor(ofSeconds(2));
+
+    assertThat(cluster.getStatus(TOKYO_1).handoffTarget()).isEqualTo(FRANKFURT_1);
+    assertThat(cluster.getStatus(TOKYO_1).proxy()).isNotEqualTo(Membership.NO_REPLICA);
+    assertWritesResume(TOKYO_1);
+    healAndCheckHistory();
+  }
 }
