@@ -1,5 +1,5 @@
-# A minute far past capacity, between two spells of normal load. Scale it with --rate-scale so that
-# the middle phase offers three times what the cluster carries.
+# A minute far past capacity, between two spells of normal load. The middle phase offers three times
+# what nine replicas carry on 4 cores in all; use --rate-scale for other hardware.
 seed: 7
 clients: 30000
 events:
@@ -9,7 +9,7 @@ phases:
   - name: before
     duration_s: 15
     ramp_s: 0
-    rate: 40000
+    rate: 20000
     read_fraction: 0.8
     regions: {tokyo: 0.8, seoul: 0.05, frankfurt: 0.05, london: 0.05, virginia: 0.05}
     sale: tokyo-sale
@@ -20,7 +20,7 @@ phases:
     writes: {hold: 0.5, purchase: 0.35, release: 0.13, refund: 0.02}
   - name: overload
     duration_s: 60
-    rate: 400000
+    rate: 160000
   - name: after
     duration_s: 25
-    rate: 40000
+    rate: 20000
