@@ -59,3 +59,7 @@ counts no silence as a failure, while more than 5% of requests are refused.
 
 At the onset, resends of writes that were only queued stopped all completions for over 1 s in the
 simulation. A gateway no longer resends a write while it is still answering only earlier ones.
+
+One leader move in five still refused requests on separate machines. Gateways that waited over 500 ms
+for the handoff's target proxied their whole queue to a small peer, and that started its limit. A
+gateway now waits up to 1 s for the target, and only its own clients' requests start its limit.

@@ -58,3 +58,22 @@ At 45d08eb no seed broke safety within the fault model, and three took over 10 s
 | 11205 | A leader needed two followers that were 1,000 entries behind, and fed them its retained log although its snapshot had 2 KB | The leader offers the snapshot when that saves more than a backlog's worth of bytes, but not twice in a row |
 
 Seeds replay only on the commit that they ran on.
+
+## The same seeds after later changes
+
+| Commit | Failed | Excused by the triple fault | Cause |
+|---|---|---|---|
+| 0f8da48 | 0 | 18 | |
+| 708fc71 | 5 | 19 | See below |
+| f4251a4 | 0 | 20: 17 on 3 replicas, and one each on 4, 7 and 9 | |
+
+- Seeds 68279, 72075 and 73439 exposed a fault of that very commit. A gateway whose log ended with a handoff did not
+  proxy until the leader fell silent, and under a one-way cut it never does. The wait now counts from the entry.
+- In seed 55329 a leader with a slow disk fed the followers that it needed at 8 entries a second. That counted as
+  progress, so it stayed leader. It now hands off.
+- Seed 78836 lost a committed entry through the excluded triple fault: a disk was rolled back, the only peer that knew
+  its mark was down, and it won an election. The monitor missed that, because a bit flip on the running disk overwrote
+  its record of the rollback. The monitor now keeps the two apart.
+
+Any change of timing reshuffles the seeds, so a clean campaign bounds the rate of such liveness faults at a few in
+100,000 runs, and does not show that none remain.
