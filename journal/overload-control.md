@@ -63,3 +63,16 @@ simulation. A gateway no longer resends a write while it is still answering only
 One leader move in five still refused requests on separate machines. Gateways that waited over 500 ms
 for the handoff's target proxied their whole queue to a small peer, and that started its limit. A
 gateway now waits up to 1 s for the target, and only its own clients' requests start its limit.
+
+## Still open: a handoff during overload
+At f4251a4, with 160,000 a second offered, the leader handed off from Tokyo to Frankfurt 57 s into the
+overload, and came back 15.5 s after the drop. The target is normal latency within 10 s. The earlier
+run at 120,000 a second did not show this, but a manual move had held its leader for part of it.
+
+The cause is not established, as a handoff's log line gives no reason. There are two candidates:
+- Clients shed requests themselves when a stream is backed up, so the gateways' refusals can fall
+  below 5% and the controller resumes on measurements that are mostly queueing.
+- A disk thread without CPU time looks like a stalled disk, and the leader then hands off to the
+  nearest eligible replica.
+
+The slow return fits the 20 s for which the controller avoids a replica that missed heartbeats.
