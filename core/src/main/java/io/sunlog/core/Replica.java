@@ -176,9 +176,13 @@ public final class Replica {
     }
   }
 
-  /** Acts on the inputs since the last call. Returns true if it should be called again soon. */
-  public boolean flush(long nowNanos) {
+  /**
+   * Acts on the inputs since the last call. Returns the time after which it must be called again
+   * even without an input, or {@link Long#MAX_VALUE} if it need not be.
+   */
+  public long flush(long nowNanos) {
     context.setNowNanos(nowNanos);
+    context.clearFlushRequest();
     leaderRole.takeOverIfAddressed();
     gateway.flush();
     leaderRole.flush();
@@ -191,7 +195,7 @@ public final class Replica {
     recovery.promoteIfEligible();
     local.disk().flush();
     local.log().evictThrough(Math.min(applier.getAppliedIndex(), local.disk().getDurableIndex()));
-    return applier.hasWork();
+    return applier.hasWork() ? 0 : context.getFlushDelayNanos();
   }
 
   public ReplicaStatus getStatus() {

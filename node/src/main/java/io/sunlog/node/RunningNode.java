@@ -12,6 +12,7 @@ import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
 import io.sunlog.node.loop.BackgroundLogger;
 import io.sunlog.node.loop.DiskWorkers;
+import io.sunlog.node.loop.ProtocolClock;
 import io.sunlog.node.loop.ProtocolLoop;
 import io.sunlog.node.storage.LocalFileSystem;
 import io.sunlog.node.storage.Storage;
@@ -77,7 +78,7 @@ final class RunningNode implements SunlogNode {
                     new AdaptiveController(configuration.membership()),
                     random,
                     effects,
-                    System.nanoTime()),
+                    ProtocolClock.readNanos()),
             diskWorkers::submitRequest,
             logger);
     // Netty's allocator keeps its caches only on this kind of thread.

@@ -15,6 +15,8 @@ public final class ReplicaContext {
   private final RandomGenerator random;
   private final Effects effects;
   private long nowNanos;
+  private boolean flushRequested;
+  private long flushDeadlineNanos;
 
   public ReplicaContext(
       ReplicaOptions options, RandomGenerator random, Effects effects, long nowNanos) {
@@ -53,6 +55,18 @@ public final class ReplicaContext {
       }
       return elapsed;
     }
+
+    /**
+     * Returns whether {@code intervalNanos} have elapsed, and otherwise requests a flush for when
+     * they have. Call it during a flush.
+     */
+    public boolean hasElapsedOrRequestFlush(long intervalNanos) {
+      boolean elapsed = hasElapsed(intervalNanos);
+      if (!elapsed) {
+        requestFlushBy(startNanos + intervalNanos);
+      }
+      return elapsed;
+    }
   }
 
   /** Returns a stopwatch on which every timeout has elapsed. */
@@ -73,6 +87,26 @@ public final class ReplicaContext {
 
   public long getNowNanos() {
     return nowNanos;
+  }
+
+  /**
+   * Asks the host to flush again at {@code deadlineNanos}, unless an input causes an earlier flush.
+   * Each flush starts without requests, so deferred work repeats its request in every flush.
+   */
+  public void requestFlushBy(long deadlineNanos) {
+    if (!flushRequested || deadlineNanos - flushDeadlineNanos < 0) {
+      flushRequested = true;
+      flushDeadlineNanos = deadlineNanos;
+    }
+  }
+
+  public void clearFlushRequest() {
+    flushRequested = false;
+  }
+
+  /** Returns the time until the earliest requested flush, or {@link Long#MAX_VALUE} for none. */
+  public long getFlushDelayNanos() {
+    return flushRequested ? Math.max(0, flushDeadlineNanos - nowNanos) : Long.MAX_VALUE;
   }
 
   public Membership getMembership() {

@@ -35,7 +35,8 @@ import org.slf4j.event.Level;
  *
  * <p>An iteration reads the sockets, the disk's completions and a bounded number of requests. It
  * then flushes the replica once, writes each socket once, and delivers the outcomes. Batches
- * therefore grow with the load, without a timer.
+ * therefore grow with the load. The replica gets a clock reading from after each input was
+ * dequeued.
  */
 public final class ProtocolLoop {
   private static final long TICK_NANOS = Duration.ofMillis(10).toNanos();
@@ -61,9 +62,9 @@ public final class ProtocolLoop {
   private volatile ReplicaStatus status;
   private volatile boolean stopping;
 
-  private long lastFlushNanos = System.nanoTime();
+  private long lastFlushNanos = ProtocolClock.readNanos();
   private long nextTickNanos = lastFlushNanos;
-  private boolean replicaHasWork;
+  private long nextFlushNanos = lastFlushNanos;
 
   /**
    * Creates the replica. The thread that calls {@link #listen} becomes the protocol thread, and
@@ -82,14 +83,14 @@ public final class ProtocolLoop {
         new RequestQueue(
             limits.maxPendingRequests(),
             limits.maxBacklogBytes(),
-            System::nanoTime,
+            ProtocolClock::readNanos,
             this::deliverOutcome);
     this.eventLoop =
         new ManualIoEventLoop(null, Sockets.createIoHandlerFactory()) {
           // Netty asks this after it has announced its sleep, so no wake-up is lost.
           @Override
           protected boolean canBlock() {
-            return !replicaHasWork && !stopping && diskEvents.isEmpty() && requests.isEmpty();
+            return !stopping && diskEvents.isEmpty() && requests.isEmpty();
           }
         };
     Ports ports = new Ports();
@@ -177,7 +178,7 @@ public final class ProtocolLoop {
   }
 
   private void runIteration() {
-    long waitNanos = nextTickNanos - System.nanoTime();
+    long waitNanos = nextFlushNanos - ProtocolClock.readNanos();
     if (waitNanos > 0) {
       eventLoop.run(waitNanos);
     } else {
@@ -185,10 +186,10 @@ public final class ProtocolLoop {
     }
     drainDiskEvents();
     requests.drainRequests(MAX_REQUESTS_PER_ITERATION, this::passRequestToReplica);
-    long nowNanos = System.nanoTime();
+    long nowNanos = ProtocolClock.readNanos();
     if (nowNanos - lastFlushNanos > PAUSE_NANOS) {
       readInputAfterPause();
-      nowNanos = System.nanoTime();
+      nowNanos = ProtocolClock.readNanos();
     }
     if (stopping) {
       return;
@@ -198,7 +199,7 @@ public final class ProtocolLoop {
       transport.advanceTime(nowNanos);
       replica.advanceTime(nowNanos);
     }
-    replicaHasWork = replica.flush(nowNanos);
+    nextFlushNanos = nowNanos + Math.min(replica.flush(nowNanos), nextTickNanos - nowNanos);
     lastFlushNanos = nowNanos;
     transport.writeQueuedMessages();
     status = replica.getStatus();
@@ -216,7 +217,7 @@ public final class ProtocolLoop {
 
   private void drainDiskEvents() {
     for (DiskEvent next = diskEvents.poll(); next != null && !stopping; next = diskEvents.poll()) {
-      replica.completeDiskRequest(next, System.nanoTime());
+      replica.completeDiskRequest(next, ProtocolClock.readNanos());
     }
   }
 
@@ -274,7 +275,7 @@ public final class ProtocolLoop {
         return;
       }
       try {
-        replica.receiveMessage(sender, senderBootId, message, System.nanoTime());
+        replica.receiveMessage(sender, senderBootId, message, ProtocolClock.readNanos());
       } catch (RuntimeException | Error e) {
         // Netty would only close the connection, and keep a broken replica running.
         reportFailure(e);

@@ -27,6 +27,9 @@ final class ReplicaProcess implements Effects {
   private static final long MAINTENANCE_INTERVAL = 200 * Timeouts.MILLISECOND;
   private static final long MAX_COMPLETION_DELAY = Timeouts.MILLISECOND / 5;
 
+  /** The timer slack of Linux. It also bounds the flushes of a replica whose clock is frozen. */
+  private static final long MIN_TIMER_DELAY = Timeouts.MILLISECOND / 20;
+
   /** One of storage's threads. */
   private static final class DiskQueue {
     final List<DiskRequest> requests = new ArrayList<>();
@@ -51,6 +54,7 @@ final class ReplicaProcess implements Effects {
   private boolean stopped;
   private boolean paused;
   private boolean flushScheduled;
+  private long flushTimerDueNanos = Long.MAX_VALUE;
 
   ReplicaProcess(
       Environment environment,
@@ -218,9 +222,29 @@ final class ReplicaProcess implements Effects {
 
   private void flushReplica() {
     monitor.observeFlushStart();
-    flushScheduled = replica.flush(readClock());
+    long delayNanos = replica.flush(readClock());
+    flushScheduled = delayNanos == 0;
     if (flushScheduled) {
       scheduleAction(0, this::flushReplica);
+    } else if (delayNanos < environment.options.tickNanos) {
+      // A later deadline is requested again by the next tick's flush.
+      scheduleFlushTimer(
+          environment.scheduler.getNowNanos() + Math.max(delayNanos, MIN_TIMER_DELAY));
+    }
+  }
+
+  /** A timer that fires early, because the replica's clock is slow, is requested again. */
+  private void scheduleFlushTimer(long dueNanos) {
+    if (dueNanos < flushTimerDueNanos) {
+      flushTimerDueNanos = dueNanos;
+      scheduleAction(
+          dueNanos - environment.scheduler.getNowNanos(),
+          () -> {
+            if (flushTimerDueNanos == dueNanos) {
+              flushTimerDueNanos = Long.MAX_VALUE;
+              requestFlush();
+            }
+          });
     }
   }
 

@@ -1,0 +1,52 @@
+package io.sunlog.node.loop;
+
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandle;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replica's monotonic clock. On 64-bit Linux it is {@code CLOCK_BOOTTIME}, which counts the
+ * time that the machine is suspended, so a lease expires during a suspend. Elsewhere it is {@link
+ * System#nanoTime}, which may not count that time.
+ */
+public final class ProtocolClock {
+  private static final int CLOCK_BOOTTIME = 7;
+  private static final long NANOS_PER_SECOND = 1_000_000_000;
+  private static final @Nullable MethodHandle CLOCK_GETTIME = linkClockGettime();
+
+  private ProtocolClock() {}
+
+  /** Returns the time since an arbitrary origin. Any thread may call it. */
+  public static long readNanos() {
+    if (CLOCK_GETTIME == null) {
+      return System.nanoTime();
+    }
+    long[] timespec = new long[2];
+    int result;
+    try {
+      result = (int) CLOCK_GETTIME.invokeExact(CLOCK_BOOTTIME, MemorySegment.ofArray(timespec));
+    } catch (Throwable e) {
+      throw new IllegalStateException("cannot call clock_gettime", e);
+    }
+    if (result != 0) {
+      throw new IllegalStateException("clock_gettime(CLOCK_BOOTTIME) returned " + result);
+    }
+    return timespec[0] * NANOS_PER_SECOND + timespec[1];
+  }
+
+  @SuppressWarnings("restricted") // The signature is that of POSIX, with a 64-bit timespec.
+  private static @Nullable MethodHandle linkClockGettime() {
+    if (!"Linux".equals(System.getProperty("os.name"))
+        || ValueLayout.ADDRESS.byteSize() != Long.BYTES) {
+      return null;
+    }
+    Linker linker = Linker.nativeLinker();
+    return linker.downcallHandle(
+        linker.defaultLookup().findOrThrow("clock_gettime"),
+        FunctionDescriptor.of(ValueLayout.JAVA_INT, ValueLayout.JAVA_INT, ValueLayout.ADDRESS),
+        Linker.Option.critical(true));
+  }
+}

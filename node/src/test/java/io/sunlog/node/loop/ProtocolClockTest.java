@@ -1,0 +1,36 @@
+package io.sunlog.node.loop;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+
+class ProtocolClockTest {
+  private static final long UPTIME_RESOLUTION_NANOS = 10_000_000;
+
+  /** /proc/uptime is CLOCK_BOOTTIME, but a container may offset it, so durations are compared. */
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void advancesWithTheUptime() throws IOException, InterruptedException {
+    long outerStartNanos = readUptimeNanos();
+    long startNanos = ProtocolClock.readNanos();
+    long innerStartNanos = readUptimeNanos();
+    Thread.sleep(100);
+    long innerNanos = readUptimeNanos() - innerStartNanos;
+    long elapsedNanos = ProtocolClock.readNanos() - startNanos;
+    long outerNanos = readUptimeNanos() - outerStartNanos;
+
+    assertThat(elapsedNanos)
+        .isBetween(innerNanos - UPTIME_RESOLUTION_NANOS, outerNanos + UPTIME_RESOLUTION_NANOS);
+  }
+
+  private static long readUptimeNanos() throws IOException {
+    String uptime = Files.readString(Path.of("/proc/uptime"));
+    return new BigDecimal(uptime.substring(0, uptime.indexOf(' '))).movePointRight(9).longValue();
+  }
+}
