@@ -19,6 +19,7 @@ import io.sunlog.inventory.Result.EventListing;
 import io.sunlog.inventory.Result.EventPage;
 import io.sunlog.inventory.Result.Expired;
 import io.sunlog.inventory.Result.Rejected;
+import io.sunlog.statemachine.PendingCommands;
 import io.sunlog.statemachine.Snapshot;
 import io.sunlog.statemachine.StateMachine;
 import java.io.DataInputStream;
@@ -94,7 +95,11 @@ public final class Inventory implements StateMachine {
   }
 
   @Override
-  public boolean hasConflict(byte[] command, byte[] query) {
+  public PendingCommands createPendingCommands() {
+    return new PendingWrites(this);
+  }
+
+  boolean hasConflict(byte[] command, byte[] query) {
     try {
       return conflictDetector.hasConflict(command, query, appliedIndex);
     } catch (IllegalArgumentException malformed) {

@@ -1,5 +1,6 @@
 package io.sunlog.inventory;
 
+import io.sunlog.statemachine.PendingCommands;
 import io.sunlog.statemachine.Snapshot;
 import io.sunlog.statemachine.StateMachine;
 import java.io.ByteArrayInputStream;
@@ -28,10 +29,14 @@ final class InventoryDriver {
   boolean hasConflict(Command command, Query query) {
     byte[] commandBytes = CommandCodec.encodeCommand(command);
     byte[] queryBytes = QueryCodec.encodeQuery(query);
-    long scope = machine.getQueryScope(queryBytes);
-    return scope == StateMachine.GLOBAL_SCOPE
-        || (scope == machine.getCommandScope(commandBytes)
-            && machine.hasConflict(commandBytes, queryBytes));
+    return hasConflict(commandBytes, queryBytes);
+  }
+
+  boolean hasConflict(byte[] command, byte[] query) {
+    PendingCommands pending = machine.createPendingCommands();
+    pending.addCommand(1, command);
+    return machine.getQueryScope(query) == StateMachine.GLOBAL_SCOPE
+        || pending.canChangeAnswer(query);
   }
 
   void applyDueCommands() {

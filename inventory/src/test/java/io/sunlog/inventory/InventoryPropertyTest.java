@@ -144,7 +144,7 @@ class InventoryPropertyTest {
       commandBytes[random.nextInt(commandBytes.length)] = (byte) random.nextInt();
       queryBytes[random.nextInt(queryBytes.length)] = (byte) random.nextInt();
       driver.machine.getCommandScope(commandBytes);
-      driver.machine.hasConflict(commandBytes, queryBytes);
+      driver.hasConflict(commandBytes, queryBytes);
       assertThat(driver.machine.executeQuery(queryBytes)).isNotEmpty();
       assertThat(driver.machine.apply(++driver.index, 0, commandBytes)).isNotEmpty();
     }

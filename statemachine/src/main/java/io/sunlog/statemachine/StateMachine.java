@@ -39,16 +39,11 @@ public interface StateMachine {
   }
 
   /**
-   * Returns whether the unapplied {@code command} could change the answer to {@code query}. Both
-   * have the same scope, which is not {@link #GLOBAL_SCOPE}.
-   *
-   * <p>If this is {@code false} for each of a set of commands, then applying any of them, in any
-   * order, must leave the answer unchanged. A verdict may rest on the applied state, so once a
-   * conflicting command has been applied, the caller must test the remaining commands again. A
-   * wrong {@code false} causes a stale read; a needless {@code true} only delays one.
+   * Returns an empty set of pending commands. By default a command conflicts with every query of
+   * its scope; a more precise test lets more reads be answered without waiting.
    */
-  default boolean hasConflict(byte[] command, byte[] query) {
-    return true;
+  default PendingCommands createPendingCommands() {
+    return new PendingCommandsByScope(this);
   }
 
   /**

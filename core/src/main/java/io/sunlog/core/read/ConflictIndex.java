@@ -5,113 +5,102 @@ import io.sunlog.core.log.LogListener;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.log.ReplicatedLog;
+import io.sunlog.statemachine.PendingCommands;
 import io.sunlog.statemachine.StateMachine;
-import java.util.ArrayDeque;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The unapplied commands by scope. It is built on demand, so it is free without quorum reads. */
+/**
+ * The log's unapplied commands as a pending set, under their indexes. It is built on demand, so it
+ * is free without quorum reads.
+ */
 final class ConflictIndex implements LogListener {
-  static final long NO_CONFLICT = 0;
+  static final long NO_CONFLICT = PendingCommands.NO_CONFLICT;
 
   /**
    * The tests between two calls of {@link #renewBudget}. After an outage, every pending read would
-   * otherwise be tested against a long backlog, and stop the protocol thread for seconds.
+   * otherwise be tested against a long backlog, and stop the protocol thread.
    */
-  private static final int TEST_BUDGET = 16_384;
-
-  private record UnappliedCommand(long index, long scope, byte[] command) {}
+  private static final int TEST_BUDGET = 4096;
 
   private final ReplicatedLog log;
   private final Applier applier;
-  private final ArrayDeque<UnappliedCommand> commands = new ArrayDeque<>();
-  private final Map<Long, ArrayDeque<UnappliedCommand>> commandsByScope = new HashMap<>();
-  private long lastIndexed;
+
+  /** The state machine that created {@link #commands}. A snapshot install replaces it. */
+  private StateMachine stateMachine;
+
+  /** The commands with an index above {@link #lastRemoved} and up to {@link #lastAdded}. */
+  private PendingCommands commands;
+
+  private long lastRemoved;
+  private long lastAdded;
   private int remainingTests;
 
   ConflictIndex(ReplicatedLog log, Applier applier) {
     this.log = log;
     this.applier = applier;
+    stateMachine = applier.getState().getStateMachine();
+    commands = stateMachine.createPendingCommands();
   }
 
   void renewBudget() {
     remainingTests = TEST_BUDGET;
+    removeAppliedCommands();
   }
 
   /**
-   * Returns the last index up to {@code throughIndex}, which is unapplied, whose entry could change
-   * the answer to {@code query}, or {@link #NO_CONFLICT}. Without budget it assumes a conflict.
+   * Returns an unapplied index up to {@code throughIndex} to wait for, or {@link #NO_CONFLICT} if
+   * those entries cannot change the answer to {@code query}. Without budget it assumes a conflict.
    */
   long findLastConflict(byte @Nullable [] query, long throughIndex) {
-    StateMachine stateMachine = applier.getState().getStateMachine();
-    long scope = query == null ? StateMachine.GLOBAL_SCOPE : stateMachine.getQueryScope(query);
-    if (query == null || scope == StateMachine.GLOBAL_SCOPE) {
+    removeAppliedCommands();
+    if (query == null
+        || remainingTests == 0
+        || stateMachine.getQueryScope(query) == StateMachine.GLOBAL_SCOPE) {
       return throughIndex;
     }
-    removeAppliedCommands();
-    addCommandsThrough(throughIndex, stateMachine);
-    ArrayDeque<UnappliedCommand> candidates = commandsByScope.get(scope);
-    if (candidates != null) {
-      for (UnappliedCommand candidate : candidates.reversed()) {
-        if (remainingTests == 0) {
-          return throughIndex;
-        }
-        remainingTests--;
-        if (candidate.index() <= throughIndex
-            && stateMachine.hasConflict(candidate.command(), query)) {
-          return candidate.index();
-        }
-      }
-    }
-    return NO_CONFLICT;
+    remainingTests--;
+    addCommandsThrough(throughIndex);
+    return commands.findConflict(query, throughIndex);
   }
 
   @Override
   public void onTruncated(long fromIndex) {
-    clear();
+    clearCommands();
   }
 
   @Override
   public void onReset(LogPosition base) {
-    clear();
+    clearCommands();
   }
 
-  private void clear() {
-    commands.clear();
-    commandsByScope.clear();
-    lastIndexed = 0;
+  private void clearCommands() {
+    stateMachine = applier.getState().getStateMachine();
+    commands = stateMachine.createPendingCommands();
+    lastRemoved = 0;
+    lastAdded = 0;
   }
 
+  @SuppressWarnings("ReferenceEquality") // A pending set belongs to one instance.
   private void removeAppliedCommands() {
-    while (!commands.isEmpty() && commands.getFirst().index() <= applier.getAppliedIndex()) {
-      long scope = commands.removeFirst().scope();
-      ArrayDeque<UnappliedCommand> sameScope = Objects.requireNonNull(commandsByScope.get(scope));
-      sameScope.removeFirst();
-      if (sameScope.isEmpty()) {
-        commandsByScope.remove(scope);
-      }
+    if (stateMachine != applier.getState().getStateMachine()) {
+      clearCommands();
     }
+    long appliedIndex = applier.getAppliedIndex();
+    while (lastRemoved < Math.min(appliedIndex, lastAdded)) {
+      commands.removeCommand(++lastRemoved);
+    }
+    lastRemoved = appliedIndex;
+    lastAdded = Math.max(lastAdded, appliedIndex);
   }
 
-  private void addCommandsThrough(long throughIndex, StateMachine stateMachine) {
-    lastIndexed = Math.max(lastIndexed, applier.getAppliedIndex());
-    while (lastIndexed < throughIndex) {
-      lastIndexed++;
-      byte[] command =
-          switch (log.getEntry(lastIndexed).decodePayload()) {
-            case Payload.ClientCommand client -> client.command();
-            case Payload.ScheduledCommand scheduled -> scheduled.command();
-            default -> null;
-          };
-      if (command != null) {
-        UnappliedCommand unapplied =
-            new UnappliedCommand(lastIndexed, stateMachine.getCommandScope(command), command);
-        commands.addLast(unapplied);
-        commandsByScope
-            .computeIfAbsent(unapplied.scope(), _ -> new ArrayDeque<>())
-            .addLast(unapplied);
+  private void addCommandsThrough(long throughIndex) {
+    while (lastAdded < throughIndex) {
+      lastAdded++;
+      switch (log.getEntry(lastAdded).decodePayload()) {
+        case Payload.ClientCommand client -> commands.addCommand(lastAdded, client.command());
+        case Payload.ScheduledCommand scheduled ->
+            commands.addCommand(lastAdded, scheduled.command());
+        default -> {}
       }
     }
   }

@@ -17,6 +17,7 @@ import io.sunlog.core.log.Payload;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.tuning.TuningPolicy;
+import io.sunlog.statemachine.PendingCommands;
 import io.sunlog.statemachine.Snapshot;
 import io.sunlog.statemachine.StateMachine;
 import io.sunlog.statemachine.StateMachineFactory;
@@ -27,16 +28,29 @@ import org.junit.jupiter.api.Test;
 
 class ConflictIndexTest {
   private static final int BACKLOG_ENTRY_COUNT = 10_000;
+  private static final int READ_COUNT = 100_000;
   private static final byte[] QUERY = {};
 
   /** Puts everything into one scope, and counts its conflict tests, which all find none. */
-  private static final class CountingStateMachine implements StateMachine, StateMachineFactory {
+  private static final class CountingStateMachine
+      implements StateMachine, StateMachineFactory, PendingCommands {
     int testCount;
 
     @Override
-    public boolean hasConflict(byte[] command, byte[] query) {
+    public PendingCommands createPendingCommands() {
+      return this;
+    }
+
+    @Override
+    public void addCommand(long id, byte[] command) {}
+
+    @Override
+    public void removeCommand(long id) {}
+
+    @Override
+    public long findConflict(byte[] query, long throughId) {
       testCount++;
-      return false;
+      return NO_CONFLICT;
     }
 
     @Override
@@ -104,11 +118,12 @@ class ConflictIndexTest {
     conflicts.renewBudget();
     assertThat(conflicts.findLastConflict(QUERY, BACKLOG_ENTRY_COUNT))
         .isEqualTo(ConflictIndex.NO_CONFLICT);
-    for (int count = 0; count < 100; count++) {
-      assertThat(conflicts.findLastConflict(QUERY, BACKLOG_ENTRY_COUNT))
-          .isEqualTo(BACKLOG_ENTRY_COUNT);
+    for (int count = 0; count < READ_COUNT; count++) {
+      conflicts.findLastConflict(QUERY, BACKLOG_ENTRY_COUNT);
     }
-    assertThat(stateMachine.testCount).isLessThan(2 * BACKLOG_ENTRY_COUNT);
+    assertThat(conflicts.findLastConflict(QUERY, BACKLOG_ENTRY_COUNT))
+        .isEqualTo(BACKLOG_ENTRY_COUNT);
+    assertThat(stateMachine.testCount).isLessThan(READ_COUNT / 10);
 
     conflicts.renewBudget();
     assertThat(conflicts.findLastConflict(QUERY, BACKLOG_ENTRY_COUNT))

@@ -11,6 +11,7 @@ import io.sunlog.inventory.ReservationKind;
 import io.sunlog.inventory.ResultCodec;
 import io.sunlog.inventory.SeatSelection;
 import io.sunlog.inventory.Section;
+import io.sunlog.statemachine.PendingCommands;
 import io.sunlog.statemachine.StateMachine;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -77,11 +78,11 @@ final class InventoryFuzzTarget implements FuzzTarget {
       accepted &=
           checkEncoding(
               command, bytes -> CommandCodec.encodeCommand(CommandCodec.decodeCommand(bytes)));
-      long scope = inventory.getQueryScope(query);
+      PendingCommands pending = inventory.createPendingCommands();
+      pending.addCommand(1, command);
       boolean hasConflict =
-          scope == StateMachine.GLOBAL_SCOPE
-              || (scope == inventory.getCommandScope(command)
-                  && inventory.hasConflict(command, query));
+          inventory.getQueryScope(query) == StateMachine.GLOBAL_SCOPE
+              || pending.canChangeAnswer(query);
       ResultCodec.decodeResult(inventory.apply(index, 1000 * index, command));
       byte[] nextAnswer = inventory.executeQuery(query);
       ResultCodec.decodeResult(nextAnswer);
