@@ -21,6 +21,9 @@ public final class AdaptiveController implements Controller {
   /** A pause of the leader counts as at most this much evidence. */
   private static final double MAX_EVIDENCE_STEP_SECONDS = 0.3;
 
+  /** Under overload, only a move into a dominant region is considered, and this much slower. */
+  private static final double OVERLOAD_EVIDENCE_FACTOR = 0.1;
+
   /** The results of the latest observation. */
   private record Evaluation(
       TuningPolicy policy, Demand demand, CostModel costs, Candidate present, Candidate best) {}
@@ -58,15 +61,22 @@ public final class AdaptiveController implements Controller {
     double elapsed = latest == null ? 0 : Math.max(0, observation.nowNanos() - previousNanos) / 1e9;
     previousNanos = observation.nowNanos();
     manualSeconds = Math.max(0, manualSeconds - elapsed);
-    overload.recordLoad(observation, elapsed);
-    failures.recordHealth(observation, elapsed, overload.isOverloaded());
-    Demand demand = estimator.estimateDemand(observation, elapsed);
+    double evidenceSeconds = Math.min(elapsed, MAX_EVIDENCE_STEP_SECONDS);
+    var latencies = new LatencyModel(membership, observation);
+    overload.recordLoad(observation, latencies, evidenceSeconds);
+    failures.recordHealth(observation, evidenceSeconds, overload.isOverloaded());
+    Demand demand = estimator.estimateDemand(observation, elapsed, overload.isOverloaded());
     history.advanceTime(elapsed, demand.measuredLatencyMs());
 
     int leader = observation.leader();
     var costs =
         new CostModel(
-            membership, regions, observation, demand, estimator.getConflictsPerPendingWrite());
+            membership,
+            regions,
+            observation.policy(),
+            latencies,
+            demand,
+            estimator.getConflictsPerPendingWrite());
     Candidate present = costs.evaluatePlan(leader, observation.quorums().replicationQuorum());
     estimator.calibrateConflicts(costs.predictPendingWrites(present), elapsed);
     Constraints constraints =
@@ -85,7 +95,7 @@ public final class AdaptiveController implements Controller {
       transition =
           constraints.permitsLeader(leader)
                   && constraints.permitsQuorum(present.replicationQuorum())
-              ? followDemand(evaluation, search, Math.min(elapsed, MAX_EVIDENCE_STEP_SECONDS))
+              ? followDemand(evaluation, search, evidenceSeconds)
               : enforceConstraints(evaluation, constraints);
     }
     int quorum = transition == null ? present.replicationQuorum() : transition.replicationQuorum();
@@ -111,6 +121,7 @@ public final class AdaptiveController implements Controller {
     return new ControllerState(
             estimator.exportState(),
             failures.exportState(),
+            overload.exportState(),
             rule.exportState(),
             transition,
             manualLeader,
@@ -147,7 +158,7 @@ public final class AdaptiveController implements Controller {
   private void restoreState(ControllerState state) {
     estimator = new DemandEstimator(state.demand());
     failures = new FailureTracker(state.failures());
-    overload = new OverloadTracker();
+    overload = new OverloadTracker(state.overload());
     rule = new DecisionRule(state.timers());
     history = new DecisionHistory(state.decisions());
     transition = state.transition();
@@ -161,12 +172,17 @@ public final class AdaptiveController implements Controller {
       Evaluation evaluation, PlanSearch search, double elapsedSeconds) {
     Candidate present = evaluation.present();
     Candidate best = evaluation.best();
-    if (overload.isOverloaded()) {
+    int region = regions.getRegionOf(best.leader());
+    boolean towardSale =
+        evaluation.costs().isDominant(region) && region != regions.getRegionOf(present.leader());
+    if (overload.isOverloaded() && !towardSale) {
       rule.resetTimers();
       return null;
     }
-    rule.advanceTimers(present, search, evaluation.demand().arrivalCount(), elapsedSeconds);
-    String reason = rule.findDueReason(present, best, regions.getRegionOf(best.leader()));
+    double step =
+        overload.isOverloaded() ? OVERLOAD_EVIDENCE_FACTOR * elapsedSeconds : elapsedSeconds;
+    rule.advanceTimers(present, search, evaluation.demand().arrivalCount(), step);
+    String reason = rule.findDueReason(present, best, region);
     if (reason == null || best.hasSamePlan(present) || !evaluation.costs().hasDemand()) {
       return null;
     }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 record ControllerState(
     DemandEstimator.State demand,
     List<FailureTracker.History> failures,
+    OverloadTracker.State overload,
     List<DecisionRule.Timers> timers,
     @Nullable Transition transition,
     int manualLeader,
@@ -34,6 +35,7 @@ record ControllerState(
     return new ControllerState(
         DemandEstimator.createInitialState(replicaCount),
         FailureTracker.createInitialState(replicaCount),
+        OverloadTracker.createInitialState(replicaCount),
         DecisionRule.createInitialState(regionCount),
         null,
         Membership.NO_REPLICA,
@@ -53,6 +55,7 @@ record ControllerState(
     boolean compatible =
         state.demand.gateways().size() == replicaCount
             && state.failures.size() == replicaCount
+            && state.overload.baselinesMs().size() == replicaCount * replicaCount
             && state.timers.size() == regionCount
             && state.decisions.size() <= DecisionHistory.MAX_DECISION_COUNT;
     return compatible ? state : createInitial(replicaCount, regionCount);
@@ -63,6 +66,7 @@ record ControllerState(
     return new ControllerState(
         DemandEstimator.createInitialState(failures.size()),
         failures,
+        overload,
         DecisionRule.createInitialState(timers.size()),
         null,
         Membership.NO_REPLICA,
@@ -79,7 +83,15 @@ record ControllerState(
     }
     List<Decision> newer = decisions.subList((decisions.size() + 1) / 2, decisions.size());
     return new ControllerState(
-            demand, failures, timers, transition, manualLeader, manualSeconds, quorumReaders, newer)
+            demand,
+            failures,
+            overload,
+            timers,
+            transition,
+            manualLeader,
+            manualSeconds,
+            quorumReaders,
+            newer)
         .encode();
   }
 }

@@ -4,7 +4,6 @@ import io.sunlog.controller.Explanation.PlanEstimate;
 import io.sunlog.controller.Explanation.RegionLatency;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.support.ReplicaSets;
-import io.sunlog.core.tuning.Observation;
 import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.core.tuning.TuningPolicy;
 import java.util.ArrayList;
@@ -42,14 +41,14 @@ final class CostModel {
   CostModel(
       Membership membership,
       Regions regions,
-      Observation observation,
+      TuningPolicy policy,
+      LatencyModel latencies,
       Demand demand,
       double conflictsPerPendingWrite) {
     this.membership = membership;
     this.regions = regions;
     this.demand = demand;
-    latencies = new LatencyModel(membership, observation);
-    TuningPolicy policy = observation.policy();
+    this.latencies = latencies;
     requiredStrategy =
         policy.pinnedReadStrategy() == null && !policy.controllerEnabled()
             ? ReadStrategy.LEADER
@@ -72,6 +71,10 @@ final class CostModel {
     double dominance = (share - MIN_DOMINANT_SHARE) / (FULL_DOMINANT_SHARE - MIN_DOMINANT_SHARE);
     dominantRegion = dominance > 0 ? busiest : NO_REGION;
     dominantWeight = 1 + (MAX_DOMINANT_WEIGHT - 1) * Math.clamp(dominance, 0, 1);
+  }
+
+  boolean isDominant(int region) {
+    return region == dominantRegion;
   }
 
   boolean hasDemand() {

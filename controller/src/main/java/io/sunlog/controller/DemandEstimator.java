@@ -60,7 +60,7 @@ final class DemandEstimator {
     return conflictsPerPendingWrite;
   }
 
-  Demand estimateDemand(Observation observation, double elapsedSeconds) {
+  Demand estimateDemand(Observation observation, double elapsedSeconds, boolean overloaded) {
     double timeConstant = computeTimeConstant();
     long arrivalCount = 0;
     double totalRate = 0;
@@ -70,7 +70,8 @@ final class DemandEstimator {
     for (int gateway = 0; gateway < meters.size(); gateway++) {
       GatewayMeter meter = meters.get(gateway);
       Increment increment =
-          meter.recordReport(observation.replicas().get(gateway), elapsedSeconds, timeConstant);
+          meter.recordReport(
+              observation.replicas().get(gateway), elapsedSeconds, timeConstant, overloaded);
       arrivalCount += increment.arrivals();
       testedReadCount += increment.testedReads();
       conflictingReadCount += increment.conflictingReads();

@@ -21,17 +21,22 @@ final class FailureTracker {
   private static final double MIN_UPTIME_SECONDS = 0.5;
   private static final double FAILURE_RETENTION_SECONDS = 300;
 
+  /** Silence can precede the recognition of the overload that caused it by this long. */
+  private static final double PROVISIONAL_SECONDS = 5;
+
   /**
    * One replica's record.
    *
    * @param running whether it has been healthy since its last counted failure
+   * @param provisionalSeconds the time within which an overload cancels its last counted failure
    */
   record History(
       long bootId,
       boolean running,
       int failureCount,
       double healthySeconds,
-      double outageSeconds) {}
+      double outageSeconds,
+      double provisionalSeconds) {}
 
   private final List<History> histories;
 
@@ -40,7 +45,7 @@ final class FailureTracker {
   }
 
   static List<History> createInitialState(int replicaCount) {
-    return Collections.nCopies(replicaCount, new History(0, false, 0, 0, 0));
+    return Collections.nCopies(replicaCount, new History(0, false, 0, 0, 0, 0));
   }
 
   List<History> exportState() {
@@ -57,12 +62,25 @@ final class FailureTracker {
       boolean restarted = history.bootId() != 0 && bootId != history.bootId();
       boolean failed = history.running() && (restarted || outage >= MIN_OUTAGE_SECONDS);
       double healthy = report.healthy() && !failed ? history.healthySeconds() + elapsedSeconds : 0;
+      boolean cancelled = overloaded && !restarted && history.provisionalSeconds() > 0;
+      int change = (failed ? 1 : 0) - (cancelled ? 1 : 0);
       int failureCount =
           healthy > FAILURE_RETENTION_SECONDS
               ? 0
-              : Math.min(MAX_FAILURE_COUNT, history.failureCount() + (failed ? 1 : 0));
-      boolean running = healthy >= MIN_UPTIME_SECONDS || (history.running() && !failed);
-      histories.set(replica, new History(bootId, running, failureCount, healthy, outage));
+              : Math.clamp((long) history.failureCount() + change, 0, MAX_FAILURE_COUNT);
+      boolean running =
+          healthy >= MIN_UPTIME_SECONDS || cancelled || (history.running() && !failed);
+      double provisional =
+          failed ? PROVISIONAL_SECONDS : Math.max(0, history.provisionalSeconds() - elapsedSeconds);
+      histories.set(
+          replica,
+          new History(
+              bootId,
+              running,
+              failureCount,
+              healthy,
+              outage,
+              restarted || cancelled ? 0 : provisional));
     }
   }
 

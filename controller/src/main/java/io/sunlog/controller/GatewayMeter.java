@@ -55,7 +55,9 @@ final class GatewayMeter {
     return previous.activeClientCount();
   }
 
-  Increment recordReport(ReplicaObservation report, double elapsedSeconds, double timeConstant) {
+  /** A silent gateway keeps its rates while the cluster is {@code overloaded}. */
+  Increment recordReport(
+      ReplicaObservation report, double elapsedSeconds, double timeConstant, boolean overloaded) {
     GatewayLoad load = report.load();
     boolean known = report.bootId() != 0 && !load.equals(GatewayLoad.NONE);
     if (known && report.bootId() != bootId) {
@@ -65,7 +67,7 @@ final class GatewayMeter {
     double interval = (load.sampleNanos() - previous.sampleNanos()) / 1e9;
     if (!known || interval <= 0) {
       reportAgeSeconds += elapsedSeconds;
-      if (reportAgeSeconds > REPORT_TIMEOUT_SECONDS) {
+      if (reportAgeSeconds > REPORT_TIMEOUT_SECONDS && !overloaded) {
         rates = Rates.ZERO;
         latestRate = 0;
       }

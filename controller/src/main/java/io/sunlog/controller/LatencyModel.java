@@ -9,7 +9,7 @@ import java.util.List;
 /** Predicts the latency of one operation, in milliseconds, from one observation. */
 final class LatencyModel {
   /** The latency charged for an unreachable or unhealthy replica. */
-  private static final double UNREACHABLE_MS = 2000;
+  static final double UNREACHABLE_MS = 2000;
 
   private final Membership membership;
   private final double[][] roundTrips;

@@ -43,6 +43,13 @@ final class Simulation {
   /** The write rate at which 10% of quorum reads conflict. */
   double tenPercentConflictWriteRate = 300;
 
+  /** Added to the latency of every operation. */
+  double queueingMs;
+
+  /** The set of running replicas whose heartbeats do not reach the leader. */
+  int silentReplicas;
+
+  private final double[] reportedDelaysMs;
   private final double[][] roundTripMs;
   private final SplittableRandom random;
   private final List<SimulatedGateway> gateways = new ArrayList<>();
@@ -67,6 +74,7 @@ final class Simulation {
     roundTripMs = network.roundTripMs();
     random = new SplittableRandom(seed);
     quorums = membership.getInitialConfiguration();
+    reportedDelaysMs = new double[roundTripMs.length];
     regionSizes = new int[roundTripMs.length];
     sortedRoundTrips = new double[roundTripMs.length][];
     for (int replica = 0; replica < roundTripMs.length; replica++) {
@@ -112,6 +120,15 @@ final class Simulation {
     sortRoundTrips();
   }
 
+  /** Adds {@code delayMs} to the round trips that involve a member of {@code replicas}. */
+  void setReportedDelay(int replicas, double delayMs) {
+    for (int replica = 0; replica < reportedDelaysMs.length; replica++) {
+      if (ReplicaSets.contains(replicas, replica)) {
+        reportedDelaysMs[replica] = delayMs;
+      }
+    }
+  }
+
   void electLeader(String replicaId) {
     leader = membership.findReplica(replicaId);
     controllers.get(leader).startLeadership(publishedState, false, readLeaderClock());
@@ -153,14 +170,17 @@ final class Simulation {
       int[] micros = new int[gateways.size()];
       for (int target = 0; target < micros.length; target++) {
         double jittered = roundTripMs[source][target] * 1000 * random.nextDouble(1, 1.02);
+        jittered +=
+            source == target ? 0 : 1000 * (reportedDelaysMs[source] + reportedDelaysMs[target]);
         micros[target] = gateways.get(target).running ? (int) jittered : Observation.UNREACHABLE;
       }
-      var load = gateway.receiveLoad(getSeconds());
+      boolean silent = ReplicaSets.contains(silentReplicas, source);
+      var load = gateway.receiveLoad(silent ? 0 : getSeconds());
       replicas.add(
           new ReplicaObservation(
               gateway.getReportedBootId(),
-              gateway.running,
-              gateway.running,
+              gateway.running && !silent,
+              gateway.running && !silent,
               micros,
               random.nextInt(500, 2500),
               load));
@@ -199,8 +219,8 @@ final class Simulation {
       activeClients = 3000 * -Math.expm1(-rate * (1 - reads) / 3000);
     }
     SimulatedGateway gateway = gateways.get(replica);
-    gateway.recordReads(rate * reads * STEP_SECONDS, readMs, tested, conflicts);
-    gateway.recordWrites(rate * (1 - reads) * STEP_SECONDS, writeMs, activeClients);
+    gateway.recordReads(rate * reads * STEP_SECONDS, readMs + queueingMs, tested, conflicts);
+    gateway.recordWrites(rate * (1 - reads) * STEP_SECONDS, writeMs + queueingMs, activeClients);
     readCount += rate * reads;
     readLatencySum += rate * reads * readMs;
     if ((step + replica) % STEPS_PER_HEARTBEAT == 0) {
@@ -225,7 +245,7 @@ final class Simulation {
     }
   }
 
-  private void handOff(int target) {
+  void handOff(int target) {
     publishedState = exportState();
     handoffEnd = getSeconds() + roundTripMs[leader][target] / 2000;
     leader = target;
