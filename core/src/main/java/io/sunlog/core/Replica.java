@@ -22,6 +22,7 @@ import io.sunlog.core.leader.LeaderRole;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.message.Message;
+import io.sunlog.core.metrics.LatestReport;
 import io.sunlog.core.read.ReadCoordinator;
 import io.sunlog.core.recovery.DisasterRecovery;
 import io.sunlog.core.recovery.Recovery;
@@ -119,7 +120,8 @@ public final class Replica {
             leaderRole,
             reads,
             router,
-            loadMeter);
+            loadMeter,
+            new LatestReport());
     sinceHeartbeat = context.createStopwatch();
   }
 

@@ -12,6 +12,8 @@ import io.sunlog.core.leader.LeaderRole;
 import io.sunlog.core.log.ReplicatedLog;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.message.Standing;
+import io.sunlog.core.metrics.LatestReport;
+import io.sunlog.core.metrics.Measurements;
 import io.sunlog.core.peer.PeerTable;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.read.ReadCoordinator;
@@ -31,9 +33,18 @@ record Reporter(
     LeaderRole leaderRole,
     ReadCoordinator reads,
     Router router,
-    LoadMeter loadMeter) {
+    LoadMeter loadMeter,
+    LatestReport latest) {
 
   Message.Heartbeat createHeartbeat() {
+    Message.Heartbeat heartbeat = describeReplica();
+    latest.recordReport(
+        heartbeat,
+        new Measurements(loadMeter.sampleLatencies(), local.disk().sampleWriteLatencies()));
+    return heartbeat;
+  }
+
+  private Message.Heartbeat describeReplica() {
     return new Message.Heartbeat(
         local.metadata().getGeneration(),
         local.terms().getTerm(),
@@ -78,6 +89,8 @@ record Reporter(
         applier.getPolicy(),
         (recovery.isVoter() ? 1 : 0) + peers.countPeers(peers::isHealthy) - electionQuorum,
         pendingRequestCount,
+        context.getNowNanos(),
+        latest.getMeasurements(),
         IntStream.range(0, context.getReplicaCount()).mapToObj(this::createPeerStatus).toList());
   }
 
@@ -93,7 +106,7 @@ record Reporter(
 
   private ReplicaStatus.PeerStatus createPeerStatus(int replica) {
     if (replica == context.getSelf()) {
-      return new ReplicaStatus.PeerStatus(true, recovery.isVoter(), 0, 0);
+      return new ReplicaStatus.PeerStatus(true, recovery.isVoter(), 0, 0, latest.getHeartbeat());
     }
     PeerTable peers = local.peers();
     Message.Heartbeat heartbeat = peers.getLastHeartbeat(replica);
@@ -102,6 +115,7 @@ record Reporter(
         peers.isConnected(replica),
         heartbeat != null && heartbeat.standing() == Standing.VOTER,
         peers.getRoundTripMicros(replica),
-        Math.max(0, local.log().getCommitIndex() - reportedIndex));
+        Math.max(0, local.log().getCommitIndex() - reportedIndex),
+        heartbeat);
   }
 }

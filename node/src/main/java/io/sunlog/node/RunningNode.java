@@ -14,6 +14,7 @@ import io.sunlog.node.loop.BackgroundLogger;
 import io.sunlog.node.loop.DiskWorkers;
 import io.sunlog.node.loop.ProtocolClock;
 import io.sunlog.node.loop.ProtocolLoop;
+import io.sunlog.node.metrics.NodeCounters;
 import io.sunlog.node.storage.LocalFileSystem;
 import io.sunlog.node.storage.Storage;
 import io.sunlog.node.storage.StorageIdentity;
@@ -121,6 +122,11 @@ final class RunningNode implements SunlogNode {
   @Override
   public ReplicaStatus getStatus() {
     return loop.getStatus();
+  }
+
+  @Override
+  public NodeCounters getCounters() {
+    return loop.getCounters();
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.sunlog.node;
 import io.sunlog.core.host.ReplicaStatus;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
+import io.sunlog.node.metrics.NodeCounters;
 import io.sunlog.statemachine.StateMachineFactory;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
@@ -35,6 +36,9 @@ public interface SunlogNode extends AutoCloseable {
    * least as new as its outcome.
    */
   ReplicaStatus getStatus();
+
+  /** Returns the live counters of protocol events and unknown outcomes. */
+  NodeCounters getCounters();
 
   /** Returns the first index that the change feed keeps, without blocking. */
   long getFirstFeedIndex();

@@ -89,8 +89,12 @@ public final class SunlogServer implements AutoCloseable {
     } catch (IOException e) {
       throw describeListenFailure("listen.grpc", configuration.grpcAddress(), e);
     }
+    Monitoring monitoring = new Monitoring(node, configuration);
+    stopActions.push(monitoring::close);
     try {
-      stopActions.push(new HttpServer(configuration.httpAddress(), service, network)::close);
+      stopActions.push(
+          new HttpServer(configuration.httpAddress(), service, monitoring.getResources(), network)
+              ::close);
     } catch (IOException e) {
       throw describeListenFailure("listen.http", configuration.httpAddress(), e);
     }

@@ -53,7 +53,9 @@ class AdapterTest {
     FeedService feed = registerResource(new FeedService(node, configuration.node()));
     RequestService service = new RequestService(node, configuration.node(), feed);
     registerResource(new GrpcServer(configuration.grpcAddress(), service, feed, network));
-    registerResource(new HttpServer(configuration.httpAddress(), service, network));
+    Monitoring monitoring = registerResource(new Monitoring(node, configuration));
+    registerResource(
+        new HttpServer(configuration.httpAddress(), service, monitoring.getResources(), network));
     http = connectHttp();
   }
 

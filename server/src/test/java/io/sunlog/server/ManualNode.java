@@ -2,12 +2,14 @@ package io.sunlog.server;
 
 import io.sunlog.core.host.ReplicaStatus;
 import io.sunlog.core.message.Standing;
+import io.sunlog.core.metrics.Measurements;
 import io.sunlog.core.quorum.QuorumConfiguration;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.node.FeedPage;
 import io.sunlog.node.SunlogNode;
+import io.sunlog.node.metrics.NodeCounters;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -47,7 +49,14 @@ final class ManualNode implements SunlogNode {
         TuningPolicy.AUTOMATIC,
         0,
         0,
-        List.of(new ReplicaStatus.PeerStatus(true, false, 0, 0)));
+        System.nanoTime(),
+        Measurements.NONE,
+        List.of(new ReplicaStatus.PeerStatus(true, false, 0, 0, null)));
+  }
+
+  @Override
+  public NodeCounters getCounters() {
+    return new NodeCounters();
   }
 
   @Override

@@ -8,6 +8,7 @@ import io.sunlog.core.log.LogListener;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.ReplicatedLog;
 import io.sunlog.core.message.DiskMark;
+import io.sunlog.core.metrics.LatencyHistogram;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,7 @@ public final class DiskWriter implements LogListener {
   private final Metadata metadata;
   private final ArrayDeque<PendingWrite> pendingWrites = new ArrayDeque<>();
   private final ArrayDeque<Continuation> continuations = new ArrayDeque<>();
+  private final LatencyHistogram writeLatencies = new LatencyHistogram();
   private final FeedWriter feed;
   private final ReplicaContext.Stopwatch sinceCompletion;
   private long submittedSequence;
@@ -69,6 +71,10 @@ public final class DiskWriter implements LogListener {
 
   public int getSyncMicros() {
     return Math.clamp(syncNanos / 1000, 0, Integer.MAX_VALUE);
+  }
+
+  public LatencyHistogram.Sample sampleWriteLatencies() {
+    return writeLatencies.takeSample();
   }
 
   public FeedWriter getFeed() {
@@ -128,6 +134,7 @@ public final class DiskWriter implements LogListener {
       checkInvariant(!durableMark.isAfter(write.mark), "the disk mark decreased");
       durableIndex = write.lastIndex;
       durableMark = write.mark;
+      writeLatencies.recordLatency(context.getNowNanos() - write.submitNanos);
       syncNanos += (context.getNowNanos() - write.submitNanos - syncNanos) / SYNC_SMOOTHING;
     }
     while (!continuations.isEmpty() && continuations.getFirst().sequence() <= sequence) {

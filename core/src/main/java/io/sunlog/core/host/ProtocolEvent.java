@@ -12,7 +12,10 @@ public enum ProtocolEvent {
   QUORUM_CHANGE_APPENDED,
   QUORUM_CHANGE_TRUNCATED,
   LOG_TRUNCATED,
+  /** The disk is damaged or old, and the replica must rejoin. */
   DISK_FLAGGED,
+  /** The data directory is empty, as at the first start. It is flagged like any other. */
+  EMPTY_DISK_FLAGGED,
   DISK_VOUCHED_FOR,
   REJOINED,
   ROUTE_CHANGED,

@@ -1,12 +1,16 @@
 package io.sunlog.core.host;
 
+import io.sunlog.core.message.Message;
 import io.sunlog.core.message.Standing;
+import io.sunlog.core.metrics.Measurements;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.quorum.QuorumConfiguration;
 import io.sunlog.core.tuning.Observation;
 import io.sunlog.core.tuning.Plan;
 import io.sunlog.core.tuning.TuningPolicy;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A replica's view of itself and the cluster. Replica indexes may be {@link Membership#NO_REPLICA}.
@@ -18,6 +22,7 @@ import java.util.List;
  * @param quorumReaders see {@link Plan#quorumReaders}, with a pinned strategy taken into account
  * @param toleratedFailures how many more voters may fail before no election is possible; negative
  *     if none is possible now
+ * @param createdNanos the host's monotonic clock when this status was created
  * @param peers one element for each replica, by index, this one included
  */
 public record ReplicaStatus(
@@ -39,6 +44,8 @@ public record ReplicaStatus(
     TuningPolicy policy,
     int toleratedFailures,
     int pendingRequestCount,
+    long createdNanos,
+    Measurements measurements,
     List<PeerStatus> peers) {
   /** A replica's part in its term. */
   public enum Role {
@@ -53,7 +60,37 @@ public record ReplicaStatus(
    *
    * @param roundTripMicros {@link Observation#UNREACHABLE} unless {@code connected}
    * @param lagEntries how far its last reported index is behind this replica's commit index
+   * @param heartbeat its last heartbeat, however old, or null if there was none
    */
   public record PeerStatus(
-      boolean connected, boolean voter, int roundTripMicros, long lagEntries) {}
+      boolean connected,
+      boolean voter,
+      int roundTripMicros,
+      long lagEntries,
+      Message.@Nullable Heartbeat heartbeat) {
+    /** Returns the last heartbeat if the replica is connected, and null otherwise. */
+    public Message.@Nullable Heartbeat getRecentHeartbeat() {
+      return connected ? heartbeat : null;
+    }
+
+    /** Returns whether it is a connected voter that is in step with a leader and can fsync. */
+    public boolean isAvailable() {
+      return connected
+          && voter
+          && heartbeat != null
+          && heartbeat.serving()
+          && !heartbeat.diskStalled();
+    }
+  }
+
+  /**
+   * Returns whether the available replicas other than {@code replica} form an election quorum,
+   * which is at least as large as every replication quorum.
+   */
+  public boolean isRestartSafe(int replica) {
+    return IntStream.range(0, peers.size())
+            .filter(other -> other != replica && peers.get(other).isAvailable())
+            .count()
+        >= electionQuorum;
+  }
 }

@@ -54,8 +54,10 @@ public final class Recovery implements LogListener {
     metadata.setStartMark(startMark);
     if (damage != null) {
       flagDisk(damage);
+    } else if (metadata.isFlagged() && local.terms().getTerm() == 0) {
+      context.reportEvent(ProtocolEvent.EMPTY_DISK_FLAGGED, "the data directory is new");
     } else if (metadata.isFlagged()) {
-      flagDisk("the data directory is new, or has not rejoined since it was flagged");
+      flagDisk("the data directory has not rejoined since it was flagged");
     }
   }
 

@@ -3,6 +3,7 @@ package io.sunlog.core.tuning;
 import io.sunlog.core.host.ReplicaContext;
 import io.sunlog.core.host.Timeouts;
 import io.sunlog.core.log.Payload;
+import io.sunlog.core.metrics.RequestLatencies;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
 import java.util.BitSet;
@@ -17,6 +18,7 @@ public final class LoadMeter {
   private final ReplicaContext context;
   private final ReplicaContext.Stopwatch sinceWindowStart;
   private final BitSet clientBitmap = new BitSet();
+  private final RequestLatencies latencies = new RequestLatencies();
   private int activeClientCount;
   private long readCount;
   private long writeCount;
@@ -44,9 +46,11 @@ public final class LoadMeter {
 
   public void recordAnswer(Request request, Outcome outcome, long latencyNanos) {
     if (outcome instanceof Outcome.Written) {
+      latencies.recordWrite(latencyNanos);
       answeredWriteCount++;
       writeLatencySumMicros += latencyNanos / 1000;
-    } else if (outcome instanceof Outcome.Answered && request instanceof Request.Read) {
+    } else if (outcome instanceof Outcome.Answered answer && request instanceof Request.Read) {
+      latencies.recordRead(answer.strategy(), latencyNanos);
       answeredReadCount++;
       readLatencySumMicros += latencyNanos / 1000;
     }
@@ -59,6 +63,10 @@ public final class LoadMeter {
   public void recordConflictTest(boolean conflicting) {
     quorumReadCount++;
     conflictingReadCount += conflicting ? 1 : 0;
+  }
+
+  public RequestLatencies.Sample sampleLatencies() {
+    return latencies.takeSample();
   }
 
   public GatewayLoad sampleLoad() {

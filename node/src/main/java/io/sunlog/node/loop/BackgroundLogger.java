@@ -1,5 +1,6 @@
 package io.sunlog.node.loop;
 
+import io.sunlog.core.host.ProtocolEvent;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -7,6 +8,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
+import org.slf4j.spi.LoggingEventBuilder;
 
 /**
  * Logs from a thread of its own, so that a slow log destination cannot stall the protocol. Lines
@@ -35,16 +37,18 @@ public final class BackgroundLogger implements AutoCloseable {
   }
 
   public void logLine(Level level, String line) {
-    executor.execute(
-        () -> {
-          LOGGER.atLevel(level).log("{}: {}", replicaId, line);
-          reportDroppedLines();
-        });
+    queueLine(createLine(level), line);
+  }
+
+  /** Logs {@code detail}, with {@code event} as a field. */
+  public void logEvent(ProtocolEvent event, String detail) {
+    Level level = event == ProtocolEvent.DISK_FLAGGED ? Level.WARN : Level.INFO;
+    queueLine(createLine(level).addKeyValue("event", event.name()), detail);
   }
 
   /** Logs {@code line} with the stack trace of {@code cause}. */
   public void logFailure(String line, Throwable cause) {
-    executor.execute(() -> LOGGER.error("{}: {}", replicaId, line, cause));
+    queueLine(createLine(Level.ERROR).setCause(cause), line);
   }
 
   /** Writes the queued lines, unless that takes more than two seconds. */
@@ -60,10 +64,22 @@ public final class BackgroundLogger implements AutoCloseable {
     }
   }
 
+  private LoggingEventBuilder createLine(Level level) {
+    return LOGGER.atLevel(level).addKeyValue("replica", replicaId);
+  }
+
+  private void queueLine(LoggingEventBuilder line, String message) {
+    executor.execute(
+        () -> {
+          line.log("{}", message);
+          reportDroppedLines();
+        });
+  }
+
   private void reportDroppedLines() {
     long lineCount = droppedLineCount.getAndSet(0);
     if (lineCount > 0) {
-      LOGGER.warn("{}: dropped {} log lines: the log is too slow", replicaId, lineCount);
+      createLine(Level.WARN).log("dropped {} log lines: the log is too slow", lineCount);
     }
   }
 }

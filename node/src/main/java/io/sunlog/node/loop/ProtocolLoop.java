@@ -12,6 +12,7 @@ import io.sunlog.core.log.Payload;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
+import io.sunlog.node.metrics.NodeCounters;
 import io.sunlog.node.transport.Sockets;
 import io.sunlog.node.transport.Transport;
 import io.sunlog.node.transport.TransportListener;
@@ -49,6 +50,7 @@ public final class ProtocolLoop {
   private static final int MAX_REQUEST_BYTES = Payload.ClientCommand.MAX_COMMAND_BYTES;
 
   private final BackgroundLogger logger;
+  private final NodeCounters counters = new NodeCounters();
   private final Consumer<DiskRequest> diskRequestSink;
   private final int replicaCount;
   private final RequestQueue requests;
@@ -152,6 +154,10 @@ public final class ProtocolLoop {
     return status;
   }
 
+  public NodeCounters getCounters() {
+    return counters;
+  }
+
   /** Makes {@link #run} return. Any thread may call it. */
   public void requestStop() {
     stopping = true;
@@ -242,6 +248,7 @@ public final class ProtocolLoop {
   }
 
   private void deliverOutcome(Consumer<Outcome> callback, Outcome outcome) {
+    counters.recordOutcome(outcome);
     try {
       callback.accept(outcome);
     } catch (RuntimeException e) {
@@ -265,8 +272,8 @@ public final class ProtocolLoop {
 
     @Override
     public void reportEvent(ProtocolEvent event, String detail) {
-      logger.logLine(
-          event == ProtocolEvent.DISK_FLAGGED ? Level.WARN : Level.INFO, event + " " + detail);
+      counters.recordEvent(event);
+      logger.logEvent(event, detail);
     }
 
     @Override

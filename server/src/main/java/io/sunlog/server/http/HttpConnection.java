@@ -31,6 +31,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,6 +48,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private static final byte[] EMPTY_BODY = {};
 
   private final RequestService service;
+  private final Map<String, HttpResource> resources;
   private final Channel channel;
   private final ReplyQueue replies;
 
@@ -67,6 +69,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     @Nullable ByteArrayOutputStream body;
     @Nullable Response response;
 
+    /** Takes the place of {@code response} for an {@link HttpResource}. */
+    HttpResource.@Nullable Content content;
+
     Exchange(HttpRequest head) {
       this.head = head;
       keepAlive = HttpUtil.isKeepAlive(head);
@@ -75,10 +80,19 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     HttpMethod getMethod() {
       return head.method().equals(HttpMethod.HEAD) ? HttpMethod.GET : head.method();
     }
+
+    /** Returns null while the request is unanswered. */
+    @Nullable FullHttpResponse createResponse() {
+      if (response != null) {
+        return HttpResponses.createResponse(response, getMethod().equals(HttpMethod.GET));
+      }
+      return content == null ? null : content.createResponse();
+    }
   }
 
-  HttpConnection(RequestService service, Channel channel) {
+  HttpConnection(RequestService service, Map<String, HttpResource> resources, Channel channel) {
     this.service = service;
+    this.resources = resources;
     this.channel = channel;
     replies = new ReplyQueue(channel.eventLoop(), this::advanceExchanges);
   }
@@ -214,15 +228,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private boolean writeOldestResponse() {
-    Response response = exchanges.isEmpty() ? null : exchanges.getFirst().response;
-    if (response == null || !channel.isWritable()) {
+    FullHttpResponse http =
+        exchanges.isEmpty() || !channel.isWritable() ? null : exchanges.getFirst().createResponse();
+    if (http == null) {
       return false;
     }
     Exchange exchange = exchanges.removeFirst();
     startedCount--;
     answeredCount++;
-    FullHttpResponse http =
-        HttpResponses.createResponse(response, exchange.getMethod().equals(HttpMethod.GET));
     HttpUtil.setKeepAlive(http.headers(), exchange.head.protocolVersion(), exchange.keepAlive);
     if (exchange.head.method().equals(HttpMethod.HEAD)) {
       http.content().clear();
@@ -240,24 +253,34 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     try {
       checkOrigin(exchange.head);
       QueryStringDecoder url = HttpRoutes.parseUrl(exchange.head.uri());
-      switch (url.rawPath()) {
-        case "/livez" -> exchange.response = Responses.createOk().build();
-        case "/readyz" ->
-            exchange.response =
-                (service.isReady()
-                        ? Responses.createOk()
-                        : Responses.createUnknown(
-                            Responses.NO_LEADER,
-                            "the replica is not a voter in step with a leader"))
-                    .build();
-        default ->
-            service.executeRequest(
-                HttpRoutes.parseRequest(exchange.getMethod(), url, body),
-                reply -> replies.addReply(requestId, reply));
+      HttpResource resource =
+          exchange.getMethod().equals(HttpMethod.GET) ? resources.get(url.rawPath()) : null;
+      if (resource != null) {
+        startResource(exchange, resource, url);
+      } else {
+        service.executeRequest(
+            HttpRoutes.parseRequest(exchange.getMethod(), url, body),
+            reply -> replies.addReply(requestId, reply));
       }
     } catch (IllegalArgumentException invalid) {
       exchange.response = Responses.createInvalid(invalid).build();
     }
+  }
+
+  private void startResource(Exchange exchange, HttpResource resource, QueryStringDecoder url) {
+    resource
+        .handler()
+        .getContent(url)
+        .whenCompleteAsync(
+            (content, failure) -> {
+              if (failure != null) {
+                channel.pipeline().fireExceptionCaught(failure);
+                return;
+              }
+              exchange.content = content;
+              advanceExchanges();
+            },
+            channel.eventLoop());
   }
 
   /** Bodies need no content type, so any web page could otherwise post to a local cluster. */

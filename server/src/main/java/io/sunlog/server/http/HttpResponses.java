@@ -31,7 +31,7 @@ final class HttpResponses {
     return http;
   }
 
-  private static HttpResponseStatus selectStatus(Response response, boolean read) {
+  static HttpResponseStatus selectStatus(Response response, boolean read) {
     return switch (response.getOutcome()) {
       case OUTCOME_OK -> HttpResponseStatus.OK;
       case OUTCOME_REJECTED -> read ? HttpResponseStatus.NOT_FOUND : HttpResponseStatus.CONFLICT;

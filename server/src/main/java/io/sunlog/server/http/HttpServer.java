@@ -13,6 +13,7 @@ import io.sunlog.server.network.ClientNetwork;
 import io.sunlog.server.service.RequestService;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.Map;
 
 /** Serves the API over HTTP/JSON. */
 public final class HttpServer implements AutoCloseable {
@@ -20,8 +21,12 @@ public final class HttpServer implements AutoCloseable {
 
   private final Channel listener;
 
-  /** Listens on {@code address}. */
-  public HttpServer(InetSocketAddress address, RequestService service, ClientNetwork network)
+  /** Listens on {@code address}. {@code resources} maps paths to what is served besides the API. */
+  public HttpServer(
+      InetSocketAddress address,
+      RequestService service,
+      Map<String, HttpResource> resources,
+      ClientNetwork network)
       throws IOException {
     io.netty.channel.ChannelFactory<ServerChannel> channelFactory = network::createServerChannel;
     ChannelFuture binding =
@@ -41,7 +46,7 @@ public final class HttpServer implements AutoCloseable {
                             // Not HttpServerCodec, which closes a deeply pipelined connection.
                             new HttpRequestDecoder(),
                             new HttpResponseEncoder(),
-                            new HttpConnection(service, channel));
+                            new HttpConnection(service, resources, channel));
                   }
                 })
             .bind(address)

@@ -8,6 +8,7 @@ import io.sunlog.core.request.Request;
 import io.sunlog.inventory.Limits;
 import io.sunlog.node.NodeConfiguration;
 import io.sunlog.node.SunlogNode;
+import io.sunlog.server.monitoring.HealthChecks;
 import io.sunlog.server.translation.ExplanationTranslator;
 import io.sunlog.server.translation.PolicyTranslator;
 import io.sunlog.server.translation.RequestTranslator;
@@ -37,7 +38,7 @@ public final class RequestService {
   }
 
   public boolean isReady() {
-    return node.getStatus().ready() && !node.getTerminationFuture().isDone();
+    return HealthChecks.checkReadiness(node) == null;
   }
 
   /** Calls {@code callback} exactly once, on any thread. It must not block. */

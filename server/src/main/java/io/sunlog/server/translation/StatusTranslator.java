@@ -6,6 +6,7 @@ import io.sunlog.core.message.Standing;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.tuning.ReadStrategy;
+import io.sunlog.server.monitoring.HealthChecks;
 
 /** Converts the core's status, which names replicas by index, to the API's. */
 public final class StatusTranslator {
@@ -19,6 +20,7 @@ public final class StatusTranslator {
 
   public Response.Builder translateStatus(ReplicaStatus status) {
     Response.Builder response = Responses.createOk().setIndex(status.appliedIndex());
+    HealthChecks.Failure failure = HealthChecks.checkReadiness(status, System.nanoTime());
     var message = response.getStatusBuilder();
     message
         .setId(membership.getId(status.self()))
@@ -37,7 +39,9 @@ public final class StatusTranslator {
         .setLastIndex(status.lastIndex())
         .setSnapshotIndex(status.snapshotIndex())
         .setVoter(status.standing() == Standing.VOTER)
-        .setReady(status.ready())
+        .setReady(failure == null)
+        .setNotReadyReason(failure == null ? "" : failure.reason())
+        .setRestartSafe(status.isRestartSafe(status.self()))
         .setPolicy(new PolicyTranslator(membership).formatPolicy(status.policy()))
         .setFailuresTolerated(status.toleratedFailures())
         .setPendingRequests(status.pendingRequestCount());
@@ -57,6 +61,7 @@ public final class StatusTranslator {
             .setRegion(region)
             .setConnected(peer.connected())
             .setVoter(peer.voter())
+            .setRestartSafe(status.isRestartSafe(replica))
             .setRoundTripMs(Math.max(0, peer.roundTripMicros()) / 1000.0)
             .setLag(peer.lagEntries());
       }

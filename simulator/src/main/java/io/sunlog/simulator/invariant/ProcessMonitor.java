@@ -178,7 +178,7 @@ public final class ProcessMonitor {
       case QUORUM_CHANGE_TRUNCATED -> coverage.countState(RareState.QUORUM_CHANGE_TRUNCATED);
       case LOG_TRUNCATED -> coverage.countState(RareState.LOG_TRUNCATED);
       case SNAPSHOT_INSTALLED -> coverage.countState(RareState.SNAPSHOT_INSTALLED);
-      case DISK_FLAGGED -> {
+      case DISK_FLAGGED, EMPTY_DISK_FLAGGED -> {
         flagged = true;
         disk.observeFlag(detail);
         if (refusingPeers != ReplicaSets.EMPTY) {

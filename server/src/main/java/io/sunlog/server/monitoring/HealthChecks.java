@@ -1,0 +1,70 @@
+package io.sunlog.server.monitoring;
+
+import io.sunlog.core.host.ReplicaStatus;
+import io.sunlog.core.message.Standing;
+import io.sunlog.core.quorum.Membership;
+import io.sunlog.node.SunlogNode;
+import java.time.Duration;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** The one definition of liveness and readiness, for HTTP, gRPC, the status and the metrics. */
+public final class HealthChecks {
+  /** The protocol thread renews the status many times a second, so an older one proves nothing. */
+  private static final Duration READINESS_TIMEOUT = Duration.ofSeconds(2);
+
+  /** Long enough for loading a large snapshot, because a failed liveness check ends the process. */
+  private static final Duration LIVENESS_TIMEOUT = Duration.ofSeconds(60);
+
+  /** A failed check, and what an operator needs to know about it. */
+  public record Failure(String reason, String message) {}
+
+  private static final Failure STOPPED = new Failure("stopped", "the replica has stopped");
+
+  private HealthChecks() {}
+
+  /** Returns why the process should be restarted, or null. */
+  public static @Nullable Failure checkLiveness(SunlogNode node) {
+    return node.getTerminationFuture().isDone()
+        ? STOPPED
+        : checkProgress(node.getStatus(), System.nanoTime(), LIVENESS_TIMEOUT);
+  }
+
+  /** Returns why clients should prefer another replica, or null. */
+  public static @Nullable Failure checkReadiness(SunlogNode node) {
+    return node.getTerminationFuture().isDone()
+        ? STOPPED
+        : checkReadiness(node.getStatus(), System.nanoTime());
+  }
+
+  /** Returns why the replica of {@code status} is not ready at {@code nowNanos}, or null. */
+  public static @Nullable Failure checkReadiness(ReplicaStatus status, long nowNanos) {
+    Failure stall = checkProgress(status, nowNanos, READINESS_TIMEOUT);
+    if (stall != null || status.ready()) {
+      return stall;
+    }
+    if (status.standing() != Standing.VOTER) {
+      return new Failure(
+          "learner",
+          "the replica is a learner, with standing "
+              + status.standing().name().toLowerCase(Locale.ROOT));
+    }
+    if (status.leader() == Membership.NO_REPLICA
+        || !status.peers().get(status.leader()).connected()) {
+      return new Failure(
+          "no_leader", "the replica has no contact with a leader in term " + status.term());
+    }
+    return new Failure(
+        "lagging",
+        "the replica is not in step with its leader; its applied index is "
+            + status.appliedIndex());
+  }
+
+  private static @Nullable Failure checkProgress(
+      ReplicaStatus status, long nowNanos, Duration timeout) {
+    Duration age = Duration.ofNanos(nowNanos - status.createdNanos());
+    return age.compareTo(timeout) > 0
+        ? new Failure("stalled", "the protocol thread has not run for " + age.toMillis() + " ms")
+        : null;
+  }
+}
