@@ -9,6 +9,7 @@ import io.sunlog.core.request.Request;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.node.FeedPage;
 import io.sunlog.node.SunlogNode;
+import io.sunlog.node.loop.ProtocolClock;
 import io.sunlog.node.metrics.NodeCounters;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -49,7 +50,7 @@ final class ManualNode implements SunlogNode {
         TuningPolicy.AUTOMATIC,
         0,
         0,
-        System.nanoTime(),
+        ProtocolClock.readNanos(),
         Measurements.NONE,
         List.of(new ReplicaStatus.PeerStatus(true, false, 0, 0, null)));
   }

@@ -4,6 +4,7 @@ import io.sunlog.core.host.ReplicaStatus;
 import io.sunlog.core.message.Standing;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.node.SunlogNode;
+import io.sunlog.node.loop.ProtocolClock;
 import java.time.Duration;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -27,14 +28,14 @@ public final class HealthChecks {
   public static @Nullable Failure checkLiveness(SunlogNode node) {
     return node.getTerminationFuture().isDone()
         ? STOPPED
-        : checkProgress(node.getStatus(), System.nanoTime(), LIVENESS_TIMEOUT);
+        : checkProgress(node.getStatus(), ProtocolClock.readNanos(), LIVENESS_TIMEOUT);
   }
 
   /** Returns why clients should prefer another replica, or null. */
   public static @Nullable Failure checkReadiness(SunlogNode node) {
     return node.getTerminationFuture().isDone()
         ? STOPPED
-        : checkReadiness(node.getStatus(), System.nanoTime());
+        : checkReadiness(node.getStatus(), ProtocolClock.readNanos());
   }
 
   /** Returns why the replica of {@code status} is not ready at {@code nowNanos}, or null. */

@@ -6,6 +6,7 @@ import io.sunlog.core.message.Standing;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.tuning.ReadStrategy;
+import io.sunlog.node.loop.ProtocolClock;
 import io.sunlog.server.monitoring.HealthChecks;
 
 /** Converts the core's status, which names replicas by index, to the API's. */
@@ -20,7 +21,7 @@ public final class StatusTranslator {
 
   public Response.Builder translateStatus(ReplicaStatus status) {
     Response.Builder response = Responses.createOk().setIndex(status.appliedIndex());
-    HealthChecks.Failure failure = HealthChecks.checkReadiness(status, System.nanoTime());
+    HealthChecks.Failure failure = HealthChecks.checkReadiness(status, ProtocolClock.readNanos());
     var message = response.getStatusBuilder();
     message
         .setId(membership.getId(status.self()))
