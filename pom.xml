@@ -20,6 +20,7 @@
     <module>controller</module>
     <module>node</module>
     <module>inventory</module>
+    <module>yaml</module>
     <module>api</module>
     <module>client</module>
     <module>server</module>
@@ -137,6 +138,11 @@
       <dependency>
         <groupId>io.sunlog</groupId>
         <artifactId>sunlog-inventory</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.sunlog</groupId>
+        <artifactId>sunlog-yaml</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -23,8 +23,8 @@
       <artifactId>jackson-databind</artifactId>
     </dependency>
     <dependency>
-      <groupId>com.fasterxml.jackson.dataformat</groupId>
-      <artifactId>jackson-dataformat-yaml</artifactId>
+      <groupId>io.sunlog</groupId>
+      <artifactId>sunlog-yaml</artifactId>
     </dependency>
     <dependency>
       <groupId>io.netty</groupId>

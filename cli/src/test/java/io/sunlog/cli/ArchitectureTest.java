@@ -26,14 +26,15 @@ class ArchitectureTest {
           Map.entry("controller", "core"),
           Map.entry("node", "statemachine core controller"),
           Map.entry("inventory", "statemachine"),
+          Map.entry("yaml", ""),
           Map.entry("api", ""),
           Map.entry("client", "api"),
-          Map.entry("server", "statemachine core controller node inventory api"),
+          Map.entry("server", "statemachine core controller node inventory yaml api"),
           Map.entry("checker", "api"),
           Map.entry(
               "simulator",
               "statemachine core controller node inventory api checker server.translation"),
-          Map.entry("bench", "api client checker"));
+          Map.entry("bench", "yaml api client checker"));
 
   @Test
   void modulesDependOnlyInTheDocumentedDirections() {

@@ -1,19 +1,11 @@
 package io.sunlog.server;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.core.StreamReadFeature;
-import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import io.sunlog.core.host.Limits;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.node.NodeConfiguration;
+import io.sunlog.yaml.YamlValue;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -23,90 +15,75 @@ import java.util.Map;
 /** The configuration of one server: its replica, and where it accepts clients. */
 public record ServerConfiguration(
     NodeConfiguration node, InetSocketAddress grpcAddress, InetSocketAddress httpAddress) {
-  private static final int MAX_FILE_BYTES = 1 << 20;
+  public static final int MAX_PATH_LENGTH = 4096;
 
   /**
-   * Reads a YAML or JSON file. A relative {@code data_directory} is relative to the file.
+   * Reads a YAML or JSON file. A relative path in it is relative to the file.
    *
-   * @throws IllegalArgumentException naming the file, and the key and value that are invalid
+   * @throws IllegalArgumentException naming the file, line, key and value that are invalid
    */
   public static ServerConfiguration load(Path file) throws IOException {
-    byte[] bytes;
-    try (InputStream input = Files.newInputStream(file)) {
-      bytes = input.readNBytes(MAX_FILE_BYTES + 1);
-    } catch (NoSuchFileException e) {
-      throw new IOException("the configuration file " + file + " does not exist", e);
-    } catch (IOException e) {
-      throw new IOException("cannot read the configuration file " + file + ": " + e, e);
-    }
-    try {
-      return parseDocument(new ConfigurationNode("", parseYaml(bytes)), file.toAbsolutePath());
-    } catch (IllegalArgumentException e) {
-      throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
-    }
-  }
-
-  private static JsonNode parseYaml(byte[] bytes) throws IOException {
-    if (bytes.length > MAX_FILE_BYTES) {
-      throw new IllegalArgumentException("the file is larger than " + MAX_FILE_BYTES + " bytes");
-    }
-    ObjectMapper mapper =
-        YAMLMapper.builder()
-            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-            .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-            .build();
-    try {
-      return mapper.readTree(bytes);
-    } catch (JsonProcessingException e) {
-      throw new IllegalArgumentException(
-          "not valid YAML in UTF-8: " + e.getOriginalMessage().replaceAll("\\s+", " "), e);
-    }
-  }
-
-  private static ServerConfiguration parseDocument(ConfigurationNode root, Path file) {
-    root.checkKeys("cluster_id", "replica_id", "data_directory", "listen", "replicas", "settings");
-    List<Membership.Member> members = new ArrayList<>();
-    List<InetSocketAddress> peerAddresses = new ArrayList<>();
-    for (ConfigurationNode replica : root.getChild("replicas").getElements()) {
-      replica.checkKeys("id", "region", "peer");
-      members.add(
-          new Membership.Member(
-              replica.getChild("id").getText(), replica.getChild("region").getText()));
-      peerAddresses.add(replica.getChild("peer").getAddress());
-    }
-    Membership membership = new Membership(members);
-    int self = membership.findReplica(root.getChild("replica_id").getText());
+    YamlValue root =
+        YamlValue.read(file)
+            .allowKeys(
+                "cluster_id", "replica_id", "data_directory", "listen", "replicas", "settings");
+    Membership membership = parseMembership(root.getValue("replicas"));
+    int self = membership.findReplica(root.getValue("replica_id").asString());
     if (self == Membership.NO_REPLICA) {
-      throw root.getChild("replica_id").createException("the id of one of replicas");
+      throw root.getValue("replica_id").createTypeError("the id of one of replicas");
     }
-    String clusterId = root.getChild("cluster_id").getText();
-    if (clusterId.codePointCount(0, clusterId.length()) > NodeConfiguration.MAX_CLUSTER_ID_LENGTH) {
-      throw root.getChild("cluster_id")
-          .createException("at most " + NodeConfiguration.MAX_CLUSTER_ID_LENGTH + " characters");
-    }
-    Settings settings = Settings.parse(readSettings(root.getChild("settings")), members);
-    ConfigurationNode listen = root.getChild("listen").checkKeys("peer", "grpc", "http");
+    Settings settings = Settings.parse(readSettings(root, membership), membership.members());
+    YamlValue listen = root.getValue("listen").allowKeys("peer", "grpc", "http");
     NodeConfiguration node =
         new NodeConfiguration(
-            clusterId,
+            root.getValue("cluster_id").asString(NodeConfiguration.MAX_CLUSTER_ID_LENGTH),
             membership,
             self,
-            file.resolveSibling(root.getChild("data_directory").getText()),
-            listen.getChild("peer").resolveAddress(),
-            peerAddresses,
+            resolvePath(file, root.getValue("data_directory")),
+            Addresses.resolveAddress(listen.getValue("peer")),
+            root.getValue("replicas").asList().stream()
+                .map(replica -> Addresses.parseAddress(replica.getValue("peer")))
+                .toList(),
             settings.policy(),
             settings.feedRetentionBytes(),
             settings.feedRetentionAge(),
             Limits.DEFAULT);
     return new ServerConfiguration(
-        node, listen.getChild("grpc").resolveAddress(), listen.getChild("http").resolveAddress());
+        node,
+        Addresses.resolveAddress(listen.getValue("grpc")),
+        Addresses.resolveAddress(listen.getValue("http")));
   }
 
-  private static Map<String, String> readSettings(ConfigurationNode settings) {
+  /** Returns the validated values below the optional key {@code settings} of {@code root}. */
+  public static Map<String, String> readSettings(YamlValue root, Membership membership) {
     Map<String, String> values = new LinkedHashMap<>();
-    if (!settings.isAbsent()) {
-      settings.getKeys().forEach(key -> values.put(key, settings.getChild(key).getScalar()));
+    YamlValue settings = root.findValue("settings").orElse(null);
+    if (settings != null && !settings.isNull()) {
+      settings
+          .asMap()
+          .forEach(
+              (key, value) -> {
+                values.put(key, value.asString());
+                var _ = value.attributeErrors(() -> Settings.parse(values, membership.members()));
+              });
     }
     return values;
+  }
+
+  private static Membership parseMembership(YamlValue replicas) {
+    List<Membership.Member> members = new ArrayList<>();
+    for (YamlValue replica : replicas.asList()) {
+      replica.allowKeys("id", "region", "peer");
+      members.add(
+          new Membership.Member(
+              replica.getValue("id").asString(NodeConfiguration.MAX_REPLICA_ID_LENGTH),
+              replica.getValue("region").asString(NodeConfiguration.MAX_REPLICA_ID_LENGTH)));
+    }
+    return replicas.attributeErrors(() -> new Membership(members));
+  }
+
+  private static Path resolvePath(Path file, YamlValue value) {
+    String path = value.asString(MAX_PATH_LENGTH);
+    return value.attributeErrors(() -> file.toAbsolutePath().resolveSibling(path));
   }
 }

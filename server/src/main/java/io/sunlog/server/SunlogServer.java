@@ -101,8 +101,8 @@ public final class SunlogServer implements AutoCloseable {
     LOGGER.info(
         "Replica {} serves gRPC on {} and HTTP on {}, for at most {} connections",
         replicaId,
-        formatAddress(configuration.grpcAddress()),
-        formatAddress(configuration.httpAddress()),
+        Addresses.formatAddress(configuration.grpcAddress()),
+        Addresses.formatAddress(configuration.httpAddress()),
         maxConnections);
   }
 
@@ -110,11 +110,12 @@ public final class SunlogServer implements AutoCloseable {
       String key, InetSocketAddress address, IOException failure) {
     Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
     return new IOException(
-        "cannot listen on " + formatAddress(address) + " (" + key + "): " + cause.getMessage(),
+        "cannot listen on "
+            + Addresses.formatAddress(address)
+            + " ("
+            + key
+            + "): "
+            + cause.getMessage(),
         failure);
-  }
-
-  private static String formatAddress(InetSocketAddress address) {
-    return address.getHostString() + ":" + address.getPort();
   }
 }

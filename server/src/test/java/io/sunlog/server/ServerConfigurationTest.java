@@ -42,18 +42,20 @@ class ServerConfigurationTest {
   }
 
   @Test
-  void errorsNameTheKeyAndTheValue() {
-    assertRefused("replica_id: b-1", "replica_id: c-1", "replica_id", "c-1");
-    assertRefused("data_directory", "data_dir", "unknown key", "data_dir");
-    assertRefused(":7001", ":70001", "listen.grpc", "70001");
-    assertRefused("region: a, ", "", "replicas[0].region", "missing");
-    assertRefused("\"2\"", "3", "replication_quorum", "auto, 2", "\"3\"");
-    assertRefused("leader: b", "leader: mars", "leader", "mars");
-    assertRefused("controller", "controler", "unknown setting", "controler");
-    assertRefused("3MiB", "3 bytes", "log_retention", "3 bytes");
-    assertRefused("# A comment.", "cluster_id: other", "Duplicate", "cluster_id");
-    assertRefused("replicas:", "replicas: [", "not valid YAML", "line");
-    assertRefused(DOCUMENT, "", "the document", "missing");
+  void errorsNameTheLineTheKeyAndTheValue() {
+    assertRefused("replica_id: b-1", "replica_id: c-1", ":3: replica_id", "c-1");
+    assertRefused("data_directory", "data_dir", ":4: data_dir: unknown key");
+    assertRefused(":7001", ":70001", ":5: listen.grpc", "70001");
+    assertRefused("region: a, ", "", ":7: replicas[0]", "region is missing");
+    assertRefused("id: b-2", "id: [b-2]", ":9: replicas[2].id", "found a list");
+    assertRefused("id: b-2", "id: a-1", ":6: replicas", "a-1 is listed twice");
+    assertRefused("\"2\"", "3", ":10: settings.replication_quorum", "auto, 2", "\"3\"");
+    assertRefused("leader: b", "leader: mars", ":10: settings.leader", "mars");
+    assertRefused("controller", "controler", ":10: settings.controler", "unknown setting");
+    assertRefused("3MiB", "3 bytes", ":10: settings.log_retention", "3 bytes");
+    assertRefused("# A comment.", "cluster_id: other", ":2: cluster_id: duplicate key");
+    assertRefused("replicas:", "replicas: [", ":7: invalid YAML");
+    assertRefused(DOCUMENT, "", "the file is empty");
   }
 
   private void assertRefused(String original, String replacement, String... expectedParts) {

@@ -1,6 +1,7 @@
 package io.sunlog.bench.topology;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import io.sunlog.yaml.YamlValue;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;

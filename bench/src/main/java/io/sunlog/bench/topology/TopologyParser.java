@@ -1,5 +1,6 @@
 package io.sunlog.bench.topology;
 
+import io.sunlog.yaml.YamlValue;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

@@ -1,4 +1,4 @@
-/** Topology files, and the strict YAML reader that also reads workload files. */
+/** Topology files. */
 @NullMarked
 package io.sunlog.bench.topology;
 

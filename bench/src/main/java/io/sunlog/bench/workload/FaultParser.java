@@ -1,8 +1,8 @@
 package io.sunlog.bench.workload;
 
-import io.sunlog.bench.topology.YamlValue;
 import io.sunlog.bench.workload.Fault.Action;
 import io.sunlog.bench.workload.Fault.Trigger;
+import io.sunlog.yaml.YamlValue;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.sunlog.bench.workload;
 
-import io.sunlog.bench.topology.YamlValue;
 import io.sunlog.bench.workload.Workload.EventGroup;
+import io.sunlog.yaml.YamlValue;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumMap;

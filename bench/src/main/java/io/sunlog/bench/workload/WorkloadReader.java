@@ -1,9 +1,9 @@
 package io.sunlog.bench.workload;
 
-import io.sunlog.bench.topology.YamlValue;
 import io.sunlog.bench.workload.Workload.Catalog;
 import io.sunlog.bench.workload.Workload.EventGroup;
 import io.sunlog.bench.workload.Workload.OrderSettings;
+import io.sunlog.yaml.YamlValue;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;

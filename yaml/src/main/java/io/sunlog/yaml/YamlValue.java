@@ -1,4 +1,4 @@
-package io.sunlog.bench.topology;
+package io.sunlog.yaml;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.function.Supplier;
 import org.yaml.snakeyaml.LoaderOptions;
 import org.yaml.snakeyaml.Yaml;
 import org.yaml.snakeyaml.error.MarkedYAMLException;
@@ -32,6 +33,8 @@ import org.yaml.snakeyaml.reader.UnicodeReader;
  * with 50 levels of nesting.
  */
 public final class YamlValue {
+  private static final int MAX_QUOTED_LENGTH = 80;
+
   private final String source;
   private final String keyPath;
   private final int line;
@@ -82,6 +85,15 @@ public final class YamlValue {
   public IllegalArgumentException createError(String problem) {
     return new IllegalArgumentException(
         source + ":" + line + ": " + (keyPath.isEmpty() ? "" : keyPath + ": ") + problem);
+  }
+
+  /** Runs {@code parser}, and adds this value's position to its IllegalArgumentException. */
+  public <T> T attributeErrors(Supplier<T> parser) {
+    try {
+      return parser.get();
+    } catch (IllegalArgumentException failure) {
+      throw createError(String.valueOf(failure.getMessage()));
+    }
   }
 
   public boolean isNull() {
@@ -148,6 +160,16 @@ public final class YamlValue {
     return getScalar("a string");
   }
 
+  /** Returns a string of 1 to {@code maxLength} characters. */
+  public String asString(int maxLength) {
+    String expected = "a string of 1 to " + maxLength + " characters";
+    String text = getScalar(expected);
+    if (text.isEmpty() || text.codePointCount(0, text.length()) > maxLength) {
+      throw createTypeError(expected);
+    }
+    return text;
+  }
+
   public boolean asBoolean() {
     String text = getScalar("true or false");
     if (!text.equalsIgnoreCase("true") && !text.equalsIgnoreCase("false")) {
@@ -193,6 +215,12 @@ public final class YamlValue {
     return bound == (long) bound ? Long.toString((long) bound) : Double.toString(bound);
   }
 
+  private static String quoteText(String text) {
+    return text.length() <= MAX_QUOTED_LENGTH
+        ? "'" + text + "'"
+        : "'" + text.substring(0, MAX_QUOTED_LENGTH) + "...'";
+  }
+
   private String getScalar(String expected) {
     if (node instanceof ScalarNode scalar && !isNull()) {
       return scalar.getValue();
@@ -200,10 +228,11 @@ public final class YamlValue {
     throw createTypeError(expected);
   }
 
-  private IllegalArgumentException createTypeError(String expected) {
+  /** Returns an exception that also quotes this value, and says what was {@code expected}. */
+  public IllegalArgumentException createTypeError(String expected) {
     String found =
         switch (node) {
-          case ScalarNode scalar -> isNull() ? "no value" : "'" + scalar.getValue() + "'";
+          case ScalarNode scalar -> isNull() ? "no value" : quoteText(scalar.getValue());
           case SequenceNode _ -> "a list";
           default -> "a mapping";
         };
