@@ -184,7 +184,7 @@ final class CostModel {
     double quorumRead = latencies.predictQuorumRound(gateway, quorum) + conflictWait;
     return switch (requiredStrategy) {
       case null -> Math.min(leaderRead, quorumRead);
-      case LEADER -> leaderRead;
+      case LEADER, LEASE, REGIONAL -> leaderRead;
       case QUORUM -> quorumRead;
     };
   }

@@ -65,12 +65,12 @@ final class ConstraintTest {
 
   @Test
   void enforcesPinsAtOnceWhileDisabled() {
-    simulation.policy = new TuningPolicy(false, findReplicas("virginia"), 5, null);
+    simulation.policy = new TuningPolicy(false, findReplicas("virginia"), 5, null, true, true);
     assertThat(runSale(100).getSettleSeconds()).isLessThan(0.5);
     assertThat(simulation.getLeaderRegion()).isEqualTo("virginia");
     assertThat(simulation.getReplicationQuorum()).isEqualTo(5);
     assertThat(simulation.getQuorumReaders()).isZero();
-    simulation.policy = new TuningPolicy(false, 0, 0, ReadStrategy.QUORUM);
+    simulation.policy = new TuningPolicy(false, 0, 0, ReadStrategy.QUORUM, true, true);
     assertThat(runSale(100).changes()).isEmpty();
     assertThat(simulation.getQuorumReaders()).isEqualTo(ReplicaSets.ofAll(9));
   }
@@ -80,14 +80,14 @@ final class ConstraintTest {
     simulation.runPhase(BROWSE);
     assertThat(simulation.getQuorumReaders())
         .isEqualTo(ReplicaSets.ofAll(9) & ~findReplicas("virginia"));
-    simulation.policy = new TuningPolicy(false, 0, 0, null);
+    simulation.policy = new TuningPolicy(false, 0, 0, null, true, true);
     assertThat(simulation.runPhase(BROWSE).changes()).isEmpty();
     assertThat(simulation.getQuorumReaders()).isZero();
   }
 
   @Test
   void keepsSmallQuorumWhenLeaderReadsArePinned() {
-    simulation.policy = new TuningPolicy(true, 0, 0, ReadStrategy.LEADER);
+    simulation.policy = new TuningPolicy(true, 0, 0, ReadStrategy.LEADER, true, true);
     simulation.runPhase(BROWSE);
     assertThat(simulation.getReplicationQuorum()).isEqualTo(3);
     assertThat(simulation.getQuorumReaders()).isZero();
@@ -96,13 +96,13 @@ final class ConstraintTest {
   @Test
   void staysOnThePresentReplicaOfPinnedRegion() {
     simulation.electLeader("london-2");
-    simulation.policy = new TuningPolicy(true, findReplicas("london"), 0, null);
+    simulation.policy = new TuningPolicy(true, findReplicas("london"), 0, null, true, true);
     assertThat(runSale(100).changes()).isEmpty();
   }
 
   @Test
   void doesNotReturnToFlappingPinnedReplica() {
-    simulation.policy = new TuningPolicy(false, findReplicas("tokyo-1"), 0, null);
+    simulation.policy = new TuningPolicy(false, findReplicas("tokyo-1"), 0, null, true, true);
     runSale(5);
     simulation.electLeader("london-1");
     for (int round = 0; round < 10; round++) {

@@ -39,7 +39,8 @@ class OverloadTest {
                       0,
                       MEMBERSHIP.getInitialConfiguration(),
                       TuningPolicy.AUTOMATIC,
-                      replicas))
+                      replicas,
+                      List.of()))
               .leader();
     }
     return leader;
@@ -63,7 +64,9 @@ class OverloadTest {
             0,
             0,
             0,
-            replica == 4 ? refusedCount : 0);
+            replica == 4 ? refusedCount : 0,
+            0,
+            0);
     return new Observation.ReplicaObservation(1, true, true, roundTripMicros, 500, load);
   }
 

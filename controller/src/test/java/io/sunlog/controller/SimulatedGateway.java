@@ -67,6 +67,8 @@ final class SimulatedGateway {
             writeMicros,
             testedReads,
             conflictingReads,
+            0,
+            0,
             0);
     inTransit.add(new Heartbeat(seconds + delaySeconds, bootId, load));
   }

@@ -185,7 +185,7 @@ final class Simulation {
               random.nextInt(500, 2500),
               load));
     }
-    return new Observation(readLeaderClock(), leader, quorums, policy, replicas);
+    return new Observation(readLeaderClock(), leader, quorums, policy, replicas, List.of());
   }
 
   private void generateLoad(int replica, Phase from, Phase to, double progress) {

@@ -68,7 +68,7 @@ final class WorkloadTest {
   @MethodSource("listFirstLeaders")
   void raisesQuorumForBrowsingAndLowersItForTheSale(int firstLeader) {
     var fixed = new Simulation(PAIRED, firstLeader, firstLeader);
-    fixed.policy = new TuningPolicy(true, 0, 3, null);
+    fixed.policy = new TuningPolicy(true, 0, 3, null, true, true);
     var simulation = new Simulation(PAIRED, firstLeader, firstLeader);
     fixed.runPhase(WARM_UP);
     simulation.runPhase(WARM_UP);

@@ -19,6 +19,9 @@ import io.sunlog.core.host.ReplicaStatus;
 import io.sunlog.core.host.Timeouts;
 import io.sunlog.core.leader.Administrator;
 import io.sunlog.core.leader.LeaderRole;
+import io.sunlog.core.lease.Grantor;
+import io.sunlog.core.lease.LeaseHolder;
+import io.sunlog.core.lease.Leases;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.message.Message;
@@ -36,6 +39,8 @@ import io.sunlog.core.snapshot.SnapshotSender;
 import io.sunlog.core.snapshot.Snapshotter;
 import io.sunlog.core.tuning.Controller;
 import io.sunlog.core.tuning.LoadMeter;
+import io.sunlog.core.tuning.ScopeDemand;
+import io.sunlog.core.tuning.ScopeMeter;
 import io.sunlog.core.tuning.Tuner;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -59,6 +64,9 @@ public final class Replica {
   private final SnapshotSender snapshotSender;
   private final SnapshotReceiver snapshotReceiver;
   private final Follower follower;
+  private final Leases leases;
+  private final LeaseHolder holder;
+  private final ScopeMeter scopeMeter;
   private final Tuner tuner;
   private final LeaderRole leaderRole;
   private final Voter voter;
@@ -96,10 +104,15 @@ public final class Replica {
     follower = new Follower(context, local, recovery, applier);
     LoadMeter loadMeter = new LoadMeter(context);
     tuner = new Tuner(context, local, applier, loadMeter, controller);
-    leaderRole = new LeaderRole(context, local, recovery, applier, snapshotter, tuner);
+    scopeMeter = new ScopeMeter(context, applier);
+    leases = new Leases(context, terms, recovery);
+    holder = new LeaseHolder(context, local, applier, leases, loadMeter);
+    leaderRole = new LeaderRole(context, local, recovery, applier, snapshotter, tuner, holder);
     voter = new Voter(context, local, recovery);
     candidate = new Candidate(context, local, recovery, voter, leaderRole::startAfterElection);
-    reads = new ReadCoordinator(context, local, recovery, applier, leaderRole, loadMeter);
+    reads =
+        new ReadCoordinator(
+            context, local, recovery, applier, leaderRole, leases, holder, loadMeter);
     administrator = new Administrator(context, local.log(), applier, leaderRole, tuner);
     Router router = new Router(context, local, recovery, applier, leaderRole);
     Gateway.Executors executors =
@@ -120,6 +133,7 @@ public final class Replica {
             leaderRole,
             reads,
             router,
+            leases,
             loadMeter,
             new LatestReport());
     sinceHeartbeat = context.createStopwatch();
@@ -128,6 +142,7 @@ public final class Replica {
   /** Takes a request. {@code callback} is called once, on this thread, and must not call back. */
   public void submitRequest(Request request, Consumer<Outcome> callback, long nowNanos) {
     context.setNowNanos(nowNanos);
+    scopeMeter.recordArrival(request);
     gateway.submitRequest(request, callback);
   }
 
@@ -175,6 +190,11 @@ public final class Replica {
     gateway.advanceTime();
     if (sinceHeartbeat.restartIfElapsed(Timeouts.HEARTBEAT_INTERVAL)) {
       context.multicastMessage(context.getPeerSet(), reporter.createHeartbeat());
+      leases.recordRenewal(terms.getTerm(), nowNanos, leaderRole.getRenewedGrants());
+    }
+    ScopeDemand demand = scopeMeter.takeDemandIfDue();
+    if (demand != null) {
+      tuner.reportScopeDemand(demand);
     }
   }
 
@@ -191,6 +211,7 @@ public final class Replica {
     local.disk().flush();
     applier.applyCommitted(appliedEntryListener);
     follower.sendAcknowledgements();
+    holder.flush();
     reads.flush();
     administrator.completeAppliedChanges();
     snapshotter.saveSnapshotIfDue();
@@ -219,7 +240,12 @@ public final class Replica {
     context.sendMessage(
         sender,
         new Message.HeartbeatReply(
-            senderBootId, heartbeat.sentNanos(), local.metadata().getPeerMark(sender)));
+            senderBootId,
+            heartbeat.sentNanos(),
+            local.metadata().getPeerMark(sender),
+            terms.getTerm(),
+            leases.getWithholdingNanos(),
+            leaderRole.getRenewedGrants()));
   }
 
   private void dispatchMessage(int sender, long senderBootId, Message message) {
@@ -230,6 +256,7 @@ public final class Replica {
         if (reply.requesterBootId() == context.getBootId()) {
           local.peers().recordReply(sender, reply.sentNanos());
           recovery.handleKnownMark(sender, reply.knownMark());
+          leases.handleReply(sender, reply);
         }
       }
       case Message.VoteRequest request -> {
@@ -271,13 +298,17 @@ public final class Replica {
           snapshotReceiver.handleOffer(sender, offer.snapshot());
         }
       }
+      case Message.DemandReport report -> tuner.receiveScopeDemand(sender, report.demand());
       case Message.Propose propose ->
-          propose
-              .commands()
-              .forEach(
-                  command -> leaderRole.getProposals().addCommand(command, propose.hopCount()));
-      case Message.ReadProbe probe -> reads.handleProbe(probe);
-      case Message.ProbeReply reply -> reads.handleReply(sender, reply);
+          propose.proposals().forEach(leaderRole.getProposals()::addProposal);
+      case Message.ReadMessage read -> reads.handleMessage(sender, senderBootId, read);
+      case Message.ReleaseRequest request -> holder.handleReleaseRequest(request);
+      case Message.Release release -> {
+        Grantor grantor = leaderRole.getGrantor();
+        if (grantor != null) {
+          grantor.handleRelease(sender, senderBootId, release);
+        }
+      }
       case Message.ProxyRequest request ->
           gateway.handleProxyRequest(sender, senderBootId, request);
       case Message.ProxyReply reply -> gateway.handleProxyReply(reply);

@@ -9,6 +9,7 @@ import io.sunlog.core.host.ReplicaContext;
 import io.sunlog.core.host.ReplicaStatus;
 import io.sunlog.core.host.Timeouts;
 import io.sunlog.core.leader.LeaderRole;
+import io.sunlog.core.lease.Leases;
 import io.sunlog.core.log.ReplicatedLog;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.message.Standing;
@@ -33,6 +34,7 @@ record Reporter(
     LeaderRole leaderRole,
     ReadCoordinator reads,
     Router router,
+    Leases leases,
     LoadMeter loadMeter,
     LatestReport latest) {
 
@@ -86,6 +88,8 @@ record Reporter(
         applier.getAppliedIndex(),
         snapshot == null ? 0 : snapshot.position().index(),
         reads.getQuorumReaders(),
+        leases.holdsTermLease(),
+        log.getGrants().getSummary(local.terms().getTerm()),
         applier.getPolicy(),
         (recovery.isVoter() ? 1 : 0) + peers.countPeers(peers::isHealthy) - electionQuorum,
         pendingRequestCount,

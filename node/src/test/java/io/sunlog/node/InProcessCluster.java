@@ -26,7 +26,7 @@ import java.util.stream.IntStream;
 /** Replicas of a {@link CounterMachine} in this process, with real sockets and files. */
 final class InProcessCluster implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
-  private static final TuningPolicy POLICY = new TuningPolicy(false, 0, 0, null);
+  private static final TuningPolicy POLICY = new TuningPolicy(false, 0, 0, null, true, true);
 
   private final Path directory;
   private final Limits limits;

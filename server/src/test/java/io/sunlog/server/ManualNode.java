@@ -47,6 +47,8 @@ final class ManualNode implements SunlogNode {
         0,
         0,
         0,
+        false,
+        List.of(),
         TuningPolicy.AUTOMATIC,
         0,
         0,

@@ -36,7 +36,8 @@ class ServerConfigurationTest {
     assertThat(node.self()).isEqualTo(1);
     assertThat(node.dataDirectory()).isEqualTo(directory.resolve("data"));
     assertThat(node.peerAddresses().getFirst().getHostString()).isEqualTo("::1");
-    assertThat(node.policy()).isEqualTo(new TuningPolicy(false, 0b110, 2, ReadStrategy.QUORUM));
+    assertThat(node.policy())
+        .isEqualTo(new TuningPolicy(false, 0b110, 2, ReadStrategy.QUORUM, true, true));
     assertThat(node.feedRetentionBytes()).isEqualTo(3 << 20);
     assertThat(node.feedRetentionAge()).isEqualTo(Duration.ofHours(1));
   }

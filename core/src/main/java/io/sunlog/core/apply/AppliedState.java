@@ -4,6 +4,7 @@ import static io.sunlog.core.support.Invariants.checkInvariant;
 
 import io.sunlog.core.host.Limits;
 import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.log.GrantTable;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.LogPrefix;
@@ -28,6 +29,7 @@ public final class AppliedState {
 
   private final StateMachine stateMachine;
   private final SessionTable sessions;
+  private final GrantTable grants;
   private final Map<TuningPolicy.Setting, Payload.PolicyChange> policyChanges =
       new EnumMap<>(TuningPolicy.Setting.class);
   private long index;
@@ -40,6 +42,7 @@ public final class AppliedState {
     this.term = prefix.position().term();
     this.logTimeMillis = prefix.logTimeMillis();
     this.quorums = prefix.quorums();
+    this.grants = new GrantTable(term, prefix.grants());
     this.sessions = sessions;
     this.stateMachine = stateMachine;
   }
@@ -53,7 +56,11 @@ public final class AppliedState {
   }
 
   public LogPrefix getPrefix() {
-    return new LogPrefix(new LogPosition(term, index), logTimeMillis, quorums);
+    return new LogPrefix(new LogPosition(term, index), logTimeMillis, quorums, grants.copyGrants());
+  }
+
+  public GrantTable getGrants() {
+    return grants;
   }
 
   public StateMachine getStateMachine() {
@@ -82,6 +89,7 @@ public final class AppliedState {
     index++;
     term = entry.getTerm();
     logTimeMillis = entry.getLogTimeMillis();
+    grants.observeEntry(entry);
     switch (payload) {
       case Payload.ClientCommand client -> {
         return sessions.applyCommand(index, client, () -> executeCommand(client.command()));
@@ -92,7 +100,12 @@ public final class AppliedState {
       }
       case Payload.Configuration configuration -> quorums = configuration.quorums();
       case Payload.PolicyChange change -> policyChanges.put(change.setting(), change);
-      case Payload.NoOp _, Payload.Handoff _, Payload.Rejoin _, Payload.RejoinAll _ -> {}
+      case Payload.NoOp _,
+          Payload.Handoff _,
+          Payload.Rejoin _,
+          Payload.RejoinAll _,
+          Payload.GrantScopes _,
+          Payload.RevokeGrant _ -> {}
     }
     return new SessionTable.Execution(AppliedEntry.Disposition.PROTOCOL, index, NO_RESULT);
   }
@@ -109,6 +122,7 @@ public final class AppliedState {
       output.writeLong(prefix.logTimeMillis());
       output.writeByte(prefix.quorums().replicationQuorum());
       output.writeByte(prefix.quorums().readQuorum());
+      GrantTable.writeGrants(prefix.grants(), output);
       output.writeByte(changes.size());
       for (Payload.PolicyChange change : changes) {
         output.writeByte(change.setting().getCode());
@@ -127,11 +141,13 @@ public final class AppliedState {
       throw new IOException(
           "the snapshot's content has format version " + version + ", not " + FORMAT_VERSION);
     }
+    LogPosition position = new LogPosition(input.readLong(), input.readLong());
     LogPrefix prefix =
         new LogPrefix(
-            new LogPosition(input.readLong(), input.readLong()),
+            position,
             input.readLong(),
-            new QuorumConfiguration(input.readByte(), input.readByte()));
+            new QuorumConfiguration(input.readByte(), input.readByte()),
+            GrantTable.readGrants(position.term(), input));
     List<Payload.PolicyChange> changes = new ArrayList<>();
     for (int remaining = input.readByte(); remaining > 0; remaining--) {
       changes.add(

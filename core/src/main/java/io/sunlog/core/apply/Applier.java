@@ -7,15 +7,20 @@ import io.sunlog.core.log.AppliedEntry;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.log.ReplicatedLog;
+import io.sunlog.core.request.Outcome;
 import io.sunlog.core.session.SessionTable;
+import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.core.tuning.TuningPolicy;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Applies committed entries in order, and adds them to the change feed. */
 public final class Applier {
   /** Bounds the time for which a backlog keeps the protocol thread from its messages. */
   private static final int MAX_ENTRIES_PER_CALL = 4096;
+
+  private static final byte[] NO_RESULT = {};
 
   /** Observes each entry after it has been applied. */
   @FunctionalInterface
@@ -55,6 +60,12 @@ public final class Applier {
   /** Returns the size of all entries that this start of the replica has applied. */
   public long getAppliedBytes() {
     return appliedBytes;
+  }
+
+  /** Answers {@code query} from the applied state. Null stands for a barrier, without a result. */
+  public Outcome answerQuery(byte @Nullable [] query, ReadStrategy strategy) {
+    byte[] result = query == null ? NO_RESULT : state.getStateMachine().executeQuery(query);
+    return new Outcome.Answered(state.getIndex(), strategy, log.getLogTimeMillis(), result);
   }
 
   /** Returns whether {@link #applyCommitted} would apply anything. */

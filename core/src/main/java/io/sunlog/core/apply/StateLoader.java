@@ -12,6 +12,7 @@ import io.sunlog.core.session.SessionTable;
 import io.sunlog.statemachine.StateMachineFactory;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +46,7 @@ public final class StateLoader implements SnapshotReader {
 
   public AppliedState createEmptyState(Membership membership) {
     return new AppliedState(
-        new LogPrefix(LogPosition.ORIGIN, 0, membership.getInitialConfiguration()),
+        new LogPrefix(LogPosition.ORIGIN, 0, membership.getInitialConfiguration(), List.of()),
         new SessionTable(limits),
         factory.createEmpty());
   }

@@ -71,6 +71,11 @@ public final class TermState {
     return sinceLeaderMessage.hasElapsed(timeoutNanos) && sinceStart.hasElapsed(timeoutNanos);
   }
 
+  /** Returns how much longer a leader's last message makes this replica withhold its vote. */
+  public long getWithholdingNanos() {
+    return Math.max(0, Timeouts.VOTE_WITHHOLDING - sinceLeaderMessage.getElapsedNanos());
+  }
+
   /** Returns the highest commit index that a leader has announced; the log may end before it. */
   public long getHeardCommitIndex() {
     return heardCommitIndex;

@@ -232,7 +232,7 @@ public final class Gateway {
       case Request.Read _, Request.ReadBarrier _ -> {
         if (!pending.registered && recovery.isVoter()) {
           pending.registered = true;
-          reads.addRead(pending);
+          reads.addRequest(pending.id, pending);
         }
       }
       case Request.IssueClientId _ -> {

@@ -1,8 +1,8 @@
 package io.sunlog.core.gateway;
 
 import io.sunlog.core.quorum.Membership;
-import io.sunlog.core.read.PendingRead;
 import io.sunlog.core.request.Outcome;
+import io.sunlog.core.request.PendingRead;
 import io.sunlog.core.request.Request;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;

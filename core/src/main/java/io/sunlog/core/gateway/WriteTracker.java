@@ -4,9 +4,10 @@ import io.sunlog.core.election.TermState;
 import io.sunlog.core.leader.ProposalQueue;
 import io.sunlog.core.log.ClientId;
 import io.sunlog.core.log.Payload;
-import io.sunlog.core.read.PendingRead;
+import io.sunlog.core.message.Proposal;
 import io.sunlog.core.read.ReadCoordinator;
 import io.sunlog.core.request.Outcome;
+import io.sunlog.core.request.PendingRead;
 import io.sunlog.core.session.SessionTable;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,7 +25,8 @@ final class WriteTracker {
     }
   }
 
-  private record PendingWrite(PendingRequest pending, Payload.ClientCommand command) {}
+  private record PendingWrite(
+      PendingRequest pending, Payload.ClientCommand command, boolean repeated) {}
 
   /**
    * A barrier that began after {@code write} arrived, and so covers the issue index of any id from
@@ -69,7 +71,7 @@ final class WriteTracker {
   }
 
   void proposeWrite(PendingRequest pending, Payload.ClientCommand command) {
-    PendingWrite write = new PendingWrite(pending, command);
+    PendingWrite write = new PendingWrite(pending, command, pending.registered);
     if (!pending.registered) {
       pending.registered = true;
       writesByKey.computeIfAbsent(new WriteKey(command), _ -> new ArrayList<>(1)).add(write);
@@ -121,7 +123,9 @@ final class WriteTracker {
   private boolean proposeIfIssued(PendingWrite write) {
     boolean issued = write.command().clientId().issueIndex() <= terms.getHeardCommitIndex();
     if (issued) {
-      proposals.addCommand(write.command(), 0);
+      // A repeat counts as forwarded, so that it goes to the leader: the way to a holder may be
+      // cut.
+      proposals.addProposal(new Proposal(write.command(), null, write.repeated() ? 1 : 0));
     }
     return issued;
   }

@@ -46,7 +46,7 @@ public final class Handoff implements LogListener {
   }
 
   /** Appends the leader's last entry. Requests then follow that entry to {@code target}. */
-  public void appendHandoff(Replicator replicator, int target) {
+  public void appendHandoff(Replicator replicator, int target, String reason) {
     long index =
         local
             .log()
@@ -55,7 +55,8 @@ public final class Handoff implements LogListener {
     replicator.stopLeading();
     local.terms().observeLeader(target, index + 1);
     context.reportEvent(
-        ProtocolEvent.HANDOFF_STARTED, "to " + context.getReplicaId(target) + " at index " + index);
+        ProtocolEvent.HANDOFF_STARTED,
+        "to " + context.getReplicaId(target) + " at index " + index + ", as " + reason);
     // The entry must be on the link before any request that is forwarded to the target.
     replicator.sendAppends();
   }

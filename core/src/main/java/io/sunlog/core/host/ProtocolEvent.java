@@ -11,6 +11,11 @@ public enum ProtocolEvent {
   HANDOFF_INTERRUPTED,
   QUORUM_CHANGE_APPENDED,
   QUORUM_CHANGE_TRUNCATED,
+  GRANT_APPENDED,
+  /** The leader appended a revocation, after the holder's release. */
+  GRANT_RELEASED,
+  /** The leader appended a revocation, after the last renewal had expired. */
+  GRANT_EXPIRED,
   LOG_TRUNCATED,
   /** The disk is damaged or old, and the replica must rejoin. */
   DISK_FLAGGED,

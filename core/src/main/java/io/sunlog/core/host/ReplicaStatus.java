@@ -1,5 +1,6 @@
 package io.sunlog.core.host;
 
+import io.sunlog.core.log.Grant;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.message.Standing;
 import io.sunlog.core.metrics.Measurements;
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param ready whether this replica is a voter that has committed with, and is in step with, a
  *     leader
  * @param quorumReaders see {@link Plan#quorumReaders}, with a pinned strategy taken into account
+ * @param termLease whether this replica holds a lease on its term
+ * @param grants the open grants in its log, oldest first
  * @param toleratedFailures how many more voters may fail before no election is possible; negative
  *     if none is possible now
  * @param createdNanos the host's monotonic clock when this status was created
@@ -41,6 +44,8 @@ public record ReplicaStatus(
     long appliedIndex,
     long snapshotIndex,
     int quorumReaders,
+    boolean termLease,
+    List<Grant.Summary> grants,
     TuningPolicy policy,
     int toleratedFailures,
     int pendingRequestCount,

@@ -1,6 +1,8 @@
 package io.sunlog.core.host;
 
-/** The protocol's intervals and timeouts, in nanoseconds. Safety depends on none of them. */
+/**
+ * The protocol's intervals and timeouts, in nanoseconds. Only lease reads depend on one for safety.
+ */
 public final class Timeouts {
   public static final long MILLISECOND = 1_000_000;
 
@@ -10,7 +12,10 @@ public final class Timeouts {
   /** The silence after which a peer or the leader counts as out of contact. */
   public static final long CONTACT = 500 * MILLISECOND;
 
-  /** How long a replica withholds its vote after a leader's message, and after its own start. */
+  /**
+   * The duration of all leases, on which the replicas must agree. A replica withholds its vote for
+   * this long after a leader's message, and after its own start.
+   */
   public static final long VOTE_WITHHOLDING = 1000 * MILLISECOND;
 
   /** The silence after which a follower no longer counts toward the leader's quorum check. */
@@ -28,5 +33,16 @@ public final class Timeouts {
   /** How long a gateway holds a request before it answers that the outcome is unknown. */
   public static final long REQUEST = 5000 * MILLISECOND;
 
+  private static final long MIN_BATCH_INTERVAL = MILLISECOND / 2;
+  private static final long MAX_BATCH_INTERVAL = 4 * MILLISECOND;
+
   private Timeouts() {}
+
+  /**
+   * Returns the least time between a gateway's messages for requests that wait {@code
+   * roundTripNanos} anyway. A message costs far more CPU time than a request in it.
+   */
+  public static long getBatchInterval(long roundTripNanos) {
+    return Math.clamp(roundTripNanos / 64, MIN_BATCH_INTERVAL, MAX_BATCH_INTERVAL);
+  }
 }

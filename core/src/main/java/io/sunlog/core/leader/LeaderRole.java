@@ -9,6 +9,8 @@ import io.sunlog.core.host.LocalState;
 import io.sunlog.core.host.ProtocolEvent;
 import io.sunlog.core.host.ReplicaContext;
 import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.lease.Grantor;
+import io.sunlog.core.lease.LeaseHolder;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.message.Message;
@@ -29,6 +31,8 @@ public final class LeaderRole {
   /** How long a leader that has handed off retransmits if it does not hear from the target. */
   private static final long RETRANSMISSION_PERIOD = 3000 * Timeouts.MILLISECOND;
 
+  private static final long[] NO_GRANTS = {};
+
   private final ReplicaContext context;
   private final LocalState local;
   private final TermState terms;
@@ -37,7 +41,8 @@ public final class LeaderRole {
   private final Snapshotter snapshotter;
   private final Handoff handoff;
   private final Tuner tuner;
-  private final ProposalQueue proposals;
+  private final LeaseHolder holder;
+  private final ProposalRouter proposals;
   private final ReplicaContext.Stopwatch sinceHandoff;
   private final ReplicaContext.Stopwatch sinceDiskWorked;
 
@@ -50,7 +55,8 @@ public final class LeaderRole {
       Recovery recovery,
       Applier applier,
       Snapshotter snapshotter,
-      Tuner tuner) {
+      Tuner tuner,
+      LeaseHolder holder) {
     this.context = context;
     this.local = local;
     this.terms = local.terms();
@@ -58,9 +64,10 @@ public final class LeaderRole {
     this.applier = applier;
     this.snapshotter = snapshotter;
     this.tuner = tuner;
+    this.holder = holder;
     handoff = new Handoff(context, local);
     local.log().addListener(handoff);
-    proposals = new ProposalQueue(context);
+    proposals = new ProposalRouter(context, local, applier, holder);
     sinceHandoff = context.createStopwatch();
     sinceDiskWorked = context.startStopwatch();
   }
@@ -84,7 +91,19 @@ public final class LeaderRole {
   }
 
   public ProposalQueue getProposals() {
-    return proposals;
+    return proposals.getIncoming();
+  }
+
+  /** Returns the grantor while this replica leads, and null otherwise. */
+  public @Nullable Grantor getGrantor() {
+    Leadership active = getActiveLeadership();
+    return active == null ? null : active.getGrantor();
+  }
+
+  /** Returns the ascending indexes of the grants that this replica renews as the leader. */
+  public long[] getRenewedGrants() {
+    Grantor grantor = getGrantor();
+    return grantor == null ? NO_GRANTS : grantor.getRenewedGrants();
   }
 
   public boolean isHandoffInProgress() {
@@ -145,7 +164,7 @@ public final class LeaderRole {
     String obstacle = handoff.findObstacle(replicator, target);
     if (obstacle == null) {
       tuner.recordManualMove(target);
-      handOff(replicator, target);
+      handOff(replicator, target, "an operator asked for it");
     }
     return obstacle;
   }
@@ -180,14 +199,15 @@ public final class LeaderRole {
     if (active != null) {
       terms.recordLeaderMessage();
       active.getQuorumChanger().appendNextStep();
-      active.appendProposals(proposals);
+      proposals.appendProposals(active);
     }
     if (replicator != null) {
       replicator.sendAppends();
     }
     if (active == null) {
-      proposals.forwardTo(terms.getLeader());
+      proposals.forwardProposals();
     }
+    proposals.sendProposals();
   }
 
   private @Nullable Leadership getActiveLeadership() {
@@ -197,7 +217,7 @@ public final class LeaderRole {
 
   private void startLeadership(Payload firstEntry) {
     Replicator replicator = new Replicator(context, local, recovery, snapshotter);
-    leadership = new Leadership(context, local, applier, replicator, firstEntry);
+    leadership = new Leadership(context, local, applier, replicator, holder, firstEntry);
     terms.observeLeader(context.getSelf(), replicator.getTakeoverIndex());
     terms.recordLeaderMessage();
   }
@@ -211,24 +231,25 @@ public final class LeaderRole {
     } else if (local.disk().isStalled() || active.isLimitedByOwnDisk()) {
       int target = local.peers().findNearestPeer(isEligible);
       if (target != Membership.NO_REPLICA) {
-        handOff(replicator, target);
+        handOff(replicator, target, "the leader's disk is too slow");
       } else if (sinceDiskWorked.hasElapsed(Timeouts.DISK_STALL)) {
         stepDown(replicator, "its disk has stalled");
       }
     } else if (replicator.isEstablished()) {
-      active.appendDueEntries();
+      active.appendDueEntries(proposals.getIncoming());
+      active.getGrantor().advanceTime();
       followPlan(active, isEligible);
     }
   }
 
   private void followPlan(Leadership active, IntPredicate isEligible) {
-    Plan plan = tuner.choosePlanIfDue(isEligible);
+    Plan plan = tuner.choosePlanIfDue(isEligible, active.getGrantor()::describeGrants);
     if (plan == null) {
       return;
     }
     terms.setQuorumReaders(plan.quorumReaders());
     if (plan.leader() != context.getSelf() && isEligible.test(plan.leader())) {
-      handOff(active.getReplicator(), plan.leader());
+      handOff(active.getReplicator(), plan.leader(), "the controller chose it");
     } else {
       PeerTable peers = local.peers();
       // A quorum that needs a lagging follower would block all commits until it has caught up.
@@ -236,12 +257,13 @@ public final class LeaderRole {
           peers.countPeers(
               peer -> peers.isHealthy(peer) && active.getReplicator().isCaughtUp(peer));
       active.getQuorumChanger().setTarget(plan.replicationQuorum(), 1 + caughtUpCount);
+      active.getGrantor().followPlan(plan);
     }
   }
 
-  private void handOff(Replicator replicator, int target) {
+  private void handOff(Replicator replicator, int target, String reason) {
     tuner.sendState(ReplicaSets.of(target));
-    handoff.appendHandoff(replicator, target);
+    handoff.appendHandoff(replicator, target, reason);
     sinceHandoff.restart();
   }
 

@@ -6,12 +6,20 @@ import io.sunlog.core.apply.Applier;
 import io.sunlog.core.host.LocalState;
 import io.sunlog.core.host.ReplicaContext;
 import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.lease.Grantor;
+import io.sunlog.core.lease.LeaseHolder;
+import io.sunlog.core.log.IntentId;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.log.ReplicatedLog;
+import io.sunlog.core.message.Proposal;
 import io.sunlog.core.message.Standing;
 import io.sunlog.core.quorum.QuorumChanger;
 import io.sunlog.core.replication.Replicator;
+import io.sunlog.statemachine.StateMachine;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One leadership, from the leader's first entry until its handoff or the end of its term. */
@@ -24,11 +32,16 @@ final class Leadership {
   private final Applier applier;
   private final Replicator replicator;
   private final QuorumChanger quorumChanger;
+  private final Grantor grantor;
   private final ReplicaContext.Stopwatch sinceCommitProgress;
   private final ReplicaContext.Stopwatch sinceCommit;
   private final ReplicaContext.Stopwatch sinceScheduling;
   private final ReplicaContext.Stopwatch[] sinceRejoin;
   private final ReplicaContext.Stopwatch sinceStart;
+
+  /** The scopes whose scheduled command is on its way to the log, with the time since it left. */
+  private final Map<Long, ReplicaContext.Stopwatch> scheduledScopes = new HashMap<>();
+
   private boolean clusterFormed;
   private long observedCommitIndex;
   private long observedQuorumIndex;
@@ -39,6 +52,7 @@ final class Leadership {
       LocalState local,
       Applier applier,
       Replicator replicator,
+      LeaseHolder holder,
       Payload firstEntry) {
     this.context = context;
     this.local = local;
@@ -46,6 +60,7 @@ final class Leadership {
     this.applier = applier;
     this.replicator = replicator;
     quorumChanger = new QuorumChanger(context, log, replicator);
+    grantor = new Grantor(context, local, applier, replicator, holder);
     sinceCommitProgress = context.startStopwatch();
     sinceStart = context.startStopwatch();
     sinceCommit = context.startStopwatch();
@@ -68,18 +83,27 @@ final class Leadership {
     return quorumChanger;
   }
 
+  Grantor getGrantor() {
+    return grantor;
+  }
+
   long appendEntry(Payload payload) {
     checkInvariant(replicator.isLeading(), "an entry follows the leader's handoff entry");
     return log.appendNew(replicator.getTerm(), payload);
   }
 
-  /** Appends queued commands while the log's backlog is within its bounds. */
-  void appendProposals(ProposalQueue proposals) {
-    if (proposals.isEmpty() || !isClusterFormed()) {
-      return;
-    }
-    while (!proposals.isEmpty() && !isBacklogFull()) {
-      appendEntry(proposals.removeFirst());
+  /** Returns whether the cluster has formed and the log's backlog is within its bounds. */
+  boolean acceptsCommands() {
+    return isClusterFormed() && !isBacklogFull();
+  }
+
+  void appendCommand(Payload.Command command, @Nullable IntentId intent) {
+    checkInvariant(replicator.isLeading(), "a command follows the leader's handoff entry");
+    long index = log.appendNew(replicator.getTerm(), command, intent);
+    if (command instanceof Payload.ScheduledCommand) {
+      lastScheduledIndex = index;
+      scheduledScopes.remove(
+          applier.getState().getStateMachine().getCommandScope(command.command()));
     }
   }
 
@@ -114,22 +138,35 @@ final class Leadership {
     return sinceCommit.hasElapsed(Timeouts.DISK_STALL) && replicator.isReadingSlowly();
   }
 
-  /** Appends the entries that the leader itself originates. */
-  void appendDueEntries() {
+  /** Appends, or adds to {@code proposals}, the entries that the leader itself originates. */
+  void appendDueEntries(ProposalQueue proposals) {
     if (isBacklogFull()) {
       return;
     }
     if (applier.getAppliedIndex() >= lastScheduledIndex
         && sinceScheduling.restartIfElapsed(Timeouts.HEARTBEAT_INTERVAL)) {
-      // Log times are rounded down, so the last full millisecond is the one that has surely passed.
-      for (byte[] command :
-          applier.getState().getStateMachine().getDueCommands(log.getLogTimeMillis() - 1)) {
-        lastScheduledIndex = appendEntry(new Payload.ScheduledCommand(command));
-      }
+      proposeDueCommands(proposals);
     }
     for (int peer = 0; peer < context.getReplicaCount(); peer++) {
       if (needsRejoin(peer) && sinceRejoin[peer].restartIfElapsed(REJOIN_REPEAT_INTERVAL)) {
         appendEntry(new Payload.Rejoin(peer, local.peers().getBootId(peer)));
+      }
+    }
+  }
+
+  /** A scheduled command passes through its scope's lease holder, like any other. */
+  private void proposeDueCommands(ProposalQueue proposals) {
+    StateMachine stateMachine = applier.getState().getStateMachine();
+    scheduledScopes
+        .values()
+        .removeIf(sinceProposal -> sinceProposal.hasElapsed(Timeouts.RESEND_INTERVAL));
+    Set<Long> scopesInFlight = Set.copyOf(scheduledScopes.keySet());
+    // Log times are rounded down, so the last full millisecond is the one that has surely passed.
+    for (byte[] command : stateMachine.getDueCommands(log.getLogTimeMillis() - 1)) {
+      long scope = stateMachine.getCommandScope(command);
+      if (!scopesInFlight.contains(scope)) {
+        scheduledScopes.put(scope, context.startStopwatch());
+        proposals.addProposal(new Proposal(new Payload.ScheduledCommand(command), null, 0));
       }
     }
   }

@@ -1,63 +1,52 @@
 package io.sunlog.core.leader;
 
 import io.sunlog.core.host.ReplicaContext;
-import io.sunlog.core.log.Payload;
 import io.sunlog.core.message.Message;
-import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.message.Proposal;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 
-/** A bounded queue of client commands on their way to, or into, the leader's log. */
+/** A bounded queue of commands on their way to, or into, the leader's log. */
 public final class ProposalQueue {
   /** Forwards beyond this many can only come from replicas that disagree on the leader. */
-  public static final int MAX_HOP_COUNT = 4;
-
-  private static final int COMMAND_OVERHEAD_BYTES = 64;
+  public static final int MAX_HOP_COUNT = 5;
 
   private final ReplicaContext context;
-  private final ArrayDeque<Payload.ClientCommand> commands = new ArrayDeque<>();
+  private final ArrayDeque<Proposal> proposals = new ArrayDeque<>();
   private long sizeBytes;
-  private int hopCount;
 
-  public ProposalQueue(ReplicaContext context) {
+  ProposalQueue(ReplicaContext context) {
     this.context = context;
   }
 
-  /** Queues {@code command}, or drops it if the queue is full; its gateway will send it again. */
-  public void addCommand(Payload.ClientCommand command, int earlierHopCount) {
-    if (sizeBytes < context.getLimits().maxBacklogBytes() && earlierHopCount <= MAX_HOP_COUNT) {
-      hopCount = commands.isEmpty() ? earlierHopCount : Math.min(hopCount, earlierHopCount);
-      commands.addLast(command);
-      sizeBytes += getSizeBytes(command);
+  /** Queues {@code proposal}, or drops it if the queue is full; its source will send it again. */
+  public void addProposal(Proposal proposal) {
+    if (sizeBytes < context.getLimits().maxBacklogBytes() && proposal.hopCount() <= MAX_HOP_COUNT) {
+      proposals.addLast(proposal);
+      sizeBytes += Proposal.getSizeBytes(proposal.command());
     }
   }
 
   boolean isEmpty() {
-    return commands.isEmpty();
+    return proposals.isEmpty();
   }
 
-  Payload.ClientCommand removeFirst() {
-    Payload.ClientCommand command = commands.removeFirst();
-    sizeBytes -= getSizeBytes(command);
-    return command;
+  Proposal removeFirst() {
+    Proposal proposal = proposals.removeFirst();
+    sizeBytes -= Proposal.getSizeBytes(proposal.command());
+    return proposal;
   }
 
-  /** Sends all commands to {@code leader}, or drops them if there is none. */
-  void forwardTo(int leader) {
-    while (!commands.isEmpty()) {
-      List<Payload.ClientCommand> batch = new ArrayList<>();
+  /** Sends all proposals to {@code recipient}. */
+  void sendTo(int recipient) {
+    while (!proposals.isEmpty()) {
+      List<Proposal> batch = new ArrayList<>();
       long remainingBytes = sizeBytes - context.getLimits().maxBatchBytes();
-      while (!commands.isEmpty() && sizeBytes > remainingBytes) {
+      while (!proposals.isEmpty() && sizeBytes > remainingBytes) {
         batch.add(removeFirst());
       }
-      if (leader != Membership.NO_REPLICA) {
-        context.sendMessage(leader, new Message.Propose(hopCount + 1, batch));
-      }
+      context.sendMessage(recipient, new Message.Propose(batch));
     }
-  }
-
-  private static int getSizeBytes(Payload.ClientCommand command) {
-    return COMMAND_OVERHEAD_BYTES + command.command().length;
   }
 }

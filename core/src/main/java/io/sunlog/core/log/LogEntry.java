@@ -5,13 +5,15 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An entry, held in the encoding that the leader gave it. The same bytes travel to every replica
  * and disk.
  *
- * <p>The layout is big-endian: index, term and log time in 8 bytes each, a kind byte, and the
- * payload. The versions of the wire and disk formats cover it.
+ * <p>The layout is big-endian: index, term and log time in 8 bytes each, an optional intent, a kind
+ * byte, and the payload. An intent is a marker byte, its grant's index and its number. The versions
+ * of the wire and disk formats cover it.
  */
 public final class LogEntry {
   public static final int MAX_ENCODED_BYTES = Payload.ClientCommand.MAX_COMMAND_BYTES + 1024;
@@ -20,7 +22,11 @@ public final class LogEntry {
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
   private static final int TERM_OFFSET = 8;
   private static final int TIME_OFFSET = 16;
-  private static final int PAYLOAD_OFFSET = 24;
+  private static final int HEADER_BYTES = 24;
+  private static final int INTENT_BYTES = 1 + 2 * Long.BYTES;
+
+  /** Differs from every kind byte. */
+  private static final byte INTENT_MARKER = -1;
 
   private final byte[] encoded;
 
@@ -29,8 +35,21 @@ public final class LogEntry {
   }
 
   public static LogEntry create(long index, long term, long logTimeMillis, Payload payload) {
-    ByteBuffer buffer = ByteBuffer.allocate(PAYLOAD_OFFSET + PayloadCodec.getEncodedSize(payload));
+    return create(index, term, logTimeMillis, payload, null);
+  }
+
+  /** Creates an entry for a command that was registered as {@code intent}, if that is not null. */
+  public static LogEntry create(
+      long index, long term, long logTimeMillis, Payload payload, @Nullable IntentId intent) {
+    ByteBuffer buffer =
+        ByteBuffer.allocate(
+            HEADER_BYTES
+                + (intent == null ? 0 : INTENT_BYTES)
+                + PayloadCodec.getEncodedSize(payload));
     buffer.putLong(index).putLong(term).putLong(logTimeMillis);
+    if (intent != null) {
+      buffer.put(INTENT_MARKER).putLong(intent.grant().index()).putLong(intent.number());
+    }
     PayloadCodec.encodePayload(payload, buffer);
     return new LogEntry(buffer.array());
   }
@@ -41,10 +60,12 @@ public final class LogEntry {
    * @throws IllegalArgumentException if {@code encoded} is not a well-formed entry
    */
   public static LogEntry wrap(byte[] encoded) {
-    if (encoded.length <= PAYLOAD_OFFSET || encoded.length > MAX_ENCODED_BYTES) {
+    if (encoded.length <= HEADER_BYTES
+        || encoded.length <= getPayloadOffset(encoded)
+        || encoded.length > MAX_ENCODED_BYTES) {
       throw new IllegalArgumentException("a log entry cannot have " + encoded.length + " bytes");
     }
-    PayloadCodec.validatePayload(encoded, PAYLOAD_OFFSET);
+    PayloadCodec.validatePayload(encoded, getPayloadOffset(encoded));
     return new LogEntry(encoded);
   }
 
@@ -71,11 +92,20 @@ public final class LogEntry {
 
   /** Returns whether the payload is a {@link Payload.ClientCommand}, without decoding it. */
   public boolean isClientCommand() {
-    return encoded[PAYLOAD_OFFSET] == PayloadCodec.CLIENT_COMMAND;
+    return encoded[getPayloadOffset(encoded)] == PayloadCodec.CLIENT_COMMAND;
+  }
+
+  /** Returns the intent under which a lease holder registered this entry's command, or null. */
+  public @Nullable IntentId getIntent() {
+    return encoded[HEADER_BYTES] != INTENT_MARKER
+        ? null
+        : new IntentId(
+            new LogPosition(getTerm(), (long) LONGS.get(encoded, HEADER_BYTES + 1)),
+            (long) LONGS.get(encoded, HEADER_BYTES + 1 + Long.BYTES));
   }
 
   public Payload decodePayload() {
-    return PayloadCodec.decodePayload(encoded, PAYLOAD_OFFSET);
+    return PayloadCodec.decodePayload(encoded, getPayloadOffset(encoded));
   }
 
   @Override
@@ -91,5 +121,9 @@ public final class LogEntry {
   @Override
   public String toString() {
     return getTerm() + "/" + getIndex() + " " + decodePayload().getClass().getSimpleName();
+  }
+
+  private static int getPayloadOffset(byte[] encoded) {
+    return HEADER_BYTES + (encoded[HEADER_BYTES] == INTENT_MARKER ? INTENT_BYTES : 0);
   }
 }

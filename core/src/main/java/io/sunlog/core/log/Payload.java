@@ -6,16 +6,21 @@ import java.util.List;
 
 /** What a log entry says. */
 public sealed interface Payload {
+  /** An entry that the state machine executes. */
+  sealed interface Command extends Payload {
+    byte[] command();
+  }
+
   /** An entry that a gateway may propose, and that the state machine executes at most once. */
   record ClientCommand(
       ClientId clientId, long sequence, long firstUnansweredSequence, byte[] command)
-      implements Payload {
+      implements Command {
     /** The largest {@code command}, in bytes. */
     public static final int MAX_COMMAND_BYTES = 2 << 20;
   }
 
   /** A command that the state machine asked the leader to append, such as an expiry. */
-  record ScheduledCommand(byte[] command) implements Payload {}
+  record ScheduledCommand(byte[] command) implements Command {}
 
   /** The first entry of {@code leader} after an election or a handoff. */
   record NoOp(int leader) implements Payload {}
@@ -38,4 +43,10 @@ public sealed interface Payload {
    */
   record PolicyChange(TuningPolicy.Setting setting, int value, int configuredValue)
       implements Payload {}
+
+  /** Gives {@code scopes} to one start of {@code holder}, until a revocation or the term's end. */
+  record GrantScopes(int holder, long holderBootId, long[] scopes) implements Payload {}
+
+  /** Ends the grant at {@code grantIndex}, under which no read can be answered any more. */
+  record RevokeGrant(long grantIndex) implements Payload {}
 }

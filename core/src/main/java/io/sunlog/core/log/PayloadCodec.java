@@ -5,6 +5,7 @@ import io.sunlog.core.tuning.TuningPolicy;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** Encodes a {@link Payload} as a kind byte and its fields. A command fills the remaining bytes. */
@@ -17,6 +18,8 @@ final class PayloadCodec {
   private static final byte REJOIN = 6;
   private static final byte REJOIN_ALL = 7;
   private static final byte POLICY_CHANGE = 8;
+  private static final byte GRANT_SCOPES = 9;
+  private static final byte REVOKE_GRANT = 10;
   private static final int CLIENT_HEADER_BYTES = 4 * Long.BYTES;
 
   private PayloadCodec() {}
@@ -31,6 +34,8 @@ final class PayloadCodec {
           case Payload.Handoff _, Payload.Rejoin _ -> 1 + Long.BYTES;
           case Payload.RejoinAll all -> 1 + Long.BYTES * all.bootIds().size();
           case Payload.PolicyChange _ -> 1 + 2 * Integer.BYTES;
+          case Payload.GrantScopes grant -> 1 + Long.BYTES * (1 + grant.scopes().length);
+          case Payload.RevokeGrant _ -> Long.BYTES;
         };
   }
 
@@ -65,6 +70,11 @@ final class PayloadCodec {
               .put(change.setting().getCode())
               .putInt(change.value())
               .putInt(change.configuredValue());
+      case Payload.GrantScopes(int holder, long bootId, long[] scopes) -> {
+        output.put(GRANT_SCOPES).put((byte) holder).putLong(bootId);
+        Arrays.stream(scopes).forEach(output::putLong);
+      }
+      case Payload.RevokeGrant(long grantIndex) -> output.put(REVOKE_GRANT).putLong(grantIndex);
     }
   }
 
@@ -108,6 +118,12 @@ final class PayloadCodec {
       case POLICY_CHANGE ->
           new Payload.PolicyChange(
               TuningPolicy.Setting.fromCode(input.get()), input.getInt(), input.getInt());
+      case GRANT_SCOPES ->
+          new Payload.GrantScopes(
+              input.get(),
+              input.getLong(),
+              readRemainingLongs(input).stream().mapToLong(Long::longValue).toArray());
+      case REVOKE_GRANT -> new Payload.RevokeGrant(input.getLong());
       default -> throw new IllegalArgumentException("unknown entry kind " + kind);
     };
   }

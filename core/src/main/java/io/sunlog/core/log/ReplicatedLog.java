@@ -9,6 +9,7 @@ import io.sunlog.core.host.Timeouts;
 import io.sunlog.core.quorum.QuorumConfiguration;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A replica's log as the protocol sees it, durable or not.
@@ -29,6 +30,7 @@ public final class ReplicatedLog {
   private final List<ConfigurationEntry> configurations = new ArrayList<>();
 
   private EntryCache cache;
+  private GrantTable grants;
   private LogPosition base;
   private long commitIndex;
   private long firstClientIndex;
@@ -148,6 +150,11 @@ public final class ReplicatedLog {
     return configurations.getLast().quorums();
   }
 
+  /** Returns the grants of the whole log, committed or not. A snapshot replaces the table. */
+  public GrantTable getGrants() {
+    return grants;
+  }
+
   public boolean isConfigurationCommitted() {
     return configurations.getLast().index() <= commitIndex;
   }
@@ -171,7 +178,12 @@ public final class ReplicatedLog {
 
   /** Appends a new entry as the leader of {@code term}, and returns its index. */
   public long appendNew(long term, Payload payload) {
-    appendEntry(LogEntry.create(getLastIndex() + 1, term, getLogTimeMillis(), payload));
+    return appendNew(term, payload, null);
+  }
+
+  /** As {@link #appendNew(long, Payload)}, for a command that may be a lease holder's intent. */
+  public long appendNew(long term, Payload payload, @Nullable IntentId intent) {
+    appendEntry(LogEntry.create(getLastIndex() + 1, term, getLogTimeMillis(), payload, intent));
     return getLastIndex();
   }
 
@@ -191,6 +203,7 @@ public final class ReplicatedLog {
         ProtocolEvent.LOG_TRUNCATED, "removed the entries " + fromIndex + " to " + getLastIndex());
     cache.removeFrom(fromIndex);
     termStarts.removeIf(start -> start.index() >= fromIndex);
+    grants.observeTruncation(getTerm(getLastIndex()));
     if (configurations.removeIf(entry -> entry.index() >= fromIndex)) {
       context.reportEvent(ProtocolEvent.QUORUM_CHANGE_TRUNCATED, "reverted to " + getQuorums());
     }
@@ -246,6 +259,7 @@ public final class ReplicatedLog {
     base = prefix.position();
     commitIndex = base.index();
     cache = new EntryCache(base.index());
+    grants = new GrantTable(base.term(), prefix.grants());
     termStarts.clear();
     configurations.clear();
     configurations.add(new ConfigurationEntry(base.index(), prefix.quorums()));
@@ -269,6 +283,7 @@ public final class ReplicatedLog {
       termStarts.add(entry.getPosition());
     }
     cache.addEntry(entry);
+    grants.observeEntry(entry);
     if (entry.isClientCommand()) {
       firstClientIndex = Math.min(firstClientIndex, index);
       return;

@@ -3,12 +3,12 @@ package io.sunlog.core.message;
 import io.sunlog.core.disk.SnapshotDescriptor;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
-import io.sunlog.core.log.Payload;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
 import io.sunlog.core.tuning.Controller;
 import io.sunlog.core.tuning.GatewayLoad;
 import io.sunlog.core.tuning.Plan;
+import io.sunlog.core.tuning.ScopeDemand;
 import java.util.List;
 
 /** A message between replicas. The transport adds the sender's index and boot id. */
@@ -20,6 +20,9 @@ public sealed interface Message {
       default -> Lane.DATA;
     };
   }
+
+  /** A message of the read path. */
+  sealed interface ReadMessage extends Message {}
 
   /**
    * Every replica's periodic report to every other.
@@ -48,8 +51,20 @@ public sealed interface Message {
       GatewayLoad load)
       implements Message {}
 
-  /** Echoes a heartbeat, with the latest mark that the replier knows of the requester. */
-  record HeartbeatReply(long requesterBootId, long sentNanos, DiskMark knownMark)
+  /**
+   * Echoes a heartbeat.
+   *
+   * @param knownMark the latest mark that the replier knows of the requester
+   * @param withholdingNanos how much longer the replier withholds its vote; 0 for a learner
+   * @param renewedGrants the ascending indexes of the grants that the replier renews as the leader
+   */
+  record HeartbeatReply(
+      long requesterBootId,
+      long sentNanos,
+      DiskMark knownMark,
+      long term,
+      long withholdingNanos,
+      long[] renewedGrants)
       implements Message {}
 
   /**
@@ -106,8 +121,11 @@ public sealed interface Message {
   /** Carries the result of {@link Controller#exportState} to possible successors. */
   record ControllerState(long term, byte[] state) implements Message {}
 
-  /** Forwards writes toward the leader. {@code hopCount} counts the earlier forwards. */
-  record Propose(int hopCount, List<Payload.ClientCommand> commands) implements Message {}
+  /** Carries a gateway's demand to the leader's controller. */
+  record DemandReport(ScopeDemand demand) implements Message {}
+
+  /** Forwards commands toward the leader, or to their scopes' lease holder. */
+  record Propose(List<Proposal> proposals) implements Message {}
 
   /**
    * Asks for a {@link ProbeReply} to {@code gateway}.
@@ -115,7 +133,7 @@ public sealed interface Message {
    * @param forLeader whether a replica that does not lead should forward the probe to the leader
    */
   record ReadProbe(int gateway, long gatewayBootId, long round, boolean forLeader, int hopCount)
-      implements Message {}
+      implements ReadMessage {}
 
   /**
    * A voter's state at an instant after the round began.
@@ -123,6 +141,7 @@ public sealed interface Message {
    * @param leaderCommitIndex the commit index if the sender leads and has committed an entry of its
    *     own, and {@link #NOT_LEADER} otherwise
    * @param readQuorum {@code r} of the newest configuration in the sender's log
+   * @param termLease whether the sender holds a lease on {@code term}
    */
   record ProbeReply(
       long gatewayBootId,
@@ -130,10 +149,29 @@ public sealed interface Message {
       long term,
       long leaderCommitIndex,
       LogPosition lastPosition,
-      int readQuorum)
-      implements Message {
+      int readQuorum,
+      boolean termLease)
+      implements ReadMessage {
     public static final long NOT_LEADER = -1;
   }
+
+  /** Asks which of the holder's grants of {@code term} the receiver can confirm. */
+  record GrantProbe(long round, long term, long[] grants) implements ReadMessage {}
+
+  /** Names the probed grants whose leases were valid at an instant after the round began. */
+  record GrantConfirmation(long holderBootId, long round, long[] grants) implements ReadMessage {}
+
+  /**
+   * Asks a holder for a {@link ProxyReply}. The sender has confirmed {@code grant} since the read
+   * arrived.
+   */
+  record RegionalRead(long requestId, LogPosition grant, byte[] query) implements ReadMessage {}
+
+  /** Asks a holder to release the grants of {@code term}. */
+  record ReleaseRequest(long term, long[] grants) implements Message {}
+
+  /** Promises that the sender never again answers a read under these grants of {@code term}. */
+  record Release(long term, long[] grants) implements Message {}
 
   /** A whole request for the receiver to execute. */
   record ProxyRequest(long requestId, Request request) implements Message {}

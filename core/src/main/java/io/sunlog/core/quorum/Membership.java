@@ -86,6 +86,11 @@ public record Membership(List<Member> members) {
     return members.size() - getElectionQuorum() + 1;
   }
 
+  /** Returns how many replicas confirm a lease, so that one stopped clock does no harm. */
+  public int getLeaseConfirmationQuorum() {
+    return Math.min(2, members.size());
+  }
+
   /** Returns the configuration with {@code replicationQuorum} and the smallest safe read quorum. */
   public QuorumConfiguration getStableConfiguration(int replicationQuorum) {
     return new QuorumConfiguration(replicationQuorum, members.size() - replicationQuorum + 1);

@@ -4,6 +4,7 @@ import io.sunlog.core.host.LocalState;
 import io.sunlog.core.host.ReplicaContext;
 import io.sunlog.core.leader.LeaderRole;
 import io.sunlog.core.leader.ProposalQueue;
+import io.sunlog.core.lease.Leases;
 import io.sunlog.core.log.ReplicatedLog;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.quorum.Membership;
@@ -18,6 +19,7 @@ final class ProbeResponder {
   private final LocalState local;
   private final Recovery recovery;
   private final LeaderRole leaderRole;
+  private final Leases leases;
   private final Consumer<Message.ProbeReply> localGateway;
 
   /** For each gateway, its last probe to a leader that had not yet committed its first entry. */
@@ -28,11 +30,13 @@ final class ProbeResponder {
       LocalState local,
       Recovery recovery,
       LeaderRole leaderRole,
+      Leases leases,
       Consumer<Message.ProbeReply> localGateway) {
     this.context = context;
     this.local = local;
     this.recovery = recovery;
     this.leaderRole = leaderRole;
+    this.leases = leases;
     this.localGateway = localGateway;
   }
 
@@ -79,7 +83,8 @@ final class ProbeResponder {
             local.terms().getTerm(),
             leaderRole.isEstablished() ? log.getCommitIndex() : Message.ProbeReply.NOT_LEADER,
             log.getLastPosition(),
-            log.getQuorums().readQuorum());
+            log.getQuorums().readQuorum(),
+            leases.holdsTermLease());
     if (probe.gateway() == context.getSelf()) {
       localGateway.accept(reply);
     } else {

@@ -5,19 +5,24 @@ import io.sunlog.core.host.LocalState;
 import io.sunlog.core.host.ReplicaContext;
 import io.sunlog.core.host.Timeouts;
 import io.sunlog.core.leader.LeaderRole;
+import io.sunlog.core.lease.LeaseHolder;
+import io.sunlog.core.lease.Leases;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.peer.PeerTable;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.recovery.Recovery;
+import io.sunlog.core.request.PendingRead;
 import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.tuning.LoadMeter;
 import io.sunlog.core.tuning.ReadStrategy;
+import io.sunlog.core.tuning.TuningPolicy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a gateway's read rounds.
@@ -35,6 +40,9 @@ public final class ReadCoordinator {
   private final Applier applier;
   private final ReadExecutor executor;
   private final ProbeResponder responder;
+  private final Leases leases;
+  private final RegionalReads regionalReads;
+  private final ReplicaContext.Stopwatch sinceRound;
   private final ReplicaContext.Stopwatch sinceWideRound;
 
   /** The rounds whose reads the leader rule could still serve. */
@@ -48,20 +56,33 @@ public final class ReadCoordinator {
 
   private boolean wideRoundDue;
 
+  /** The time that a round to the usual replicas takes. */
+  private long usualRoundNanos;
+
   public ReadCoordinator(
       ReplicaContext context,
       LocalState local,
       Recovery recovery,
       Applier applier,
       LeaderRole leaderRole,
+      Leases leases,
+      LeaseHolder holder,
       LoadMeter loadMeter) {
     this.context = context;
     this.local = local;
     this.applier = applier;
+    this.leases = leases;
+    regionalReads = new RegionalReads(context, local, applier, leases, holder);
     executor = new ReadExecutor(local.log(), applier, loadMeter);
     responder =
         new ProbeResponder(
-            context, local, recovery, leaderRole, reply -> handleReply(context.getSelf(), reply));
+            context,
+            local,
+            recovery,
+            leaderRole,
+            leases,
+            reply -> handleReply(context.getSelf(), reply));
+    sinceRound = context.createStopwatch();
     sinceWideRound = context.createStopwatch();
   }
 
@@ -69,38 +90,66 @@ public final class ReadCoordinator {
     newReads.add(read);
   }
 
-  public void handleProbe(Message.ReadProbe probe) {
-    responder.handleProbe(probe);
+  /** Adds the gateway's request {@code requestId}, which a lease holder may answer sooner. */
+  public void addRequest(long requestId, PendingRead read) {
+    addRead(read);
+    regionalReads.offerRead(requestId, read, usualRoundNanos);
   }
 
-  public void handleReply(int sender, Message.ProbeReply reply) {
+  public void handleMessage(int sender, long senderBootId, Message.ReadMessage message) {
+    switch (message) {
+      case Message.ReadProbe probe -> responder.handleProbe(probe);
+      case Message.ProbeReply reply -> handleReply(sender, reply);
+      case Message.GrantProbe probe -> regionalReads.handleProbe(sender, senderBootId, probe);
+      case Message.GrantConfirmation confirmation -> regionalReads.handleConfirmation(confirmation);
+      case Message.RegionalRead read -> regionalReads.handlePeerRead(sender, senderBootId, read);
+    }
+  }
+
+  private void handleReply(int sender, Message.ProbeReply reply) {
     ReadRound round =
         reply.gatewayBootId() == context.getBootId() ? rounds.get(reply.round()) : null;
     if (round == null) {
       return;
     }
     round.addReply(sender, reply);
-    ReadStrategy pinned = applier.getPolicy().pinnedReadStrategy();
-    Message.ProbeReply leaderReply =
-        round.getConfirmedLeaderReply(context.getMembership().getTermConfirmationQuorum());
-    if (leaderReply != null && pinned != ReadStrategy.QUORUM) {
-      Map<Long, ReadRound> served = rounds.headMap(reply.round(), true);
-      served
-          .values()
-          .forEach(
-              earlier -> executor.executeAtIndex(earlier.reads, leaderReply.leaderCommitIndex()));
-      served.clear();
+    TuningPolicy policy = applier.getPolicy();
+    Membership membership = context.getMembership();
+    if (serveAtLeaderIndex(
+            round.getConfirmedLeaderReply(membership.getTermConfirmationQuorum()),
+            ReadStrategy.LEADER)
+        || serveAtLeaderIndex(
+            round.getLeasedLeaderReply(membership.getLeaseConfirmationQuorum()),
+            ReadStrategy.LEASE)) {
       return;
     }
     LogPosition position = round.getQuorumPosition();
-    if (position != null && pinned != ReadStrategy.LEADER && reply.round() > lastQuorumRound) {
+    if (position != null
+        && policy.allowsStrategy(ReadStrategy.QUORUM)
+        && reply.round() > lastQuorumRound) {
       Map<Long, ReadRound> served = rounds.subMap(lastQuorumRound, false, reply.round(), true);
       served.values().forEach(earlier -> executor.executeAfterConflicts(earlier.reads, position));
       lastQuorumRound = reply.round();
-      if (pinned == ReadStrategy.QUORUM) {
+      if (policy.pinnedReadStrategy() == ReadStrategy.QUORUM) {
         served.clear();
       }
     }
+  }
+
+  /** Serves the round of {@code leaderReply} and all earlier ones, if {@code strategy} may. */
+  private boolean serveAtLeaderIndex(
+      Message.@Nullable ProbeReply leaderReply, ReadStrategy strategy) {
+    if (leaderReply == null || !applier.getPolicy().allowsStrategy(strategy)) {
+      return false;
+    }
+    Map<Long, ReadRound> served = rounds.headMap(leaderReply.round(), true);
+    served
+        .values()
+        .forEach(
+            round ->
+                executor.executeAtIndex(round.reads, leaderReply.leaderCommitIndex(), strategy));
+    served.clear();
+    return true;
   }
 
   public void advanceTime() {
@@ -113,14 +162,31 @@ public final class ReadCoordinator {
       wideRoundDue |= sinceWideRound.restartIfElapsed(WIDE_ROUND_INTERVAL);
     }
     executor.dropCompletedReads();
+    regionalReads.advanceTime();
+    int leaderSet = getLeaderSet();
+    int usualPeers = choosePeers(leaderSet);
+    usualRoundNanos =
+        local
+                    .peers()
+                    .countPeers(
+                        peer ->
+                            ReplicaSets.contains(usualPeers, peer)
+                                && !local.peers().isConnected(peer))
+                > 0
+            ? Timeouts.REQUEST
+            : local.peers().getLongestRoundTripNanos(usualPeers);
   }
 
   /** Starts a round for the reads that have arrived, and answers the reads that are ready. */
   public void flush() {
     responder.answerDeferredProbes();
-    if (!newReads.isEmpty() || wideRoundDue) {
+    if (wideRoundDue
+        || (!newReads.isEmpty()
+            && sinceRound.hasElapsedOrRequestFlush(Timeouts.getBatchInterval(usualRoundNanos)))) {
+      sinceRound.restart();
       startRound();
     }
+    regionalReads.flush();
     executor.answerReadyReads();
   }
 
@@ -128,7 +194,7 @@ public final class ReadCoordinator {
   public int getQuorumReaders() {
     return switch (applier.getPolicy().pinnedReadStrategy()) {
       case null -> local.terms().getQuorumReaders();
-      case LEADER -> ReplicaSets.EMPTY;
+      case LEADER, LEASE, REGIONAL -> ReplicaSets.EMPTY;
       case QUORUM -> ReplicaSets.ofAll(context.getReplicaCount());
     };
   }
@@ -137,15 +203,17 @@ public final class ReadCoordinator {
     return context.getNowNanos() - round.startNanos >= Timeouts.REQUEST;
   }
 
+  /** Returns the set of the leader, or none if that is this replica or need not be asked. */
+  private int getLeaderSet() {
+    int leader = local.terms().getLeader();
+    return leader == Membership.NO_REPLICA
+            || applier.getPolicy().pinnedReadStrategy() == ReadStrategy.QUORUM
+        ? ReplicaSets.EMPTY
+        : ReplicaSets.of(leader) & context.getPeerSet();
+  }
+
   private void startRound() {
-    int leader =
-        applier.getPolicy().pinnedReadStrategy() == ReadStrategy.QUORUM
-            ? Membership.NO_REPLICA
-            : local.terms().getLeader();
-    int leaderSet =
-        leader == Membership.NO_REPLICA
-            ? ReplicaSets.EMPTY
-            : ReplicaSets.of(leader) & context.getPeerSet();
+    int leaderSet = getLeaderSet();
     int recipients = wideRoundDue ? context.getPeerSet() : choosePeers(leaderSet);
     wideRoundDue = false;
     long nowNanos = context.getNowNanos();
@@ -175,10 +243,11 @@ public final class ReadCoordinator {
       return peers.findNearestPeers(
           local.log().getQuorums().readQuorum() - 1, peers::isConnectedVoter);
     }
-    int missingCount =
-        context.getMembership().getTermConfirmationQuorum()
-            - 1
-            - ReplicaSets.countMembers(leaderSet);
+    int confirmationQuorum =
+        applier.getPolicy().allowsStrategy(ReadStrategy.LEASE) && leases.holdsTermLease()
+            ? context.getMembership().getLeaseConfirmationQuorum()
+            : context.getMembership().getTermConfirmationQuorum();
+    int missingCount = confirmationQuorum - 1 - ReplicaSets.countMembers(leaderSet);
     return leaderSet
         | peers.findNearestPeers(
             missingCount,

@@ -4,7 +4,7 @@ import io.sunlog.core.apply.AppliedState;
 import io.sunlog.core.apply.Applier;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.ReplicatedLog;
-import io.sunlog.core.request.Outcome;
+import io.sunlog.core.request.PendingRead;
 import io.sunlog.core.tuning.LoadMeter;
 import io.sunlog.core.tuning.ReadStrategy;
 import java.util.ArrayDeque;
@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
  * Holds the reads of completed rounds until the applied state is recent enough, and answers them.
  */
 final class ReadExecutor {
-  private static final byte[] NO_RESULT = {};
 
   /**
    * Reads that wait for the log to contain a quorum's most up-to-date entry.
@@ -29,10 +28,13 @@ final class ReadExecutor {
   /**
    * Reads that wait for {@code index} to be applied.
    *
-   * @param quorumPosition null under the leader rule; otherwise the quorum's most up-to-date entry
+   * @param quorumPosition the most up-to-date entry under the quorum rule, and otherwise null
    */
   private record ApplyWait(
-      List<PendingRead> reads, long index, @Nullable LogPosition quorumPosition) {
+      List<PendingRead> reads,
+      long index,
+      ReadStrategy strategy,
+      @Nullable LogPosition quorumPosition) {
     /** An applied entry of a later term shows that {@code index} may never be reached. */
     boolean isSupersededBy(long appliedTerm) {
       return quorumPosition != null && quorumPosition.term() < appliedTerm;
@@ -57,8 +59,8 @@ final class ReadExecutor {
   }
 
   /** Answers {@code reads} once the committed {@code index} is applied. */
-  void executeAtIndex(List<PendingRead> reads, long index) {
-    applyWaits.add(new ApplyWait(reads, index, null));
+  void executeAtIndex(List<PendingRead> reads, long index, ReadStrategy strategy) {
+    applyWaits.add(new ApplyWait(reads, index, strategy, null));
   }
 
   /**
@@ -121,7 +123,7 @@ final class ReadExecutor {
       if (conflictIndex == ConflictIndex.NO_CONFLICT) {
         answerRead(read, ReadStrategy.QUORUM);
       } else {
-        applyWaits.add(new ApplyWait(List.of(read), conflictIndex, position));
+        applyWaits.add(new ApplyWait(List.of(read), conflictIndex, ReadStrategy.QUORUM, position));
       }
     }
     return true;
@@ -132,7 +134,7 @@ final class ReadExecutor {
     if (position == null) {
       for (PendingRead read : wait.reads()) {
         if (!read.isCompleted()) {
-          answerRead(read, ReadStrategy.LEADER);
+          answerRead(read, wait.strategy());
         }
       }
       return;
@@ -145,9 +147,6 @@ final class ReadExecutor {
   }
 
   private void answerRead(PendingRead read, ReadStrategy strategy) {
-    AppliedState state = applier.getState();
-    byte[] query = read.getQuery();
-    byte[] result = query == null ? NO_RESULT : state.getStateMachine().executeQuery(query);
-    read.complete(new Outcome.Answered(state.getIndex(), strategy, log.getLogTimeMillis(), result));
+    read.complete(applier.answerQuery(read.getQuery(), strategy));
   }
 }

@@ -2,6 +2,7 @@ package io.sunlog.core.read;
 
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.message.Message;
+import io.sunlog.core.request.PendingRead;
 import io.sunlog.core.support.ReplicaSets;
 import java.util.Arrays;
 import java.util.List;
@@ -20,6 +21,9 @@ final class ReadRound {
   /** The latest term that each replica has confirmed. */
   private final long[] confirmedTerms;
 
+  /** The latest term on which each replica has confirmed a lease. */
+  private final long[] leasedTerms;
+
   private int repliers = ReplicaSets.EMPTY;
   private Message.@Nullable ProbeReply leaderReply;
   private Message.@Nullable ProbeReply mostUpToDateReply;
@@ -30,11 +34,15 @@ final class ReadRound {
     this.lateNanos = lateNanos;
     confirmedTerms = new long[replicaCount];
     Arrays.fill(confirmedTerms, NO_TERM);
+    leasedTerms = confirmedTerms.clone();
   }
 
   void addReply(int sender, Message.ProbeReply reply) {
     repliers |= ReplicaSets.of(sender);
     confirmedTerms[sender] = Math.max(confirmedTerms[sender], reply.term());
+    if (reply.termLease()) {
+      leasedTerms[sender] = Math.max(leasedTerms[sender], reply.term());
+    }
     if (reply.leaderCommitIndex() != Message.ProbeReply.NOT_LEADER
         && (leaderReply == null || reply.term() > leaderReply.term())) {
       leaderReply = reply;
@@ -50,11 +58,24 @@ final class ReadRound {
    * confirmed its term, and null before. No later leader can have been elected without one of them.
    */
   Message.@Nullable ProbeReply getConfirmedLeaderReply(int confirmationQuorum) {
+    return getLeaderReplyIfConfirmed(confirmedTerms, confirmationQuorum);
+  }
+
+  /**
+   * The lease rule: returns the leader's reply once {@code confirmationQuorum} replicas have
+   * confirmed a lease on its term, and null before.
+   */
+  Message.@Nullable ProbeReply getLeasedLeaderReply(int confirmationQuorum) {
+    return getLeaderReplyIfConfirmed(leasedTerms, confirmationQuorum);
+  }
+
+  private Message.@Nullable ProbeReply getLeaderReplyIfConfirmed(
+      long[] terms, int confirmationQuorum) {
     if (leaderReply == null) {
       return null;
     }
     int confirmationCount = 0;
-    for (long term : confirmedTerms) {
+    for (long term : terms) {
       confirmationCount += term == leaderReply.term() ? 1 : 0;
     }
     return confirmationCount >= confirmationQuorum ? leaderReply : null;

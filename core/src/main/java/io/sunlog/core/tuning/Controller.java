@@ -12,6 +12,9 @@ public interface Controller {
    */
   Plan choosePlan(Observation observation);
 
+  /** Reports, to the leader, the demand for each scope at {@code gateway}. */
+  default void recordScopeDemand(int gateway, ScopeDemand demand, long nowNanos) {}
+
   /**
    * Reports that this replica became the leader.
    *

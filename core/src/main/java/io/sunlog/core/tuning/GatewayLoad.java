@@ -14,6 +14,8 @@ package io.sunlog.core.tuning;
  * @param quorumReadCount the reads that were tested for conflicts
  * @param conflictingReadCount the tested reads that conflicted with an unapplied entry
  * @param refusedCount the requests that it refused as overloaded
+ * @param regionalReadCount the reads that it executed as a lease holder
+ * @param waitingRegionalReadCount those of them that conflicted with a pending intent
  */
 public record GatewayLoad(
     long sampleNanos,
@@ -26,6 +28,8 @@ public record GatewayLoad(
     long writeLatencySumMicros,
     long quorumReadCount,
     long conflictingReadCount,
-    long refusedCount) {
-  public static final GatewayLoad NONE = new GatewayLoad(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+    long refusedCount,
+    long regionalReadCount,
+    long waitingRegionalReadCount) {
+  public static final GatewayLoad NONE = new GatewayLoad(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
 }

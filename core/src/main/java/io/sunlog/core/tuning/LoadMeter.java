@@ -29,6 +29,8 @@ public final class LoadMeter {
   private long quorumReadCount;
   private long conflictingReadCount;
   private long refusedCount;
+  private long regionalReadCount;
+  private long waitingRegionalReadCount;
 
   public LoadMeter(ReplicaContext context) {
     this.context = context;
@@ -69,6 +71,11 @@ public final class LoadMeter {
     return latencies.takeSample();
   }
 
+  public void recordRegionalRead(boolean waiting) {
+    regionalReadCount++;
+    waitingRegionalReadCount += waiting ? 1 : 0;
+  }
+
   public GatewayLoad sampleLoad() {
     if (sinceWindowStart.restartIfElapsed(CLIENT_WINDOW)) {
       double clearShare =
@@ -88,6 +95,8 @@ public final class LoadMeter {
         writeLatencySumMicros,
         quorumReadCount,
         conflictingReadCount,
-        refusedCount);
+        refusedCount,
+        regionalReadCount,
+        waitingRegionalReadCount);
   }
 }

@@ -10,13 +10,15 @@ import java.util.List;
  * @param leader the observing replica
  * @param quorums the newest configuration in the log, which may be half of a change
  * @param replicas one element for each replica, by index
+ * @param grants the open grants, oldest first
  */
 public record Observation(
     long nowNanos,
     int leader,
     QuorumConfiguration quorums,
     TuningPolicy policy,
-    List<ReplicaObservation> replicas) {
+    List<ReplicaObservation> replicas,
+    List<OpenGrant> grants) {
   /** The round-trip time of a link without two-way contact. */
   public static final int UNREACHABLE = -1;
 

@@ -6,9 +6,11 @@ import io.sunlog.core.host.ReplicaContext;
 import io.sunlog.core.host.Timeouts;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.peer.PeerTable;
+import io.sunlog.core.quorum.Membership;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +48,8 @@ public final class Tuner {
   }
 
   /** Returns the controller's plan, or null if it was consulted less than an interval ago. */
-  public @Nullable Plan choosePlanIfDue(IntPredicate isEligibleLeader) {
+  public @Nullable Plan choosePlanIfDue(
+      IntPredicate isEligibleLeader, Supplier<List<OpenGrant>> grants) {
     if (!sincePlan.restartIfElapsed(Timeouts.HEARTBEAT_INTERVAL)) {
       return null;
     }
@@ -65,11 +68,28 @@ public final class Tuner {
                 context.getSelf(),
                 local.log().getQuorums(),
                 applier.getPolicy(),
-                replicas));
+                replicas,
+                grants.get()));
     if (sinceStateSent.restartIfElapsed(STATE_INTERVAL)) {
       sendState(context.getPeerSet());
     }
     return plan;
+  }
+
+  /** Passes this gateway's {@code demand} to the leader's controller. */
+  public void reportScopeDemand(ScopeDemand demand) {
+    int leader = local.terms().getLeader();
+    if (leader == context.getSelf()) {
+      receiveScopeDemand(leader, demand);
+    } else if (leader != Membership.NO_REPLICA) {
+      context.sendMessage(leader, new Message.DemandReport(demand));
+    }
+  }
+
+  public void receiveScopeDemand(int gateway, ScopeDemand demand) {
+    if (local.terms().getLeader() == context.getSelf()) {
+      controller.recordScopeDemand(gateway, demand, context.getNowNanos());
+    }
   }
 
   public void sendState(int recipients) {

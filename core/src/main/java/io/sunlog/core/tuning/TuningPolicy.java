@@ -11,16 +11,21 @@ import org.jspecify.annotations.Nullable;
  * @param pinnedLeaders the set of replicas that should lead, or empty; never blocks a failover
  * @param pinnedReplicationQuorum the required {@code w}, or {@link #UNPINNED}
  * @param pinnedReadStrategy the only rule that may complete a read, or null
+ * @param leasesEnabled whether the read strategies that use clocks are allowed
+ * @param regionalLeasesEnabled whether the controller may grant scopes to holders
  */
 public record TuningPolicy(
     boolean controllerEnabled,
     int pinnedLeaders,
     int pinnedReplicationQuorum,
-    @Nullable ReadStrategy pinnedReadStrategy) {
+    @Nullable ReadStrategy pinnedReadStrategy,
+    boolean leasesEnabled,
+    boolean regionalLeasesEnabled) {
   /** The value of a setting that pins nothing. */
   public static final int UNPINNED = 0;
 
-  public static final TuningPolicy AUTOMATIC = new TuningPolicy(true, UNPINNED, UNPINNED, null);
+  public static final TuningPolicy AUTOMATIC =
+      new TuningPolicy(true, UNPINNED, UNPINNED, null, true, true);
 
   /** One component of the policy, whose value is exchanged as an {@code int}. */
   public enum Setting {
@@ -30,7 +35,11 @@ public record TuningPolicy(
     PINNED_LEADERS(2),
     PINNED_REPLICATION_QUORUM(3),
     /** A result of {@link #encodeReadStrategy}. */
-    PINNED_READ_STRATEGY(4);
+    PINNED_READ_STRATEGY(4),
+    /** 1 or 0. */
+    LEASES_ENABLED(5),
+    /** 1 or 0. */
+    REGIONAL_LEASES_ENABLED(6);
 
     private final byte code;
 
@@ -58,6 +67,10 @@ public record TuningPolicy(
       case null -> UNPINNED;
       case LEADER -> 1;
       case QUORUM -> 2;
+      case LEASE -> 3;
+      case REGIONAL ->
+          throw new IllegalArgumentException(
+              "regional reads cannot be pinned, as they serve only granted scopes");
     };
   }
 
@@ -66,8 +79,24 @@ public record TuningPolicy(
       case UNPINNED -> null;
       case 1 -> ReadStrategy.LEADER;
       case 2 -> ReadStrategy.QUORUM;
+      case 3 -> ReadStrategy.LEASE;
       default -> throw new IllegalArgumentException("unknown read strategy " + value);
     };
+  }
+
+  /** Returns whether {@code strategy} may answer a read. */
+  public boolean allowsStrategy(ReadStrategy strategy) {
+    // The log can hold a pin from before the configuration file turned leases off.
+    ReadStrategy pinned =
+        pinnedReadStrategy == ReadStrategy.LEASE && !leasesEnabled
+            ? ReadStrategy.LEADER
+            : pinnedReadStrategy;
+    return (pinned == null || pinned == strategy)
+        && switch (strategy) {
+          case LEADER, QUORUM -> true;
+          case LEASE -> leasesEnabled;
+          case REGIONAL -> leasesEnabled && regionalLeasesEnabled;
+        };
   }
 
   public int getValue(Setting setting) {
@@ -76,6 +105,8 @@ public record TuningPolicy(
       case PINNED_LEADERS -> pinnedLeaders;
       case PINNED_REPLICATION_QUORUM -> pinnedReplicationQuorum;
       case PINNED_READ_STRATEGY -> encodeReadStrategy(pinnedReadStrategy);
+      case LEASES_ENABLED -> leasesEnabled ? 1 : 0;
+      case REGIONAL_LEASES_ENABLED -> regionalLeasesEnabled ? 1 : 0;
     };
   }
 
@@ -84,7 +115,9 @@ public record TuningPolicy(
         setting == Setting.CONTROLLER_ENABLED ? value != 0 : controllerEnabled,
         setting == Setting.PINNED_LEADERS ? value : pinnedLeaders,
         setting == Setting.PINNED_REPLICATION_QUORUM ? value : pinnedReplicationQuorum,
-        setting == Setting.PINNED_READ_STRATEGY ? decodeReadStrategy(value) : pinnedReadStrategy);
+        setting == Setting.PINNED_READ_STRATEGY ? decodeReadStrategy(value) : pinnedReadStrategy,
+        setting == Setting.LEASES_ENABLED ? value != 0 : leasesEnabled,
+        setting == Setting.REGIONAL_LEASES_ENABLED ? value != 0 : regionalLeasesEnabled);
   }
 
   /** Throws {@link IllegalArgumentException} if a pin is impossible in {@code membership}. */
@@ -100,6 +133,9 @@ public record TuningPolicy(
               + max
               + ", not "
               + pinnedReplicationQuorum);
+    }
+    if (pinnedReadStrategy == ReadStrategy.LEASE && !leasesEnabled) {
+      throw new IllegalArgumentException("read_strategy cannot be lease while leases is false");
     }
     if ((pinnedLeaders & ~ReplicaSets.ofAll(membership.getReplicaCount())) != 0) {
       throw new IllegalArgumentException("the pinned leader is not a replica of this cluster");

@@ -17,7 +17,7 @@ class ReadRoundTest {
     round.addReply(
         sender,
         new Message.ProbeReply(
-            1, 1, term, leaderCommitIndex, new LogPosition(1, lastIndex), readQuorum));
+            1, 1, term, leaderCommitIndex, new LogPosition(1, lastIndex), readQuorum, false));
   }
 
   @Test

@@ -3,6 +3,8 @@ package io.sunlog.node.codec;
 import static io.sunlog.node.codec.WireReader.checkRange;
 
 import io.sunlog.core.disk.SnapshotDescriptor;
+import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.log.Grant;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.Payload;
@@ -40,7 +42,14 @@ final class MessageDecoder {
           new Message.HeartbeatReply(
               reader.readFixedLong("requesterBootId"),
               reader.readFixedLong("sentNanos"),
-              readMark());
+              readMark(),
+              readTerm(),
+              checkRange(
+                  "withholdingNanos",
+                  reader.readVarLong("withholdingNanos"),
+                  0,
+                  Timeouts.VOTE_WITHHOLDING),
+              LeaseCodec.readGrantIndexes(reader));
       case MessageTags.VOTE_REQUEST -> readVoteRequest();
       case MessageTags.VOTE_REPLY ->
           new Message.VoteReply(
@@ -55,7 +64,23 @@ final class MessageDecoder {
               readTerm(), reader.readNonNegativeLong("previousIndex"), readPosition());
       case MessageTags.CONTROLLER_STATE ->
           new Message.ControllerState(readTerm(), reader.readBytes("state"));
-      case MessageTags.PROPOSE -> readPropose();
+      case MessageTags.PROPOSE -> new Message.Propose(LeaseCodec.readProposals(reader));
+      case MessageTags.DEMAND_REPORT -> new Message.DemandReport(LeaseCodec.readDemand(reader));
+      case MessageTags.GRANT_PROBE ->
+          new Message.GrantProbe(
+              reader.readVarLong("round"), readTerm(), LeaseCodec.readGrantIndexes(reader));
+      case MessageTags.GRANT_CONFIRMATION ->
+          new Message.GrantConfirmation(
+              reader.readFixedLong("holderBootId"),
+              reader.readVarLong("round"),
+              LeaseCodec.readGrantIndexes(reader));
+      case MessageTags.REGIONAL_READ ->
+          new Message.RegionalRead(
+              reader.readVarLong("requestId"), readPosition(), reader.readBytes("query"));
+      case MessageTags.RELEASE_REQUEST ->
+          new Message.ReleaseRequest(readTerm(), LeaseCodec.readGrantIndexes(reader));
+      case MessageTags.RELEASE ->
+          new Message.Release(readTerm(), LeaseCodec.readGrantIndexes(reader));
       case MessageTags.READ_PROBE -> readReadProbe();
       case MessageTags.PROBE_REPLY -> readProbeReply();
       case MessageTags.PROXY_REQUEST ->
@@ -115,7 +140,9 @@ final class MessageDecoder {
         reader.readNonNegativeLong("writeLatencySumMicros"),
         reader.readNonNegativeLong("quorumReadCount"),
         reader.readNonNegativeLong("conflictingReadCount"),
-        reader.readNonNegativeLong("refusedCount"));
+        reader.readNonNegativeLong("refusedCount"),
+        reader.readNonNegativeLong("regionalReadCount"),
+        reader.readNonNegativeLong("waitingRegionalReadCount"));
   }
 
   private Message readVoteRequest() {
@@ -197,7 +224,11 @@ final class MessageDecoder {
         checkRange("replicationQuorum", quorums.replicationQuorum(), 1, replicaCount);
         checkRange("readQuorum", quorums.readQuorum(), 1, replicaCount);
       }
-      case Payload.ClientCommand _, Payload.ScheduledCommand _, Payload.PolicyChange _ -> {}
+      case Payload.GrantScopes grant -> {
+        checkRange("holder", grant.holder(), 0, lastReplica);
+        checkRange("scopes.length", grant.scopes().length, 1, Grant.MAX_SCOPE_COUNT);
+      }
+      case Payload.Command _, Payload.PolicyChange _, Payload.RevokeGrant _ -> {}
     }
   }
 
@@ -208,16 +239,6 @@ final class MessageDecoder {
         reader.readNonNegativeLong("durableIndex"),
         reader.readBoolean("voter"),
         readMark());
-  }
-
-  private Message readPropose() {
-    int hopCount = readHopCount();
-    int count = reader.readCount("commands.size", RequestCodec.MIN_COMMAND_BYTES);
-    List<Payload.ClientCommand> commands = new ArrayList<>(count);
-    for (int index = 0; index < count; index++) {
-      commands.add(RequestCodec.readCommand(reader));
-    }
-    return new Message.Propose(hopCount, commands);
   }
 
   private Message readReadProbe() {
@@ -240,7 +261,8 @@ final class MessageDecoder {
             Message.ProbeReply.NOT_LEADER,
             Long.MAX_VALUE),
         readPosition(),
-        reader.readInt("readQuorum", 1, replicaCount));
+        reader.readInt("readQuorum", 1, replicaCount),
+        reader.readBoolean("termLease"));
   }
 
   private long readTerm() {

@@ -3,7 +3,6 @@ package io.sunlog.node.codec;
 import io.sunlog.core.disk.SnapshotDescriptor;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
-import io.sunlog.core.log.Payload;
 import io.sunlog.core.message.DiskMark;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.tuning.GatewayLoad;
@@ -22,7 +21,39 @@ final class MessageEncoder {
       case Message.AppendAccepted accepted -> writeAppendAccepted(accepted);
       case Message.ReadProbe probe -> writeReadProbe(probe);
       case Message.ProbeReply reply -> writeProbeReply(reply);
-      case Message.Propose propose -> writePropose(propose);
+      case Message.Propose propose -> {
+        writer.writeByte(MessageTags.PROPOSE);
+        LeaseCodec.writeProposals(propose.proposals(), writer);
+      }
+      case Message.DemandReport report -> {
+        writer.writeByte(MessageTags.DEMAND_REPORT);
+        LeaseCodec.writeDemand(report.demand(), writer);
+      }
+      case Message.GrantProbe probe -> {
+        writer.writeByte(MessageTags.GRANT_PROBE);
+        writer.writeVarLong(probe.round());
+        writeGrants(probe.term(), probe.grants());
+      }
+      case Message.GrantConfirmation confirmation -> {
+        writer.writeByte(MessageTags.GRANT_CONFIRMATION);
+        writer.writeFixedLong(confirmation.holderBootId());
+        writer.writeVarLong(confirmation.round());
+        LeaseCodec.writeGrantIndexes(confirmation.grants(), writer);
+      }
+      case Message.RegionalRead read -> {
+        writer.writeByte(MessageTags.REGIONAL_READ);
+        writer.writeVarLong(read.requestId());
+        writePosition(read.grant());
+        writer.writeBytes(read.query());
+      }
+      case Message.ReleaseRequest request -> {
+        writer.writeByte(MessageTags.RELEASE_REQUEST);
+        writeGrants(request.term(), request.grants());
+      }
+      case Message.Release release -> {
+        writer.writeByte(MessageTags.RELEASE);
+        writeGrants(release.term(), release.grants());
+      }
       case Message.Heartbeat heartbeat -> writeHeartbeat(heartbeat);
       case Message.HeartbeatReply reply -> writeHeartbeatReply(reply);
       case Message.VoteRequest request -> writeVoteRequest(request);
@@ -102,6 +133,8 @@ final class MessageEncoder {
     writer.writeVarLong(load.quorumReadCount());
     writer.writeVarLong(load.conflictingReadCount());
     writer.writeVarLong(load.refusedCount());
+    writer.writeVarLong(load.regionalReadCount());
+    writer.writeVarLong(load.waitingRegionalReadCount());
   }
 
   private void writeHeartbeatReply(Message.HeartbeatReply reply) {
@@ -109,6 +142,9 @@ final class MessageEncoder {
     writer.writeFixedLong(reply.requesterBootId());
     writer.writeFixedLong(reply.sentNanos());
     writeMark(reply.knownMark());
+    writer.writeVarLong(reply.term());
+    writer.writeVarLong(reply.withholdingNanos());
+    LeaseCodec.writeGrantIndexes(reply.renewedGrants(), writer);
   }
 
   private void writeVoteRequest(Message.VoteRequest request) {
@@ -153,13 +189,9 @@ final class MessageEncoder {
     writeMark(accepted.mark());
   }
 
-  private void writePropose(Message.Propose propose) {
-    writer.writeByte(MessageTags.PROPOSE);
-    writer.writeVarLong(propose.hopCount());
-    writer.writeVarLong(propose.commands().size());
-    for (Payload.ClientCommand command : propose.commands()) {
-      RequestCodec.writeCommand(command, writer);
-    }
+  private void writeGrants(long term, long[] indexes) {
+    writer.writeVarLong(term);
+    LeaseCodec.writeGrantIndexes(indexes, writer);
   }
 
   private void writeReadProbe(Message.ReadProbe probe) {
@@ -179,6 +211,7 @@ final class MessageEncoder {
     writer.writeSigned(reply.leaderCommitIndex());
     writePosition(reply.lastPosition());
     writer.writeVarLong(reply.readQuorum());
+    writer.writeBoolean(reply.termLease());
   }
 
   private void writePosition(LogPosition position) {

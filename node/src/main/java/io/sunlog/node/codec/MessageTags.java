@@ -18,6 +18,12 @@ final class MessageTags {
   static final int SNAPSHOT_OFFER = 14;
   static final int SNAPSHOT_CHUNK_REQUEST = 15;
   static final int SNAPSHOT_CHUNK = 16;
+  static final int DEMAND_REPORT = 17;
+  static final int GRANT_PROBE = 18;
+  static final int GRANT_CONFIRMATION = 19;
+  static final int REGIONAL_READ = 20;
+  static final int RELEASE_REQUEST = 21;
+  static final int RELEASE = 22;
 
   private MessageTags() {}
 }

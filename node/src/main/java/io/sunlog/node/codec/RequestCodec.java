@@ -9,8 +9,6 @@ import io.sunlog.core.tuning.TuningPolicy;
 
 /** Encodes a proxied {@link Request} as a tag followed by its record components. */
 final class RequestCodec {
-  /** A client id's random bits and four variable-length integers. */
-  static final int MIN_COMMAND_BYTES = Long.BYTES + 4;
 
   private static final int WRITE = 1;
   private static final int READ = 2;

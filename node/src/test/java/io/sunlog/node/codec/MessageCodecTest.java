@@ -107,7 +107,7 @@ final class MessageCodecTest {
     assertRejected(largerHeartbeat, "roundTripMicros.length must be from 5 to 5, not 6");
     assertRejected(new Message.ReadProbe(5, 1, 1, false, 0), "gateway must be from 0 to 4, not 5");
     assertRejected(new Message.ProxyRequest(1, new Request.MoveLeader(-1)), "target");
-    assertRejected(new Message.ProbeReply(1, 1, 1, 1, LogPosition.ORIGIN, 6), "readQuorum");
+    assertRejected(new Message.ProbeReply(1, 1, 1, 1, LogPosition.ORIGIN, 6, false), "readQuorum");
     assertRejected(
         new Message.VoteRequest(1, false, LogPosition.ORIGIN, List.of(1L), false), "bootIds.size");
     assertRejected(
@@ -133,17 +133,19 @@ final class MessageCodecTest {
   void enumConstantsKeepTheirOrder() {
     assertThat(Standing.values())
         .startsWith(Standing.VOTER, Standing.VERIFYING, Standing.UNVERIFIED, Standing.FLAGGED);
-    assertThat(ReadStrategy.values()).startsWith(ReadStrategy.LEADER, ReadStrategy.QUORUM);
+    assertThat(ReadStrategy.values())
+        .startsWith(
+            ReadStrategy.LEADER, ReadStrategy.QUORUM, ReadStrategy.LEASE, ReadStrategy.REGIONAL);
     assertThat(Outcome.Reason.values())
         .startsWith(Outcome.Reason.TIMEOUT, Outcome.Reason.OVERLOADED, Outcome.Reason.NO_LEADER);
   }
 
   @Test
   void encodesAProbeReplyInTheVersionOneLayout() {
-    Message reply = new Message.ProbeReply(0x0102, 300, 7, -1, new LogPosition(7, 128), 3);
+    Message reply = new Message.ProbeReply(0x0102, 300, 7, -1, new LogPosition(7, 128), 3, true);
 
     assertThat(ByteBufUtil.hexDump(encodeMessage(reply)))
-        .isEqualTo("0b" + "0000000000000102" + "ac02" + "07" + "01" + "078001" + "03");
+        .isEqualTo("0b" + "0000000000000102" + "ac02" + "07" + "01" + "078001" + "03" + "01");
   }
 
   private static Message createAppend(long entryIndex, long entryTerm, Payload payload) {

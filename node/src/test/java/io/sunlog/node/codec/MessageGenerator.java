@@ -1,13 +1,16 @@
 package io.sunlog.node.codec;
 
 import io.sunlog.core.disk.SnapshotDescriptor;
+import io.sunlog.core.host.Timeouts;
 import io.sunlog.core.log.ClientId;
+import io.sunlog.core.log.IntentId;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.message.Candidacy;
 import io.sunlog.core.message.DiskMark;
 import io.sunlog.core.message.Message;
+import io.sunlog.core.message.Proposal;
 import io.sunlog.core.message.Standing;
 import io.sunlog.core.quorum.QuorumConfiguration;
 import io.sunlog.core.request.Outcome;
@@ -15,11 +18,14 @@ import io.sunlog.core.request.Request;
 import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.tuning.GatewayLoad;
 import io.sunlog.core.tuning.ReadStrategy;
+import io.sunlog.core.tuning.ScopeDemand;
 import io.sunlog.core.tuning.TuningPolicy;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Generates valid messages of every type from a seed. */
 final class MessageGenerator {
@@ -46,7 +52,13 @@ final class MessageGenerator {
   private List<Message> generateDirectMessages() {
     return List.of(
         nextHeartbeat(),
-        new Message.HeartbeatReply(random.nextLong(), random.nextLong(), nextMark()),
+        new Message.HeartbeatReply(
+            random.nextLong(),
+            random.nextLong(),
+            nextMark(),
+            nextCount(),
+            random.nextLong(Timeouts.VOTE_WITHHOLDING),
+            nextIndexes()),
         new Message.VoteRequest(
             nextCount(),
             random.nextBoolean(),
@@ -59,9 +71,17 @@ final class MessageGenerator {
             nextCount(), nextCount(), nextCount(), random.nextBoolean(), nextMark()),
         new Message.AppendRejected(nextCount(), nextCount(), nextPosition()),
         new Message.ControllerState(nextCount(), nextBytes()),
-        new Message.Propose(
-            random.nextInt(4),
-            Stream.generate(this::nextCommand).limit(random.nextInt(4)).toList()),
+        new Message.Propose(Stream.generate(this::nextProposal).limit(random.nextInt(4)).toList()),
+        new Message.DemandReport(
+            new ScopeDemand(
+                random.longs(3).toArray(),
+                random.ints(3, 0, 999).toArray(),
+                random.ints(3, 0, 999).toArray())),
+        new Message.GrantProbe(nextCount(), nextCount(), nextIndexes()),
+        new Message.GrantConfirmation(random.nextLong(), nextCount(), nextIndexes()),
+        new Message.RegionalRead(nextCount(), nextPosition(), nextBytes()),
+        new Message.ReleaseRequest(nextCount(), nextIndexes()),
+        new Message.Release(nextCount(), nextIndexes()),
         new Message.ReadProbe(
             nextReplica(), random.nextLong(), nextCount(), random.nextBoolean(), random.nextInt(4)),
         new Message.ProbeReply(
@@ -70,7 +90,8 @@ final class MessageGenerator {
             nextCount(),
             random.nextBoolean() ? Message.ProbeReply.NOT_LEADER : nextCount(),
             nextPosition(),
-            1 + nextReplica()),
+            1 + nextReplica(),
+            random.nextBoolean()),
         new Message.SnapshotOffer(nextCount(), nextSnapshot()),
         new Message.SnapshotChunkRequest(nextSnapshot(), nextCount()),
         new Message.SnapshotChunk(nextSnapshot(), nextCount(), nextBytes()));
@@ -129,6 +150,8 @@ final class MessageGenerator {
             nextCount(),
             nextCount(),
             nextCount(),
+            nextCount(),
+            nextCount(),
             nextCount()));
   }
 
@@ -139,7 +162,8 @@ final class MessageGenerator {
         IntStream.rangeClosed(1, random.nextInt(6))
             .mapToObj(
                 offset ->
-                    LogEntry.create(previous.index() + offset, term, nextCount(), nextPayload()))
+                    LogEntry.create(
+                        previous.index() + offset, term, nextCount(), nextPayload(), nextIntent()))
             .toList();
     return new Message.Append(
         term,
@@ -152,6 +176,21 @@ final class MessageGenerator {
         random.nextInt() & ReplicaSets.ofAll(replicaCount));
   }
 
+  private long[] nextIndexes() {
+    return LongStream.generate(this::nextCount).limit(random.nextInt(4)).toArray();
+  }
+
+  private Proposal nextProposal() {
+    return new Proposal(
+        random.nextBoolean() ? nextCommand() : new Payload.ScheduledCommand(nextBytes()),
+        nextIntent(),
+        random.nextInt(4));
+  }
+
+  private @Nullable IntentId nextIntent() {
+    return random.nextBoolean() ? null : new IntentId(nextPosition(), nextCount());
+  }
+
   private Payload nextPayload() {
     return nextElement(
         new Payload[] {
@@ -162,7 +201,9 @@ final class MessageGenerator {
           new Payload.Handoff(nextReplica(), random.nextLong()),
           new Payload.Rejoin(nextReplica(), random.nextLong()),
           new Payload.RejoinAll(nextReplica(), nextBootIds()),
-          new Payload.PolicyChange(TuningPolicy.Setting.CONTROLLER_ENABLED, 0, 1)
+          new Payload.PolicyChange(TuningPolicy.Setting.CONTROLLER_ENABLED, 0, 1),
+          new Payload.GrantScopes(nextReplica(), random.nextLong(), random.longs(2).toArray()),
+          new Payload.RevokeGrant(nextCount())
         });
   }
 

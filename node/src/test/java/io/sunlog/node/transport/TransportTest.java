@@ -31,7 +31,7 @@ final class TransportTest {
   private static final int A = 0;
   private static final int B = 1;
   private static final int C = 2;
-  private static final Message CONTROL_MESSAGE = new Message.HeartbeatReply(1, 2, DiskMark.NONE);
+  private static final Message CONTROL_MESSAGE = new Message.VoteReply(1, true, 2, DiskMark.NONE);
   private static final Message DATA_MESSAGE = createDataMessage(0);
   private static final Message BULK_MESSAGE =
       new Message.SnapshotChunkRequest(new SnapshotDescriptor(LogPosition.ORIGIN, 1), 0);

@@ -2,11 +2,13 @@ package io.sunlog.server.translation;
 
 import io.sunlog.api.v1.ConfigurationEntry;
 import io.sunlog.api.v1.ExpiryEntry;
+import io.sunlog.api.v1.GrantEntry;
 import io.sunlog.api.v1.HandoffEntry;
 import io.sunlog.api.v1.LogEntry;
 import io.sunlog.api.v1.NoOpEntry;
 import io.sunlog.api.v1.PolicyEntry;
 import io.sunlog.api.v1.RejoinEntry;
+import io.sunlog.api.v1.RevokeEntry;
 import io.sunlog.api.v1.SkippedWriteEntry;
 import io.sunlog.api.v1.WriteEntry;
 import io.sunlog.core.log.AppliedEntry;
@@ -75,6 +77,13 @@ public final class FeedTranslator {
                   .setLeader(membership.getId(rejoin.leader()))
                   .addAllReplicas(
                       membership.members().stream().map(Membership.Member::id).toList()));
+      case Payload.GrantScopes grant ->
+          entry.setGrant(
+              GrantEntry.newBuilder()
+                  .setHolder(membership.getId(grant.holder()))
+                  .setEventCount(grant.scopes().length));
+      case Payload.RevokeGrant revoke ->
+          entry.setRevoke(RevokeEntry.newBuilder().setGrantIndex(revoke.grantIndex()));
       case Payload.PolicyChange change ->
           entry.setPolicy(
               PolicyEntry.newBuilder()

@@ -8,7 +8,6 @@ import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.core.tuning.TuningPolicy.Setting;
 import io.sunlog.inventory.Limits;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +31,8 @@ public final class PolicyTranslator {
       case PINNED_LEADERS -> "leader";
       case PINNED_REPLICATION_QUORUM -> "replication_quorum";
       case PINNED_READ_STRATEGY -> "read_strategy";
+      case LEASES_ENABLED -> "leases";
+      case REGIONAL_LEASES_ENABLED -> "regional_leases";
     };
   }
 
@@ -102,11 +103,10 @@ public final class PolicyTranslator {
 
   private Map<String, Integer> listValues(Setting setting) {
     Map<String, Integer> values = new LinkedHashMap<>();
-    if (setting != Setting.CONTROLLER_ENABLED) {
-      values.put(AUTO, TuningPolicy.UNPINNED);
-    }
+    values.put(AUTO, TuningPolicy.UNPINNED);
     switch (setting) {
-      case CONTROLLER_ENABLED -> {
+      case CONTROLLER_ENABLED, LEASES_ENABLED, REGIONAL_LEASES_ENABLED -> {
+        values.remove(AUTO);
         values.put("true", 1);
         values.put("false", 0);
       }
@@ -120,7 +120,7 @@ public final class PolicyTranslator {
                   membership.getMinReplicationQuorum(), membership.getMaxReplicationQuorum())
               .forEach(quorum -> values.put(String.valueOf(quorum), quorum));
       case PINNED_READ_STRATEGY ->
-          Arrays.stream(ReadStrategy.values())
+          Stream.of(ReadStrategy.LEADER, ReadStrategy.LEASE, ReadStrategy.QUORUM)
               .forEach(
                   strategy ->
                       values.put(

@@ -52,7 +52,12 @@ public final class StatusTranslator {
       if (ReplicaSets.contains(status.quorumReaders(), replica)) {
         message.putReadStrategies(region, Responses.formatName(ReadStrategy.QUORUM));
       } else if (!message.containsReadStrategies(region)) {
-        message.putReadStrategies(region, Responses.formatName(ReadStrategy.LEADER));
+        message.putReadStrategies(
+            region,
+            Responses.formatName(
+                status.policy().allowsStrategy(ReadStrategy.LEASE)
+                    ? ReadStrategy.LEASE
+                    : ReadStrategy.LEADER));
       }
       if (replica != status.self()) {
         ReplicaStatus.PeerStatus peer = status.peers().get(replica);

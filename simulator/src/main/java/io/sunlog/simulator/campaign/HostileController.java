@@ -3,10 +3,17 @@ package io.sunlog.simulator.campaign;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.tuning.Controller;
+import io.sunlog.core.tuning.GrantRequest;
 import io.sunlog.core.tuning.Observation;
+import io.sunlog.core.tuning.OpenGrant;
 import io.sunlog.core.tuning.Plan;
+import io.sunlog.core.tuning.ScopeDemand;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 
-/** Asks for random leaders, quorum sizes and read strategies, illegal sizes included. */
+/** Asks for random leaders, quorum sizes, read strategies and grants, illegal sizes included. */
 final class HostileController implements Controller {
   private static final byte[] NO_STATE = {};
   private static final int UNCHOSEN = -1;
@@ -14,6 +21,7 @@ final class HostileController implements Controller {
   private final int replicaCount;
   private final RandomChoices choices;
   private final double changeProbability;
+  private final Set<Long> knownScopes = new TreeSet<>();
   private int replicationQuorum;
   private int quorumReaders;
 
@@ -44,7 +52,28 @@ final class HostileController implements Controller {
         choices.drawBoolean(changeProbability / 3)
             ? choices.drawIndex(replicaCount)
             : observation.leader();
-    return new Plan(leader, replicationQuorum, quorumReaders);
+    List<Long> revokedGrants =
+        observation.grants().stream()
+            .filter(_ -> choices.drawBoolean(changeProbability / 2))
+            .map(OpenGrant::index)
+            .toList();
+    return new Plan(leader, replicationQuorum, quorumReaders, drawGrants(), revokedGrants);
+  }
+
+  @Override
+  public void recordScopeDemand(int gateway, ScopeDemand demand, long nowNanos) {
+    Arrays.stream(demand.scopes()).forEach(knownScopes::add);
+  }
+
+  private List<GrantRequest> drawGrants() {
+    long[] scopes =
+        knownScopes.stream()
+            .filter(_ -> choices.drawBoolean(0.5))
+            .mapToLong(Long::longValue)
+            .toArray();
+    return choices.drawBoolean(0.3)
+        ? List.of(new GrantRequest(choices.drawIndex(replicaCount), scopes))
+        : List.of();
   }
 
   @Override

@@ -88,11 +88,13 @@ final class RandomClusters {
   private static TuningPolicy drawPolicy(RandomChoices choices, Membership membership) {
     TuningPolicy policy = TuningPolicy.AUTOMATIC;
     for (TuningPolicy.Setting setting : TuningPolicy.Setting.values()) {
-      if (choices.drawBoolean(setting == TuningPolicy.Setting.PINNED_READ_STRATEGY ? 0.5 : 0.15)) {
+      if (choices.drawBoolean(setting == TuningPolicy.Setting.PINNED_READ_STRATEGY ? 0.4 : 0.15)) {
         policy = policy.withValue(setting, drawSettingValue(choices, membership, setting));
       }
     }
-    return policy;
+    return policy.pinnedReadStrategy() == ReadStrategy.LEASE
+        ? policy.withValue(TuningPolicy.Setting.LEASES_ENABLED, 1)
+        : policy;
   }
 
   static int drawSettingValue(
@@ -108,7 +110,10 @@ final class RandomClusters {
               membership.getMinReplicationQuorum(), membership.getMaxReplicationQuorum());
       case PINNED_READ_STRATEGY ->
           TuningPolicy.encodeReadStrategy(
-              choices.drawBoolean(0.7) ? ReadStrategy.QUORUM : ReadStrategy.LEADER);
+              choices.drawBoolean(0.6)
+                  ? ReadStrategy.QUORUM
+                  : choices.drawBoolean(0.5) ? ReadStrategy.LEADER : ReadStrategy.LEASE);
+      case LEASES_ENABLED, REGIONAL_LEASES_ENABLED -> choices.drawIndex(2);
     };
   }
 }

@@ -175,7 +175,7 @@ final class ReplicaProcess implements Effects {
 
   /** Omits the identity hashes of byte arrays, which differ between replays. */
   private static String formatValue(Object value) {
-    return value.toString().replaceAll("\\[B@\\p{XDigit}+", "bytes");
+    return value.toString().replaceAll("\\[[BIJ]@\\p{XDigit}+", "bytes");
   }
 
   private long readClock() {

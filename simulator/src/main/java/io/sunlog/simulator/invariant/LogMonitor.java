@@ -8,7 +8,6 @@ import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.quorum.QuorumConfiguration;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.support.ReplicaSets;
-import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.simulator.invariant.InvariantViolation.Kind;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -64,9 +63,12 @@ public final class LogMonitor {
                   .formatted(written.index(), getCommitIndex()));
       case Outcome.Answered answered ->
           coverage.countState(
-              answered.strategy() == ReadStrategy.QUORUM
-                  ? RareState.QUORUM_READ
-                  : RareState.LEADER_READ);
+              switch (answered.strategy()) {
+                case LEADER -> RareState.LEADER_READ;
+                case QUORUM -> RareState.QUORUM_READ;
+                case LEASE -> RareState.LEASE_READ;
+                case REGIONAL -> RareState.REGIONAL_READ;
+              });
       case Outcome.Unknown unknown when unknown.reason() == Outcome.Reason.OVERLOADED ->
           coverage.countState(RareState.REQUEST_OVERLOADED);
       default -> {}

@@ -33,6 +33,8 @@ public enum RareState {
   HOLD_EXPIRED,
   LEADER_READ,
   QUORUM_READ,
+  LEASE_READ,
+  REGIONAL_READ,
   CONFLICTING_QUORUM_READ,
   /** A probe reply with a more up-to-date log had a larger read quorum than the gateway's log. */
   QUORUM_READ_WITH_STALE_CONFIGURATION,

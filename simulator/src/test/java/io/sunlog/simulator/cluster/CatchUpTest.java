@@ -48,7 +48,7 @@ class CatchUpTest {
     SimulatedCluster cluster =
         new ClusterBuilder()
             .setTopology(SimulatedTopology.createUniform(7, 20))
-            .setPolicy(new TuningPolicy(false, 0, 3, null))
+            .setPolicy(new TuningPolicy(false, 0, 3, null, true, true))
             .startCluster();
     int leader = cluster.awaitReady();
     SimulatedNetwork.Rule rule =

@@ -44,7 +44,7 @@ final class FuzzTargetTest {
     "log, entry without a payload, 64, 01, false",
     "snapshot, header without fields, 0, 00000008, false",
     "snapshot, unknown content version, 32, 09, false",
-    "snapshot, unknown policy setting, 60, 00, false"
+    "snapshot, unknown policy setting, 62, 00, false"
   })
   void handlesMalformedFileWithValidChecksums(
       String name, String description, int offset, String hex, boolean expectedAccepted)

@@ -2,6 +2,7 @@ package io.sunlog.simulator.fuzz;
 
 import io.sunlog.core.host.Limits;
 import io.sunlog.core.log.ClientId;
+import io.sunlog.core.log.GrantTable;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.quorum.QuorumConfiguration;
@@ -67,7 +68,9 @@ public final class SampleData {
     output.writeLong(1);
     output.writeLong(index);
     output.writeLong(index);
-    output.write(new byte[] {2, 2, 1});
+    output.write(new byte[] {2, 2});
+    GrantTable.writeGrants(List.of(), output);
+    output.writeByte(1);
     output.writeByte(TuningPolicy.Setting.CONTROLLER_ENABLED.getCode());
     output.writeInt(1);
     output.writeInt(0);

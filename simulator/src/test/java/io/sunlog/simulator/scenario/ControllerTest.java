@@ -87,7 +87,8 @@ class ControllerTest extends Scenario {
   void pinsSurviveElectionRestartsAndSnapshotInstall() {
     builder.setControllerFactory(AdaptiveController::new).setLimits(SmallLimits.LIMITS);
     startCluster();
-    TuningPolicy pins = new TuningPolicy(false, ReplicaSets.of(LONDON_1), 5, ReadStrategy.QUORUM);
+    TuningPolicy pins =
+        new TuningPolicy(false, ReplicaSets.of(LONDON_1), 5, ReadStrategy.QUORUM, true, true);
     for (TuningPolicy.Setting setting : TuningPolicy.Setting.values()) {
       awaitOk(cluster.submitRequest(SEOUL, new ChangePolicy(setting, pins.getValue(setting))));
     }

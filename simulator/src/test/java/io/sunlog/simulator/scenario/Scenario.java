@@ -95,7 +95,7 @@ abstract class Scenario {
 
   void pinReadStrategy(ReadStrategy strategy) {
     builder.setPolicy(
-        new TuningPolicy(true, TuningPolicy.UNPINNED, TuningPolicy.UNPINNED, strategy));
+        new TuningPolicy(true, TuningPolicy.UNPINNED, TuningPolicy.UNPINNED, strategy, true, true));
   }
 
   /** Starts the processes on empty disks. No simulated time passes. */

@@ -37,7 +37,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 class StaleReadTest extends Scenario {
   @ParameterizedTest
-  @EnumSource(ReadStrategy.class)
+  @EnumSource(names = {"LEADER", "LEASE", "QUORUM"})
   void lateProbeRepliesDoNotConfirmLaterReads(ReadStrategy strategy) {
     pinReadStrategy(strategy);
     startCluster();
@@ -80,7 +80,7 @@ class StaleReadTest extends Scenario {
   }
 
   @ParameterizedTest
-  @EnumSource(ReadStrategy.class)
+  @EnumSource(names = {"LEADER", "LEASE", "QUORUM"})
   void probeRepliesToEarlierStartOfGatewayAreIgnored(ReadStrategy strategy) {
     pinReadStrategy(strategy);
     startCluster();

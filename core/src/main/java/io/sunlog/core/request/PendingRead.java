@@ -1,6 +1,5 @@
-package io.sunlog.core.read;
+package io.sunlog.core.request;
 
-import io.sunlog.core.request.Outcome;
 import org.jspecify.annotations.Nullable;
 
 /** A read that waits for its answer. Several rules may offer one, and the first is taken. */

@@ -1,0 +1,205 @@
+package io.sunlog.core.lease;
+
+import io.sunlog.core.apply.Applier;
+import io.sunlog.core.host.LocalState;
+import io.sunlog.core.host.ProtocolEvent;
+import io.sunlog.core.host.ReplicaContext;
+import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.log.Grant;
+import io.sunlog.core.log.GrantTable;
+import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.log.Payload;
+import io.sunlog.core.message.Message;
+import io.sunlog.core.replication.Replicator;
+import io.sunlog.core.tuning.GrantRequest;
+import io.sunlog.core.tuning.OpenGrant;
+import io.sunlog.core.tuning.Plan;
+import io.sunlog.core.tuning.ReadStrategy;
+import io.sunlog.statemachine.StateMachine;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Grants, renews and revokes regional leases for one leadership. */
+public final class Grantor {
+  /** How long a connected holder may lag before its grants are revoked. */
+  private static final long HOLDER_LAG_TIMEOUT = 1000 * Timeouts.MILLISECOND;
+
+  private final ReplicaContext context;
+  private final LocalState local;
+  private final Applier applier;
+  private final Replicator replicator;
+  private final LeaseHolder ownHolder;
+  private final ReplicaContext.Stopwatch sinceScan;
+  private final ReplicaContext.Stopwatch[] sinceInStep;
+
+  /**
+   * The grants that are no longer renewed, by index, with the time since then. A predecessor may
+   * have renewed any grant until its handoff, so its revocations start again.
+   */
+  private final Map<Long, ReplicaContext.Stopwatch> revocations = new HashMap<>();
+
+  public Grantor(
+      ReplicaContext context,
+      LocalState local,
+      Applier applier,
+      Replicator replicator,
+      LeaseHolder ownHolder) {
+    this.context = context;
+    this.local = local;
+    this.applier = applier;
+    this.replicator = replicator;
+    this.ownHolder = ownHolder;
+    sinceScan = context.createStopwatch();
+    sinceInStep = new ReplicaContext.Stopwatch[context.getReplicaCount()];
+    Arrays.setAll(sinceInStep, _ -> context.startStopwatch());
+  }
+
+  /** Returns the ascending indexes of the grants that are renewed at this instant. */
+  public long[] getRenewedGrants() {
+    return getGrants().stream()
+        .filter(grant -> !isRevoking(grant))
+        .mapToLong(Grant::getIndex)
+        .toArray();
+  }
+
+  public List<OpenGrant> describeGrants() {
+    return getGrants().stream()
+        .map(
+            grant ->
+                new OpenGrant(
+                    grant.getIndex(), grant.getHolder(), grant.getScopes(), isRevoking(grant)))
+        .toList();
+  }
+
+  public boolean isRevoking(Grant grant) {
+    return revocations.containsKey(grant.getIndex());
+  }
+
+  /** Starts the revocations, and appends the grants, of {@code plan} that are possible. */
+  public void followPlan(Plan plan) {
+    for (long index : plan.revokedGrants()) {
+      Grant grant = findGrant(replicator.getTerm(), index);
+      if (grant != null) {
+        startRevocation(grant);
+      }
+    }
+    plan.newGrants().forEach(this::appendGrant);
+    requestReleases();
+  }
+
+  public void handleRelease(int sender, long senderBootId, Message.Release release) {
+    for (long index : release.grants()) {
+      Grant grant = findGrant(release.term(), index);
+      if (grant != null && grant.getHolder() == sender && grant.getHolderBootId() == senderBootId) {
+        appendRevocation(grant, ProtocolEvent.GRANT_RELEASED);
+      }
+    }
+  }
+
+  /** Revokes the grants of failed holders, and ends the revocations whose leases have expired. */
+  public void advanceTime() {
+    if (!sinceScan.restartIfElapsed(Timeouts.HEARTBEAT_INTERVAL / 2)) {
+      return;
+    }
+    for (int replica = 0; replica < sinceInStep.length; replica++) {
+      if (isInStep(replica)) {
+        sinceInStep[replica].restart();
+      }
+    }
+    for (Grant grant : List.copyOf(getGrants())) {
+      ReplicaContext.Stopwatch sinceRenewal = revocations.get(grant.getIndex());
+      if (ownHolder.hasReleased(grant)) {
+        appendRevocation(grant, ProtocolEvent.GRANT_RELEASED);
+      } else if (sinceRenewal != null && sinceRenewal.hasElapsed(Timeouts.VOTE_WITHHOLDING)) {
+        appendRevocation(grant, ProtocolEvent.GRANT_EXPIRED);
+      } else if (!isAllowed()
+          || !ownHolder.canReachHolder(grant)
+          || sinceInStep[grant.getHolder()].hasElapsed(HOLDER_LAG_TIMEOUT)) {
+        startRevocation(grant);
+      }
+    }
+  }
+
+  private Collection<Grant> getGrants() {
+    return local.log().getGrants().getGrants(replicator.getTerm());
+  }
+
+  private @Nullable Grant findGrant(long term, long index) {
+    return term == replicator.getTerm()
+        ? local.log().getGrants().findByPosition(new LogPosition(term, index))
+        : null;
+  }
+
+  private boolean isAllowed() {
+    return applier.getPolicy().allowsStrategy(ReadStrategy.REGIONAL);
+  }
+
+  /** Acknowledgements share a connection with intents, so they show that those can arrive too. */
+  private boolean isInStep(int replica) {
+    return replica == context.getSelf()
+        || (local.peers().isConnected(replica, Message.Heartbeat::serving)
+            && replicator.isCaughtUp(replica));
+  }
+
+  private void appendGrant(GrantRequest request) {
+    int holder = request.holder();
+    if (!isAllowed()
+        || holder < 0
+        || holder >= context.getReplicaCount()
+        || !isInStep(holder)
+        || getGrants().size() >= Grant.MAX_OPEN_COUNT) {
+      return;
+    }
+    GrantTable grants = local.log().getGrants();
+    long[] scopes =
+        Arrays.stream(request.scopes())
+            .distinct()
+            .filter(
+                scope ->
+                    scope != StateMachine.GLOBAL_SCOPE
+                        && grants.findByScope(replicator.getTerm(), scope) == null)
+            .limit(Grant.MAX_SCOPE_COUNT)
+            .toArray();
+    if (scopes.length > 0) {
+      long bootId =
+          holder == context.getSelf() ? context.getBootId() : local.peers().getBootId(holder);
+      long index =
+          local
+              .log()
+              .appendNew(replicator.getTerm(), new Payload.GrantScopes(holder, bootId, scopes));
+      context.reportEvent(
+          ProtocolEvent.GRANT_APPENDED,
+          scopes.length + " scopes to " + context.getReplicaId(holder) + " at index " + index);
+    }
+  }
+
+  private void startRevocation(Grant grant) {
+    revocations.computeIfAbsent(grant.getIndex(), _ -> context.startStopwatch());
+    ownHolder.releaseGrant(grant.getPosition());
+  }
+
+  private void requestReleases() {
+    for (int peer = 0; peer < context.getReplicaCount() && !revocations.isEmpty(); peer++) {
+      int holder = peer;
+      long[] indexes =
+          getGrants().stream()
+              .filter(grant -> grant.getHolder() == holder && isRevoking(grant))
+              .mapToLong(Grant::getIndex)
+              .toArray();
+      if (indexes.length > 0 && holder != context.getSelf()) {
+        context.sendMessage(holder, new Message.ReleaseRequest(replicator.getTerm(), indexes));
+      }
+    }
+  }
+
+  private void appendRevocation(Grant grant, ProtocolEvent event) {
+    revocations.remove(grant.getIndex());
+    local.log().appendNew(replicator.getTerm(), new Payload.RevokeGrant(grant.getIndex()));
+    context.reportEvent(
+        event, "of " + context.getReplicaId(grant.getHolder()) + " from index " + grant.getIndex());
+  }
+}

@@ -1,0 +1,154 @@
+package io.sunlog.core.lease;
+
+import io.sunlog.core.apply.Applier;
+import io.sunlog.core.host.ReplicaContext;
+import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.log.Grant;
+import io.sunlog.core.log.IntentId;
+import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.log.Payload;
+import io.sunlog.core.message.Proposal;
+import io.sunlog.core.request.PendingRead;
+import io.sunlog.core.tuning.ReadStrategy;
+import io.sunlog.statemachine.PendingCommands;
+import io.sunlog.statemachine.StateMachine;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.function.Consumer;
+
+/** One grant of this replica, with its pending intents and the reads that wait for them. */
+final class HeldGrant {
+  /** A read that must see the intents up to {@code throughNumber}, and conflicts with one. */
+  private record WaitingRead(
+      PendingRead read, byte[] query, long throughNumber, long conflictNumber) {}
+
+  private record Intent(long number, Payload.Command command) {}
+
+  private final Applier applier;
+  private final LogPosition position;
+  private final ArrayDeque<Intent> intents = new ArrayDeque<>();
+  private final PriorityQueue<WaitingRead> waitingReads =
+      new PriorityQueue<>(Comparator.comparingLong(WaitingRead::conflictNumber));
+  private final ReplicaContext.Stopwatch sinceProgress;
+  private StateMachine stateMachine;
+  private PendingCommands pendingCommands;
+  private long lastNumber;
+  private long lastAppendedNumber;
+  private long sizeBytes;
+  private boolean released;
+
+  HeldGrant(ReplicaContext context, Applier applier, LogPosition position) {
+
+    this.applier = applier;
+    this.position = position;
+    sinceProgress = context.startStopwatch();
+    stateMachine = applier.getState().getStateMachine();
+    pendingCommands = stateMachine.createPendingCommands();
+  }
+
+  LogPosition getPosition() {
+    return position;
+  }
+
+  long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  int getWaitingReadCount() {
+    return waitingReads.size();
+  }
+
+  boolean isReleased() {
+    return released;
+  }
+
+  void release() {
+    released = true;
+  }
+
+  /** Registers {@code command}, and returns the proposal that the leader may append. */
+  Proposal registerIntent(Payload.Command command) {
+    if (lastAppendedNumber == lastNumber) {
+      sinceProgress.restart();
+    }
+    Intent intent = new Intent(++lastNumber, command);
+    intents.addLast(intent);
+    sizeBytes += Proposal.getSizeBytes(command);
+    pendingCommands.addCommand(intent.number(), command.command());
+    return createProposal(intent);
+  }
+
+  /**
+   * Proposes the intents that the log lacks again, if {@code leaderChanged} or none has arrived for
+   * a while. The leader appends numbers only in ascending order, so a copy does no harm.
+   */
+  void resendIntents(Grant grant, boolean leaderChanged, Consumer<Proposal> output) {
+    if (grant.getLastIntentNumber() > lastAppendedNumber) {
+      lastAppendedNumber = grant.getLastIntentNumber();
+      sinceProgress.restart();
+    }
+    if (leaderChanged || sinceProgress.restartIfElapsed(Timeouts.RESEND_INTERVAL)) {
+      intents.stream()
+          .filter(intent -> intent.number() > lastAppendedNumber)
+          .map(this::createProposal)
+          .forEach(output);
+    }
+  }
+
+  /**
+   * Drops the intents up to the last applied one: each is applied, or can never be appended.
+   * Nothing else drops an intent while the grant is open.
+   */
+  void dropAppliedIntents() {
+    Grant applied =
+        intents.isEmpty() ? null : applier.getState().getGrants().findByPosition(position);
+    if (applied == null) {
+      return;
+    }
+    while (!intents.isEmpty() && intents.getFirst().number() <= applied.getLastIntentNumber()) {
+      Intent intent = intents.removeFirst();
+      sizeBytes -= Proposal.getSizeBytes(intent.command());
+      pendingCommands.removeCommand(intent.number());
+    }
+    while (!waitingReads.isEmpty()
+        && waitingReads.element().conflictNumber() <= applied.getLastIntentNumber()) {
+      WaitingRead waiting = waitingReads.remove();
+      answerOrWait(waiting.read(), waiting.query(), waiting.throughNumber());
+    }
+  }
+
+  /** Answers {@code read} once no present intent can change its answer. Returns if it waits. */
+  boolean executeRead(PendingRead read, byte[] query) {
+    return answerOrWait(read, query, lastNumber);
+  }
+
+  private boolean answerOrWait(PendingRead read, byte[] query, long throughNumber) {
+    if (read.isCompleted()) {
+      return false;
+    }
+    followInstalledState();
+    long conflictNumber = pendingCommands.findConflict(query, throughNumber);
+    if (conflictNumber == PendingCommands.NO_CONFLICT) {
+      read.complete(applier.answerQuery(query, ReadStrategy.REGIONAL));
+      return false;
+    }
+    waitingReads.add(new WaitingRead(read, query, throughNumber, conflictNumber));
+    return true;
+  }
+
+  /** A pending set belongs to one state machine, which a snapshot replaces. */
+  private void followInstalledState() {
+    StateMachine current = applier.getState().getStateMachine();
+    if (!current.equals(stateMachine)) {
+      stateMachine = current;
+      pendingCommands = current.createPendingCommands();
+      intents.forEach(
+          intent -> pendingCommands.addCommand(intent.number(), intent.command().command()));
+    }
+  }
+
+  private Proposal createProposal(Intent intent) {
+    return new Proposal(intent.command(), new IntentId(position, intent.number()), 0);
+  }
+}

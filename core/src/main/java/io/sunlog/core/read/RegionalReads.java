@@ -1,0 +1,184 @@
+package io.sunlog.core.read;
+
+import io.sunlog.core.apply.Applier;
+import io.sunlog.core.host.LocalState;
+import io.sunlog.core.host.ReplicaContext;
+import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.lease.LeaseHolder;
+import io.sunlog.core.lease.Leases;
+import io.sunlog.core.log.Grant;
+import io.sunlog.core.log.GrantTable;
+import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.message.Message;
+import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.request.Outcome;
+import io.sunlog.core.request.PendingRead;
+import io.sunlog.core.tuning.ReadStrategy;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Offers reads of granted scopes to their holders, where that is faster than a round.
+ *
+ * <p>Two replicas confirm the grant: the holder, and either the gateway that sends it the read or,
+ * for its own clients, its nearest peer. The same reads also join a round, so nothing here retries.
+ */
+final class RegionalReads {
+  /** A regional read must be expected to take at most this percentage of a round's time. */
+  private static final int MAX_LATENCY_PERCENT = 80;
+
+  private static final int MAX_ROUND_COUNT = 1024;
+
+  private record OwnRead(PendingRead read, byte[] query, LogPosition grant) {}
+
+  private record OutgoingRead(int holder, Message.RegionalRead message) {}
+
+  private record Round(long number, long startNanos, List<OwnRead> reads) {}
+
+  /** A peer's read, which is answered at most once. */
+  private record PeerRead(
+      ReplicaContext context, int gateway, long gatewayBootId, Message.RegionalRead message)
+      implements PendingRead {
+    @Override
+    public byte[] getQuery() {
+      return message.query();
+    }
+
+    @Override
+    public boolean isCompleted() {
+      return false;
+    }
+
+    @Override
+    public void complete(Outcome outcome) {
+      context.sendMessage(
+          gateway, new Message.ProxyReply(gatewayBootId, message.requestId(), outcome));
+    }
+  }
+
+  private final ReplicaContext context;
+  private final LocalState local;
+  private final Applier applier;
+  private final Leases leases;
+  private final LeaseHolder holder;
+  private final ArrayDeque<Round> rounds = new ArrayDeque<>();
+  private final List<OutgoingRead> outgoingReads = new ArrayList<>();
+  private final ReplicaContext.Stopwatch sinceSend;
+  private List<OwnRead> newReads = new ArrayList<>();
+  private long lastRound;
+
+  RegionalReads(
+      ReplicaContext context,
+      LocalState local,
+      Applier applier,
+      Leases leases,
+      LeaseHolder holder) {
+    this.context = context;
+    this.local = local;
+    this.applier = applier;
+    this.leases = leases;
+    this.holder = holder;
+    sinceSend = context.createStopwatch();
+  }
+
+  /** Offers the gateway's request {@code requestId}, whose round takes {@code roundNanos}. */
+  void offerRead(long requestId, PendingRead read, long roundNanos) {
+    byte[] query = read.getQuery();
+    GrantTable grants = local.log().getGrants();
+    long term = local.terms().getTerm();
+    if (query == null
+        || grants.getGrants(term).isEmpty()
+        || !applier.getPolicy().allowsStrategy(ReadStrategy.REGIONAL)) {
+      return;
+    }
+    Grant grant =
+        grants.findByScope(term, applier.getState().getStateMachine().getQueryScope(query));
+    if (grant == null || !holder.canReachHolder(grant)) {
+      return;
+    }
+    boolean own = holder.isOwnGrant(grant);
+    int partner = own ? findConfirmer() : grant.getHolder();
+    if (partner == Membership.NO_REPLICA
+        || local.peers().getRoundTripMicros(partner) * 1000L
+            > roundNanos * MAX_LATENCY_PERCENT / 100) {
+      return;
+    }
+    if (own) {
+      newReads.add(new OwnRead(read, query, grant.getPosition()));
+    } else if (leases.confirmsGrant(grant.getPosition())) {
+      outgoingReads.add(
+          new OutgoingRead(
+              partner, new Message.RegionalRead(requestId, grant.getPosition(), query)));
+    }
+  }
+
+  void flush() {
+    if ((newReads.isEmpty() && outgoingReads.isEmpty())
+        || !sinceSend.hasElapsedOrRequestFlush(Timeouts.getBatchInterval(0))) {
+      return;
+    }
+    sinceSend.restart();
+    outgoingReads.forEach(read -> context.sendMessage(read.holder(), read.message()));
+    outgoingReads.clear();
+    if (!newReads.isEmpty()) {
+      startRound();
+    }
+  }
+
+  /** Asks the nearest peer to confirm the grants of the holder's own new reads. */
+  private void startRound() {
+    List<OwnRead> reads = newReads;
+    newReads = new ArrayList<>();
+    long term = local.terms().getTerm();
+    reads.removeIf(read -> read.grant().term() != term);
+    int confirmer = findConfirmer();
+    if (confirmer != Membership.NO_REPLICA && rounds.size() < MAX_ROUND_COUNT) {
+      rounds.addLast(new Round(++lastRound, context.getNowNanos(), reads));
+      long[] grants =
+          reads.stream().mapToLong(read -> read.grant().index()).sorted().distinct().toArray();
+      context.sendMessage(confirmer, new Message.GrantProbe(lastRound, term, grants));
+    }
+  }
+
+  void handleProbe(int sender, long senderBootId, Message.GrantProbe probe) {
+    long[] confirmed =
+        Arrays.stream(probe.grants())
+            .filter(index -> leases.confirmsGrant(new LogPosition(probe.term(), index)))
+            .toArray();
+    context.sendMessage(
+        sender, new Message.GrantConfirmation(senderBootId, probe.round(), confirmed));
+  }
+
+  void handleConfirmation(Message.GrantConfirmation confirmation) {
+    if (confirmation.holderBootId() != context.getBootId()) {
+      return;
+    }
+    while (!rounds.isEmpty() && rounds.getFirst().number() <= confirmation.round()) {
+      Round round = rounds.removeFirst();
+      for (OwnRead read : round.reads()) {
+        if (round.number() == confirmation.round()
+            && Arrays.binarySearch(confirmation.grants(), read.grant().index()) >= 0) {
+          holder.executeRead(read.read(), read.query(), read.grant());
+        }
+      }
+    }
+  }
+
+  void handlePeerRead(int sender, long senderBootId, Message.RegionalRead message) {
+    holder.executeRead(
+        new PeerRead(context, sender, senderBootId, message), message.query(), message.grant());
+  }
+
+  void advanceTime() {
+    while (!rounds.isEmpty()
+        && context.getNowNanos() - rounds.getFirst().startNanos() >= Timeouts.CONTACT) {
+      rounds.removeFirst();
+    }
+  }
+
+  private int findConfirmer() {
+    return local.peers().findNearestPeer(local.peers()::isConnectedVoter);
+  }
+}
