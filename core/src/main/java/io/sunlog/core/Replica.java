@@ -208,7 +208,7 @@ public final class Replica {
     leaderRole.takeOverIfAddressed();
     gateway.flush();
     leaderRole.flush();
-    local.disk().flush();
+    flushDisk();
     applier.applyCommitted(appliedEntryListener);
     follower.sendAcknowledgements();
     holder.flush();
@@ -216,13 +216,18 @@ public final class Replica {
     administrator.completeAppliedChanges();
     snapshotter.saveSnapshotIfDue();
     recovery.promoteIfEligible();
-    local.disk().flush();
+    flushDisk();
     local.log().evictThrough(Math.min(applier.getAppliedIndex(), local.disk().getDurableIndex()));
     return applier.hasWork() ? 0 : context.getFlushDelayNanos();
   }
 
   public ReplicaStatus getStatus() {
     return reporter.createStatus(gateway.getPendingCount());
+  }
+
+  private void flushDisk() {
+    Replicator replicator = leaderRole.getReplicator();
+    local.disk().flush(replicator == null ? 0 : replicator.getWriteIntervalNanos());
   }
 
   private void handleHeartbeat(int sender, long senderBootId, Message.Heartbeat heartbeat) {

@@ -83,7 +83,8 @@ public final class SunlogServer implements AutoCloseable {
     stopActions.push(network::close);
     FeedService feed = new FeedService(node, configuration.node());
     stopActions.push(feed::close);
-    RequestService service = new RequestService(node, configuration.node(), feed);
+    RequestService service =
+        new RequestService(node, configuration.node(), feed, network.getReadPacer());
     try {
       stopActions.push(new GrpcServer(configuration.grpcAddress(), service, feed, network)::close);
     } catch (IOException e) {

@@ -51,7 +51,8 @@ class AdapterTest {
     configuration = TestConfigurations.createCluster(directory, 1).getFirst();
     ClientNetwork network = registerResource(new ClientNetwork(MAX_CONNECTIONS));
     FeedService feed = registerResource(new FeedService(node, configuration.node()));
-    RequestService service = new RequestService(node, configuration.node(), feed);
+    RequestService service =
+        new RequestService(node, configuration.node(), feed, network.getReadPacer());
     registerResource(new GrpcServer(configuration.grpcAddress(), service, feed, network));
     Monitoring monitoring = registerResource(new Monitoring(node, configuration));
     registerResource(

@@ -6,6 +6,7 @@ import io.sunlog.core.host.ReplicaContext;
 import io.sunlog.core.host.Timeouts;
 import io.sunlog.core.log.LogListener;
 import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.log.Payload;
 import io.sunlog.core.log.ReplicatedLog;
 import io.sunlog.core.message.DiskMark;
 import io.sunlog.core.metrics.LatencyHistogram;
@@ -41,10 +42,12 @@ public final class DiskWriter implements LogListener {
   private final LatencyHistogram writeLatencies = new LatencyHistogram();
   private final FeedWriter feed;
   private final ReplicaContext.Stopwatch sinceCompletion;
+  private final ReplicaContext.Stopwatch sinceSubmission;
   private long submittedSequence;
   private long submittedIndex;
   private long truncateFrom = DiskRequest.Write.NO_TRUNCATION;
   private @Nullable LogPosition resetTo;
+  private boolean hasProtocolEntry;
   private long durableIndex;
   private DiskMark durableMark;
   private long syncNanos;
@@ -55,6 +58,7 @@ public final class DiskWriter implements LogListener {
     this.metadata = metadata;
     feed = new FeedWriter(context);
     sinceCompletion = context.createStopwatch();
+    sinceSubmission = context.createStopwatch();
     submittedIndex = log.getLastIndex();
     durableIndex = submittedIndex;
     durableMark = metadata.getMark(log.getLastPosition());
@@ -106,11 +110,19 @@ public final class DiskWriter implements LogListener {
     }
   }
 
-  /** Submits the changes since the last call as one write. */
-  public void flush() {
-    if (!hasUnsubmittedChanges()) {
+  /**
+   * Submits the changes since the last write as one write. If they are only new commands, they wait
+   * until {@code intervalNanos} after that write.
+   */
+  public void flush(long intervalNanos) {
+    if (!hasUnsubmittedChanges()
+        || (!hasProtocolEntry
+            && !hasUrgentChanges()
+            && !sinceSubmission.hasElapsedOrRequestFlush(intervalNanos))) {
       return;
     }
+    sinceSubmission.restart();
+    hasProtocolEntry = false;
     submittedSequence++;
     context.submitDiskRequest(
         new DiskRequest.Write(
@@ -143,6 +155,11 @@ public final class DiskWriter implements LogListener {
   }
 
   @Override
+  public void onProtocolEntryAppended(LogPosition position, Payload payload) {
+    hasProtocolEntry = true;
+  }
+
+  @Override
   public void onTruncated(long fromIndex) {
     if (fromIndex <= submittedIndex) {
       truncateFrom = fromIndex;
@@ -168,8 +185,11 @@ public final class DiskWriter implements LogListener {
   }
 
   private boolean hasUnsubmittedChanges() {
-    return submittedIndex < log.getLastIndex()
-        || metadata.hasChanged()
+    return submittedIndex < log.getLastIndex() || hasUrgentChanges();
+  }
+
+  private boolean hasUrgentChanges() {
+    return metadata.hasChanged()
         || resetTo != null
         || truncateFrom != DiskRequest.Write.NO_TRUNCATION;
   }

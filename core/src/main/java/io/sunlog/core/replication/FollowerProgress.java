@@ -15,6 +15,8 @@ final class FollowerProgress {
   final int follower;
   final ReplicaContext.Stopwatch sinceReply;
   final ReplicaContext.Stopwatch sinceVoterReply;
+  final ReplicaContext.Stopwatch sinceAppend;
+  final ReplicaContext.Stopwatch sinceEntries;
 
   /** The start of the follower to which the indexes belong. */
   long bootId;
@@ -34,6 +36,10 @@ final class FollowerProgress {
   long snapshotOfferIndex = Long.MAX_VALUE;
 
   boolean heartbeatDue = true;
+
+  /** Whether the present flush sends the unsent entries, or {@link Pacing} holds them back. */
+  boolean entriesDue;
+
   boolean readingDisk;
   long readStartNanos;
 
@@ -43,6 +49,8 @@ final class FollowerProgress {
     this.nextIndex = nextIndex;
     sinceReply = context.startStopwatch();
     sinceVoterReply = context.startStopwatch();
+    sinceAppend = context.createStopwatch();
+    sinceEntries = context.createStopwatch();
   }
 
   /** Forgets the acknowledgements of another start, whose disk may be gone. */
@@ -60,6 +68,7 @@ final class FollowerProgress {
       sizeBytes += entry.getEncoded().length;
     }
     nextIndex += entries.size();
+    sinceEntries.restart();
     unacknowledged.addLast(new SentBatch(nextIndex - 1, sizeBytes, nowNanos));
     unacknowledgedBytes += sizeBytes;
   }

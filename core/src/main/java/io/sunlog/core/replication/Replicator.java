@@ -35,6 +35,7 @@ public final class Replicator {
   private final ReplicatedLog log;
   private final Recovery recovery;
   private final Snapshotter snapshotter;
+  private final Pacing pacing;
   private final long term;
   private final long takeoverIndex;
   private final List<FollowerProgress> followers = new ArrayList<>();
@@ -54,6 +55,7 @@ public final class Replicator {
     this.log = local.log();
     this.recovery = recovery;
     this.snapshotter = snapshotter;
+    pacing = new Pacing(context, local);
     term = local.terms().getTerm();
     takeoverIndex = log.getLastIndex() + 1;
     votingIndexes = new long[context.getReplicaCount()];
@@ -155,7 +157,13 @@ public final class Replicator {
     }
   }
 
+  /** Returns the minimum interval between this replica's own writes of entries. */
+  public long getWriteIntervalNanos() {
+    return isLeading() ? pacing.getEntryIntervalNanos(context.getSelf()) : 0;
+  }
+
   public void advanceTime() {
+    pacing.updateIntervals();
     if (!sinceHeartbeat.restartIfElapsed(Timeouts.HEARTBEAT_INTERVAL)) {
       return;
     }
@@ -205,6 +213,7 @@ public final class Replicator {
       if (progress.nextIndex <= log.getBase().index()) {
         progress.startProbing(log.getBase().index() + 1);
       }
+      progress.entriesDue = areEntriesDue(progress);
     }
     for (FollowerProgress progress : followers) {
       while (needsCachedEntries(progress)) {
@@ -296,18 +305,47 @@ public final class Replicator {
   }
 
   private boolean needsCachedEntries(FollowerProgress progress) {
-    return needsEntries(progress) && progress.nextIndex >= log.getFirstCachedIndex();
+    return progress.entriesDue
+        && needsEntries(progress)
+        && progress.nextIndex >= log.getFirstCachedIndex();
   }
 
   private boolean needsEmptyAppend(FollowerProgress progress) {
     return progress.heartbeatDue
         || (!progress.probing
             && progress.announcedCommitIndex
-                < Math.min(log.getCommitIndex(), progress.nextIndex - 1));
+                < Math.min(log.getCommitIndex(), progress.nextIndex - 1)
+            && isCommitIntervalOver(progress));
+  }
+
+  /** Returns whether the follower's unsent entries have waited for long enough. */
+  private boolean areEntriesDue(FollowerProgress progress) {
+    if (!needsEntries(progress)) {
+      return false;
+    }
+    long intervalNanos = pacing.getEntryIntervalNanos(progress.follower);
+    boolean commitWaiting = progress.announcedCommitIndex < log.getCommitIndex();
+    return progress.heartbeatDue
+        || !isLeading()
+        || progress.sinceEntries.hasElapsedOrRequestFlush(intervalNanos)
+        // An announcement takes the entries along if it covers some, or if they are nearly due.
+        || (commitWaiting
+            && (progress.nextIndex <= log.getCommitIndex()
+                || progress.sinceEntries.hasElapsed(
+                    intervalNanos - pacing.getCommitIntervalNanos(progress.follower)))
+            && isCommitIntervalOver(progress));
+  }
+
+  private boolean isCommitIntervalOver(FollowerProgress progress) {
+    return !isLeading()
+        || progress.sinceAppend.hasElapsedOrRequestFlush(
+            pacing.getCommitIntervalNanos(progress.follower));
   }
 
   private void readEntriesIfNeeded(FollowerProgress progress) {
-    if (needsEntries(progress) && !progress.readingDisk) {
+    if (needsEntries(progress)
+        && progress.nextIndex < log.getFirstCachedIndex()
+        && !progress.readingDisk) {
       progress.readingDisk = true;
       progress.readStartNanos = context.getNowNanos();
       context.submitDiskRequest(
@@ -335,6 +373,7 @@ public final class Replicator {
       if (ReplicaSets.contains(recipients, progress.follower)) {
         replyRequested |= progress.heartbeatDue;
         progress.heartbeatDue = false;
+        progress.sinceAppend.restart();
         if (!entries.isEmpty()) {
           progress.recordBatch(entries, context.getNowNanos());
         }

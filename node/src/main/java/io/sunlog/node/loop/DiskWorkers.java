@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
@@ -25,7 +26,11 @@ public final class DiskWorkers {
   private static final long MAINTENANCE_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
 
-  private record Worker(Queue<DiskRequest> requests, Thread thread) {}
+  /** No write or read waits for the change feed, so it is written in few, large batches. */
+  private static final long FEED_INTERVAL_NANOS = Duration.ofMillis(20).toNanos();
+
+  /** {@code idle} is set while the thread has to be woken for a new request. */
+  private record Worker(Queue<DiskRequest> requests, AtomicBoolean idle, Thread thread) {}
 
   private interface DiskTask {
     void runOnce() throws IOException;
@@ -47,7 +52,10 @@ public final class DiskWorkers {
     for (DiskRequest.Queue queue : DiskRequest.Queue.values()) {
       Queue<DiskRequest> requests = new ConcurrentLinkedQueue<>();
       String name = queue.name().toLowerCase(Locale.ROOT);
-      workers.put(queue, new Worker(requests, addThread(name, () -> runBatch(queue, requests))));
+      AtomicBoolean idle = new AtomicBoolean();
+      workers.put(
+          queue,
+          new Worker(requests, idle, addThread(name, () -> runBatch(queue, requests, idle))));
     }
     addThread("maintenance", this::runMaintenance);
   }
@@ -59,7 +67,9 @@ public final class DiskWorkers {
   public void submitRequest(DiskRequest request) {
     Worker worker = Objects.requireNonNull(workers.get(request.getQueue()));
     worker.requests().add(request);
-    LockSupport.unpark(worker.thread());
+    if (worker.idle().getAndSet(false)) {
+      LockSupport.unpark(worker.thread());
+    }
   }
 
   public boolean ownsThread(Thread thread) {
@@ -104,16 +114,24 @@ public final class DiskWorkers {
     }
   }
 
-  private void runBatch(DiskRequest.Queue queue, Queue<DiskRequest> requests) throws IOException {
+  private void runBatch(DiskRequest.Queue queue, Queue<DiskRequest> requests, AtomicBoolean idle)
+      throws IOException {
     List<DiskRequest> batch = new ArrayList<>();
     for (DiskRequest next = requests.poll(); next != null; next = requests.poll()) {
       batch.add(next);
     }
     if (!batch.isEmpty()) {
       storage.execute(queue, batch, eventSink);
-    } else if (!stopping) {
+      if (queue == DiskRequest.Queue.FEED && !stopping) {
+        LockSupport.parkNanos(this, FEED_INTERVAL_NANOS);
+      }
+      return;
+    }
+    idle.set(true);
+    if (requests.isEmpty() && !stopping) {
       LockSupport.park(this);
     }
+    idle.set(false);
   }
 
   private void runMaintenance() throws IOException {

@@ -19,6 +19,12 @@ final class RequestQueue {
   /** Well above a garbage collection's pause, and well below a client's timeout. */
   static final Duration MAX_DELAY = Duration.ofMillis(500);
 
+  /**
+   * The delay is bounded only in a queue that has not been empty for this long. A shorter backlog
+   * comes from a stall or a burst, and drains by itself.
+   */
+  static final Duration MAX_BURST_DURATION = Duration.ofSeconds(2);
+
   static final Outcome OVERLOADED = new Outcome.Unknown(Outcome.Reason.OVERLOADED);
   static final Outcome STOPPED = new Outcome.Unknown(Outcome.Reason.NO_LEADER);
 
@@ -31,6 +37,7 @@ final class RequestQueue {
   private final long maxBytes;
   private final LongSupplier clock;
   private final OutcomeSink outcomeSink;
+  private volatile long lastEmptyNanos;
   private volatile boolean closed;
 
   /** Delivers the outcome of a shed request, on whichever thread sheds it. */
@@ -63,6 +70,9 @@ final class RequestQueue {
   void offerRequest(Request request, Consumer<Outcome> callback) {
     long nowNanos = clock.getAsLong();
     Submission oldest = submissions.peek();
+    if (oldest == null) {
+      lastEmptyNanos = nowNanos;
+    }
     if ((oldest != null && isExpired(oldest, nowNanos)) || !reserveCapacity(request)) {
       outcomeSink.deliverOutcome(callback, OVERLOADED);
       return;
@@ -99,8 +109,9 @@ final class RequestQueue {
     answerQueuedRequests();
   }
 
-  private static boolean isExpired(Submission submission, long nowNanos) {
-    return nowNanos - submission.submitNanos() > MAX_DELAY.toNanos();
+  private boolean isExpired(Submission submission, long nowNanos) {
+    return nowNanos - submission.submitNanos() > MAX_DELAY.toNanos()
+        && nowNanos - lastEmptyNanos > MAX_BURST_DURATION.toNanos();
   }
 
   private boolean reserveCapacity(Request request) {

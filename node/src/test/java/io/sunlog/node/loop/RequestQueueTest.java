@@ -48,7 +48,7 @@ final class RequestQueueTest {
   @Test
   void shedsNewAndExpiredRequestsWhileTheDelayIsExceeded() {
     offerRead(1);
-    nowNanos += RequestQueue.MAX_DELAY.toNanos();
+    nowNanos += RequestQueue.MAX_BURST_DURATION.toNanos();
     Request recent = offerRead(1);
     assertThat(outcomes).isEmpty();
 
@@ -59,6 +59,17 @@ final class RequestQueueTest {
     assertThat(drainRequests(1)).as("shedding counts toward maxCount").isEmpty();
     assertThat(drainRequests(5)).containsExactly(recent);
     assertThat(outcomes).containsExactly(OVERLOADED, OVERLOADED);
+  }
+
+  @Test
+  void keepsTheBacklogOfAShortStall() {
+    nowNanos += 10 * RequestQueue.MAX_BURST_DURATION.toNanos();
+    Request early = offerRead(1);
+    nowNanos += 2 * RequestQueue.MAX_DELAY.toNanos();
+    Request late = offerRead(1);
+
+    assertThat(drainRequests(5)).containsExactly(early, late);
+    assertThat(outcomes).isEmpty();
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.sunlog.server.network;
 
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.epoll.Epoll;
@@ -19,20 +20,27 @@ public final class ClientNetwork implements AutoCloseable {
 
   private final EventLoopGroup eventLoops;
   private final ConnectionLimiter limiter;
+  private final ReadPacer readPacer = new ReadPacer(System.nanoTime());
 
   public ClientNetwork(int maxConnections) {
     int threadCount =
         Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, MAX_EVENT_LOOPS);
+    IoHandlerFactory handlers =
+        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+    IoHandlerFactory pacedHandlers =
+        executor -> new PacedIoHandler(handlers.newHandler(executor), readPacer);
     eventLoops =
         new MultiThreadIoEventLoopGroup(
-            threadCount,
-            new DefaultThreadFactory("sunlog-client-io", true),
-            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+            threadCount, new DefaultThreadFactory("sunlog-client-io", true), pacedHandlers);
     limiter = new ConnectionLimiter(maxConnections);
   }
 
   public EventLoopGroup getEventLoops() {
     return eventLoops;
+  }
+
+  public ReadPacer getReadPacer() {
+    return readPacer;
   }
 
   /** Returns the event loop that runs the calling thread. */

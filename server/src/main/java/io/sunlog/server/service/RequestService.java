@@ -9,6 +9,7 @@ import io.sunlog.inventory.Limits;
 import io.sunlog.node.NodeConfiguration;
 import io.sunlog.node.SunlogNode;
 import io.sunlog.server.monitoring.HealthChecks;
+import io.sunlog.server.network.ReadPacer;
 import io.sunlog.server.translation.ExplanationTranslator;
 import io.sunlog.server.translation.PolicyTranslator;
 import io.sunlog.server.translation.RequestTranslator;
@@ -24,11 +25,14 @@ public final class RequestService {
   private final SunlogNode node;
   private final Membership membership;
   private final FeedService feed;
+  private final ReadPacer readPacer;
   private final RequestTranslator requests;
   private final StatusTranslator statuses;
   private final PolicyTranslator policies;
 
-  public RequestService(SunlogNode node, NodeConfiguration configuration, FeedService feed) {
+  public RequestService(
+      SunlogNode node, NodeConfiguration configuration, FeedService feed, ReadPacer readPacer) {
+    this.readPacer = readPacer;
     this.node = node;
     this.feed = feed;
     membership = configuration.membership();
@@ -65,7 +69,13 @@ public final class RequestService {
   }
 
   private void submitRequest(Request request, Consumer<Reply> callback) {
-    node.submit(request, outcome -> callback.accept(createReply(request, outcome)));
+    readPacer.recordRequest();
+    node.submit(
+        request,
+        outcome -> {
+          readPacer.recordReply();
+          callback.accept(createReply(request, outcome));
+        });
   }
 
   /** Submits the changes one after another, and replies with the last outcome. */

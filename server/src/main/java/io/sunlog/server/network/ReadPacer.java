@@ -1,0 +1,71 @@
+package io.sunlog.server.network;
+
+import java.util.concurrent.atomic.LongAdder;
+
+/**
+ * Chooses the minimum interval between polls of the clients' sockets. Each batch of requests costs
+ * several thread wake-ups and messages whatever its size, so a busy gateway lets a batch collect.
+ * One with few requests in flight, as a sequential client causes, polls without a delay. See
+ * journal/pacing.md.
+ */
+public final class ReadPacer {
+  private static final long MAX_INTERVAL_NANOS = 4_000_000;
+  private static final long MIN_INTERVAL_NANOS = 100_000;
+  private static final long SAMPLE_INTERVAL_NANOS = 20_000_000;
+
+  /** A larger batch saves little more. */
+  private static final int TARGET_BATCH_SIZE = 16;
+
+  /** By Little's law, the interval is then at most the requests' mean latency divided by this. */
+  private static final int IN_FLIGHT_DIVISOR = 8;
+
+  private final LongAdder startedCount = new LongAdder();
+  private final LongAdder finishedCount = new LongAdder();
+  private volatile long sampleNanos;
+  private volatile long intervalNanos;
+  private long sampledStartedCount;
+
+  ReadPacer(long nowNanos) {
+    sampleNanos = nowNanos;
+  }
+
+  /** Counts a request. Any thread may call it. */
+  public void recordRequest() {
+    startedCount.increment();
+  }
+
+  /** Counts the reply to a request. Any thread may call it. */
+  public void recordReply() {
+    finishedCount.increment();
+  }
+
+  long getRequestCount() {
+    return startedCount.sum();
+  }
+
+  /** Returns the interval, which may be 0. Any thread may call it. */
+  long getIntervalNanos(long nowNanos) {
+    if (nowNanos - sampleNanos >= SAMPLE_INTERVAL_NANOS) {
+      updateInterval(nowNanos);
+    }
+    return intervalNanos;
+  }
+
+  private synchronized void updateInterval(long nowNanos) {
+    long elapsedNanos = nowNanos - sampleNanos;
+    if (elapsedNanos < SAMPLE_INTERVAL_NANOS) {
+      return;
+    }
+    long started = startedCount.sum();
+    long requestCount = started - sampledStartedCount;
+    long batchSize =
+        Math.min((started - finishedCount.sum()) / IN_FLIGHT_DIVISOR, TARGET_BATCH_SIZE);
+    long requestIntervalNanos = elapsedNanos / Math.max(requestCount, 1);
+    intervalNanos =
+        batchSize < 2 || requestIntervalNanos >= MAX_INTERVAL_NANOS
+            ? 0
+            : Math.clamp(batchSize * requestIntervalNanos, MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS);
+    sampledStartedCount = started;
+    sampleNanos = nowNanos;
+  }
+}

@@ -1,0 +1,30 @@
+package io.sunlog.server.network;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ReadPacerTest {
+  private static final long SECOND_NANOS = 1_000_000_000;
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "a sequential client, 5000, 1, 0",
+    "few requests, 100, 50, 0",
+    "a busy gateway, 16000, 500, 1000",
+    "a busy gateway with a latency of 2 ms, 16000, 32, 250",
+    "a distant gateway, 1000, 200, 4000",
+  })
+  void choosesTheInterval(String name, int requestRate, int inFlightCount, long expectedMicros) {
+    ReadPacer pacer = new ReadPacer(0);
+    for (int count = 0; count < requestRate; count++) {
+      pacer.recordRequest();
+      if (count >= inFlightCount) {
+        pacer.recordReply();
+      }
+    }
+
+    assertThat(pacer.getIntervalNanos(SECOND_NANOS)).as(name).isEqualTo(expectedMicros * 1000);
+  }
+}

@@ -1,0 +1,73 @@
+package io.sunlog.simulator.scenario;
+
+import static io.sunlog.simulator.scenario.Messages.hasType;
+import static io.sunlog.simulator.scenario.Messages.isTo;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofNanos;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sunlog.core.message.Message.Append;
+import io.sunlog.simulator.cluster.Call;
+import io.sunlog.simulator.cluster.Envelope;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The leader is tokyo-1, and seoul-1, 32 ms away, completes the quorum. */
+class PacingTest extends Scenario {
+  private static final int WRITE_COUNT = 1000;
+  private static final Duration WRITE_INTERVAL = ofNanos(200_000);
+
+  @Test
+  void onlyTheDecidingFollowerGetsFrequentBatches() {
+    startCluster();
+    Duration idleLatency = sellSeat(TOKYO_2, SEAT).getLatency();
+    List<Envelope> batches =
+        recordMessages(hasType(Append.class, append -> !append.entries().isEmpty()));
+
+    List<Call> writes = submitWrites(TOKYO_2);
+
+    assertThat(batches.stream().filter(isTo(SEOUL)).count()).isBetween(150L, 400L);
+    assertThat(batches.stream().filter(isTo(TOKYO_2)).count()).isLessThan(40);
+    assertThat(batches.stream().filter(isTo(FRANKFURT_1)).count()).isLessThan(40);
+    // Jitter, a slow fsync and the wait for the previous one take up to 3 ms of this.
+    assertThat(writes)
+        .allSatisfy(write -> assertThat(write.getLatency()).isLessThan(idleLatency.plusMillis(4)));
+  }
+
+  @Test
+  void idleLeaderSendsAtOnce() {
+    startCluster();
+    List<Envelope> batches =
+        recordMessages(hasType(Append.class, append -> !append.entries().isEmpty()));
+
+    submitOrder(TOKYO_1, SEAT);
+    cluster.runFor(ofMillis(1));
+
+    assertThat(batches).as("the batch for tokyo-2, 0.5 ms away").hasSize(1);
+  }
+
+  @Test
+  void followerThatBecomesDecidingGetsFrequentBatches() {
+    startCluster();
+    getReplica(SEOUL).killProcess();
+    cluster.runFor(ofMillis(700));
+    List<Envelope> batches =
+        recordMessages(hasType(Append.class, append -> !append.entries().isEmpty()));
+
+    submitWrites(TOKYO_1);
+
+    assertThat(batches.stream().filter(isTo(VIRGINIA_1)).count()).isGreaterThan(100);
+  }
+
+  private List<Call> submitWrites(int gateway) {
+    List<Call> writes = new ArrayList<>();
+    for (int seat = 1; seat <= WRITE_COUNT; seat++) {
+      writes.add(submitOrder(gateway, seat));
+      cluster.runFor(WRITE_INTERVAL);
+    }
+    writes.forEach(this::awaitOk);
+    return writes;
+  }
+}
