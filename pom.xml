@@ -28,6 +28,7 @@
     <module>simulator</module>
     <module>bench</module>
     <module>cli</module>
+    <module>baselines</module>
   </modules>
 
   <properties>

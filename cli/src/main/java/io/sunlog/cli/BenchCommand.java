@@ -6,8 +6,10 @@ import io.sunlog.bench.report.Measurements;
 import io.sunlog.bench.report.Report;
 import io.sunlog.bench.report.ReportFiles;
 import io.sunlog.bench.report.Summary;
+import io.sunlog.bench.run.Baseline;
 import io.sunlog.bench.run.BenchOptions;
 import io.sunlog.bench.run.Benchmark;
+import io.sunlog.bench.run.LeaderPlan;
 import io.sunlog.bench.run.OutputDirectory;
 import io.sunlog.bench.run.TargetCluster;
 import io.sunlog.bench.run.TemporaryCluster;
@@ -82,7 +84,7 @@ public final class BenchCommand implements Callable<Integer> {
       names = "--target",
       paramLabel = "NAME",
       defaultValue = "sunlog",
-      description = "The system to measure: sunlog.")
+      description = "The system to measure: sunlog (default), or in a checkout jraft or etcd.")
   private String targetName;
 
   @Option(
@@ -131,8 +133,11 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Mixin private JsonOutput json;
 
+  private @Nullable Baseline baseline;
+
   @Override
   public Integer call() throws IOException {
+    baseline = findBaseline();
     validateOptions();
     Workload workload = WorkloadReader.readFile(workloadFile);
     Report report;
@@ -176,20 +181,25 @@ public final class BenchCommand implements Callable<Integer> {
 
   private Report runOnNewCluster(BenchOptions options, Topology topology)
       throws IOException, InterruptedException {
-    ClusterSettings.validateSettings(settings, topology);
+    if (baseline == null) {
+      ClusterSettings.validateSettings(settings, topology);
+    } else {
+      baseline.validateSettings(getReplicaSettings());
+    }
     try (OutputDirectory output = OutputDirectory.open(outputPath)) {
       Benchmark benchmark =
           new Benchmark(options, output, topology.getRegions(), topology, this::printProgress);
       ClusterOptions clusterOptions =
-          new ClusterOptions(output.getClusterDirectory(), topology, basePort, settings);
+          new ClusterOptions(
+              output.getClusterDirectory(), topology, basePort, getReplicaSettings());
       output.deleteResults();
       Measurements measurements;
       try (ShutdownGuard _ = new ShutdownGuard();
           TemporaryCluster cluster = new TemporaryCluster(clusterOptions)) {
         printProgress("starting " + topology.replicas().size() + " replicas");
-        measurements =
-            benchmark.measureCluster(
-                TargetCluster.createLocal(cluster.startCluster(), true, transport));
+        LocalCluster local =
+            baseline == null ? cluster.startCluster() : cluster.startBaseline(baseline);
+        measurements = benchmark.measureCluster(TargetCluster.createLocal(local, true, transport));
       }
       Report report = benchmark.createReport(measurements);
       if (report.errors().isEmpty()) {
@@ -231,12 +241,40 @@ public final class BenchCommand implements Callable<Integer> {
         connectionCount == null ? 0 : connectionCount,
         warmUpSeconds,
         settings,
-        LIVE_INTERVAL_SECONDS);
+        LIVE_INTERVAL_SECONDS,
+        baseline);
+  }
+
+  private @Nullable Baseline findBaseline() {
+    if (targetName.equals("sunlog")) {
+      return null;
+    }
+    requireUsage(
+        List.of("jraft", "etcd").contains(targetName),
+        "--target must be sunlog, jraft or etcd, but is '" + targetName + "'");
+    return Baseline.findBaseline(targetName)
+        .orElseThrow(
+            () ->
+                new IllegalStateException(
+                    "--target "
+                        + targetName
+                        + " needs the baselines module, which is not in the distribution; run"
+                        + " ./sunlog in a checkout of the sources"));
+  }
+
+  /** A baseline's leader is placed by the benchmark, not by its replicas. */
+  private Map<String, String> getReplicaSettings() {
+    Map<String, String> replicaSettings = new LinkedHashMap<>(settings);
+    if (baseline != null) {
+      replicaSettings.remove(LeaderPlan.SETTING);
+    }
+    return replicaSettings;
   }
 
   private void validateOptions() {
     requireUsage(
-        targetName.equals("sunlog"), "--target must be sunlog, but is '" + targetName + "'");
+        baseline == null || (transport == Transport.STREAM && clusterDirectory == null),
+        "--target " + targetName + " needs --api stream and excludes --dir");
     requireRange("--time-scale", timeScale, 0.001, 1000);
     requireRange("--rate-scale", rateScale, 0.0001, 1000);
     requireRange("--warm-up", warmUpSeconds, 0, 600);
@@ -248,7 +286,7 @@ public final class BenchCommand implements Callable<Integer> {
         "--dir and --endpoints exclude each other");
     boolean startsCluster = clusterDirectory == null && endpoints.isEmpty();
     requireUsage(
-        startsCluster || (topologyFile == null && settings.isEmpty() && basePort == 0),
+        startsCluster || (topologyFile == null && getReplicaSettings().isEmpty() && basePort == 0),
         "--topology, --set and --base-port describe a new cluster, so they exclude --dir and"
             + " --endpoints");
   }

@@ -109,7 +109,8 @@ public final class DemoCommand implements Callable<Integer> {
         0,
         WARM_UP_SECONDS,
         Map.of(),
-        1);
+        1,
+        null);
   }
 
   private void printLine(String line) {

@@ -75,6 +75,10 @@ public final class LocalCluster {
     new ClusterStarter(directory).stopCluster();
   }
 
+  public Path getDirectory() {
+    return directory.getRoot();
+  }
+
   public Topology getTopology() {
     return topology;
   }

@@ -136,7 +136,21 @@ public final class StatusMonitor implements AutoCloseable {
     client.close();
   }
 
-  private List<ReplicaStatus> getStatuses() {
+  /** Asks {@code leaderId} itself for a move, as a baseline requires, and ignores the answer. */
+  public void requestLeaderMove(String leaderId, String targetId) {
+    for (ReplicaProbe probe : probes) {
+      ReplicaStatus status = probe.status;
+      if (status != null && status.getId().equals(leaderId)) {
+        SunlogClient leader =
+            SunlogClient.connect(
+                new ClientOptions(List.of(probe.endpoint.toString())).setTimeout(STATUS_TIMEOUT));
+        var _ = leader.getAdmin().moveLeader(targetId).thenRunAsync(leader::close);
+      }
+    }
+  }
+
+  /** Returns the latest status of each replica that answers. */
+  public List<ReplicaStatus> getStatuses() {
     return probes.stream().map(probe -> probe.status).filter(Objects::nonNull).toList();
   }
 

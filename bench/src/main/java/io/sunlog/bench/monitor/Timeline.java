@@ -1,6 +1,7 @@
 package io.sunlog.bench.monitor;
 
 import io.sunlog.api.v1.LogEntry;
+import io.sunlog.api.v1.ReplicaStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,8 @@ public final class Timeline {
   private final TreeMap<Long, Long> commitTimeByIndex = new TreeMap<>();
   private ClusterState state;
   private long handoffTerm = -1;
+  private long observedTerm;
+  private String expectedLeader = "";
 
   /** Creates a timeline that starts with {@code initialState} after {@code initialIndex}. */
   public Timeline(ClusterState initialState, long initialIndex) {
@@ -68,6 +71,25 @@ public final class Timeline {
     }
     if (!entries.isEmpty()) {
       commitTimeByIndex.headMap(entries.getLast().getIndex()).clear();
+    }
+  }
+
+  /** Marks the next leader that {@link #recordLeaderStatus} sees as planned if it is this one. */
+  public synchronized void expectHandoff(String targetId) {
+    expectedLeader = targetId;
+  }
+
+  /** Records a status of a baseline, whose feed has no entries for changes of the leader. */
+  public synchronized void recordLeaderStatus(ReplicaStatus status, long nanoTime) {
+    if (!StatusMonitor.isLeader(status) || status.getTerm() <= observedTerm) {
+      return;
+    }
+    observedTerm = status.getTerm();
+    if (!status.getId().equals(state.leader())) {
+      Kind kind = status.getId().equals(expectedLeader) ? Kind.HANDOFF : Kind.ELECTION;
+      expectedLeader = "";
+      state = new ClusterState(status.getId(), state.replicationQuorum(), state.readQuorum());
+      changes.add(new Change(nanoTime, status.getCommitIndex(), kind, state));
     }
   }
 

@@ -11,10 +11,10 @@ import org.jspecify.annotations.Nullable;
 public record Report(
     int version,
     Parameters parameters,
-    boolean linearizable,
-    long lostWrites,
-    long duplicateWrites,
-    long falseFailures,
+    @Nullable Boolean linearizable,
+    @Nullable Long lostWrites,
+    @Nullable Long duplicateWrites,
+    @Nullable Long falseFailures,
     long operations,
     long unknown,
     long failed,
@@ -36,6 +36,7 @@ public record Report(
 
   /** What was run. */
   public record Parameters(
+      String target,
       String workload,
       String cluster,
       String api,

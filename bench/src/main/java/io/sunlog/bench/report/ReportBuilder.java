@@ -37,7 +37,8 @@ public final class ReportBuilder {
     this.measurements = measurements;
   }
 
-  public Report buildReport(Report.Parameters parameters, CheckResult check) {
+  /** {@code check} is null if the target's answers cannot be checked. */
+  public Report buildReport(Report.Parameters parameters, @Nullable CheckResult check) {
     List<PhaseReport> phases = new ArrayList<>();
     List<Second> seconds = new ArrayList<>();
     for (ScheduledPhase phase : Schedule.create(workload).phases()) {
@@ -49,7 +50,9 @@ public final class ReportBuilder {
     long unknownCount = phases.stream().mapToLong(PhaseReport::unknown).sum();
     long failedCount = phases.stream().mapToLong(PhaseReport::failed).sum();
     List<String> errors = new ArrayList<>(measurements.errors());
-    check.violations().forEach(violation -> errors.add(violation.toString()));
+    if (check != null) {
+      check.violations().forEach(violation -> errors.add(violation.toString()));
+    }
     if (failedCount > 0) {
       errors.add(failedCount + " valid operations were refused as invalid");
     }
@@ -57,10 +60,10 @@ public final class ReportBuilder {
     return new Report(
         Report.VERSION,
         parameters,
-        check.linearizable(),
-        check.lostWrites(),
-        check.duplicateWrites(),
-        check.falseFailures(),
+        check == null ? null : check.linearizable(),
+        check == null ? null : check.lostWrites(),
+        check == null ? null : check.duplicateWrites(),
+        check == null ? null : check.falseFailures(),
         operationCount,
         unknownCount,
         failedCount,

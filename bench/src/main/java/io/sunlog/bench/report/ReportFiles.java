@@ -47,7 +47,9 @@ public final class ReportFiles {
     html.append(Markup.format("<h1>%s on %s</h1>", parameters.workload(), parameters.cluster()));
     html.append(
         Markup.format(
-            "<p>API %s, %d clients, seed %d, time scale %s, rate scale %s, settings %s</p><ul>",
+            "<p>Target %s, API %s, %d clients, seed %d, time scale %s, rate scale %s, settings"
+                + " %s</p><ul>",
+            parameters.target(),
             parameters.api(),
             parameters.clients(),
             parameters.seed(),

@@ -51,11 +51,9 @@ public final class Summary {
     lines.add(
         String.format(
             Locale.ROOT,
-            "%,d operations: %s; %d lost, %d duplicated, %d unknown, %d failed",
+            "%,d operations: %s, %d unknown, %d failed",
             report.operations(),
-            report.linearizable() ? "linearizable" : "NOT LINEARIZABLE",
-            report.lostWrites(),
-            report.duplicateWrites(),
+            describeCheck(report),
             report.unknown(),
             report.failed()));
     lines.add(
@@ -77,6 +75,17 @@ public final class Summary {
     report.voidReasons().forEach(reason -> lines.add("VOID as a latency measurement: " + reason));
     report.errors().forEach(error -> lines.add("ERROR: " + error));
     return lines;
+  }
+
+  private static String describeCheck(Report report) {
+    Boolean linearizable = report.linearizable();
+    return linearizable == null
+        ? "answers not checked"
+        : "%s; %d lost, %d duplicated"
+            .formatted(
+                linearizable ? "linearizable" : "NOT LINEARIZABLE",
+                report.lostWrites(),
+                report.duplicateWrites());
   }
 
   static Table createPhaseTable(Report report) {

@@ -3,6 +3,7 @@ package io.sunlog.bench.run;
 import io.sunlog.bench.workload.Workload;
 import io.sunlog.client.Transport;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The parameters of a run.
@@ -13,6 +14,7 @@ import java.util.Map;
  * @param connectionCount the number of client connections, or 0 for the library's default
  * @param settings the settings with which the cluster was started
  * @param liveIntervalSeconds the time between two lines of live figures
+ * @param baseline the measured system, or null for sunlog
  */
 public record BenchOptions(
     String workloadName,
@@ -24,4 +26,5 @@ public record BenchOptions(
     int connectionCount,
     double warmUpSeconds,
     Map<String, String> settings,
-    int liveIntervalSeconds) {}
+    int liveIntervalSeconds,
+    @Nullable Baseline baseline) {}

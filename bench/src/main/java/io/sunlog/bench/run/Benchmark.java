@@ -38,12 +38,21 @@ public final class Benchmark {
   private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofMinutes(2);
 
+  /** What runs beside the load. */
+  private record Observers(
+      StatusMonitor monitor,
+      Timeline timeline,
+      @Nullable FeedRecorder feed,
+      Baseline.@Nullable CpuMeter cpuMeter,
+      @Nullable LeaderOperator operator) {}
+
   private final BenchOptions options;
   private final OutputDirectory output;
   private final @Nullable Topology topology;
   private final Consumer<String> progress;
   private final RegionMapping regionMapping;
   private final Workload workload;
+  private final @Nullable LeaderPlan leaderPlan;
   private String eventPrefix = "";
 
   /**
@@ -68,10 +77,21 @@ public final class Benchmark {
             .applyTo(options.workload())
             .applyScales(options.timeScale(), options.rateScale());
     var _ = Schedule.create(workload);
+    Baseline baseline = options.baseline();
+    String leaderSetting = options.settings().get(LeaderPlan.SETTING);
+    this.leaderPlan =
+        baseline == null || leaderSetting == null
+            ? null
+            : new LeaderPlan(leaderSetting, workload, regions);
     if (topology != null) {
       for (Fault fault : workload.faults()) {
         TargetResolver.validateTargets(topology, fault.targets());
         TargetResolver.validateTargets(topology, fault.peers());
+        if (baseline != null && baseline.getUnsupportedFaults().contains(fault.action())) {
+          throw new IllegalArgumentException(
+              "--target %s does not support the fault action %s"
+                  .formatted(baseline.getName(), fault.action().name().toLowerCase(Locale.ROOT)));
+        }
       }
     } else if (!workload.faults().isEmpty()) {
       throw new IllegalArgumentException(
@@ -92,26 +112,45 @@ public final class Benchmark {
                   leader.getId(), leader.getReplicationQuorum(), leader.getReadQuorum()),
               leader.getCommitIndex());
       monitor.addListener(
-          status -> timeline.recordCommitIndex(status.getCommitIndex(), System.nanoTime()));
+          options.baseline() == null
+              ? status -> timeline.recordCommitIndex(status.getCommitIndex(), System.nanoTime())
+              : status -> timeline.recordLeaderStatus(status, System.nanoTime()));
       ClientOptions feedOptions =
           new ClientOptions(target.monitorAddresses()).setTransport(target.monitorTransport());
       long firstIndex = target.fresh() ? 1 : leader.getCommitIndex() + 1;
-      try (FeedRecorder feed =
-              FeedRecorder.start(feedOptions, timeline, output.getHistoryDirectory(), firstIndex);
-          ClientPool clients = new ClientPool(options.transport(), output.getHistoryDirectory());
-          LoadGenerator load = prepareLoad(clients, target)) {
-        return runLoad(load, target.local(), monitor, feed, timeline);
+      try (LeaderOperator operator =
+          leaderPlan == null ? null : new LeaderOperator(leaderPlan, monitor, timeline)) {
+        if (operator != null) {
+          operator.placeLeader();
+        }
+        try (FeedRecorder feed =
+                hasChangeFeed()
+                    ? FeedRecorder.start(
+                        feedOptions, timeline, output.getHistoryDirectory(), firstIndex)
+                    : null;
+            ClientPool clients = new ClientPool(options.transport(), output.getHistoryDirectory());
+            LoadGenerator load = prepareLoad(clients, target);
+            Baseline.CpuMeter cpuMeter = openCpuMeter(target.local())) {
+          return runLoad(
+              load, target.local(), new Observers(monitor, timeline, feed, cpuMeter, operator));
+        }
       }
     }
   }
 
   /** Checks the history, and writes and returns the report. */
   public Report createReport(Measurements measurements) throws IOException {
-    progress.accept("checking the history");
-    CheckResult check =
-        HistoryChecker.checkHistory(output.getHistoryDirectory(), CheckOptions.DEFAULT);
+    CheckResult check = null;
+    if (hasChangeFeed()) {
+      progress.accept("checking the history");
+      check = HistoryChecker.checkHistory(output.getHistoryDirectory(), CheckOptions.DEFAULT);
+    } else {
+      OutputDirectory.deleteTree(output.getHistoryDirectory());
+    }
+    Baseline baseline = options.baseline();
     Report.Parameters parameters =
         new Report.Parameters(
+            baseline == null ? "sunlog" : baseline.getName(),
             options.workloadName(),
             options.clusterName(),
             options.transport().name().toLowerCase(Locale.ROOT),
@@ -128,6 +167,20 @@ public final class Benchmark {
         new ReportBuilder(workload, topology, measurements).buildReport(parameters, check);
     ReportFiles.writeFiles(report, output.getPath());
     return report;
+  }
+
+  private boolean hasChangeFeed() {
+    Baseline baseline = options.baseline();
+    return baseline == null || baseline.hasChangeFeed();
+  }
+
+  private Baseline.@Nullable CpuMeter openCpuMeter(@Nullable LocalCluster local)
+      throws IOException {
+    if (local == null) {
+      return null;
+    }
+    Baseline baseline = options.baseline();
+    return baseline == null ? local::getReplicaCpuTime : baseline.openCpuMeter(local);
   }
 
   private LoadGenerator prepareLoad(ClientPool clients, TargetCluster target)
@@ -150,20 +203,20 @@ public final class Benchmark {
   }
 
   private Measurements runLoad(
-      LoadGenerator load,
-      @Nullable LocalCluster local,
-      StatusMonitor monitor,
-      FeedRecorder feed,
-      Timeline timeline)
+      LoadGenerator load, @Nullable LocalCluster local, Observers observers)
       throws IOException, InterruptedException {
+    StatusMonitor monitor = observers.monitor();
+    Baseline.CpuMeter cpuMeter = observers.cpuMeter();
     progress.accept(
         "running the load for " + Schedule.toSeconds(load.getSchedule().getEndNanos()) + " s");
-    Duration initialCpuTime = Duration.ZERO;
     if (local != null) {
       local.resetRelayStatistics();
-      initialCpuTime = local.getReplicaCpuTime();
     }
+    Duration initialCpuTime = cpuMeter == null ? Duration.ZERO : cpuMeter.getCpuTime();
     long clockStartNanoTime = load.startLoad();
+    if (observers.operator() != null) {
+      observers.operator().setClockStart(clockStartNanoTime);
+    }
     FaultInjector faults =
         local == null ? null : new FaultInjector(local, monitor, clockStartNanoTime, progress);
     try {
@@ -178,18 +231,18 @@ public final class Benchmark {
       }
     }
     load.awaitCompletion();
-    Duration cpuTime = local == null ? null : local.getReplicaCpuTime().minus(initialCpuTime);
+    Duration cpuTime = cpuMeter == null ? null : cpuMeter.getCpuTime().minus(initialCpuTime);
     var relayLateness = local == null ? null : local.getRelayStatistics().sinceReset();
     List<String> errors = new ArrayList<>(faults == null ? List.of() : faults.getErrors());
     try {
-      awaitRecovery(monitor, feed, load.getHighestIndex());
+      awaitRecovery(monitor, observers.feed(), load.getHighestIndex());
     } catch (IOException failure) {
       errors.add(String.valueOf(failure.getMessage()));
     }
     return new Measurements(
         clockStartNanoTime,
         load.getStatistics(),
-        timeline,
+        observers.timeline(),
         faults == null ? List.of() : faults.getRecords(),
         load.getLateness(),
         relayLateness,
@@ -199,12 +252,14 @@ public final class Benchmark {
 
   /** Waits until the feed and every replica have all that was committed when the load ended. */
   private static void awaitRecovery(
-      StatusMonitor monitor, FeedRecorder feed, long highestAnsweredIndex)
+      StatusMonitor monitor, @Nullable FeedRecorder feed, long highestAnsweredIndex)
       throws IOException, InterruptedException {
     // A leader that has not yet learned of its successor can report an old commit index.
     long index =
         Math.max(highestAnsweredIndex, monitor.awaitLeader(LEADER_TIMEOUT).getCommitIndex());
-    feed.awaitIndex(index, LEADER_TIMEOUT);
+    if (feed != null) {
+      feed.awaitIndex(index, LEADER_TIMEOUT);
+    }
     monitor.awaitAppliedIndex(index, CATCH_UP_TIMEOUT);
   }
 }

@@ -18,9 +18,19 @@ public final class TemporaryCluster implements Closeable {
 
   /** Starts the cluster, after stopping and deleting any that an earlier run left behind. */
   public LocalCluster startCluster() throws IOException {
+    deleteCluster();
+    return LocalCluster.start(options);
+  }
+
+  /** Starts a cluster of another system in the same way. */
+  public LocalCluster startBaseline(Baseline baseline) throws IOException {
+    deleteCluster();
+    return LocalCluster.start(options, baseline.getClass().getName());
+  }
+
+  private void deleteCluster() throws IOException {
     close();
     OutputDirectory.deleteTree(options.directory());
-    return LocalCluster.start(options);
   }
 
   @Override

@@ -187,7 +187,19 @@ class ReportTest {
     return new ReportBuilder(workload, Topology.loadDefault(), measurements)
         .buildReport(
             new Report.Parameters(
-                "<script>", "paired", "stream", 1, 1, 1, 10, 0, 0, Map.of(), Map.of(), ""),
+                "sunlog",
+                "<script>",
+                "paired",
+                "stream",
+                1,
+                1,
+                1,
+                10,
+                0,
+                0,
+                Map.of(),
+                Map.of(),
+                ""),
             new CheckResult(0, 0, 0, 0, 0, Map.of(), List.of()));
   }
 

@@ -130,6 +130,7 @@ class BenchmarkTest {
         0,
         0.2,
         Map.of(),
-        1);
+        1,
+        null);
   }
 }
