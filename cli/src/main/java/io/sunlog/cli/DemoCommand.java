@@ -77,6 +77,8 @@ public final class DemoCommand implements Callable<Integer> {
           "starting %d replicas in %s, with simulated distances"
               .formatted(topology.replicas().size(), String.join(", ", topology.getRegions())));
       LocalCluster cluster = temporary.startCluster();
+      String dashboardUrl = cluster.getDirectEndpoints().getFirst().http() + "/";
+      printLine("\nWatch it live: " + dashboardUrl + "\n");
       Report report =
           benchmark.createReport(
               benchmark.measureCluster(TargetCluster.createLocal(cluster, true, Transport.STREAM)));
@@ -84,6 +86,7 @@ public final class DemoCommand implements Callable<Integer> {
       BenchCommand.requireNoErrors(report);
       if (!exitAtEnd) {
         printLine("\nThe cluster runs until Ctrl-C. Try:");
+        printLine("  " + dashboardUrl);
         printLine("  ./sunlog controller explain --dir " + output.getClusterDirectory());
         printLine(
             "  curl "

@@ -19,6 +19,14 @@ final class TestConfigurations {
 
   static List<ServerConfiguration> createCluster(Path directory, int replicaCount)
       throws IOException {
+    return createCluster(
+        directory, IntStream.range(0, replicaCount).mapToObj(i -> "region-" + i).toList());
+  }
+
+  /** Creates one replica in each of {@code regions}. */
+  static List<ServerConfiguration> createCluster(Path directory, List<String> regions)
+      throws IOException {
+    int replicaCount = regions.size();
     List<ServerSocket> sockets = new ArrayList<>();
     List<InetSocketAddress> addresses = new ArrayList<>();
     for (int i = 0; i < 3 * replicaCount; i++) {
@@ -31,7 +39,7 @@ final class TestConfigurations {
     Membership membership =
         new Membership(
             IntStream.range(0, replicaCount)
-                .mapToObj(i -> new Membership.Member("replica-" + i, "region-" + i))
+                .mapToObj(i -> new Membership.Member("replica-" + i, regions.get(i)))
                 .toList());
     return IntStream.range(0, replicaCount)
         .mapToObj(

@@ -1,7 +1,6 @@
 package io.sunlog.cli.operations;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import io.sunlog.api.v1.PeerStatus;
 import io.sunlog.api.v1.Policy;
 import io.sunlog.api.v1.ReplicaStatus;
 import io.sunlog.api.v1.Response;
@@ -55,8 +54,9 @@ public final class StatusCommand implements Callable<Integer> {
     if (remote.isJson()) {
       remote.printLine(formatJson(results, newest));
     } else if (newest.isPresent()) {
-      remote.printLine(formatSummary(newest.get()));
-      remote.printLine(formatReplicas(results, newest.get()));
+      formatSummary(newest.get()).lines().map(TextTable::escapeText).forEach(remote::printLine);
+      remote.printLine("");
+      remote.printLine(ReplicaTable.formatReplicas(results, newest.get()));
     }
     if (newest.isEmpty()) {
       var failure = new SunlogException(results.values().iterator().next().response());
@@ -92,7 +92,7 @@ public final class StatusCommand implements Callable<Integer> {
         """
         Leader:             %s (term %d)
         Quorums:            replication %d, read %d, election %d
-        Failures tolerated: %d
+        Failures tolerated: %s
         Read strategies:    %s
         Controller:         %s
         """,
@@ -101,9 +101,22 @@ public final class StatusCommand implements Callable<Integer> {
         status.getReplicationQuorum(),
         status.getReadQuorum(),
         status.getElectionQuorum(),
-        status.getFailuresTolerated(),
+        formatTolerance(status),
         strategies.isEmpty() ? "-" : strategies,
         formatPolicy(status.getPolicy()));
+  }
+
+  private static String formatTolerance(ReplicaStatus status) {
+    int tolerated = status.getFailuresTolerated();
+    String voters =
+        String.format(
+            Locale.ROOT,
+            "%d of %d replicas are healthy voters",
+            tolerated + status.getElectionQuorum(),
+            status.getPeersCount() + 1);
+    return tolerated >= 0
+        ? tolerated + " more (" + voters + ")"
+        : "none, and no election is possible (" + voters + ")";
   }
 
   private static String formatPolicy(Policy policy) {
@@ -118,46 +131,5 @@ public final class StatusCommand implements Callable<Integer> {
       parts.add("read strategy pinned to " + policy.getPinnedReadStrategy());
     }
     return String.join(", ", parts);
-  }
-
-  private static String formatReplicas(
-      Map<Endpoint, Result<ReplicaStatus>> results, ReplicaStatus newest) {
-    TextTable table =
-        new TextTable(
-            "ENDPOINT",
-            "REPLICA",
-            "ROLE",
-            "READY",
-            "TERM",
-            "LEADER",
-            "COMMIT",
-            "APPLIED",
-            "LAG",
-            "RTT MS");
-    results.forEach(
-        (endpoint, result) -> {
-          if (!(result instanceof Result.Ok<ReplicaStatus> ok)) {
-            table.addRow(endpoint, "", "unreachable");
-            return;
-          }
-          ReplicaStatus status = ok.value();
-          Optional<PeerStatus> peer =
-              newest.getPeersList().stream()
-                  .filter(other -> other.getId().equals(status.getId()) && other.getConnected())
-                  .findFirst();
-          table.addRow(
-              endpoint,
-              status.getId(),
-              status.getRole(),
-              status.getReady() ? "yes" : "no",
-              status.getTerm(),
-              status.getLeader(),
-              status.getCommitIndex(),
-              status.getAppliedIndex(),
-              peer.map(found -> Long.toString(found.getLag())).orElse(""),
-              peer.map(found -> String.format(Locale.ROOT, "%.1f", found.getRoundTripMs()))
-                  .orElse(""));
-        });
-    return table.formatRows();
   }
 }

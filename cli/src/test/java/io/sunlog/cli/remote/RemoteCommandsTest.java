@@ -182,7 +182,12 @@ class RemoteCommandsTest {
 
   @Test
   void printsTheStatusAndFailsWithoutAnyReplica() throws Exception {
-    assertThat(executeCommand("status").output()).contains("a-1 (term 4)", "replication 2, read 2");
+    assertThat(executeCommand("status").output())
+        .contains(
+            "a-1 (term 4)", "replication 2, read 2", "0 more (2 of 3 replicas are healthy voters)")
+        .containsPattern("a-1 +- +leader +yes +unsafe +4 ")
+        .containsPattern("b +- +voter +- +safe +- +- +7 ")
+        .containsPattern("c +- +unreachable +- +- ");
     var document = new ObjectMapper().readTree(executeCommand("status --json").output());
     assertThat(document.path("leader").asText()).isEqualTo("a-1");
     assertThat(document.at("/replicas/0/role").asText()).isEqualTo("leader");
@@ -216,7 +221,8 @@ class RemoteCommandsTest {
   private String answerRequest(Request request) {
     if (request.hasGetStatus()) {
       return OK
-          + "status {id: 'a-1' role: 'leader' leader: 'a-1' term: 4 ready: true peers {id: 'b'}"
+          + "status {id: 'a-1' role: 'leader' leader: 'a-1' term: 4 ready: true election_quorum: 2"
+          + " peers {id: 'b' connected: true voter: true restart_safe: true lag: 7}"
           + " peers {id: 'c'} replication_quorum: 2 read_quorum: "
           + readQuorum
           + "}";

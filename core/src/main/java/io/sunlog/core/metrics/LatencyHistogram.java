@@ -18,11 +18,7 @@ public final class LatencyHistogram {
    *
    * @param bucketCounts one count for each of {@link #getUpperBoundsSeconds}; not cumulative
    */
-  public record Sample(long[] bucketCounts, long sumMicros) {
-    public long getCount() {
-      return Arrays.stream(bucketCounts).sum();
-    }
-  }
+  public record Sample(long[] bucketCounts, long sumMicros) {}
 
   /** Returns the inclusive upper bound of each bucket. The last is infinite. */
   public static double[] getUpperBoundsSeconds() {

@@ -45,7 +45,7 @@ public final class Responses {
   }
 
   /** Returns the API's name for {@code constant}, such as {@code no_leader}. */
-  static String formatName(Enum<?> constant) {
+  public static String formatName(Enum<?> constant) {
     return constant.name().toLowerCase(Locale.ROOT);
   }
 }

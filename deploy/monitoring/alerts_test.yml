@@ -1,0 +1,276 @@
+# Each rule is evaluated once where it must be silent, and once where it must fire.
+rule_files: [alerts.yml]
+evaluation_interval: 30s
+
+tests:
+  - name: "SunlogNoLeader: one isolated replica is not a cluster without a leader"
+    interval: 1m
+    input_series:
+      - series: sunlog_has_leader{cluster_id="c", replica="a"}
+        values: 0x20
+      - series: sunlog_has_leader{cluster_id="c", replica="b"}
+        values: 1x9 0x10
+    alert_rule_test:
+      - {alertname: SunlogNoLeader, eval_time: 9m, exp_alerts: []}
+      - alertname: SunlogNoLeader
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: {severity: critical, cluster_id: c}
+            exp_annotations:
+              summary: "Cluster c has no leader, so writes have stopped."
+
+  - name: "SunlogNoFailureTolerated: the best view counts, and a single replica is exempt"
+    interval: 1m
+    input_series:
+      - series: sunlog_failures_tolerated{cluster_id="c", replica="a"}
+        values: -6x20
+      - series: sunlog_failures_tolerated{cluster_id="c", replica="b"}
+        values: 1x9 0x10
+      - series: sunlog_replicas{cluster_id="c", replica="a"}
+        values: 9x20
+      - series: sunlog_failures_tolerated{cluster_id="single", replica="a"}
+        values: 0x20
+      - series: sunlog_replicas{cluster_id="single", replica="a"}
+        values: 1x20
+    alert_rule_test:
+      - {alertname: SunlogNoFailureTolerated, eval_time: 9m, exp_alerts: []}
+      - alertname: SunlogNoFailureTolerated
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: critical, cluster_id: c}
+            exp_annotations:
+              summary: "Cluster c cannot elect a leader after another failure. Restart no replica that works."
+
+  - name: "SunlogReplicaDown: one missed scrape is ignored"
+    interval: 1m
+    input_series:
+      - series: up{job="sunlog", instance="a"}
+        values: 1 0 1 1 0 0 0
+    alert_rule_test:
+      - {alertname: SunlogReplicaDown, eval_time: 1m30s, exp_alerts: []}
+      - alertname: SunlogReplicaDown
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: sunlog, instance: a}
+            exp_annotations:
+              summary: "The replica at a does not answer scrapes."
+
+  - name: "SunlogReplicaNotReady: a restart is ignored"
+    interval: 1m
+    input_series:
+      - series: sunlog_ready{cluster_id="c", replica="a"}
+        values: 0x3 1x3 0x9
+    alert_rule_test:
+      - {alertname: SunlogReplicaNotReady, eval_time: 3m, exp_alerts: []}
+      - alertname: SunlogReplicaNotReady
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: warning, cluster_id: c, replica: a}
+            exp_annotations:
+              summary: "a is not ready. Its /readyz names the reason."
+
+  - name: "SunlogPeerUnreachable: a peer that is down is left to SunlogReplicaDown"
+    interval: 1m
+    input_series:
+      - series: sunlog_peer_connected{cluster_id="c", replica="a", peer="b"}
+        values: 1x4 0x9
+      - series: sunlog_peer_connected{cluster_id="c", replica="a", peer="down"}
+        values: 0x14
+      - series: sunlog_ready{cluster_id="c", replica="b"}
+        values: 1x14
+    alert_rule_test:
+      - {alertname: SunlogPeerUnreachable, eval_time: 4m, exp_alerts: []}
+      - alertname: SunlogPeerUnreachable
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {severity: warning, cluster_id: c, replica: a, peer: b}
+            exp_annotations:
+              summary: "a cannot reach b, although both run."
+
+  - name: "SunlogFrequentElections: handoffs are not elections"
+    interval: 1m
+    input_series:
+      - series: sunlog_protocol_events_total{cluster_id="c", replica="a", event="election_won"}
+        values: 0x19 1 2 3 4 4
+      - series: sunlog_protocol_events_total{cluster_id="c", replica="a", event="handoff_completed"}
+        values: 0+5x24
+    alert_rule_test:
+      - {alertname: SunlogFrequentElections, eval_time: 22m, exp_alerts: []}
+      - alertname: SunlogFrequentElections
+        eval_time: 23m
+        exp_alerts:
+          - exp_labels: {severity: warning, cluster_id: c}
+            exp_annotations:
+              summary: "Cluster c had more than 3 elections in 15 minutes."
+
+  - name: "SunlogUnknownOutcomes: 0.5% is tolerated and 5% is not"
+    interval: 1m
+    input_series:
+      - series: sunlog_requests_total{cluster_id="c", replica="a", operation="read"}
+        values: 0+1000x20
+      - series: sunlog_unknown_outcomes_total{cluster_id="c", replica="a", reason="overloaded"}
+        values: 0+5x9 95+50x10
+    alert_rule_test:
+      - {alertname: SunlogUnknownOutcomes, eval_time: 9m, exp_alerts: []}
+      - alertname: SunlogUnknownOutcomes
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: critical, cluster_id: c}
+            exp_annotations:
+              summary: "Over 1% of the requests to cluster c time out or are refused."
+
+  - name: "SunlogSlowWrites: only the slow region fires"
+    interval: 1m
+    input_series:
+      - series: sunlog_write_duration_seconds_bucket{cluster_id="c", replica="a", le="0.6", region="east"}
+        values: 0+0x9 0+90x20
+      - series: sunlog_write_duration_seconds_bucket{cluster_id="c", replica="a", le="2.0", region="east"}
+        values: 0+0x9 0+100x20
+      - series: sunlog_write_duration_seconds_bucket{cluster_id="c", replica="a", le="+Inf", region="east"}
+        values: 0+0x9 0+100x20
+      - series: sunlog_write_duration_seconds_bucket{cluster_id="c", replica="b", le="0.6", region="west"}
+        values: 0+100x30
+      - series: sunlog_write_duration_seconds_bucket{cluster_id="c", replica="b", le="2.0", region="west"}
+        values: 0+100x30
+      - series: sunlog_write_duration_seconds_bucket{cluster_id="c", replica="b", le="+Inf", region="west"}
+        values: 0+100x30
+    alert_rule_test:
+      - {alertname: SunlogSlowWrites, eval_time: 9m, exp_alerts: []}
+      - alertname: SunlogSlowWrites
+        eval_time: 18m
+        exp_alerts:
+          - exp_labels: {severity: warning, cluster_id: c, region: east}
+            exp_annotations:
+              summary: "The p99 of writes in east is over 600 ms."
+
+  - name: "SunlogSlowDisk: only the slow disk fires"
+    interval: 1m
+    input_series:
+      - series: sunlog_log_write_duration_seconds_bucket{cluster_id="c", replica="a", le="0.1"}
+        values: 0+0x9 0+90x20
+      - series: sunlog_log_write_duration_seconds_bucket{cluster_id="c", replica="a", le="2.0"}
+        values: 0+0x9 0+100x20
+      - series: sunlog_log_write_duration_seconds_bucket{cluster_id="c", replica="a", le="+Inf"}
+        values: 0+0x9 0+100x20
+      - series: sunlog_log_write_duration_seconds_bucket{cluster_id="c", replica="b", le="0.1"}
+        values: 0+100x30
+      - series: sunlog_log_write_duration_seconds_bucket{cluster_id="c", replica="b", le="2.0"}
+        values: 0+100x30
+      - series: sunlog_log_write_duration_seconds_bucket{cluster_id="c", replica="b", le="+Inf"}
+        values: 0+100x30
+    alert_rule_test:
+      - {alertname: SunlogSlowDisk, eval_time: 9m, exp_alerts: []}
+      - alertname: SunlogSlowDisk
+        eval_time: 18m
+        exp_alerts:
+          - exp_labels: {severity: warning, cluster_id: c, replica: a}
+            exp_annotations:
+              summary: "The p99 of log writes on a is over 100 ms."
+
+  - name: "SunlogDiskStalled: a stall must last"
+    interval: 1m
+    input_series:
+      - series: sunlog_disk_stalled{cluster_id="c", replica="a"}
+        values: 0 0 1 1
+    alert_rule_test:
+      - {alertname: SunlogDiskStalled, eval_time: 2m, exp_alerts: []}
+      - alertname: SunlogDiskStalled
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: critical, cluster_id: c, replica: a}
+            exp_annotations:
+              summary: "The disk of a has stopped completing writes."
+
+  - name: "SunlogDiskFlagged: it ends an hour after the start, and an empty disk is ignored"
+    interval: 1m
+    input_series:
+      - series: sunlog_protocol_events_total{cluster_id="c", replica="a", event="disk_flagged", job="sunlog", instance="a"}
+        values: 1x70
+      - series: sunlog_protocol_events_total{cluster_id="c", replica="a", event="empty_disk_flagged", job="sunlog", instance="a"}
+        values: 1x70
+      - series: process_start_time_seconds{job="sunlog", instance="a"}
+        values: 0x70
+    alert_rule_test:
+      - {alertname: SunlogDiskFlagged, eval_time: 65m, exp_alerts: []}
+      - alertname: SunlogDiskFlagged
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {severity: warning, cluster_id: c, replica: a, job: sunlog, instance: a, event: disk_flagged}
+            exp_annotations:
+              summary: "a started on a damaged or old disk. Check the device."
+
+  - name: "SunlogDiskSpaceLow: 11% is enough and 9% is not"
+    interval: 1m
+    input_series:
+      - series: sunlog_disk_available_bytes{cluster_id="c", replica="a"}
+        values: 11x9 9x9
+      - series: sunlog_disk_size_bytes{cluster_id="c", replica="a"}
+        values: 100x19
+    alert_rule_test:
+      - {alertname: SunlogDiskSpaceLow, eval_time: 9m, exp_alerts: []}
+      - alertname: SunlogDiskSpaceLow
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {severity: critical, cluster_id: c, replica: a}
+            exp_annotations:
+              summary: "The data directory of a has under 10% of its disk free."
+
+  - name: "SunlogFrequentRestarts: the third restart fires"
+    interval: 1m
+    input_series:
+      - series: process_start_time_seconds{job="sunlog", instance="a"}
+        values: 0 0 100 100 200 200 300
+    alert_rule_test:
+      - {alertname: SunlogFrequentRestarts, eval_time: 5m, exp_alerts: []}
+      - alertname: SunlogFrequentRestarts
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: sunlog, instance: a}
+            exp_annotations:
+              summary: "The replica at a restarted more than twice in 30 minutes."
+
+  - name: "SunlogFileDescriptorsLow: 79% is tolerated and 81% is not"
+    interval: 1m
+    input_series:
+      - series: process_open_fds{job="sunlog", instance="a"}
+        values: 79x9 81x9
+      - series: process_max_fds{job="sunlog", instance="a"}
+        values: 100x19
+    alert_rule_test:
+      - {alertname: SunlogFileDescriptorsLow, eval_time: 9m, exp_alerts: []}
+      - alertname: SunlogFileDescriptorsLow
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: sunlog, instance: a}
+            exp_annotations:
+              summary: "The replica at a uses over 80% of its file descriptors."
+
+  - name: "SunlogPredictionError: a few milliseconds above a small prediction are ignored"
+    interval: 1m
+    input_series:
+      - series: sunlog_controller_observed_latency_seconds{cluster_id="c", replica="a", client_region="east", operation="read"}
+        values: 0.01x14 0.1x14
+      - series: sunlog_controller_predicted_latency_seconds{cluster_id="c", replica="a", client_region="east", operation="read"}
+        values: 0.001x29
+    alert_rule_test:
+      - {alertname: SunlogPredictionError, eval_time: 14m, exp_alerts: []}
+      - alertname: SunlogPredictionError
+        eval_time: 26m
+        exp_alerts:
+          - exp_labels: {severity: warning, cluster_id: c, replica: a, client_region: east, operation: read}
+            exp_annotations:
+              summary: "In east, a read takes over twice the predicted time. Look for a lack of CPU or bandwidth."
+
+  - name: "SunlogControllerPaused: a short pause is ignored"
+    interval: 1m
+    input_series:
+      - series: sunlog_controller_paused{cluster_id="c", replica="a"}
+        values: 1x70
+    alert_rule_test:
+      - {alertname: SunlogControllerPaused, eval_time: 59m, exp_alerts: []}
+      - alertname: SunlogControllerPaused
+        eval_time: 61m
+        exp_alerts:
+          - exp_labels: {severity: info, cluster_id: c}
+            exp_annotations:
+              summary: "The controller of cluster c has been paused for an hour."

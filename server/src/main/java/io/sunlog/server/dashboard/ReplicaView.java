@@ -1,0 +1,103 @@
+package io.sunlog.server.dashboard;
+
+import io.sunlog.core.host.ReplicaStatus;
+import io.sunlog.core.message.Message;
+import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.tuning.Observation;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica, as the replica that serves the page sees it.
+ *
+ * @param state leader, follower, not_ready, disk_stalled, learner or unreachable
+ * @param inQuorum whether it is among the replicas whose fsyncs reach the leader first
+ * @param roundTripMs its own round trip to each replica; null where it has none
+ */
+record ReplicaView(
+    String id,
+    String region,
+    String state,
+    boolean inQuorum,
+    boolean restartSafe,
+    long lagEntries,
+    @Nullable Double syncMs,
+    List<@Nullable Double> roundTripMs) {
+
+  static List<ReplicaView> describeReplicas(Membership membership, ReplicaStatus status) {
+    List<Integer> quorum = findFastestQuorum(status);
+    List<ReplicaView> views = new ArrayList<>();
+    for (int replica = 0; replica < membership.getReplicaCount(); replica++) {
+      ReplicaStatus.PeerStatus peer = status.peers().get(replica);
+      Message.Heartbeat heartbeat = peer.getRecentHeartbeat();
+      List<@Nullable Double> roundTrips = new ArrayList<>();
+      for (int other = 0; other < membership.getReplicaCount(); other++) {
+        int micros =
+            heartbeat == null ? Observation.UNREACHABLE : heartbeat.roundTripMicros()[other];
+        roundTrips.add(micros == Observation.UNREACHABLE ? null : Double.valueOf(micros / 1000.0));
+      }
+      views.add(
+          new ReplicaView(
+              membership.getId(replica),
+              membership.getRegion(replica),
+              describeState(peer, replica == status.leader()),
+              quorum.contains(replica),
+              status.isRestartSafe(replica),
+              peer.lagEntries(),
+              heartbeat == null ? null : Double.valueOf(heartbeat.syncMicros() / 1000.0),
+              roundTrips));
+    }
+    return views;
+  }
+
+  private static String describeState(ReplicaStatus.PeerStatus peer, boolean leader) {
+    Message.Heartbeat heartbeat = peer.getRecentHeartbeat();
+    if (!peer.connected()) {
+      return "unreachable";
+    } else if (heartbeat == null || !peer.voter()) {
+      return "learner";
+    } else if (heartbeat.diskStalled()) {
+      return "disk_stalled";
+    } else if (leader) {
+      return "leader";
+    }
+    return heartbeat.serving() ? "follower" : "not_ready";
+  }
+
+  /**
+   * The leader commits on whichever replicas acknowledge first. These are estimated by round trip
+   * plus fsync time, and are none if too few replicas are available.
+   */
+  private static List<Integer> findFastestQuorum(ReplicaStatus status) {
+    Message.Heartbeat leader =
+        status.leader() == Membership.NO_REPLICA
+            ? null
+            : status.peers().get(status.leader()).getRecentHeartbeat();
+    if (leader == null) {
+      return List.of();
+    }
+    record Acknowledgement(int replica, long delayMicros) {}
+    List<Acknowledgement> acknowledgements = new ArrayList<>();
+    for (int replica = 0; replica < status.peers().size(); replica++) {
+      ReplicaStatus.PeerStatus peer = status.peers().get(replica);
+      Message.Heartbeat heartbeat = peer.heartbeat();
+      long roundTrip = leader.roundTripMicros()[replica];
+      if (heartbeat != null
+          && peer.voter()
+          && !heartbeat.diskStalled()
+          && roundTrip != Observation.UNREACHABLE) {
+        acknowledgements.add(new Acknowledgement(replica, roundTrip + heartbeat.syncMicros()));
+      }
+    }
+    int size = status.quorums().replicationQuorum();
+    return acknowledgements.size() < size
+        ? List.of()
+        : acknowledgements.stream()
+            .sorted(Comparator.comparingLong(Acknowledgement::delayMicros))
+            .limit(size)
+            .map(Acknowledgement::replica)
+            .toList();
+  }
+}

@@ -1,0 +1,170 @@
+package io.sunlog.server.monitoring;
+
+import static io.sunlog.server.translation.Responses.formatName;
+
+import io.sunlog.core.host.ProtocolEvent;
+import io.sunlog.core.host.ReplicaStatus;
+import io.sunlog.core.message.Message;
+import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.request.Outcome;
+import io.sunlog.core.tuning.GatewayLoad;
+import io.sunlog.core.tuning.ReadStrategy;
+import io.sunlog.node.NodeConfiguration;
+import io.sunlog.node.SunlogNode;
+import java.io.File;
+
+/** Converts a replica's status and counters to metrics, at the time of a scrape. */
+final class ReplicaMetrics {
+  private final SunlogNode node;
+  private final NodeConfiguration configuration;
+  private final ReplicaStatus status;
+  private final MetricWriter metrics;
+
+  ReplicaMetrics(
+      SunlogNode node,
+      NodeConfiguration configuration,
+      ReplicaStatus status,
+      MetricWriter metrics) {
+    this.node = node;
+    this.configuration = configuration;
+    this.status = status;
+    this.metrics = metrics;
+  }
+
+  void writeMetrics() {
+    writeHealth();
+    writeQuorums();
+    writeLog();
+    writeRequests();
+    writePeers();
+  }
+
+  private void writeHealth() {
+    metrics.addFlag("ready", "1 if /readyz succeeds.", HealthChecks.checkReadiness(node) == null);
+    metrics.addFlag(
+        "has_leader", "1 if the replica knows a leader.", status.leader() != Membership.NO_REPLICA);
+    var roles = metrics.createGauge("role", "1 for the replica's present role.");
+    for (ReplicaStatus.Role role : ReplicaStatus.Role.values()) {
+      roles.addSeries(role == status.role() ? 1 : 0, "role", formatName(role));
+    }
+    metrics.addGauge("term", "The current term.", status.term());
+    metrics.addGauge(
+        "failures_tolerated",
+        "How many more replicas can fail while an election stays possible; negative if none is"
+            + " possible.",
+        status.toleratedFailures());
+    metrics.addFlag(
+        "restart_safe",
+        "1 if the other available replicas form an election quorum.",
+        status.isRestartSafe(status.self()));
+    var events =
+        metrics.createCounter(
+            "protocol_events", "Elections, handoffs, snapshots and the protocol's other events.");
+    for (ProtocolEvent event : ProtocolEvent.values()) {
+      events.addSeries(node.getCounters().getEventCount(event), "event", formatName(event));
+    }
+  }
+
+  private void writeQuorums() {
+    metrics.addGauge("replicas", "The size of the replica set.", status.peers().size());
+    var quorums = metrics.createGauge("quorum_replicas", "The size of each quorum.");
+    quorums.addSeries(status.quorums().replicationQuorum(), "quorum", "replication");
+    quorums.addSeries(status.quorums().readQuorum(), "quorum", "read");
+    quorums.addSeries(status.electionQuorum(), "quorum", "election");
+    metrics.addFlag(
+        "controller_paused",
+        "1 if the controller only enforces the pins.",
+        !status.policy().controllerEnabled());
+  }
+
+  private void writeLog() {
+    metrics.addGauge("last_index", "The index of the last entry in the log.", status.lastIndex());
+    metrics.addGauge("commit_index", "The last index known to be committed.", status.commitIndex());
+    metrics.addGauge("applied_index", "The last index applied.", status.appliedIndex());
+    metrics.addGauge("snapshot_index", "The index of the latest snapshot.", status.snapshotIndex());
+    metrics.addGauge(
+        "feed_first_index",
+        "The first index that the change feed keeps.",
+        node.getFirstFeedIndex());
+    metrics
+        .createHistogram(
+            "log_write_duration_seconds",
+            "The time from submitting a batch of the log until it is fsynced.")
+        .addSeries(status.measurements().logWrites());
+    Message.Heartbeat heartbeat = status.peers().get(status.self()).heartbeat();
+    metrics.addFlag(
+        "disk_stalled",
+        "1 if the disk has stopped completing writes.",
+        heartbeat != null && heartbeat.diskStalled());
+    File directory = configuration.dataDirectory().toFile();
+    metrics.addGauge(
+        "disk_available_bytes",
+        "The free space for the data directory.",
+        directory.getUsableSpace());
+    metrics.addGauge(
+        "disk_size_bytes",
+        "The size of the data directory's file system.",
+        directory.getTotalSpace());
+  }
+
+  private void writeRequests() {
+    Message.Heartbeat heartbeat = status.peers().get(status.self()).heartbeat();
+    GatewayLoad load = heartbeat == null ? GatewayLoad.NONE : heartbeat.load();
+    var arrivals =
+        metrics.createCounter(
+            "requests",
+            "Reads and writes of this replica's own clients that reached the protocol.");
+    arrivals.addSeries(load.readCount(), "operation", "read");
+    arrivals.addSeries(load.writeCount(), "operation", "write");
+    var unknown =
+        metrics.createCounter("unknown_outcomes", "Requests answered with the outcome unknown.");
+    for (Outcome.Reason reason : Outcome.Reason.values()) {
+      unknown.addSeries(
+          node.getCounters().getUnknownOutcomeCount(reason), "reason", formatName(reason));
+    }
+    metrics.addGauge(
+        "pending_requests", "Requests that await an answer.", status.pendingRequestCount());
+    metrics.addGauge(
+        "active_clients",
+        "An estimate of the client ids that wrote in the last second.",
+        load.activeClientCount());
+    metrics
+        .createHistogram(
+            "write_duration_seconds", "The time from a write's admission to its result.")
+        .addSeries(status.measurements().requests().writes());
+    var reads =
+        metrics.createHistogram(
+            "read_duration_seconds", "The time from a read's admission to its result.");
+    for (ReadStrategy strategy : ReadStrategy.values()) {
+      reads.addSeries(
+          status.measurements().requests().getReads(strategy), "strategy", formatName(strategy));
+    }
+  }
+
+  private void writePeers() {
+    var connected =
+        metrics.createGauge(
+            "peer_connected", "1 if messages have recently passed to the peer and back.");
+    var roundTrips =
+        metrics.createGauge(
+            "peer_round_trip_seconds", "The least of the latest round trips to a connected peer.");
+    var lags =
+        metrics.createGauge(
+            "peer_lag_entries",
+            "On the leader: the commit index minus the last index that the peer reported.");
+    for (int replica = 0; replica < status.peers().size(); replica++) {
+      if (replica == status.self()) {
+        continue;
+      }
+      ReplicaStatus.PeerStatus peer = status.peers().get(replica);
+      String id = configuration.membership().getId(replica);
+      connected.addSeries(peer.connected() ? 1 : 0, "peer", id);
+      if (peer.connected()) {
+        roundTrips.addSeries(peer.roundTripMicros() / 1e6, "peer", id);
+      }
+      if (status.role() == ReplicaStatus.Role.LEADER) {
+        lags.addSeries(peer.lagEntries(), "peer", id);
+      }
+    }
+  }
+}

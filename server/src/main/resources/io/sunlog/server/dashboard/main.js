@@ -1,0 +1,111 @@
+// Polls the replica that served the page, and asks for a token if it needs one.
+
+import { renderCharts } from './charts.js';
+import { updateChildren } from './dom.js';
+import { renderMap } from './map.js';
+import { createModel } from './model.js';
+import { renderDecisions, renderHeadline, renderReads, renderRegionLegend, renderReplicas, renderTiles } from './panels.js';
+
+const POLL_INTERVAL_MS = 500;
+const REQUEST_TIMEOUT_MS = 4000;
+const HISTORY_MS = 300_000;
+const TOKEN_KEY = 'sunlog-token';
+
+const getElement = (id) => document.getElementById(id);
+
+let samples = [];
+let model = null;
+
+function renderPage() {
+  if (!model || getElement('dashboard').hidden) {
+    return;
+  }
+  const { status } = model;
+  document.title = `${status.leader ? '' : 'No leader · '}${status.id} · sunlog`;
+  const readiness = status.ready ? '' : ` (not ready: ${status.not_ready_reason.replace('_', ' ')})`;
+  updateChildren(getElement('source'), `Cluster ${status.cluster_id}, seen from ${status.id}${readiness}`);
+  updateChildren(getElement('headline'), renderHeadline(model));
+  updateChildren(getElement('tiles'), renderTiles(model));
+  updateChildren(getElement('region-legend'), renderRegionLegend(model));
+  updateChildren(getElement('decisions'), renderDecisions(model));
+  updateChildren(getElement('replicas'), renderReplicas(model));
+  updateChildren(getElement('reads'), renderReads(model));
+  const [map, charts] = [getElement('map'), getElement('charts')];
+  updateChildren(map, renderMap(model, map.clientWidth, map.clientHeight));
+  const windowSeconds = Number(getElement('window').value);
+  updateChildren(charts, renderCharts(model, windowSeconds, charts.clientWidth, charts.clientHeight));
+}
+
+function showConnectionError(message) {
+  getElement('connection-error').hidden = !message;
+  updateChildren(getElement('connection-error'), message);
+  getElement('dashboard').classList.toggle('stale', Boolean(message));
+}
+
+/** Resolves when the operator has entered a token. */
+async function promptForToken(errorMessage) {
+  const form = getElement('token-form');
+  sessionStorage.removeItem(TOKEN_KEY);
+  showConnectionError(null);
+  updateChildren(getElement('token-error'), errorMessage);
+  getElement('dashboard').hidden = true;
+  form.hidden = false;
+  getElement('token').focus();
+  await new Promise((resolve) => form.addEventListener('submit', resolve, { once: true }));
+  sessionStorage.setItem(TOKEN_KEY, getElement('token').value.trim());
+  form.reset();
+  form.hidden = true;
+}
+
+/** Returns the replica's document, or throws an error that says why there is none. */
+async function fetchReport() {
+  for (;;) {
+    const token = sessionStorage.getItem(TOKEN_KEY);
+    const response = await fetch(`v1/dashboard?after=${samples.at(-1)?.time_ms ?? 0}`, {
+      headers: token ? { Authorization: `Bearer ${token}` } : {},
+      signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
+    });
+    const body = await response.json();
+    if (response.ok) {
+      return body;
+    }
+    if (response.status !== 401) {
+      throw new Error(body.message);
+    }
+    await promptForToken(token && `The token was refused: ${body.message}`);
+  }
+}
+
+async function refreshPage() {
+  let report;
+  try {
+    report = await fetchReport();
+  } catch (error) {
+    const since = model ? ` This is its view at ${new Date(model.timeMs).toLocaleTimeString()}.` : '';
+    showConnectionError(
+      `This replica does not answer (${error.message}).${since} Every other replica serves the same page.`);
+    return;
+  }
+  // A replica that restarts with an earlier clock would otherwise add no samples.
+  samples = [...samples, ...report.samples].filter(
+    (sample) => sample.time_ms > report.time_ms - HISTORY_MS && sample.time_ms <= report.time_ms);
+  model = createModel(report, samples);
+  showConnectionError(null);
+  getElement('dashboard').hidden = false;
+  renderPage();
+}
+
+async function pollReplica() {
+  try {
+    if (!document.hidden) {
+      await refreshPage();
+    }
+  } finally {
+    setTimeout(pollReplica, POLL_INTERVAL_MS);
+  }
+}
+
+addEventListener('resize', renderPage);
+getElement('window').addEventListener('change', renderPage);
+getElement('token-form').addEventListener('submit', (event) => event.preventDefault());
+pollReplica();

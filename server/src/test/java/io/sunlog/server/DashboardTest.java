@@ -1,0 +1,230 @@
+package io.sunlog.server;
+
+import static io.sunlog.server.MonitoredCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.security.auth.module.UnixSystem;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.logging.LogEntry;
+import org.openqa.selenium.logging.LogType;
+
+/** Opens the dashboard of real replicas in headless Chromium. */
+@Timeout(180)
+class DashboardTest {
+  private static final String MARKUP = "<b id=x>";
+  private static ChromeDriver browser;
+
+  @TempDir Path directory;
+  private MonitoredCluster cluster;
+
+  @BeforeAll
+  static void startBrowser() {
+    ChromeOptions options =
+        new ChromeOptions()
+            .setBinary(
+                ExternalPrograms.findProgram("chromium", "chromium-browser", "google-chrome")
+                    .toFile())
+            .addArguments(
+                "--headless",
+                "--disable-gpu",
+                "--disable-quic",
+                "--disable-background-networking",
+                "--disable-component-update",
+                "--disable-dev-shm-usage",
+                "--window-size=1440,1000");
+    if (new UnixSystem().getUid() == 0) {
+      options.addArguments("--no-sandbox");
+    }
+    Path driver = ExternalPrograms.findProgram("chromedriver");
+    browser =
+        new ChromeDriver(
+            new ChromeDriverService.Builder().usingDriverExecutable(driver.toFile()).build(),
+            options);
+  }
+
+  @AfterAll
+  static void stopBrowser() {
+    if (browser != null) {
+      browser.quit();
+    }
+  }
+
+  @AfterEach
+  void stopCluster() {
+    browser.get("about:blank");
+    browser.manage().logs().get(LogType.BROWSER);
+    cluster.close();
+  }
+
+  @Test
+  void pageFollowsTheClusterFromItsStartToItsEnd() throws Exception {
+    cluster =
+        new MonitoredCluster(
+            TestConfigurations.createCluster(directory, List.of("north", MARKUP, "south")));
+    cluster.startReplica(0);
+    browser.get(cluster.getUrl(0));
+    waitUntil(() -> assertThat(readText("#headline")).startsWith("No leader."));
+    assertThat(readText("#source")).contains("replica-0 (not ready: learner)");
+
+    cluster.startCluster();
+    waitUntil(
+        () -> {
+          cluster.sendTraffic(1);
+          assertThat(readText("#headline"))
+              .startsWith(MARKUP + " has 100% of the demand.")
+              .contains("commits on 2 replicas", "A write in");
+          assertThat(readAttributes("#write-chart .dominant", "d").get(1)).contains("L");
+        });
+    assertThat(readAttributes("#x", "id")).isEmpty();
+
+    int leader = cluster.findLeader() == 1 ? 2 : 1;
+    cluster.moveLeader(leader);
+    waitUntil(
+        () -> {
+          assertThat(readAttributes("#map .leader", "data-id"))
+              .containsExactly("replica-" + leader);
+          assertThat(readAttributes("#map .replica.quorum", "data-id")).hasSize(2);
+          assertThat(readText("#decisions")).contains("→ replica-" + leader, "Reason: manual move");
+          assertThat(readText("#replicas")).contains("safe").doesNotContain("unsafe");
+        });
+
+    cluster.stopReplica(1);
+    cluster.stopReplica(2);
+    waitUntil(
+        () -> {
+          assertThat(readText("#headline")).startsWith("No leader.").contains("1 voter of 3");
+          assertThat(readAttributes("#map .replica.unreachable", "data-id"))
+              .containsExactly("replica-1", "replica-2");
+          assertThat(readAttributes("#map .replica.quorum", "data-id")).isEmpty();
+        });
+    assertThat(browser.manage().logs().get(LogType.BROWSER))
+        .extracting(LogEntry::getMessage)
+        .isEmpty();
+    assertThat(
+            evaluateList(
+                "performance.getEntriesByType('resource').map(entry => new"
+                    + " URL(entry.name).origin)"))
+        .containsOnly(cluster.getUrl(0));
+
+    cluster.stopReplica(0);
+    waitUntil(() -> assertThat(readText("#connection-error")).contains("does not answer"));
+    cluster.startReplica(0);
+    waitUntil(() -> assertThat(readText("#connection-error")).isEmpty());
+  }
+
+  @Test
+  void policyBlocksMarkupAndOtherOrigins() throws Exception {
+    openSingleReplica();
+    assertThat(
+            browser.executeScript(
+                "try { document.body.innerHTML = '<p>'; } catch (error) { return error.name; }"))
+        .isEqualTo("TypeError");
+    // The same server under another name is another origin.
+    assertThat(
+            browser.executeAsyncScript(
+                """
+                addEventListener('securitypolicyviolation', (event) => arguments[1](event.violatedDirective));
+                fetch(arguments[0], {mode: 'no-cors'}).then(() => arguments[1]('allowed'), () => {});
+                """,
+                cluster.getUrl(0).replace("localhost", "127.0.0.1") + "/livez"))
+        .isEqualTo("connect-src");
+  }
+
+  @Test
+  void layoutKeepsNeighboursTogetherAndRegionsApart() throws Exception {
+    openSingleReplica();
+    List<Point> pairs =
+        computeLayout(
+            List.of(
+                List.of(1, 200, 30, 210),
+                List.of(200, 1, 220, 20),
+                List.of(30, 220, 1, 230),
+                List.of(210, 20, 230, 1)));
+    assertThat(pairs.get(0).measureDistance(pairs.get(2)))
+        .isLessThan(pairs.get(0).measureDistance(pairs.get(1)));
+    assertThat(pairs.get(1).measureDistance(pairs.get(3)))
+        .isLessThan(pairs.get(1).measureDistance(pairs.get(2)));
+
+    for (int regionCount : new int[] {1, 2, 3, 9, 31}) {
+      // Two groups of regions, with no distance inside a group.
+      List<Point> points =
+          computeLayout(
+              IntStream.range(0, regionCount)
+                  .mapToObj(
+                      row ->
+                          IntStream.range(0, regionCount)
+                              .mapToObj(column -> (row + column) % 2 * 200)
+                              .toList())
+                  .toList());
+      assertThat(points).hasSize(regionCount);
+      for (int index = 0; index < regionCount; index++) {
+        Point point = points.get(index);
+        assertThat(point.x()).isBetween(50.0, 950.0);
+        assertThat(point.y()).isBetween(50.0, 650.0);
+        assertThat(points.subList(0, index)).allMatch(other -> point.measureDistance(other) > 95);
+      }
+    }
+  }
+
+  private record Point(double x, double y) {
+    double measureDistance(Point other) {
+      return Math.hypot(x - other.x, y - other.y);
+    }
+  }
+
+  private void openSingleReplica() throws Exception {
+    cluster = new MonitoredCluster(TestConfigurations.createCluster(directory, 1));
+    cluster.startReplica(0);
+    browser.get(cluster.getUrl(0));
+    waitUntil(() -> assertThat(readText("#map")).contains("region-0"));
+  }
+
+  private static List<Point> computeLayout(List<List<Integer>> roundTrips) {
+    List<?> points =
+        (List<?>)
+            browser.executeAsyncScript(
+                "import('/assets/layout.js').then((layout) =>"
+                    + " arguments[1](layout.computeLayout(arguments[0], 1000, 700, 100, 100)))",
+                roundTrips);
+    return points.stream()
+        .map(point -> (Map<?, ?>) point)
+        .map(
+            point ->
+                new Point(
+                    ((Number) point.get("x")).doubleValue(),
+                    ((Number) point.get("y")).doubleValue()))
+        .toList();
+  }
+
+  /** Returns the text of the element that {@code selector} matches, or nothing if it is hidden. */
+  private static String readText(String selector) {
+    return (String)
+        browser.executeScript(
+            "const element = document.querySelector(arguments[0]); return element.checkVisibility()"
+                + " ? element.textContent : '';",
+            selector);
+  }
+
+  private static List<String> readAttributes(String selector, String name) {
+    return evaluateList(
+        "[...document.querySelectorAll('%s')].map((element) => element.getAttribute('%s'))"
+            .formatted(selector, name));
+  }
+
+  private static List<String> evaluateList(String expression) {
+    return ((List<?>) browser.executeScript("return " + expression))
+        .stream().map(String::valueOf).toList();
+  }
+}
