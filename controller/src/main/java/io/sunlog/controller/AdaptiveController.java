@@ -2,19 +2,25 @@ package io.sunlog.controller;
 
 import io.sunlog.controller.Explanation.Decision;
 import io.sunlog.controller.Explanation.Pins;
+import io.sunlog.controller.Explanation.RegionObservation;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.tuning.Controller;
 import io.sunlog.core.tuning.Observation;
+import io.sunlog.core.tuning.OpenGrant;
 import io.sunlog.core.tuning.Plan;
 import io.sunlog.core.tuning.ReadStrategy;
+import io.sunlog.core.tuning.ScopeDemand;
 import io.sunlog.core.tuning.TuningPolicy;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Follows the demand with the leader, the replication quorum and each gateway's read strategy. */
+/**
+ * Follows the demand with the leader, the replication quorum, the read strategies and the grants.
+ */
 public final class AdaptiveController implements Controller {
   private static final double MANUAL_MOVE_SECONDS = 60;
 
@@ -26,14 +32,16 @@ public final class AdaptiveController implements Controller {
 
   /** The results of the latest observation. */
   private record Evaluation(
-      TuningPolicy policy, Demand demand, CostModel costs, Candidate present, Candidate best) {}
+      Observation observation, Demand demand, CostModel costs, Candidate present, Candidate best) {}
 
   private final Membership membership;
+  private final DecisionRule rule;
   private final Regions regions;
+  private final GrantPlanner grants;
   private DemandEstimator estimator;
   private FailureTracker failures;
   private OverloadTracker overload;
-  private DecisionRule rule;
+  private DecisionTimers timers;
   private DecisionHistory history;
   private @Nullable Transition transition;
   private @Nullable Evaluation latest;
@@ -43,8 +51,14 @@ public final class AdaptiveController implements Controller {
   private long previousNanos;
 
   public AdaptiveController(Membership membership) {
+    this(membership, DecisionRule.GRADED);
+  }
+
+  public AdaptiveController(Membership membership, DecisionRule rule) {
+    this.rule = rule;
     this.membership = membership;
     regions = new Regions(membership);
+    grants = new GrantPlanner(membership.getReplicaCount(), regions);
     restoreState(ControllerState.createInitial(membership.getReplicaCount(), regions.getCount()));
   }
 
@@ -76,13 +90,14 @@ public final class AdaptiveController implements Controller {
             observation.policy(),
             latencies,
             demand,
-            estimator.getConflictsPerPendingWrite());
+            grants.listClasses(demand),
+            Constraints.findHolders(observation, failures));
     Candidate present = costs.evaluatePlan(leader, observation.quorums().replicationQuorum());
     estimator.calibrateConflicts(costs.predictPendingWrites(present), elapsed);
     Constraints constraints =
         Constraints.deriveConstraints(membership, observation, failures, isManualLeader(leader));
     var search = new PlanSearch(costs, regions, constraints, leader);
-    var evaluation = new Evaluation(observation.policy(), demand, costs, present, search.getBest());
+    var evaluation = new Evaluation(observation, demand, costs, present, search.getBest());
     latest = evaluation;
 
     if (transition != null) {
@@ -101,7 +116,23 @@ public final class AdaptiveController implements Controller {
     int quorum = transition == null ? present.replicationQuorum() : transition.replicationQuorum();
     int next = transition == null ? leader : transition.getNextLeader(membership, observation);
     quorumReaders = costs.chooseQuorumReaders(next, quorum, quorumReaders);
-    return new Plan(next, quorum, quorumReaders);
+    // Costs measured under overload would be queueing, so the earlier ones stay.
+    if (!overload.isOverloaded() || !grants.hasCosts() || !costs.allowsGrants()) {
+      grants.setCosts(costs.createGrantCosts(next, quorum));
+    }
+    grants.recordGrants(observation.grants(), observation.nowNanos(), evidenceSeconds);
+    boolean granting = next == leader && !overload.isOverloaded();
+    return new Plan(
+        next,
+        quorum,
+        quorumReaders,
+        granting ? grants.chooseNewGrants() : List.of(),
+        grants.chooseRevocations(observation.grants()));
+  }
+
+  @Override
+  public void recordScopeDemand(int gateway, ScopeDemand demand, long nowNanos) {
+    grants.recordDemand(gateway, demand, nowNanos);
   }
 
   @Override
@@ -109,7 +140,7 @@ public final class AdaptiveController implements Controller {
     manualLeader = target;
     manualSeconds = MANUAL_MOVE_SECONDS;
     transition = null;
-    rule.resetTimers();
+    timers.resetTimers();
     if (latest != null && target != latest.present().leader()) {
       int quorum = latest.present().replicationQuorum();
       recordDecision(latest, latest.costs().evaluatePlan(target, quorum), "manual move");
@@ -122,7 +153,7 @@ public final class AdaptiveController implements Controller {
             estimator.exportState(),
             failures.exportState(),
             overload.exportState(),
-            rule.exportState(),
+            timers.exportState(),
             transition,
             manualLeader,
             manualSeconds,
@@ -134,7 +165,7 @@ public final class AdaptiveController implements Controller {
   /** Returns an encoded {@link Explanation} of the latest observation. */
   @Override
   public byte[] explainPlan(long nowNanos) {
-    TuningPolicy policy = latest == null ? TuningPolicy.AUTOMATIC : latest.policy();
+    TuningPolicy policy = latest == null ? TuningPolicy.AUTOMATIC : latest.observation().policy();
     Demand demand =
         latest == null ? Demand.createEmpty(membership.getReplicaCount()) : latest.demand();
     int pinnedQuorum = policy.pinnedReplicationQuorum();
@@ -149,6 +180,7 @@ public final class AdaptiveController implements Controller {
             demand.describeRegions(regions),
             latest == null ? null : latest.costs().describePlan(latest.present(), quorumReaders),
             latest == null ? null : latest.costs().describePlan(latest.best(), quorumReaders),
+            latest == null ? List.of() : observeRegions(latest.observation().grants()),
             latest == null ? "the leader's first observation" : describeWait(latest),
             getReplicaIds(failures.getAvoidedReplicas(FailureTracker.RECOVERY_SECONDS)),
             history.getDecisions())
@@ -159,13 +191,14 @@ public final class AdaptiveController implements Controller {
     estimator = new DemandEstimator(state.demand());
     failures = new FailureTracker(state.failures());
     overload = new OverloadTracker(state.overload());
-    rule = new DecisionRule(state.timers());
+    timers = new DecisionTimers(rule, state.timers());
     history = new DecisionHistory(state.decisions());
     transition = state.transition();
     manualLeader = state.manualLeader();
     manualSeconds = state.manualSeconds();
     quorumReaders = state.quorumReaders();
     latest = null;
+    grants.startLeadership();
   }
 
   private @Nullable Transition followDemand(
@@ -174,19 +207,23 @@ public final class AdaptiveController implements Controller {
     Candidate best = evaluation.best();
     int region = regions.getRegionOf(best.leader());
     boolean towardSale =
-        evaluation.costs().isDominant(region) && region != regions.getRegionOf(present.leader());
+        evaluation.costs().getWeights().isDominant(region)
+            && region != regions.getRegionOf(present.leader());
     if (overload.isOverloaded() && !towardSale) {
-      rule.resetTimers();
+      timers.resetTimers();
       return null;
     }
     double step =
         overload.isOverloaded() ? OVERLOAD_EVIDENCE_FACTOR * elapsedSeconds : elapsedSeconds;
-    rule.advanceTimers(present, search, evaluation.demand().arrivalCount(), step);
-    String reason = rule.findDueReason(present, best, region);
-    if (reason == null || best.hasSamePlan(present) || !evaluation.costs().hasDemand()) {
+    boolean newDemand = history.isNewDemand(evaluation.demand().describeRegions(regions));
+    timers.advanceTimers(present, search, evaluation.demand().arrivalCount(), newDemand, step);
+    String reason = timers.findDueReason(present, best, region);
+    if (reason == null
+        || best.hasSamePlan(present)
+        || !evaluation.costs().getWeights().hasDemand()) {
       return null;
     }
-    rule.recordDeparture(regions.getRegionOf(present.leader()));
+    timers.recordChange(regions.getRegionOf(present.leader()), region);
     recordDecision(evaluation, best, reason);
     return Transition.planSteps(evaluation.costs(), present, best);
   }
@@ -205,14 +242,15 @@ public final class AdaptiveController implements Controller {
     Candidate target =
         new PlanSearch(evaluation.costs(), regions, narrowed, present.leader()).getBest();
     boolean pinned =
-        !keepsLeader || evaluation.policy().pinnedReplicationQuorum() != TuningPolicy.UNPINNED;
+        !keepsLeader
+            || evaluation.observation().policy().pinnedReplicationQuorum() != TuningPolicy.UNPINNED;
     recordDecision(evaluation, target, pinned ? "pin" : "too few healthy replicas");
     return new Transition(target.leader(), target.replicationQuorum(), false, 0);
   }
 
   private void recordDecision(Evaluation evaluation, Candidate target, String reason) {
     Candidate present = evaluation.present();
-    rule.resetTimers();
+    timers.resetTimers();
     history.addDecision(
         new Decision(
             0,
@@ -230,7 +268,7 @@ public final class AdaptiveController implements Controller {
   private String describeWait(Evaluation evaluation) {
     Candidate present = evaluation.present();
     Candidate best = evaluation.best();
-    int pinned = evaluation.policy().pinnedLeaders();
+    int pinned = evaluation.observation().policy().pinnedLeaders();
     if (transition != null) {
       return "the change to leader "
           + membership.getId(transition.leader())
@@ -239,16 +277,35 @@ public final class AdaptiveController implements Controller {
           + " to complete";
     } else if (pinned != 0 && !ReplicaSets.contains(pinned, present.leader())) {
       return "a pinned replica to be eligible and to stay healthy";
-    } else if (!evaluation.policy().controllerEnabled()) {
+    } else if (!evaluation.observation().policy().controllerEnabled()) {
       return "the controller to be resumed";
     } else if (isManualLeader(present.leader()) && best.hasSamePlan(present)) {
       return "the manual move to expire in " + Math.round(manualSeconds) + " s";
     } else if (overload.isOverloaded()) {
       return "the overload to end";
-    } else if (!evaluation.costs().hasDemand()) {
+    } else if (!evaluation.costs().getWeights().hasDemand()) {
       return "demand";
     }
-    return rule.describeWait(present, best, regions.getRegionOf(best.leader()));
+    return timers.describeWait(present, best, regions.getRegionOf(best.leader()));
+  }
+
+  private List<RegionObservation> observeRegions(List<OpenGrant> openGrants) {
+    List<RegionObservation> observations = new ArrayList<>();
+    for (int region = 0; region < regions.getCount(); region++) {
+      int replicas = regions.getReplicas(region);
+      List<OpenGrant> held =
+          openGrants.stream()
+              .filter(grant -> ReplicaSets.contains(replicas, grant.holder()))
+              .toList();
+      observations.add(
+          new RegionObservation(
+              regions.getName(region),
+              estimator.measureReadLatency(replicas),
+              estimator.measureWriteLatency(replicas),
+              held.size(),
+              held.stream().mapToInt(grant -> grant.scopes().length).sum()));
+    }
+    return observations;
   }
 
   private boolean isManualLeader(int replica) {

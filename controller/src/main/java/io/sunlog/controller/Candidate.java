@@ -6,7 +6,7 @@ package io.sunlog.controller;
  * @param costMs the weighted mean latency, with a dominant region's extra weight
  * @param meanLatencyMs the weighted mean latency
  * @param worstWriteMs the highest write latency at a gateway with demand
- * @param dominantWriteMs the dominant region's write latency, or 0 if no region is dominant
+ * @param dominantWriteMs the write latency of a region with two thirds of the demand, or 0
  */
 record Candidate(
     int leader,
@@ -15,6 +15,13 @@ record Candidate(
     double meanLatencyMs,
     double worstWriteMs,
     double dominantWriteMs) {
+  private static final double MIN_GAIN_SHARE = 0.03;
+  private static final double MIN_GAIN_MS = 2.5;
+
+  boolean isSignificantlyCheaperThan(Candidate other) {
+    return other.costMs - costMs >= Math.max(MIN_GAIN_SHARE * other.costMs, MIN_GAIN_MS);
+  }
+
   boolean hasSamePlan(Candidate other) {
     return leader == other.leader && replicationQuorum == other.replicationQuorum;
   }

@@ -5,6 +5,7 @@ import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.tuning.Observation;
 import io.sunlog.core.tuning.Observation.ReplicaObservation;
 import io.sunlog.core.tuning.TuningPolicy;
+import java.util.function.Predicate;
 
 /**
  * The plans that pins, health and a manual move permit.
@@ -14,13 +15,9 @@ import io.sunlog.core.tuning.TuningPolicy;
 record Constraints(int leaders, int minQuorum, int maxQuorum) {
   static Constraints deriveConstraints(
       Membership membership, Observation observation, FailureTracker failures, boolean manual) {
-    int healthyCount = 0;
-    int eligible = 0;
-    for (int replica = 0; replica < membership.getReplicaCount(); replica++) {
-      ReplicaObservation report = observation.replicas().get(replica);
-      healthyCount += report.healthy() ? 1 : 0;
-      eligible |= report.healthy() && report.eligibleLeader() ? ReplicaSets.of(replica) : 0;
-    }
+    int healthy = findReplicas(observation, ReplicaObservation::healthy);
+    int healthyCount = ReplicaSets.countMembers(healthy);
+    int eligible = healthy & findReplicas(observation, ReplicaObservation::eligibleLeader);
     int leaders = findLeaders(observation, eligible, failures, manual);
     TuningPolicy policy = observation.policy();
     int min = membership.getMinReplicationQuorum();
@@ -37,12 +34,27 @@ record Constraints(int leaders, int minQuorum, int maxQuorum) {
     return new Constraints(leaders, min, Math.clamp(healthyCount - 1L, min, max));
   }
 
+  /** Returns the set of replicas that may receive a grant. */
+  static int findHolders(Observation observation, FailureTracker failures) {
+    return findReplicas(observation, ReplicaObservation::healthy)
+        & ~failures.getAvoidedReplicas(FailureTracker.RECOVERY_SECONDS);
+  }
+
   boolean permitsLeader(int leader) {
     return ReplicaSets.contains(leaders, leader);
   }
 
   boolean permitsQuorum(int quorum) {
     return quorum >= minQuorum && quorum <= maxQuorum;
+  }
+
+  private static int findReplicas(
+      Observation observation, Predicate<ReplicaObservation> condition) {
+    int replicas = 0;
+    for (int replica = 0; replica < observation.replicas().size(); replica++) {
+      replicas |= condition.test(observation.replicas().get(replica)) ? ReplicaSets.of(replica) : 0;
+    }
+    return replicas;
   }
 
   private static int findLeaders(

@@ -15,7 +15,7 @@ record ControllerState(
     DemandEstimator.State demand,
     List<FailureTracker.History> failures,
     OverloadTracker.State overload,
-    List<DecisionRule.Timers> timers,
+    DecisionTimers.State timers,
     @Nullable Transition transition,
     int manualLeader,
     double manualSeconds,
@@ -27,7 +27,6 @@ record ControllerState(
   ControllerState {
     Objects.requireNonNull(demand.gateways());
     failures = List.copyOf(failures);
-    timers = List.copyOf(timers);
     decisions = List.copyOf(decisions);
   }
 
@@ -36,7 +35,7 @@ record ControllerState(
         DemandEstimator.createInitialState(replicaCount),
         FailureTracker.createInitialState(replicaCount),
         OverloadTracker.createInitialState(replicaCount),
-        DecisionRule.createInitialState(regionCount),
+        DecisionTimers.createInitialState(regionCount),
         null,
         Membership.NO_REPLICA,
         0,
@@ -56,7 +55,7 @@ record ControllerState(
         state.demand.gateways().size() == replicaCount
             && state.failures.size() == replicaCount
             && state.overload.baselinesMs().size() == replicaCount * replicaCount
-            && state.timers.size() == regionCount
+            && state.timers.regions().size() == regionCount
             && state.decisions.size() <= DecisionHistory.MAX_DECISION_COUNT;
     return compatible ? state : createInitial(replicaCount, regionCount);
   }
@@ -67,7 +66,7 @@ record ControllerState(
         DemandEstimator.createInitialState(failures.size()),
         failures,
         overload,
-        DecisionRule.createInitialState(timers.size()),
+        DecisionTimers.createInitialState(timers.regions().size()),
         null,
         Membership.NO_REPLICA,
         0,

@@ -2,6 +2,7 @@ package io.sunlog.controller;
 
 import io.sunlog.controller.Explanation.PlanEstimate;
 import io.sunlog.controller.Explanation.RegionLatency;
+import io.sunlog.controller.ScopeProfile.ScopeClass;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.tuning.ReadStrategy;
@@ -9,76 +10,72 @@ import io.sunlog.core.tuning.TuningPolicy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Weighs the predicted latencies of a plan by the demand, for one observation. */
+/**
+ * Weighs the predicted latencies of a plan by the demand, for one observation. Each leader and
+ * replication quorum is costed with its own best read strategies and grants, not with those in
+ * force, so that no grant holds the leader where it is.
+ */
 final class CostModel {
-  private static final int NO_REGION = -1;
-
-  /** A region's weight rises from 1 to the maximum between these shares of the demand. */
-  private static final double MIN_DOMINANT_SHARE = 0.6;
-
-  private static final double FULL_DOMINANT_SHARE = 0.75;
-  private static final double MAX_DOMINANT_WEIGHT = 4;
-
   /** A gateway starts and stops quorum reads at these ratios to a leader read's latency. */
   private static final double QUORUM_READ_START_RATIO = 0.92;
 
   private static final double QUORUM_READ_STOP_RATIO = 0.97;
   private static final double MIN_QUORUM_READ_GAIN_MS = 0.5;
 
+  /** From this share of the demand, a region's write latency alone can justify a move. */
+  private static final double MIN_SALE_SHARE = 0.67;
+
+  /** Each gateway's mean latencies. */
+  private record Latencies(double[] readMs, double[] writeMs) {}
+
   private final Membership membership;
   private final Regions regions;
   private final LatencyModel latencies;
   private final Demand demand;
-  private final @Nullable ReadStrategy requiredStrategy;
+  private final DemandWeights weights;
+  private final boolean leaderReadsAllowed;
+  private final boolean quorumReadsAllowed;
+  private final boolean grantsAllowed;
   private final double conflictsPerCommitMs;
-  private final double[] gatewayWeights;
-  private final double totalWeight;
-  private final int dominantRegion;
-  private final double dominantWeight;
+  private final List<ScopeClass> scopeClasses;
+  private final int[] holderByRegion;
 
+  /** {@code permittedHolders} is the set of replicas that may receive a grant. */
   CostModel(
       Membership membership,
       Regions regions,
       TuningPolicy policy,
       LatencyModel latencies,
       Demand demand,
-      double conflictsPerPendingWrite) {
+      List<ScopeClass> scopeClasses,
+      int permittedHolders) {
     this.membership = membership;
     this.regions = regions;
     this.demand = demand;
     this.latencies = latencies;
-    requiredStrategy =
-        policy.pinnedReadStrategy() == null && !policy.controllerEnabled()
-            ? ReadStrategy.LEADER
-            : policy.pinnedReadStrategy();
-    conflictsPerCommitMs = conflictsPerPendingWrite * demand.getTotalWriteRate() / 1000;
-    gatewayWeights = new double[membership.getReplicaCount()];
-    double total = 0;
-    for (int gateway = 0; gateway < gatewayWeights.length; gateway++) {
-      gatewayWeights[gateway] =
-          demand.readRates()[gateway] + Demand.WRITE_WEIGHT * demand.writeRates()[gateway];
-      total += gatewayWeights[gateway];
+    weights = new DemandWeights(regions, demand);
+    leaderReadsAllowed = policy.pinnedReadStrategy() != ReadStrategy.QUORUM;
+    quorumReadsAllowed =
+        !leaderReadsAllowed
+            || (policy.controllerEnabled() && policy.allowsStrategy(ReadStrategy.QUORUM));
+    grantsAllowed = policy.controllerEnabled() && policy.allowsStrategy(ReadStrategy.REGIONAL);
+    this.scopeClasses = grantsAllowed ? scopeClasses : List.of();
+    conflictsPerCommitMs = demand.conflictsPerPendingWrite() * demand.getTotalWriteRate() / 1000;
+    holderByRegion = new int[regions.getCount()];
+    for (int region = 0; region < holderByRegion.length; region++) {
+      holderByRegion[region] = weights.findBusiestGateway(region, permittedHolders);
     }
-    totalWeight = total;
-    double[] regionWeights = regions.sumByRegion(gatewayWeights);
-    int busiest = 0;
-    for (int region = 1; region < regionWeights.length; region++) {
-      busiest = regionWeights[region] > regionWeights[busiest] ? region : busiest;
-    }
-    double share = hasDemand() ? regionWeights[busiest] / total : 0;
-    double dominance = (share - MIN_DOMINANT_SHARE) / (FULL_DOMINANT_SHARE - MIN_DOMINANT_SHARE);
-    dominantRegion = dominance > 0 ? busiest : NO_REGION;
-    dominantWeight = 1 + (MAX_DOMINANT_WEIGHT - 1) * Math.clamp(dominance, 0, 1);
   }
 
-  boolean isDominant(int region) {
-    return region == dominantRegion;
+  boolean allowsGrants() {
+    return grantsAllowed;
   }
 
-  boolean hasDemand() {
-    return totalWeight >= 0.1;
+  DemandWeights getWeights() {
+    return weights;
   }
 
   /** Returns the expected number of appended writes that are not committed. */
@@ -88,48 +85,52 @@ final class CostModel {
   }
 
   Candidate evaluatePlan(int leader, int quorum) {
-    double conflictWait = predictConflictWait(leader, quorum);
+    if (!weights.hasDemand()) {
+      return new Candidate(leader, quorum, 0, 0, 0, 0);
+    }
+    Latencies predicted = predictLatencies(leader, quorum);
     double latencySum = 0;
-    double dominantLatencySum = 0;
+    double costSum = 0;
+    double costWeight = 0;
     double dominantWriteSum = 0;
     double dominantDemand = 0;
     double worstWrite = 0;
-    for (int gateway = 0; gateway < gatewayWeights.length; gateway++) {
+    for (int gateway = 0; gateway < membership.getReplicaCount(); gateway++) {
       double write = latencies.predictWrite(gateway, leader, quorum);
       double latency =
-          demand.readRates()[gateway] * predictRead(gateway, leader, quorum, conflictWait)
-              + Demand.WRITE_WEIGHT * demand.writeRates()[gateway] * write;
+          demand.readRates()[gateway] * predicted.readMs()[gateway]
+              + Demand.WRITE_WEIGHT * demand.writeRates()[gateway] * predicted.writeMs()[gateway];
+      double weight = weights.getWeight(gateway);
       latencySum += latency;
-      if (gatewayWeights[gateway] > 0.001 * totalWeight) {
+      costSum += weights.getPriority(gateway) * latency;
+      costWeight += weights.getPriority(gateway) * weight;
+      if (weight > 0.001 * weights.getTotalWeight()) {
         worstWrite = Math.max(worstWrite, write);
       }
-      if (regions.getRegionOf(gateway) == dominantRegion) {
-        dominantLatencySum += latency;
-        dominantWriteSum += gatewayWeights[gateway] * write;
-        dominantDemand += gatewayWeights[gateway];
+      if (weights.isDominant(regions.getRegionOf(gateway))) {
+        dominantWriteSum += weight * write;
+        dominantDemand += weight;
       }
     }
-    if (!hasDemand()) {
-      return new Candidate(leader, quorum, 0, 0, 0, 0);
-    }
-    double extra = dominantWeight - 1;
     return new Candidate(
         leader,
         quorum,
-        (latencySum + extra * dominantLatencySum) / (totalWeight + extra * dominantDemand),
-        latencySum / totalWeight,
+        costSum / costWeight,
+        latencySum / weights.getTotalWeight(),
         worstWrite,
-        dominantRegion == NO_REGION ? 0 : dominantWriteSum / dominantDemand);
+        dominantDemand < MIN_SALE_SHARE * weights.getTotalWeight()
+            ? 0
+            : dominantWriteSum / dominantDemand);
   }
 
   /** Returns the set of gateways for which a quorum read is faster than a leader read. */
   int chooseQuorumReaders(int leader, int quorum, int previousReaders) {
-    if (requiredStrategy != null) {
-      return requiredStrategy == ReadStrategy.QUORUM ? ReplicaSets.ofAll(gatewayWeights.length) : 0;
+    if (!leaderReadsAllowed || !quorumReadsAllowed) {
+      return quorumReadsAllowed ? ReplicaSets.ofAll(membership.getReplicaCount()) : 0;
     }
     double conflictWait = predictConflictWait(leader, quorum);
     int readers = 0;
-    for (int gateway = 0; gateway < gatewayWeights.length; gateway++) {
+    for (int gateway = 0; gateway < membership.getReplicaCount(); gateway++) {
       double ratio =
           ReplicaSets.contains(previousReaders, gateway)
               ? QUORUM_READ_STOP_RATIO
@@ -142,21 +143,53 @@ final class CostModel {
     return readers;
   }
 
-  /** Describes {@code plan}, with each region represented by its busiest gateway. */
+  /** Returns the costs of single grants under this plan, or null if the policy allows none. */
+  @Nullable GrantCosts createGrantCosts(int leader, int quorum) {
+    if (!grantsAllowed) {
+      return null;
+    }
+    int count = membership.getReplicaCount();
+    double[] ungrantedReadMs = predictUngrantedReads(leader, quorum);
+    double[][] readSavings = new double[count][count];
+    double[][] writeDetours = new double[count][count];
+    double[] intentLifetimes = new double[count];
+    for (int holder = 0; holder < count; holder++) {
+      intentLifetimes[holder] = latencies.predictWrite(holder, leader, quorum);
+      for (int gateway = 0; gateway < count; gateway++) {
+        readSavings[holder][gateway] =
+            latencies.predictReadSaving(gateway, holder, ungrantedReadMs[gateway]);
+        writeDetours[holder][gateway] =
+            Demand.WRITE_WEIGHT * latencies.predictDetour(gateway, holder, leader);
+      }
+    }
+    return new GrantCosts(
+        regions,
+        holderByRegion,
+        readSavings,
+        writeDetours,
+        intentLifetimes,
+        IntStream.range(0, count).mapToDouble(weights::getPriority).toArray());
+  }
+
+  /** Describes {@code plan}, with the read strategy of each region's busiest gateway. */
   PlanEstimate describePlan(Candidate plan, int previousReaders) {
     int leader = plan.leader();
     int quorum = plan.replicationQuorum();
     int readers = chooseQuorumReaders(leader, quorum, previousReaders);
+    Latencies predicted = predictLatencies(leader, quorum);
     List<RegionLatency> predictions = new ArrayList<>();
     for (int region = 0; region < regions.getCount(); region++) {
-      int gateway = findBusiestGateway(region);
+      int gateway =
+          weights.findBusiestGateway(region, ReplicaSets.ofAll(membership.getReplicaCount()));
       ReadStrategy strategy =
-          ReplicaSets.contains(readers, gateway) ? ReadStrategy.QUORUM : ReadStrategy.LEADER;
+          ReplicaSets.contains(readers, gateway)
+              ? ReadStrategy.QUORUM
+              : latencies.getLeaderReadStrategy();
       predictions.add(
           new RegionLatency(
               regions.getName(region),
-              predictRead(gateway, leader, quorum, predictConflictWait(leader, quorum)),
-              latencies.predictWrite(gateway, leader, quorum),
+              regions.computeMean(region, predicted.readMs(), demand.readRates()),
+              regions.computeMean(region, predicted.writeMs(), demand.writeRates()),
               strategy.name().toLowerCase(Locale.ROOT)));
     }
     return new PlanEstimate(
@@ -168,25 +201,57 @@ final class CostModel {
         predictions);
   }
 
-  private int findBusiestGateway(int region) {
-    int busiest = Membership.NO_REPLICA;
-    for (int gateway = 0; gateway < gatewayWeights.length; gateway++) {
-      if (regions.getRegionOf(gateway) == region
-          && (busiest < 0 || gatewayWeights[gateway] > gatewayWeights[busiest])) {
-        busiest = gateway;
+  /** Predicts the latencies with every class of scopes granted that gains by it. */
+  private Latencies predictLatencies(int leader, int quorum) {
+    int count = membership.getReplicaCount();
+    double[] ungrantedReadMs = predictUngrantedReads(leader, quorum);
+    var predicted = new Latencies(ungrantedReadMs.clone(), new double[count]);
+    for (int gateway = 0; gateway < count; gateway++) {
+      predicted.writeMs()[gateway] = latencies.predictWrite(gateway, leader, quorum);
+    }
+    double[] savings = new double[count];
+    double[] detours = new double[count];
+    for (ScopeClass scopes : scopeClasses) {
+      int holder = holderByRegion[scopes.region()];
+      if (holder == Membership.NO_REPLICA) {
+        continue;
+      }
+      double localShare =
+          LatencyModel.predictLocalReadShare(
+              scopes.scopeWriteRate(), latencies.predictWrite(holder, leader, quorum));
+      double gain = 0;
+      for (int gateway = 0; gateway < count; gateway++) {
+        savings[gateway] =
+            localShare
+                * scopes.readShares()[gateway]
+                * latencies.predictReadSaving(gateway, holder, ungrantedReadMs[gateway]);
+        detours[gateway] =
+            scopes.writeShares()[gateway] * latencies.predictDetour(gateway, holder, leader);
+        gain +=
+            weights.getPriority(gateway)
+                * (demand.readRates()[gateway] * savings[gateway]
+                    - Demand.WRITE_WEIGHT * demand.writeRates()[gateway] * detours[gateway]);
+      }
+      for (int gateway = 0; gateway < count && gain > 0; gateway++) {
+        predicted.readMs()[gateway] -= savings[gateway];
+        predicted.writeMs()[gateway] += detours[gateway];
       }
     }
-    return busiest;
+    return predicted;
   }
 
-  private double predictRead(int gateway, int leader, int quorum, double conflictWait) {
-    double leaderRead = latencies.predictLeaderRead(gateway, leader);
-    double quorumRead = latencies.predictQuorumRound(gateway, quorum) + conflictWait;
-    return switch (requiredStrategy) {
-      case null -> Math.min(leaderRead, quorumRead);
-      case LEADER, LEASE, REGIONAL -> leaderRead;
-      case QUORUM -> quorumRead;
-    };
+  private double[] predictUngrantedReads(int leader, int quorum) {
+    double conflictWait = predictConflictWait(leader, quorum);
+    double[] readMs = new double[membership.getReplicaCount()];
+    for (int gateway = 0; gateway < readMs.length; gateway++) {
+      readMs[gateway] =
+          Math.min(
+              leaderReadsAllowed ? latencies.predictLeaderRead(gateway, leader) : Double.MAX_VALUE,
+              quorumReadsAllowed
+                  ? latencies.predictQuorumRound(gateway, quorum) + conflictWait
+                  : Double.MAX_VALUE);
+    }
+    return readMs;
   }
 
   /**

@@ -1,8 +1,11 @@
 package io.sunlog.controller;
 
 import io.sunlog.controller.Explanation.Decision;
+import io.sunlog.controller.Explanation.RegionDemand;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.DoubleStream;
 import org.jspecify.annotations.Nullable;
 
 /** The latest decisions, with the gain that each was observed to have. */
@@ -11,6 +14,9 @@ final class DecisionHistory {
 
   /** The age at which a decision's effect is measured, unless a later decision precedes it. */
   private static final double MEASUREMENT_AGE_SECONDS = 4;
+
+  /** The share of the weighted demand that must have moved for the demand to count as new. */
+  private static final double MIN_MOVED_SHARE = 0.25;
 
   private final List<Decision> decisions;
 
@@ -27,6 +33,32 @@ final class DecisionHistory {
     if (decisions.size() > MAX_DECISION_COUNT) {
       decisions.removeFirst();
     }
+  }
+
+  /** Returns whether {@code demand} differs clearly from that of the last decision, if any. */
+  boolean isNewDemand(List<RegionDemand> demand) {
+    if (decisions.isEmpty()) {
+      return true;
+    }
+    double[] earlier = computeShares(decisions.getLast().demand());
+    double[] later = computeShares(demand);
+    double difference = 0;
+    for (int index = 0; index < Math.min(earlier.length, later.length); index++) {
+      difference += Math.abs(earlier[index] - later[index]);
+    }
+    return difference / 2 >= MIN_MOVED_SHARE;
+  }
+
+  private static double[] computeShares(List<RegionDemand> demand) {
+    double[] weights =
+        demand.stream()
+            .flatMapToDouble(
+                region ->
+                    DoubleStream.of(
+                        region.readsPerSecond(), Demand.WRITE_WEIGHT * region.writesPerSecond()))
+            .toArray();
+    double total = Math.max(1e-9, Arrays.stream(weights).sum());
+    return Arrays.stream(weights).map(weight -> weight / total).toArray();
   }
 
   void advanceTime(double elapsedSeconds, @Nullable Double measuredLatencyMs) {

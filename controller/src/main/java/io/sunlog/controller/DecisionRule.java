@@ -1,153 +1,56 @@
 package io.sunlog.controller;
 
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.List;
-import java.util.Locale;
-import org.jspecify.annotations.Nullable;
-
 /**
- * Decides when a gain has lasted long enough. Each region has a timer for a large gain and one for
- * a small gain of its best plan, and a reversal score that lengthens the first.
+ * How fast a predicted gain builds the evidence for a change. The alternatives exist for the test
+ * bed; journal/controller-decision-rule.md compares them.
  */
-final class DecisionRule {
-  private static final double LARGE_GAIN_SHARE = 0.25;
-  private static final double LARGE_GAIN_MS = 5;
-  private static final double DOMINANT_WRITE_GAIN_SHARE = 0.15;
-  private static final double SMALL_GAIN_SHARE = 0.03;
-  private static final double SMALL_GAIN_MS = 2.5;
-
-  private static final double MIN_DELAY_SECONDS = 1.25;
-  private static final double MAX_DELAY_SECONDS = 8;
-  private static final double SMALL_GAIN_DELAY_SECONDS = 60;
-  private static final double TIMER_DECREASE_FACTOR = 2;
-
-  /** Each unit of reversal score above the free score multiplies the delay by the factor. */
-  private static final double FREE_REVERSAL_SCORE = 1;
-
-  private static final double REVERSAL_DELAY_FACTOR = 9;
-  private static final double MAX_REVERSAL_SCORE = 3;
-  private static final double REVERSAL_TIME_CONSTANT_SECONDS = 90;
-
-  /** One arrival advances a timer by at most this much, so that idle time is no evidence. */
-  private static final double MAX_SECONDS_PER_ARRIVAL = 0.1;
+public enum DecisionRule {
+  /** The default: full speed for a large gain, and less for a smaller one after a new demand. */
+  GRADED,
 
   /**
-   * One region's state.
-   *
-   * @param deferred whether the large gain has outlasted the minimum delay without a change
+   * Full speed for a large gain, and none for a smaller one. Not the default, because a gain of 24%
+   * then waits for a minute.
    */
-  record Timers(
-      double largeGainSeconds, double smallGainSeconds, boolean deferred, double reversalScore) {}
+  THRESHOLD,
 
-  private final List<Timers> timers;
+  /**
+   * Speed in proportion to the gain, as in a rent-or-buy problem. It follows a sale soonest. Not
+   * the default, because it follows short spikes and near-ties too.
+   */
+  ACCUMULATED_GAIN;
 
-  DecisionRule(List<Timers> timers) {
-    this.timers = new ArrayList<>(timers);
-  }
+  private static final double LARGE_GAIN_SHARE = 0.25;
 
-  static List<Timers> createInitialState(int regionCount) {
-    return Collections.nCopies(regionCount, new Timers(0, 0, false, 0));
-  }
+  /** The large gain while the demand is much as at the last decision, as it is in a near-tie. */
+  private static final double REPEATED_LARGE_GAIN_SHARE = 0.4;
 
-  List<Timers> exportState() {
-    return List.copyOf(timers);
-  }
+  private static final double LARGE_GAIN_MS = 5;
+  private static final double DOMINANT_WRITE_GAIN_SHARE = 0.15;
 
-  void advanceTimers(Candidate present, PlanSearch search, long arrivalCount, double elapsed) {
-    double increase = Math.min(elapsed, arrivalCount * MAX_SECONDS_PER_ARRIVAL);
-    double decrease = -TIMER_DECREASE_FACTOR * elapsed;
-    for (int region = 0; region < timers.size(); region++) {
-      Timers previous = timers.get(region);
-      Candidate candidate = search.getBestInRegion(region);
-      double large =
-          Math.clamp(
-              previous.largeGainSeconds()
-                  + (hasLargeGain(present, candidate) ? increase : decrease),
-              0,
-              MAX_DELAY_SECONDS);
-      // Noise takes a small gain below its threshold often, so only a loss counts against it.
-      double smallStep = candidate != null && candidate.costMs() < present.costMs() ? 0 : decrease;
-      double small =
-          Math.clamp(
-              previous.smallGainSeconds()
-                  + (hasSmallGain(present, candidate) ? increase : smallStep),
-              0,
-              SMALL_GAIN_DELAY_SECONDS);
-      double score =
-          Smoothing.smoothValue(
-              previous.reversalScore(), 0, elapsed, REVERSAL_TIME_CONSTANT_SECONDS);
-      boolean deferred = previous.deferred() || large >= MIN_DELAY_SECONDS;
-      if (deferred && large == 0) {
-        // The deferred change would have been reversed by now: the demand still oscillates.
-        score = Math.min(MAX_REVERSAL_SCORE, score + 1);
-        deferred = false;
-      }
-      timers.set(region, new Timers(large, small, deferred, score));
+  /** The gain at which {@link #ACCUMULATED_GAIN} has the speed 1. */
+  private static final double REFERENCE_GAIN_SHARE = 0.5;
+
+  /**
+   * Returns the seconds of evidence that one second of {@code candidate}'s gain is worth.
+   *
+   * @param newDemand whether the demand differs clearly from that of the last decision
+   */
+  double computeSpeed(Candidate present, Candidate candidate, boolean newDemand) {
+    if (!candidate.isSignificantlyCheaperThan(present)) {
+      return 0;
     }
-  }
-
-  /** Returns why {@code best}, which leads from {@code region}, is due, or null if it is not. */
-  @Nullable String findDueReason(Candidate present, Candidate best, int region) {
-    Timers state = timers.get(region);
-    if (hasLargeGain(present, best) && state.largeGainSeconds() >= computeDelay(state)) {
-      return "large gain";
-    }
-    if (hasSmallGain(present, best) && state.smallGainSeconds() >= SMALL_GAIN_DELAY_SECONDS) {
-      return "lasting small gain";
-    }
-    return null;
-  }
-
-  String describeWait(Candidate present, Candidate best, int region) {
-    if (!hasSmallGain(present, best)) {
-      return "a change in demand or latency: no permitted plan is significantly better";
-    }
-    Timers state = timers.get(region);
-    boolean large = hasLargeGain(present, best);
-    return String.format(
-        Locale.ROOT,
-        "the best plan's gain of %.1f ms to last %.1f s (%.1f s so far)",
-        present.costMs() - best.costMs(),
-        large ? computeDelay(state) : SMALL_GAIN_DELAY_SECONDS,
-        large ? state.largeGainSeconds() : state.smallGainSeconds());
-  }
-
-  /** Lengthens the delay of the next change to a plan that leads from {@code region}. */
-  void recordDeparture(int region) {
-    double score = Math.min(MAX_REVERSAL_SCORE, timers.get(region).reversalScore() + 1);
-    timers.set(region, new Timers(0, 0, false, score));
-  }
-
-  void resetTimers() {
-    timers.replaceAll(state -> new Timers(0, 0, false, state.reversalScore()));
-  }
-
-  private static double computeDelay(Timers state) {
-    double exponent = Math.max(0, state.reversalScore() - FREE_REVERSAL_SCORE);
-    return Math.min(
-        MAX_DELAY_SECONDS, MIN_DELAY_SECONDS * StrictMath.pow(REVERSAL_DELAY_FACTOR, exponent));
-  }
-
-  private static boolean hasLargeGain(Candidate present, @Nullable Candidate candidate) {
-    if (candidate == null || !hasCostGain(present, candidate, SMALL_GAIN_SHARE, SMALL_GAIN_MS)) {
-      return false;
-    }
-    return hasCostGain(present, candidate, LARGE_GAIN_SHARE, LARGE_GAIN_MS)
-        || present.dominantWriteMs() - candidate.dominantWriteMs()
-            >= Math.max(DOMINANT_WRITE_GAIN_SHARE * present.dominantWriteMs(), LARGE_GAIN_MS);
-  }
-
-  /** A smaller replication quorum at the same cost counts as a small gain. */
-  private static boolean hasSmallGain(Candidate present, @Nullable Candidate candidate) {
-    return candidate != null
-        && (hasCostGain(present, candidate, SMALL_GAIN_SHARE, SMALL_GAIN_MS)
-            || (candidate.leader() == present.leader()
-                && candidate.replicationQuorum() < present.replicationQuorum()));
-  }
-
-  private static boolean hasCostGain(
-      Candidate present, Candidate candidate, double share, double minimumMs) {
-    return present.costMs() - candidate.costMs() >= Math.max(share * present.costMs(), minimumMs);
+    double gainMs = present.costMs() - candidate.costMs();
+    double largeShare = this == GRADED && !newDemand ? REPEATED_LARGE_GAIN_SHARE : LARGE_GAIN_SHARE;
+    double size = gainMs / Math.max(largeShare * present.costMs(), LARGE_GAIN_MS);
+    boolean large =
+        size >= 1
+            || present.dominantWriteMs() - candidate.dominantWriteMs()
+                >= Math.max(DOMINANT_WRITE_GAIN_SHARE * present.dominantWriteMs(), LARGE_GAIN_MS);
+    return switch (this) {
+      case GRADED -> large ? 1 : newDemand ? size * size : 0;
+      case THRESHOLD -> large ? 1 : 0;
+      case ACCUMULATED_GAIN -> gainMs / present.costMs() / REFERENCE_GAIN_SHARE;
+    };
   }
 }

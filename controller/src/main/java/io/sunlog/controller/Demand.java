@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param readRates reads per second, by gateway
  * @param writeRates writes per second, by gateway
  * @param arrivalCount the operations first reported in this observation
+ * @param conflictsPerPendingWrite the expected conflicts between a read and an uncommitted write
  * @param measuredLatencyMs the measured weighted mean latency, or null if nothing was answered
  */
 record Demand(
@@ -18,12 +19,13 @@ record Demand(
     double[] writeRates,
     long arrivalCount,
     boolean closedLoop,
+    double conflictsPerPendingWrite,
     @Nullable Double measuredLatencyMs) {
   /** The number of reads that one write is worth in a weighted mean. */
   static final double WRITE_WEIGHT = 4;
 
   static Demand createEmpty(int replicaCount) {
-    return new Demand(new double[replicaCount], new double[replicaCount], 0, false, null);
+    return new Demand(new double[replicaCount], new double[replicaCount], 0, false, 0, null);
   }
 
   double getTotalWriteRate() {

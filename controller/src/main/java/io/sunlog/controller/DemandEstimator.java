@@ -2,23 +2,31 @@ package io.sunlog.controller;
 
 import io.sunlog.controller.GatewayMeter.Increment;
 import io.sunlog.controller.GatewayMeter.Rates;
+import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.tuning.Observation;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Estimates each gateway's offered load, and how often quorum reads conflict with writes. */
 final class DemandEstimator {
-  /** The smoothing time constant spans this many operations, within the two limits below. */
-  private static final double SMOOTHED_OPERATION_COUNT = 200;
+  /** The relative error within which the count of active clients indicates closed-loop clients. */
+  private static final double ACTIVE_CLIENT_TOLERANCE = 0.1;
 
-  private static final double MIN_TIME_CONSTANT_SECONDS = 0.05;
-  private static final double MAX_TIME_CONSTANT_SECONDS = 30;
+  /** The tolerance once they are recognised, so that a change of latency does not undo that. */
+  private static final double RECOGNISED_TOLERANCE = 0.3;
 
-  /** The range of operations in flight per active client that indicates closed-loop clients. */
-  private static final double MIN_CLOSED_LOOP_CONCURRENCY = 0.6;
+  /** The time from an answer to the next request, which is the client's own round trip. */
+  private static final double MAX_TURNAROUND_SECONDS = 0.002;
 
+  /** With more operations in flight per active client, open-loop clients would match as well. */
   private static final double MAX_CLOSED_LOOP_CONCURRENCY = 2.5;
+
   private static final double CLOSED_LOOP_TIME_CONSTANT_SECONDS = 2;
+
+  /** The count of active clients lags a change of demand by up to 2 s. */
+  private static final double RECOGNISED_TIME_CONSTANT_SECONDS = 4;
 
   /** Gives 10% of reads a conflict at 300 writes a second and a commit latency of 150 ms. */
   private static final double PRIOR_CONFLICTS_PER_PENDING_WRITE = 0.0024;
@@ -55,13 +63,16 @@ final class DemandEstimator {
         conflictsPerPendingWrite);
   }
 
-  /** Returns the expected number of conflicts between one read and one uncommitted write. */
-  double getConflictsPerPendingWrite() {
-    return conflictsPerPendingWrite;
+  /** Returns the mean latency of the reads that the set {@code gateways} answers, or null. */
+  @Nullable Double measureReadLatency(int gateways) {
+    return measureLatency(gateways, Rates::readSeconds, Rates::answeredReads);
+  }
+
+  @Nullable Double measureWriteLatency(int gateways) {
+    return measureLatency(gateways, Rates::writeSeconds, Rates::answeredWrites);
   }
 
   Demand estimateDemand(Observation observation, double elapsedSeconds, boolean overloaded) {
-    double timeConstant = computeTimeConstant();
     long arrivalCount = 0;
     double totalRate = 0;
     double totalConcurrency = 0;
@@ -70,35 +81,42 @@ final class DemandEstimator {
     for (int gateway = 0; gateway < meters.size(); gateway++) {
       GatewayMeter meter = meters.get(gateway);
       Increment increment =
-          meter.recordReport(
-              observation.replicas().get(gateway), elapsedSeconds, timeConstant, overloaded);
+          meter.recordReport(observation.replicas().get(gateway), elapsedSeconds, overloaded);
       arrivalCount += increment.arrivals();
       testedReadCount += increment.testedReads();
       conflictingReadCount += increment.conflictingReads();
       Rates rates = meter.getRates();
       totalRate += rates.reads() + rates.writes();
-      totalConcurrency += rates.concurrency();
-      answers += rates.weightedAnswers();
-      latency += rates.weightedLatency();
+      totalConcurrency += rates.getConcurrency();
+      answers += rates.answeredReads() + Demand.WRITE_WEIGHT * rates.answeredWrites();
+      latency += rates.readSeconds() + Demand.WRITE_WEIGHT * rates.writeSeconds();
     }
     double sample = hasClosedLoopClients(totalRate, totalConcurrency) ? 1 : 0;
     closedLoopScore =
         Smoothing.smoothValue(
-            closedLoopScore, sample, elapsedSeconds, CLOSED_LOOP_TIME_CONSTANT_SECONDS);
-    boolean closedLoop = closedLoopScore > 0.5 && totalConcurrency > 1e-6;
+            closedLoopScore,
+            sample,
+            elapsedSeconds,
+            closedLoopScore > 0.5
+                ? RECOGNISED_TIME_CONSTANT_SECONDS
+                : CLOSED_LOOP_TIME_CONSTANT_SECONDS);
+    double totalClientCount = meters.stream().mapToDouble(DemandEstimator::countClients).sum();
+    boolean closedLoop = closedLoopScore > 0.5 && totalClientCount > 1e-6;
     double[] reads = new double[meters.size()];
     double[] writes = new double[meters.size()];
     for (int gateway = 0; gateway < meters.size(); gateway++) {
       Rates rates = meters.get(gateway).getRates();
       double rate = rates.reads() + rates.writes();
-      // A closed-loop client's rate depends on its latency; the number in flight does not.
+      // A closed-loop client's rate depends on its latency; the number of clients does not.
       double scale =
-          closedLoop && rate > 1e-6 ? totalRate * rates.concurrency() / totalConcurrency / rate : 1;
+          closedLoop && rate > 1e-6
+              ? totalRate * countClients(meters.get(gateway)) / totalClientCount / rate
+              : 1;
       reads[gateway] = rates.reads() * scale;
       writes[gateway] = rates.writes() * scale;
     }
     Double latencyMs = answers > 0.1 ? Double.valueOf(1000 * latency / answers) : null;
-    return new Demand(reads, writes, arrivalCount, closedLoop, latencyMs);
+    return new Demand(reads, writes, arrivalCount, closedLoop, conflictsPerPendingWrite, latencyMs);
   }
 
   /** Fits the conflict model to the reported conflicts, and returns slowly to the prior. */
@@ -127,21 +145,21 @@ final class DemandEstimator {
     conflictSampleSeconds = 0;
   }
 
-  private double computeTimeConstant() {
-    double smoothedRate = 0;
-    double latestRate = 0;
-    for (GatewayMeter meter : meters) {
-      smoothedRate += meter.getRates().reads() + meter.getRates().writes();
-      latestRate += meter.getLatestRate();
+  private @Nullable Double measureLatency(
+      int gateways, ToDoubleFunction<Rates> getSeconds, ToDoubleFunction<Rates> getAnswers) {
+    double seconds = 0;
+    double answers = 0;
+    for (int gateway = 0; gateway < meters.size(); gateway++) {
+      if (ReplicaSets.contains(gateways, gateway)) {
+        seconds += getSeconds.applyAsDouble(meters.get(gateway).getRates());
+        answers += getAnswers.applyAsDouble(meters.get(gateway).getRates());
+      }
     }
-    return Math.clamp(
-        SMOOTHED_OPERATION_COUNT / Math.max(1, Math.max(smoothedRate, latestRate)),
-        MIN_TIME_CONSTANT_SECONDS,
-        MAX_TIME_CONSTANT_SECONDS);
+    return answers > 0.1 ? Double.valueOf(1000 * seconds / answers) : null;
   }
 
   /**
-   * Returns whether every busy gateway has about one operation in flight per active client. A
+   * Returns whether every busy gateway has one operation in flight for each of its clients. A
    * single distant gateway with open-loop clients can match by coincidence, so all must match.
    */
   private boolean hasClosedLoopClients(double totalRate, double totalConcurrency) {
@@ -150,17 +168,43 @@ final class DemandEstimator {
     for (GatewayMeter meter : meters) {
       Rates rates = meter.getRates();
       if (rates.reads() + rates.writes() <= 0.02 * totalRate
-          && rates.concurrency() <= 0.1 * totalConcurrency) {
+          && rates.getConcurrency() <= 0.1 * totalConcurrency) {
         continue;
       }
       int clients = meter.getActiveClientCount();
-      if (rates.concurrency() < MIN_CLOSED_LOOP_CONCURRENCY * clients
-          || rates.concurrency() > MAX_CLOSED_LOOP_CONCURRENCY * (clients + 1)) {
+      if (!matchesClosedLoop(rates, clients)) {
         return false;
       }
       busyGatewayCount++;
       clientCount += clients;
     }
     return busyGatewayCount > 0 && clientCount >= 2L * busyGatewayCount;
+  }
+
+  /** Near the leader, many closed-loop clients are between two requests, but all are active. */
+  private static double countClients(GatewayMeter meter) {
+    Rates rates = meter.getRates();
+    double turningCount = (rates.reads() + rates.writes()) * MAX_TURNAROUND_SECONDS;
+    return Math.clamp(
+        (double) meter.getActiveClientCount(),
+        rates.getConcurrency(),
+        rates.getConcurrency() + turningCount);
+  }
+
+  private boolean matchesClosedLoop(Rates rates, int activeClientCount) {
+    double tolerance = closedLoopScore > 0.5 ? RECOGNISED_TOLERANCE : ACTIVE_CLIENT_TOLERANCE;
+    double concurrency = rates.getConcurrency();
+    double turningCount = (rates.reads() + rates.writes()) * MAX_TURNAROUND_SECONDS;
+    return concurrency <= MAX_CLOSED_LOOP_CONCURRENCY * (activeClientCount + 1)
+        && activeClientCount + 1 >= (1 - tolerance) * predictActiveClients(rates, concurrency)
+        && activeClientCount - 1
+            <= (1 + tolerance) * predictActiveClients(rates, concurrency + turningCount);
+  }
+
+  /** Returns how many of {@code clientCount} closed-loop clients write within one second. */
+  private static double predictActiveClients(Rates rates, double clientCount) {
+    double rate = Math.max(1e-6, rates.reads() + rates.writes());
+    return clientCount
+        * (1 - StrictMath.pow(rates.reads() / rate, rate / Math.max(1e-6, clientCount)));
   }
 }

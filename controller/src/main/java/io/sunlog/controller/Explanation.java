@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param closedLoop whether {@code demand} is corrected for clients that wait for each answer
  * @param present the plan in force, or null before the leader's first observation
  * @param best the cheapest permitted plan, or null before the leader's first observation
+ * @param observed each region's measured latencies and open grants
  * @param waitingFor the condition that the next change depends on
  * @param avoidedReplicas the replicas that failed too recently to receive the leadership
  * @param decisions the latest decisions, oldest first
@@ -21,6 +22,7 @@ public record Explanation(
     List<RegionDemand> demand,
     @Nullable PlanEstimate present,
     @Nullable PlanEstimate best,
+    List<RegionObservation> observed,
     String waitingFor,
     List<String> avoidedReplicas,
     List<Decision> decisions) {
@@ -33,7 +35,15 @@ public record Explanation(
   /** The estimated offered load of one region. */
   public record RegionDemand(String region, double readsPerSecond, double writesPerSecond) {}
 
-  /** The predicted mean latencies of one region. */
+  /** One region's measured mean latencies, each null without answers, and the grants it holds. */
+  public record RegionObservation(
+      String region,
+      @Nullable Double readMs,
+      @Nullable Double writeMs,
+      int grantCount,
+      int grantedScopeCount) {}
+
+  /** The predicted mean latencies of one region. {@code readStrategy} is for ungranted scopes. */
   public record RegionLatency(String region, double readMs, double writeMs, String readStrategy) {}
 
   /**
@@ -100,10 +110,30 @@ public record Explanation(
     text.append(closedLoop ? "\nDemand (closed-loop clients):\n" : "\nDemand:\n");
     appendDemand(text, "  ", demand);
     appendPlan(text, "Present", present);
+    appendObservations(text);
     appendPlan(text, "Best", best);
     text.append(decisions.isEmpty() ? "\nDecisions: none\n" : "\nDecisions, newest first:\n");
     decisions.reversed().forEach(decision -> appendDecision(text, decision));
     return text.toString();
+  }
+
+  private void appendObservations(StringBuilder text) {
+    text.append(observed.isEmpty() ? "" : "\nObserved:\n");
+    for (RegionObservation region : observed) {
+      text.append(
+          String.format(
+              Locale.ROOT,
+              "  %-14s write %9s   read %9s   holds %d scopes in %d grants\n",
+              region.region(),
+              formatLatency(region.writeMs()),
+              formatLatency(region.readMs()),
+              region.grantedScopeCount(),
+              region.grantCount()));
+    }
+  }
+
+  private static String formatLatency(@Nullable Double milliseconds) {
+    return milliseconds == null ? "-" : String.format(Locale.ROOT, "%.1f ms", milliseconds);
   }
 
   private static void appendDemand(StringBuilder text, String indent, List<RegionDemand> demand) {
@@ -158,7 +188,7 @@ public record Explanation(
             decision.replicationQuorum(),
             decision.reason(),
             decision.predictedGainMs(),
-            observed == null ? "not measured" : String.format(Locale.ROOT, "%.1f ms", observed)));
+            observed == null ? "not measured" : formatLatency(observed)));
     appendDemand(text, "      ", decision.demand());
   }
 }

@@ -11,20 +11,27 @@ final class GatewayMeter {
   /** Answers arrive in bursts, so their rates need more smoothing than arrivals do. */
   private static final double MIN_ANSWER_TIME_CONSTANT_SECONDS = 0.25;
 
+  private static final double MAX_ANSWER_TIME_CONSTANT_SECONDS = 1;
+
   /**
    * Smoothed rates per second.
    *
-   * @param concurrency the mean number of operations in flight, by Little's law
-   * @param weightedAnswers answers, a write weighing {@link Demand#WRITE_WEIGHT}
-   * @param weightedLatency seconds of latency, weighted in the same way
+   * @param readSeconds the latency of the answered reads, summed
+   * @param writeSeconds the latency of the answered writes, summed
    */
   record Rates(
       double reads,
       double writes,
-      double concurrency,
-      double weightedAnswers,
-      double weightedLatency) {
-    static final Rates ZERO = new Rates(0, 0, 0, 0, 0);
+      double answeredReads,
+      double readSeconds,
+      double answeredWrites,
+      double writeSeconds) {
+    static final Rates ZERO = new Rates(0, 0, 0, 0, 0, 0);
+
+    /** Returns the mean number of operations in flight, by Little's law. */
+    double getConcurrency() {
+      return readSeconds + writeSeconds;
+    }
   }
 
   /** The increase of the counters between two reports. */
@@ -36,19 +43,15 @@ final class GatewayMeter {
   private GatewayLoad previous = GatewayLoad.NONE;
   private long bootId;
   private double reportAgeSeconds;
-  private double latestRate;
+  private ArrivalRate arrivals;
 
   GatewayMeter(Rates rates) {
     this.rates = rates;
+    arrivals = new ArrivalRate(rates.reads(), rates.writes());
   }
 
   Rates getRates() {
     return rates;
-  }
-
-  /** Returns the arrival rate between the last two reports, without smoothing. */
-  double getLatestRate() {
-    return latestRate;
   }
 
   int getActiveClientCount() {
@@ -56,8 +59,7 @@ final class GatewayMeter {
   }
 
   /** A silent gateway keeps its rates while the cluster is {@code overloaded}. */
-  Increment recordReport(
-      ReplicaObservation report, double elapsedSeconds, double timeConstant, boolean overloaded) {
+  Increment recordReport(ReplicaObservation report, double elapsedSeconds, boolean overloaded) {
     GatewayLoad load = report.load();
     boolean known = report.bootId() != 0 && !load.equals(GatewayLoad.NONE);
     if (known && report.bootId() != bootId) {
@@ -69,7 +71,7 @@ final class GatewayMeter {
       reportAgeSeconds += elapsedSeconds;
       if (reportAgeSeconds > REPORT_TIMEOUT_SECONDS && !overloaded) {
         rates = Rates.ZERO;
-        latestRate = 0;
+        arrivals = new ArrivalRate(0, 0);
       }
       return Increment.NONE;
     }
@@ -77,24 +79,27 @@ final class GatewayMeter {
     long writes = Math.max(0, load.writeCount() - previous.writeCount());
     double readSeconds = (load.readLatencySumMicros() - previous.readLatencySumMicros()) / 1e6;
     double writeSeconds = (load.writeLatencySumMicros() - previous.writeLatencySumMicros()) / 1e6;
-    double answers =
-        (load.answeredReadCount() - previous.answeredReadCount())
-            + Demand.WRITE_WEIGHT * (load.answeredWriteCount() - previous.answeredWriteCount());
-    double latency = readSeconds + Demand.WRITE_WEIGHT * writeSeconds;
-    double answerConstant = Math.max(timeConstant, MIN_ANSWER_TIME_CONSTANT_SECONDS);
+    long answeredReads = load.answeredReadCount() - previous.answeredReadCount();
+    long answeredWrites = load.answeredWriteCount() - previous.answeredWriteCount();
+    arrivals.recordArrivals(reads, writes, interval);
+    double answerConstant =
+        Math.clamp(
+            arrivals.getWindowSeconds(),
+            MIN_ANSWER_TIME_CONSTANT_SECONDS,
+            MAX_ANSWER_TIME_CONSTANT_SECONDS);
     rates =
         new Rates(
-            smoothRate(rates.reads(), (double) reads, interval, timeConstant),
-            smoothRate(rates.writes(), (double) writes, interval, timeConstant),
-            smoothRate(rates.concurrency(), readSeconds + writeSeconds, interval, answerConstant),
-            smoothRate(rates.weightedAnswers(), answers, interval, answerConstant),
-            smoothRate(rates.weightedLatency(), latency, interval, answerConstant));
+            arrivals.getReadRate(),
+            arrivals.getWriteRate(),
+            smoothRate(rates.answeredReads(), (double) answeredReads, interval, answerConstant),
+            smoothRate(rates.readSeconds(), readSeconds, interval, answerConstant),
+            smoothRate(rates.answeredWrites(), (double) answeredWrites, interval, answerConstant),
+            smoothRate(rates.writeSeconds(), writeSeconds, interval, answerConstant));
     var increment =
         new Increment(
             reads + writes,
             Math.max(0, load.quorumReadCount() - previous.quorumReadCount()),
             Math.max(0, load.conflictingReadCount() - previous.conflictingReadCount()));
-    latestRate = (reads + writes) / interval;
     reportAgeSeconds = 0;
     previous = load;
     return increment;

@@ -3,6 +3,7 @@ package io.sunlog.controller;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.tuning.Observation;
 import io.sunlog.core.tuning.Observation.ReplicaObservation;
+import io.sunlog.core.tuning.ReadStrategy;
 import java.util.Arrays;
 import java.util.List;
 
@@ -11,7 +12,20 @@ final class LatencyModel {
   /** The latency charged for an unreachable or unhealthy replica. */
   static final double UNREACHABLE_MS = 2000;
 
+  /** A smaller saving is jitter, and justifies no grant. */
+  private static final double MIN_READ_SAVING_MS = 1;
+
+  /** The cost of registering an intent, even where the holder is on the write's way. */
+  private static final double INTENT_OVERHEAD_MS = 0.3;
+
+  /** The probability that a read conflicts with one pending write to its scope. */
+  private static final double CONFLICTS_PER_INTENT = 0.01;
+
+  /** Demand within a scope is uneven, so some reads never conflict. */
+  private static final double MAX_CONFLICTING_SHARE = 0.5;
+
   private final Membership membership;
+  private final boolean leaseReadsAllowed;
   private final double[][] roundTrips;
 
   /** For each replica, the ascending times at which replies to its probe arrive. */
@@ -22,6 +36,7 @@ final class LatencyModel {
 
   LatencyModel(Membership membership, Observation observation) {
     this.membership = membership;
+    leaseReadsAllowed = observation.policy().allowsStrategy(ReadStrategy.LEASE);
     int count = membership.getReplicaCount();
     List<ReplicaObservation> replicas = observation.replicas();
     roundTrips = new double[count][count];
@@ -51,10 +66,40 @@ final class LatencyModel {
     return roundTrips[gateway][leader] + predictCommit(leader, replicationQuorum);
   }
 
+  /** Returns the faster of the permitted strategies that ask the leader. */
+  ReadStrategy getLeaderReadStrategy() {
+    return leaseReadsAllowed ? ReadStrategy.LEASE : ReadStrategy.LEADER;
+  }
+
+  /** Returns the latency of a read by {@link #getLeaderReadStrategy}. */
   double predictLeaderRead(int gateway, int leader) {
-    return Math.max(
-        roundTrips[gateway][leader],
-        replyTimes[gateway][membership.getTermConfirmationQuorum() - 1]);
+    int confirmationCount =
+        leaseReadsAllowed
+            ? membership.getLeaseConfirmationQuorum()
+            : membership.getTermConfirmationQuorum();
+    return Math.max(roundTrips[gateway][leader], replyTimes[gateway][confirmationCount - 1]);
+  }
+
+  /** Returns how much sooner than {@code ungrantedReadMs} a read at {@code holder} is answered. */
+  double predictReadSaving(int gateway, int holder, double ungrantedReadMs) {
+    double regionalMs =
+        gateway == holder
+            ? replyTimes[holder][membership.getLeaseConfirmationQuorum() - 1]
+            : roundTrips[gateway][holder];
+    return ungrantedReadMs - regionalMs > MIN_READ_SAVING_MS ? ungrantedReadMs - regionalMs : 0;
+  }
+
+  /** Returns the latency that a write gains by passing through {@code holder}. */
+  double predictDetour(int gateway, int holder, int leader) {
+    double extraMs =
+        roundTrips[gateway][holder] + roundTrips[holder][leader] - roundTrips[gateway][leader];
+    return INTENT_OVERHEAD_MS + Math.max(0, extraMs / 2);
+  }
+
+  /** Returns the share of a granted scope's reads that conflict with no pending intent. */
+  static double predictLocalReadShare(double scopeWriteRate, double intentLifetimeMs) {
+    double conflictCount = CONFLICTS_PER_INTENT * scopeWriteRate * intentLifetimeMs / 1000;
+    return 1 - conflictCount / (1 + conflictCount / MAX_CONFLICTING_SHARE);
   }
 
   /** Returns the duration of a quorum read's round, without any wait for a conflicting entry. */

@@ -1,17 +1,30 @@
 package io.sunlog.controller;
 
 import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.support.ReplicaSets;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Numbers the regions of a membership in order of first appearance. */
 final class Regions {
+  static final int NO_REGION = -1;
+
   private final List<String> names;
+  private final int[][] replicasByRegion;
   private final int[] regionByReplica;
 
   Regions(Membership membership) {
     names = membership.members().stream().map(Membership.Member::region).distinct().toList();
     regionByReplica =
         membership.members().stream().mapToInt(member -> names.indexOf(member.region())).toArray();
+    replicasByRegion = new int[names.size()][];
+    Arrays.setAll(
+        replicasByRegion,
+        region ->
+            IntStream.range(0, regionByReplica.length)
+                .filter(replica -> regionByReplica[replica] == region)
+                .toArray());
   }
 
   int getCount() {
@@ -24,6 +37,45 @@ final class Regions {
 
   int getRegionOf(int replica) {
     return regionByReplica[replica];
+  }
+
+  /** Returns the set of replicas in {@code region}. */
+  int getReplicas(int region) {
+    return Arrays.stream(replicasByRegion[region]).map(ReplicaSets::of).sum();
+  }
+
+  double countReads(ScopeRecord scope, int region) {
+    double count = 0;
+    for (int replica : replicasByRegion[region]) {
+      count += scope.getReadCount(replica);
+    }
+    return count;
+  }
+
+  /** Returns the region with the most reads of {@code scope}, or none if it has not been read. */
+  int findMainReader(ScopeRecord scope) {
+    int mainReader = NO_REGION;
+    double highestCount = 0;
+    for (int region = 0; region < replicasByRegion.length; region++) {
+      double count = countReads(scope, region);
+      if (count > highestCount) {
+        mainReader = region;
+        highestCount = count;
+      }
+    }
+    return mainReader;
+  }
+
+  /** Returns the region's weighted mean of the values, or their plain mean if it has no weight. */
+  double computeMean(int region, double[] valueByReplica, double[] weightByReplica) {
+    double sum = 0;
+    double totalWeight = 0;
+    for (int replica : replicasByRegion[region]) {
+      double weight = Math.max(1e-9, weightByReplica[replica]);
+      sum += weight * valueByReplica[replica];
+      totalWeight += weight;
+    }
+    return sum / totalWeight;
   }
 
   /** Returns each region's sum of {@code valueByReplica}. */

@@ -6,6 +6,7 @@ import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.tuning.Observation;
 import io.sunlog.core.tuning.Observation.ReplicaObservation;
 import io.sunlog.core.tuning.Plan;
+import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.core.tuning.TuningPolicy;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +17,7 @@ import java.util.stream.IntStream;
 final class Simulation {
   private static final double STEP_SECONDS = 0.01;
   private static final int STEPS_PER_HEARTBEAT = 10;
+  private static final int STEPS_PER_SCOPE_REPORT = 25;
 
   enum ClientModel {
     OPEN_LOOP,
@@ -59,6 +61,7 @@ final class Simulation {
   private List<Change> changes = new ArrayList<>();
   private QuorumConfiguration quorums;
   private Phase previousPhase;
+  private SimulatedScopes scopes;
   private byte[] publishedState = new byte[0];
   private int leader;
   private int quorumReaders;
@@ -85,6 +88,12 @@ final class Simulation {
     }
     sortRoundTrips();
     electLeader(membership.getId(firstLeader));
+  }
+
+  /** Makes the gateways report their demand for each scope. */
+  SimulatedScopes addScopes(int catalogSize) {
+    scopes = new SimulatedScopes(membership, catalogSize, random);
+    return scopes;
   }
 
   Result runPhase(Phase phase) {
@@ -185,7 +194,13 @@ final class Simulation {
               random.nextInt(500, 2500),
               load));
     }
-    return new Observation(readLeaderClock(), leader, quorums, policy, replicas, List.of());
+    return new Observation(
+        readLeaderClock(),
+        leader,
+        quorums,
+        policy,
+        replicas,
+        scopes == null ? List.of() : scopes.listGrants());
   }
 
   private void generateLoad(int replica, Phase from, Phase to, double progress) {
@@ -200,10 +215,12 @@ final class Simulation {
             / regionSizes[replica];
     double commitMs = sortedRoundTrips[leader][quorums.replicationQuorum() - 1] + 1.5;
     double writeMs = roundTripMs[replica][leader] + commitMs;
+    int confirmationCount =
+        policy.allowsStrategy(ReadStrategy.LEASE)
+            ? membership.getLeaseConfirmationQuorum()
+            : membership.getTermConfirmationQuorum();
     double leaderReadMs =
-        Math.max(
-            roundTripMs[replica][leader],
-            sortedRoundTrips[replica][membership.getTermConfirmationQuorum() - 1]);
+        Math.max(roundTripMs[replica][leader], sortedRoundTrips[replica][confirmationCount - 1]);
     double quorumMs = sortedRoundTrips[replica][quorums.readQuorum() - 1];
     boolean tested = ReplicaSets.contains(quorumReaders, replica) && quorumMs < leaderReadMs;
     double conflicts = 1 - Math.pow(0.9, totalRate * (1 - reads) / tenPercentConflictWriteRate);
@@ -221,6 +238,12 @@ final class Simulation {
     SimulatedGateway gateway = gateways.get(replica);
     gateway.recordReads(rate * reads * STEP_SECONDS, readMs + queueingMs, tested, conflicts);
     gateway.recordWrites(rate * (1 - reads) * STEP_SECONDS, writeMs + queueingMs, activeClients);
+    if (scopes != null && (step + replica) % STEPS_PER_SCOPE_REPORT == 0) {
+      int count = (int) (rate * STEPS_PER_SCOPE_REPORT * STEP_SECONDS);
+      controllers
+          .get(leader)
+          .recordScopeDemand(replica, scopes.drawReport(replica, count, reads), readLeaderClock());
+    }
     readCount += rate * reads;
     readLatencySum += rate * reads * readMs;
     if ((step + replica) % STEPS_PER_HEARTBEAT == 0) {
@@ -231,6 +254,9 @@ final class Simulation {
 
   private void applyPlan(Plan plan) {
     quorumReaders = plan.quorumReaders();
+    if (scopes != null && plan.leader() == leader) {
+      scopes.followPlan(plan);
+    }
     QuorumConfiguration target = membership.getStableConfiguration(plan.replicationQuorum());
     if (plan.leader() != leader) {
       handOff(plan.leader());

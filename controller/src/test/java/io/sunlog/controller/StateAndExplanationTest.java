@@ -31,7 +31,8 @@ final class StateAndExplanationTest {
     assertThat(completed.demand().getFirst().writesPerSecond()).isCloseTo(6400, within(900.0));
     RegionLatency tokyo = completed.present().regions().getFirst();
     assertThat(tokyo.writeMs()).isCloseTo(34, within(3.0));
-    assertThat(tokyo.readMs()).isCloseTo(32, within(1.0));
+    assertThat(tokyo.readMs()).isCloseTo(1, within(0.1));
+    assertThat(completed.observed().getFirst().writeMs()).isCloseTo(tokyo.writeMs(), within(2.0));
     Decision decision = completed.decisions().getFirst();
     assertThat(decision.predictedGainMs()).isGreaterThan(100);
     assertThat(decision.observedGainMs()).isCloseTo(decision.predictedGainMs(), within(10.0));

@@ -154,7 +154,7 @@ final class WorkloadTest {
       Phase phase = createSteady(20, rate, Map.of("tokyo", share, "frankfurt", 1 - share));
       moveCount += simulation.runPhase(phase).countMoves();
     }
-    assertThat(moveCount).isLessThanOrEqualTo(1);
+    assertThat(moveCount).as(simulation.explainPlan().toText()).isLessThanOrEqualTo(1);
     for (Phase sale : SALES.subList(1, 4)) {
       Result result = simulation.runPhase(createSteady(60, rate, sale.shares()));
       assertThat(simulation.getLeaderRegion()).isEqualTo(sale.name());
@@ -164,8 +164,18 @@ final class WorkloadTest {
   }
 
   @Test
-  void takesSmallGainAfterLongDelay() {
+  void takesModerateGainSoonAfterNewDemand() {
     var simulation = new Simulation(PAIRED, 3, 4);
+    Result result =
+        simulation.runPhase(createSteady(200, 40000, Map.of("tokyo", 0.55, "frankfurt", 0.45)));
+    assertThat(result.changes()).hasSize(1);
+    assertThat(result.getSettleSeconds()).isBetween(3.0, 10.0);
+  }
+
+  @Test
+  void takesSmallGainAfterLongDelay() {
+    var simulation = new Simulation(PAIRED, 0, 4);
+    simulation.runPhase(createSteady(20, 40000, Map.of("tokyo", 0.45, "frankfurt", 0.55)));
     Result result =
         simulation.runPhase(createSteady(200, 40000, Map.of("tokyo", 0.55, "frankfurt", 0.45)));
     assertThat(result.changes()).hasSize(1);

@@ -1,0 +1,79 @@
+package io.sunlog.controller;
+
+import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.support.ReplicaSets;
+
+/** How much each gateway's latency counts in a plan's cost. */
+final class DemandWeights {
+  /** A region's priority rises from 1 to the maximum between these shares of the demand. */
+  private static final double MIN_DOMINANT_SHARE = 0.6;
+
+  private static final double FULL_DOMINANT_SHARE = 0.75;
+  private static final double MAX_DOMINANT_PRIORITY = 4;
+
+  private final Regions regions;
+  private final double[] weights;
+  private final double totalWeight;
+  private final int dominantRegion;
+  private final double dominantPriority;
+
+  DemandWeights(Regions regions, Demand demand) {
+    this.regions = regions;
+    weights = new double[demand.readRates().length];
+    double total = 0;
+    for (int gateway = 0; gateway < weights.length; gateway++) {
+      weights[gateway] =
+          demand.readRates()[gateway] + Demand.WRITE_WEIGHT * demand.writeRates()[gateway];
+      total += weights[gateway];
+    }
+    totalWeight = total;
+    double[] regionWeights = regions.sumByRegion(weights);
+    int busiest = 0;
+    for (int region = 1; region < regionWeights.length; region++) {
+      busiest = regionWeights[region] > regionWeights[busiest] ? region : busiest;
+    }
+    double share = hasDemand() ? regionWeights[busiest] / total : 0;
+    double dominance = (share - MIN_DOMINANT_SHARE) / (FULL_DOMINANT_SHARE - MIN_DOMINANT_SHARE);
+    dominantRegion = dominance > 0 ? busiest : Regions.NO_REGION;
+    dominantPriority = 1 + (MAX_DOMINANT_PRIORITY - 1) * Math.clamp(dominance, 0, 1);
+  }
+
+  boolean hasDemand() {
+    return totalWeight >= 0.1;
+  }
+
+  boolean hasDominantRegion() {
+    return dominantRegion != Regions.NO_REGION;
+  }
+
+  boolean isDominant(int region) {
+    return region == dominantRegion;
+  }
+
+  /** Returns the gateway's operations per second, a write weighing {@link Demand#WRITE_WEIGHT}. */
+  double getWeight(int gateway) {
+    return weights[gateway];
+  }
+
+  double getTotalWeight() {
+    return totalWeight;
+  }
+
+  /** Returns the factor on the gateway's weight: above 1 only in a dominant region. */
+  double getPriority(int gateway) {
+    return isDominant(regions.getRegionOf(gateway)) ? dominantPriority : 1;
+  }
+
+  /** Returns the busiest member of the set {@code candidates} in {@code region}, or no replica. */
+  int findBusiestGateway(int region, int candidates) {
+    int busiest = Membership.NO_REPLICA;
+    for (int gateway = 0; gateway < weights.length; gateway++) {
+      if (regions.getRegionOf(gateway) == region
+          && ReplicaSets.contains(candidates, gateway)
+          && (busiest == Membership.NO_REPLICA || weights[gateway] > weights[busiest])) {
+        busiest = gateway;
+      }
+    }
+    return busiest;
+  }
+}

@@ -1,0 +1,120 @@
+package io.sunlog.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sunlog.core.log.Grant;
+import io.sunlog.core.tuning.TuningPolicy;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The choice of regional leases. All durations are simulated. */
+final class GrantTest {
+  private static final Network PAIRED = Network.loadTopology("paired");
+  private static final List<Phase> SALES = Phase.loadWorkload("follow-the-sun");
+
+  /** Seoul's nearest other replica is in Tokyo, so either region may hold its catalog. */
+  private static final List<String> REGIONS = List.of("tokyo", "frankfurt", "london", "virginia");
+
+  private final Simulation simulation = new Simulation(PAIRED, 5, 1);
+  private final SimulatedScopes scopes = simulation.addScopes(400);
+
+  @Test
+  void grantsDistantCatalogsWithinTenSecondsAndLeavesTheSaleUngranted() {
+    for (Phase sale : SALES.subList(1, 4)) {
+      scopes.openSales(sale.name());
+      assertThat(simulation.runPhase(sale.withDuration(10)).countMoves()).isOne();
+      assertThat(simulation.getLeaderRegion()).isEqualTo(sale.name());
+      for (String region : REGIONS) {
+        if (!region.equals(sale.name())) {
+          assertThat(scopes.getHeldCatalogShare(region)).as(region).isGreaterThan(0.96);
+        }
+      }
+      assertThat(scopes.listSaleHolders(sale.name())).isEmpty();
+      int earlierCount = scopes.getRevocationCount();
+      assertThat(simulation.runPhase(sale.withDuration(60)).changes()).isEmpty();
+      assertThat(scopes.getRevocationCount() - earlierCount).isLessThan(12);
+      assertThat(scopes.listGrants()).hasSizeLessThan(Grant.MAX_OPEN_COUNT / 2);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"tokyo-2", "seoul-1", "frankfurt-1", "london-1", "virginia-1"})
+  void leadsFromTheLargerOfTwoSalesAndGrantsTheOther(String firstLeader) {
+    simulation.electLeader(firstLeader);
+    scopes.openSales("tokyo", "frankfurt");
+    Phase both = Phase.loadWorkload("two-sales").getFirst();
+    simulation.runPhase(both.withDuration(10));
+    assertThat(simulation.getLeaderRegion()).isEqualTo("tokyo");
+    assertThat(simulation.runPhase(both).changes()).isEmpty();
+    assertThat(scopes.listSaleHolders("tokyo")).isEmpty();
+    assertThat(scopes.listSaleHolders("frankfurt")).hasSize(24).containsOnly("frankfurt");
+    assertThat(simulation.explainPlan().observed().get(2).grantedScopeCount()).isGreaterThan(400);
+  }
+
+  @Test
+  void revokesDistantGrantWhenSaleOpensOnIt() {
+    scopes.openSales("tokyo");
+    simulation.electLeader("tokyo-1");
+    simulation.policy = TuningPolicy.AUTOMATIC.withValue(TuningPolicy.Setting.PINNED_LEADERS, 1);
+    simulation.runPhase(Phase.createSteady(20, 4000, Map.of("london", 1.0)));
+    assertThat(scopes.listSaleHolders("tokyo")).hasSize(24).containsOnly("london");
+    simulation.runPhase(Phase.createSteady(1, 40000, SALES.get(1).shares()));
+    assertThat(scopes.listSaleHolders("tokyo")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"CONTROLLER_ENABLED", "LEASES_ENABLED", "REGIONAL_LEASES_ENABLED"})
+  void revokesAllGrantsWhenTheyAreTurnedOff(TuningPolicy.Setting setting) {
+    simulation.runPhase(SALES.get(1).withDuration(5));
+    assertThat(scopes.listGrants()).isNotEmpty();
+    simulation.policy = TuningPolicy.AUTOMATIC.withValue(setting, 0);
+    simulation.runPhase(SALES.get(1).withDuration(1));
+    assertThat(scopes.listGrants()).isEmpty();
+  }
+
+  @Test
+  void revokesIdleGrants() {
+    simulation.runPhase(SALES.get(1).withDuration(5));
+    assertThat(scopes.listGrants()).isNotEmpty();
+    simulation.runPhase(Phase.createSteady(140, 0, Map.of()));
+    assertThat(scopes.listGrants()).isEmpty();
+  }
+
+  @Test
+  void grantsNothingToReplicaThatFailedRecently() {
+    simulation.runPhase(Phase.createSteady(2, 0, Map.of()));
+    simulation.setRunning("frankfurt-1", true);
+    simulation.runPhase(SALES.get(1).withDuration(10));
+    assertThat(scopes.listGrants())
+        .extracting(grant -> PAIRED.membership().getId(grant.holder()))
+        .contains("frankfurt-2")
+        .doesNotContain("frankfurt-1");
+  }
+
+  @Test
+  void servesHundredThousandScopesWithinTheGrantLimit() {
+    var large = new Simulation(PAIRED, 0, 1);
+    SimulatedScopes manyScopes = large.addScopes(20_000);
+    var shares = Map.of("tokyo", 0.4, "frankfurt", 0.2, "london", 0.2, "virginia", 0.2);
+    large.runPhase(Phase.createSteady(90, 40000, shares));
+    assertThat(manyScopes.getHeldCatalogShare("virginia")).isGreaterThan(0.9);
+    assertThat(manyScopes.listGrants()).hasSizeLessThan(Grant.MAX_OPEN_COUNT);
+  }
+
+  @Test
+  void tableKeepsActiveScopeAmongMoreScopesThanItsCapacity() {
+    var table = new ScopeTable(1);
+    ScopeRecord active = table.findOrAddRecord(-1, 0);
+    active.addArrivals(0, 100, 0);
+    ScopeRecord idle = table.findOrAddRecord(-2, 0);
+    LongStream.rangeClosed(1, 8L * ScopeTable.CAPACITY)
+        .forEach(scope -> table.findOrAddRecord(scope, scope));
+    assertThat(table.findOrAddRecord(-1, 0)).isSameAs(active);
+    assertThat(table.findOrAddRecord(-2, 0)).isNotSameAs(idle);
+  }
+}
