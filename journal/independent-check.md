@@ -2,7 +2,7 @@
 
 The project's own client and checker could share a mistake with the replicas. `tools/audit` was written from the documents alone, by a model that wrote none of the product, and was run while machines failed under load.
 
-**Result.** No wrong answer and no lost write within the fault model. Two promises failed at 45d08eb. At 4933743 (pass G), writes resume in time after a power loss on all replicas, but a planned leader move can still fail requests.
+**Result.** No wrong answer and no lost write within the fault model, in any pass. At 0754d8e (pass H) two promises failed: one of 55 planned leader moves failed requests, and a restart of all replicas with a large state stopped writes for 27 s.
 
 ## Set-up
 Nine 4-core virtual machines in five sites with the round trips of `topologies/paired.yaml`, each with one `sunlog serve` (ZGC, 1.5 GiB heap). Their processors may differ by a factor of 2, and their network tunnels use their cores; median CPU use was 58 to 77%.
@@ -18,8 +18,9 @@ The cluster carried that rate. The generator ran late (p99 58 to 124 ms where no
 | E | 45d08eb | 61,248 | 76,832 | 2,777 | 4,993,394 | passed |
 | F | 45d08eb | 36,316 | 45,939 | 1,718 | 4,594,193 | passed |
 | G | 4933743 | 155,271 | 199,395 | 6,994 | 13,793,653 | passed |
+| H | 0754d8e | 402,535 | 503,728 | 18,216 | 58,398,290 | passed |
 
-Outside D, 13,151 audit writes had an attempt with an unknown outcome, and 61,265 were answered more than once, always identically. No expiry was seen sooner than 32 ms after first send plus ttl.
+In A to G without D, 13,151 audit writes had an attempt with an unknown outcome, and 61,265 were answered more than once, always identically. No expiry was seen sooner than 32 ms after first send plus ttl.
 
 ## Outages
 The longest write gap at any gateway that had to be available. The limit is 10 s. A restarted replica counts from when `/livez` answers.
@@ -71,9 +72,73 @@ About 1 to 2% of the attempts in the window after each restart were `unknown`, m
 | about 800 to 1,270 | seoul-1 refuses its own clients at once. The refusals at tokyo-2 take 190 to 480 ms, as a proxy's would |
 
 The cause is inferred from these times and the code. `AdmissionControl` compares all pending requests, proxied ones included, with 2 s of the gateway's own peak answer rate. Seoul answers 4,000 a second, and received Tokyo's backlog of roughly 15,000.
-Why Tokyo followed the new leader only 620 ms after its takeover, with 112 ms one way, is not known.
+Why Tokyo followed the new leader only 620 ms after its takeover, with 112 ms one way, was not known; pass H found the cause.
 
-## Review of two changed tests
+## Pass H
+A third model, which also wrote none of the product, loaded one cluster for 21 minutes and then for 200 s more, with 80% of the load from Tokyo.
+Each replica was a `sunlog serve` with its default JVM options (ZGC, a heap of up to 6.4 GiB) and default settings, except `log_retention: 256MiB`. The network has BBR and an MTU of 60,000 bytes, so it hides what a small congestion window costs.
+The bench's Tokyo clients have only Tokyo's two gateways, so its operations are unknown while both are down (2.5 million in the long run).
+
+| Fault | Longest write gap, s |
+|---|---|
+| Wall clocks an hour forward and back, on the leader and four others | 0.3; no failed request |
+| The leader reaches only two peers | 1.0; no failed request, and no election |
+| The leader cannot send; its region cannot receive | 2.1; 2.8 |
+| Leader paused with its nearest follower, 15 s | 1.6 |
+| Power loss on the leader and its nearest follower | 2.3; up to 6.2 at these two after their restart |
+| Both rolled back by 17 s | 1.7; both disks were refused, and had up to 8.4 while they caught up |
+| Leader destroyed, and replaced by an empty machine | 3.7; it rejoined 36 s after it began serving |
+| Power loss on all nine, with snapshots of 160 MB | **26.7**, 7.6; from the power loss, 39 and 19 |
+
+### Planned changes
+There were 55 leader moves with no leader pin, 12 of them from Virginia to Frankfurt at `w` = 3, and 5 quorum changes. The worst second's p99 was 1.28 s. No gateway began to proxy in the first 20 moves, whose logs were read, so 708fc71 works.
+
+**One move failed 56 attempts** with `unknown: overloaded`, all at the old leader, tokyo-1, 0.9 to 1.8 s after it handed off to virginia-2.
+Attempts sent 570 ms apart were refused at the same instant, while that replica ran a garbage collection and saved a snapshot. Its queue was too short for `AdmissionControl`.
+The inferred cause is `RequestQueue`, which shed whatever had waited 500 ms, just when the handoff's backlog of 0.9 s was released.
+
+**Far gateways follow a new leader late because of TCP's receive window.** The guesses were the congestion window and the JIT compiler; both were wrong here.
+A link between two followers carries about 40 KB a second, so the kernel never grows its receive window. A leader needs about 200 KB in flight on a 210 ms link. `ss -ti` every 60 ms, on the link from london-2 to tokyo-1:
+
+| Takeover by london-2 | Receive window at the start | Congestion window | Time limited by the receiver | Longest write gap |
+|---|---|---|---|---|
+| First | 103 KB | 769 segments | 856 ms | 0.8 s |
+| Second | 7.1 MB | 1,634 segments | 0 | 0.3 s |
+
+Every replica's first takeover had a gap of 0.4 to 1.1 s, and so had the first by a replaced machine. Later ones had 0.2 to 0.5 s.
+A fixed `SO_RCVBUF` is capped by `net.core.rmem_max` and ends the kernel's tuning. Setting `SO_RCVLOWAT` to 2 MiB and back to 1 on the accepted socket does neither.
+With plain sockets on the 240 ms link, and a step from 40 KB to 1 MB a second, it cut the time limited by the receiver from 912 ms to 0 (one run).
+
+### The slow full restart
+| After the power loss, s | Event |
+|---|---|
+| 10.7 | Eight replicas are voters |
+| 14.0 | tokyo-1 wins the election. Its snapshot is the oldest: 2.26 million entries follow it |
+| 14.9 | london-2, whose snapshot is the newest, is in step, and seven gateways proxy to it |
+| 38.0 to 39.3 | tokyo-1 has applied its log, at about 85,000 entries a second. Writes resume |
+
+A leader appends nothing while 16 MiB of its log is unapplied, and does not hand off for that reason. The log after a snapshot grows with the snapshot's size, so this outage grows with the state.
+The second power loss came when the winner's snapshot was recent. Pass G missed this because it ran for 5 minutes.
+
+### Disk and memory
+frankfurt-1, which ran throughout; the six others that did had the same shape. Sizes are MiB. The first partition came at minute 5.
+
+| Minute of load | Directory | Feed | Log | Snapshot | Resident | Heap after the latest collection |
+|---|---|---|---|---|---|---|
+| 1 | 130 | 80 | 42 | 7 | 1,551 | 200 |
+| 5 | 320 | 253 | 49 | 17 | 2,220 | 230 |
+| 10 | 385 | 251 | 77 | 56 | 2,571 | 350 |
+| 15 | 538 | 253 | 181 | 103 | 6,619 | 658 |
+| 21 | 688 | 250 | 290 | 146 | 6,718 | 702 |
+
+- The feed levels off at `log_retention`. Descriptors and threads stay level.
+- **Session results are most of the growth.** A write that ends unknown and is never resent keeps its client's `first_unanswered_sequence` from advancing, so all its later results are kept, up to 1,024.
+  Class histograms counted 0.58 million results at minute 8, 3.79 million at minute 18 and 3.58 million at minute 21, which is the table's cap of 256 MiB. They were about 320 MB of a live heap of 482 MB.
+- The inventory's arrays grew from 96 to 111 MB between minutes 8 and 21, with sales. 55% of the bench's writes were rejected, as events sold out.
+- The snapshots stopped growing with the session table, at about 150 MiB. The log follows the snapshot's size, up to 448 MiB, and the run ended before it showed a full cycle at that size.
+- **Resident memory levels off only at the maximum heap.** ZGC let the heap fill to about 90% before it collected. On virginia-1, which also served the bench's feed, that stalled the protocol thread for 0.16 s and for 2.2 s, with no fault.
+
+## Review of changed tests
 **8f9dc04, the planned window: less strict, and rightly so.** Only attempts in flight when a fault's window begins are affected; their latency up to then still counts. They are charged to no window, so a run must leave a client timeout (6 s) between its last planned change and the next fault. Pass G left 30 s.
 
 **f931e6e, the throttled follower: as strict about the product, less strict about the fault.** The resource bounds are unchanged, and both versions of the assertion only show that the fault took effect. The new one needs a lag above 16 entries at each follower.
@@ -83,6 +148,21 @@ Why Tokyo followed the new leader only 620 ms after its takeover, with 112 ms on
 | 9 in 10, four seeds | 612 to 724 | 89 to 140 | passes |
 | 1 in 10 | 118 | 143, 103 | passes |
 | none | 0 | 4, 3 | fails |
+
+**5b341dc, `DiskMonitor`: as strict, and right about its seed. Both versions excuse more than the triple fault.** In seed 78836 at 708fc71, a disk is rolled back while the only peer that knows its mark is down. The third replica vouches for it, and it wins an election. That is the excluded fault.
+The bit flip in between hit a running process, and did not take part. With only the monitor replaced, the trace digest is the same and the seed counts as outside the fault model.
+
+Seeds 1 to 4,000 on 3 replicas at 0754d8e, as failed / excused:
+
+| Replica code | Old monitor | New monitor | New, and a damaged or empty disk counts as flagged |
+|---|---|---|---|
+| Unchanged | 0 / 2 | 0 / 2 | 0 / 2 |
+| A peer's later mark is ignored | 975 / 1 | 975 / 1 | |
+| Damage is not flagged | 0 / 5 | **0 / 5** | 298 / 1 |
+| Peers forget all marks when they restart | | **0 / 6** | |
+
+- The monitor takes the replica's word for whether a disk is flagged, and the peers' word for what they remember. A bug in either looks like an undetected rollback. A scenario test guards the first.
+- The excuse is not tied to the lost entries, and lasts for the rest of the run. It was armed in 67 of the 4,000 seeds (65 with the old monitor), in which any lost entry, second leader or outdated read would pass.
 
 ## A mistake in the check
 The first version charged a planned window with requests that were in flight when the next window's fault struck, and so reported two failures in A. It now counts such a request only up to the fault. A was checked again from the same record, and its 2.04 s violation remained.

@@ -19,7 +19,7 @@ async def run_changes(arguments):
         path, body = generator.choice(
             [("leader", {"replica_id": generator.choice(replicas)})] * 2
             + [("policy", {"replication_quorum": quorum})] * 2
-            + [("policy", {"read_strategy": generator.choice(["auto", "leader", "quorum"])})])
+            + [("policy", {"read_strategy": generator.choice(["auto", "leader", "lease", "quorum"])})])
         endpoint = arguments.endpoints[generator.choice(replicas)]
         answer = await endpoint.send_request("/v1/admin/" + path, body, timeout_s=2)
         print(f"{time.monotonic():.2f} {body} {answer}", flush=True)
