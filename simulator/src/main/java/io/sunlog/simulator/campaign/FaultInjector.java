@@ -13,6 +13,7 @@ import io.sunlog.simulator.cluster.SimulatedCluster;
 import io.sunlog.simulator.cluster.SimulatedNetwork;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import io.sunlog.simulator.disk.MemoryFileSystem;
+import io.sunlog.simulator.invariant.MachineClock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -32,6 +33,18 @@ import org.jspecify.annotations.Nullable;
  */
 final class FaultInjector {
   private static final Duration SUPERVISION_INTERVAL = Duration.ofMillis(100);
+
+  /** A pause between such a message and the next step tests when a lease's clock is read. */
+  private static final List<Class<? extends Message>> LEASE_MESSAGE_TYPES =
+      List.of(
+          Message.Heartbeat.class,
+          Message.HeartbeatReply.class,
+          Message.ProbeReply.class,
+          Message.GrantProbe.class,
+          Message.GrantConfirmation.class,
+          Message.RegionalRead.class,
+          Message.ReleaseRequest.class,
+          Message.Propose.class);
 
   private final SimulatedCluster cluster;
   private final SimulatedNetwork network;
@@ -87,13 +100,19 @@ final class FaultInjector {
             this::delayLinks,
             this::blockMessages,
             _ -> addNoise(),
-            this::sendOperatorRequest);
+            this::sendOperatorRequest,
+            this::changeClockRate,
+            this::suspendReplica,
+            this::suspendAtLeaseMessage);
     double share = choices.drawInteger(2, 10) / 10.0;
     allFaults.stream().filter(_ -> choices.drawBoolean(share)).forEach(faults::add);
     faults.add(choices.drawElement(allFaults));
     for (ProtocolEvent event : ProtocolEvent.values()) {
       boolean frequent =
-          event == ProtocolEvent.ROUTE_CHANGED || event == ProtocolEvent.SNAPSHOT_SAVED;
+          event == ProtocolEvent.ROUTE_CHANGED
+              || event == ProtocolEvent.SNAPSHOT_SAVED
+              || event == ProtocolEvent.GRANT_APPENDED
+              || event == ProtocolEvent.GRANT_RELEASED;
       triggerProbabilities.put(
           event,
           choices.drawBoolean(0.5) ? 0 : frequent ? 0.02 : 1.0 / choices.drawLogUniform(2, 12));
@@ -101,6 +120,9 @@ final class FaultInjector {
   }
 
   void startFaults() {
+    if (choices.drawBoolean(0.4)) {
+      IntStream.range(0, replicaCount).forEach(this::changeClockRate);
+    }
     cluster.addEventListener(this::handleEvent);
     scheduleNextFault();
     superviseReplicas();
@@ -125,10 +147,24 @@ final class FaultInjector {
     scheduleAction(
         Duration.ofMillis(choices.drawIndex(2 * meanGapMillis)),
         () -> {
-          int leader = choices.drawBoolean(0.4) ? cluster.findLeader() : Membership.NO_REPLICA;
-          injectFault(leader == Membership.NO_REPLICA ? choices.drawIndex(replicaCount) : leader);
+          injectFault(drawVictim());
           scheduleNextFault();
         });
+  }
+
+  /** Prefers the leader and the lease holders. */
+  private int drawVictim() {
+    int leader = cluster.findLeader();
+    if (leader == Membership.NO_REPLICA) {
+      return choices.drawIndex(replicaCount);
+    }
+    if (choices.drawBoolean(0.4)) {
+      return leader;
+    }
+    List<Integer> holders = cluster.getHolders(leader);
+    return holders.isEmpty() || choices.drawBoolean(0.5)
+        ? choices.drawIndex(replicaCount)
+        : choices.drawElement(holders);
   }
 
   /** Aims at the replica that reported {@code event}, at its handoff target, or at any replica. */
@@ -192,6 +228,49 @@ final class FaultInjector {
       int victim, Consumer<SimulatedReplica> fault, Consumer<SimulatedReplica> repair) {
     fault.accept(cluster.getReplica(victim));
     scheduleAction(drawFaultDuration(), () -> repair.accept(cluster.getReplica(victim)));
+  }
+
+  private void changeClockRate(int victim) {
+    double drift = choices.drawBoolean(0.7) ? choices.drawIndex(2) : choices.random().nextDouble();
+    cluster
+        .getReplica(victim)
+        .setClockRate(Math.max(MachineClock.MIN_RATE, 1 - drift * (1 - MachineClock.MIN_RATE)));
+  }
+
+  /**
+   * Freezes {@code victim}, or only pauses it if another clock is unreliable. It often resumes in a
+   * minority that cannot tell it what it has missed.
+   */
+  private void suspendReplica(int victim) {
+    boolean mayFreeze =
+        cluster.getReplicas().stream()
+            .allMatch(replica -> replica.getIndex() == victim || replica.isClockReliable());
+    applyTemporarily(
+        victim,
+        mayFreeze && choices.drawBoolean(0.8)
+            ? SimulatedReplica::freezeMachine
+            : SimulatedReplica::pauseProcess,
+        SimulatedReplica::resumeProcess);
+    if (choices.drawBoolean(0.6)) {
+
+      partitionNetwork(
+          ReplicaSets.of(victim)
+              | (choices.drawBoolean(0.7)
+                  ? ReplicaSets.of(choices.drawIndex(replicaCount))
+                  : ReplicaSets.EMPTY));
+    }
+  }
+
+  /** Suspends {@code victim} just before it handles the next message of a random type. */
+  private void suspendAtLeaseMessage(int victim) {
+    Class<? extends Message> type = choices.drawElement(LEASE_MESSAGE_TYPES);
+    network.runBeforeNextMessage(
+        envelope -> envelope.recipient() == victim && type.isInstance(envelope.message()),
+        () -> {
+          if (!stopped) {
+            suspendReplica(victim);
+          }
+        });
   }
 
   private void losePowerTogether(int victim) {

@@ -21,12 +21,21 @@ final class HostileController implements Controller {
   private final int replicaCount;
   private final RandomChoices choices;
   private final double changeProbability;
+  private final double revocationProbability;
   private final Set<Long> knownScopes = new TreeSet<>();
   private int replicationQuorum;
   private int quorumReaders;
 
-  /** {@code changeProbability} is that of a change in each plan. */
-  HostileController(Membership membership, RandomChoices choices, double changeProbability) {
+  /**
+   * {@code changeProbability} is that of a change in each plan, and {@code revocationProbability}
+   * that of the revocation of each open grant.
+   */
+  HostileController(
+      Membership membership,
+      RandomChoices choices,
+      double changeProbability,
+      double revocationProbability) {
+    this.revocationProbability = revocationProbability;
     replicaCount = membership.getReplicaCount();
     this.choices = choices;
     this.changeProbability = changeProbability;
@@ -54,7 +63,7 @@ final class HostileController implements Controller {
             : observation.leader();
     List<Long> revokedGrants =
         observation.grants().stream()
-            .filter(_ -> choices.drawBoolean(changeProbability / 2))
+            .filter(_ -> choices.drawBoolean(revocationProbability))
             .map(OpenGrant::index)
             .toList();
     return new Plan(leader, replicationQuorum, quorumReaders, drawGrants(), revokedGrants);

@@ -61,7 +61,7 @@ final class LivenessCheck {
     cluster.getCoverage().countState(RareState.WRITES_RESUMED);
   }
 
-  /** Ends all faults, and requires every replica to serve a write and apply all entries so far. */
+  /** Ends all faults. Every replica must serve a write and apply the log, and due holds expire. */
   void requireConvergence() {
     repairNetwork();
     for (SimulatedReplica replica : cluster.getReplicas()) {
@@ -72,12 +72,17 @@ final class LivenessCheck {
     }
     requireWrites(cluster.getReplicas(), CONVERGENCE_TIMEOUT);
     long appliedIndex = cluster.getAppliedEntries().size();
+    long logTimeMillis = cluster.getAppliedEntries().getLast().entry().getLogTimeMillis();
     long deadlineNanos = cluster.getNowNanos() + CONVERGENCE_TIMEOUT.toNanos();
-    while (!cluster.getReplicas().stream()
-        .allMatch(replica -> hasConverged(replica, appliedIndex))) {
+    while (cluster.hasDueHolds(logTimeMillis)
+        || !cluster.getReplicas().stream()
+            .allMatch(replica -> hasConverged(replica, appliedIndex))) {
       if (cluster.getNowNanos() >= deadlineNanos) {
         throw createViolation(
-            "not all replicas are ready at index " + appliedIndex, CONVERGENCE_TIMEOUT);
+            cluster.hasDueHolds(logTimeMillis)
+                ? "a hold due at log time " + logTimeMillis + " has not expired"
+                : "not all replicas are ready at index " + appliedIndex,
+            CONVERGENCE_TIMEOUT);
       }
       cluster.runFor(RETRY_DELAY);
     }
@@ -146,11 +151,16 @@ final class LivenessCheck {
   }
 
   private void sendWrite(int gateway, ClientSession session) {
-    Call call =
-        cluster.submitRequest(gateway, session.assignSequence(InventoryRequests.appendRecord(1)));
+    // An order may have to pass through a lease holder. Its rejection comes from the log too.
+    io.sunlog.api.v1.Request write =
+        choices.drawBoolean(0.3)
+            ? InventoryRequests.appendRecord(1)
+            : InventoryRequests.createOrder(
+                choices.drawElement(RandomRequests.EVENT_IDS), "ann", 0);
+    Call call = cluster.submitRequest(gateway, session.assignSequence(write));
     call.setCallback(
         () -> {
-          if (call.isOk()) {
+          if (call.getOutcome() instanceof Outcome.Written) {
             waitingGateways.remove(gateway);
           } else if (call.getOutcome() instanceof Outcome.SessionExpired) {
             requestSession(gateway);

@@ -39,8 +39,11 @@ final class RandomClusters {
     if (choices.drawBoolean(0.8)) {
       RandomChoices controllerChoices = choices.split();
       double changeProbability = 1.0 / choices.drawLogUniform(1, 20);
+      double revocationProbability = 1.0 / choices.drawLogUniform(2, 100);
       builder.setControllerFactory(
-          membership -> new HostileController(membership, controllerChoices, changeProbability));
+          membership ->
+              new HostileController(
+                  membership, controllerChoices, changeProbability, revocationProbability));
     }
     return builder;
   }
@@ -87,6 +90,9 @@ final class RandomClusters {
 
   private static TuningPolicy drawPolicy(RandomChoices choices, Membership membership) {
     TuningPolicy policy = TuningPolicy.AUTOMATIC;
+    if (choices.drawBoolean(0.3)) {
+      return policy; // Most pins rule out regional reads.
+    }
     for (TuningPolicy.Setting setting : TuningPolicy.Setting.values()) {
       if (choices.drawBoolean(setting == TuningPolicy.Setting.PINNED_READ_STRATEGY ? 0.4 : 0.15)) {
         policy = policy.withValue(setting, drawSettingValue(choices, membership, setting));

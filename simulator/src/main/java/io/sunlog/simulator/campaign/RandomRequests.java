@@ -11,7 +11,7 @@ import java.util.Set;
 
 /** Draws inventory requests on few seats, so that they conflict and a stale read is visible. */
 final class RandomRequests {
-  private static final List<String> EVENT_IDS = List.of("first", "first", "first", "second");
+  static final List<String> EVENT_IDS = List.of("first", "first", "first", "second");
   private static final List<String> BUYERS = List.of("ann", "bob", "eve");
   private static final int SEAT_COUNT = 8;
   private static final int MAX_REMEMBERED_HOLDS = 4;

@@ -2,11 +2,13 @@ package io.sunlog.simulator.campaign;
 
 import io.sunlog.api.WriteIdentity;
 import io.sunlog.api.v1.Request;
+import io.sunlog.core.host.ProtocolEvent;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.ClientSession;
 import io.sunlog.simulator.cluster.SimulatedCluster;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +23,7 @@ final class Workload {
   private final RandomRequests requests;
   private final @Nullable ClientSession[] sessions;
   private final int meanGapMicros;
+  private List<Integer> holders = List.of();
   private boolean stopped;
 
   Workload(SimulatedCluster cluster, RandomChoices choices) {
@@ -32,6 +35,12 @@ final class Workload {
   }
 
   void startClients() {
+    cluster.addEventListener(
+        event -> {
+          if (event.kind() == ProtocolEvent.GRANT_APPENDED) {
+            holders = cluster.getHolders(event.replica());
+          }
+        });
     cluster.scheduleAction(Duration.ZERO, this::sendNextRequest);
   }
 
@@ -74,7 +83,12 @@ final class Workload {
 
   /** A second read right after the answer exposes a read that saw more than it should have. */
   private void sendRead(Request read) {
-    Call call = cluster.submitRequest(drawGateway(), read);
+    // The holders may be out of date, which sends reads to those that have lost their grants.
+    int gateway =
+        holders.isEmpty() || choices.drawBoolean(0.6)
+            ? drawGateway()
+            : choices.drawElement(holders);
+    Call call = cluster.submitRequest(gateway, read);
     call.setCallback(
         () -> {
           if (!stopped && call.isOk() && choices.drawBoolean(0.2)) {

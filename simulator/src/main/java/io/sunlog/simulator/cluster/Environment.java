@@ -3,6 +3,7 @@ package io.sunlog.simulator.cluster;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.simulator.invariant.Coverage;
 import io.sunlog.simulator.invariant.LogMonitor;
+import io.sunlog.simulator.invariant.MachineClock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -19,6 +20,7 @@ final class Environment {
   final SplittableRandom random;
   final Scheduler scheduler = new Scheduler();
   final Coverage coverage = new Coverage();
+  final List<MachineClock> clocks = new ArrayList<>();
   final LogMonitor logs;
   final List<Consumer<ObservedEvent>> eventListeners = new ArrayList<>();
   private long digest;
@@ -27,7 +29,7 @@ final class Environment {
     this.options = options;
     membership = options.topology.membership();
     random = new SplittableRandom(options.seed);
-    logs = new LogMonitor(membership, coverage);
+    logs = new LogMonitor(membership, coverage, scheduler::getNowNanos, clocks);
   }
 
   long getDigest() {

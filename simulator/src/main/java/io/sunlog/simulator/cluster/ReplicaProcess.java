@@ -133,12 +133,17 @@ final class ReplicaProcess implements Effects {
    * Calls {@code callback} after the step that produces the outcome, or never if the process ends.
    */
   void submitRequest(Request request, Consumer<Outcome> callback) {
+    Consumer<Outcome> checkAnswer =
+        request instanceof Request.Read(byte[] query)
+            ? environment.logs.getReads().createCheck(query)
+            : _ -> {};
     Consumer<Outcome> deliverOutcome =
         outcome -> {
           if (environment.isTracing()) {
             environment.traceLine(self, formatValue(request) + " gave " + formatValue(outcome));
           }
           environment.logs.observeOutcome(outcome);
+          checkAnswer.accept(outcome);
           callback.accept(outcome);
         };
     runAction(
@@ -154,7 +159,7 @@ final class ReplicaProcess implements Effects {
 
   @Override
   public void sendMessage(int recipients, Message message) {
-    monitor.observeSentMessage(message);
+    monitor.observeSentMessage(recipients, message);
     network.sendMessage(self, bootId, recipients, message);
   }
 

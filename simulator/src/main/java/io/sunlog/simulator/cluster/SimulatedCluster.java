@@ -8,6 +8,7 @@ import io.sunlog.checker.Violation;
 import io.sunlog.core.host.ProtocolEvent;
 import io.sunlog.core.host.ReplicaStatus;
 import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.log.Grant;
 import io.sunlog.core.message.Standing;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.request.Request;
@@ -101,6 +102,18 @@ public final class SimulatedCluster {
   /** Returns each entry that any replica has applied, from index 1. */
   public List<AppliedEntry> getAppliedEntries() {
     return environment.logs.getAppliedEntries();
+  }
+
+  /** Returns whether a hold that was due at {@code logTimeMillis} has not expired yet. */
+  public boolean hasDueHolds(long logTimeMillis) {
+    return environment.logs.getReads().hasDueCommands(logTimeMillis);
+  }
+
+  /** Returns the lease holders in the log of {@code replica}, once for each open grant. */
+  public List<Integer> getHolders(int replica) {
+    return replicas.get(replica).isRunning()
+        ? getStatus(replica).grants().stream().map(Grant.Summary::holder).toList()
+        : List.of();
   }
 
   /** Returns the events of {@code kind} so far, oldest first. */

@@ -62,6 +62,8 @@ public final class SimulatedNetwork {
     }
   }
 
+  private record Trigger(Predicate<Envelope> predicate, Runnable action) {}
+
   private final Environment environment;
   private final Consumer<Envelope> receiver;
   private final int replicaCount;
@@ -71,6 +73,7 @@ public final class SimulatedNetwork {
   private final long[][] extraDelayNanos;
   private final Map<Lane, long[][]> lastArrivalNanos = new EnumMap<>(Lane.class);
   private final List<Rule> rules = new ArrayList<>();
+  private final List<Trigger> triggers = new ArrayList<>();
   private Noise noise = Noise.NONE;
   private long transmitNanosPerByte;
 
@@ -153,6 +156,11 @@ public final class SimulatedNetwork {
     return rules.getLast();
   }
 
+  /** Runs {@code action} once, just before the next matching message reaches its recipient. */
+  public void runBeforeNextMessage(Predicate<Envelope> predicate, Runnable action) {
+    triggers.add(new Trigger(predicate, action));
+  }
+
   public void releaseAllRules() {
     List.copyOf(rules).forEach(Rule::releaseMessages);
   }
@@ -218,6 +226,11 @@ public final class SimulatedNetwork {
           rule.held.add(envelope);
         }
         return;
+      }
+    }
+    for (int slot = triggers.size() - 1; slot >= 0; slot--) {
+      if (triggers.get(slot).predicate().test(envelope)) {
+        triggers.remove(slot).action().run();
       }
     }
     receiver.accept(envelope);

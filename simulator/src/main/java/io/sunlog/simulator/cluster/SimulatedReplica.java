@@ -10,6 +10,7 @@ import io.sunlog.node.storage.StorageOptions;
 import io.sunlog.simulator.disk.MemoryFileSystem;
 import io.sunlog.simulator.invariant.DiskMonitor;
 import io.sunlog.simulator.invariant.InvariantViolation;
+import io.sunlog.simulator.invariant.MachineClock;
 import io.sunlog.simulator.invariant.RareState;
 import java.io.IOException;
 import java.time.Duration;
@@ -22,13 +23,16 @@ import org.jspecify.annotations.Nullable;
 
 /** One replica's machine: its clock, its disk, and its process if one runs. */
 public final class SimulatedReplica {
-  /** Clocks run slow, by at most 0.1%, so that a hold never expires early on the clients' clock. */
+  /**
+   * Clocks run slow, at first by at most 0.1%, so that a hold never expires early on the clients'
+   * clock.
+   */
   private static final double MAX_CLOCK_DRIFT = 0.001;
 
   private final Environment environment;
   private final SimulatedNetwork network;
   private final int index;
-  private final double clockRate;
+  private final MachineClock clock;
   private final DiskMonitor diskMonitor;
   private final Set<DiskRequest.Queue> hungQueues = EnumSet.noneOf(DiskRequest.Queue.class);
   private MemoryFileSystem fileSystem;
@@ -45,7 +49,10 @@ public final class SimulatedReplica {
     this.environment = environment;
     this.network = network;
     this.index = index;
-    clockRate = 1 - environment.random.nextDouble(MAX_CLOCK_DRIFT);
+    clock =
+        new MachineClock(
+            environment.scheduler::getNowNanos, 1 - environment.random.nextDouble(MAX_CLOCK_DRIFT));
+    environment.clocks.add(clock);
     diskMonitor = new DiskMonitor(environment.coverage);
     fileSystem = new MemoryFileSystem(environment.random.nextLong());
     setMeanDiskLatency(environment.options.diskLatencyNanos);
@@ -124,6 +131,7 @@ public final class SimulatedReplica {
    */
   public void killProcess() {
     traceFault("kill");
+    clock.setFrozen(false);
     if (process != null) {
       process.stopProcess();
       process = null;
@@ -144,12 +152,34 @@ public final class SimulatedReplica {
     fileSystem.losePower();
   }
 
-  /** Freezes the process. Its inputs queue up, and its clock continues. */
+  /** Pauses the process. Its inputs queue up, and its clock continues. */
   public void pauseProcess() {
     setPaused(true);
   }
 
+  /** Suspends the machine until {@link #resumeProcess}. Its clock does not count the pause. */
+  public void freezeMachine() {
+    if (process != null) {
+      traceFault("freeze");
+      environment.logs.getGrants().countIfHolder(index, RareState.HOLDER_FROZEN);
+      clock.setFrozen(true);
+      setPaused(true);
+    }
+  }
+
+  /** Returns false from {@link #freezeMachine} until one lease duration after the resumption. */
+  public boolean isClockReliable() {
+    return clock.isReliable();
+  }
+
+  /** Sets the clock's rate relative to true time, from {@link MachineClock#MIN_RATE} to 1. */
+  public void setClockRate(double rate) {
+    traceFault("clock rate " + rate);
+    clock.setRate(rate);
+  }
+
   public void resumeProcess() {
+    clock.setFrozen(false);
     setPaused(false);
   }
 
@@ -251,7 +281,7 @@ public final class SimulatedReplica {
   }
 
   long getClockNanos() {
-    return (long) (environment.scheduler.getNowNanos() * clockRate);
+    return clock.getNanos();
   }
 
   boolean isQueueHung(DiskRequest.Queue queue) {

@@ -29,7 +29,17 @@ public final class InvariantViolation extends RuntimeException {
     /** A learner became a voter without meeting any of the three conditions. */
     INVALID_PROMOTION,
     SOUND_DISK_FLAGGED,
-    /** The history checker found reads of an outdated state, and nothing else. */
+    /** A replica voted before the end of a promise to withhold its vote. */
+    EARLY_VOTE,
+    /** A replica with a reliable clock confirmed a term lease or a grant that had expired. */
+    EXPIRED_LEASE_CONFIRMED,
+    /** A command on a granted scope was not a registered intent, or came out of order. */
+    INVALID_INTENT,
+    /** A scope was granted while another grant of it was open. */
+    GRANT_REPLACED,
+    /** A grant was revoked without its holder's release while a renewal could be valid. */
+    EARLY_REVOCATION,
+    /** A read returned an outdated state, and the history has no other violation. */
     OUTDATED_READ,
     /** The history checker found another violation. */
     HISTORY,

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 
 /** Checks the invariants that span replicas: log matching, commits, results and elections. */
 public final class LogMonitor {
@@ -28,11 +29,19 @@ public final class LogMonitor {
 
   private final List<AppliedEntry> applied = new ArrayList<>();
   private final Map<Long, Integer> winnersByTerm = new HashMap<>();
+  private final TermLeaseMonitor termLeases;
+  private final ReadMonitor reads;
+  private final GrantMonitor grants;
   private EntryNode newest;
 
-  public LogMonitor(Membership membership, Coverage coverage) {
+  /** {@code clocks} will have one element for each replica. */
+  public LogMonitor(
+      Membership membership, Coverage coverage, LongSupplier trueClock, List<MachineClock> clocks) {
     this.membership = membership;
     this.coverage = coverage;
+    termLeases = new TermLeaseMonitor(membership, coverage, clocks);
+    reads = new ReadMonitor(coverage);
+    grants = new GrantMonitor(coverage, trueClock, reads::getCommandScope);
     newest = new EntryNode(membership.getInitialConfiguration());
     nodes.put(newest.position, newest);
     committed.add(newest);
@@ -43,6 +52,14 @@ public final class LogMonitor {
     return Collections.unmodifiableList(applied);
   }
 
+  public ReadMonitor getReads() {
+    return reads;
+  }
+
+  public GrantMonitor getGrants() {
+    return grants;
+  }
+
   public long getCommitIndex() {
     return committed.size() - 1L;
   }
@@ -51,6 +68,7 @@ public final class LogMonitor {
   public void discardCommitsAfter(long index) {
     committed.removeIf(node -> node.getIndex() > index);
     applied.removeIf(record -> record.entry().getIndex() > index);
+    reads.resetState(applied);
   }
 
   /** Checks an outcome that a client has received. */
@@ -77,6 +95,10 @@ public final class LogMonitor {
 
   Membership getMembership() {
     return membership;
+  }
+
+  TermLeaseMonitor getTermLeases() {
+    return termLeases;
   }
 
   Coverage getCoverage() {
@@ -157,6 +179,7 @@ public final class LogMonitor {
     }
     if (index > applied.size()) {
       applied.add(record);
+      reads.applyEntry(record);
       countDisposition(record);
       return;
     }
@@ -214,6 +237,7 @@ public final class LogMonitor {
       }
       requireAncestor(node, committed.get(index));
     }
+    grants.observeNewEntry(entry);
     nodes.put(node.position, node);
     if (node.position.isAfter(newest.position)) {
       newest = node;

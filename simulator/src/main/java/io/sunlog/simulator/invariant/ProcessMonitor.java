@@ -29,6 +29,7 @@ public final class ProcessMonitor {
 
   private final LogMonitor logs;
   private final DiskMonitor disk;
+  private final LeaseMessageMonitor leases;
   private final Membership membership;
   private final Coverage coverage;
   private final int self;
@@ -63,7 +64,10 @@ public final class ProcessMonitor {
     this.bootId = bootId;
     membership = logs.getMembership();
     coverage = logs.getCoverage();
+    leases = new LeaseMessageMonitor(logs, self, bootId);
     peerBootIds = new long[membership.getReplicaCount()];
+    // Taken from the disk, so that a core which overlooks damage does not also weaken the check.
+    flagged = recovered.damage() != null || recovered.metadata() == null;
     SnapshotDescriptor snapshot = recovered.snapshot();
     last =
         logs.observeEntries(
@@ -83,6 +87,7 @@ public final class ProcessMonitor {
   }
 
   public void observeReceivedMessage(int sender, long senderBootId, Message message) {
+    leases.observeReceivedMessage(message);
     switch (message) {
       case Message.Heartbeat _ -> peerBootIds[sender] = senderBootId;
       case Message.HeartbeatReply reply
@@ -102,13 +107,18 @@ public final class ProcessMonitor {
           when reply.readQuorum() > last.quorums.readQuorum()
               && reply.lastPosition().isAfter(last.position) ->
           coverage.countState(RareState.QUORUM_READ_WITH_STALE_CONFIGURATION);
-      case Message.ProxyReply _ -> coverage.countState(RareState.REQUEST_PROXIED);
+
       default -> {}
     }
   }
 
-  public void observeSentMessage(Message message) {
+  public void observeSentMessage(int recipients, Message message) {
+    leases.observeSentMessage(recipients, message);
     switch (message) {
+      case Message.HeartbeatReply reply when reply.withholdingNanos() > 0 ->
+          requireVoter("promised to withhold its vote");
+      case Message.GrantConfirmation confirmation when confirmation.grants().length > 0 ->
+          requireVoter("confirmed a grant");
       case Message.Heartbeat heartbeat -> observeHeartbeat(heartbeat);
       case Message.Append append -> {
         observeCommitIndex(append);
@@ -166,6 +176,7 @@ public final class ProcessMonitor {
   }
 
   public void observeEvent(ProtocolEvent event, String detail) {
+    leases.observeEvent(event, detail);
     switch (event) {
       case ELECTION_STARTED -> logs.observeElectionStart();
       case ELECTION_WON -> observeElectionWin(Long.parseLong(detail.substring("term ".length())));
@@ -234,6 +245,7 @@ public final class ProcessMonitor {
         coverage.countState(RareState.SNAPSHOT_INSTALLED_OVER_DIVERGENT_LOG);
       }
       last = logs.getNode(resetTo);
+      logs.getGrants().observeInstalledSnapshot(self, resetTo);
     }
     last = logs.observeEntries(last.findAncestor(write.truncateFrom() - 1), write.entries());
     pendingWrites.addLast(new PendingWrite(write.sequence(), last));

@@ -35,6 +35,29 @@ public enum RareState {
   QUORUM_READ,
   LEASE_READ,
   REGIONAL_READ,
+  /** A holder answered a read that another gateway had sent it. */
+  REGIONAL_READ_THROUGH_NEIGHBOR,
+  /** A holder answered before it had applied an entry that another replica had applied. */
+  REGIONAL_READ_BEHIND_COMMIT_INDEX,
+  CONFLICTING_REGIONAL_READ,
+  GRANT_APPENDED,
+  GRANT_KEPT_OVER_HANDOFF,
+  GRANT_ENDED_BY_ELECTION,
+  GRANT_IN_INSTALLED_SNAPSHOT,
+  OWN_GRANT_IN_INSTALLED_SNAPSHOT,
+  GRANT_RELEASED,
+  GRANT_EXPIRED,
+  INTENT_APPENDED,
+  INTENT_RESENT,
+  /** An intent was appended although its predecessor was lost. */
+  INTENT_SKIPPED,
+  /** A hold's expiry went from the leader to a holder and back. */
+  EXPIRY_THROUGH_HOLDER,
+  HOLDER_RESTARTED,
+
+  HOLDER_FROZEN,
+  /** Only the second confirmation stood between this confirmation and an outdated read. */
+  EXPIRED_LEASE_CONFIRMED_AFTER_FREEZE,
   CONFLICTING_QUORUM_READ,
   /** A probe reply with a more up-to-date log had a larger read quorum than the gateway's log. */
   QUORUM_READ_WITH_STALE_CONFIGURATION,

@@ -1,0 +1,259 @@
+package io.sunlog.simulator.invariant;
+
+import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.log.IntentId;
+import io.sunlog.core.log.LogEntry;
+import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.log.Payload;
+import io.sunlog.core.message.Proposal;
+import io.sunlog.simulator.invariant.InvariantViolation.Kind;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+
+/**
+ * Checks each new entry against the grants of its term, and each revocation against the renewals
+ * and releases that were sent. It shares no code with the core's grant table.
+ */
+public final class GrantMonitor {
+  private static final class GrantState {
+    final long index;
+    final Payload.GrantScopes entry;
+    long lastIntentNumber;
+    boolean released;
+
+    /** The index of the revocation, if there is one. */
+    long revocationIndex = Long.MAX_VALUE;
+
+    GrantState(long index, Payload.GrantScopes entry) {
+      this.index = index;
+      this.entry = entry;
+    }
+
+    boolean isOpen() {
+      return revocationIndex == Long.MAX_VALUE;
+    }
+
+    boolean isHeldBy(int replica, long bootId) {
+      return entry.holder() == replica && entry.holderBootId() == bootId;
+    }
+  }
+
+  /** A term's entries form one sequence, so one state describes them. */
+  private static final class TermState {
+    final Map<Long, GrantState> grantsByIndex = new HashMap<>();
+    final Map<Long, GrantState> openGrantsByScope = new HashMap<>();
+    int leader;
+  }
+
+  /** The first proposal of an intent. */
+  private record Registration(int sender, long bootId, byte[] command) {}
+
+  private final Coverage coverage;
+  private final LongSupplier trueClock;
+  private final ToLongFunction<byte[]> commandScopes;
+  private final Map<Long, TermState> terms = new HashMap<>();
+  private final Map<IntentId, Registration> registrations = new HashMap<>();
+  private final Map<Integer, Long> bootIds = new HashMap<>();
+
+  /** By position, as a leader may renew a grant before it sends or writes the entry. */
+  private final Map<LogPosition, Long> renewalEndNanos = new HashMap<>();
+
+  private long newestTerm;
+
+  GrantMonitor(Coverage coverage, LongSupplier trueClock, ToLongFunction<byte[]> commandScopes) {
+    this.coverage = coverage;
+    this.trueClock = trueClock;
+    this.commandScopes = commandScopes;
+  }
+
+  void observeStart(int replica, long bootId) {
+    countIfHolder(replica, RareState.HOLDER_RESTARTED);
+    bootIds.put(replica, bootId);
+  }
+
+  /** Counts {@code state} if the latest start of {@code replica} holds an open grant. */
+  public void countIfHolder(int replica, RareState state) {
+    if (getOpenGrants(newestTerm).anyMatch(grant -> isHeldByLatestStart(grant, replica))) {
+      coverage.countState(state);
+    }
+  }
+
+  void observeInstalledSnapshot(int replica, LogPosition position) {
+    for (GrantState grant : getGrants(position.term())) {
+      if (grant.index <= position.index() && position.index() < grant.revocationIndex) {
+        coverage.countState(
+            isHeldByLatestStart(grant, replica)
+                ? RareState.OWN_GRANT_IN_INSTALLED_SNAPSHOT
+                : RareState.GRANT_IN_INSTALLED_SNAPSHOT);
+      }
+    }
+  }
+
+  void observeProposal(int sender, long bootId, Proposal proposal) {
+    IntentId intent = proposal.intent();
+    if (intent == null || intent.number() == IntentId.UNREGISTERED) {
+      return;
+    }
+    Registration first =
+        registrations.putIfAbsent(
+            intent, new Registration(sender, bootId, proposal.command().command()));
+    if (first != null && first.sender() == sender && proposal.hopCount() == 1) {
+      coverage.countState(RareState.INTENT_RESENT);
+    }
+  }
+
+  /** A renewal is valid for at most the lease duration in true time, as no clock runs fast. */
+  void observeRenewals(long term, long[] indexes) {
+    for (long index : indexes) {
+      GrantState grant = getTerm(term).grantsByIndex.get(index);
+      if (grant != null && !grant.isOpen()) {
+        throw new InvariantViolation(
+            Kind.EARLY_REVOCATION, "grant " + index + " was renewed after its revocation");
+      }
+      renewalEndNanos.put(
+          new LogPosition(term, index), trueClock.getAsLong() + Timeouts.VOTE_WITHHOLDING);
+    }
+  }
+
+  void observeReleases(int sender, long bootId, long term, long[] indexes) {
+    for (long index : indexes) {
+      GrantState grant = getTerm(term).grantsByIndex.get(index);
+      if (grant != null && grant.isHeldBy(sender, bootId)) {
+        grant.released = true;
+      }
+    }
+  }
+
+  /** Returns whether the grant at {@code index} was revoked without its holder's release. */
+  boolean hasExpired(long term, long index) {
+    GrantState grant = getTerm(term).grantsByIndex.get(index);
+    return grant != null && !grant.isOpen() && !grant.released;
+  }
+
+  /** Checks an entry that its leader has just appended. */
+  void observeNewEntry(LogEntry entry) {
+    if (entry.getTerm() > newestTerm) {
+      countIfAnyGrantIsOpen(newestTerm, RareState.GRANT_ENDED_BY_ELECTION);
+      newestTerm = entry.getTerm();
+    }
+    TermState term = getTerm(entry.getTerm());
+    switch (entry.decodePayload()) {
+      case Payload.Command command -> checkCommand(term, entry, command);
+      case Payload.GrantScopes grant -> openGrant(term, new GrantState(entry.getIndex(), grant));
+      case Payload.RevokeGrant(long index) -> revokeGrant(term, entry, index);
+      case Payload.RejoinAll all -> term.leader = all.leader();
+      case Payload.NoOp(int leader) -> {
+        term.leader = leader;
+        countIfAnyGrantIsOpen(entry.getTerm(), RareState.GRANT_KEPT_OVER_HANDOFF);
+      }
+      default -> {}
+    }
+  }
+
+  private void checkCommand(TermState term, LogEntry entry, Payload.Command command) {
+    GrantState grant =
+        term.openGrantsByScope.isEmpty()
+            ? null
+            : term.openGrantsByScope.get(commandScopes.applyAsLong(command.command()));
+    IntentId intent = entry.getIntent();
+    if (grant == null && intent == null) {
+      return;
+    }
+    if (grant == null
+        || intent == null
+        || intent.grant().index() != grant.index
+        || !isRegistered(term, grant, intent, command)) {
+      throw new InvariantViolation(
+          Kind.INVALID_INTENT,
+          "entry %s has the intent %s, which is not registered under its scope's grant %s"
+              .formatted(entry, intent, grant == null ? null : grant.index));
+    }
+    if (intent.number() <= grant.lastIntentNumber) {
+      throw new InvariantViolation(
+          Kind.INVALID_INTENT,
+          "entry %s has intent number %d, after number %d"
+              .formatted(entry, intent.number(), grant.lastIntentNumber));
+    }
+    coverage.countState(RareState.INTENT_APPENDED);
+    if (intent.number() > grant.lastIntentNumber + 1) {
+      coverage.countState(RareState.INTENT_SKIPPED);
+    }
+    if (command instanceof Payload.ScheduledCommand && term.leader != grant.entry.holder()) {
+      coverage.countState(RareState.EXPIRY_THROUGH_HOLDER);
+    }
+    grant.lastIntentNumber = intent.number();
+  }
+
+  /** A holder that leads registers its intents without a message. */
+  private boolean isRegistered(
+      TermState term, GrantState grant, IntentId intent, Payload.Command command) {
+    Registration registration = registrations.get(intent);
+    return registration == null
+        ? isHeldByLatestStart(grant, term.leader)
+        : grant.isHeldBy(registration.sender(), registration.bootId())
+            && Arrays.equals(registration.command(), command.command());
+  }
+
+  private void openGrant(TermState term, GrantState grant) {
+    term.grantsByIndex.put(grant.index, grant);
+    for (long scope : grant.entry.scopes()) {
+      GrantState replaced = term.openGrantsByScope.put(scope, grant);
+      if (replaced != null) {
+        throw new InvariantViolation(
+            Kind.GRANT_REPLACED,
+            "grant %d takes scope %d from the open grant %d"
+                .formatted(grant.index, scope, replaced.index));
+      }
+    }
+    coverage.countState(RareState.GRANT_APPENDED);
+  }
+
+  private void revokeGrant(TermState term, LogEntry entry, long index) {
+    GrantState grant = term.grantsByIndex.get(index);
+    if (grant == null || !grant.isOpen()) {
+      throw new InvariantViolation(
+          Kind.EARLY_REVOCATION, "entry %s revokes %d, which is not open".formatted(entry, index));
+    }
+    // A holder that leads releases its grant without a message.
+    grant.released |= isHeldByLatestStart(grant, term.leader);
+    long remainingNanos =
+        renewalEndNanos.getOrDefault(new LogPosition(entry.getTerm(), index), 0L)
+            - trueClock.getAsLong();
+    if (!grant.released && remainingNanos > 0) {
+      throw new InvariantViolation(
+          Kind.EARLY_REVOCATION,
+          "entry %s revokes the unreleased grant %d, whose renewal lasts for %d ns"
+              .formatted(entry, index, remainingNanos));
+    }
+    coverage.countState(grant.released ? RareState.GRANT_RELEASED : RareState.GRANT_EXPIRED);
+    grant.revocationIndex = entry.getIndex();
+    Arrays.stream(grant.entry.scopes()).forEach(term.openGrantsByScope::remove);
+  }
+
+  private boolean isHeldByLatestStart(GrantState grant, int replica) {
+    return grant.isHeldBy(replica, bootIds.getOrDefault(replica, 0L));
+  }
+
+  private void countIfAnyGrantIsOpen(long term, RareState state) {
+    if (!getTerm(term).openGrantsByScope.isEmpty()) {
+      coverage.countState(state);
+    }
+  }
+
+  private Stream<GrantState> getOpenGrants(long term) {
+    return getGrants(term).stream().filter(GrantState::isOpen);
+  }
+
+  private Collection<GrantState> getGrants(long term) {
+    return getTerm(term).grantsByIndex.values();
+  }
+
+  private TermState getTerm(long term) {
+    return terms.computeIfAbsent(term, _ -> new TermState());
+  }
+}

@@ -1,0 +1,74 @@
+package io.sunlog.simulator.invariant;
+
+import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.log.Payload;
+import io.sunlog.core.request.Outcome;
+import io.sunlog.core.tuning.ReadStrategy;
+import io.sunlog.inventory.InventoryFactory;
+import io.sunlog.simulator.invariant.InvariantViolation.Kind;
+import io.sunlog.statemachine.StateMachine;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Compares each answer with a reference inventory, which has every entry that any replica has
+ * applied. This finds an outdated answer even if no client has yet seen the newer state.
+ */
+public final class ReadMonitor {
+  private final Coverage coverage;
+  private StateMachine reference = new InventoryFactory().createEmpty();
+  private long appliedIndex;
+  private int resetCount;
+
+  ReadMonitor(Coverage coverage) {
+    this.coverage = coverage;
+  }
+
+  /** Returns the check for the outcome of {@code query}, which is submitted at this instant. */
+  public Consumer<Outcome> createCheck(byte[] query) {
+    long submissionIndex = appliedIndex;
+    int submissionResetCount = resetCount;
+    byte[] expected = reference.executeQuery(query);
+    return outcome -> {
+      if (outcome instanceof Outcome.Answered answer
+          && answer.index() < submissionIndex
+          && resetCount == submissionResetCount) {
+        if (!Arrays.equals(answer.result(), expected)) {
+          throw new InvariantViolation(
+              Kind.OUTDATED_READ,
+              "a %s read at index %d differs from the state at its submission, at index %d"
+                  .formatted(answer.strategy(), answer.index(), submissionIndex));
+        }
+        if (answer.strategy() == ReadStrategy.REGIONAL) {
+          coverage.countState(RareState.REGIONAL_READ_BEHIND_COMMIT_INDEX);
+        }
+      }
+    };
+  }
+
+  /** Returns whether a hold that was due at {@code logTimeMillis} has not expired yet. */
+  public boolean hasDueCommands(long logTimeMillis) {
+    return !reference.getDueCommands(logTimeMillis).isEmpty();
+  }
+
+  long getCommandScope(byte[] command) {
+    return reference.getCommandScope(command);
+  }
+
+  void applyEntry(AppliedEntry record) {
+    appliedIndex = record.entry().getIndex();
+    if (record.disposition() == AppliedEntry.Disposition.EXECUTED
+        && record.entry().decodePayload() instanceof Payload.Command command) {
+      reference.apply(appliedIndex, record.entry().getLogTimeMillis(), command.command());
+    }
+  }
+
+  /** Restarts from {@code records}, after a recovery that has lost the later entries. */
+  void resetState(List<AppliedEntry> records) {
+    resetCount++;
+    reference = new InventoryFactory().createEmpty();
+    appliedIndex = 0;
+    records.forEach(this::applyEntry);
+  }
+}
