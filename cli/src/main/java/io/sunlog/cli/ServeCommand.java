@@ -1,5 +1,6 @@
 package io.sunlog.cli;
 
+import io.sunlog.server.HeapManager;
 import io.sunlog.server.ServerConfiguration;
 import io.sunlog.server.SunlogServer;
 import java.io.IOException;
@@ -23,6 +24,7 @@ final class ServeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    HeapManager.start();
     try (SunlogServer server = SunlogServer.start(ServerConfiguration.load(configurationFile))) {
       Runtime.getRuntime().addShutdownHook(new Thread(server::close, "shutdown"));
       server.awaitTermination();

@@ -184,6 +184,7 @@ public final class Replica {
     leaderRole.advanceTime();
     if (!leaderRole.isLeading()) {
       candidate.advanceTime();
+      follower.advanceTime();
     }
     snapshotReceiver.advanceTime();
     reads.advanceTime();
@@ -227,7 +228,12 @@ public final class Replica {
 
   private void flushDisk() {
     Replicator replicator = leaderRole.getReplicator();
-    local.disk().flush(replicator == null ? 0 : replicator.getWriteIntervalNanos());
+    local
+        .disk()
+        .flush(
+            replicator == null
+                ? follower.getWriteIntervalNanos()
+                : replicator.getWriteIntervalNanos());
   }
 
   private void handleHeartbeat(int sender, long senderBootId, Message.Heartbeat heartbeat) {
@@ -304,8 +310,13 @@ public final class Replica {
         }
       }
       case Message.DemandReport report -> tuner.receiveScopeDemand(sender, report.demand());
-      case Message.Propose propose ->
-          propose.proposals().forEach(leaderRole.getProposals()::addProposal);
+      case Message.Propose propose -> {
+        propose.proposals().forEach(leaderRole.getProposals()::addProposal);
+        Replicator replicator = leaderRole.getReplicator();
+        if (replicator != null) {
+          replicator.recordProposals(sender);
+        }
+      }
       case Message.ReadMessage read -> reads.handleMessage(sender, senderBootId, read);
       case Message.ReleaseRequest request -> holder.handleReleaseRequest(request);
       case Message.Release release -> {

@@ -44,7 +44,7 @@ record JvmOptions(int coreCount, long memoryMib, boolean sharedHugePages) {
     options.add("-Xmx" + heapMib + "m");
     options.add("-XX:ActiveProcessorCount=" + Math.min(coreCount, 4));
     if (heapMib == MAX_HEAP_MIB && coreCount >= replicaCount && coreCount >= 8) {
-      options.addAll(List.of("-XX:+UseZGC", "-Xms" + heapMib + "m"));
+      options.addAll(List.of("-XX:+UseZGC", "-XX:-ZProactive", "-Xms" + heapMib + "m"));
       if (preTouch) {
         options.add("-XX:+AlwaysPreTouch");
       }

@@ -113,10 +113,10 @@ public final class LoadGenerator implements AutoCloseable {
                 .map(phase -> new OperationSampler(phase, name, eventSets))
                 .toList());
     statistics.add(region.statistics());
-    for (ClientShard shard : clients.getShards()) {
-      if (shard.region().equals(name)) {
-        generators.add(new ShardGenerator(shard, region, random.split()));
-      }
+    List<ClientShard> shards =
+        clients.getShards().stream().filter(shard -> shard.region().equals(name)).toList();
+    for (ClientShard shard : shards) {
+      generators.add(new ShardGenerator(shard, region, random.split(), shards.size()));
     }
   }
 }

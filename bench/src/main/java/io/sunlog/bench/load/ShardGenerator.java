@@ -31,6 +31,16 @@ final class ShardGenerator {
   record Region(
       RegionStatistics statistics, RequestFactory requests, List<OperationSampler> samplers) {}
 
+  /**
+   * Each of a region's shards beyond the first lengthens the shortest sleep, so that thread
+   * wake-ups do not take the machine at a high rate. The added delay counts as lateness and as
+   * latency.
+   */
+  private static final long MIN_SLEEP_NANOS_PER_SHARD = 100_000;
+
+  private static final long MAX_MIN_SLEEP_NANOS = 500_000;
+
+  private final long minSleepNanos;
   private final ClientShard shard;
   private final Region region;
   private final SplittableRandom arrivalRandom;
@@ -42,7 +52,9 @@ final class ShardGenerator {
   private volatile @Nullable RuntimeException failure;
   private long clockStartNanoTime;
 
-  ShardGenerator(ClientShard shard, Region region, SplittableRandom random) {
+  ShardGenerator(ClientShard shard, Region region, SplittableRandom random, int shardCount) {
+    this.minSleepNanos =
+        Math.min(MIN_SLEEP_NANOS_PER_SHARD * (shardCount - 1), MAX_MIN_SLEEP_NANOS);
     this.shard = shard;
     this.region = region;
     // How many values a request draws depends on earlier responses. Separate streams keep the
@@ -133,7 +145,7 @@ final class ShardGenerator {
     for (long remaining = timeNanos - getClockNanos();
         remaining > 0 && !cancelled;
         remaining = timeNanos - getClockNanos()) {
-      LockSupport.parkNanos(remaining);
+      LockSupport.parkNanos(Math.max(remaining, minSleepNanos));
     }
     return !cancelled;
   }

@@ -33,8 +33,7 @@ public final class Timeouts {
   /** How long a gateway holds a request before it answers that the outcome is unknown. */
   public static final long REQUEST = 5000 * MILLISECOND;
 
-  private static final long MIN_BATCH_INTERVAL = MILLISECOND / 2;
-  private static final long MAX_BATCH_INTERVAL = 4 * MILLISECOND;
+  private static final long MAX_BATCH_INTERVAL = 8 * MILLISECOND;
 
   private Timeouts() {}
 
@@ -43,6 +42,6 @@ public final class Timeouts {
    * roundTripNanos} anyway. A message costs far more CPU time than a request in it.
    */
   public static long getBatchInterval(long roundTripNanos) {
-    return Math.clamp(roundTripNanos / 64, MIN_BATCH_INTERVAL, MAX_BATCH_INTERVAL);
+    return Math.clamp(roundTripNanos / 32, 0, MAX_BATCH_INTERVAL);
   }
 }

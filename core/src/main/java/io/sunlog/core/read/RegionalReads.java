@@ -65,7 +65,6 @@ final class RegionalReads {
   private final LeaseHolder holder;
   private final ArrayDeque<Round> rounds = new ArrayDeque<>();
   private final List<OutgoingRead> outgoingReads = new ArrayList<>();
-  private final ReplicaContext.Stopwatch sinceSend;
   private List<OwnRead> newReads = new ArrayList<>();
   private long lastRound;
 
@@ -80,7 +79,6 @@ final class RegionalReads {
     this.applier = applier;
     this.leases = leases;
     this.holder = holder;
-    sinceSend = context.createStopwatch();
   }
 
   /** Offers the gateway's request {@code requestId}, whose round takes {@code roundNanos}. */
@@ -115,11 +113,6 @@ final class RegionalReads {
   }
 
   void flush() {
-    if ((newReads.isEmpty() && outgoingReads.isEmpty())
-        || !sinceSend.hasElapsedOrRequestFlush(Timeouts.getBatchInterval(0))) {
-      return;
-    }
-    sinceSend.restart();
     outgoingReads.forEach(read -> context.sendMessage(read.holder(), read.message()));
     outgoingReads.clear();
     if (!newReads.isEmpty()) {

@@ -5,6 +5,7 @@ import io.sunlog.core.disk.DiskWriter;
 import io.sunlog.core.election.TermState;
 import io.sunlog.core.host.LocalState;
 import io.sunlog.core.host.ReplicaContext;
+import io.sunlog.core.host.Timeouts;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.ReplicatedLog;
@@ -22,6 +23,8 @@ public final class Follower {
   private final TermState terms;
   private final Recovery recovery;
   private final Applier applier;
+  private final LocalState local;
+  private final ReplicaContext.Stopwatch sincePacingUpdate;
 
   /** The term to which {@link #matchedIndex} and {@link #acknowledgedIndex} belong. */
   private long matchedTerm;
@@ -33,6 +36,12 @@ public final class Follower {
   private boolean acknowledgedAsVoter;
   private int repliesOwed = ReplicaSets.EMPTY;
 
+  /** The leader and the replication quorum for which {@link #writeIntervalNanos} was computed. */
+  private int pacedLeader;
+
+  private int pacedQuorum;
+  private long writeIntervalNanos;
+
   public Follower(ReplicaContext context, LocalState local, Recovery recovery, Applier applier) {
     this.context = context;
     this.log = local.log();
@@ -40,6 +49,8 @@ public final class Follower {
     this.terms = local.terms();
     this.recovery = recovery;
     this.applier = applier;
+    this.local = local;
+    sincePacingUpdate = context.createStopwatch();
   }
 
   /** Handles an append of the current term, from its leader or from an earlier one of that term. */
@@ -73,6 +84,21 @@ public final class Follower {
     if (append.replyRequested()) {
       repliesOwed |= ReplicaSets.of(sender);
     }
+  }
+
+  public void advanceTime() {
+    if (sincePacingUpdate.restartIfElapsed(Timeouts.HEARTBEAT_INTERVAL)) {
+      pacedLeader = terms.getLeader();
+      pacedQuorum = log.getQuorums().replicationQuorum();
+      writeIntervalNanos = Pacing.computeFollowerWriteIntervalNanos(context, local);
+    }
+  }
+
+  /** Returns the minimum interval between this replica's writes of entries. */
+  public long getWriteIntervalNanos() {
+    return pacedLeader == terms.getLeader() && pacedQuorum == log.getQuorums().replicationQuorum()
+        ? writeIntervalNanos
+        : 0;
   }
 
   /** Sends the acknowledgements that are due: at most one to each sender. */

@@ -162,6 +162,11 @@ public final class Replicator {
     return isLeading() ? pacing.getEntryIntervalNanos(context.getSelf()) : 0;
   }
 
+  /** Notes that {@code gateway} has forwarded writes. */
+  public void recordProposals(int gateway) {
+    pacing.recordProposals(gateway);
+  }
+
   public void advanceTime() {
     pacing.updateIntervals();
     if (!sinceHeartbeat.restartIfElapsed(Timeouts.HEARTBEAT_INTERVAL)) {
@@ -232,6 +237,7 @@ public final class Replicator {
             List.of());
       }
     }
+    pacing.finishFlush();
   }
 
   /** Returns whether this replica's disk slows the followers that are catching up. */

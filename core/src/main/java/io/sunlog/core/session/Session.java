@@ -15,37 +15,65 @@ import org.jspecify.annotations.Nullable;
  * @param lastUsedIndex the index of the client's last entry, which orders evictions
  * @param firstKeptSequence a lower sequence is never executed
  * @param results in increasing order of sequence
+ * @param lastSequence that of the last result, or 0
+ * @param resultBytes the counted size of the results. With these two, a write that follows only
+ *     answered ones reads no earlier result, which would be a cache miss.
  */
-record Session(ClientId clientId, long lastUsedIndex, long firstKeptSequence, Result[] results) {
+record Session(
+    ClientId clientId,
+    long lastUsedIndex,
+    long firstKeptSequence,
+    Result[] results,
+    long lastSequence,
+    long resultBytes) {
   /** The memory of a result besides its bytes. It is part of the replicated eviction rule. */
   private static final int RESULT_OVERHEAD_BYTES = 64;
 
   /** What executing one command at {@code index} returned. */
   record Result(long sequence, long commandHash, long index, byte[] bytes) {}
 
+  private Session(ClientId clientId, long lastUsedIndex, long firstKeptSequence, Result[] results) {
+    this(
+        clientId,
+        lastUsedIndex,
+        firstKeptSequence,
+        results,
+        results.length == 0 ? 0 : results[results.length - 1].sequence(),
+        Arrays.stream(results).mapToLong(Session::getCountedBytes).sum());
+  }
+
   static Session createEmpty(ClientId clientId) {
     return new Session(clientId, 0, 1, new Result[0]);
   }
 
   @Nullable Result findResult(long sequence) {
+    if (sequence > lastSequence) {
+      return null;
+    }
     int slot = findSlot(sequence);
     return slot < results.length && results[slot].sequence() == sequence ? results[slot] : null;
   }
 
   Session withUse(long index) {
-    return new Session(clientId, index, firstKeptSequence, results);
+    return new Session(clientId, index, firstKeptSequence, results, lastSequence, resultBytes);
   }
 
   /** Adds {@code result}, and drops those below {@code minSequence}, which does not exceed it. */
   Session withResult(Result result, long minSequence) {
     long firstKept = Math.max(firstKeptSequence, minSequence);
+    long keptBytes = resultBytes - getResultBytesBelow(firstKept) + getCountedBytes(result);
+    long newLastSequence = Math.max(lastSequence, result.sequence());
+    if (firstKept > lastSequence) {
+      return new Session(
+          clientId, result.index(), firstKept, new Result[] {result}, newLastSequence, keptBytes);
+    }
     int firstSlot = findSlot(firstKept);
     int newSlot = findSlot(result.sequence());
     Result[] kept = new Result[results.length - firstSlot + 1];
     System.arraycopy(results, firstSlot, kept, 0, newSlot - firstSlot);
     kept[newSlot - firstSlot] = result;
     System.arraycopy(results, newSlot, kept, newSlot - firstSlot + 1, results.length - newSlot);
-    return new Session(clientId, result.index(), firstKept, kept);
+    return new Session(clientId, result.index(), firstKept, kept, newLastSequence, keptBytes);
   }
 
   /** Returns the index of the result with the lowest sequence, or {@link Long#MAX_VALUE}. */
@@ -70,15 +98,14 @@ record Session(ClientId clientId, long lastUsedIndex, long firstKeptSequence, Re
 
   /** Returns the counted size of the results below {@code sequence}. */
   long getResultBytesBelow(long sequence) {
+    if (sequence > lastSequence) {
+      return resultBytes;
+    }
     long sizeBytes = 0;
     for (int slot = findSlot(sequence) - 1; slot >= 0; slot--) {
       sizeBytes += getCountedBytes(results[slot]);
     }
     return sizeBytes;
-  }
-
-  long getResultBytes() {
-    return Arrays.stream(results).mapToLong(Session::getCountedBytes).sum();
   }
 
   static long getCountedBytes(Result result) {

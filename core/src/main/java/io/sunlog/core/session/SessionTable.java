@@ -2,15 +2,12 @@ package io.sunlog.core.session;
 
 import io.sunlog.core.host.Limits;
 import io.sunlog.core.log.AppliedEntry;
-import io.sunlog.core.log.ClientId;
 import io.sunlog.core.log.Payload;
 import io.sunlog.statemachine.Snapshot;
 import java.io.DataInputStream;
 import java.io.IOException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -30,13 +27,11 @@ public final class SessionTable {
 
   private final Limits limits;
 
-  /** Each session's slot, from the least to the most recently used. */
-  private final LinkedHashMap<ClientId, Integer> slotsById = new LinkedHashMap<>(16, 0.75f, true);
+  private final SessionIndex slotsById = new SessionIndex();
 
-  /** The sessions in an array, which a snapshot copies far faster than it could copy the map. */
+  /** The sessions by slot. A snapshot copies this array. */
   private final List<@Nullable Session> slots = new ArrayList<>();
 
-  private final ArrayDeque<Integer> freeSlots = new ArrayDeque<>();
   private final CRC32C upperHash = new CRC32C();
   private final CRC32 lowerHash = new CRC32();
   private long resultBytes;
@@ -51,8 +46,8 @@ public final class SessionTable {
   /** Applies the entry at {@code index}; {@code executor} runs only for a first execution. */
   public Execution applyCommand(
       long index, Payload.ClientCommand command, Supplier<byte[]> executor) {
-    Integer slot = slotsById.get(command.clientId());
-    if (slot == null) {
+    int slot = slotsById.useId(command.clientId());
+    if (slot == SessionIndex.NO_SLOT) {
       if (command.clientId().issueIndex() <= highestEvictedIssueIndex) {
         return new Execution(AppliedEntry.Disposition.SESSION_EXPIRED, index, NO_RESULT);
       }
@@ -124,24 +119,21 @@ public final class SessionTable {
   }
 
   private int addSession(Session session) {
-    Integer slot = freeSlots.pollLast();
-    if (slot == null) {
-      slot = slots.size();
+    int slot = slotsById.addId(session.clientId());
+    if (slot == slots.size()) {
       slots.add(session);
     } else {
       slots.set(slot, session);
     }
-    slotsById.put(session.clientId(), slot);
-    resultBytes += session.getResultBytes();
+    resultBytes += session.resultBytes();
     return slot;
   }
 
   private void evictLeastRecentlyUsed() {
-    while (slotsById.size() > limits.maxSessionCount()) {
-      int slot = slotsById.pollFirstEntry().getValue();
+    while (slotsById.getSize() > limits.maxSessionCount()) {
+      int slot = slotsById.removeOldest();
       Session evicted = Objects.requireNonNull(slots.set(slot, null));
-      freeSlots.addLast(slot);
-      resultBytes -= evicted.getResultBytes();
+      resultBytes -= evicted.resultBytes();
       highestEvictedIssueIndex =
           Math.max(highestEvictedIssueIndex, evicted.clientId().issueIndex());
     }

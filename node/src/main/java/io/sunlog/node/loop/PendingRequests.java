@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The requests that the replica holds, so that each can be answered when it stops. Outcomes wait
- * here until the end of the iteration: callbacks then cannot delay its messages, and see a status
- * that is at least as new as their outcome. Only the protocol thread uses it.
+ * here until the end of the iteration, so that callbacks cannot delay its messages. Only the
+ * protocol thread uses it.
  */
 final class PendingRequests {
   private final RequestQueue.OutcomeSink outcomeSink;
@@ -18,6 +18,8 @@ final class PendingRequests {
 
   /** The head of a doubly linked list of the unanswered requests. */
   private @Nullable PendingRequest newest;
+
+  private boolean administrationCompleted;
 
   PendingRequests(RequestQueue.OutcomeSink outcomeSink) {
     this.outcomeSink = outcomeSink;
@@ -34,7 +36,16 @@ final class PendingRequests {
     return request;
   }
 
+  /**
+   * Returns whether a caller may look for the effect of a waiting outcome in the status: an
+   * operator, or the only client.
+   */
+  boolean needsCurrentStatus() {
+    return administrationCompleted || (newest == null && !answered.isEmpty());
+  }
+
   void deliverOutcomes() {
+    administrationCompleted = false;
     for (PendingRequest next = answered.poll(); next != null; next = answered.poll()) {
       outcomeSink.deliverOutcome(next.callback, next.outcome);
     }
@@ -64,6 +75,7 @@ final class PendingRequests {
       checkInvariant(!hasOutcome, "the replica answered a request twice");
       hasOutcome = true;
       outcome = newOutcome;
+      administrationCompleted |= newOutcome instanceof Outcome.Completed;
       if (older != null) {
         older.newer = newer;
       }

@@ -67,6 +67,7 @@ public final class ProtocolLoop {
   private long lastFlushNanos = ProtocolClock.readNanos();
   private long nextTickNanos = lastFlushNanos;
   private long nextFlushNanos = lastFlushNanos;
+  private boolean statusDue;
 
   /**
    * Creates the replica. The thread that calls {@link #listen} becomes the protocol thread, and
@@ -146,10 +147,13 @@ public final class ProtocolLoop {
   /** Queues {@code event}. Any thread may call it. */
   public void completeDiskRequest(DiskEvent event) {
     diskEvents.add(event);
-    eventLoop.wakeup();
+    // No request waits for the feed, so the next tick is early enough.
+    if (!(event instanceof DiskEvent.FeedAppended)) {
+      eventLoop.wakeup();
+    }
   }
 
-  /** Returns the status after the last iteration. Any thread may call it. */
+  /** Returns the status after the last tick or protocol event. Any thread may call it. */
   public ReplicaStatus getStatus() {
     return status;
   }
@@ -204,11 +208,15 @@ public final class ProtocolLoop {
       nextTickNanos = nowNanos + TICK_NANOS;
       transport.advanceTime(nowNanos);
       replica.advanceTime(nowNanos);
+      statusDue = true;
     }
     nextFlushNanos = nowNanos + Math.min(replica.flush(nowNanos), nextTickNanos - nowNanos);
     lastFlushNanos = nowNanos;
     transport.writeQueuedMessages();
-    status = replica.getStatus();
+    if (statusDue || pendingRequests.needsCurrentStatus()) {
+      statusDue = false;
+      status = replica.getStatus();
+    }
     pendingRequests.deliverOutcomes();
   }
 
@@ -272,6 +280,7 @@ public final class ProtocolLoop {
 
     @Override
     public void reportEvent(ProtocolEvent event, String detail) {
+      statusDue = true;
       counters.recordEvent(event);
       logger.logEvent(event, detail);
     }

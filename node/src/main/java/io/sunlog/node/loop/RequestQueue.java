@@ -3,13 +3,14 @@ package io.sunlog.node.loop;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The lock-free queue from the submitting threads to the protocol thread. It is bounded by count,
@@ -85,12 +86,12 @@ final class RequestQueue {
 
   /** Removes up to {@code maxCount} requests, and gives the unexpired ones to {@code handler}. */
   void drainRequests(int maxCount, RequestHandler handler) {
-    for (int count = 0; count < maxCount; count++) {
-      Submission submission = removeOldest();
-      if (submission == null) {
-        return;
-      }
-      long nowNanos = clock.getAsLong();
+    if (submissions.isEmpty()) {
+      return;
+    }
+    List<Submission> batch = removeOldest(maxCount);
+    long nowNanos = clock.getAsLong();
+    for (Submission submission : batch) {
       if (isExpired(submission, nowNanos)) {
         outcomeSink.deliverOutcome(submission.callback(), OVERLOADED);
       } else {
@@ -119,28 +120,36 @@ final class RequestQueue {
     long bytes = queuedBytes.addAndGet(getSizeBytes(request));
     // A request is never too large for an empty queue.
     if (count > maxCount || (bytes > maxBytes && count > 1)) {
-      releaseCapacity(request);
+      releaseCapacity(1, getSizeBytes(request));
       return false;
     }
     return true;
   }
 
-  private void releaseCapacity(Request request) {
-    queuedCount.decrementAndGet();
-    queuedBytes.addAndGet(-getSizeBytes(request));
+  private void releaseCapacity(int count, long sizeBytes) {
+    queuedCount.addAndGet(-count);
+    queuedBytes.addAndGet(-sizeBytes);
   }
 
-  private @Nullable Submission removeOldest() {
-    Submission submission = submissions.poll();
-    if (submission != null) {
-      releaseCapacity(submission.request());
+  /** Updates the counters once, since the submitting threads contend for them. */
+  private List<Submission> removeOldest(int maxCount) {
+    List<Submission> batch = new ArrayList<>();
+    long sizeBytes = 0;
+    while (batch.size() < maxCount) {
+      Submission submission = submissions.poll();
+      if (submission == null) {
+        break;
+      }
+      batch.add(submission);
+      sizeBytes += getSizeBytes(submission.request());
     }
-    return submission;
+    releaseCapacity(batch.size(), sizeBytes);
+    return batch;
   }
 
   private void answerQueuedRequests() {
-    for (Submission next = removeOldest(); next != null; next = removeOldest()) {
-      outcomeSink.deliverOutcome(next.callback(), STOPPED);
+    for (Submission submission : removeOldest(Integer.MAX_VALUE)) {
+      outcomeSink.deliverOutcome(submission.callback(), STOPPED);
     }
   }
 }

@@ -22,7 +22,7 @@ abstract class Connection extends ByteToMessageDecoder {
   static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
   static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(4);
   static final Duration IDLE_TIMEOUT = Duration.ofSeconds(3);
-  private static final long KEEPALIVE_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
+  private static final long KEEPALIVE_INTERVAL_NANOS = Duration.ofMillis(750).toNanos();
 
   private enum State {
     CONNECTING,

@@ -1,0 +1,67 @@
+package io.sunlog.server;
+
+import com.sun.management.HotSpotDiagnosticMXBean;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryPoolMXBean;
+import java.lang.management.MemoryUsage;
+import java.time.Duration;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a ZGC heap small and resident. By itself, ZGC fills the maximum heap before it collects,
+ * and threads then stall on the first touch of each page. See journal/collector.md.
+ */
+public final class HeapManager {
+  private static final Logger LOGGER = LoggerFactory.getLogger(HeapManager.class);
+  private static final Duration UPDATE_INTERVAL = Duration.ofSeconds(1);
+
+  /** The soft limit leaves this share of the maximum heap for a burst of allocation. */
+  private static final double RESERVE_SHARE = 0.25;
+
+  private static final long MIN_LIMIT_BYTES = 1L << 30;
+
+  private HeapManager() {}
+
+  /** Starts a daemon thread, unless the process uses another collector. */
+  public static void start() {
+    Thread.ofPlatform().name("sunlog-heap").daemon().start(HeapManager::manageHeap);
+  }
+
+  /** Returns the size below which the collector should keep a heap with {@code liveBytes}. */
+  static long computeSoftLimit(long liveBytes, long initialBytes, long maxBytes) {
+    long limitBytes = Math.max(MIN_LIMIT_BYTES, 3 * liveBytes);
+    // A limit near the live size would make the collector run without a break.
+    return Math.max(
+        initialBytes,
+        Math.min(limitBytes, maxBytes - (long) ((maxBytes - liveBytes) * RESERVE_SHARE)));
+  }
+
+  private static void manageHeap() {
+    HotSpotDiagnosticMXBean options =
+        ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+    if (!Boolean.parseBoolean(options.getVMOption("UseZGC").getValue())) {
+      return;
+    }
+    MemoryUsage heap = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage();
+    List<MemoryPoolMXBean> oldPools =
+        ManagementFactory.getMemoryPoolMXBeans().stream()
+            .filter(pool -> pool.getName().contains("Old"))
+            .toList();
+    try {
+      HeapPages.populateHeap();
+      while (true) {
+        long liveBytes =
+            oldPools.stream().mapToLong(pool -> pool.getCollectionUsage().getUsed()).sum();
+        options.setVMOption(
+            "SoftMaxHeapSize",
+            Long.toString(computeSoftLimit(liveBytes, heap.getInit(), heap.getMax())));
+        Thread.sleep(UPDATE_INTERVAL);
+      }
+    } catch (IOException | InterruptedException e) {
+      LOGGER.warn("The heap's size is left to the collector", e);
+    }
+  }
+}
