@@ -40,6 +40,9 @@ final class FollowerProgress {
   /** Whether the present flush sends the unsent entries, or {@link Pacing} holds them back. */
   boolean entriesDue;
 
+  /** Whether the last batch reached the end of the leader's log at that time. */
+  boolean lastBatchEndedLog;
+
   boolean readingDisk;
   long readStartNanos;
 
@@ -81,6 +84,7 @@ final class FollowerProgress {
 
   void startProbing(long newNextIndex) {
     probing = true;
+    lastBatchEndedLog = false;
     nextIndex = newNextIndex;
     unacknowledged.clear();
     unacknowledgedBytes = 0;

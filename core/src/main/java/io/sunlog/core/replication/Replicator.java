@@ -262,13 +262,13 @@ public final class Replicator {
         && progress.bootId == local.peers().getBootId(follower);
   }
 
-  /** Returns whether {@code follower} has all entries but those now in flight to it. */
+  /** Returns whether {@code follower} has all entries but those in flight or held by pacing. */
   public boolean isCaughtUp(int follower) {
     FollowerProgress progress = getProgress(follower);
     long roundTripNanos = local.peers().getLongestRoundTripNanos(ReplicaSets.of(follower));
     return isReceivingLog(follower)
         && progress.matchedIndex >= takeoverIndex
-        && progress.nextIndex > log.getCommitIndex()
+        && (progress.nextIndex > log.getCommitIndex() || isHeldOnlyByPacing(progress))
         && !progress.sinceReply.hasElapsed(Timeouts.CONTACT)
         && progress.getOldestUnacknowledgedAgeNanos(context.getNowNanos())
             < roundTripNanos + CAUGHT_UP_SLACK;
@@ -303,6 +303,10 @@ public final class Replicator {
     progress.observeBootId(senderBootId);
     progress.sinceReply.restart();
     return progress;
+  }
+
+  private boolean isHeldOnlyByPacing(FollowerProgress progress) {
+    return progress.lastBatchEndedLog && needsEntries(progress);
   }
 
   private boolean needsEntries(FollowerProgress progress) {
@@ -382,6 +386,7 @@ public final class Replicator {
         progress.sinceAppend.restart();
         if (!entries.isEmpty()) {
           progress.recordBatch(entries, context.getNowNanos());
+          progress.lastBatchEndedLog = progress.nextIndex > log.getLastIndex();
         }
         progress.announcedCommitIndex = Math.min(log.getCommitIndex(), progress.nextIndex - 1);
       }

@@ -7,8 +7,10 @@ import static java.time.Duration.ofNanos;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.core.message.Message.Append;
+import io.sunlog.core.request.Request.MoveLeader;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.Envelope;
+import io.sunlog.simulator.cluster.SimulatedTopology;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,6 +61,22 @@ class PacingTest extends Scenario {
     submitWrites(TOKYO_1);
 
     assertThat(batches.stream().filter(isTo(VIRGINIA_1)).count()).isGreaterThan(100);
+  }
+
+  @Test
+  void followerWhoseCommittedEntriesAreHeldCanTakeOver() {
+    SimulatedTopology topology = SimulatedTopology.createPaired();
+    topology.roundTripMicros()[TOKYO_1][SEOUL] = 1000;
+    topology.roundTripMicros()[SEOUL][TOKYO_1] = 1000;
+    builder.setTopology(topology);
+    startCluster();
+    submitOrder(TOKYO_1, SEAT);
+    cluster.runFor(WRITE_INTERVAL);
+    sellSeat(TOKYO_1, SEAT + 1);
+
+    awaitOk(cluster.submitRequest(TOKYO_1, new MoveLeader(FRANKFURT_1)));
+
+    assertThat(cluster.awaitReady()).isEqualTo(FRANKFURT_1);
   }
 
   private List<Call> submitWrites(int gateway) {
