@@ -39,14 +39,14 @@ record Reporter(
     LatestReport latest) {
 
   Message.Heartbeat createHeartbeat() {
-    Message.Heartbeat heartbeat = describeReplica();
-    latest.recordReport(
-        heartbeat,
-        new Measurements(loadMeter.sampleLatencies(), local.disk().sampleWriteLatencies()));
+    Measurements measurements =
+        new Measurements(loadMeter.sampleLatencies(), local.disk().sampleWriteLatencies());
+    Message.Heartbeat heartbeat = describeReplica(measurements);
+    latest.recordReport(heartbeat, measurements);
     return heartbeat;
   }
 
-  private Message.Heartbeat describeReplica() {
+  private Message.Heartbeat describeReplica(Measurements measurements) {
     return new Message.Heartbeat(
         local.metadata().getGeneration(),
         local.terms().getTerm(),
@@ -61,7 +61,9 @@ record Reporter(
         local.peers().findBestCandidacy(Message.Heartbeat::electable),
         local.peers().getAllRoundTripsMicros(),
         local.disk().getSyncMicros(),
-        loadMeter.sampleLoad());
+        loadMeter.sampleLoad(),
+        leases.holdsTermLease(),
+        measurements.requests().countReads());
   }
 
   ReplicaStatus createStatus(int pendingRequestCount) {

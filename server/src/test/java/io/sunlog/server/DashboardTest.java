@@ -86,6 +86,8 @@ class DashboardTest {
               .startsWith(MARKUP + " has 100% of the demand.")
               .contains("commits on 2 replicas", "A write in");
           assertThat(readAttributes("#write-chart .dominant", "d").get(1)).contains("L");
+          assertThat(readText("#reads")).contains("Term lease held by 3 of 3");
+          assertThat(readText("#reads .shares")).containsPattern("(lease|leader|quorum|regional)");
         });
     assertThat(readAttributes("#x", "id")).isEmpty();
 

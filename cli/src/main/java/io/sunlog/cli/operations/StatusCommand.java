@@ -94,6 +94,7 @@ public final class StatusCommand implements Callable<Integer> {
         Quorums:            replication %d, read %d, election %d
         Failures tolerated: %s
         Read strategies:    %s
+        Leases:             %s
         Controller:         %s
         """,
         status.getLeader().isEmpty() ? "none" : status.getLeader(),
@@ -103,6 +104,7 @@ public final class StatusCommand implements Callable<Integer> {
         status.getElectionQuorum(),
         formatTolerance(status),
         strategies.isEmpty() ? "-" : strategies,
+        formatLeases(status),
         formatPolicy(status.getPolicy()));
   }
 
@@ -117,6 +119,15 @@ public final class StatusCommand implements Callable<Integer> {
     return tolerated >= 0
         ? tolerated + " more (" + voters + ")"
         : "none, and no election is possible (" + voters + ")";
+  }
+
+  private static String formatLeases(ReplicaStatus status) {
+    String holders =
+        status.getLeaseHoldersList().stream()
+            .map(holder -> holder.getId() + "=" + holder.getScopes())
+            .collect(Collectors.joining(", "));
+    return (status.getTermLease() ? "term lease held; " : "no term lease; ")
+        + (holders.isEmpty() ? "no events granted" : "events granted: " + holders);
   }
 
   private static String formatPolicy(Policy policy) {

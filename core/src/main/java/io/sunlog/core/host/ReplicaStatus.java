@@ -88,6 +88,19 @@ public record ReplicaStatus(
     }
   }
 
+  /** Returns the number of open grants that {@code replica} holds. */
+  public int countGrants(int replica) {
+    return (int) grants.stream().filter(grant -> grant.holder() == replica).count();
+  }
+
+  /** Returns the number of scopes in the open grants that {@code replica} holds. */
+  public int countGrantedScopes(int replica) {
+    return grants.stream()
+        .filter(grant -> grant.holder() == replica)
+        .mapToInt(Grant.Summary::scopeCount)
+        .sum();
+  }
+
   /**
    * Returns whether the available replicas other than {@code replica} form an election quorum,
    * which is at least as large as every replication quorum.

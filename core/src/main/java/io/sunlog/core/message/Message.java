@@ -8,6 +8,7 @@ import io.sunlog.core.request.Request;
 import io.sunlog.core.tuning.Controller;
 import io.sunlog.core.tuning.GatewayLoad;
 import io.sunlog.core.tuning.Plan;
+import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.core.tuning.ScopeDemand;
 import java.util.List;
 
@@ -33,6 +34,9 @@ public sealed interface Message {
    * @param bestPeer the best of the electable peers that the sender is connected to
    * @param roundTripMicros the sender's round trip to each replica, or {@link
    *     Observation#UNREACHABLE}
+   * @param termLease for monitoring only: whether the sender holds a term lease
+   * @param strategyReadCounts for monitoring only: the reads that it answered, for each {@link
+   *     ReadStrategy} in order
    */
   record Heartbeat(
       long generation,
@@ -48,7 +52,9 @@ public sealed interface Message {
       Candidacy bestPeer,
       int[] roundTripMicros,
       int syncMicros,
-      GatewayLoad load)
+      GatewayLoad load,
+      boolean termLease,
+      long[] strategyReadCounts)
       implements Message {}
 
   /**

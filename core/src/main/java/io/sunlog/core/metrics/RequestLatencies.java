@@ -15,6 +15,13 @@ public final class RequestLatencies {
     public LatencyHistogram.Sample getReads(ReadStrategy strategy) {
       return reads.get(strategy.ordinal());
     }
+
+    /** Returns the number of reads of each strategy. */
+    public long[] countReads() {
+      return reads.stream()
+          .mapToLong(sample -> Arrays.stream(sample.bucketCounts()).sum())
+          .toArray();
+    }
   }
 
   public RequestLatencies() {

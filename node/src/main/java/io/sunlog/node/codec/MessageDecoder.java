@@ -16,6 +16,7 @@ import io.sunlog.core.quorum.QuorumConfiguration;
 import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.tuning.GatewayLoad;
 import io.sunlog.core.tuning.Observation;
+import io.sunlog.core.tuning.ReadStrategy;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -116,7 +117,17 @@ final class MessageDecoder {
         new Candidacy(reader.readInt("bestPeer", 0, Candidacy.NONE.replica()), readPosition()),
         readRoundTrips(),
         reader.readSignedInt("syncMicros"),
-        readLoad());
+        readLoad(),
+        reader.readBoolean("termLease"),
+        readStrategyCounts());
+  }
+
+  private long[] readStrategyCounts() {
+    long[] counts = new long[ReadStrategy.values().length];
+    for (int index = 0; index < counts.length; index++) {
+      counts[index] = reader.readNonNegativeLong("strategyReadCounts");
+    }
+    return counts;
   }
 
   private int[] readRoundTrips() {

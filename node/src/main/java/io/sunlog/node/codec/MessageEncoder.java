@@ -119,6 +119,10 @@ final class MessageEncoder {
     }
     writer.writeSigned(heartbeat.syncMicros());
     writeLoad(heartbeat.load());
+    writer.writeBoolean(heartbeat.termLease());
+    for (long count : heartbeat.strategyReadCounts()) {
+      writer.writeVarLong(count);
+    }
   }
 
   private void writeLoad(GatewayLoad load) {

@@ -152,7 +152,9 @@ final class MessageGenerator {
             nextCount(),
             nextCount(),
             nextCount(),
-            nextCount()));
+            nextCount()),
+        random.nextBoolean(),
+        LongStream.generate(this::nextCount).limit(ReadStrategy.values().length).toArray());
   }
 
   private Message nextAppend() {

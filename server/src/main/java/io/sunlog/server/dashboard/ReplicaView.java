@@ -22,6 +22,7 @@ record ReplicaView(
     String state,
     boolean inQuorum,
     boolean restartSafe,
+    boolean termLease,
     long lagEntries,
     @Nullable Double syncMs,
     List<@Nullable Double> roundTripMs) {
@@ -45,6 +46,7 @@ record ReplicaView(
               describeState(peer, replica == status.leader()),
               quorum.contains(replica),
               status.isRestartSafe(replica),
+              heartbeat != null && heartbeat.termLease(),
               peer.lagEntries(),
               heartbeat == null ? null : Double.valueOf(heartbeat.syncMicros() / 1000.0),
               roundTrips));

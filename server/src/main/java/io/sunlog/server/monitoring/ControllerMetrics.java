@@ -9,7 +9,7 @@ final class ControllerMetrics {
   private ControllerMetrics() {}
 
   static void writeMetrics(
-      Explanation explanation, List<TrafficHistory.RegionTraffic> traffic, MetricWriter metrics) {
+      Explanation explanation, MetricWriter metrics) {
     var demand =
         metrics.createGauge(
             "controller_demand_per_second",
@@ -20,8 +20,8 @@ final class ControllerMetrics {
     var observed =
         metrics.createGauge(
             "controller_observed_latency_seconds",
-            "The mean latency that a region's gateways measured in the last 5 s.");
-    for (TrafficHistory.RegionTraffic region : traffic) {
+            "The mean latency that a region's gateways measured.");
+    for (Explanation.RegionObservation region : explanation.observed()) {
       addRegion(
           observed,
           region.region(),

@@ -24,11 +24,9 @@ public final class MetricsExporter {
   public static final String CONTENT_TYPE = PrometheusTextFormatWriter.CONTENT_TYPE;
 
   private static final Duration EXPLANATION_TIMEOUT = Duration.ofMillis(250);
-  private static final Duration OBSERVATION_WINDOW = Duration.ofSeconds(5);
 
   private final SunlogNode node;
   private final NodeConfiguration configuration;
-  private final TrafficHistory traffic;
   private final ExplanationCache explanations;
 
   /** Created by the first scrape, so that loading the library does not delay a restart. */
@@ -37,11 +35,9 @@ public final class MetricsExporter {
   public MetricsExporter(
       SunlogNode node,
       NodeConfiguration configuration,
-      TrafficHistory traffic,
       ExplanationCache explanations) {
     this.node = node;
     this.configuration = configuration;
-    this.traffic = traffic;
     this.explanations = explanations;
   }
 
@@ -83,7 +79,7 @@ public final class MetricsExporter {
             : null;
     if (explanation != null) {
       ControllerMetrics.writeMetrics(
-          explanation, traffic.summarizeTraffic(OBSERVATION_WINDOW), metrics);
+          explanation,  metrics);
     }
     return metrics.buildSnapshots();
   }

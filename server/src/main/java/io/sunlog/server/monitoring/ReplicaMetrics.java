@@ -34,6 +34,7 @@ final class ReplicaMetrics {
   void writeMetrics() {
     writeHealth();
     writeQuorums();
+    writeLeases();
     writeLog();
     writeRequests();
     writePeers();
@@ -75,6 +76,21 @@ final class ReplicaMetrics {
         "controller_paused",
         "1 if the controller only enforces the pins.",
         !status.policy().controllerEnabled());
+  }
+
+  private void writeLeases() {
+    metrics.addFlag(
+        "term_lease", "1 if the replica holds a lease on its term.", status.termLease());
+    if (status.role() != ReplicaStatus.Role.LEADER) {
+      return;
+    }
+    var grants = metrics.createGauge("open_grants", "The regional leases of each holder.");
+    var scopes = metrics.createGauge("granted_scopes", "The events in each holder's open grants.");
+    for (int replica = 0; replica < status.peers().size(); replica++) {
+      String holder = configuration.membership().getId(replica);
+      grants.addSeries(status.countGrants(replica), "holder", holder);
+      scopes.addSeries(status.countGrantedScopes(replica), "holder", holder);
+    }
   }
 
   private void writeLog() {

@@ -3,7 +3,6 @@ package io.sunlog.server.monitoring;
 import io.sunlog.core.host.ReplicaStatus;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.quorum.Membership;
-import io.sunlog.core.tuning.GatewayLoad;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -19,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TrafficHistory {
   public static final Duration SAMPLE_INTERVAL = Duration.ofMillis(500);
-  static final int MAX_SAMPLE_COUNT = 600;
+  private static final int MAX_SAMPLE_COUNT = 600;
 
   /** A latency is a mean, and null if no such operation was answered. */
   public record RegionTraffic(
@@ -27,7 +26,8 @@ public final class TrafficHistory {
       double readsPerSecond,
       double writesPerSecond,
       @Nullable Double readMs,
-      @Nullable Double writeMs) {}
+      @Nullable Double writeMs,
+      Map<String, Long> readsByStrategy) {}
 
   /** One interval. {@code regions} omits the regions from which no heartbeat arrived. */
   public record Sample(
@@ -36,24 +36,25 @@ public final class TrafficHistory {
   private record Interval(Sample sample, Map<String, TrafficTotals> totals) {}
 
   private final Membership membership;
-  private final @Nullable GatewayLoad[] previousLoads;
+  private final Message.@Nullable Heartbeat[] previousHeartbeats;
   private final ArrayDeque<Interval> intervals = new ArrayDeque<>();
 
   public TrafficHistory(Membership membership) {
     this.membership = membership;
-    previousLoads = new GatewayLoad[membership.getReplicaCount()];
+    previousHeartbeats = new Message.Heartbeat[membership.getReplicaCount()];
   }
 
   /** Adds the interval that ends at {@code timeMs}, which must not decrease between calls. */
   public void recordStatus(ReplicaStatus status, long timeMs) {
     Map<String, TrafficTotals> totals = new LinkedHashMap<>();
-    for (int replica = 0; replica < previousLoads.length; replica++) {
+    for (int replica = 0; replica < previousHeartbeats.length; replica++) {
       Message.Heartbeat heartbeat = status.peers().get(replica).getRecentHeartbeat();
-      GatewayLoad load = heartbeat == null ? null : heartbeat.load();
-      GatewayLoad previous = previousLoads[replica];
-      previousLoads[replica] = load;
+      Message.Heartbeat previous = previousHeartbeats[replica];
+      previousHeartbeats[replica] = heartbeat;
       TrafficTotals change =
-          load == null || previous == null ? null : TrafficTotals.subtractLoads(load, previous);
+          heartbeat == null || previous == null
+              ? null
+              : TrafficTotals.subtractHeartbeats(heartbeat, previous);
       if (change != null) {
         totals.merge(membership.getRegion(replica), change, TrafficTotals::addTotals);
       }

@@ -1,6 +1,14 @@
 package io.sunlog.server.monitoring;
 
+import java.util.List;
+import io.sunlog.core.message.Message;
 import io.sunlog.core.tuning.GatewayLoad;
+import io.sunlog.core.tuning.ReadStrategy;
+import io.sunlog.server.translation.Responses;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.LongBinaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The traffic of some gateways over an interval: rates add up, and latencies are averaged. */
@@ -10,10 +18,14 @@ record TrafficTotals(
     long answeredReadCount,
     long readLatencySumMicros,
     long answeredWriteCount,
-    long writeLatencySumMicros) {
+    long writeLatencySumMicros,
+    long[] strategyReadCounts) {
 
-  /** Returns null unless {@code later} follows {@code earlier} in the same process. */
-  static @Nullable TrafficTotals subtractLoads(GatewayLoad later, GatewayLoad earlier) {
+  /** Returns null if no time passed between the heartbeats, or their counters were reset. */
+  static @Nullable TrafficTotals subtractHeartbeats(
+      Message.Heartbeat laterHeartbeat, Message.Heartbeat earlierHeartbeat) {
+    GatewayLoad later = laterHeartbeat.load();
+    GatewayLoad earlier = earlierHeartbeat.load();
     double seconds = (later.sampleNanos() - earlier.sampleNanos()) / 1e9;
     if (seconds <= 0
         || later.readCount() < earlier.readCount()
@@ -26,7 +38,11 @@ record TrafficTotals(
         later.answeredReadCount() - earlier.answeredReadCount(),
         later.readLatencySumMicros() - earlier.readLatencySumMicros(),
         later.answeredWriteCount() - earlier.answeredWriteCount(),
-        later.writeLatencySumMicros() - earlier.writeLatencySumMicros());
+        later.writeLatencySumMicros() - earlier.writeLatencySumMicros(),
+        combineCounts(
+            laterHeartbeat.strategyReadCounts(),
+            earlierHeartbeat.strategyReadCounts(),
+            Math::subtractExact));
   }
 
   TrafficTotals addTotals(TrafficTotals other) {
@@ -36,7 +52,8 @@ record TrafficTotals(
         answeredReadCount + other.answeredReadCount,
         readLatencySumMicros + other.readLatencySumMicros,
         answeredWriteCount + other.answeredWriteCount,
-        writeLatencySumMicros + other.writeLatencySumMicros);
+        writeLatencySumMicros + other.writeLatencySumMicros,
+        combineCounts(strategyReadCounts, other.strategyReadCounts, Long::sum));
   }
 
   /** {@code intervalCount} is the number of consecutive intervals that were added up. */
@@ -46,7 +63,25 @@ record TrafficTotals(
         Math.round(10 * readsPerSecond / intervalCount) / 10.0,
         Math.round(10 * writesPerSecond / intervalCount) / 10.0,
         computeMeanMs(readLatencySumMicros, answeredReadCount),
-        computeMeanMs(writeLatencySumMicros, answeredWriteCount));
+        computeMeanMs(writeLatencySumMicros, answeredWriteCount),
+        nameReadCounts());
+  }
+
+  private Map<String, Long> nameReadCounts() {
+    List<ReadStrategy> strategies = List.of(ReadStrategy.values());
+    Map<String, Long> counts = new LinkedHashMap<>();
+    for (int index = 0; index < strategyReadCounts.length; index++) {
+      if (strategyReadCounts[index] > 0) {
+        counts.put(Responses.formatName(strategies.get(index)), strategyReadCounts[index]);
+      }
+    }
+    return counts;
+  }
+
+  private static long[] combineCounts(long[] first, long[] second, LongBinaryOperator operator) {
+    return IntStream.range(0, first.length)
+        .mapToLong(index -> operator.applyAsLong(first[index], second[index]))
+        .toArray();
   }
 
   private static @Nullable Double computeMeanMs(long sumMicros, long count) {

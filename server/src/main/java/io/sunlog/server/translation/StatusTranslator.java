@@ -43,6 +43,7 @@ public final class StatusTranslator {
         .setReady(failure == null)
         .setNotReadyReason(failure == null ? "" : failure.reason())
         .setRestartSafe(status.isRestartSafe(status.self()))
+        .setTermLease(status.termLease())
         .setPolicy(new PolicyTranslator(membership).formatPolicy(status.policy()))
         .setFailuresTolerated(status.toleratedFailures())
         .setPendingRequests(status.pendingRequestCount());
@@ -58,6 +59,13 @@ public final class StatusTranslator {
                 status.policy().allowsStrategy(ReadStrategy.LEASE)
                     ? ReadStrategy.LEASE
                     : ReadStrategy.LEADER));
+      }
+      if (status.countGrants(replica) > 0) {
+        message
+            .addLeaseHoldersBuilder()
+            .setId(membership.getId(replica))
+            .setGrants(status.countGrants(replica))
+            .setScopes(status.countGrantedScopes(replica));
       }
       if (replica != status.self()) {
         ReplicaStatus.PeerStatus peer = status.peers().get(replica);

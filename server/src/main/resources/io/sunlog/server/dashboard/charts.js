@@ -139,7 +139,7 @@ function renderLatency(panel, title, field) {
     return busiest?.region === region.name && busiest.share > 0.5;
   };
   return [
-    renderTitle(panel.top, title, 'mean in ms; bold while a region has most of the demand'),
+    renderTitle(panel.top, title, 'mean in ms, busiest region in bold'),
     grid,
     model.regions.map((region) => renderLine(region, 'line', () => true)),
     model.regions.map((region) => renderLine(region, 'line dominant', (sample) => isDominant(region, sample))),

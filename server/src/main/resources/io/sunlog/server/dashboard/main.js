@@ -3,12 +3,13 @@
 import { renderCharts } from './charts.js';
 import { updateChildren } from './dom.js';
 import { renderMap } from './map.js';
-import { createModel } from './model.js';
+import { createModel, findBusiest } from './model.js';
 import { renderDecisions, renderHeadline, renderReads, renderRegionLegend, renderReplicas, renderTiles } from './panels.js';
 
 const POLL_INTERVAL_MS = 500;
 const REQUEST_TIMEOUT_MS = 4000;
 const HISTORY_MS = 300_000;
+const IDLE_THRESHOLD_MS = 15_000;
 const TOKEN_KEY = 'sunlog-token';
 
 const getElement = (id) => document.getElementById(id);
@@ -34,6 +35,14 @@ function renderPage() {
   updateChildren(map, renderMap(model, map.clientWidth, map.clientHeight));
   const windowSeconds = Number(getElement('window').value);
   updateChildren(charts, renderCharts(model, windowSeconds, charts.clientWidth, charts.clientHeight));
+}
+
+/** A page that is opened after the demand has ended starts with the long window. */
+function selectInitialWindow(timeMs) {
+  const lastBusy = samples.findLast((sample) => findBusiest(sample.regions));
+  if (lastBusy && timeMs - lastBusy.time_ms > IDLE_THRESHOLD_MS) {
+    getElement('window').value = HISTORY_MS / 1000;
+  }
 }
 
 function showConnectionError(message) {
@@ -89,6 +98,9 @@ async function refreshPage() {
   // A replica that restarts with an earlier clock would otherwise add no samples.
   samples = [...samples, ...report.samples].filter(
     (sample) => sample.time_ms > report.time_ms - HISTORY_MS && sample.time_ms <= report.time_ms);
+  if (!model) {
+    selectInitialWindow(report.time_ms);
+  }
   model = createModel(report, samples);
   showConnectionError(null);
   getElement('dashboard').hidden = false;

@@ -16,7 +16,7 @@ let layout = null;
 export function renderMap(model, availableWidth, availableHeight) {
   const radius = Math.max(...model.regions.map(getRegionRadius));
   const cell = { width: Math.max(LABEL_WIDTH, 2 * radius + 30), height: 2 * radius + 2 * LABEL_HEIGHT + 6 };
-  const neededArea = 2.2 * model.regions.length * cell.width * cell.height;
+  const neededArea = 1.6 * model.regions.length * cell.width * cell.height;
   const scale = Math.max(1, Math.sqrt(neededArea / (availableWidth * availableHeight)));
   const [width, height] = [availableWidth * scale, availableHeight * scale];
   const points = updateLayout(model, width, height, cell);
@@ -156,9 +156,10 @@ function renderReplica(model, region, replica, index) {
       'data-id': replica.id,
     },
     createNode('title', {}, `${replica.id}: ${replica.state.replace('_', ' ')}`),
-    createNode('circle', { r: replica === model.leader ? REPLICA_RADIUS + 3 : REPLICA_RADIUS }),
+    createNode('circle', { class: 'body', r: replica === model.leader ? REPLICA_RADIUS + 3 : REPLICA_RADIUS }),
     replica === model.leader &&
       createNode('path', { class: 'star', d: 'M0-8 2.4-2.9 7.8-2.3 3.8 1.5 4.9 6.9 0 4.2-4.9 6.9-3.8 1.5-7.8-2.3-2.4-2.9z' }),
+    model.countGrantedScopes(replica) > 0 && createNode('circle', { class: 'grant', cx: 8, cy: -8, r: 5 }),
     replica.state === 'unreachable' && createNode('path', { class: 'cross', d: 'M-4-4 4 4M4-4-4 4' }),
   );
 }

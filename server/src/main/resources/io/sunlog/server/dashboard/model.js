@@ -45,6 +45,7 @@ export function createModel(report, samples) {
     controller,
     timeMs: report.time_ms,
     leader: replicas.find((replica) => replica.id === status.leader),
+    countGrantedScopes: (replica) => status.lease_holders.find((holder) => holder.id === replica.id)?.scopes ?? 0,
     getRegionColor: (name) => regions.find((region) => region.name === name)?.color,
     getReplicaColor: (id) =>
       regions.find((region) => region.replicas.some((replica) => replica.id === id))?.color,

@@ -7,6 +7,13 @@ import { findBusiest, sumValues } from './model.js';
 /** An older explanation is marked as out of date. */
 const MAX_EXPLANATION_AGE_SECONDS = 5;
 
+const READ_STRATEGIES = {
+  regional: "the event's lease holder answers",
+  lease: 'asks the leader, under a term lease',
+  leader: 'asks the leader, and confirms its term',
+  quorum: 'asks the nearest read quorum',
+};
+
 function renderName(text, color) {
   return createNode('b', { class: 'name', '--color': color }, text);
 }
@@ -84,9 +91,15 @@ export function renderRegionLegend(model) {
     createNode('li', {}, createNode('i', { class: 'key color', '--color': region.color }), region.name));
 }
 
+function formatLeases(model, replica) {
+  const scopeCount = model.countGrantedScopes(replica);
+  const leases = [scopeCount > 0 && formatQuantity(scopeCount, 'event'), replica.term_lease && 'term'];
+  return leases.filter(Boolean).join(', ') || '–';
+}
+
 export function renderReplicas(model) {
   return renderTable(
-    ['Replica', 'State', 'Lag', 'fsync', 'Restart'],
+    ['Replica', 'State', 'Leases', 'Lag', 'fsync', 'Restart'],
     model.replicas.map((replica) => [
       renderReplicaName(model, replica.id),
       createNode(
@@ -94,6 +107,7 @@ export function renderReplicas(model) {
         { class: `state ${replica.state}${replica.in_quorum ? ' quorum' : ''}` },
         replica.state === 'follower' && replica.in_quorum ? 'in quorum' : replica.state.replace('_', ' '),
       ),
+      formatLeases(model, replica),
       formatCount(replica.state === 'unreachable' ? null : replica.lag_entries),
       formatMillis(replica.sync_ms),
       replica.state === 'unreachable'
@@ -162,13 +176,45 @@ function renderDecision(model, decision, extraAgeSeconds) {
 
 export function renderReads(model) {
   const predictions = model.controller?.explanation.present?.regions ?? [];
-  return renderTable(
-    ['Region', 'Strategy', 'Read', 'Predicted'],
-    model.regions.map((region) => [
-      renderName(region.name, region.color),
-      model.status.read_strategies[region.name],
-      formatMillis(region.traffic?.read_ms),
-      formatMillis(predictions.find((prediction) => prediction.region === region.name)?.read_ms),
-    ]),
+  const holderCount = model.replicas.filter((replica) => replica.term_lease).length;
+  const grantCount = sumValues(model.status.lease_holders, (holder) => holder.grants);
+  return [
+    createNode(
+      'p',
+      { class: 'muted' },
+      `Term lease held by ${holderCount} of ${model.replicas.length}. `,
+      `${formatQuantity(grantCount, 'open grant')} of events to regions.`,
+    ),
+    renderTable(
+      ['Region', 'Share by strategy', 'Mean', 'Predicted'],
+      model.regions.map((region) => [
+        renderName(region.name, region.color),
+        renderStrategyShares(region.traffic?.reads_by_strategy ?? {}),
+        formatMillis(region.traffic?.read_ms),
+        formatMillis(predictions.find((prediction) => prediction.region === region.name)?.read_ms),
+      ]),
+    ),
+    createNode(
+      'ul',
+      { class: 'legend' },
+      Object.entries(READ_STRATEGIES).map(([strategy, meaning]) =>
+        createNode('li', {}, createNode('i', { class: `key color strategy-${strategy}` }), `${strategy}: ${meaning}`)),
+    ),
+  ];
+}
+
+function renderStrategyShares(readCounts) {
+  const total = sumValues(Object.values(readCounts), (count) => count);
+  if (total === 0) {
+    return createNode('span', { class: 'muted' }, 'no reads');
+  }
+  return createNode(
+    'div',
+    { class: 'shares' },
+    Object.keys(READ_STRATEGIES).map((strategy) => {
+      const share = (readCounts[strategy] ?? 0) / total;
+      const label = `${strategy} ${formatPercent(share)}`;
+      return createNode('span', { class: `strategy-${strategy}`, title: label, '--share': share }, share >= 0.5 && label);
+    }),
   );
 }
