@@ -47,8 +47,7 @@ final class Monitoring implements AutoCloseable {
 
     TrafficHistory traffic = new TrafficHistory(configuration.node().membership());
     ExplanationCache explanations = new ExplanationCache(node);
-    MetricsExporter metrics =
-        new MetricsExporter(node, configuration.node(), explanations);
+    MetricsExporter metrics = new MetricsExporter(node, configuration.node(), explanations);
     resources.put(
         "/metrics",
         new HttpResource(

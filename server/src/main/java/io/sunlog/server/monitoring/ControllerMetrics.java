@@ -1,15 +1,13 @@
 package io.sunlog.server.monitoring;
 
 import io.sunlog.controller.Explanation;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the controller's predictions, and what was observed instead, to metrics. */
 final class ControllerMetrics {
   private ControllerMetrics() {}
 
-  static void writeMetrics(
-      Explanation explanation, MetricWriter metrics) {
+  static void writeMetrics(Explanation explanation, MetricWriter metrics) {
     var demand =
         metrics.createGauge(
             "controller_demand_per_second",

@@ -33,9 +33,7 @@ public final class MetricsExporter {
   private @Nullable PrometheusRegistry registry;
 
   public MetricsExporter(
-      SunlogNode node,
-      NodeConfiguration configuration,
-      ExplanationCache explanations) {
+      SunlogNode node, NodeConfiguration configuration, ExplanationCache explanations) {
     this.node = node;
     this.configuration = configuration;
     this.explanations = explanations;
@@ -78,8 +76,7 @@ public final class MetricsExporter {
             ? explanations.awaitFreshExplanation(EXPLANATION_TIMEOUT)
             : null;
     if (explanation != null) {
-      ControllerMetrics.writeMetrics(
-          explanation,  metrics);
+      ControllerMetrics.writeMetrics(explanation, metrics);
     }
     return metrics.buildSnapshots();
   }

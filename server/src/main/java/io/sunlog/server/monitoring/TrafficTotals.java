@@ -1,11 +1,11 @@
 package io.sunlog.server.monitoring;
 
-import java.util.List;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.tuning.GatewayLoad;
 import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.server.translation.Responses;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.LongBinaryOperator;
 import java.util.stream.IntStream;
