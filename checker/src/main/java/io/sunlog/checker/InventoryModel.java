@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class InventoryModel {
   private static final int MAX_EVENTS = 100_000;
-  private static final long MAX_TOTAL_SEATS = 200_000_000;
+  private static final long MAX_TOTAL_SEATS = 500_000_000;
   private static final long MAX_SEATS_PER_EVENT = 10_000_000;
 
   private final Map<String, EventModel> events = new HashMap<>();

@@ -165,12 +165,11 @@ public final class Replica {
           local.disk().getFeed().completeWrites(lastIndex);
       case DiskEvent.EntriesRead read when replicator != null -> replicator.completeRead(read);
       case DiskEvent.EntriesRead _ -> {}
-      case DiskEvent.SnapshotSaved(SnapshotDescriptor snapshot) ->
+      case DiskEvent.SnapshotSaved saved ->
           snapshotter.completeSave(
-              snapshot,
-              Math.min(
-                  snapshotSender.getNeededIndex(),
-                  replicator == null ? Long.MAX_VALUE : replicator.getNeededIndex()));
+              saved,
+              snapshotSender.getNeededIndexes(),
+              replicator == null ? Long.MAX_VALUE : replicator.getNeededIndex());
       case DiskEvent.ChunkRead read -> snapshotSender.completeRead(read);
       case DiskEvent.ChunkWritten(int sizeBytes) -> snapshotReceiver.completeChunkWrite(sizeBytes);
       case DiskEvent.SnapshotInstalled installed -> installSnapshot(installed);

@@ -15,21 +15,21 @@ final class BuyerIndex {
   private final List<Page> pages = new ArrayList<>(0);
 
   private static final class Page {
-    /** Hashes at even offsets, each followed by its id. */
-    long[] pairs;
-
+    int[] hashes;
+    long[] ids;
     int count;
 
-    Page(long[] pairs) {
-      this.pairs = pairs;
-      this.count = pairs.length / 2;
+    Page(int[] hashes, long[] ids) {
+      this.hashes = hashes;
+      this.ids = ids;
+      this.count = ids.length;
     }
 
-    boolean isAbove(int slot, long hash, long id) {
-      return pairs[2 * slot] != hash ? pairs[2 * slot] > hash : pairs[2 * slot + 1] > id;
+    boolean isAbove(int slot, int hash, long id) {
+      return hashes[slot] != hash ? hashes[slot] > hash : ids[slot] > id;
     }
 
-    int findSlotAbove(long hash, long id) {
+    int findSlotAbove(int hash, long id) {
       int low = 0;
       int high = count;
       while (low < high) {
@@ -43,67 +43,91 @@ final class BuyerIndex {
       return low;
     }
 
+    /** Moves the pairs from {@code fromSlot} on by {@code distance} slots. */
+    void movePairs(int fromSlot, int distance) {
+      System.arraycopy(hashes, fromSlot, hashes, fromSlot + distance, count - fromSlot);
+      System.arraycopy(ids, fromSlot, ids, fromSlot + distance, count - fromSlot);
+      count += distance;
+    }
+
     /** Reallocates with a small reserve, since a large index has millions of pairs. */
-    void resize() {
-      pairs = Arrays.copyOf(pairs, 2 * (count + 2 + count / 4));
+    void resizeArrays() {
+      hashes = Arrays.copyOf(hashes, count + 2 + count / 4);
+      ids = Arrays.copyOf(ids, hashes.length);
     }
   }
 
-  void addPair(long hash, long id) {
+  /** Fills this empty index with the pairs ({@code hashes[i]}, {@code ids[i]}); ids ascend. */
+  void loadPairs(int[] hashes, long[] ids) {
+    long[] keys = new long[ids.length];
+    Arrays.setAll(keys, index -> (long) hashes[index] << Integer.SIZE | index);
+    Arrays.sort(keys);
+    for (int start = 0; start < keys.length; start += MAX_PAGE_PAIRS - 1) {
+      int count = Math.min(MAX_PAGE_PAIRS - 1, keys.length - start);
+      Page page = new Page(new int[count], new long[count]);
+      for (int slot = 0; slot < count; slot++) {
+        page.hashes[slot] = (int) (keys[start + slot] >> Integer.SIZE);
+        page.ids[slot] = ids[(int) keys[start + slot]];
+      }
+      pages.add(page);
+    }
+  }
+
+  void addPair(int hash, long id) {
     if (pages.isEmpty()) {
-      pages.add(new Page(new long[] {hash, id}));
+      pages.add(new Page(new int[] {hash}, new long[] {id}));
       return;
     }
     int pageIndex = findPageIndex(hash, id);
     Page page = pages.get(pageIndex);
-    if (2 * page.count == page.pairs.length) {
-      page.resize();
+    if (page.count == page.ids.length) {
+      page.resizeArrays();
     }
-    int offset = 2 * page.findSlotAbove(hash, id);
-    System.arraycopy(page.pairs, offset, page.pairs, offset + 2, 2 * page.count - offset);
-    page.pairs[offset] = hash;
-    page.pairs[offset + 1] = id;
-    page.count++;
+    int slot = page.findSlotAbove(hash, id);
+    page.movePairs(slot, 1);
+    page.hashes[slot] = hash;
+    page.ids[slot] = id;
     if (page.count == MAX_PAGE_PAIRS) {
       page.count /= 2;
       pages.add(
           pageIndex + 1,
-          new Page(Arrays.copyOfRange(page.pairs, 2 * page.count, 2 * MAX_PAGE_PAIRS)));
-      page.resize();
+          new Page(
+              Arrays.copyOfRange(page.hashes, page.count, MAX_PAGE_PAIRS),
+              Arrays.copyOfRange(page.ids, page.count, MAX_PAGE_PAIRS)));
+      page.resizeArrays();
     }
   }
 
   /** Removes an existing pair. */
-  void removePair(long hash, long id) {
+  void removePair(int hash, long id) {
     int pageIndex = findPageIndex(hash, id);
     Page page = pages.get(pageIndex);
-    int offset = 2 * (page.findSlotAbove(hash, id) - 1);
-    if (offset < 0 || page.pairs[offset + 1] != id) {
+    int nextSlot = page.findSlotAbove(hash, id);
+    if (nextSlot == 0 || page.ids[nextSlot - 1] != id) {
       throw new IllegalStateException("reservation " + id + " is not in the buyer index");
     }
-    page.count--;
-    System.arraycopy(page.pairs, offset + 2, page.pairs, offset, 2 * page.count - offset);
+    page.movePairs(nextSlot, -1);
     if (page.count == 0) {
       pages.remove(pageIndex);
-    } else if (8 * page.count < page.pairs.length) {
-      page.resize();
+    } else if (4 * page.count < page.ids.length) {
+      page.resizeArrays();
     }
   }
 
   /** Returns the lowest id above {@code afterId} that is paired with {@code hash}, or NO_ID. */
-  long findNextId(long hash, long afterId) {
+  long findNextId(int hash, long afterId) {
     for (int pageIndex = findPageIndex(hash, afterId); pageIndex < pages.size(); pageIndex++) {
       Page page = pages.get(pageIndex);
       int slot = page.findSlotAbove(hash, afterId);
       if (slot < page.count) {
-        return page.pairs[2 * slot] == hash ? page.pairs[2 * slot + 1] : NO_ID;
+        return page.hashes[slot] == hash ? page.ids[slot] : NO_ID;
       }
     }
     return NO_ID;
   }
 
   /** Returns the last page whose first pair is not above the given one, or 0. */
-  private int findPageIndex(long hash, long id) {
+  private int findPageIndex(int hash, long id) {
     int low = 0;
     int high = pages.size() - 1;
     while (low < high) {

@@ -9,8 +9,16 @@ import java.util.function.Consumer;
 final class ByteWriter {
   private static final int MAX_NUMBER_BYTES = 10;
 
-  private byte[] bytes = new byte[64];
+  private byte[] bytes;
   private int size;
+
+  ByteWriter() {
+    this(64);
+  }
+
+  ByteWriter(int initialCapacity) {
+    bytes = new byte[initialCapacity];
+  }
 
   /** Returns a writer that holds the header of an encoded command, query or result. */
   static ByteWriter startMessage(int type) {

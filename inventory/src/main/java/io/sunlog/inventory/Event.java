@@ -26,8 +26,8 @@ import io.sunlog.inventory.Result.SeatRange;
 import io.sunlog.inventory.Result.Sold;
 import io.sunlog.inventory.SeatSelection.BestAvailable;
 import io.sunlog.inventory.SeatSelection.Named;
+import io.sunlog.statemachine.Snapshot;
 import java.io.DataInputStream;
-import java.io.DataOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -36,62 +36,60 @@ import java.util.function.Function;
 
 /** The state and the rules of one event. */
 final class Event {
-  private static final int MAX_DEFINITION_BYTES = 1 << 20;
-
   private final CreateEvent definition;
   private final ExpirySchedule schedule;
   private final SeatMap seats;
-  private final ReservationTable holds = new ReservationTable();
-  private final ReservationTable orders = new ReservationTable();
+  private final ReservationTable holds = new ReservationTable(SnapshotPart.HOLD_PAGE);
+  private final ReservationTable orders = new ReservationTable(SnapshotPart.ORDER_PAGE);
   private final ExpiredHolds expiredHolds = new ExpiredHolds();
   private boolean onSale;
 
-  /** The event at one instant. Any thread may write it. */
-  record Image(
-      CreateEvent definition,
-      boolean onSale,
-      RecordTable.Image holds,
-      RecordTable.Image orders,
-      ExpiredHolds.Image expiredHolds) {
-    void writeTo(DataOutputStream output) throws IOException {
-      byte[] encoded = CommandCodec.encodeCommand(definition);
-      output.writeInt(encoded.length);
-      output.write(encoded);
-      output.writeBoolean(onSale);
-      holds.writeTo(output);
-      orders.writeTo(output);
-      expiredHolds.writeTo(output);
-    }
-  }
+  /** The snapshot part with the definition and {@link #onSale}. */
+  private Snapshot settingsPart;
 
   Event(CreateEvent definition, ExpirySchedule schedule) {
     this.definition = definition;
     this.schedule = schedule;
     seats = new SeatMap(definition.sections());
     onSale = definition.onSale();
+    settingsPart = createSettingsPart(definition, onSale);
   }
 
-  static Event restoreImage(DataInputStream input, ExpirySchedule schedule) throws IOException {
-    int length = input.readInt();
-    Limits.checkRange("an event definition's length", length, 0, MAX_DEFINITION_BYTES);
-    if (!(CommandCodec.decodeCommand(input.readNBytes(length)) instanceof CreateEvent definition)) {
-      throw new IOException("the inventory snapshot has a malformed event definition");
+  /** Returns the event's snapshot parts. An unchanged part is the same object as before. */
+  List<Snapshot> captureParts() {
+    List<Snapshot> parts = new ArrayList<>();
+    parts.add(settingsPart);
+    expiredHolds.captureIds(parts);
+    holds.capturePages(parts);
+    orders.capturePages(parts);
+    return parts;
+  }
+
+  /** Reads the parts after {@link SnapshotPart#EVENT}, and returns the kind that follows them. */
+  SnapshotPart restoreParts(DataInputStream input) throws IOException {
+    while (true) {
+      SnapshotPart kind = SnapshotPart.readKind(input);
+      switch (kind) {
+        case EXPIRED_HOLDS -> expiredHolds.restoreIds(SnapshotPart.readBody(input));
+        case HOLD_PAGE -> holds.restorePage(input);
+        case ORDER_PAGE -> orders.restorePage(input);
+        case EVENT, END -> {
+          holds.indexRestoredPages(seats::setOwner);
+          holds.forEachReservation(hold -> schedule.addHold(getId(), hold));
+          orders.indexRestoredPages((sold, id) -> seats.setOwner(sold, -id));
+          return kind;
+        }
+      }
     }
-    Event event = new Event(definition, schedule);
-    event.onSale = input.readBoolean();
-    event.holds.restoreImage(input, event::indexHold);
-    event.orders.restoreImage(input, order -> event.seats.setOwner(order.seats(), -order.id()));
-    event.expiredHolds.restoreImage(input);
-    return event;
   }
 
-  Image captureImage() {
-    return new Image(
-        definition,
-        onSale,
-        holds.captureImage(),
-        orders.captureImage(),
-        expiredHolds.captureImage());
+  private static Snapshot createSettingsPart(CreateEvent created, boolean onSale) {
+    return output ->
+        SnapshotPart.EVENT.writePart(
+            output,
+            CommandCodec.encodeCommand(
+                new CreateEvent(
+                    created.eventId(), created.sections(), created.maxSeatsPerBuyer(), onSale)));
   }
 
   String getId() {
@@ -112,6 +110,7 @@ final class Event {
 
   Result setOnSale(boolean newOnSale) {
     onSale = newOnSale;
+    settingsPart = createSettingsPart(definition, onSale);
     return new Done();
   }
 
@@ -128,7 +127,8 @@ final class Event {
           long deadlineMillis = timeMillis + 1000L * command.ttlSeconds();
           Reservation hold = new Reservation(index, command.buyer(), selected, deadlineMillis, "");
           holds.addReservation(hold);
-          indexHold(hold);
+          seats.setOwner(selected, index);
+          schedule.addHold(getId(), hold);
           return new Held(index, selected, command.ttlSeconds());
         });
   }
@@ -263,11 +263,6 @@ final class Event {
           expiredHolds.containsId(holdId) ? Rejection.HOLD_EXPIRED : Rejection.HOLD_NOT_FOUND);
     }
     return hold.buyer().equals(buyer) ? action.apply(hold) : new Rejected(Rejection.WRONG_BUYER);
-  }
-
-  private void indexHold(Reservation hold) {
-    seats.setOwner(hold.seats(), hold.id());
-    schedule.addHold(getId(), hold);
   }
 
   private void freeHold(Reservation hold) {

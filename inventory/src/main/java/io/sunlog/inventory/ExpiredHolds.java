@@ -1,9 +1,9 @@
 package io.sunlog.inventory;
 
-import java.io.DataInputStream;
-import java.io.DataOutputStream;
-import java.io.IOException;
+import io.sunlog.statemachine.Snapshot;
 import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The ids of an event's most recently expired holds, in a copy-on-write ring. */
 final class ExpiredHolds {
@@ -11,27 +11,18 @@ final class ExpiredHolds {
 
   private long[] ids = {};
   private long totalCount;
-  private boolean shared;
 
-  /** The ids at one instant. Any thread may write it. */
-  record Image(long[] ids, long totalCount) {
-    void writeTo(DataOutputStream output) throws IOException {
-      int count = (int) Math.min(totalCount, CAPACITY);
-      output.writeInt(count);
-      for (long position = totalCount - count; position < totalCount; position++) {
-        output.writeLong(ids[(int) (position % CAPACITY)]);
-      }
-    }
-  }
+  /** The captured part, which shares {@link #ids}, or null after a change. */
+  private @Nullable Snapshot part;
 
   void addId(long id) {
     int slot = (int) (totalCount++ % CAPACITY);
     if (slot == ids.length) {
       ids = Arrays.copyOf(ids, Math.clamp(2L * slot, 8, CAPACITY));
-    } else if (shared) {
+    } else if (part != null) {
       ids = ids.clone();
     }
-    shared = false;
+    part = null;
     ids[slot] = id;
   }
 
@@ -45,14 +36,31 @@ final class ExpiredHolds {
     return false;
   }
 
-  Image captureImage() {
-    shared = true;
-    return new Image(ids, totalCount);
+  /** Adds the ids, if there are any, to {@code parts}. */
+  void captureIds(List<Snapshot> parts) {
+    if (totalCount == 0) {
+      return;
+    }
+    if (part == null) {
+      long[] capturedIds = ids;
+      long capturedCount = totalCount;
+      part =
+          output ->
+              SnapshotPart.EXPIRED_HOLDS.writePart(output, encodeIds(capturedIds, capturedCount));
+    }
+    parts.add(part);
   }
 
-  void restoreImage(DataInputStream input) throws IOException {
-    for (int remaining = input.readInt(); remaining > 0; remaining--) {
-      addId(input.readLong());
+  void restoreIds(byte[] body) {
+    for (long id : new ByteReader().moveTo(body, 0).readIds()) {
+      addId(id);
     }
+  }
+
+  /** Encodes the ids from the oldest to the newest. */
+  private static byte[] encodeIds(long[] ring, long totalCount) {
+    long[] ordered = new long[(int) Math.min(totalCount, CAPACITY)];
+    Arrays.setAll(ordered, index -> ring[(int) ((totalCount - ordered.length + index) % CAPACITY)]);
+    return new ByteWriter().writeIds(ordered).toByteArray();
   }
 }

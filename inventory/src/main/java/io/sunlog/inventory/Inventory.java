@@ -30,14 +30,17 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /** The ticket inventory as a state machine. docs/inventory.md states its rules. */
 public final class Inventory implements StateMachine {
-  private static final int SNAPSHOT_VERSION = 1;
+  private static final int SNAPSHOT_VERSION = 2;
 
   private final Map<ByteSlice, Event> events = new HashMap<>();
   private final NavigableMap<String, Event> sortedEvents = new TreeMap<>();
+  private final EventImages images = new EventImages();
   private final ExpirySchedule schedule = new ExpirySchedule();
   private final ConflictDetector conflictDetector = new ConflictDetector(events);
   private final ByteReader scopeReader = new ByteReader();
@@ -115,15 +118,19 @@ public final class Inventory implements StateMachine {
   @Override
   public Snapshot captureSnapshot() {
     long capturedIndex = appliedIndex;
-    List<Event.Image> images = sortedEvents.values().stream().map(Event::captureImage).toList();
-    return output -> {
-      output.writeInt(SNAPSHOT_VERSION);
-      output.writeLong(capturedIndex);
-      output.writeInt(images.size());
-      for (Event.Image image : images) {
-        image.writeTo(output);
-      }
-    };
+    Supplier<List<Snapshot>> eventParts = images.captureEvents();
+    return Snapshot.concatenateParts(
+        () -> {
+          List<Snapshot> parts = new ArrayList<>();
+          parts.add(
+              output -> {
+                output.writeInt(SNAPSHOT_VERSION);
+                output.writeLong(capturedIndex);
+              });
+          parts.addAll(eventParts.get());
+          parts.add(output -> SnapshotPart.END.writePart(output, new byte[0]));
+          return parts;
+        });
   }
 
   static Inventory restoreSnapshot(DataInputStream input) throws IOException {
@@ -135,9 +142,19 @@ public final class Inventory implements StateMachine {
     Inventory inventory = new Inventory();
     inventory.appliedIndex = input.readLong();
     try {
-      for (int remaining = input.readInt(); remaining > 0; remaining--) {
-        inventory.addEvent(Event.restoreImage(input, inventory.schedule));
+      SnapshotPart kind = SnapshotPart.readKind(input);
+      while (kind != SnapshotPart.END) {
+        if (kind != SnapshotPart.EVENT
+            || !(CommandCodec.decodeCommand(SnapshotPart.readBody(input))
+                instanceof CreateEvent definition)
+            || inventory.createEvent(definition) instanceof Rejected) {
+          throw new IllegalArgumentException("a part of kind " + kind + " starts no valid event");
+        }
+        kind =
+            Objects.requireNonNull(inventory.sortedEvents.get(definition.eventId()))
+                .restoreParts(input);
       }
+      SnapshotPart.readBody(input);
     } catch (IllegalArgumentException malformed) {
       throw new IOException(
           "the inventory snapshot is malformed: " + malformed.getMessage(), malformed);
@@ -154,6 +171,7 @@ public final class Inventory implements StateMachine {
         default -> new Rejected(Rejection.EVENT_NOT_FOUND);
       };
     }
+    images.markChanged(event);
     return switch (command) {
       case CreateEvent _ -> new Rejected(Rejection.EVENT_EXISTS);
       case SetOnSale set -> event.setOnSale(set.onSale());
@@ -173,20 +191,19 @@ public final class Inventory implements StateMachine {
         || totalSeatCount + CreateEvent.countSeats(command.sections()) > Limits.MAX_TOTAL_SEATS) {
       return new Rejected(Rejection.CAPACITY_EXCEEDED);
     }
-    addEvent(new Event(command, schedule));
-    return new Done();
-  }
-
-  private void addEvent(Event event) {
+    Event event = new Event(command, schedule);
     events.put(ByteSlice.encodeText(event.getId()), event);
     sortedEvents.put(event.getId(), event);
+    images.markChanged(event);
     totalSeatCount += event.getSeats().getSeatCount();
+    return new Done();
   }
 
   private Result deleteEvent(Event event) {
     event.cancelExpiries();
     events.remove(ByteSlice.encodeText(event.getId()));
     sortedEvents.remove(event.getId());
+    images.removeEvent(event);
     totalSeatCount -= event.getSeats().getSeatCount();
     return new Done();
   }

@@ -5,7 +5,7 @@ import java.nio.charset.StandardCharsets;
 /** The inventory's size limits, and the checks that name the offending field and value. */
 public final class Limits {
   public static final int MAX_EVENTS = 100_000;
-  public static final long MAX_TOTAL_SEATS = 200_000_000;
+  public static final long MAX_TOTAL_SEATS = 500_000_000;
   public static final int MAX_EVENT_SEATS = 10_000_000;
   public static final int MAX_EVENT_ID_LENGTH = 128;
   public static final int MAX_SECTIONS = 4096;

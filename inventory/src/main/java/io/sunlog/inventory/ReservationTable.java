@@ -1,15 +1,24 @@
 package io.sunlog.inventory;
 
+import io.sunlog.statemachine.Snapshot;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.nio.IntBuffer;
+import java.nio.LongBuffer;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The holds, or the orders, of one event, by id and by buyer. */
 final class ReservationTable {
-  private final RecordTable records = new RecordTable();
+  private final RecordTable records;
   private final BuyerIndex buyerIndex = new BuyerIndex();
+
+  ReservationTable(SnapshotPart pageKind) {
+    records = new RecordTable(pageKind);
+  }
 
   void addReservation(Reservation reservation) {
     records.appendRecord(reservation.id(), encodeBody(reservation));
@@ -38,7 +47,7 @@ final class ReservationTable {
 
   /** Returns the reservation of {@code buyer} with the lowest id above {@code afterId}. */
   @Nullable Reservation findNextOfBuyer(String buyer, long afterId) {
-    long hash = hashBuyer(buyer);
+    int hash = hashBuyer(buyer);
     for (long id = buyerIndex.findNextId(hash, afterId);
         id != BuyerIndex.NO_ID;
         id = buyerIndex.findNextId(hash, id)) {
@@ -61,29 +70,38 @@ final class ReservationTable {
   }
 
   void forEachReservation(Consumer<Reservation> action) {
-    records.forEachId(id -> action.accept(getReservation(id)));
+    records.visitRecords((id, reader) -> action.accept(Reservation.readBodyFrom(id, reader)));
   }
 
-  RecordTable.Image captureImage() {
-    return records.captureImage();
+  void capturePages(List<Snapshot> parts) {
+    records.capturePages(parts);
   }
 
-  /** Fills this empty table from an image, and passes each reservation to {@code listener}. */
-  void restoreImage(DataInputStream input, Consumer<Reservation> listener) throws IOException {
-    records.restoreImage(input);
-    forEachReservation(
-        reservation -> {
-          buyerIndex.addPair(hashBuyer(reservation.buyer()), reservation.id());
-          listener.accept(reservation);
+  /** Appends a captured page. {@link #indexRestoredPages} must follow the last one. */
+  void restorePage(DataInputStream input) throws IOException {
+    records.restorePage(input);
+  }
+
+  /** Builds the buyer index, and passes each reservation's seats and id to {@code listener}. */
+  void indexRestoredPages(ObjLongConsumer<int[]> listener) {
+    IntBuffer hashes = IntBuffer.allocate(records.getRecordCount());
+    LongBuffer ids = LongBuffer.allocate(records.getRecordCount());
+    ByteSlice buyer = new ByteSlice();
+    records.visitRecords(
+        (id, reader) -> {
+          listener.accept(reader.readSeats(), id);
+          hashes.put(reader.readSlice(buyer).hashCode());
+          ids.put(id);
         });
+    buyerIndex.loadPairs(hashes.array(), ids.array());
   }
 
   private Reservation getReservation(long id) {
     return Objects.requireNonNull(findReservation(id), "an indexed reservation has no record");
   }
 
-  private static long hashBuyer(String buyer) {
-    return ByteSlice.encodeText(buyer).computeHash();
+  private static int hashBuyer(String buyer) {
+    return ByteSlice.encodeText(buyer).hashCode();
   }
 
   private static byte[] encodeBody(Reservation reservation) {

@@ -121,16 +121,16 @@ class InventoryTest {
   @Test
   void totalSeatCapacityIsEnforcedAndEventsArePaged() {
     List<Section> sections = List.of(new Section("all", Limits.MAX_EVENT_SEATS, 0));
-    for (int i = 10; i < 29; i++) {
+    for (int i = 10; i < 59; i++) {
       assertThat(driver.applyCommand(new CreateEvent("x" + i, sections, 0, true)))
           .isEqualTo(new Done());
     }
     assertRejected(new CreateEvent("y", sections, 0, true), Rejection.CAPACITY_EXCEEDED);
     assertThat(driver.executeQuery(new ListEvents("", 1)))
         .isEqualTo(new EventPage(List.of(new EventListing("e", true, 15)), true));
-    assertThat(driver.executeQuery(new ListEvents("x27", 1)))
+    assertThat(driver.executeQuery(new ListEvents("x57", 1)))
         .isEqualTo(
-            new EventPage(List.of(new EventListing("x28", true, Limits.MAX_EVENT_SEATS)), false));
+            new EventPage(List.of(new EventListing("x58", true, Limits.MAX_EVENT_SEATS)), false));
   }
 
   @Test

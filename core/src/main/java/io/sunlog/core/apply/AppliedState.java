@@ -111,10 +111,15 @@ public final class AppliedState {
   }
 
   public Snapshot captureSnapshot() {
+    List<Snapshot> snapshots =
+        List.of(captureProtocolState(), sessions.captureSnapshot(), stateMachine.captureSnapshot());
+    return Snapshot.concatenateParts(
+        () -> snapshots.stream().flatMap(snapshot -> snapshot.getParts().stream()).toList());
+  }
+
+  private Snapshot captureProtocolState() {
     LogPrefix prefix = getPrefix();
     List<Payload.PolicyChange> changes = List.copyOf(policyChanges.values());
-    Snapshot sessionSnapshot = sessions.captureSnapshot();
-    Snapshot stateMachineSnapshot = stateMachine.captureSnapshot();
     return output -> {
       output.writeByte(FORMAT_VERSION);
       output.writeLong(prefix.position().term());
@@ -129,8 +134,6 @@ public final class AppliedState {
         output.writeInt(change.value());
         output.writeInt(change.configuredValue());
       }
-      sessionSnapshot.writeTo(output);
-      stateMachineSnapshot.writeTo(output);
     };
   }
 

@@ -9,6 +9,7 @@ import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.LogPrefix;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.session.SessionTable;
+import io.sunlog.statemachine.Snapshot;
 import io.sunlog.statemachine.StateMachineFactory;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -30,6 +31,11 @@ public final class StateLoader implements SnapshotReader {
   @Override
   public void readFrom(DataInputStream input) throws IOException {
     loaded = AppliedState.restoreSnapshot(input, factory, limits);
+  }
+
+  @Override
+  public List<Snapshot> getRestoredParts() {
+    return Objects.requireNonNull(loaded).captureSnapshot().getParts();
   }
 
   /** Returns the state that was read from {@code snapshot}. */

@@ -15,7 +15,8 @@ public sealed interface DiskEvent {
   record EntriesRead(DiskRequest.ReadEntries request, List<LogEntry> entries)
       implements DiskEvent {}
 
-  record SnapshotSaved(SnapshotDescriptor snapshot) implements DiskEvent {}
+  /** {@code changedBytes} is the size of the parts that the previous snapshot did not have. */
+  record SnapshotSaved(SnapshotDescriptor snapshot, long changedBytes) implements DiskEvent {}
 
   /** Has empty {@code data} if the snapshot has been deleted. */
   record ChunkRead(DiskRequest.ReadSnapshotChunk request, byte[] data) implements DiskEvent {}

@@ -5,6 +5,7 @@ import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.statemachine.Snapshot;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,6 +98,8 @@ public sealed interface DiskRequest {
   record InstallSnapshot(SnapshotDescriptor snapshot, SnapshotReader reader)
       implements DiskRequest {}
 
-  /** Deletes the snapshots whose index is below {@code beforeIndex}. */
-  record DeleteSnapshots(long beforeIndex) implements DiskRequest {}
+  /**
+   * Deletes the snapshots whose index is below {@code beforeIndex} and not in {@code keptIndexes}.
+   */
+  record DeleteSnapshots(long beforeIndex, Set<Long> keptIndexes) implements DiskRequest {}
 }

@@ -3,9 +3,9 @@ package io.sunlog.core.disk;
 import io.sunlog.core.log.LogPosition;
 
 /**
- * Names a snapshot file.
+ * Names a snapshot.
  *
  * @param position the last entry that the snapshot covers
- * @param sizeBytes the size of the whole file, as it is transferred
+ * @param sizeBytes the size of the one file as which the whole snapshot is transferred
  */
 public record SnapshotDescriptor(LogPosition position, long sizeBytes) {}

@@ -6,6 +6,8 @@ import io.sunlog.core.host.ReplicaContext;
 import io.sunlog.core.host.Timeouts;
 import io.sunlog.core.message.Message;
 import java.util.Arrays;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Serves chunks of snapshot files. A replica keeps serving a transfer after it stops leading. */
 public final class SnapshotSender {
@@ -56,12 +58,11 @@ public final class SnapshotSender {
         new Message.SnapshotChunk(request.snapshot(), request.offset(), event.data()));
   }
 
-  /** Returns the index of the oldest snapshot in transfer, or {@link Long#MAX_VALUE}. */
-  public long getNeededIndex() {
+  /** Returns the indexes of the snapshots in transfer. */
+  public Set<Long> getNeededIndexes() {
     return Arrays.stream(transfers)
         .filter(transfer -> !transfer.sinceRequest.hasElapsed(RETENTION))
-        .mapToLong(transfer -> transfer.snapshotIndex)
-        .min()
-        .orElse(Long.MAX_VALUE);
+        .map(transfer -> transfer.snapshotIndex)
+        .collect(Collectors.toUnmodifiableSet());
   }
 }

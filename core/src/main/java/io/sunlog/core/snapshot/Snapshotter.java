@@ -2,6 +2,7 @@ package io.sunlog.core.snapshot;
 
 import io.sunlog.core.apply.AppliedState;
 import io.sunlog.core.apply.Applier;
+import io.sunlog.core.disk.DiskEvent;
 import io.sunlog.core.disk.DiskRequest;
 import io.sunlog.core.disk.SnapshotDescriptor;
 import io.sunlog.core.host.LocalState;
@@ -9,21 +10,37 @@ import io.sunlog.core.host.ProtocolEvent;
 import io.sunlog.core.host.ReplicaContext;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a snapshot whenever the log has grown enough, and deletes what snapshots make needless. */
 public final class Snapshotter {
-  /** A slow follower can keep the log back to this many snapshots, which bounds the disk use. */
+  /**
+   * A slow follower can keep the log back by this many intervals, or this many times the snapshot's
+   * size if that is more. It bounds the disk use, and lets a transfer of any size finish.
+   */
   private static final int MAX_RETAINED_INTERVALS = 4;
+
+  /** The log that is always kept is this part of the snapshot's size, which it saves sending. */
+  private static final int KEPT_LOG_DIVISOR = 4;
+
+  /** A snapshot, and {@link Applier#getAppliedBytes} when it was captured or installed. */
+  private record Checkpoint(SnapshotDescriptor snapshot, long appliedBytes) {
+    long getIndex() {
+      return snapshot.position().index();
+    }
+  }
 
   private final ReplicaContext context;
   private final LocalState local;
   private final Applier applier;
 
-  /** The recent snapshots, oldest first. Only the newest is sure to have a file. */
-  private final List<SnapshotDescriptor> snapshots = new ArrayList<>();
+  /** The recent snapshots, oldest first. Only the newest is sure to have files. */
+  private final List<Checkpoint> checkpoints = new ArrayList<>();
 
   private DiskRequest.@Nullable SaveSnapshot captured;
+  private long capturedAppliedBytes;
   private boolean saving;
   private long nextSnapshotBytes;
 
@@ -36,13 +53,13 @@ public final class Snapshotter {
     this.local = local;
     this.applier = applier;
     if (recovered != null) {
-      snapshots.add(recovered);
+      addCheckpoint(new Checkpoint(recovered, applier.getAppliedBytes()));
     }
-    scheduleNextSnapshot();
+    scheduleNextSnapshot(0);
   }
 
   public @Nullable SnapshotDescriptor getLatestSnapshot() {
-    return snapshots.isEmpty() ? null : snapshots.getLast();
+    return checkpoints.isEmpty() ? null : checkpoints.getLast().snapshot();
   }
 
   /** Captures or saves a snapshot if one is due. The caller has just applied entries. */
@@ -51,6 +68,7 @@ public final class Snapshotter {
       AppliedState state = applier.getState();
       captured =
           new DiskRequest.SaveSnapshot(state.getPrefix().position(), state.captureSnapshot());
+      capturedAppliedBytes = applier.getAppliedBytes();
     }
     if (captured != null && local.disk().getFeed().isWrittenThrough(captured.position().index())) {
       context.submitDiskRequest(captured);
@@ -60,41 +78,73 @@ public final class Snapshotter {
   }
 
   /**
-   * Records a saved snapshot and compacts the log. It keeps the log since the previous snapshot,
-   * and within a bound the snapshots and entries from {@code neededIndex} on.
+   * Records a saved snapshot and compacts the log. Within a bound it keeps the snapshots at {@code
+   * transferIndexes} with the entries after them, and the entries after {@code followerIndex}.
    */
-  public void completeSave(SnapshotDescriptor snapshot, long neededIndex) {
+  public void completeSave(
+      DiskEvent.SnapshotSaved saved, Set<Long> transferIndexes, long followerIndex) {
     saving = false;
+    SnapshotDescriptor snapshot = saved.snapshot();
     context.reportEvent(
         ProtocolEvent.SNAPSHOT_SAVED,
-        "index " + snapshot.position().index() + ", " + snapshot.sizeBytes() + " bytes");
-    addSnapshot(snapshot);
-    long oldestIndex =
-        snapshots.size() > MAX_RETAINED_INTERVALS ? getIndex(snapshots.removeFirst()) : 0;
-    long retainedIndex = Math.max(neededIndex, oldestIndex);
+        "index %d, %d bytes, %d changed"
+            .formatted(snapshot.position().index(), snapshot.sizeBytes(), saved.changedBytes()));
+    addCheckpoint(new Checkpoint(snapshot, capturedAppliedBytes));
+    scheduleNextSnapshot(saved.changedBytes());
+
+    Checkpoint latest = checkpoints.getLast();
+    long sizeBytes = latest.snapshot().sizeBytes();
+    int oldestSlot = findCheckpoint(MAX_RETAINED_INTERVALS, MAX_RETAINED_INTERVALS * sizeBytes);
+    long oldestIndex = oldestSlot < 0 ? 0 : checkpoints.get(oldestSlot).getIndex();
+    checkpoints.subList(0, Math.max(0, oldestSlot)).clear();
     context.submitDiskRequest(
-        new DiskRequest.DeleteSnapshots(Math.min(retainedIndex, getIndex(snapshots.getLast()))));
-    long previousIndex = snapshots.size() > 1 ? getIndex(snapshots.get(snapshots.size() - 2)) : 0;
-    long throughIndex =
-        Math.min(Math.min(retainedIndex, previousIndex), local.disk().getDurableIndex());
+        new DiskRequest.DeleteSnapshots(
+            latest.getIndex(),
+            transferIndexes.stream()
+                .filter(index -> index >= oldestIndex)
+                .collect(Collectors.toUnmodifiableSet())));
+    if (checkpoints.size() > 1) {
+      long neededIndex = transferIndexes.stream().reduce(followerIndex, Math::min);
+      int keptSlot = Math.max(0, findCheckpoint(1, sizeBytes / KEPT_LOG_DIVISOR));
+      compactLog(
+          Math.min(Math.max(neededIndex, oldestIndex), checkpoints.get(keptSlot).getIndex()));
+    }
+  }
+
+  /** Records a snapshot that came from a peer. */
+  public void completeInstall(SnapshotDescriptor snapshot) {
+    addCheckpoint(new Checkpoint(snapshot, applier.getAppliedBytes()));
+    scheduleNextSnapshot(0);
+    checkpoints.subList(0, checkpoints.size() - 1).clear();
+    context.submitDiskRequest(
+        new DiskRequest.DeleteSnapshots(checkpoints.getLast().getIndex(), Set.of()));
+  }
+
+  private void compactLog(long index) {
+    long throughIndex = Math.min(index, local.disk().getDurableIndex());
     if (throughIndex > local.log().getBase().index()) {
       local.log().compactThrough(throughIndex);
       context.submitDiskRequest(new DiskRequest.CompactLog(throughIndex));
     }
   }
 
-  /** Records a snapshot that came from a peer. */
-  public void completeInstall(SnapshotDescriptor snapshot) {
-    addSnapshot(snapshot);
-    snapshots.subList(0, snapshots.size() - 1).clear();
-    context.submitDiskRequest(new DiskRequest.DeleteSnapshots(getIndex(snapshots.getLast())));
+  /**
+   * Returns the slot of the newest checkpoint that is at least {@code intervalCount} snapshots and
+   * {@code logBytes} of log before the latest, or a negative number.
+   */
+  private int findCheckpoint(int intervalCount, long logBytes) {
+    long maxAppliedBytes = checkpoints.getLast().appliedBytes() - logBytes;
+    int slot = checkpoints.size() - 1 - intervalCount;
+    while (slot >= 0 && checkpoints.get(slot).appliedBytes() > maxAppliedBytes) {
+      slot--;
+    }
+    return slot;
   }
 
-  private void addSnapshot(SnapshotDescriptor snapshot) {
-    if (snapshots.isEmpty() || getIndex(snapshot) > getIndex(snapshots.getLast())) {
-      snapshots.add(snapshot);
+  private void addCheckpoint(Checkpoint checkpoint) {
+    if (checkpoints.isEmpty() || checkpoint.getIndex() > checkpoints.getLast().getIndex()) {
+      checkpoints.add(checkpoint);
     }
-    scheduleNextSnapshot();
   }
 
   /** A snapshot stands for a log with client entries, so a log without them gets none. */
@@ -104,21 +154,15 @@ public final class Snapshotter {
   }
 
   /**
-   * The interval is at least the last snapshot's size, so that snapshots at most double the bytes
-   * written. A random part keeps the replicas from taking theirs together.
+   * The interval grows with what the last snapshot had to write, but little: a restart replays it,
+   * which bounds how soon writes resume. A random part keeps the replicas from saving together.
    */
-  private void scheduleNextSnapshot() {
-    long intervalBytes =
-        Math.max(
-            context.getLimits().snapshotIntervalBytes(),
-            snapshots.isEmpty() ? 0 : snapshots.getLast().sizeBytes());
+  private void scheduleNextSnapshot(long changedBytes) {
+    long minBytes = context.getLimits().snapshotIntervalBytes();
+    long intervalBytes = Math.max(minBytes, Math.min(changedBytes / 2, 2 * minBytes));
     nextSnapshotBytes =
         applier.getAppliedBytes()
             + intervalBytes
             + context.getRandom().nextLong(intervalBytes / 2 + 1);
-  }
-
-  private static long getIndex(SnapshotDescriptor snapshot) {
-    return snapshot.position().index();
   }
 }

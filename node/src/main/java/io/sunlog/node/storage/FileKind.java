@@ -12,6 +12,7 @@ enum FileKind {
   DAMAGE("damage", 0x534c444d, 0),
   LOG("log-", 0x534c4c47, 3),
   SNAPSHOT("snapshot-", 0x534c534e, 2),
+  SNAPSHOT_DATA("snapshot-data-", 0x534c5344, 3),
   FEED("feed-", 0x534c4644, 4);
 
   static final int FORMAT_VERSION = 1;

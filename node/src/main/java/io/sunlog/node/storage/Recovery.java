@@ -20,7 +20,6 @@ final class Recovery {
   private final SnapshotStore snapshots;
   private final List<String> names;
   private final List<String> findings = new ArrayList<>();
-  private final List<String> obsoleteFiles = new ArrayList<>();
 
   Recovery(FileSystem fileSystem, DirectoryRecords records, SnapshotStore snapshots)
       throws IOException {
@@ -74,12 +73,11 @@ final class Recovery {
 
   private @Nullable SnapshotDescriptor findNewestSnapshot() throws IOException {
     for (long index : FileKind.SNAPSHOT.findNumbers(names).reversed()) {
-      SnapshotDescriptor snapshot = snapshots.verifySnapshot(index);
-      if (snapshot != null) {
-        return snapshot;
+      try {
+        return snapshots.openSnapshot(index);
+      } catch (SnapshotDataFile.CorruptionException e) {
+        findings.add(String.valueOf(e.getMessage()));
       }
-      findings.add(snapshots.describeCorruption(index));
-      obsoleteFiles.add(FileKind.SNAPSHOT.getName(index));
     }
     return null;
   }
@@ -116,10 +114,10 @@ final class Recovery {
 
   private void deleteObsoleteFiles() throws IOException {
     for (String name : names) {
-      if (obsoleteFiles.contains(name)
-          || Arrays.stream(FileKind.values()).anyMatch(kind -> kind.isTemporaryFile(name))) {
+      if (Arrays.stream(FileKind.values()).anyMatch(kind -> kind.isTemporaryFile(name))) {
         fileSystem.deleteFile(name);
       }
     }
+    snapshots.deleteUnusedFiles();
   }
 }

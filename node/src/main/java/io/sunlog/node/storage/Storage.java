@@ -163,7 +163,8 @@ public final class Storage implements Closeable {
             events.accept(
                 new DiskEvent.SnapshotInstalled(
                     snapshot, snapshots.installSnapshot(snapshot, reader)));
-        case DiskRequest.DeleteSnapshots(long index) -> snapshots.deleteSnapshots(index);
+        case DiskRequest.DeleteSnapshots delete ->
+            snapshots.deleteSnapshots(delete.beforeIndex(), delete.keptIndexes());
       }
     }
     if (!writes.isEmpty()) {
@@ -190,8 +191,7 @@ public final class Storage implements Closeable {
   private DiskEvent saveSnapshot(DiskRequest.SaveSnapshot request) throws IOException {
     feed.syncSegments(1);
     fileSystem.syncDirectory();
-    return new DiskEvent.SnapshotSaved(
-        snapshots.saveSnapshot(request.position(), request.content()));
+    return snapshots.saveSnapshot(request.position(), request.content());
   }
 
   /** An fsync that succeeds after a failed one proves nothing, so the first failure is final. */

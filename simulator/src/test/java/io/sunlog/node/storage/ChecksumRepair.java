@@ -1,5 +1,6 @@
 package io.sunlog.node.storage;
 
+import io.sunlog.core.log.LogPosition;
 import java.nio.ByteBuffer;
 
 /** Recomputes the checksums of an edited file, so that recovery parses its content. */
@@ -11,12 +12,25 @@ final class ChecksumRepair {
     if (name.startsWith(FileKind.LOG.getName())) {
       repairRecord(file, 0);
       repairFrames(file, Long.parseLong(name.substring(FileKind.LOG.getName().length())));
-    } else if (name.startsWith(FileKind.SNAPSHOT.getName()) && content.length >= Integer.BYTES) {
+    } else if (name.startsWith(FileKind.SNAPSHOT_DATA.getName())) {
       repairRecord(file, 0);
-      int checksumOffset = content.length - Integer.BYTES;
-      file.putInt(checksumOffset, Records.computeChecksum(file, 0, checksumOffset));
+      repairBlocks(file);
     } else {
       repairRecords(file, 0);
+    }
+  }
+
+  private static void repairBlocks(ByteBuffer file) {
+    int offset = SnapshotDataFile.HEADER_BYTES;
+    for (int block = 0; offset + Integer.BYTES < file.limit(); block++) {
+      int endOffset = Math.min(offset + SnapshotDataFile.BLOCK_BYTES, file.limit());
+      long salt = file.getLong(SnapshotDataFile.HEADER_BYTES - Long.BYTES);
+      new SnapshotDataFile(0, LogPosition.ORIGIN, salt, 0)
+          .encodeBlocks(
+              file.duplicate().position(offset).limit(endOffset - Integer.BYTES),
+              block,
+              file.duplicate().position(offset));
+      offset = endOffset;
     }
   }
 

@@ -91,11 +91,35 @@ public final class StorageFuzzTarget implements FuzzTarget {
       ChecksumRepair.repairFile(name, content);
     }
     MemoryFileSystem fileSystem = original.copy();
-    try (FileSystem.File file = fileSystem.openFile(name)) {
-      file.truncate(0);
-      file.write(ByteBuffer.wrap(content), 0);
+    writeFile(fileSystem, name, ByteBuffer.wrap(content));
+    if (input[0] >= 0 && name.startsWith(FileKind.SNAPSHOT_DATA.getName())) {
+      repairManifest(fileSystem, name);
     }
     return fileSystem;
+  }
+
+  /** Describes the data file {@code name} anew, so that content of another length is parsed. */
+  private static void repairManifest(FileSystem fileSystem, String name) throws IOException {
+    SnapshotDataFile data;
+    try (FileSystem.File file = fileSystem.openFile(name)) {
+      data = SnapshotDataFile.readHeader(file, name, 1);
+    } catch (FileKind.VersionException _) {
+      return;
+    }
+    if (data != null) {
+      writeFile(
+          fileSystem,
+          FileKind.SNAPSHOT.getName(SNAPSHOT_INDEX),
+          SnapshotManifest.createForFile(data).encodeFile());
+    }
+  }
+
+  private static void writeFile(FileSystem fileSystem, String name, ByteBuffer content)
+      throws IOException {
+    try (FileSystem.File file = fileSystem.openFile(name)) {
+      file.truncate(0);
+      file.write(content, 0);
+    }
   }
 
   private static void checkEntries(RecoveredState state) {

@@ -99,7 +99,7 @@ class StorageConcurrencyTest {
     if (index > snapshotIndex.get() + 1000) {
       fixture.saveSnapshot(new LogPosition(1, index));
       snapshotIndex.set(index);
-      fixture.execute(new DiskRequest.DeleteSnapshots(index));
+      fixture.deleteSnapshots(index);
     }
   }
 

@@ -109,7 +109,7 @@ class StorageCrashTest {
     for (long index = 1; index <= 1000; index++) {
       fixture.writeLog(null, List.of(createEntry(1, index)));
       fixture.saveSnapshot(new LogPosition(1, index));
-      fixture.execute(new DiskRequest.DeleteSnapshots(index));
+      fixture.deleteSnapshots(index);
       fixture.execute(new DiskRequest.CompactLog(index));
       fixture.storage.runMaintenance();
       assertThat(disk.getUsedBytes()).isLessThan(5 * 1024);

@@ -30,6 +30,7 @@ class StorageDamageTest {
   private static final int LAST_INDEX = 24;
   private static final int SNAPSHOT_INDEX = 10;
   private static final String SNAPSHOT_NAME = "snapshot-0000000000000000010";
+  private static final String SNAPSHOT_DATA_NAME = "snapshot-data-0000000000000000001";
 
   /** Returns a disk with several segments, of which the first is compacted, and a snapshot. */
   private static MemoryFileSystem createDisk() throws IOException {
@@ -126,10 +127,11 @@ class StorageDamageTest {
     MemoryFileSystem original = createDisk();
     List<String> names = new ArrayList<>(listSegments(original).subList(0, 3));
     names.add(SNAPSHOT_NAME);
+    names.add(SNAPSHOT_DATA_NAME);
     for (String name : names) {
       for (int attempt = 0; attempt < 400; attempt++) {
         MemoryFileSystem disk = original.copy();
-        disk.flipBit(name, attempt % 2 == 0 ? 70 : 10, 0);
+        disk.flipBit(name, attempt % 2 == 0 ? Math.min(70, disk.getFileSize(name) - 1) : 10, 0);
         disk.scheduleCrash(attempt / 10);
         try {
           assertThat(recoverState(disk).damage()).contains(name);
@@ -174,9 +176,9 @@ class StorageDamageTest {
   void failsAReadOfCorruptData() throws IOException {
     MemoryFileSystem disk = createDisk();
     StorageFixture fixture = new StorageFixture(disk, OPTIONS);
-    disk.flipBit(SNAPSHOT_NAME, 35, 0);
-    assertThatThrownBy(() -> fixture.readChunk(fixture.recovered.snapshot(), 0, 10))
-        .hasMessageContaining(SNAPSHOT_NAME + " is corrupt");
+    disk.flipBit(SNAPSHOT_DATA_NAME, 45, 0);
+    assertThatThrownBy(() -> fixture.readChunk(fixture.recovered.snapshot(), 0, 100))
+        .hasMessageContaining(SNAPSHOT_DATA_NAME + " is corrupt");
     disk = createDisk();
     StorageFixture other = new StorageFixture(disk, OPTIONS);
     disk.flipBit(listSegments(disk).get(2), 110, 0);
@@ -202,7 +204,7 @@ class StorageDamageTest {
         .isFalse();
     assertThat(target.snapshotContent).isNull();
     assertThat(disk.listFiles()).noneMatch(name -> name.startsWith("snapshot"));
-    source.execute(new DiskRequest.DeleteSnapshots(SNAPSHOT_INDEX + 1));
+    source.deleteSnapshots(SNAPSHOT_INDEX + 1);
     assertThat(source.readChunk(snapshot, 0, 10)).isEmpty();
   }
 

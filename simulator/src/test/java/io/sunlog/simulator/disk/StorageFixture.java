@@ -6,6 +6,7 @@ import io.sunlog.core.disk.DiskEvent;
 import io.sunlog.core.disk.DiskRequest;
 import io.sunlog.core.disk.RecoveredState;
 import io.sunlog.core.disk.SnapshotDescriptor;
+import io.sunlog.core.disk.SnapshotReader;
 import io.sunlog.core.log.AppliedEntry;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
@@ -15,13 +16,21 @@ import io.sunlog.node.storage.FileSystem;
 import io.sunlog.node.storage.Storage;
 import io.sunlog.node.storage.StorageIdentity;
 import io.sunlog.node.storage.StorageOptions;
+import io.sunlog.statemachine.Snapshot;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 
@@ -32,12 +41,31 @@ final class StorageFixture implements AutoCloseable {
   final Storage storage;
   final RecoveredState recovered;
   byte[] snapshotContent;
+  private final SnapshotReader reader;
+  private final Map<Long, Snapshot> partsBySeed = new HashMap<>();
   private long sequence;
 
+  private final class ContentReader implements SnapshotReader {
+    @Override
+    public void readFrom(DataInputStream input) throws IOException {
+      snapshotContent = input.readAllBytes();
+    }
+
+    @Override
+    public List<Snapshot> getRestoredParts() {
+      return getSnapshotParts(ByteBuffer.wrap(snapshotContent).getLong());
+    }
+  }
+
   StorageFixture(FileSystem fileSystem, StorageOptions options) throws IOException {
-    storage =
-        Storage.open(
-            fileSystem, IDENTITY, options, input -> snapshotContent = input.readAllBytes());
+    this(fileSystem, options, null);
+  }
+
+  /** Snapshots are passed to {@code reader}, or if that is null, to {@link #snapshotContent}. */
+  StorageFixture(FileSystem fileSystem, StorageOptions options, SnapshotReader reader)
+      throws IOException {
+    this.reader = reader == null ? new ContentReader() : reader;
+    storage = Storage.open(fileSystem, IDENTITY, options, this.reader);
     recovered = storage.getRecoveredState();
   }
 
@@ -69,11 +97,29 @@ final class StorageFixture implements AutoCloseable {
         Arrays.copyOf(new byte[] {(byte) index, 7}, (int) (index % 3)));
   }
 
-  static byte[] createSnapshotContent(LogPosition position) {
-    SplittableRandom random = new SplittableRandom(position.index());
-    byte[] content = new byte[random.nextInt(1200)];
-    random.nextBytes(content);
-    return content;
+  byte[] createSnapshotContent(LogPosition position) throws IOException {
+    ByteArrayOutputStream content = new ByteArrayOutputStream();
+    Snapshot.concatenateParts(() -> getSnapshotParts(position.index()))
+        .writeTo(new DataOutputStream(content));
+    return content.toByteArray();
+  }
+
+  /** Returns {@code index}, and parts that change at different rates, so that some are shared. */
+  private List<Snapshot> getSnapshotParts(long index) {
+    List<Snapshot> parts = new ArrayList<>();
+    parts.add(output -> output.writeLong(index));
+    for (int period : new int[] {64, 4, 16, 256, 32}) {
+      parts.add(
+          partsBySeed.computeIfAbsent(
+              (index / period) << 16 | period,
+              seed -> {
+                SplittableRandom random = new SplittableRandom(seed);
+                byte[] bytes = new byte[random.nextInt(300)];
+                random.nextBytes(bytes);
+                return output -> output.write(bytes);
+              }));
+    }
+    return parts;
   }
 
   List<DiskEvent> execute(List<DiskRequest> batch) throws IOException {
@@ -126,10 +172,17 @@ final class StorageFixture implements AutoCloseable {
   }
 
   SnapshotDescriptor saveSnapshot(LogPosition position) throws IOException {
-    byte[] content = createSnapshotContent(position);
-    DiskEvent event =
-        execute(new DiskRequest.SaveSnapshot(position, output -> output.write(content)));
-    return ((DiskEvent.SnapshotSaved) event).snapshot();
+    return saveSnapshot(
+            position, Snapshot.concatenateParts(() -> getSnapshotParts(position.index())))
+        .snapshot();
+  }
+
+  DiskEvent.SnapshotSaved saveSnapshot(LogPosition position, Snapshot content) throws IOException {
+    return (DiskEvent.SnapshotSaved) execute(new DiskRequest.SaveSnapshot(position, content));
+  }
+
+  void deleteSnapshots(long beforeIndex) throws IOException {
+    execute(new DiskRequest.DeleteSnapshots(beforeIndex, Set.of()));
   }
 
   byte[] readChunk(SnapshotDescriptor snapshot, long offset, int maxBytes) throws IOException {
@@ -138,10 +191,7 @@ final class StorageFixture implements AutoCloseable {
   }
 
   boolean installSnapshot(SnapshotDescriptor snapshot) throws IOException {
-    DiskEvent event =
-        execute(
-            new DiskRequest.InstallSnapshot(
-                snapshot, input -> snapshotContent = input.readAllBytes()));
+    DiskEvent event = execute(new DiskRequest.InstallSnapshot(snapshot, reader));
     return ((DiskEvent.SnapshotInstalled) event).valid();
   }
 

@@ -78,7 +78,7 @@ final class StorageModel {
         recovered.snapshot() == null ? LogPosition.ORIGIN : recovered.snapshot().position();
     assertThat(position).isIn(snapshot, pendingSnapshot);
     if (recovered.snapshot() != null) {
-      assertThat(fixture.snapshotContent).isEqualTo(StorageFixture.createSnapshotContent(position));
+      assertThat(fixture.snapshotContent).isEqualTo(fixture.createSnapshotContent(position));
     }
     snapshot = position;
     pendingSnapshot = position;
@@ -191,7 +191,7 @@ final class StorageModel {
       feedFirstIndex = Math.max(feedFirstIndex, position.index() + 1);
       assertThat(fixture.installSnapshot(descriptor)).isTrue();
     }
-    assertThat(fixture.snapshotContent).isEqualTo(StorageFixture.createSnapshotContent(position));
+    assertThat(fixture.snapshotContent).isEqualTo(fixture.createSnapshotContent(position));
     snapshot = position;
     writeBatch(position);
   }
@@ -199,7 +199,7 @@ final class StorageModel {
   private void compactLog() throws IOException {
     compactedIndex = random.nextLong(compactedIndex, snapshot.index() + 1);
     fixture.execute(new DiskRequest.CompactLog(compactedIndex));
-    fixture.execute(new DiskRequest.DeleteSnapshots(snapshot.index()));
+    fixture.deleteSnapshots(snapshot.index());
   }
 
   private void readEntries() throws IOException {

@@ -12,7 +12,15 @@ import java.util.List;
 /** Runs Jazzer on each target in a process of its own. docs/fuzzing.md gives the command. */
 public final class FuzzRunner {
   static final List<String> TARGET_NAMES =
-      List.of("connection", "message", "inventory", "log", "feed", "snapshot", "identity");
+      List.of(
+          "connection",
+          "message",
+          "inventory",
+          "log",
+          "feed",
+          "snapshot",
+          "snapshot-data",
+          "identity");
 
   private static FuzzTarget target;
 
@@ -48,7 +56,7 @@ public final class FuzzRunner {
       case "connection" -> new ConnectionFuzzTarget();
       case "message" -> new MessageFuzzTarget();
       case "inventory" -> new InventoryFuzzTarget();
-      case "log", "feed", "snapshot", "identity" -> new StorageFuzzTarget(name);
+      case "log", "feed", "snapshot", "snapshot-data", "identity" -> new StorageFuzzTarget(name);
       default ->
           throw new IllegalArgumentException(
               "fuzz.targets has \"" + name + "\", expected \"all\" or some of " + TARGET_NAMES);

@@ -43,8 +43,11 @@ final class FuzzTargetTest {
     "log, unknown record type, 64, 00, false",
     "log, entry without a payload, 64, 01, false",
     "snapshot, header without fields, 0, 00000008, false",
-    "snapshot, unknown content version, 32, 09, false",
-    "snapshot, unknown policy setting, 62, 00, false"
+    "snapshot, more data files than bytes, 40, 7f, false",
+    "snapshot, missing data file, 41, 02, false",
+    "snapshot-data, header without fields, 0, 00000008, false",
+    "snapshot-data, unknown content version, 40, 09, false",
+    "snapshot-data, unknown policy setting, 70, 00, false"
   })
   void handlesMalformedFileWithValidChecksums(
       String name, String description, int offset, String hex, boolean expectedAccepted)

@@ -1,0 +1,164 @@
+package io.sunlog.inventory;
+
+import io.sunlog.statemachine.Snapshot;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.util.Arrays;
+
+/**
+ * Up to 128 byte records, sorted by id. A record costs 6 bytes beyond its content, and no object. A
+ * page that a snapshot has captured is never modified, and is that snapshot's part.
+ */
+final class RecordPage implements Snapshot {
+  private static final int MAX_RECORDS = 128;
+
+  /** With one more record of the largest size, a page's offsets still fit in a char. */
+  private static final int TARGET_BYTES = 8192;
+
+  private final SnapshotPart kind;
+
+  /** No id of this page is lower, and every id of the previous page is. */
+  private final long baseId;
+
+  private boolean frozen;
+  private int count;
+  private int[] idOffsets = {};
+  private char[] offsets = {0};
+  private byte[] data = {};
+
+  RecordPage(SnapshotPart kind, long baseId) {
+    this.kind = kind;
+    this.baseId = baseId;
+  }
+
+  /** Reads what {@link #writeTo} wrote, after its first {@code kind}. */
+  static RecordPage readPage(SnapshotPart kind, DataInputStream input) throws IOException {
+    ByteReader header = new ByteReader().moveTo(SnapshotPart.readBody(input), 0);
+    RecordPage page = new RecordPage(kind, header.readNumber());
+    Limits.checkRange("a page's first id", page.baseId, 1, Long.MAX_VALUE / 2);
+    page.count = header.readInt();
+    Limits.checkRange("a page's record count", page.count, 1, MAX_RECORDS);
+    page.idOffsets = new int[page.count];
+    page.offsets = new char[page.count + 1];
+    long idOffset = -1;
+    for (int slot = 0; slot < page.count; slot++) {
+      idOffset += 1L + header.readInt();
+      long endOffset = (long) page.offsets[slot] + header.readInt();
+      Limits.checkRange("a record's id offset", idOffset, 0, Integer.MAX_VALUE);
+      Limits.checkRange("a record's end", endOffset, 0, Character.MAX_VALUE);
+      page.idOffsets[slot] = (int) idOffset;
+      page.offsets[slot + 1] = (char) endOffset;
+    }
+    page.data = new byte[page.getByteCount()];
+    input.readFully(page.data);
+    return page;
+  }
+
+  /** Writes a part with the ids and lengths, and then the records. */
+  @Override
+  public void writeTo(DataOutputStream output) throws IOException {
+    ByteWriter header = new ByteWriter(4 * count + 32).writeNumber(baseId).writeNumber(count);
+    for (int slot = 0; slot < count; slot++) {
+      header.writeNumber(idOffsets[slot] - (slot == 0 ? 0 : idOffsets[slot - 1] + 1));
+      header.writeNumber(offsets[slot + 1] - offsets[slot]);
+    }
+    kind.writePart(output, header.toByteArray());
+    output.write(data, 0, getByteCount());
+  }
+
+  long getBaseId() {
+    return baseId;
+  }
+
+  int getCount() {
+    return count;
+  }
+
+  long getId(int slot) {
+    return baseId + idOffsets[slot];
+  }
+
+  /** Returns the slot of {@code id}, which is not below the base id, or a negative number. */
+  int findSlot(long id) {
+    return id - baseId > Integer.MAX_VALUE
+        ? -1
+        : Arrays.binarySearch(idOffsets, 0, count, (int) (id - baseId));
+  }
+
+  ByteReader seekRecord(int slot, ByteReader reader) {
+    return reader.moveTo(data, offsets[slot]);
+  }
+
+  boolean canAppend(long id) {
+    return count < MAX_RECORDS && getByteCount() < TARGET_BYTES && id - baseId <= Integer.MAX_VALUE;
+  }
+
+  /** Makes the page immutable. */
+  void freezeRecords() {
+    frozen = true;
+  }
+
+  /** Returns this page, or a copy if it is frozen. */
+  RecordPage getWritablePage() {
+    if (!frozen) {
+      return this;
+    }
+    RecordPage copy = new RecordPage(kind, baseId);
+    copy.count = count;
+    copy.idOffsets = idOffsets.clone();
+    copy.offsets = offsets.clone();
+    copy.data = data.clone();
+    return copy;
+  }
+
+  void appendRecord(long id, byte[] record) {
+    if (count == idOffsets.length) {
+      reallocateArrays(Math.clamp(2L * count, 4, MAX_RECORDS), data.length);
+    }
+    idOffsets[count] = (int) (id - baseId);
+    offsets[count + 1] = offsets[count];
+    count++;
+    replaceRecord(count - 1, record);
+    if (!canAppend(id)) {
+      reallocateArrays(count, getByteCount());
+    }
+  }
+
+  void replaceRecord(int slot, byte[] record) {
+    int growth = record.length - (offsets[slot + 1] - offsets[slot]);
+    int byteCount = getByteCount() + growth;
+    if (frozen || byteCount > Character.MAX_VALUE) {
+      throw new IllegalStateException("page " + baseId + " cannot take " + byteCount + " bytes");
+    }
+    if (byteCount > data.length) {
+      data = Arrays.copyOf(data, Math.max(data.length + data.length / 2, byteCount));
+    }
+    int end = offsets[slot + 1];
+    System.arraycopy(data, end, data, end + growth, getByteCount() - end);
+    System.arraycopy(record, 0, data, offsets[slot], record.length);
+    for (int next = slot + 1; next <= count; next++) {
+      offsets[next] = (char) (offsets[next] + growth);
+    }
+  }
+
+  void removeRecord(int slot) {
+    replaceRecord(slot, new byte[0]);
+    count--;
+    System.arraycopy(idOffsets, slot + 1, idOffsets, slot, count - slot);
+    System.arraycopy(offsets, slot + 1, offsets, slot, count - slot + 1);
+    if (4 * count < idOffsets.length) {
+      reallocateArrays(count, getByteCount());
+    }
+  }
+
+  private int getByteCount() {
+    return offsets[count];
+  }
+
+  private void reallocateArrays(int recordCapacity, int byteCapacity) {
+    idOffsets = Arrays.copyOf(idOffsets, recordCapacity);
+    offsets = Arrays.copyOf(offsets, recordCapacity + 1);
+    data = Arrays.copyOf(data, byteCapacity);
+  }
+}

@@ -1,0 +1,42 @@
+package io.sunlog.inventory;
+
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+
+/**
+ * The kinds of part in an inventory snapshot. Each is its ordinal, a 4-byte length and a body,
+ * which a page follows with its records. An {@link #EVENT} is followed by the other parts of that
+ * event.
+ */
+enum SnapshotPart {
+  END,
+  EVENT,
+  EXPIRED_HOLDS,
+  HOLD_PAGE,
+  ORDER_PAGE;
+
+  private static final SnapshotPart[] VALUES = values();
+  private static final int MAX_BODY_BYTES = 1 << 20;
+
+  static SnapshotPart readKind(DataInputStream input) throws IOException {
+    int ordinal = input.readUnsignedByte();
+    Limits.checkRange("a part's kind", ordinal, 0, VALUES.length - 1);
+    return VALUES[ordinal];
+  }
+
+  static byte[] readBody(DataInputStream input) throws IOException {
+    int length = input.readInt();
+    Limits.checkRange("a part's length", length, 0, MAX_BODY_BYTES);
+    byte[] body = new byte[length];
+    input.readFully(body);
+    return body;
+  }
+
+  @SuppressWarnings("EnumOrdinal") // The snapshot has a version.
+  void writePart(DataOutputStream output, byte[] body) throws IOException {
+    output.writeByte(ordinal());
+    output.writeInt(body.length);
+    output.write(body);
+  }
+}
