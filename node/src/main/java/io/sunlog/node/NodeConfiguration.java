@@ -1,5 +1,7 @@
 package io.sunlog.node;
 
+import io.sunlog.node.tls.ReplicaTls;
+import org.jspecify.annotations.Nullable;
 import io.sunlog.core.host.Limits;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.tuning.TuningPolicy;
@@ -19,6 +21,7 @@ import java.util.List;
  *     element {@code self} is not used. A host name is resolved at each connection attempt
  * @param feedRetentionBytes the size beyond which the oldest records of the change feed are deleted
  * @param feedRetentionAge the age beyond which records of the change feed are deleted
+ * @param tls the credentials for mutual TLS with the peers, or null to use no TLS
  */
 public record NodeConfiguration(
     String clusterId,
@@ -30,7 +33,8 @@ public record NodeConfiguration(
     TuningPolicy policy,
     long feedRetentionBytes,
     Duration feedRetentionAge,
-    Limits limits) {
+    Limits limits,
+ @Nullable ReplicaTls tls) {
   public static final int MAX_CLUSTER_ID_LENGTH = 64;
   public static final int MAX_REPLICA_ID_LENGTH = 255;
 
@@ -70,6 +74,11 @@ public record NodeConfiguration(
     }
     checkMaximum("limits.maxBatchBytes", limits.maxBatchBytes(), MAX_BATCH_BYTES);
     checkMaximum("limits.snapshotChunkBytes", limits.snapshotChunkBytes(), MAX_BATCH_BYTES);
+  }
+
+  /** Configures a replica without TLS, whose peer port only trusted hosts may reach. */
+  public NodeConfiguration(String clusterId, Membership membership, int self, Path dataDirectory, InetSocketAddress listenAddress, List<InetSocketAddress> peerAddresses, TuningPolicy policy, long feedRetentionBytes, Duration feedRetentionAge, Limits limits) {
+    this(clusterId, membership, self, dataDirectory, listenAddress, peerAddresses, policy, feedRetentionBytes, feedRetentionAge, limits, null);
   }
 
   /** Returns the id of the replica {@code self}. */

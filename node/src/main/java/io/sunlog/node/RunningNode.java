@@ -1,5 +1,6 @@
 package io.sunlog.node;
 
+import java.net.InetSocketAddress;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.sunlog.controller.AdaptiveController;
 import io.sunlog.core.Replica;
@@ -39,6 +40,7 @@ final class RunningNode implements SunlogNode {
   private final DiskWorkers diskWorkers;
   private final ProtocolLoop loop;
   private final Thread protocolThread;
+  private final List<InetSocketAddress> peerAddresses;
   private final List<LongConsumer> feedListeners = new CopyOnWriteArrayList<>();
   private final CompletableFuture<Void> listening = new CompletableFuture<>();
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
@@ -62,6 +64,7 @@ final class RunningNode implements SunlogNode {
             configuration.policy(),
             configuration.limits());
     this.storage = storage;
+    this.peerAddresses = new CopyOnWriteArrayList<>(configuration.peerAddresses());
     this.logger = logger;
     this.diskWorkers = new DiskWorkers(storage, this::handleDiskEvent, this::handleDiskFailure);
     this.loop =
@@ -70,7 +73,8 @@ final class RunningNode implements SunlogNode {
                 configuration.clusterId(),
                 options,
                 configuration.listenAddress(),
-                configuration.peerAddresses()),
+                peerAddresses,
+ configuration.tls()),
             effects ->
                 new Replica(
                     options,
@@ -127,6 +131,11 @@ final class RunningNode implements SunlogNode {
   @Override
   public NodeCounters getCounters() {
     return loop.getCounters();
+  }
+
+  @Override
+  public void setPeerAddress(int replica, InetSocketAddress address) {
+    peerAddresses.set(replica, address);
   }
 
   @Override

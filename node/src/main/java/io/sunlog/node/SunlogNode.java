@@ -1,5 +1,6 @@
 package io.sunlog.node;
 
+import java.net.InetSocketAddress;
 import io.sunlog.core.host.ReplicaStatus;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
@@ -39,6 +40,9 @@ public interface SunlogNode extends AutoCloseable {
 
   /** Returns the live counters of protocol events and unknown outcomes. */
   NodeCounters getCounters();
+
+  /** Reconnects to the peer with the index {@code replica} at {@code address}, if that differs. */
+  void setPeerAddress(int replica, InetSocketAddress address);
 
   /** Returns the first index that the change feed keeps, without blocking. */
   long getFirstFeedIndex();

@@ -1,5 +1,6 @@
 package io.sunlog.server;
 
+import java.net.InetSocketAddress;
 import io.sunlog.core.host.ReplicaStatus;
 import io.sunlog.core.message.Standing;
 import io.sunlog.core.metrics.Measurements;
@@ -61,6 +62,9 @@ final class ManualNode implements SunlogNode {
   public NodeCounters getCounters() {
     return new NodeCounters();
   }
+
+  @Override
+  public void setPeerAddress(int replica, InetSocketAddress address) {}
 
   @Override
   public long getFirstFeedIndex() {

@@ -59,7 +59,12 @@ final class InboundConnections {
   }
 
   void checkTimers() {
-    listConnections().forEach(Connection::checkTimers);
+    for (InboundConnection connection : listConnections()) {
+      if (connection.authenticator != null) {
+        connection.authenticator.checkAuthorities(connection);
+      }
+      connection.checkTimers();
+    }
   }
 
   void close() {
@@ -107,6 +112,7 @@ final class InboundConnections {
 
   private final class InboundConnection extends Connection {
     private final long acceptNumber;
+    private final @Nullable PeerAuthenticator authenticator;
     private String origin;
     private int peer = Membership.NO_REPLICA;
     private Lane lane = Lane.CONTROL;
@@ -115,6 +121,7 @@ final class InboundConnections {
     InboundConnection(Channel channel, long acceptNumber) {
       super(context, channel, SEND_CAPACITY_BYTES);
       this.acceptNumber = acceptNumber;
+      this.authenticator = PeerAuthenticator.addToPipeline(context, channel, null);
       // It omits the port, so that one warning stands for all attempts from a host.
       this.origin =
           channel.remoteAddress() instanceof InetSocketAddress address
@@ -145,7 +152,7 @@ final class InboundConnections {
       if (sender == Membership.NO_REPLICA || sender == context.self) {
         return "the sender id is not that of a peer";
       }
-      return null;
+      return authenticator == null ? null : authenticator.findMismatch(handshake.senderId());
     }
 
     @Override

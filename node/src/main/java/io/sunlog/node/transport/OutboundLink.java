@@ -1,5 +1,6 @@
 package io.sunlog.node.transport;
 
+import java.util.function.Supplier;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -26,12 +27,12 @@ final class OutboundLink {
   private final EventLoop eventLoop;
   private final Executor resolverExecutor;
   private final String peerId;
-  private final InetSocketAddress address;
+  private final Supplier<InetSocketAddress> addressSupplier;
   private final Lane lane;
-  private final String description;
   private final String overflowWarning;
 
   private @Nullable OutboundConnection connection;
+  private InetSocketAddress address;
   private boolean resolving;
   private boolean closed;
   private long backoffNanos = MIN_BACKOFF_NANOS;
@@ -42,16 +43,15 @@ final class OutboundLink {
       EventLoop eventLoop,
       Executor resolverExecutor,
       String peerId,
-      InetSocketAddress address,
+      Supplier<InetSocketAddress> addressSupplier,
       Lane lane) {
     this.context = context;
     this.eventLoop = eventLoop;
     this.resolverExecutor = resolverExecutor;
     this.peerId = peerId;
-    this.address = address;
+    this.addressSupplier = addressSupplier;
+    this.address = addressSupplier.get();
     this.lane = lane;
-    // It omits the lane, so that one warning stands for the three links to a peer.
-    this.description = "the connection to " + peerId + " at " + Sockets.formatAddress(address);
     this.overflowWarning =
         "dropping messages to %s: the %s send buffer of %d bytes is full"
             .formatted(peerId, lane, getCapacityBytes(lane));
@@ -79,6 +79,12 @@ final class OutboundLink {
   }
 
   void checkTimers() {
+    if (connection != null && connection.authenticator != null) {
+      connection.authenticator.checkAuthorities(connection);
+    }
+    if (connection != null && !address.equals(addressSupplier.get())) {
+      connection.disconnect();
+    }
     if (connection != null) {
       connection.checkTimers();
     } else if (context.getRunningNanos() >= nextAttemptNanos) {
@@ -113,15 +119,17 @@ final class OutboundLink {
   private void startAttempt() {
     if (!resolving && !closed) {
       resolving = true;
-      resolverExecutor.execute(this::resolveAndConnect);
+      InetSocketAddress target = addressSupplier.get();
+      address = target;
+      resolverExecutor.execute(() -> resolveAndConnect(target));
     }
   }
 
   /** Runs on a resolver thread, because a name lookup may block for seconds. */
-  private void resolveAndConnect() {
+  private void resolveAndConnect(InetSocketAddress target) {
     Runnable nextStep;
     try {
-      InetSocketAddress resolvedAddress = Sockets.resolveAddress(address);
+      InetSocketAddress resolvedAddress = Sockets.resolveAddress(target);
       nextStep = () -> connect(resolvedAddress);
     } catch (UnknownHostException e) {
       nextStep = () -> failAttempt("the host name cannot be resolved");
@@ -160,9 +168,14 @@ final class OutboundLink {
             });
   }
 
+  /** It omits the lane, so that one warning stands for the three links to a peer. */
+  private String describeLink() {
+    return "the connection to " + peerId + " at " + Sockets.formatAddress(address);
+  }
+
   private void failAttempt(String reason) {
     resolving = false;
-    context.reportWarning(description + " failed: " + reason);
+    context.reportWarning(describeLink() + " failed: " + reason);
     scheduleNextAttempt();
   }
 
@@ -172,16 +185,19 @@ final class OutboundLink {
   }
 
   private final class OutboundConnection extends Connection {
+    private final @Nullable PeerAuthenticator authenticator;
+
     /** 0 until the peer's handshake has arrived. */
     private long peerBootId;
 
     OutboundConnection(Channel channel) {
       super(context, channel, getCapacityBytes(lane));
+      authenticator = PeerAuthenticator.addToPipeline(context, channel, peerId);
     }
 
     @Override
     String getDescription() {
-      return description;
+      return describeLink();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.sunlog.node.transport;
 
+import java.util.function.Supplier;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
@@ -58,7 +59,8 @@ public final class Transport implements AutoCloseable {
       Map<Lane, OutboundLink> peerLinks = new EnumMap<>(Lane.class);
       if (peer != context.self) {
         String peerId = context.membership.getId(peer);
-        InetSocketAddress address = options.peerAddresses().get(peer);
+        int peerIndex = peer;
+ Supplier<InetSocketAddress> address = () -> options.peerAddresses().get(peerIndex);
         for (Lane lane : Lane.values()) {
           peerLinks.put(
               lane, new OutboundLink(context, eventLoop, resolverExecutor, peerId, address, lane));

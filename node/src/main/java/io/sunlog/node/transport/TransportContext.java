@@ -1,5 +1,7 @@
 package io.sunlog.node.transport;
 
+import io.sunlog.node.tls.ReplicaTls;
+import org.jspecify.annotations.Nullable;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.node.codec.MessageCodec;
 import java.time.Duration;
@@ -21,6 +23,7 @@ final class TransportContext {
   final Handshake localHandshake;
   final MessageCodec codec;
   final TransportListener listener;
+  final @Nullable ReplicaTls tls;
 
   private final Set<String> reportedWarnings = new HashSet<>();
   private long warningPeriodStartNanos;
@@ -33,6 +36,7 @@ final class TransportContext {
     this.localHandshake = Handshake.createLocal(options);
     this.codec = new MessageCodec(membership.getReplicaCount());
     this.listener = listener;
+    this.tls = options.tls();
     this.lastClockNanos = nowNanos;
   }
 

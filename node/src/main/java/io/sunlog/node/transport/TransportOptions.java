@@ -1,5 +1,7 @@
 package io.sunlog.node.transport;
 
+import io.sunlog.node.tls.ReplicaTls;
+import org.jspecify.annotations.Nullable;
 import io.sunlog.core.host.ReplicaOptions;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -7,10 +9,12 @@ import java.util.List;
 /**
  * The identity and the addresses of one start of a replica.
  *
- * @param peerAddresses the address of each replica, by index
+ * @param peerAddresses the address of each replica, by index. It is read from other threads, at each connection attempt
+ * @param tls null for connections without encryption or authentication
  */
 public record TransportOptions(
     String clusterId,
     ReplicaOptions replica,
     InetSocketAddress listenAddress,
-    List<InetSocketAddress> peerAddresses) {}
+    List<InetSocketAddress> peerAddresses,
+ @Nullable ReplicaTls tls) {}

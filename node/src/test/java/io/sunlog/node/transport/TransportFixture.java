@@ -109,7 +109,7 @@ final class TransportFixture implements AutoCloseable {
         clusterId,
         new ReplicaOptions(membership, self, bootId, TuningPolicy.AUTOMATIC, limits),
         listenAddress,
-        addresses);
+        addresses, null);
   }
 
   Endpoint startEndpoint(TransportOptions options) throws IOException {
