@@ -4,6 +4,7 @@ import io.sunlog.bench.cluster.ClusterFile;
 import io.sunlog.bench.cluster.ClusterOptions;
 import io.sunlog.bench.cluster.LocalCluster;
 import io.sunlog.bench.topology.Topology;
+import io.sunlog.cli.deployment.CredentialsDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -50,10 +51,18 @@ final class ClusterUpCommand implements Callable<Integer> {
       description = "A setting for all replicas, such as controller=false. Repeatable.")
   private Map<String, String> settings = new LinkedHashMap<>();
 
+  @Option(
+      names = "--secure",
+      description = "Use TLS and tokens, which are written to D/credentials. D then stays secured.")
+  private boolean secure;
+
   @Override
   public Integer call() throws IOException {
     Topology topology = topologyFile == null ? null : Topology.load(topologyFile);
     ClusterOptions options = new ClusterOptions(directory, topology, basePort, settings);
+    if (secure) {
+      options = options.withCredentialIssuer(CredentialsDirectory::issueLocalCredentials);
+    }
     ClusterSettings.validateSettings(settings, LocalCluster.selectTopology(options));
     LocalCluster.start(options);
     ClusterFile cluster = ClusterFile.read(directory);

@@ -22,10 +22,16 @@ final class ServeCommand implements Callable<Integer> {
       description = "The replica's configuration file, in YAML or JSON.")
   private Path configurationFile;
 
+  @Option(
+      names = "--insecure",
+      description = "Allow a configuration without TLS and tokens to listen beyond loopback.")
+  private boolean insecure;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     HeapManager.start();
-    try (SunlogServer server = SunlogServer.start(ServerConfiguration.load(configurationFile))) {
+    try (SunlogServer server =
+        SunlogServer.start(ServerConfiguration.load(configurationFile, insecure))) {
       Runtime.getRuntime().addShutdownHook(new Thread(server::close, "shutdown"));
       server.awaitTermination();
     }

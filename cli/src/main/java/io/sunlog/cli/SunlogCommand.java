@@ -1,5 +1,6 @@
 package io.sunlog.cli;
 
+import io.sunlog.cli.deployment.InitCommand;
 import io.sunlog.cli.inventory.EventCommand;
 import io.sunlog.cli.inventory.HoldCommand;
 import io.sunlog.cli.inventory.OrderCommand;
@@ -36,6 +37,7 @@ import picocli.CommandLine.ScopeType;
       CheckCommand.class,
       ClusterCommand.class,
       DemoCommand.class,
+      InitCommand.class,
       ServeCommand.class,
       SimulateCommand.class,
       StatusCommand.class,

@@ -1,6 +1,7 @@
 package io.sunlog.client;
 
 import io.netty.channel.EventLoopGroup;
+import io.sunlog.client.security.Credentials;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,7 @@ public final class ClientOptions {
   private int maxInFlightRequests = 200_000;
   private int connectionsPerReplica;
   private @Nullable EventLoopGroup eventLoopGroup;
+  private @Nullable Credentials credentials;
 
   /** Creates the default options for the replicas at {@code endpoints}, each {@code HOST:PORT}. */
   public ClientOptions(List<String> endpoints) {
@@ -61,6 +63,16 @@ public final class ClientOptions {
   public ClientOptions setEventLoopGroup(EventLoopGroup eventLoopGroup) {
     this.eventLoopGroup = eventLoopGroup;
     return this;
+  }
+
+  /** Uses TLS and sends a token, as a secured cluster requires. The default, null, does neither. */
+  public ClientOptions setCredentials(@Nullable Credentials credentials) {
+    this.credentials = credentials;
+    return this;
+  }
+
+  @Nullable Credentials getCredentials() {
+    return credentials;
   }
 
   List<Endpoint> getEndpoints() {

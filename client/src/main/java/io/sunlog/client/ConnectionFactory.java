@@ -2,14 +2,20 @@ package io.sunlog.client;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.sunlog.client.security.Credentials;
 import io.sunlog.client.transport.Connection;
 import io.sunlog.client.transport.HttpConnectionPool;
 import io.sunlog.client.transport.StreamConnection;
 import io.sunlog.client.transport.UnaryConnection;
+import org.jspecify.annotations.Nullable;
 
 /** Opens the connections of one client, whose events all run on {@code loop}. */
 record ConnectionFactory(
-    Transport transport, int connectionsPerReplica, EventLoopGroup group, EventLoop loop) {
+    Transport transport,
+    int connectionsPerReplica,
+    EventLoopGroup group,
+    EventLoop loop,
+    @Nullable Credentials credentials) {
 
   /** Returns the number of links to a replica. An HTTP link is a whole pool. */
   int getLinkCount() {
@@ -20,9 +26,11 @@ record ConnectionFactory(
     String host = endpoint.host();
     int port = endpoint.port();
     return switch (transport) {
-      case STREAM -> new StreamConnection(host, port, loop, listener);
-      case GRPC -> new UnaryConnection(host, port, group.next(), loop, listener);
-      case HTTP -> new HttpConnectionPool(host, port, connectionsPerReplica, group, loop, listener);
+      case STREAM -> new StreamConnection(host, port, credentials, loop, listener);
+      case GRPC -> new UnaryConnection(host, port, credentials, group.next(), loop, listener);
+      case HTTP ->
+          new HttpConnectionPool(
+              host, port, credentials, connectionsPerReplica, group, loop, listener);
     };
   }
 }

@@ -232,6 +232,10 @@ final class Dispatcher {
   /** Ranks the gateways again, and sends the calls that had none. */
   void updateRoutes() {
     router.updateRanking();
+    Response refusal = router.getRefusal();
+    if (refusal != null) {
+      List.copyOf(unroutedCalls).forEach(call -> completeCall(call, refusal));
+    }
     if (!unroutedCalls.isEmpty() && !router.getViews().isEmpty()) {
       List<Call> routableCalls = List.copyOf(unroutedCalls);
       unroutedCalls.clear();

@@ -6,7 +6,7 @@ import java.util.regex.Pattern;
 /** The address of one replica. */
 public record Endpoint(String host, int port) {
   private static final Pattern ADDRESS =
-      Pattern.compile("(?:http://)?(?:\\[([0-9a-fA-F:.]+)]|([A-Za-z0-9.-]+)):([0-9]{1,5})/?");
+      Pattern.compile("(?:https?://)?(?:\\[([0-9a-fA-F:.]+)]|([A-Za-z0-9.-]+)):([0-9]{1,5})/?");
 
   /** Checks the port's range. */
   public Endpoint {
@@ -15,7 +15,10 @@ public record Endpoint(String host, int port) {
     }
   }
 
-  /** Parses {@code HOST:PORT}, {@code [IPV6]:PORT} or {@code http://HOST:PORT}. */
+  /**
+   * Parses {@code HOST:PORT}, {@code [IPV6]:PORT} or a URL. The credentials, not the scheme, select
+   * TLS.
+   */
   public static Endpoint parseAddress(String address) {
     Matcher matcher = ADDRESS.matcher(address.strip());
     if (!matcher.matches()) {

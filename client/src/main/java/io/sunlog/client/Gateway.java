@@ -1,6 +1,7 @@
 package io.sunlog.client;
 
 import io.sunlog.api.v1.GetStatusRequest;
+import io.sunlog.api.v1.Outcome;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Response;
 import io.sunlog.client.transport.Connection;
@@ -28,6 +29,7 @@ final class Gateway {
   private final ConnectionFactory connectionFactory;
   private final @Nullable Link[] links;
   private volatile @Nullable String lastFailure;
+  private @Nullable Response refusal;
 
   Gateway(Dispatcher dispatcher, ConnectionFactory connectionFactory, Endpoint endpoint) {
     this.dispatcher = dispatcher;
@@ -39,6 +41,11 @@ final class Gateway {
   /** Returns why the replica is unreachable; null if it is not, or not known to be. */
   @Nullable String getLastFailure() {
     return lastFailure;
+  }
+
+  /** Returns the refusal of credentials that makes the replica unreachable, or null. */
+  @Nullable Response getRefusal() {
+    return refusal;
   }
 
   Link getLink(int routingKey) {
@@ -74,6 +81,10 @@ final class Gateway {
   }
 
   void recordProbeResponse(Response response) {
+    if (response.getOutcome() == Outcome.OUTCOME_INVALID) {
+      recordRefusal(response);
+      return;
+    }
     if (!response.hasStatus()) {
       health.recordFailure();
       recordUnreachable("status is " + new SunlogException(response).getMessage());
@@ -82,6 +93,7 @@ final class Gateway {
     long nowNanos = System.nanoTime();
     health.recordProbeResponse(nowNanos, response.getStatus());
     lastFailure = null;
+    refusal = null;
     dispatcher.updateRoutes();
     sendProbeIfDue(nowNanos);
   }
@@ -94,7 +106,17 @@ final class Gateway {
     }
   }
 
+  void recordRefusal(Response response) {
+    health.recordFailure();
+    recordUnreachable(response.getMessage(), response);
+  }
+
   private void recordUnreachable(String cause) {
+    recordUnreachable(cause, null);
+  }
+
+  private void recordUnreachable(String cause, @Nullable Response newRefusal) {
+    refusal = newRefusal;
     LOGGER.debug("Replica {} is unreachable: {}", endpoint, cause);
     lastFailure = cause;
     dispatcher.updateRoutes();

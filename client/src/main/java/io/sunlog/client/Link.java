@@ -123,6 +123,22 @@ final class Link implements Connection.Listener {
   }
 
   @Override
+  public void onRefusal(Response refusal) {
+    if (!closed) {
+      close();
+      gateway.recordRefusal(refusal);
+      // Another replica may accept the credentials, so only a pinned call ends here.
+      for (Call call : List.copyOf(attempts.values())) {
+        dispatcher.finishAttempt(
+            call,
+            call.pinnedGateway == null
+                ? Responses.createUnreachable(gateway.endpoint + ": " + refusal.getMessage())
+                : refusal);
+      }
+    }
+  }
+
+  @Override
   public void onFailure(String cause) {
     if (!closed) {
       close();

@@ -3,10 +3,12 @@ package io.sunlog.client;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sunlog.api.v1.ReplicaStatus;
+import io.sunlog.api.v1.Response;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the gateway of each attempt. Owned by the event loop, except where stated. */
@@ -26,6 +28,7 @@ final class Router {
 
   private volatile List<ReplicaView> views = List.of();
   private volatile boolean measured;
+  private volatile @Nullable Response refusal;
 
   Router(List<Gateway> gateways) {
     this.gateways = gateways;
@@ -57,6 +60,7 @@ final class Router {
       }
     }
     views = List.copyOf(newViews);
+    refusal = findRefusal();
     measured =
         gateways.stream()
             .allMatch(gateway -> gateway.health.isWarm() || gateway.getLastFailure() != null);
@@ -69,6 +73,22 @@ final class Router {
             .filter(candidates::contains)
             .filter(gateway -> gateway.health.getRoundTripNanos() <= limitNanos)
             .toList();
+  }
+
+  /** Returns a refusal of credentials if every gateway has failed and one refused, or null. Thread-safe. */
+  @Nullable Response getRefusal() {
+ return refusal;
+ }
+
+  private @Nullable Response findRefusal() {
+    if (gateways.stream().anyMatch(gateway -> gateway.getLastFailure() == null)) {
+      return null;
+    }
+    return gateways.stream()
+        .map(Gateway::getRefusal)
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
   }
 
   /** Returns the number of gateways over which new calls are spread, at least 1. */

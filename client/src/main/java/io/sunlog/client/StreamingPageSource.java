@@ -9,8 +9,10 @@ import io.netty.channel.EventLoop;
 import io.sunlog.api.v1.ReadLogRequest;
 import io.sunlog.api.v1.Response;
 import io.sunlog.api.v1.SunlogGrpc;
+import io.sunlog.client.security.Credentials;
 import io.sunlog.client.transport.Responses;
 import io.sunlog.client.transport.Sockets;
+import java.util.Objects;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -25,8 +27,14 @@ final class StreamingPageSource implements PageSource {
   private final ManagedChannel channel;
   private final ClientCall<ReadLogRequest, Response> call;
 
-  StreamingPageSource(Endpoint endpoint, EventLoop loop, ReadLogRequest request) {
-    channel = Sockets.createGrpcChannel(endpoint.host(), endpoint.port(), loop, Runnable::run);
+  StreamingPageSource(
+      Endpoint endpoint,
+      @Nullable Credentials credentials,
+      EventLoop loop,
+      ReadLogRequest request) {
+    channel =
+        Sockets.createGrpcChannel(
+            endpoint.host(), endpoint.port(), credentials, loop, Runnable::run);
     call = channel.newCall(SunlogGrpc.getStreamLogMethod(), CallOptions.DEFAULT);
     call.start(
         new ClientCall.Listener<>() {
@@ -37,7 +45,10 @@ final class StreamingPageSource implements PageSource {
 
           @Override
           public void onClose(Status status, Metadata trailers) {
-            responses.add(Responses.createUnreachable(Sockets.describeStatus(status)));
+            responses.add(
+                Objects.requireNonNullElse(
+                    Sockets.findRefusal(status),
+                    Responses.createUnreachable(Sockets.describeStatus(status))));
           }
         },
         new Metadata());

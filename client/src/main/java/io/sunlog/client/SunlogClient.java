@@ -8,6 +8,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.sunlog.api.v1.ReadLogRequest;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Response;
+import io.sunlog.client.security.Credentials;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -31,6 +32,7 @@ public final class SunlogClient implements AutoCloseable {
   private final EventLoop loop;
   private final Transport transport;
   private final Duration timeout;
+  private final @Nullable Credentials credentials;
   private final Dispatcher dispatcher;
   private final AtomicInteger nextRoutingKey =
       new AtomicInteger(ThreadLocalRandom.current().nextInt(1 << 20));
@@ -48,7 +50,10 @@ public final class SunlogClient implements AutoCloseable {
     loop = group.next();
     transport = options.getTransport();
     timeout = options.getTimeout();
-    var factory = new ConnectionFactory(transport, options.getConnectionsPerReplica(), group, loop);
+    credentials = options.getCredentials();
+    var factory =
+        new ConnectionFactory(
+            transport, options.getConnectionsPerReplica(), group, loop, credentials);
     dispatcher = new Dispatcher(options, factory);
     defaultSession = createSession();
     loop.execute(dispatcher::startTicks);
@@ -69,11 +74,13 @@ public final class SunlogClient implements AutoCloseable {
    * Without it the first requests go to the replica that answers first.
    *
    * @return false if no replica is ready after {@code maxWait}
+   * @throws SunlogException if the credentials are refused
    */
   public boolean waitUntilReady(Duration maxWait) throws InterruptedException {
     requireBlockingAllowed();
     long deadlineNanos = System.nanoTime() + maxWait.toNanos();
     while (!hasReadyReplica()) {
+ requireAcceptedCredentials();
       if (System.nanoTime() - deadlineNanos >= 0 || closed.get()) {
         return false;
       }
@@ -156,6 +163,14 @@ public final class SunlogClient implements AutoCloseable {
     return timeout;
   }
 
+  /** Throws {@link SunlogException} if no replica is usable with this client's credentials. */
+  void requireAcceptedCredentials() {
+    Response refusal = dispatcher.getRouter().getRefusal();
+    if (refusal != null) {
+      throw new SunlogException(refusal);
+    }
+  }
+
   boolean isClosed() {
     return closed.get();
   }
@@ -177,7 +192,7 @@ public final class SunlogClient implements AutoCloseable {
   PageSource openPageSource(Endpoint endpoint, ReadLogRequest request) {
     return transport == Transport.HTTP
         ? new PollingPageSource(this, endpoint, request)
-        : new StreamingPageSource(endpoint, group.next(), request);
+        : new StreamingPageSource(endpoint, credentials, group.next(), request);
   }
 
   /** Starts {@code operation} and waits for its result, which the client timeout bounds. */

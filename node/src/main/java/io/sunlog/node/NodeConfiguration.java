@@ -1,14 +1,14 @@
 package io.sunlog.node;
 
-import io.sunlog.node.tls.ReplicaTls;
-import org.jspecify.annotations.Nullable;
 import io.sunlog.core.host.Limits;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.tuning.TuningPolicy;
+import io.sunlog.node.tls.ReplicaTls;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The configuration of one replica.
@@ -34,7 +34,7 @@ public record NodeConfiguration(
     long feedRetentionBytes,
     Duration feedRetentionAge,
     Limits limits,
- @Nullable ReplicaTls tls) {
+    @Nullable ReplicaTls tls) {
   public static final int MAX_CLUSTER_ID_LENGTH = 64;
   public static final int MAX_REPLICA_ID_LENGTH = 255;
 
@@ -77,8 +77,29 @@ public record NodeConfiguration(
   }
 
   /** Configures a replica without TLS, whose peer port only trusted hosts may reach. */
-  public NodeConfiguration(String clusterId, Membership membership, int self, Path dataDirectory, InetSocketAddress listenAddress, List<InetSocketAddress> peerAddresses, TuningPolicy policy, long feedRetentionBytes, Duration feedRetentionAge, Limits limits) {
-    this(clusterId, membership, self, dataDirectory, listenAddress, peerAddresses, policy, feedRetentionBytes, feedRetentionAge, limits, null);
+  public NodeConfiguration(
+      String clusterId,
+      Membership membership,
+      int self,
+      Path dataDirectory,
+      InetSocketAddress listenAddress,
+      List<InetSocketAddress> peerAddresses,
+      TuningPolicy policy,
+      long feedRetentionBytes,
+      Duration feedRetentionAge,
+      Limits limits) {
+    this(
+        clusterId,
+        membership,
+        self,
+        dataDirectory,
+        listenAddress,
+        peerAddresses,
+        policy,
+        feedRetentionBytes,
+        feedRetentionAge,
+        limits,
+        null);
   }
 
   /** Returns the id of the replica {@code self}. */

@@ -1,6 +1,5 @@
 package io.sunlog.node;
 
-import java.net.InetSocketAddress;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.sunlog.controller.AdaptiveController;
 import io.sunlog.core.Replica;
@@ -23,6 +22,7 @@ import io.sunlog.node.storage.StorageOptions;
 import io.sunlog.node.transport.TransportOptions;
 import io.sunlog.statemachine.StateMachineFactory;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -74,7 +74,7 @@ final class RunningNode implements SunlogNode {
                 options,
                 configuration.listenAddress(),
                 peerAddresses,
- configuration.tls()),
+                configuration.tls()),
             effects ->
                 new Replica(
                     options,

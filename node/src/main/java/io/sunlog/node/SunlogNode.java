@@ -1,12 +1,12 @@
 package io.sunlog.node;
 
-import java.net.InetSocketAddress;
 import io.sunlog.core.host.ReplicaStatus;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
 import io.sunlog.node.metrics.NodeCounters;
 import io.sunlog.statemachine.StateMachineFactory;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;

@@ -3,30 +3,66 @@ package io.sunlog.server;
 import io.sunlog.core.host.Limits;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.node.NodeConfiguration;
+import io.sunlog.node.tls.ReplicaTls;
+import io.sunlog.node.tls.TlsFiles;
+import io.sunlog.server.security.ClientSecurity;
+import io.sunlog.server.security.TokenStore;
 import io.sunlog.yaml.YamlValue;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** The configuration of one server: its replica, and where it accepts clients. */
+/**
+ * The configuration of one server: its replica, and where it accepts clients.
+ *
+ * @param tokens null exactly if {@code node} has no TLS
+ * @param file the file whose changes of the peers' addresses the server follows, or null
+ */
 public record ServerConfiguration(
-    NodeConfiguration node, InetSocketAddress grpcAddress, InetSocketAddress httpAddress) {
+    NodeConfiguration node,
+    InetSocketAddress grpcAddress,
+    InetSocketAddress httpAddress,
+    @Nullable TokenStore tokens,
+    @Nullable Path file) {
   public static final int MAX_PATH_LENGTH = 4096;
 
+  /** Configures a server without tokens. */
+  public ServerConfiguration(
+      NodeConfiguration node, InetSocketAddress grpcAddress, InetSocketAddress httpAddress) {
+    this(node, grpcAddress, httpAddress, null, null);
+  }
+
+  /** Like {@link #load(Path, boolean)}, without {@code insecure}. */
+  public static ServerConfiguration load(Path file) throws IOException {
+    return load(file, /* insecure= */ false);
+  }
+
   /**
-   * Reads a YAML or JSON file. A relative path in it is relative to the file.
+   * Reads a YAML or JSON file, and the credentials that it names. A relative path in it is relative
+   * to the file.
    *
+   * @param insecure whether the replica may listen beyond loopback without a security section
    * @throws IllegalArgumentException naming the file, line, key and value that are invalid
    */
-  public static ServerConfiguration load(Path file) throws IOException {
+  public static ServerConfiguration load(Path file, boolean insecure) throws IOException {
     YamlValue root =
         YamlValue.read(file)
             .allowKeys(
-                "cluster_id", "replica_id", "data_directory", "listen", "replicas", "settings");
+                "cluster_id",
+                "replica_id",
+                "data_directory",
+                "listen",
+                "security",
+                "replicas",
+                "settings");
+    String clusterId =
+        root.getValue("cluster_id").asString(NodeConfiguration.MAX_CLUSTER_ID_LENGTH);
     Membership membership = parseMembership(root.getValue("replicas"));
     int self = membership.findReplica(root.getValue("replica_id").asString());
     if (self == Membership.NO_REPLICA) {
@@ -34,24 +70,47 @@ public record ServerConfiguration(
     }
     Settings settings = Settings.parse(readSettings(root, membership), membership.members());
     YamlValue listen = root.getValue("listen").allowKeys("peer", "grpc", "http");
+    YamlValue securityValue = root.findValue("security").orElse(null);
+    if (securityValue == null && !insecure) {
+      listen.asMap().values().forEach(ServerConfiguration::requireLoopback);
+    }
+    ClientSecurity security =
+        securityValue == null
+            ? ClientSecurity.NONE
+            : loadSecurity(file, securityValue, clusterId, membership.getId(self));
     NodeConfiguration node =
         new NodeConfiguration(
-            root.getValue("cluster_id").asString(NodeConfiguration.MAX_CLUSTER_ID_LENGTH),
+            clusterId,
             membership,
             self,
             resolvePath(file, root.getValue("data_directory")),
             Addresses.resolveAddress(listen.getValue("peer")),
-            root.getValue("replicas").asList().stream()
-                .map(replica -> Addresses.parseAddress(replica.getValue("peer")))
-                .toList(),
+            parsePeerAddresses(root.getValue("replicas")),
             settings.policy(),
             settings.feedRetentionBytes(),
             settings.feedRetentionAge(),
-            Limits.DEFAULT);
+            Limits.DEFAULT,
+            security.tls());
     return new ServerConfiguration(
         node,
         Addresses.resolveAddress(listen.getValue("grpc")),
-        Addresses.resolveAddress(listen.getValue("http")));
+        Addresses.resolveAddress(listen.getValue("http")),
+        security.tokens(),
+        file);
+  }
+
+  public ClientSecurity getClientSecurity() {
+    return new ClientSecurity(node.tls(), tokens);
+  }
+
+  /** Returns the peers' addresses in {@code file}, which must still list {@code membership}. */
+  static List<InetSocketAddress> readPeerAddresses(Path file, Membership membership)
+      throws IOException {
+    YamlValue replicas = YamlValue.read(file).getValue("replicas");
+    if (!parseMembership(replicas).equals(membership)) {
+      throw replicas.createError("the ids, regions and order of the replicas cannot change");
+    }
+    return parsePeerAddresses(replicas);
   }
 
   /** Returns the validated values below the optional key {@code settings} of {@code root}. */
@@ -80,6 +139,42 @@ public record ServerConfiguration(
               replica.getValue("region").asString(NodeConfiguration.MAX_REPLICA_ID_LENGTH)));
     }
     return replicas.attributeErrors(() -> new Membership(members));
+  }
+
+  private static List<InetSocketAddress> parsePeerAddresses(YamlValue replicas) {
+    return replicas.asList().stream()
+        .map(replica -> Addresses.parseAddress(replica.getValue("peer")))
+        .toList();
+  }
+
+  private static void requireLoopback(YamlValue address) {
+    if (!Addresses.resolveAddress(address).getAddress().isLoopbackAddress()) {
+      throw address.createError(
+          address.asString()
+              + " is not a loopback address, and the file has no security section; create one with"
+              + " 'sunlog init', or pass --insecure to serve without TLS and tokens");
+    }
+  }
+
+  private static ClientSecurity loadSecurity(
+      Path file, YamlValue security, String clusterId, String replicaId) throws IOException {
+    security.allowKeys("ca_file", "certificate_file", "key_file", "tokens_file");
+    TlsFiles files =
+        new TlsFiles(
+            resolveReadableFile(file, security.getValue("ca_file")),
+            resolveReadableFile(file, security.getValue("certificate_file")),
+            resolveReadableFile(file, security.getValue("key_file")));
+    return new ClientSecurity(
+        new ReplicaTls(files, clusterId, replicaId),
+        new TokenStore(resolveReadableFile(file, security.getValue("tokens_file"))));
+  }
+
+  private static Path resolveReadableFile(Path file, YamlValue value) {
+    Path path = resolvePath(file, value);
+    if (!Files.isRegularFile(path) || !Files.isReadable(path)) {
+      throw value.createError(path + " is not a file that this user can read");
+    }
+    return path;
   }
 
   private static Path resolvePath(Path file, YamlValue value) {

@@ -6,6 +6,7 @@ import io.sunlog.server.grpc.GrpcServer;
 import io.sunlog.server.http.HttpServer;
 import io.sunlog.server.network.ClientNetwork;
 import io.sunlog.server.network.ConnectionLimiter;
+import io.sunlog.server.security.ClientSecurity;
 import io.sunlog.server.service.FeedService;
 import io.sunlog.server.service.RequestService;
 import java.io.IOException;
@@ -85,8 +86,11 @@ public final class SunlogServer implements AutoCloseable {
     stopActions.push(feed::close);
     RequestService service =
         new RequestService(node, configuration.node(), feed, network.getReadPacer());
+    ClientSecurity security = configuration.getClientSecurity();
+    stopActions.push(new ConfigurationWatcher(configuration, node)::close);
     try {
-      stopActions.push(new GrpcServer(configuration.grpcAddress(), service, feed, network)::close);
+      stopActions.push(
+          new GrpcServer(configuration.grpcAddress(), service, feed, network, security)::close);
     } catch (IOException e) {
       throw describeListenFailure("listen.grpc", configuration.grpcAddress(), e);
     }
@@ -94,16 +98,23 @@ public final class SunlogServer implements AutoCloseable {
     stopActions.push(monitoring::close);
     try {
       stopActions.push(
-          new HttpServer(configuration.httpAddress(), service, monitoring.getResources(), network)
+          new HttpServer(
+                  configuration.httpAddress(),
+                  service,
+                  monitoring.getResources(),
+                  network,
+                  security)
               ::close);
     } catch (IOException e) {
       throw describeListenFailure("listen.http", configuration.httpAddress(), e);
     }
     LOGGER.info(
-        "Replica {} serves gRPC on {} and HTTP on {}, for at most {} connections",
+        "Replica {} serves gRPC on {} and HTTP on {}, {} TLS and tokens, for at most {}"
+            + " connections",
         replicaId,
         Addresses.formatAddress(configuration.grpcAddress()),
         Addresses.formatAddress(configuration.httpAddress()),
+        security.isEnabled() ? "with" : "without",
         maxConnections);
   }
 

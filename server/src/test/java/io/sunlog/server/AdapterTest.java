@@ -17,6 +17,7 @@ import io.sunlog.server.RawHttpClient.Answer;
 import io.sunlog.server.grpc.GrpcServer;
 import io.sunlog.server.http.HttpServer;
 import io.sunlog.server.network.ClientNetwork;
+import io.sunlog.server.security.ClientSecurity;
 import io.sunlog.server.service.FeedService;
 import io.sunlog.server.service.RequestService;
 import io.sunlog.server.translation.ClientIdCodec;
@@ -53,10 +54,16 @@ class AdapterTest {
     FeedService feed = registerResource(new FeedService(node, configuration.node()));
     RequestService service =
         new RequestService(node, configuration.node(), feed, network.getReadPacer());
-    registerResource(new GrpcServer(configuration.grpcAddress(), service, feed, network));
+    registerResource(
+        new GrpcServer(configuration.grpcAddress(), service, feed, network, ClientSecurity.NONE));
     Monitoring monitoring = registerResource(new Monitoring(node, configuration));
     registerResource(
-        new HttpServer(configuration.httpAddress(), service, monitoring.getResources(), network));
+        new HttpServer(
+            configuration.httpAddress(),
+            service,
+            monitoring.getResources(),
+            network,
+            ClientSecurity.NONE));
     http = connectHttp();
   }
 
@@ -76,6 +83,24 @@ class AdapterTest {
     assertThat(overloaded.headers()).containsKey("retry-after");
     assertThat(overloaded.getText("outcome")).isEqualTo("unknown");
     assertThat(overloaded.getText("reason")).isEqualTo("overloaded");
+  }
+
+  @Test
+  void webPagesOfOtherSitesAreRefused() throws IOException {
+    assertInvalid(getStatusWith("Host: localhost:1\r\nOrigin: http://localhost:2"), 403, "Origin");
+    assertInvalid(getStatusWith("Host: localhost:1\r\nOrigin: null"), 403, "Origin");
+    assertInvalid(getStatusWith("Host: rebound.example:1"), 403, "Host", "rebound.example");
+    assertInvalid(getStatusWith("Host: 127.0.0.1.example"), 403, "Host");
+    assertInvalid(getStatusWith("Host: a.example:1\r\nOrigin: http://a.example:1"), 403, "Host");
+    assertThat(getStatusWith("Host: localhost:1\r\nOrigin: http://localhost:1").status())
+        .isEqualTo(200);
+    assertThat(getStatusWith("Host: 127.0.0.1:1").status()).isEqualTo(200);
+    assertThat(getStatusWith("Host: [::1]:1").status()).isEqualTo(200);
+  }
+
+  private Answer getStatusWith(String headers) throws IOException {
+    http.sendText("GET /v1/status HTTP/1.1\r\n" + headers + "\r\n\r\n");
+    return http.readAnswer();
   }
 
   @Test
@@ -119,7 +144,7 @@ class AdapterTest {
     assertInvalid(http.sendGet("/v1/events/%zz"), 400, "zz");
     assertInvalid(http.sendGet("/v1/log?limit=-1"), 400, "limit", "-1");
     assertInvalid(http.sendGet("/v1/clients"), 404, "takes POST");
-    http.sendText("POST /v1/clients HTTP/1.1\r\nHost: test\r\nOrigin: http://other\r\n\r\n");
+    http.sendText("POST /v1/clients HTTP/1.1\r\nHost: localhost\r\nOrigin: http://other\r\n\r\n");
     assertInvalid(http.readAnswer(), 403, "Origin");
     http.sendText("not HTTP at all\r\n\r\n");
     assertInvalid(http.readAnswer(), 400, "malformed");

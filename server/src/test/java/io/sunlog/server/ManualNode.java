@@ -1,6 +1,5 @@
 package io.sunlog.server;
 
-import java.net.InetSocketAddress;
 import io.sunlog.core.host.ReplicaStatus;
 import io.sunlog.core.message.Standing;
 import io.sunlog.core.metrics.Measurements;
@@ -12,6 +11,7 @@ import io.sunlog.node.FeedPage;
 import io.sunlog.node.SunlogNode;
 import io.sunlog.node.loop.ProtocolClock;
 import io.sunlog.node.metrics.NodeCounters;
+import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;

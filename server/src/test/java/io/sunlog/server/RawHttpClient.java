@@ -36,7 +36,7 @@ final class RawHttpClient implements AutoCloseable {
     return method
         + " "
         + url
-        + " HTTP/1.1\r\nHost: test\r\nContent-Length: "
+        + " HTTP/1.1\r\nHost: localhost\r\nContent-Length: "
         + body.getBytes(StandardCharsets.UTF_8).length
         + "\r\n\r\n"
         + body.replace('\'', '"');

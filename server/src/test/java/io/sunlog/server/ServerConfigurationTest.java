@@ -59,6 +59,22 @@ class ServerConfigurationTest {
     assertRefused(DOCUMENT, "", "the file is empty");
   }
 
+  @Test
+  void listeningBeyondLoopbackNeedsSecurityOrTheInsecureFlag() throws IOException {
+    assertRefused(
+        "peer: \"127.0.0.1:7000\", g",
+        "peer: \"0.0.0.0:7000\", g",
+        ":5: listen.peer",
+        "--insecure");
+    assertRefused("127.0.0.1:7001", "[::]:7001", ":5: listen.grpc", "--insecure");
+    assertRefused("127.0.0.1:7002", "0.0.0.0:7002", ":5: listen.http", "--insecure");
+    ServerConfiguration insecure =
+        ServerConfiguration.load(directory.resolve("replica.yaml"), true);
+    assertThat(insecure.httpAddress().getAddress().isAnyLocalAddress()).isTrue();
+    assertRefused("# A comment.", "security: {}", ":1: security: the key ca_file is missing");
+    assertRefused("# A comment.", "security: {ca_file: absent}", ":1: security.ca_file", "absent");
+  }
+
   private void assertRefused(String original, String replacement, String... expectedParts) {
     assertThatThrownBy(() -> loadDocument(DOCUMENT.replace(original, replacement)))
         .isInstanceOf(IllegalArgumentException.class)

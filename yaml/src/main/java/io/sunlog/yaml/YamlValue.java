@@ -39,8 +39,10 @@ public final class YamlValue {
   private final String keyPath;
   private final int line;
   private final Node node;
+  private final boolean secret;
 
-  private YamlValue(String source, String keyPath, Node position, Node node) {
+  private YamlValue(String source, String keyPath, Node position, Node node, boolean secret) {
+    this.secret = secret;
     this.source = source;
     this.keyPath = keyPath;
     this.line = position.getStartMark().getLine() + 1;
@@ -54,6 +56,12 @@ public final class YamlValue {
     try (InputStream input = Files.newInputStream(file)) {
       return read(input, file.toString());
     }
+  }
+
+  /** Reads a file whose values no error message may quote. */
+  public static YamlValue readSecrets(Path file) throws IOException {
+    YamlValue root = read(file);
+    return new YamlValue(root.source, root.keyPath, root.node, root.node, true);
   }
 
   /** Reads the root value. {@code source} names the input in error messages. */
@@ -78,7 +86,7 @@ public final class YamlValue {
     if (root == null) {
       throw new IllegalArgumentException(source + ": the file is empty");
     }
-    return new YamlValue(source, "", root, root);
+    return new YamlValue(source, "", root, root, false);
   }
 
   /** Returns an exception, for the caller to throw, that names this value's file, line and key. */
@@ -115,7 +123,7 @@ public final class YamlValue {
         throw createError("a key must be a scalar");
       }
       String childPath = keyPath.isEmpty() ? key.getValue() : keyPath + "." + key.getValue();
-      YamlValue child = new YamlValue(source, childPath, key, tuple.getValueNode());
+      YamlValue child = new YamlValue(source, childPath, key, tuple.getValueNode(), secret);
       YamlValue previous = entries.put(key.getValue(), child);
       if (previous != null) {
         throw child.createError("duplicate key, first given on line " + previous.line);
@@ -151,7 +159,8 @@ public final class YamlValue {
     }
     List<YamlValue> elements = new ArrayList<>();
     for (Node element : sequence.getValue()) {
-      elements.add(new YamlValue(source, keyPath + "[" + elements.size() + "]", element, element));
+      elements.add(
+          new YamlValue(source, keyPath + "[" + elements.size() + "]", element, element, secret));
     }
     return elements;
   }
@@ -232,7 +241,8 @@ public final class YamlValue {
   public IllegalArgumentException createTypeError(String expected) {
     String found =
         switch (node) {
-          case ScalarNode scalar -> isNull() ? "no value" : quoteText(scalar.getValue());
+          case ScalarNode _ when isNull() -> "no value";
+          case ScalarNode scalar -> secret ? "another value" : quoteText(scalar.getValue());
           case SequenceNode _ -> "a list";
           default -> "a mapping";
         };

@@ -59,6 +59,15 @@ final class ClusterDirectory {
     return root.resolve("logs").resolve(name + ".log");
   }
 
+  CredentialPaths getCredentialPaths() {
+    return CredentialPaths.locateInCluster(root);
+  }
+
+  PortLayout createPortLayout(ClusterState state) {
+    return new PortLayout(
+        state.topology(), state.basePort(), getCredentialPaths().hasCredentials());
+  }
+
   private Path getStateFile() {
     return root.resolve("state.json");
   }
@@ -103,7 +112,7 @@ final class ClusterDirectory {
   /** Writes {@code state.json} and {@code cluster.json}. The caller holds the lock. */
   void writeState(ClusterState state) throws IOException {
     JsonFiles.writeFile(getStateFile(), state);
-    PortLayout ports = new PortLayout(state.topology(), state.basePort());
+    PortLayout ports = createPortLayout(state);
     List<ClusterFile.Replica> replicas = new ArrayList<>();
     for (String id : state.topology().getReplicaIds()) {
       Endpoint endpoint = ports.getDirectEndpoint(id);
@@ -125,7 +134,7 @@ final class ClusterDirectory {
   /** Writes the configuration files of the relay and of all replicas. */
   void writeConfigurations(ClusterState state, Map<String, String> settings) throws IOException {
     Topology topology = state.topology();
-    PortLayout ports = new PortLayout(topology, state.basePort());
+    PortLayout ports = createPortLayout(state);
     Files.createDirectories(root.resolve("config"));
     Files.createDirectories(root.resolve("logs"));
     JsonFiles.writeFile(getConfigurationFile(ClusterState.RELAY), ports.createRelayConfiguration());
@@ -150,6 +159,11 @@ final class ClusterDirectory {
                       new ReplicaEntry(
                           peer.id(), peer.region(), ports.getPeerAddress(id, peer.id())))
               .toList());
+      if (getCredentialPaths().hasCredentials()) {
+        configuration.put(
+            "security",
+            CredentialPaths.createSecuritySection(getCredentialPaths().getReplicaDirectory(id)));
+      }
       configuration.put("settings", settings);
       JsonFiles.writeFile(getConfigurationFile(id), configuration);
     }

@@ -54,9 +54,10 @@ final class ClusterStarter {
   /** Waits until each replica answers {@code healthPath} with 200, and fails if one exits. */
   void waitForReplicas(ClusterState state, Collection<String> replicaIds, String healthPath)
       throws IOException {
-    PortLayout ports = new PortLayout(state.topology(), state.basePort());
+    PortLayout ports = directory.createPortLayout(state);
+    ReplicaProbe probe = new ReplicaProbe(directory.getCredentialPaths());
     waitForProcesses(
-        state, replicaIds, id -> ReplicaProbe.checkHealth(ports.getDirectEndpoint(id), healthPath));
+        state, replicaIds, id -> probe.checkHealth(ports.getDirectEndpoint(id), healthPath));
   }
 
   private ClusterState launchProcesses(ClusterOptions options, String replicaMainClass)
@@ -76,6 +77,11 @@ final class ClusterStarter {
     ClusterState state =
         new ClusterState(
             ClusterState.VERSION, clusterId, topology, basePort, replicaMainClass, Map.of());
+    if (options.credentialIssuer() != null) {
+      options
+          .credentialIssuer()
+          .issueCredentials(directory.getCredentialPaths(), clusterId, topology.getReplicaIds());
+    }
     directory.writeConfigurations(state, options.settings());
     ProcessControl control = new ProcessControl(directory, state);
     try {

@@ -5,6 +5,7 @@ import io.sunlog.bench.relay.Impairment;
 import io.sunlog.bench.relay.RelayClient;
 import io.sunlog.bench.relay.RelayStatistics;
 import io.sunlog.bench.topology.Topology;
+import io.sunlog.client.security.Credentials;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One process for each replica, and the delay relay between them. The processes outlive this JVM.
@@ -42,7 +44,7 @@ public final class LocalCluster {
   private LocalCluster(ClusterDirectory directory, ClusterState state) {
     this.directory = directory;
     this.topology = state.topology();
-    this.ports = new PortLayout(topology, state.basePort());
+    this.ports = directory.createPortLayout(state);
     this.relay = new RelayClient(ports.getControlPort());
   }
 
@@ -81,6 +83,11 @@ public final class LocalCluster {
 
   public Topology getTopology() {
     return topology;
+  }
+
+  /** Returns the admin's credentials, or null if the cluster is not secured. */
+  public @Nullable Credentials readCredentials() throws IOException {
+    return directory.getCredentialPaths().readAdminCredentials();
   }
 
   /** Returns all replicas, nearest first; those of other regions are reached through the relay. */
@@ -123,12 +130,12 @@ public final class LocalCluster {
 
   /** Queries the replicas for the leader, and waits up to 10 s for there to be one. */
   public Leadership findLeadership() throws IOException {
+    ReplicaProbe probe = new ReplicaProbe(directory.getCredentialPaths());
     AtomicReference<Optional<Leadership>> result = new AtomicReference<>(Optional.empty());
     Polling.waitUntil(
         () -> {
           Optional<Leadership> leadership =
-              ReplicaProbe.findLeadership(
-                  getRunningIds().stream().map(ports::getDirectEndpoint).toList());
+              probe.findLeadership(getRunningIds().stream().map(ports::getDirectEndpoint).toList());
           result.set(leadership);
           return leadership.isPresent();
         },

@@ -31,9 +31,15 @@ final class PortLayout {
 
   private final Topology topology;
   private final int basePort;
+  private final String httpPrefix;
   private final List<Route> routes = new ArrayList<>();
 
   PortLayout(Topology topology, int basePort) {
+    this(topology, basePort, /* secured= */ false);
+  }
+
+  PortLayout(Topology topology, int basePort, boolean secured) {
+    this.httpPrefix = secured ? "https://" : "http://";
     this.topology = topology;
     this.basePort = basePort;
     for (Replica target : topology.replicas()) {
@@ -143,7 +149,7 @@ final class PortLayout {
         replicaId,
         topology.getRegion(replicaId),
         getAddress(CLIENT_PREFIX + clientRegion, peerPort + 1),
-        "http://" + getAddress(CLIENT_PREFIX + clientRegion, peerPort + 2));
+        httpPrefix + getAddress(CLIENT_PREFIX + clientRegion, peerPort + 2));
   }
 
   /** Returns the relay's address for this source and port, or the direct one if it has no route. */

@@ -1,6 +1,10 @@
 package io.sunlog.bench.cluster;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import io.sunlog.client.security.Credentials;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
@@ -10,6 +14,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLSocketFactory;
+import org.jspecify.annotations.Nullable;
 
 /** Queries replicas over HTTP, with a timeout short enough to skip those that hang. */
 final class ReplicaProbe {
@@ -19,15 +26,29 @@ final class ReplicaProbe {
   /** The fields of {@code /v1/status} that name the leader. An unknown id is empty. */
   record Status(String id, long term, String leader, String handoffTarget) {}
 
-  private ReplicaProbe() {}
+  private final @Nullable Credentials credentials;
+  private final @Nullable SSLSocketFactory socketFactory;
+
+  ReplicaProbe(CredentialPaths paths) throws IOException {
+    credentials = paths.readAdminCredentials();
+    socketFactory = credentials == null ? null : createSocketFactory(paths);
+  }
+
+  private static SSLSocketFactory createSocketFactory(CredentialPaths paths) throws IOException {
+    SslContextBuilder builder =
+        SslContextBuilder.forClient()
+            .sslProvider(SslProvider.JDK)
+            .trustManager(paths.getClientCaFile().toFile());
+    return ((JdkSslContext) builder.build()).context().getSocketFactory();
+  }
 
   /** Returns whether a GET of {@code path} is answered with status 200. */
-  static boolean checkHealth(Endpoint endpoint, String path) {
+  boolean checkHealth(Endpoint endpoint, String path) {
     return fetchBody(endpoint, path).isPresent();
   }
 
   /** Queries the replicas in parallel. The result is empty if none knows a leader. */
-  static Optional<Leadership> findLeadership(List<Endpoint> endpoints) {
+  Optional<Leadership> findLeadership(List<Endpoint> endpoints) {
     List<CompletableFuture<Optional<Status>>> queries =
         endpoints.stream()
             .map(
@@ -67,7 +88,7 @@ final class ReplicaProbe {
     return new Leadership(namesOldLeader ? status.leader : status.id, status.handoffTarget);
   }
 
-  private static Optional<Status> fetchStatus(Endpoint endpoint) {
+  private Optional<Status> fetchStatus(Endpoint endpoint) {
     Optional<byte[]> body = fetchBody(endpoint, "/v1/status");
     if (body.isEmpty()) {
       return Optional.empty();
@@ -85,11 +106,15 @@ final class ReplicaProbe {
     }
   }
 
-  private static Optional<byte[]> fetchBody(Endpoint endpoint, String path) {
+  private Optional<byte[]> fetchBody(Endpoint endpoint, String path) {
     try {
       HttpURLConnection connection =
           (HttpURLConnection)
               URI.create(endpoint.http() + path).toURL().openConnection(Proxy.NO_PROXY);
+      if (credentials != null && connection instanceof HttpsURLConnection https) {
+        https.setSSLSocketFactory(socketFactory);
+        https.setRequestProperty("Authorization", credentials.getAuthorization());
+      }
       connection.setConnectTimeout(TIMEOUT_MS);
       connection.setReadTimeout(TIMEOUT_MS);
       connection.setInstanceFollowRedirects(false);

@@ -76,7 +76,7 @@ class LocalClusterTest {
     assertThat(Polling.waitUntil(readState().getProcess("a-1").identity()::isStopped, TIMEOUT))
         .isTrue();
     cluster.copyReplicaData(FIRST);
-    assertThat(ReplicaProbe.checkHealth(cluster.getDirectEndpoints().getFirst(), "/livez"))
+    assertThat(createProbe().checkHealth(cluster.getDirectEndpoints().getFirst(), "/livez"))
         .isFalse();
     LocalCluster.open(directory).stop();
     assertNothingRuns();
@@ -89,11 +89,12 @@ class LocalClusterTest {
     assertThat(dataFile).hasContent("kept");
   }
 
-  private static void checkClientsKeepTheirLinks(LocalCluster cluster) throws IOException {
+  private void checkClientsKeepTheirLinks(LocalCluster cluster) throws IOException {
     List<Endpoint> endpoints = cluster.getEndpoints("b");
     assertThat(endpoints.getFirst()).isEqualTo(cluster.getDirectEndpoints().getLast());
     LinkFault fault = cluster.isolateReplicas(FIRST, /* oneWay= */ false);
-    assertThat(Polling.waitUntil(() -> ReplicaProbe.checkHealth(endpoints.getLast(), "/"), TIMEOUT))
+    assertThat(
+            Polling.waitUntil(() -> createProbe().checkHealth(endpoints.getLast(), "/"), TIMEOUT))
         .isTrue();
     assertThat(cluster.getRelayStatistics().byteCount()).isPositive();
     cluster.healFault(fault);
@@ -143,5 +144,9 @@ class LocalClusterTest {
     } finally {
       process.destroyForcibly();
     }
+  }
+
+  private ReplicaProbe createProbe() throws IOException {
+    return new ReplicaProbe(CredentialPaths.locateInCluster(directory));
   }
 }

@@ -44,6 +44,7 @@ public final class RemoteOptions {
       description = "How long to wait for a result. Default: 15.")
   private double timeoutSeconds = 15;
 
+  @Mixin private CredentialOptions credentials = new CredentialOptions();
   @Mixin private JsonOutput json = new JsonOutput();
 
   public boolean isJson() {
@@ -68,7 +69,13 @@ public final class RemoteOptions {
 
   /** Connects to the replicas that {@code --dir} or {@code --endpoints} names. */
   public SunlogClient connectClient() throws IOException {
-    return SunlogClient.connect(new ClientOptions(getAddresses()).setTimeout(getTimeout()));
+    return SunlogClient.connect(
+        new ClientOptions(getAddresses())
+            .setTimeout(getTimeout())
+            .setCredentials(
+                directory == null
+                    ? credentials.readCredentials()
+                    : credentials.readLocalCredentials(directory)));
   }
 
   private List<String> getAddresses() throws IOException {

@@ -32,5 +32,10 @@ public interface Connection {
 
     /** Reports that the connection is unusable and its pending requests have unknown outcomes. */
     void onFailure(String cause);
+
+    /**
+     * Reports that one end refused the other's credentials, which makes the connection unusable.
+     */
+    void onRefusal(Response refusal);
   }
 }

@@ -3,16 +3,23 @@ package io.sunlog.client.transport;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.Future;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Response;
+import io.sunlog.client.security.Credentials;
 import java.util.ArrayDeque;
 import java.util.HashSet;
+import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * HTTP/JSON over keep-alive sockets that are opened on demand. A request waits while all sockets
@@ -23,6 +30,7 @@ public final class HttpConnectionPool implements Connection {
 
   private final String host;
   private final int port;
+  private final @Nullable Credentials credentials;
   private final int maxSocketCount;
   private final EventLoopGroup group;
   private final EventLoop loop;
@@ -40,12 +48,14 @@ public final class HttpConnectionPool implements Connection {
   public HttpConnectionPool(
       String host,
       int port,
+      @Nullable Credentials credentials,
       int maxSocketCount,
       EventLoopGroup group,
       EventLoop loop,
       Listener listener) {
     this.host = host;
     this.port = port;
+    this.credentials = credentials;
     this.maxSocketCount = maxSocketCount;
     this.group = group;
     this.loop = loop;
@@ -91,18 +101,34 @@ public final class HttpConnectionPool implements Connection {
             .handler(new HttpClientCodec())
             .connect(host, port);
     channels.add(connected.channel());
-    var unused =
-        connected.addListener(future -> loop.execute(() -> startSocket(connected, request)));
+    var unused = connected.addListener(future -> awaitHandshake(connected, request));
   }
 
-  private void startSocket(ChannelFuture connected, Request request) {
-    if (!connected.isSuccess()) {
-      listener.onFailure(String.valueOf(connected.cause().getMessage()));
+  /** Runs on the socket's I/O thread. */
+  private void awaitHandshake(ChannelFuture connected, Request request) {
+    Channel channel = connected.channel();
+    Future<?> ready = connected;
+    if (connected.isSuccess() && credentials != null) {
+      SslHandler tls = credentials.getHttpContext().newHandler(channel.alloc(), host, port);
+      channel.pipeline().addFirst(tls, new HandshakeFailureFilter(tls));
+      ready = tls.handshakeFuture();
+    }
+    var unused =
+        ready.addListener(result -> runOnLoop(() -> startSocket(channel, result.cause(), request)));
+  }
+
+  private void startSocket(Channel channel, @Nullable Throwable failure, Request request) {
+    if (failure != null) {
+      Response refusal = Sockets.findRefusal(failure);
+      if (refusal == null) {
+        listener.onFailure(Objects.requireNonNullElse(failure.getMessage(), failure.toString()));
+      } else {
+        listener.onRefusal(refusal);
+      }
       return;
     }
-    Channel channel = connected.channel();
     String authority = (host.contains(":") ? "[" + host + "]" : host) + ":" + port;
-    HttpSocket socket = new HttpSocket(channel, authority, this::forwardResponse);
+    HttpSocket socket = new HttpSocket(channel, authority, credentials, this::forwardResponse);
     channel.pipeline().addLast(new HttpObjectAggregator(Sockets.MAX_RESPONSE_BYTES), socket);
     var unused =
         channel.closeFuture().addListener(future -> runOnLoop(() -> removeSocket(channel, socket)));
@@ -140,6 +166,24 @@ public final class HttpConnectionPool implements Connection {
     idleSockets.clear();
     for (Channel channel : channels) {
       var unused = channel.close();
+    }
+  }
+
+  /** Keeps Netty from logging the exception of a failed handshake, which its future reports. */
+  private static final class HandshakeFailureFilter extends ChannelInboundHandlerAdapter {
+    private final SslHandler tls;
+
+    HandshakeFailureFilter(SslHandler tls) {
+      this.tls = tls;
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      if (tls.handshakeFuture().isSuccess()) {
+        context.fireExceptionCaught(cause);
+      } else {
+        var unused = context.close();
+      }
     }
   }
 }

@@ -5,10 +5,13 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpUtil;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Response;
+import io.sunlog.client.security.Credentials;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
@@ -23,10 +26,12 @@ final class HttpSocket extends SimpleChannelInboundHandler<FullHttpResponse> {
 
   private final Channel channel;
   private final String authority;
+  private final @Nullable Credentials credentials;
   private final Owner owner;
   private @Nullable Request pendingRequest;
 
-  HttpSocket(Channel channel, String authority, Owner owner) {
+  HttpSocket(Channel channel, String authority, @Nullable Credentials credentials, Owner owner) {
+    this.credentials = credentials;
     this.channel = channel;
     this.authority = authority;
     this.owner = owner;
@@ -40,10 +45,11 @@ final class HttpSocket extends SimpleChannelInboundHandler<FullHttpResponse> {
     }
     pendingRequest = request;
     if (channel.isActive()) {
-      var unused =
-          channel
-              .writeAndFlush(HttpRequestWriter.encodeRequest(request, authority))
-              .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+      FullHttpRequest http = HttpRequestWriter.encodeRequest(request, authority);
+      if (credentials != null) {
+        http.headers().set(HttpHeaderNames.AUTHORIZATION, credentials.getAuthorization());
+      }
+      var unused = channel.writeAndFlush(http).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
     } else {
       failExchange("the connection is closed");
     }

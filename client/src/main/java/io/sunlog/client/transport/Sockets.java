@@ -9,7 +9,11 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.sunlog.api.v1.Response;
+import io.sunlog.client.security.Credentials;
+import java.security.cert.CertificateException;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /** The socket and gRPC channel settings that all transports share. */
 public final class Sockets {
@@ -24,12 +28,21 @@ public final class Sockets {
    * Creates a channel whose I/O runs on {@code ioLoop} and whose events run on {@code executor}.
    */
   public static ManagedChannel createGrpcChannel(
-      String host, int port, EventLoop ioLoop, Executor executor) {
-    return NettyChannelBuilder.forAddress(host, port)
+      String host,
+      int port,
+      @Nullable Credentials credentials,
+      EventLoop ioLoop,
+      Executor executor) {
+    NettyChannelBuilder builder = NettyChannelBuilder.forAddress(host, port);
+    if (credentials == null) {
+      builder.usePlaintext();
+    } else {
+      builder.sslContext(credentials.getGrpcContext()).intercept(new TokenInterceptor(credentials));
+    }
+    return builder
         .eventLoopGroup(ioLoop)
         .channelType(getChannelType(ioLoop))
         .executor(executor)
-        .usePlaintext()
         .disableRetry()
         .disableServiceConfigLookUp()
         .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
@@ -42,6 +55,28 @@ public final class Sockets {
     Throwable cause = status.getCause();
     String detail = cause == null ? status.getDescription() : cause.getMessage();
     return "gRPC status " + status.getCode() + (detail == null ? "" : " (" + detail + ")");
+  }
+
+  /** Returns the response to report if {@code status} is a refusal of credentials, or null. */
+  public static @Nullable Response findRefusal(Status status) {
+    return status.getCode() == Status.Code.UNAUTHENTICATED
+        ? Responses.createInvalid("unauthenticated", String.valueOf(status.getDescription()))
+        : findRefusal(status.getCause());
+  }
+
+  /**
+   * Returns the response to report if the replica's certificate caused {@code failure}, or null.
+   */
+  static @Nullable Response findRefusal(@Nullable Throwable failure) {
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof CertificateException) {
+        return Responses.createInvalid(
+            "untrusted_certificate",
+            "the replica's certificate is not valid for this CA file and host: "
+                + cause.getMessage());
+      }
+    }
+    return null;
   }
 
   static Class<? extends SocketChannel> getChannelType(EventLoop loop) {

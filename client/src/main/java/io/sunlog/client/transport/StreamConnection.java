@@ -11,7 +11,9 @@ import io.sunlog.api.v1.RequestBatch;
 import io.sunlog.api.v1.Response;
 import io.sunlog.api.v1.ResponseBatch;
 import io.sunlog.api.v1.SunlogGrpc;
+import io.sunlog.client.security.Credentials;
 import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
 
 /** One Execute stream. It batches the queued requests, and holds them while it is not writable. */
 public final class StreamConnection implements Connection {
@@ -27,9 +29,10 @@ public final class StreamConnection implements Connection {
   private boolean closed;
 
   /** Connects to {@code host:port}. I/O and events both run on {@code loop}. */
-  public StreamConnection(String host, int port, EventLoop loop, Listener listener) {
+  public StreamConnection(
+      String host, int port, @Nullable Credentials credentials, EventLoop loop, Listener listener) {
     this.listener = listener;
-    channel = Sockets.createGrpcChannel(host, port, loop, loop);
+    channel = Sockets.createGrpcChannel(host, port, credentials, loop, loop);
     call = channel.newCall(SunlogGrpc.getExecuteMethod(), CallOptions.DEFAULT);
     call.start(new StreamListener(), new Metadata());
     call.request(PREFETCHED_BATCH_COUNT);
@@ -103,7 +106,12 @@ public final class StreamConnection implements Connection {
 
     @Override
     public void onClose(Status status, Metadata trailers) {
-      listener.onFailure(Sockets.describeStatus(status));
+      Response refusal = Sockets.findRefusal(status);
+      if (refusal == null) {
+        listener.onFailure(Sockets.describeStatus(status));
+      } else {
+        listener.onRefusal(refusal);
+      }
     }
   }
 }

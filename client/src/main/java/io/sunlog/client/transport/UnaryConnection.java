@@ -12,6 +12,7 @@ import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Request.OperationCase;
 import io.sunlog.api.v1.Response;
 import io.sunlog.api.v1.SunlogGrpc;
+import io.sunlog.client.security.Credentials;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
@@ -28,9 +29,14 @@ public final class UnaryConnection implements Connection {
 
   /** Connects to {@code host:port}, with I/O on {@code ioLoop} and events on {@code loop}. */
   public UnaryConnection(
-      String host, int port, EventLoop ioLoop, EventLoop loop, Listener listener) {
+      String host,
+      int port,
+      @Nullable Credentials credentials,
+      EventLoop ioLoop,
+      EventLoop loop,
+      Listener listener) {
     this.listener = listener;
-    channel = Sockets.createGrpcChannel(host, port, ioLoop, loop);
+    channel = Sockets.createGrpcChannel(host, port, credentials, ioLoop, loop);
   }
 
   @SuppressWarnings("unchecked") // The method takes the field's message type and returns Response.
@@ -83,8 +89,11 @@ public final class UnaryConnection implements Connection {
 
     @Override
     public void onClose(Status status, Metadata trailers) {
+      Response refusal = Sockets.findRefusal(status);
       if (response != null) {
         listener.onResponse(requestId, response);
+      } else if (refusal != null) {
+        listener.onRefusal(refusal);
       } else if (status.getCode() == Status.Code.UNAVAILABLE) {
         listener.onFailure(Sockets.describeStatus(status));
       } else {

@@ -1,7 +1,10 @@
 package io.sunlog.node.tls;
 
+import java.util.ArrayList;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFileAttributeView;
@@ -14,7 +17,6 @@ import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
-import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -22,26 +24,20 @@ import java.util.regex.Pattern;
 
 /** Reads certificates and private keys. No error message quotes a file's content. */
 public final class PemFiles {
-  private static final Pattern PRIVATE_KEY =
-      Pattern.compile("-----BEGIN PRIVATE KEY-----([^-]+)-----END PRIVATE KEY-----");
-
   private PemFiles() {}
 
   /** Returns the one or more certificates in {@code file}. */
   public static List<X509Certificate> readCertificates(Path file) throws IOException {
-    List<X509Certificate> certificates;
-    try (InputStream input = Files.newInputStream(file)) {
-      certificates =
-          CertificateFactory.getInstance("X.509").generateCertificates(input).stream()
-              .map(X509Certificate.class::cast)
-              .toList();
+    List<X509Certificate> certificates = new ArrayList<>();
+    try {
+      CertificateFactory factory = CertificateFactory.getInstance("X.509");
+      for (byte[] block : readBlocks(file, "CERTIFICATE")) {
+        certificates.add((X509Certificate) factory.generateCertificate(new ByteArrayInputStream(block)));
+      }
     } catch (CertificateException e) {
-      throw new IOException(file + ": expected PEM certificates", e);
+      throw new IOException(file + ": a certificate is malformed", e);
     }
-    if (certificates.isEmpty()) {
-      throw new IOException(file + ": expected PEM certificates, found none");
-    }
-    return certificates;
+    return List.copyOf(certificates);
   }
 
   /** Returns the private key in {@code file}, which must be the key of {@code certificate}. */
@@ -52,23 +48,37 @@ public final class PemFiles {
         && view.readAttributes().permissions().contains(PosixFilePermission.OTHERS_READ)) {
       throw new IOException(file + ": every user can read this private key; run chmod 600 on it");
     }
-    Matcher matcher = PRIVATE_KEY.matcher(Files.readString(file, StandardCharsets.ISO_8859_1));
-    if (!matcher.find()) {
-      throw new IOException(file + ": expected an unencrypted PKCS #8 key (BEGIN PRIVATE KEY)");
-    }
+    byte[] encodedKey = readBlocks(file, "PRIVATE KEY").getFirst();
     String mismatch = file + ": not the key of " + certificate.getSubjectX500Principal();
     try {
       PrivateKey key =
           KeyFactory.getInstance(certificate.getPublicKey().getAlgorithm())
               .generatePrivate(
-                  new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(matcher.group(1))));
+                  new PKCS8EncodedKeySpec(encodedKey));
       if (!matchesCertificate(key, certificate)) {
         throw new IOException(mismatch);
       }
       return key;
-    } catch (GeneralSecurityException | IllegalArgumentException e) {
+    } catch (GeneralSecurityException e) {
       throw new IOException(mismatch, e);
     }
+  }
+
+  /** Returns the one or more blocks with {@code label}. A file may hold other blocks too. */
+  private static List<byte[]> readBlocks(Path file, String label) throws IOException {
+    Matcher matcher =
+        Pattern.compile("-----BEGIN %1$s-----([^-]+)-----END %1$s-----".formatted(label))
+            .matcher(Files.readString(file, StandardCharsets.ISO_8859_1));
+    List<byte[]> blocks;
+    try {
+      blocks = matcher.results().map(block -> Base64.getMimeDecoder().decode(block.group(1))).toList();
+    } catch (IllegalArgumentException e) {
+      throw new IOException(file + ": a " + label + " block is not valid Base64", e);
+    }
+    if (blocks.isEmpty()) {
+      throw new IOException(file + ": expected a PEM block that starts with BEGIN " + label);
+    }
+    return blocks;
   }
 
   private static boolean matchesCertificate(PrivateKey key, X509Certificate certificate)

@@ -33,6 +33,10 @@ public final class ReplicaTls {
             PemFiles.readCertificates(files.certificateFile()));
   }
 
+  public TlsFiles getFiles() {
+    return files;
+  }
+
   public TlsContexts getContexts() {
     return contexts;
   }

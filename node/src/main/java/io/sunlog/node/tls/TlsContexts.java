@@ -64,7 +64,8 @@ public final class TlsContexts {
     return equals(earlier) || authorities.containsAll(earlier.authorities);
   }
 
-  boolean hasCertificates(List<X509Certificate> otherAuthorities, List<X509Certificate> otherChain) {
+  boolean hasCertificates(
+      List<X509Certificate> otherAuthorities, List<X509Certificate> otherChain) {
     return authorities.equals(otherAuthorities) && chain.equals(otherChain);
   }
 }

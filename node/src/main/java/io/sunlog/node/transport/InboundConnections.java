@@ -55,6 +55,7 @@ final class InboundConnections {
     }
     InboundConnection connection = new InboundConnection(channel, ++acceptCount);
     unidentified.add(connection);
+    Sockets.enlargeReceiveWindow(channel);
     channel.pipeline().addLast(connection);
   }
 

@@ -2,6 +2,7 @@ package io.sunlog.node.transport;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.IoHandlerFactory;
@@ -12,6 +13,7 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.unix.IntegerUnixChannelOption;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
@@ -21,6 +23,12 @@ import java.net.UnknownHostException;
  * fixed size disables the automatic tuning that a link with a long round trip needs.
  */
 public final class Sockets {
+  /** SO_RCVLOWAT at level SOL_SOCKET, on Linux. */
+  private static final ChannelOption<Integer> RECEIVE_LOW_WATERMARK =
+      new IntegerUnixChannelOption("SO_RCVLOWAT", 1, 18);
+
+  private static final int INITIAL_RECEIVE_WINDOW_BYTES = 2 << 20;
+
   private Sockets() {}
 
   /** Returns the I/O handler of an event loop that a {@link Transport} can use. */
@@ -47,6 +55,19 @@ public final class Sockets {
                 Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel())
         .option(ChannelOption.SO_REUSEADDR, true)
         .childOption(ChannelOption.TCP_NODELAY, true);
+  }
+
+  /**
+   * Opens the receive window of an accepted connection before it is needed. The kernel's tuning
+   * keeps it at about 100 KB between followers, which throttles a distant new leader for a second.
+   * A raised low watermark grows the buffer; unlike SO_RCVBUF it is not capped by rmem_max, and the
+   * automatic tuning continues.
+   */
+  static void enlargeReceiveWindow(Channel channel) {
+    if (channel instanceof EpollSocketChannel) {
+      channel.config().setOption(RECEIVE_LOW_WATERMARK, INITIAL_RECEIVE_WINDOW_BYTES);
+      channel.config().setOption(RECEIVE_LOW_WATERMARK, 1);
+    }
   }
 
   /** Resolves the host of {@code address} again. This may block. */

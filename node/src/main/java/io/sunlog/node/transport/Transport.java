@@ -1,6 +1,5 @@
 package io.sunlog.node.transport;
 
-import java.util.function.Supplier;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,7 +60,7 @@ public final class Transport implements AutoCloseable {
       if (peer != context.self) {
         String peerId = context.membership.getId(peer);
         int peerIndex = peer;
- Supplier<InetSocketAddress> address = () -> options.peerAddresses().get(peerIndex);
+        Supplier<InetSocketAddress> address = () -> options.peerAddresses().get(peerIndex);
         for (Lane lane : Lane.values()) {
           peerLinks.put(
               lane, new OutboundLink(context, eventLoop, resolverExecutor, peerId, address, lane));

@@ -1,13 +1,13 @@
 package io.sunlog.node.transport;
 
-import io.sunlog.node.tls.ReplicaTls;
-import org.jspecify.annotations.Nullable;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.node.codec.MessageCodec;
+import io.sunlog.node.tls.ReplicaTls;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** What the connections of one transport share: its identity, clock and listener. */
 final class TransportContext {

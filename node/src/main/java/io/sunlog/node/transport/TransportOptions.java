@@ -1,15 +1,16 @@
 package io.sunlog.node.transport;
 
-import io.sunlog.node.tls.ReplicaTls;
-import org.jspecify.annotations.Nullable;
 import io.sunlog.core.host.ReplicaOptions;
+import io.sunlog.node.tls.ReplicaTls;
 import java.net.InetSocketAddress;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The identity and the addresses of one start of a replica.
  *
- * @param peerAddresses the address of each replica, by index. It is read from other threads, at each connection attempt
+ * @param peerAddresses the address of each replica, by index. It is read from other threads, at
+ *     each connection attempt
  * @param tls null for connections without encryption or authentication
  */
 public record TransportOptions(
@@ -17,4 +18,4 @@ public record TransportOptions(
     ReplicaOptions replica,
     InetSocketAddress listenAddress,
     List<InetSocketAddress> peerAddresses,
- @Nullable ReplicaTls tls) {}
+    @Nullable ReplicaTls tls) {}

@@ -109,7 +109,8 @@ final class TransportFixture implements AutoCloseable {
         clusterId,
         new ReplicaOptions(membership, self, bootId, TuningPolicy.AUTOMATIC, limits),
         listenAddress,
-        addresses, null);
+        addresses,
+        null);
   }
 
   Endpoint startEndpoint(TransportOptions options) throws IOException {

@@ -7,7 +7,7 @@ import io.sunlog.api.v1.RequestBatch;
 import io.sunlog.api.v1.Response;
 import io.sunlog.api.v1.ResponseBatch;
 import io.sunlog.server.service.ReplyQueue;
-import io.sunlog.server.service.RequestService;
+import io.sunlog.server.service.RequestExecutor;
 import java.util.concurrent.Executor;
 
 /**
@@ -18,7 +18,7 @@ final class BatchStream implements StreamObserver<RequestBatch> {
   private static final int MAX_IN_FLIGHT = 32_768;
   private static final int TARGET_BATCH_BYTES = 256 << 10;
 
-  private final RequestService service;
+  private final RequestExecutor service;
   private final ServerCallStreamObserver<ResponseBatch> call;
   private final ReplyQueue replies;
   private int inFlightCount;
@@ -27,7 +27,7 @@ final class BatchStream implements StreamObserver<RequestBatch> {
   private boolean closed;
 
   BatchStream(
-      RequestService service, ServerCallStreamObserver<ResponseBatch> call, Executor eventLoop) {
+      RequestExecutor service, ServerCallStreamObserver<ResponseBatch> call, Executor eventLoop) {
     this.service = service;
     this.call = call;
     replies = new ReplyQueue(eventLoop, this::sendResponses);

@@ -2,6 +2,7 @@ package io.sunlog.server.grpc;
 
 import io.grpc.stub.ServerCallStreamObserver;
 import io.sunlog.api.v1.Response;
+import io.sunlog.server.security.Caller;
 import io.sunlog.server.service.FeedService;
 import io.sunlog.server.service.Signal;
 import java.time.Duration;
@@ -13,10 +14,12 @@ final class FeedSubscriber implements FeedService.Subscriber {
   private static final Duration STALL_TIMEOUT = Duration.ofMinutes(5);
 
   private final ServerCallStreamObserver<Response> call;
+  private final Caller caller;
   private final Signal stateChange = new Signal();
   private boolean firstResponse = true;
 
-  FeedSubscriber(ServerCallStreamObserver<Response> call) {
+  FeedSubscriber(ServerCallStreamObserver<Response> call, Caller caller) {
+    this.caller = caller;
     this.call = call;
     call.setOnReadyHandler(stateChange::wakeWaiters);
     call.setOnCancelHandler(stateChange::wakeWaiters);
@@ -29,7 +32,7 @@ final class FeedSubscriber implements FeedService.Subscriber {
         firstResponse
             || stateChange.waitUntil(() -> call.isReady() || call.isCancelled(), STALL_TIMEOUT);
     firstResponse = false;
-    if (!ready || call.isCancelled()) {
+    if (!ready || call.isCancelled() || caller.isRevoked()) {
       return false;
     }
     return writeToCall(() -> call.onNext(response));
@@ -37,7 +40,10 @@ final class FeedSubscriber implements FeedService.Subscriber {
 
   @Override
   public void endStream() {
-    writeToCall(call::onCompleted);
+    writeToCall(
+        caller.isRevoked()
+            ? () -> call.onError(AuthenticationInterceptor.REVOKED.asException())
+            : call::onCompleted);
   }
 
   /** Returns false if the server has stopped the connection's event loop. */

@@ -2,18 +2,23 @@ package io.sunlog.server.grpc;
 
 import io.grpc.Server;
 import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
+import io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.NettyServerBuilder;
 import io.grpc.protobuf.services.HealthStatusManager;
 import io.grpc.protobuf.services.ProtoReflectionService;
 import io.grpc.protobuf.services.ProtoReflectionServiceV1;
+import io.netty.handler.ssl.SslContext;
 import io.sunlog.api.v1.SunlogGrpc;
 import io.sunlog.server.network.ClientNetwork;
+import io.sunlog.server.security.ClientSecurity;
 import io.sunlog.server.service.FeedService;
 import io.sunlog.server.service.RequestService;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 
 /** Serves the API, reflection and the standard health service over gRPC. */
 public final class GrpcServer implements AutoCloseable {
@@ -21,12 +26,24 @@ public final class GrpcServer implements AutoCloseable {
   private static final int MAX_CALLS_PER_CONNECTION = 4096;
   private static final int HEALTH_INTERVAL_MILLIS = 100;
 
+  /** Logs a stack trace for each failed TLS handshake. A level lasts while this is referenced. */
+  private static final Logger CONNECTION_LOGGER =
+      Logger.getLogger("io.grpc.netty.NettyServerTransport.connections");
+
+  static {
+    CONNECTION_LOGGER.setLevel(Level.WARNING);
+  }
+
   private final Server server;
   private final ScheduledFuture<?> healthUpdates;
 
   /** Listens on {@code address}. */
   public GrpcServer(
-      InetSocketAddress address, RequestService service, FeedService feed, ClientNetwork network)
+      InetSocketAddress address,
+      RequestService service,
+      FeedService feed,
+      ClientNetwork network,
+      ClientSecurity security)
       throws IOException {
     HealthStatusManager health = new HealthStatusManager();
     updateHealth(health, service);
@@ -41,8 +58,13 @@ public final class GrpcServer implements AutoCloseable {
             .keepAliveTime(1, TimeUnit.MINUTES)
             .permitKeepAliveTime(1, TimeUnit.SECONDS)
             .permitKeepAliveWithoutCalls(true)
+            .intercept(new AuthenticationInterceptor(security))
             .addService(new SunlogService(service, feed, network))
             .addService(health.getHealthService());
+    SslContext sslContext = security.createSslContext(GrpcSslContexts::configure);
+    if (sslContext != null) {
+      builder.sslContext(sslContext);
+    }
     addReflection(builder);
     server = builder.build().start();
     healthUpdates =

@@ -8,12 +8,15 @@ import io.grpc.ServerServiceDefinition;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
+import io.sunlog.api.v1.ReadLogRequest;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Response;
 import io.sunlog.api.v1.ResponseBatch;
 import io.sunlog.api.v1.SunlogGrpc;
 import io.sunlog.server.network.ClientNetwork;
+import io.sunlog.server.security.Caller;
 import io.sunlog.server.service.FeedService;
+import io.sunlog.server.service.RequestExecutor;
 import io.sunlog.server.service.RequestService;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
@@ -39,21 +42,34 @@ final class SunlogService implements BindableService {
         ServerCalls.asyncBidiStreamingCall(
             call ->
                 new BatchStream(
-                    service,
+                    createExecutor(),
                     (ServerCallStreamObserver<ResponseBatch>) call,
                     network.getCurrentEventLoop())));
     definition.addMethod(
-        SunlogGrpc.getStreamLogMethod(),
-        ServerCalls.asyncServerStreamingCall(
-            (request, call) ->
-                feed.streamPages(
-                    request, new FeedSubscriber((ServerCallStreamObserver<Response>) call))));
+        SunlogGrpc.getStreamLogMethod(), ServerCalls.asyncServerStreamingCall(this::streamLog));
     for (MethodDescriptor<?, ?> method : SunlogGrpc.getServiceDescriptor().getMethods()) {
       if (method.getType() == MethodDescriptor.MethodType.UNARY) {
         bindUnaryMethod(definition, method);
       }
     }
     return definition.build();
+  }
+
+  private RequestExecutor createExecutor() {
+    return AuthenticationInterceptor.getCaller().restrictExecutor(service::executeRequest);
+  }
+
+  private void streamLog(ReadLogRequest request, StreamObserver<Response> call) {
+    Caller caller = AuthenticationInterceptor.getCaller();
+    FeedSubscriber subscriber =
+        new FeedSubscriber((ServerCallStreamObserver<Response>) call, caller);
+    Response.Builder refusal = caller.admitOperation(Request.OperationCase.READ_LOG);
+    if (refusal == null) {
+      feed.streamPages(request, subscriber);
+    } else {
+      subscriber.sendResponse(refusal.build());
+      subscriber.endStream();
+    }
   }
 
   @SuppressWarnings("unchecked") // Every unary method returns a Response.
@@ -80,18 +96,19 @@ final class SunlogService implements BindableService {
     // With a handler set, a response to a cancelled call is dropped instead of throwing.
     ((ServerCallStreamObserver<Response>) call).setOnCancelHandler(() -> {});
     Executor eventLoop = network.getCurrentEventLoop();
-    service.executeRequest(
-        request,
-        reply -> {
-          try {
-            eventLoop.execute(
-                () -> {
-                  call.onNext(reply.builder().get().build());
-                  call.onCompleted();
-                });
-          } catch (RejectedExecutionException stopped) {
-            // The server is stopping and has closed the connection.
-          }
-        });
+    createExecutor()
+        .executeRequest(
+            request,
+            reply -> {
+              try {
+                eventLoop.execute(
+                    () -> {
+                      call.onNext(reply.builder().get().build());
+                      call.onCompleted();
+                    });
+              } catch (RejectedExecutionException stopped) {
+                // The server is stopping and has closed the connection.
+              }
+            });
   }
 }

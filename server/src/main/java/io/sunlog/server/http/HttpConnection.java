@@ -11,7 +11,6 @@ import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
@@ -23,6 +22,7 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.sunlog.api.v1.Response;
 import io.sunlog.inventory.Limits;
+import io.sunlog.server.security.Caller;
 import io.sunlog.server.service.ReplyQueue;
 import io.sunlog.server.service.RequestService;
 import io.sunlog.server.translation.InvalidRequestException;
@@ -32,6 +32,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,6 +51,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   private final RequestService service;
   private final Map<String, HttpResource> resources;
+  private final HttpAccessControl accessControl;
   private final Channel channel;
   private final ReplyQueue replies;
 
@@ -65,7 +68,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   private static final class Exchange {
     final HttpRequest head;
+    final QueryStringDecoder url;
     boolean keepAlive;
+    @Nullable HttpResource resource;
+    @Nullable Caller caller;
     @Nullable ByteArrayOutputStream body;
     @Nullable Response response;
 
@@ -74,6 +80,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     Exchange(HttpRequest head) {
       this.head = head;
+      url = HttpRoutes.parseUrl(head.uri());
       keepAlive = HttpUtil.isKeepAlive(head);
     }
 
@@ -90,7 +97,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
   }
 
-  HttpConnection(RequestService service, Map<String, HttpResource> resources, Channel channel) {
+  HttpConnection(
+      RequestService service,
+      Map<String, HttpResource> resources,
+      HttpAccessControl accessControl,
+      Channel channel) {
+    this.accessControl = accessControl;
     this.service = service;
     this.resources = resources;
     this.channel = channel;
@@ -145,7 +157,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    // A TLS failure is the client's, and its message can quote what the client sent.
     if (!(cause instanceof IOException
+        || cause.getCause() instanceof SSLException
         || cause instanceof io.netty.handler.codec.PrematureChannelClosureException)) {
       LOGGER.warn("Closing the HTTP connection from {}", channel.remoteAddress(), cause);
     }
@@ -154,15 +168,24 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   private void readHead(Exchange exchange) {
     boolean expectsContinue = HttpUtil.is100ContinueExpected(exchange.head);
-    long length = HttpUtil.getContentLength(exchange.head, 0L);
-    if (length > MAX_BODY_BYTES) {
+    try {
+      if (exchange.getMethod().equals(HttpMethod.GET)) {
+        exchange.resource = resources.get(exchange.url.rawPath());
+      }
+      exchange.caller = accessControl.admitRequest(exchange.head, exchange.resource);
+      long length = HttpUtil.getContentLength(exchange.head, 0L);
+      if (length > MAX_BODY_BYTES) {
+        throw new InvalidRequestException(
+            Responses.TOO_LARGE,
+            "the body must have at most " + MAX_BODY_BYTES + " bytes, but has " + length);
+      }
+    } catch (InvalidRequestException refusal) {
       // A client that expects 100 Continue may or may not send the body now.
       exchange.keepAlive &= !expectsContinue;
-      refuseExchange(
-          exchange,
-          Responses.TOO_LARGE,
-          "the body must have at most " + MAX_BODY_BYTES + " bytes, but has " + length);
-    } else if (expectsContinue && exchanges.isEmpty()) {
+      refuseExchange(exchange, refusal.getReason(), String.valueOf(refusal.getMessage()));
+      return;
+    }
+    if (expectsContinue && exchanges.isEmpty()) {
       channel.writeAndFlush(
           new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
     }
@@ -251,16 +274,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     byte[] body = exchange.body == null ? EMPTY_BODY : exchange.body.toByteArray();
     exchange.body = null;
     try {
-      checkOrigin(exchange.head);
-      QueryStringDecoder url = HttpRoutes.parseUrl(exchange.head.uri());
-      HttpResource resource =
-          exchange.getMethod().equals(HttpMethod.GET) ? resources.get(url.rawPath()) : null;
-      if (resource != null) {
-        startResource(exchange, resource, url);
+      if (exchange.resource != null) {
+        startResource(exchange, exchange.resource, exchange.url);
       } else {
-        service.executeRequest(
-            HttpRoutes.parseRequest(exchange.getMethod(), url, body),
-            reply -> replies.addReply(requestId, reply));
+        Objects.requireNonNull(exchange.caller)
+            .restrictExecutor(service::executeRequest)
+            .executeRequest(
+                HttpRoutes.parseRequest(exchange.getMethod(), exchange.url, body),
+                reply -> replies.addReply(requestId, reply));
       }
     } catch (IllegalArgumentException invalid) {
       exchange.response = Responses.createInvalid(invalid).build();
@@ -281,15 +302,5 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
               advanceExchanges();
             },
             channel.eventLoop());
-  }
-
-  /** Bodies need no content type, so any web page could otherwise post to a local cluster. */
-  private static void checkOrigin(HttpRequest head) {
-    String origin = head.headers().get(HttpHeaderNames.ORIGIN);
-    if (origin != null && !origin.endsWith("://" + head.headers().get(HttpHeaderNames.HOST))) {
-      throw new InvalidRequestException(
-          HttpResponses.FORBIDDEN,
-          "the Origin header " + Limits.quoteText(origin) + " is not this server");
-    }
   }
 }

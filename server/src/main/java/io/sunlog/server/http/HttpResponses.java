@@ -12,8 +12,6 @@ import io.sunlog.server.translation.Responses;
 
 /** Builds the HTTP form of a {@link Response}. */
 final class HttpResponses {
-  static final String FORBIDDEN = "forbidden";
-
   private HttpResponses() {}
 
   static FullHttpResponse createResponse(Response response, boolean read) {
@@ -27,6 +25,8 @@ final class HttpResponses {
         .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);
     if (status.equals(HttpResponseStatus.SERVICE_UNAVAILABLE)) {
       http.headers().setInt(HttpHeaderNames.RETRY_AFTER, 1);
+    } else if (status.equals(HttpResponseStatus.UNAUTHORIZED)) {
+      http.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
     }
     return http;
   }
@@ -37,7 +37,8 @@ final class HttpResponses {
       case OUTCOME_REJECTED -> read ? HttpResponseStatus.NOT_FOUND : HttpResponseStatus.CONFLICT;
       case OUTCOME_INVALID ->
           switch (response.getReason()) {
-            case FORBIDDEN -> HttpResponseStatus.FORBIDDEN;
+            case Responses.UNAUTHENTICATED -> HttpResponseStatus.UNAUTHORIZED;
+            case Responses.FORBIDDEN -> HttpResponseStatus.FORBIDDEN;
             case HttpRoutes.NOT_FOUND -> HttpResponseStatus.NOT_FOUND;
             case Responses.TOO_LARGE -> HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;
             default -> HttpResponseStatus.BAD_REQUEST;

@@ -8,8 +8,10 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.ServerChannel;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.sunlog.server.network.ClientNetwork;
+import io.sunlog.server.security.ClientSecurity;
 import io.sunlog.server.service.RequestService;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -26,8 +28,11 @@ public final class HttpServer implements AutoCloseable {
       InetSocketAddress address,
       RequestService service,
       Map<String, HttpResource> resources,
-      ClientNetwork network)
+      ClientNetwork network,
+      ClientSecurity security)
       throws IOException {
+    SslContext sslContext = security.createSslContext(builder -> builder);
+    HttpAccessControl accessControl = new HttpAccessControl(security, new BrowserGuard(address));
     io.netty.channel.ChannelFactory<ServerChannel> channelFactory = network::createServerChannel;
     ChannelFuture binding =
         new ServerBootstrap()
@@ -39,6 +44,9 @@ public final class HttpServer implements AutoCloseable {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
+                    if (sslContext != null) {
+                      channel.pipeline().addLast(sslContext.newHandler(channel.alloc()));
+                    }
                     channel
                         .pipeline()
                         .addLast(
@@ -46,7 +54,7 @@ public final class HttpServer implements AutoCloseable {
                             // Not HttpServerCodec, which closes a deeply pipelined connection.
                             new HttpRequestDecoder(),
                             new HttpResponseEncoder(),
-                            new HttpConnection(service, resources, channel));
+                            new HttpConnection(service, resources, accessControl, channel));
                   }
                 })
             .bind(address)

@@ -12,6 +12,8 @@ public final class Responses {
   public static final String SEQUENCE_REUSED = "sequence_reused";
   public static final String LOG_COMPACTED = "log_compacted";
   public static final String REFUSED = "refused";
+  public static final String UNAUTHENTICATED = "unauthenticated";
+  public static final String FORBIDDEN = "forbidden";
   public static final String TIMEOUT = "timeout";
   public static final String OVERLOADED = "overloaded";
   public static final String NO_LEADER = "no_leader";

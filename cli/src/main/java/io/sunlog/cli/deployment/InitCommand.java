@@ -1,0 +1,150 @@
+package io.sunlog.cli.deployment;
+
+import io.sunlog.bench.cluster.CredentialPaths;
+import io.sunlog.bench.topology.Topology;
+import io.sunlog.cli.JsonOutput;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code sunlog init}. */
+@Command(
+    name = "init",
+    sortOptions = false,
+    description = {
+      "Write a deployment's configuration, certificates and tokens.",
+      "A later run keeps the authority and the tokens, and renews the certificates."
+    })
+@SuppressWarnings("NullAway.Init") // picocli injects the fields.
+public final class InitCommand implements Callable<Integer> {
+  private record Summary(
+      String clusterId,
+      String directory,
+      List<String> endpoints,
+      List<String> tokenFiles,
+      String certificateExpiry) {}
+
+  @Spec private CommandSpec spec;
+
+  @Option(
+      names = "--deployment",
+      required = true,
+      paramLabel = "F",
+      description = "A YAML file with cluster_id and, under addresses, each replica's HOST:PORT.")
+  private Path deploymentFile;
+
+  @Option(
+      names = "--topology",
+      paramLabel = "F",
+      description = "A topology file, which names the replicas. Default: the bundled paired.yaml.")
+  private @Nullable Path topologyFile;
+
+  @Option(
+      names = "--out",
+      required = true,
+      paramLabel = "D",
+      description = "A new or empty directory, or the one of an earlier run.")
+  private Path outputDirectory;
+
+  @Option(
+      names = "--rotate-ca",
+      paramLabel = "STEP",
+      description = "Replace the certificate authority, in three runs: trust, switch, finish.")
+  private AuthorityStore.@Nullable RotationStep rotationStep;
+
+  @Mixin private JsonOutput json;
+
+  @Override
+  public Integer call() throws IOException, GeneralSecurityException {
+    Deployment deployment =
+        Deployment.readFile(
+            deploymentFile,
+            topologyFile == null ? Topology.loadDefault() : Topology.load(topologyFile));
+    CredentialPaths paths = new CredentialPaths(outputDirectory);
+    CredentialsDirectory credentials = new CredentialsDirectory(paths);
+    if (!credentials.getAuthorities().hasAuthority()) {
+      requireFirstRun();
+    }
+    if (rotationStep != null) {
+      credentials.getAuthorities().rotateAuthority(rotationStep, deployment.clusterId());
+    }
+    Map<String, List<String>> hostsByReplica = new LinkedHashMap<>();
+    for (Deployment.Replica replica : deployment.replicas()) {
+      hostsByReplica.put(
+          replica.id(),
+          Stream.concat(Stream.of(replica.host()), deployment.clientNames().stream()).toList());
+    }
+    Instant expiry =
+        credentials.issueCredentials(
+            deployment.clusterId(),
+            hostsByReplica,
+            deployment.tokens(),
+            deployment.certificateLifetime());
+    for (Deployment.Replica replica : deployment.replicas()) {
+      PrivateFiles.writeFile(
+          paths.getReplicaDirectory(replica.id()).resolve(ReplicaFile.NAME),
+          ReplicaFile.formatConfiguration(deployment, replica));
+    }
+    PrivateFiles.writeFile(
+        outputDirectory.resolve("hosts"),
+        deployment.replicas().stream()
+            .map(replica -> replica.id() + " " + replica.host() + "\n")
+            .collect(Collectors.joining()));
+    Summary summary =
+        new Summary(
+            deployment.clusterId(),
+            outputDirectory.toString(),
+            deployment.replicas().stream()
+                .map(replica -> replica.formatAddress(replica.host(), Deployment.GRPC_PORT_OFFSET))
+                .toList(),
+            deployment.tokens().stream()
+                .map(grant -> paths.getTokenFile(grant.name()).toString())
+                .toList(),
+            expiry.toString());
+    PrivateFiles.writeFile(
+        paths.getClientDirectory().resolve("endpoints"),
+        String.join(",", summary.endpoints()) + "\n");
+    json.printResult(spec.commandLine().getOut(), summary, formatSummary(summary));
+    return 0;
+  }
+
+  private void requireFirstRun() throws IOException {
+    if (rotationStep != null) {
+      throw new IOException(outputDirectory + " holds no certificate authority to rotate");
+    }
+    if (Files.isDirectory(outputDirectory)) {
+      try (Stream<Path> entries = Files.list(outputDirectory)) {
+        if (entries.findAny().isPresent()) {
+          throw new IOException(
+              outputDirectory
+                  + " is not empty, and has no authority/current.pem from an earlier run");
+        }
+      }
+    }
+  }
+
+  private static String formatSummary(Summary summary) {
+    return """
+    Wrote %1$s for the cluster %2$s. Its certificates expire at %3$s.
+      replicas/ID/  copy to that replica's machine, and run: sunlog serve --config sunlog.yaml
+      hosts         each replica's id and host, one to a line
+      client/       ca.crt, endpoints and one file for each token; give a client only its own token
+      authority/    signs the certificates; keep it off the replicas, and back it up\
+    """
+        .formatted(summary.directory(), summary.clusterId(), summary.certificateExpiry());
+  }
+}

@@ -1,0 +1,33 @@
+package io.sunlog.cli.deployment;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+
+/** Writes files that no other user can read at any moment. */
+final class PrivateFiles {
+  private PrivateFiles() {}
+
+  /** Atomically replaces {@code file} with mode 0600, and creates its directories with 0700. */
+  static void writeFile(Path file, String content) throws IOException {
+    Path directory = file.toAbsolutePath().resolveSibling("");
+    Files.createDirectories(
+        directory,
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    Path temporary =
+        Files.createTempFile(
+            directory,
+            ".",
+            ".tmp",
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    try {
+      Files.writeString(temporary, content, StandardOpenOption.WRITE, StandardOpenOption.DSYNC);
+      Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(temporary);
+    }
+  }
+}

@@ -1,0 +1,166 @@
+package io.sunlog.cli.deployment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sunlog.cli.SunlogCommand;
+import io.sunlog.client.ClientOptions;
+import io.sunlog.client.SunlogClient;
+import io.sunlog.client.Transport;
+import io.sunlog.client.security.Credentials;
+import io.sunlog.server.ServerConfiguration;
+import io.sunlog.server.SunlogServer;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+
+/** The files of {@code sunlog init} for replicas a-1, a-2, ... on loopback, and their servers. */
+final class TestDeployment implements AutoCloseable {
+  record Execution(int exitCode, String output, String error) {}
+
+  private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(30);
+
+  final Path output;
+  private final Path directory;
+  private final int[] ports;
+  private final Map<Integer, SunlogServer> servers = new HashMap<>();
+  private final List<SunlogClient> clients = new ArrayList<>();
+
+  TestDeployment(Path directory, int replicaCount) throws IOException {
+    this.directory = Files.createDirectories(directory);
+    output = directory.resolve("out");
+    ports = new int[replicaCount];
+    for (int replica = 0; replica < replicaCount; replica++) {
+      assignNewPorts(replica);
+    }
+    Files.writeString(directory.resolve("topology.yaml"), "regions: {a: " + replicaCount + "}");
+  }
+
+  /** Selects three free consecutive ports below the ephemeral range. */
+  void assignNewPorts(int replica) {
+    InetAddress host = InetAddress.getLoopbackAddress();
+    while (true) {
+      int port = 3 * ThreadLocalRandom.current().nextInt(3_400, 10_000);
+      try (var _ = new ServerSocket(port, 1, host);
+          var _ = new ServerSocket(port + 1, 1, host);
+          var _ = new ServerSocket(port + 2, 1, host)) {
+        if (IntStream.of(ports).noneMatch(other -> other == port)) {
+          ports[replica] = port;
+          return;
+        }
+      } catch (IOException _) {
+        // One of the ports is in use.
+      }
+    }
+  }
+
+  String formatDocument() {
+    StringBuilder text = new StringBuilder("cluster_id: test\ndata_directory: data\naddresses:\n");
+    for (int replica = 0; replica < ports.length; replica++) {
+      text.append("  a-%d: 127.0.0.1:%d\n".formatted(replica + 1, ports[replica]));
+    }
+    return text.toString();
+  }
+
+  Execution executeInit(String document, String... extraArguments) throws IOException {
+    Path file = Files.writeString(directory.resolve("deployment.yaml"), document);
+    List<String> arguments =
+        new ArrayList<>(
+            List.of(
+                "init",
+                "--deployment",
+                file.toString(),
+                "--out",
+                output.toString(),
+                "--topology",
+                directory.resolve("topology.yaml").toString()));
+    arguments.addAll(List.of(extraArguments));
+    return executeCommand(arguments.toArray(String[]::new));
+  }
+
+  /** Runs init with {@code extraLines} in the deployment file, and requires its success. */
+  void writeFiles(String extraLines, String... extraArguments) throws IOException {
+    assertThat(executeInit(formatDocument() + extraLines, extraArguments).error()).isEmpty();
+  }
+
+  static Execution executeCommand(String... arguments) {
+    StringWriter output = new StringWriter();
+    StringWriter error = new StringWriter();
+    int exitCode =
+        SunlogCommand.createCommandLine()
+            .setOut(new PrintWriter(output))
+            .setErr(new PrintWriter(error))
+            .execute(arguments);
+    return new Execution(exitCode, output.toString(), error.toString());
+  }
+
+  Path getReplicaFile(int replica, String name) {
+    return output.resolve("replicas/a-" + (replica + 1)).resolve(name);
+  }
+
+  Path getCaFile() {
+    return output.resolve("client/ca.crt");
+  }
+
+  Path getTokenFile(String name) {
+    return output.resolve("client/" + name + ".token");
+  }
+
+  Credentials readCredentials(String tokenName) throws IOException {
+    return Credentials.readFiles(getCaFile(), getTokenFile(tokenName));
+  }
+
+  ServerConfiguration loadConfiguration(int replica) throws IOException {
+    return ServerConfiguration.load(getReplicaFile(replica, "sunlog.yaml"));
+  }
+
+  /** Returns the configuration, whose credentials follow the files. */
+  ServerConfiguration startServer(int replica) throws IOException {
+    ServerConfiguration configuration = loadConfiguration(replica);
+    servers.put(replica, SunlogServer.start(configuration));
+    return configuration;
+  }
+
+  void stopServer(int replica) {
+    servers.remove(replica).close();
+  }
+
+  String getAddress(int replica, Transport transport) {
+    return "127.0.0.1:" + (ports[replica] + (transport == Transport.HTTP ? 2 : 1));
+  }
+
+  SunlogClient connectClient(int replica, Transport transport, Credentials credentials) {
+    clients.add(
+        SunlogClient.connect(
+            new ClientOptions(List.of(getAddress(replica, transport)))
+                .setTransport(transport)
+                .setTimeout(WAIT_TIMEOUT)
+                .setCredentials(credentials)));
+    return clients.getLast();
+  }
+
+  static void waitUntil(Callable<Boolean> condition) throws Exception {
+    long deadlineNanos = System.nanoTime() + WAIT_TIMEOUT.toNanos();
+    while (!condition.call()) {
+      assertThat(System.nanoTime() - deadlineNanos).as("timeout of waitUntil").isNegative();
+      Thread.sleep(20);
+    }
+  }
+
+  @Override
+  public void close() {
+    clients.forEach(SunlogClient::close);
+    servers.values().forEach(SunlogServer::close);
+  }
+}

@@ -1,0 +1,74 @@
+package io.sunlog.server.grpc;
+
+import io.grpc.Context;
+import io.grpc.Contexts;
+import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
+import io.grpc.Status;
+import io.grpc.health.v1.HealthGrpc;
+import io.sunlog.server.security.Caller;
+import io.sunlog.server.security.ClientSecurity;
+import io.sunlog.server.translation.InvalidRequestException;
+import java.util.Objects;
+
+/** Refuses every call without a valid token before its messages are read, except health checks. */
+final class AuthenticationInterceptor implements ServerInterceptor {
+  /** Not UNAUTHENTICATED: a client that has received its next token only has to reconnect. */
+  static final Status REVOKED =
+      Status.UNAVAILABLE.withDescription("the token of this call was revoked or changed");
+
+  private static final Context.Key<Caller> CALLER = Context.key("caller");
+  private static final Metadata.Key<String> AUTHORIZATION =
+      Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
+
+  private final ClientSecurity security;
+
+  AuthenticationInterceptor(ClientSecurity security) {
+    this.security = security;
+  }
+
+  /** Returns the caller of the call whose handler is running. */
+  static Caller getCaller() {
+    return Objects.requireNonNull(CALLER.get(), "the call was not authenticated");
+  }
+
+  @Override
+  public <Q, R> ServerCall.Listener<Q> interceptCall(
+      ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+    if (HealthGrpc.SERVICE_NAME.equals(call.getMethodDescriptor().getServiceName())) {
+      return next.startCall(call, headers);
+    }
+    Caller caller;
+    try {
+      caller = security.authenticateCaller(headers.get(AUTHORIZATION));
+    } catch (InvalidRequestException refusal) {
+      call.close(Status.UNAUTHENTICATED.withDescription(refusal.getMessage()), new Metadata());
+      return new ServerCall.Listener<>() {};
+    }
+    Context context = Context.current().withValue(CALLER, caller);
+    return new SimpleForwardingServerCallListener<>(
+        Contexts.interceptCall(context, call, headers, next)) {
+      private boolean closed;
+
+      @Override
+      public void onMessage(Q message) {
+        if (!caller.isRevoked()) {
+          super.onMessage(message);
+        } else if (!closed) {
+          closed = true;
+          call.close(REVOKED, new Metadata());
+        }
+      }
+
+      @Override
+      public void onHalfClose() {
+        if (!closed) {
+          super.onHalfClose();
+        }
+      }
+    };
+  }
+}

@@ -1,0 +1,26 @@
+package io.sunlog.server.http;
+
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
+import io.sunlog.server.security.Caller;
+import io.sunlog.server.security.ClientSecurity;
+import io.sunlog.server.translation.InvalidRequestException;
+import org.jspecify.annotations.Nullable;
+
+/** The one check that every HTTP request passes, before its body is read. */
+record HttpAccessControl(ClientSecurity security, BrowserGuard browserGuard) {
+  /**
+   * Returns the caller, who has at least the read role, or null for a public resource.
+   *
+   * @param resource what the request asks for; null for the API and for an unknown path
+   * @throws InvalidRequestException if the request is refused
+   */
+  @Nullable Caller admitRequest(HttpRequest head, @Nullable HttpResource resource) {
+    if (!security.isEnabled()) {
+      browserGuard.checkRequest(head);
+    }
+    return resource != null && resource.isPublic()
+        ? null
+        : security.authenticateCaller(head.headers().get(HttpHeaderNames.AUTHORIZATION));
+  }
+}

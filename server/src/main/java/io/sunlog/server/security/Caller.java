@@ -1,0 +1,80 @@
+package io.sunlog.server.security;
+
+import com.google.common.util.concurrent.RateLimiter;
+import io.sunlog.api.v1.Request;
+import io.sunlog.api.v1.Request.OperationCase;
+import io.sunlog.api.v1.Response;
+import io.sunlog.server.service.Reply;
+import io.sunlog.server.service.RequestExecutor;
+import io.sunlog.server.translation.Responses;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** All clients that present one token. It is thread-safe. */
+public final class Caller {
+  /** Every client of a replica that takes no tokens. */
+  static final Caller UNRESTRICTED =
+      new Caller(new TokenGrant("anonymous", Role.ADMIN, TokenGrant.UNLIMITED_RATE));
+
+  private final TokenGrant grant;
+  private final @Nullable RateLimiter rateLimiter;
+  private volatile boolean revoked;
+
+  Caller(TokenGrant grant) {
+    this.grant = grant;
+    rateLimiter =
+        grant.requestsPerSecond() == TokenGrant.UNLIMITED_RATE
+            ? null
+            : RateLimiter.create(grant.requestsPerSecond());
+  }
+
+  /** Returns whether the token was removed, or given other permissions, since it was presented. */
+  public boolean isRevoked() {
+    return revoked;
+  }
+
+  /** Returns an executor that passes to {@code executor} only what this caller may run. */
+  public RequestExecutor restrictExecutor(RequestExecutor executor) {
+    return (request, callback) -> {
+      Response.Builder refusal = admitOperation(request.getOperationCase());
+      if (refusal == null) {
+        executor.executeRequest(request, callback);
+      } else {
+        callback.accept(Reply.wrapResponse(refusal));
+      }
+    };
+  }
+
+  /** Counts one {@link Request} toward the rate, and returns its refusal or null. */
+  public Response.@Nullable Builder admitOperation(OperationCase operation) {
+    Role requiredRole = Role.getRequiredRole(operation);
+    if (!grant.role().includesRole(requiredRole)) {
+      return Responses.createInvalid(
+          Responses.FORBIDDEN,
+          "%s needs the role %s, but the token %s has the role %s"
+              .formatted(
+                  operation.name().toLowerCase(Locale.ROOT),
+                  requiredRole.getName(),
+                  grant.name(),
+                  grant.role().getName()));
+    }
+    // Clients probe liveness with the status, and would take a refusal for a failed replica.
+    if (rateLimiter != null && operation != OperationCase.GET_STATUS && !rateLimiter.tryAcquire()) {
+      return Responses.createUnknown(
+          Responses.OVERLOADED,
+          "the token "
+              + grant.name()
+              + " exceeds its requests_per_second of "
+              + grant.requestsPerSecond());
+    }
+    return null;
+  }
+
+  TokenGrant getGrant() {
+    return grant;
+  }
+
+  void revoke() {
+    revoked = true;
+  }
+}

@@ -1,0 +1,43 @@
+package io.sunlog.server.security;
+
+import io.sunlog.api.v1.Request.OperationCase;
+import java.util.Locale;
+
+/** What a token may do. Each role includes those before it. */
+public enum Role {
+  READ,
+  WRITE,
+  ADMIN;
+
+  /** Returns the least role that may run {@code operation}. An unlisted one needs ADMIN. */
+  public static Role getRequiredRole(OperationCase operation) {
+    return switch (operation) {
+      case GET_SEAT, GET_SEAT_RANGE, GET_EVENT, LIST_EVENTS, GET_STATUS, EXPLAIN_CONTROLLER -> READ;
+      // These reads show buyers and payment references.
+      case GET_HOLD, GET_ORDER, LIST_HOLDS, LIST_ORDERS, READ_LOG -> WRITE;
+      case CREATE_CLIENT,
+          CREATE_EVENT,
+          OPEN_EVENT,
+          CLOSE_EVENT,
+          DELETE_EVENT,
+          CREATE_HOLD,
+          PURCHASE_HOLD,
+          RELEASE_HOLD,
+          EXTEND_HOLD,
+          CREATE_ORDER,
+          REFUND_ORDER,
+          APPEND_RECORD ->
+          WRITE;
+      default -> ADMIN;
+    };
+  }
+
+  /** Returns the name in files and messages. */
+  public String getName() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+
+  boolean includesRole(Role other) {
+    return compareTo(other) >= 0;
+  }
+}
