@@ -16,6 +16,8 @@ import io.sunlog.bench.run.TemporaryCluster;
 import io.sunlog.bench.topology.Topology;
 import io.sunlog.bench.workload.Workload;
 import io.sunlog.bench.workload.WorkloadReader;
+import io.sunlog.cli.deployment.CredentialsDirectory;
+import io.sunlog.cli.remote.CredentialOptions;
 import io.sunlog.client.Transport;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -131,6 +133,10 @@ public final class BenchCommand implements Callable<Integer> {
               + " http.")
   private List<String> endpoints = new ArrayList<>();
 
+  @Option(names = "--secure", description = "Start the cluster with TLS and tokens.")
+  private boolean secure;
+
+  @Mixin private CredentialOptions credentials;
   @Mixin private JsonOutput json;
 
   private @Nullable Baseline baseline;
@@ -171,7 +177,7 @@ public final class BenchCommand implements Callable<Integer> {
     if (!endpoints.isEmpty()) {
       return runOnExistingCluster(
           createOptions(workload, String.join(",", endpoints)),
-          TargetCluster.discoverRemote(endpoints, transport));
+          TargetCluster.discoverRemote(endpoints, transport, credentials.readCredentials()));
     }
     return topologyFile == null
         ? runOnNewCluster(createOptions(workload, "paired.yaml"), Topology.loadDefault())
@@ -192,6 +198,10 @@ public final class BenchCommand implements Callable<Integer> {
       ClusterOptions clusterOptions =
           new ClusterOptions(
               output.getClusterDirectory(), topology, basePort, getReplicaSettings());
+      if (secure) {
+        clusterOptions =
+            clusterOptions.withCredentialIssuer(CredentialsDirectory::issueLocalCredentials);
+      }
       output.deleteResults();
       Measurements measurements;
       try (ShutdownGuard _ = new ShutdownGuard();
@@ -285,6 +295,9 @@ public final class BenchCommand implements Callable<Integer> {
         clusterDirectory == null || endpoints.isEmpty(),
         "--dir and --endpoints exclude each other");
     boolean startsCluster = clusterDirectory == null && endpoints.isEmpty();
+    requireUsage(
+        !secure || (startsCluster && baseline == null),
+        "--secure starts a sunlog cluster, so it excludes --dir, --endpoints and another --target");
     requireUsage(
         startsCluster || (topologyFile == null && getReplicaSettings().isEmpty() && basePort == 0),
         "--topology, --set and --base-port describe a new cluster, so they exclude --dir and"

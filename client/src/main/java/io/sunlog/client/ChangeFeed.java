@@ -79,7 +79,7 @@ public final class ChangeFeed implements AutoCloseable {
   private List<LogEntry> pollOnce(long waitNanos) throws InterruptedException {
     Subscription current = subscription == null ? openSubscription() : subscription;
     if (current == null) {
- client.requireAcceptedCredentials();
+      client.requireAcceptedCredentials();
       NANOSECONDS.sleep(waitNanos);
       failedEndpoints.clear();
       return List.of();

@@ -75,10 +75,13 @@ final class Router {
             .toList();
   }
 
-  /** Returns a refusal of credentials if every gateway has failed and one refused, or null. Thread-safe. */
+  /**
+   * Returns a refusal of credentials if every gateway has failed and one refused, or null.
+   * Thread-safe.
+   */
   @Nullable Response getRefusal() {
- return refusal;
- }
+    return refusal;
+  }
 
   private @Nullable Response findRefusal() {
     if (gateways.stream().anyMatch(gateway -> gateway.getLastFailure() == null)) {

@@ -80,7 +80,7 @@ public final class SunlogClient implements AutoCloseable {
     requireBlockingAllowed();
     long deadlineNanos = System.nanoTime() + maxWait.toNanos();
     while (!hasReadyReplica()) {
- requireAcceptedCredentials();
+      requireAcceptedCredentials();
       if (System.nanoTime() - deadlineNanos >= 0 || closed.get()) {
         return false;
       }

@@ -8,6 +8,7 @@ import io.sunlog.client.ClientOptions;
 import io.sunlog.client.Session;
 import io.sunlog.client.SunlogClient;
 import io.sunlog.client.Transport;
+import io.sunlog.client.security.Credentials;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The clients of a run, spread evenly over the workload's regions. */
 public final class ClientPool implements Closeable {
@@ -36,8 +38,10 @@ public final class ClientPool implements Closeable {
   private final List<ClientShard> shards = new ArrayList<>();
   private final Transport transport;
   private final Path historyDirectory;
+  private final @Nullable Credentials credentials;
 
-  public ClientPool(Transport transport, Path historyDirectory) {
+  public ClientPool(Transport transport, Path historyDirectory, @Nullable Credentials credentials) {
+    this.credentials = credentials;
     this.transport = transport;
     this.historyDirectory = historyDirectory;
   }
@@ -61,6 +65,7 @@ public final class ClientPool implements Closeable {
         ClientOptions options =
             new ClientOptions(route.addresses())
                 .setTransport(transport)
+                .setCredentials(credentials)
                 .setTimeout(Duration.ofNanos(PhaseStatistics.TIMEOUT_NANOS))
                 .setMaxInFlightRequests(MAX_IN_FLIGHT_PER_SHARD);
         if (connectionCount > 0) {

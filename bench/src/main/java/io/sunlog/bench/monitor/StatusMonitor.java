@@ -6,6 +6,7 @@ import io.sunlog.client.Endpoint;
 import io.sunlog.client.Result;
 import io.sunlog.client.SunlogClient;
 import io.sunlog.client.Transport;
+import io.sunlog.client.security.Credentials;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
@@ -32,20 +33,27 @@ public final class StatusMonitor implements AutoCloseable {
   private static final String LEADER_ROLE = "leader";
 
   private final SunlogClient client;
+  private final @Nullable Credentials credentials;
   private final List<ReplicaProbe> probes;
   private final List<Consumer<ReplicaStatus>> listeners = new CopyOnWriteArrayList<>();
   private final AtomicInteger waiterCount = new AtomicInteger();
   private volatile boolean closed;
 
-  private StatusMonitor(List<String> addresses, Transport transport) {
+  private StatusMonitor(
+      List<String> addresses, Transport transport, @Nullable Credentials credentials) {
+    this.credentials = credentials;
     client =
         SunlogClient.connect(
-            new ClientOptions(addresses).setTransport(transport).setTimeout(STATUS_TIMEOUT));
+            new ClientOptions(addresses)
+                .setTransport(transport)
+                .setCredentials(credentials)
+                .setTimeout(STATUS_TIMEOUT));
     probes = client.getEndpoints().stream().map(ReplicaProbe::new).toList();
   }
 
-  public static StatusMonitor start(List<String> addresses, Transport transport) {
-    StatusMonitor monitor = new StatusMonitor(addresses, transport);
+  public static StatusMonitor start(
+      List<String> addresses, Transport transport, @Nullable Credentials credentials) {
+    StatusMonitor monitor = new StatusMonitor(addresses, transport, credentials);
     Thread.ofPlatform().daemon().name("status-monitor").start(monitor::pollReplicas);
     return monitor;
   }
@@ -143,7 +151,9 @@ public final class StatusMonitor implements AutoCloseable {
       if (status != null && status.getId().equals(leaderId)) {
         SunlogClient leader =
             SunlogClient.connect(
-                new ClientOptions(List.of(probe.endpoint.toString())).setTimeout(STATUS_TIMEOUT));
+                new ClientOptions(List.of(probe.endpoint.toString()))
+                    .setCredentials(credentials)
+                    .setTimeout(STATUS_TIMEOUT));
         var _ = leader.getAdmin().moveLeader(targetId).thenRunAsync(leader::close);
       }
     }

@@ -104,7 +104,8 @@ public final class Benchmark {
       throws IOException, InterruptedException {
     eventPrefix = target.fresh() ? "" : Long.toString(Instant.now().toEpochMilli(), 36) + ".";
     try (StatusMonitor monitor =
-        StatusMonitor.start(target.monitorAddresses(), target.monitorTransport())) {
+        StatusMonitor.start(
+            target.monitorAddresses(), target.monitorTransport(), target.credentials())) {
       ReplicaStatus leader = monitor.awaitLeader(LEADER_TIMEOUT);
       Timeline timeline =
           new Timeline(
@@ -116,7 +117,9 @@ public final class Benchmark {
               ? status -> timeline.recordCommitIndex(status.getCommitIndex(), System.nanoTime())
               : status -> timeline.recordLeaderStatus(status, System.nanoTime()));
       ClientOptions feedOptions =
-          new ClientOptions(target.monitorAddresses()).setTransport(target.monitorTransport());
+          new ClientOptions(target.monitorAddresses())
+              .setTransport(target.monitorTransport())
+              .setCredentials(target.credentials());
       long firstIndex = target.fresh() ? 1 : leader.getCommitIndex() + 1;
       try (LeaderOperator operator =
           leaderPlan == null ? null : new LeaderOperator(leaderPlan, monitor, timeline)) {
@@ -128,7 +131,9 @@ public final class Benchmark {
                     ? FeedRecorder.start(
                         feedOptions, timeline, output.getHistoryDirectory(), firstIndex)
                     : null;
-            ClientPool clients = new ClientPool(options.transport(), output.getHistoryDirectory());
+            ClientPool clients =
+                new ClientPool(
+                    options.transport(), output.getHistoryDirectory(), target.credentials());
             LoadGenerator load = prepareLoad(clients, target);
             Baseline.CpuMeter cpuMeter = openCpuMeter(target.local())) {
           return runLoad(

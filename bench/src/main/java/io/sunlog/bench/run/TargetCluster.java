@@ -6,6 +6,7 @@ import io.sunlog.bench.cluster.LocalCluster;
 import io.sunlog.bench.load.ClientPool.Route;
 import io.sunlog.bench.monitor.StatusMonitor;
 import io.sunlog.client.Transport;
+import io.sunlog.client.security.Credentials;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,17 +23,19 @@ import org.jspecify.annotations.Nullable;
  * @param fresh whether the cluster was started for this run, with no data
  * @param routes how the clients of each region reach it, in the cluster's order of regions
  * @param monitorAddresses the replicas' addresses for status and feed, which bypass the relay
+ * @param credentials null for a cluster without TLS and tokens
  */
 public record TargetCluster(
     @Nullable LocalCluster local,
     boolean fresh,
     SequencedMap<String, Route> routes,
     List<String> monitorAddresses,
-    Transport monitorTransport) {
+    Transport monitorTransport,
+    @Nullable Credentials credentials) {
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(15);
 
-  public static TargetCluster createLocal(
-      LocalCluster cluster, boolean fresh, Transport transport) {
+  public static TargetCluster createLocal(LocalCluster cluster, boolean fresh, Transport transport)
+      throws IOException {
     SequencedMap<String, Route> routes = new LinkedHashMap<>();
     for (String region : cluster.getTopology().getRegions()) {
       List<String> addresses =
@@ -42,14 +45,16 @@ public record TargetCluster(
       routes.put(region, new Route(addresses, cluster.getTopology().getReplicaIds(region).size()));
     }
     List<String> direct = cluster.getDirectEndpoints().stream().map(Endpoint::grpc).toList();
-    return new TargetCluster(cluster, fresh, routes, direct, Transport.STREAM);
+    return new TargetCluster(
+        cluster, fresh, routes, direct, Transport.STREAM, cluster.readCredentials());
   }
 
   /**
    * Asks each endpoint for its region. A region's clients use only that region's endpoints, because
    * from one load process the nearest replica would be the same for all regions.
    */
-  public static TargetCluster discoverRemote(List<String> endpoints, Transport transport)
+  public static TargetCluster discoverRemote(
+      List<String> endpoints, Transport transport, @Nullable Credentials credentials)
       throws IOException, InterruptedException {
     List<String> addresses =
         endpoints.stream()
@@ -59,7 +64,7 @@ public record TargetCluster(
             .toList();
     Transport monitorTransport = transport == Transport.HTTP ? transport : Transport.STREAM;
     Map<String, List<String>> addressesByRegion = new LinkedHashMap<>();
-    try (StatusMonitor monitor = StatusMonitor.start(addresses, monitorTransport)) {
+    try (StatusMonitor monitor = StatusMonitor.start(addresses, monitorTransport, credentials)) {
       List<ReplicaStatus> statuses = monitor.awaitAllStatuses(STATUS_TIMEOUT);
       for (int index = 0; index < addresses.size(); index++) {
         addressesByRegion
@@ -69,6 +74,6 @@ public record TargetCluster(
     }
     SequencedMap<String, Route> routes = new LinkedHashMap<>();
     addressesByRegion.forEach((region, list) -> routes.put(region, new Route(list, list.size())));
-    return new TargetCluster(null, false, routes, addresses, monitorTransport);
+    return new TargetCluster(null, false, routes, addresses, monitorTransport, credentials);
   }
 }

@@ -105,7 +105,7 @@ class BenchmarkTest {
 
   private Report runBenchmark(ModelReplica replica) throws IOException, InterruptedException {
     TargetCluster target =
-        TargetCluster.discoverRemote(List.of(replica.getAddress()), Transport.STREAM);
+        TargetCluster.discoverRemote(List.of(replica.getAddress()), Transport.STREAM, null);
     try (OutputDirectory output = OutputDirectory.open(directory.resolve("out"))) {
       Benchmark benchmark =
           new Benchmark(

@@ -1,9 +1,7 @@
 package io.sunlog.node.tls;
 
-import java.util.ArrayList;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +15,7 @@ import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -32,7 +31,8 @@ public final class PemFiles {
     try {
       CertificateFactory factory = CertificateFactory.getInstance("X.509");
       for (byte[] block : readBlocks(file, "CERTIFICATE")) {
-        certificates.add((X509Certificate) factory.generateCertificate(new ByteArrayInputStream(block)));
+        certificates.add(
+            (X509Certificate) factory.generateCertificate(new ByteArrayInputStream(block)));
       }
     } catch (CertificateException e) {
       throw new IOException(file + ": a certificate is malformed", e);
@@ -53,8 +53,7 @@ public final class PemFiles {
     try {
       PrivateKey key =
           KeyFactory.getInstance(certificate.getPublicKey().getAlgorithm())
-              .generatePrivate(
-                  new PKCS8EncodedKeySpec(encodedKey));
+              .generatePrivate(new PKCS8EncodedKeySpec(encodedKey));
       if (!matchesCertificate(key, certificate)) {
         throw new IOException(mismatch);
       }
@@ -71,7 +70,8 @@ public final class PemFiles {
             .matcher(Files.readString(file, StandardCharsets.ISO_8859_1));
     List<byte[]> blocks;
     try {
-      blocks = matcher.results().map(block -> Base64.getMimeDecoder().decode(block.group(1))).toList();
+      blocks =
+          matcher.results().map(block -> Base64.getMimeDecoder().decode(block.group(1))).toList();
     } catch (IllegalArgumentException e) {
       throw new IOException(file + ": a " + label + " block is not valid Base64", e);
     }
