@@ -235,6 +235,11 @@ public final class LeaderRole {
       } else if (sinceDiskWorked.hasElapsed(Timeouts.DISK_STALL)) {
         stepDown(replicator, "its disk has stalled");
       }
+    } else if (active.isReplayingLog()) {
+      int target = local.peers().findNearestPeer(isEligible);
+      if (target != Membership.NO_REPLICA) {
+        handOff(replicator, target, "the leader is still replaying its log");
+      }
     } else if (replicator.isEstablished()) {
       active.appendDueEntries(proposals.getIncoming());
       active.getGrantor().advanceTime();

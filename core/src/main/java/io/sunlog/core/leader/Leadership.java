@@ -38,6 +38,7 @@ final class Leadership {
   private final ReplicaContext.Stopwatch sinceScheduling;
   private final ReplicaContext.Stopwatch[] sinceRejoin;
   private final ReplicaContext.Stopwatch sinceStart;
+  private final ReplicaContext.Stopwatch sinceApplied;
 
   /** The scopes whose scheduled command is on its way to the log, with the time since it left. */
   private final Map<Long, ReplicaContext.Stopwatch> scheduledScopes = new HashMap<>();
@@ -63,6 +64,7 @@ final class Leadership {
     grantor = new Grantor(context, local, applier, replicator, holder);
     sinceCommitProgress = context.startStopwatch();
     sinceStart = context.startStopwatch();
+    sinceApplied = context.startStopwatch();
     sinceCommit = context.startStopwatch();
     sinceScheduling = context.createStopwatch();
     sinceRejoin = new ReplicaContext.Stopwatch[context.getReplicaCount()];
@@ -136,6 +138,18 @@ final class Leadership {
   /** Returns whether commits wait for followers that another leader could feed faster. */
   boolean isLimitedByOwnDisk() {
     return sinceCommit.hasElapsed(Timeouts.DISK_STALL) && replicator.isReadingSlowly();
+  }
+
+  /**
+   * Returns whether this leader has long been unable to append, because it has yet to apply many
+   * committed entries. The longest log wins an election after a restart, however old its snapshot.
+   */
+  boolean isReplayingLog() {
+    if (log.getBytesAfter(applier.getAppliedIndex()) - log.getBytesAfter(log.getCommitIndex())
+        < context.getLimits().maxBacklogBytes()) {
+      sinceApplied.restart();
+    }
+    return sinceApplied.hasElapsed(Timeouts.CONTACT);
   }
 
   /** Appends, or adds to {@code proposals}, the entries that the leader itself originates. */

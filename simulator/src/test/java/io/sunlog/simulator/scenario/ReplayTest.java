@@ -1,0 +1,39 @@
+package io.sunlog.simulator.scenario;
+
+import static io.sunlog.core.host.ProtocolEvent.ELECTION_WON;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofNanos;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sunlog.core.host.Limits;
+import io.sunlog.core.host.ReplicaStatus;
+import io.sunlog.simulator.cluster.SimulatedReplica;
+import org.junit.jupiter.api.Test;
+
+/** The replay of a long log after a restart. */
+class ReplayTest extends Scenario {
+  /** A small backlog, and no snapshot. */
+  private static final Limits LIMITS =
+      new Limits(1024, 64, 1 << 20, 4096, 64 << 10, 256 << 10, 1 << 20, 1L << 30, 64 << 10);
+
+  @Test
+  void leaderThatStillReplaysHandsOffToPeerThatHasFinished() {
+    builder.setLimits(LIMITS);
+    startCluster();
+    startRecordLoad(TOKYO_1, ofNanos(100_000), 16);
+    cluster.runFor(ofSeconds(5));
+    assertLoadSucceeded(ofSeconds(1));
+    cluster.runFor(ofSeconds(2));
+    applyToReplicas(SimulatedReplica::losePower, getAllReplicas());
+    applyToReplicas(SimulatedReplica::startProcess, getAllReplicas());
+    getReplica(TOKYO_1).slowDisk(ofMillis(500));
+
+    assertWritesResume(getAllReplicas());
+
+    ReplicaStatus status = cluster.getStatus(TOKYO_1);
+    assertThat(getReporters(ELECTION_WON)).containsExactly(TOKYO_1);
+    assertThat(status.appliedIndex()).isLessThan(status.commitIndex() - 4096);
+    healAndCheckHistory();
+  }
+}
