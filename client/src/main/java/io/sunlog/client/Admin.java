@@ -1,6 +1,7 @@
 package io.sunlog.client;
 
 import com.google.protobuf.Empty;
+import io.sunlog.api.v1.AnnounceSaleRequest;
 import io.sunlog.api.v1.ExplainControllerRequest;
 import io.sunlog.api.v1.Explanation;
 import io.sunlog.api.v1.MoveLeaderRequest;
@@ -10,6 +11,7 @@ import io.sunlog.api.v1.ReplicaStatus;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Response;
 import io.sunlog.api.v1.SetPolicyRequest;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -40,6 +42,18 @@ public final class Admin {
   /** Pauses, resumes, pins or unpins the controller's choices that are present in the request. */
   public CompletableFuture<Result<Empty>> setPolicy(SetPolicyRequest request) {
     return execute(Request.newBuilder().setSetPolicy(request), AsyncInventory::readNoValue);
+  }
+
+  /** Asks for the leader to be in {@code region} when a sale opens there, after {@code delay}. */
+  public CompletableFuture<Result<Empty>> announceSale(String region, Duration delay) {
+    var request = AnnounceSaleRequest.newBuilder().setRegion(region).setDelayMs(delay.toMillis());
+    return execute(Request.newBuilder().setAnnounceSale(request), AsyncInventory::readNoValue);
+  }
+
+  /** Drops the announcements for {@code region}. */
+  public CompletableFuture<Result<Empty>> cancelAnnouncements(String region) {
+    var request = AnnounceSaleRequest.newBuilder().setRegion(region).setCancel(true);
+    return execute(Request.newBuilder().setAnnounceSale(request), AsyncInventory::readNoValue);
   }
 
   /** Returns the controller's measurements and the reasons for its choices. */

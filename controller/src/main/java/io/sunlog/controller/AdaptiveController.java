@@ -1,8 +1,10 @@
 package io.sunlog.controller;
 
+import io.sunlog.controller.Explanation.AnnouncedSale;
 import io.sunlog.controller.Explanation.Decision;
 import io.sunlog.controller.Explanation.Pins;
 import io.sunlog.controller.Explanation.RegionObservation;
+import io.sunlog.core.host.Timeouts;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.tuning.Controller;
@@ -23,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AdaptiveController implements Controller {
   private static final double MANUAL_MOVE_SECONDS = 60;
+  private static final double ANNOUNCEMENT_LEAD_SECONDS = 2;
 
   /** A pause of the leader counts as at most this much evidence. */
   private static final double MAX_EVIDENCE_STEP_SECONDS = 0.3;
@@ -43,6 +46,8 @@ public final class AdaptiveController implements Controller {
   private OverloadTracker overload;
   private DecisionTimers timers;
   private DecisionHistory history;
+  private Announcements announcements;
+  private int saleRegion;
   private @Nullable Transition transition;
   private @Nullable Evaluation latest;
   private int manualLeader;
@@ -59,15 +64,17 @@ public final class AdaptiveController implements Controller {
     this.membership = membership;
     regions = new Regions(membership);
     grants = new GrantPlanner(membership.getReplicaCount(), regions);
-    restoreState(ControllerState.createInitial(membership.getReplicaCount(), regions.getCount()));
+    restoreState(
+        ControllerState.createInitial(membership.getReplicaCount(), regions.getCount()), 0);
   }
 
   @Override
-  public void startLeadership(byte[] inheritedState, boolean handoff, long nowNanos) {
+  public void startLeadership(
+      byte[] inheritedState, long stateAgeNanos, boolean handoff, long nowNanos) {
     ControllerState state =
         ControllerState.decodeOrCreate(
             inheritedState, membership.getReplicaCount(), regions.getCount());
-    restoreState(handoff ? state : state.discardVolatileState());
+    restoreState(handoff ? state : state.discardVolatileState(), nowNanos - stateAgeNanos);
   }
 
   @Override
@@ -94,8 +101,15 @@ public final class AdaptiveController implements Controller {
             Constraints.findHolders(observation, failures));
     Candidate present = costs.evaluatePlan(leader, observation.quorums().replicationQuorum());
     estimator.calibrateConflicts(costs.predictPendingWrites(present), elapsed);
+    saleRegion =
+        announcements.findDueRegion(
+            observation.nowNanos(),
+            costs.getWeights(),
+            region -> computeLeadSeconds(region, present, costs.getWeights(), latencies));
+    int saleReplicas = saleRegion == Regions.NO_REGION ? 0 : regions.getReplicas(saleRegion);
     Constraints constraints =
-        Constraints.deriveConstraints(membership, observation, failures, isManualLeader(leader));
+        Constraints.deriveConstraints(
+            membership, observation, failures, isManualLeader(leader), saleReplicas);
     var search = new PlanSearch(costs, regions, constraints, leader);
     var evaluation = new Evaluation(observation, demand, costs, present, search.getBest());
     latest = evaluation;
@@ -121,7 +135,9 @@ public final class AdaptiveController implements Controller {
       grants.setCosts(costs.createGrantCosts(next, quorum));
     }
     grants.recordGrants(observation.grants(), observation.nowNanos(), evidenceSeconds);
-    boolean granting = next == leader && !overload.isOverloaded();
+    // Until an announced sale is confirmed, its events' first readers say nothing about it.
+    boolean granting =
+        next == leader && !overload.isOverloaded() && saleRegion == Regions.NO_REGION;
     return new Plan(
         next,
         quorum,
@@ -137,6 +153,7 @@ public final class AdaptiveController implements Controller {
 
   @Override
   public void recordManualMove(int target, long nowNanos) {
+    announcements.cancelHoldingSales();
     manualLeader = target;
     manualSeconds = MANUAL_MOVE_SECONDS;
     transition = null;
@@ -145,6 +162,16 @@ public final class AdaptiveController implements Controller {
       int quorum = latest.present().replicationQuorum();
       recordDecision(latest, latest.costs().evaluatePlan(target, quorum), "manual move");
     }
+  }
+
+  @Override
+  public boolean announceSale(String region, long delayNanos, long nowNanos) {
+    return announcements.addSale(regions.findRegion(region), delayNanos, nowNanos);
+  }
+
+  @Override
+  public void cancelAnnouncements(String region) {
+    announcements.cancelSales(regions.findRegion(region));
   }
 
   @Override
@@ -158,6 +185,7 @@ public final class AdaptiveController implements Controller {
             manualLeader,
             manualSeconds,
             quorumReaders,
+            announcements.listSales(nowNanos),
             history.getDecisions())
         .encode();
   }
@@ -183,11 +211,18 @@ public final class AdaptiveController implements Controller {
             latest == null ? List.of() : observeRegions(latest.observation().grants()),
             latest == null ? "the leader's first observation" : describeWait(latest),
             getReplicaIds(failures.getAvoidedReplicas(FailureTracker.RECOVERY_SECONDS)),
+            announcements.listSales(nowNanos).stream()
+                .map(
+                    sale ->
+                        new AnnouncedSale(regions.getName(sale.region()), sale.remainingSeconds()))
+                .toList(),
             history.getDecisions())
         .encode();
   }
 
-  private void restoreState(ControllerState state) {
+  private void restoreState(ControllerState state, long exportNanos) {
+    announcements = new Announcements(state.sales(), exportNanos);
+    saleRegion = Regions.NO_REGION;
     estimator = new DemandEstimator(state.demand());
     failures = new FailureTracker(state.failures());
     overload = new OverloadTracker(state.overload());
@@ -199,6 +234,18 @@ public final class AdaptiveController implements Controller {
     quorumReaders = state.quorumReaders();
     latest = null;
     grants.startLeadership();
+  }
+
+  /** A move for an announcement starts as late as it can while another region's sale is running. */
+  private double computeLeadSeconds(
+      int region, Candidate present, DemandWeights weights, LatencyModel latencies) {
+    if (!weights.hasDominantRegion()
+        || present.replicationQuorum() > membership.getMinReplicationQuorum()) {
+      return ANNOUNCEMENT_LEAD_SECONDS;
+    }
+    int target = Integer.numberOfTrailingZeros(regions.getReplicas(region));
+    return Timeouts.HEARTBEAT_INTERVAL / 1e9
+        + latencies.getRoundTrip(present.leader(), target) / 2000;
   }
 
   private @Nullable Transition followDemand(
@@ -241,10 +288,16 @@ public final class AdaptiveController implements Controller {
             keepsQuorum ? quorum : constraints.maxQuorum());
     Candidate target =
         new PlanSearch(evaluation.costs(), regions, narrowed, present.leader()).getBest();
+    TuningPolicy policy = evaluation.observation().policy();
     boolean pinned =
-        !keepsLeader
-            || evaluation.observation().policy().pinnedReplicationQuorum() != TuningPolicy.UNPINNED;
-    recordDecision(evaluation, target, pinned ? "pin" : "too few healthy replicas");
+        keepsLeader
+            ? policy.pinnedReplicationQuorum() != TuningPolicy.UNPINNED
+            : ReplicaSets.contains(policy.pinnedLeaders(), target.leader());
+    String otherReason =
+        regions.getRegionOf(target.leader()) == saleRegion
+            ? "announced sale"
+            : "too few healthy replicas";
+    recordDecision(evaluation, target, pinned ? "pin" : otherReason);
     return new Transition(target.leader(), target.replicationQuorum(), false, 0);
   }
 
@@ -279,6 +332,8 @@ public final class AdaptiveController implements Controller {
       return "a pinned replica to be eligible and to stay healthy";
     } else if (!evaluation.observation().policy().controllerEnabled()) {
       return "the controller to be resumed";
+    } else if (saleRegion != Regions.NO_REGION) {
+      return "the announced sale in " + regions.getName(saleRegion);
     } else if (isManualLeader(present.leader()) && best.hasSamePlan(present)) {
       return "the manual move to expire in " + Math.round(manualSeconds) + " s";
     } else if (overload.isOverloaded()) {

@@ -8,17 +8,22 @@ import io.sunlog.core.tuning.TuningPolicy;
 import java.util.function.Predicate;
 
 /**
- * The plans that pins, health and a manual move permit.
+ * The plans that pins, health, an announcement and a manual move permit.
  *
  * @param leaders the set of permitted leaders, never empty
  */
 record Constraints(int leaders, int minQuorum, int maxQuorum) {
+  /** {@code saleReplicas} is the set of replicas in the region of a due announcement, or empty. */
   static Constraints deriveConstraints(
-      Membership membership, Observation observation, FailureTracker failures, boolean manual) {
+      Membership membership,
+      Observation observation,
+      FailureTracker failures,
+      boolean manual,
+      int saleReplicas) {
     int healthy = findReplicas(observation, ReplicaObservation::healthy);
     int healthyCount = ReplicaSets.countMembers(healthy);
     int eligible = healthy & findReplicas(observation, ReplicaObservation::eligibleLeader);
-    int leaders = findLeaders(observation, eligible, failures, manual);
+    int leaders = findLeaders(observation, eligible, failures, manual, saleReplicas);
     TuningPolicy policy = observation.policy();
     int min = membership.getMinReplicationQuorum();
     int max = membership.getMaxReplicationQuorum();
@@ -29,6 +34,9 @@ record Constraints(int leaders, int minQuorum, int maxQuorum) {
     if (!policy.controllerEnabled()) {
       int present = observation.quorums().replicationQuorum();
       return new Constraints(leaders, present, present);
+    }
+    if ((leaders & ~saleReplicas) == 0) {
+      return new Constraints(leaders, min, min);
     }
     // Commits must survive one more failure.
     return new Constraints(leaders, min, Math.clamp(healthyCount - 1L, min, max));
@@ -58,7 +66,11 @@ record Constraints(int leaders, int minQuorum, int maxQuorum) {
   }
 
   private static int findLeaders(
-      Observation observation, int eligible, FailureTracker failures, boolean manual) {
+      Observation observation,
+      int eligible,
+      FailureTracker failures,
+      boolean manual,
+      int saleReplicas) {
     int present = ReplicaSets.of(observation.leader());
     int pinned = observation.policy().pinnedLeaders();
     if ((pinned & present) != 0) {
@@ -69,9 +81,14 @@ record Constraints(int leaders, int minQuorum, int maxQuorum) {
     if (available != 0) {
       return available;
     }
-    if (manual || !observation.policy().controllerEnabled()) {
+    if (!observation.policy().controllerEnabled()) {
       return present;
     }
-    return present | (eligible & ~failures.getAvoidedReplicas(FailureTracker.RECOVERY_SECONDS));
+    int candidates =
+        present | (eligible & ~failures.getAvoidedReplicas(FailureTracker.RECOVERY_SECONDS));
+    if ((candidates & saleReplicas) != 0) {
+      return candidates & saleReplicas;
+    }
+    return manual ? present : candidates;
   }
 }

@@ -20,6 +20,7 @@ record ControllerState(
     int manualLeader,
     double manualSeconds,
     int quorumReaders,
+    List<Announcements.Sale> sales,
     List<Decision> decisions) {
   private static final int VERSION = 1;
   private static final int MAX_ENCODED_BYTES = 64 * 1024;
@@ -27,6 +28,7 @@ record ControllerState(
   ControllerState {
     Objects.requireNonNull(demand.gateways());
     failures = List.copyOf(failures);
+    sales = List.copyOf(sales);
     decisions = List.copyOf(decisions);
   }
 
@@ -40,6 +42,7 @@ record ControllerState(
         Membership.NO_REPLICA,
         0,
         0,
+        List.of(),
         List.of());
   }
 
@@ -56,11 +59,13 @@ record ControllerState(
             && state.failures.size() == replicaCount
             && state.overload.baselinesMs().size() == replicaCount * replicaCount
             && state.timers.regions().size() == regionCount
+            && state.sales.stream()
+                .allMatch(sale -> sale.region() >= 0 && sale.region() < regionCount)
             && state.decisions.size() <= DecisionHistory.MAX_DECISION_COUNT;
     return compatible ? state : createInitial(replicaCount, regionCount);
   }
 
-  /** Returns the part that stays valid after an election, when this state's age is unknown. */
+  /** Returns the part that stays valid after an election, when this state may be old. */
   ControllerState discardVolatileState() {
     return new ControllerState(
         DemandEstimator.createInitialState(failures.size()),
@@ -71,6 +76,7 @@ record ControllerState(
         Membership.NO_REPLICA,
         0,
         quorumReaders,
+        sales,
         decisions);
   }
 
@@ -90,6 +96,7 @@ record ControllerState(
             manualLeader,
             manualSeconds,
             quorumReaders,
+            sales,
             newer)
         .encode();
   }

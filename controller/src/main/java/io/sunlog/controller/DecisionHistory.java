@@ -35,9 +35,12 @@ final class DecisionHistory {
     }
   }
 
-  /** Returns whether {@code demand} differs clearly from that of the last decision, if any. */
+  /**
+   * Returns whether {@code demand} differs clearly from that of the last decision, or that decision
+   * did not follow the demand.
+   */
   boolean isNewDemand(List<RegionDemand> demand) {
-    if (decisions.isEmpty()) {
+    if (decisions.isEmpty() || !DecisionTimers.isGainReason(decisions.getLast().reason())) {
       return true;
     }
     double[] earlier = computeShares(decisions.getLast().demand());

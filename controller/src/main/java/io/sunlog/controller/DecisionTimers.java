@@ -41,6 +41,10 @@ final class DecisionTimers {
   /** One arrival advances a timer by at most this much, so that idle time is no evidence. */
   private static final double MAX_SECONDS_PER_ARRIVAL = 0.1;
 
+  private static final String LARGE_GAIN = "large gain";
+  private static final String MODERATE_GAIN = "moderate gain";
+  private static final String SMALL_GAIN = "lasting small gain";
+
   /**
    * One region's state.
    *
@@ -82,6 +86,11 @@ final class DecisionTimers {
         MIN_USEFUL_SECONDS + MAX_DELAY_SECONDS);
   }
 
+  /** Returns whether {@code reason} is a result of {@link #findDueReason}. */
+  static boolean isGainReason(String reason) {
+    return reason.equals(LARGE_GAIN) || reason.equals(MODERATE_GAIN) || reason.equals(SMALL_GAIN);
+  }
+
   State exportState() {
     return new State(List.copyOf(timers), planSeconds);
   }
@@ -113,10 +122,10 @@ final class DecisionTimers {
     Timers state = timers.get(region);
     double speed = rule.computeSpeed(present, best, newDemand);
     if (speed > 0 && state.evidenceSeconds() >= computeDelay(state)) {
-      return speed >= 1 ? "large gain" : "moderate gain";
+      return speed >= 1 ? LARGE_GAIN : MODERATE_GAIN;
     }
     if (hasSmallGain(present, best) && state.smallGainSeconds() >= SMALL_GAIN_DELAY_SECONDS) {
-      return "lasting small gain";
+      return SMALL_GAIN;
     }
     return null;
   }

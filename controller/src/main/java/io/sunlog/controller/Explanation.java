@@ -25,12 +25,16 @@ public record Explanation(
     List<RegionObservation> observed,
     String waitingFor,
     List<String> avoidedReplicas,
+    List<AnnouncedSale> announcedSales,
     List<Decision> decisions) {
   private static final int VERSION = 1;
 
   /** The operator's pins. An empty list or null pins nothing. */
   public record Pins(
       List<String> leaders, @Nullable Integer replicationQuorum, @Nullable String readStrategy) {}
+
+  /** An announced sale. {@code opensInSeconds} is negative once it has opened. */
+  public record AnnouncedSale(String region, double opensInSeconds) {}
 
   /** The estimated offered load of one region. */
   public record RegionDemand(String region, double readsPerSecond, double writesPerSecond) {}
@@ -106,6 +110,11 @@ public record Explanation(
     if (!avoidedReplicas.isEmpty()) {
       text.append("Avoided after a failure: ").append(String.join(", ", avoidedReplicas));
       text.append('\n');
+    }
+    for (AnnouncedSale sale : announcedSales) {
+      text.append(
+          String.format(
+              Locale.ROOT, "Announced: %s in %.0f s\n", sale.region(), sale.opensInSeconds()));
     }
     text.append(closedLoop ? "\nDemand (closed-loop clients):\n" : "\nDemand:\n");
     appendDemand(text, "  ", demand);

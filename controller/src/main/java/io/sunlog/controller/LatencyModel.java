@@ -58,6 +58,10 @@ final class LatencyModel {
     }
   }
 
+  double getRoundTrip(int source, int target) {
+    return roundTrips[source][target];
+  }
+
   double predictCommit(int leader, int replicationQuorum) {
     return acknowledgementTimes[leader][replicationQuorum - 1];
   }

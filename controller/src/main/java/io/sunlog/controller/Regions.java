@@ -35,6 +35,10 @@ final class Regions {
     return names.get(region);
   }
 
+  int findRegion(String name) {
+    return names.indexOf(name);
+  }
+
   int getRegionOf(int replica) {
     return regionByReplica[replica];
   }

@@ -72,7 +72,7 @@ class OverloadTest {
 
   @Test
   void theLeaderStaysWhileLoadIsShedAndMovesAfterwards() {
-    controller.startLeadership(new byte[0], false, 0);
+    controller.startLeadership(new byte[0], 0, false, 0);
 
     assertThat(runSteps(100, 500)).isZero();
     assertThat(MEMBERSHIP.getRegion(runSteps(50, 0))).isEqualTo("east");
@@ -80,7 +80,7 @@ class OverloadTest {
 
   @Test
   void aFewRefusalsDelayNothing() {
-    controller.startLeadership(new byte[0], false, 0);
+    controller.startLeadership(new byte[0], 0, false, 0);
 
     assertThat(MEMBERSHIP.getRegion(runSteps(30, 10))).isEqualTo("east");
   }

@@ -9,10 +9,12 @@ import io.sunlog.core.tuning.ScopeDemand;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
@@ -27,6 +29,7 @@ final class SimulatedScopes {
   private final double[] saleDistribution = createZipfDistribution(SALE_EVENT_COUNT);
   private final Map<Long, Integer> holders = new HashMap<>();
   private final List<OpenGrant> grants = new ArrayList<>();
+  private final Set<Long> everGranted = new HashSet<>();
   private List<Integer> saleRegions = List.of();
   private long lastIndex;
   private int revocationCount;
@@ -72,6 +75,7 @@ final class SimulatedScopes {
                 plan.revokedGrants().contains(grant.index())));
     for (GrantRequest request : plan.newGrants()) {
       for (long scope : request.scopes()) {
+        everGranted.add(scope);
         if (holders.put(scope, request.holder()) != null) {
           throw new AssertionError("scope " + scope + " is granted twice");
         }
@@ -112,6 +116,11 @@ final class SimulatedScopes {
         .filter(Objects::nonNull)
         .map(membership::getRegion)
         .toList();
+  }
+
+  boolean hasEverGrantedSale(String regionName) {
+    return IntStream.range(0, SALE_EVENT_COUNT)
+        .anyMatch(rank -> everGranted.contains(getScope(findRegion(regionName), true, rank)));
   }
 
   private long drawScope(int region) {

@@ -140,12 +140,18 @@ final class Simulation {
 
   void electLeader(String replicaId) {
     leader = membership.findReplica(replicaId);
-    controllers.get(leader).startLeadership(publishedState, false, readLeaderClock());
+    controllers.get(leader).startLeadership(publishedState, 0, false, readLeaderClock());
   }
 
   void moveManually(String replicaId) {
     controllers.get(leader).recordManualMove(membership.findReplica(replicaId), readLeaderClock());
     handOff(membership.findReplica(replicaId));
+  }
+
+  boolean announceSale(String region, double delaySeconds) {
+    return controllers
+        .get(leader)
+        .announceSale(region, (long) (delaySeconds * 1e9), readLeaderClock());
   }
 
   byte[] exportState() {
@@ -275,7 +281,7 @@ final class Simulation {
     publishedState = exportState();
     handoffEnd = getSeconds() + roundTripMs[leader][target] / 2000;
     leader = target;
-    controllers.get(leader).startLeadership(publishedState, true, readLeaderClock());
+    controllers.get(leader).startLeadership(publishedState, 0, true, readLeaderClock());
     changes.add(new Change(handoffEnd - phaseStart, getLeaderId(), getReplicationQuorum(), true));
   }
 

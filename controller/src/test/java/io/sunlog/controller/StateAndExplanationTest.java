@@ -85,7 +85,7 @@ final class StateAndExplanationTest {
 
   private static byte[] restoreAndExport(byte[] state) {
     var controller = new AdaptiveController(PAIRED.membership());
-    controller.startLeadership(state, true, 0);
+    controller.startLeadership(state, 0, true, 0);
     return controller.exportState(0);
   }
 }

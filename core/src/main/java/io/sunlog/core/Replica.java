@@ -300,7 +300,7 @@ public final class Replica {
       }
       case Message.ControllerState state -> {
         if (enterTerm(state.term())) {
-          tuner.receiveState(state.state());
+          tuner.receiveState(sender, state.state());
         }
       }
       case Message.SnapshotOffer offer -> {

@@ -184,7 +184,14 @@ class SunlogServerTest {
     assertThat(leader.sendGet("/v1/log").body().findValuesAsText("target"))
         .contains("replica-" + target);
     assertThat(leader.sendGet("/v1/events/gala").getText("read_strategy")).isEqualTo("quorum");
+    String region = leader.sendGet("/v1/status").getText("region");
+    String announcement = "{'region':'" + region + "','delay_ms':3600000}";
+    assertThat(http.sendPost("/v1/admin/announce", announcement).status()).isEqualTo(200);
+    assertThat(
+            http.sendPost("/v1/admin/announce", "{'region':'x','delay_ms':1}").getText("message"))
+        .contains("region must be one of");
     Answer explanation = http.sendGet("/v1/admin/explain");
+    assertThat(explanation.getText("text")).contains("Announced: " + region);
     assertThat(explanation.getText("text")).contains("paused");
     assertThat(
             new ObjectMapper()

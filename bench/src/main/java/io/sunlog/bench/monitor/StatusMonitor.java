@@ -1,6 +1,7 @@
 package io.sunlog.bench.monitor;
 
 import io.sunlog.api.v1.ReplicaStatus;
+import io.sunlog.client.Admin;
 import io.sunlog.client.ClientOptions;
 import io.sunlog.client.Endpoint;
 import io.sunlog.client.Result;
@@ -60,6 +61,10 @@ public final class StatusMonitor implements AutoCloseable {
 
   public static boolean isLeader(ReplicaStatus status) {
     return status.getRole().equals(LEADER_ROLE);
+  }
+
+  public Admin getAdmin() {
+    return client.getAdmin();
   }
 
   /** Adds a listener that must not block. */

@@ -15,6 +15,7 @@ import io.sunlog.bench.report.Report;
 import io.sunlog.bench.report.ReportBuilder;
 import io.sunlog.bench.report.ReportFiles;
 import io.sunlog.bench.topology.Topology;
+import io.sunlog.bench.workload.Announcement;
 import io.sunlog.bench.workload.Fault;
 import io.sunlog.bench.workload.RegionMapping;
 import io.sunlog.bench.workload.Schedule;
@@ -224,13 +225,20 @@ public final class Benchmark {
     }
     FaultInjector faults =
         local == null ? null : new FaultInjector(local, monitor, clockStartNanoTime, progress);
+    var announcer =
+        new SaleAnnouncer(
+            Announcement.listAnnouncements(workload), monitor.getAdmin(), clockStartNanoTime);
     try {
+      if (options.baseline() == null) {
+        announcer.startAnnouncing();
+      }
       if (faults != null) {
         faults.scheduleFaults(workload.faults(), workload.seed());
       }
       new LiveView(load.getSchedule(), load.getStatistics(), monitor, progress)
           .printUntilEnd(clockStartNanoTime, options.liveIntervalSeconds());
     } finally {
+      announcer.stopAnnouncing();
       if (faults != null) {
         faults.endFaults();
       }
@@ -239,6 +247,7 @@ public final class Benchmark {
     Duration cpuTime = cpuMeter == null ? null : cpuMeter.getCpuTime().minus(initialCpuTime);
     var relayLateness = local == null ? null : local.getRelayStatistics().sinceReset();
     List<String> errors = new ArrayList<>(faults == null ? List.of() : faults.getErrors());
+    errors.addAll(announcer.getErrors());
     try {
       awaitRecovery(monitor, observers.feed(), load.getHighestIndex());
     } catch (IOException failure) {

@@ -9,6 +9,7 @@ import java.util.Map;
  * @param rate operations per second over all regions
  * @param regionShares the share of operations that starts in each region; the values sum to 1
  * @param sales the names of the event groups on sale
+ * @param announced whether the sales that it opens are announced to the controller
  */
 public record Phase(
     String name,
@@ -18,6 +19,7 @@ public record Phase(
     double readFraction,
     Map<String, Double> regionShares,
     List<String> sales,
+    boolean announced,
     RequestMix mix) {
 
   public double getRegionShare(String region) {
@@ -33,10 +35,12 @@ public record Phase(
         readFraction,
         regionShares,
         sales,
+        announced,
         mix);
   }
 
   Phase withRegionShares(Map<String, Double> newShares) {
-    return new Phase(name, durationSeconds, rampSeconds, rate, readFraction, newShares, sales, mix);
+    return new Phase(
+        name, durationSeconds, rampSeconds, rate, readFraction, newShares, sales, announced, mix);
   }
 }

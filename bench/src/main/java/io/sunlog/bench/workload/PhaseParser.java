@@ -48,6 +48,7 @@ final class PhaseParser {
         "read_fraction",
         "regions",
         "sale",
+        "announce",
         "sale_share",
         "foreign_share",
         "zipf",
@@ -68,6 +69,7 @@ final class PhaseParser {
         getValue(phase, "read_fraction").asDouble(0, 1),
         parseShares(getValue(phase, "regions")),
         sales,
+        values.containsKey("announce") && getValue(phase, "announce").asBoolean(),
         parseMix(phase, !sales.isEmpty()));
   }
 

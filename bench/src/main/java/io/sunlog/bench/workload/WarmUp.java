@@ -32,7 +32,7 @@ public final class WarmUp {
         new Workload.OrderSettings(
             orders.holdTtlSeconds(), orders.maxSeatsPerOrder(), orders.bestAvailableShare(), 0),
         List.of(
-            new Phase("idle", 0, 0, 0, READ_FRACTION, shares, List.of(), mix),
+            new Phase("idle", 0, 0, 0, READ_FRACTION, shares, List.of(), false, mix),
             new Phase(
                 "warm-up",
                 seconds,
@@ -41,6 +41,7 @@ public final class WarmUp {
                 READ_FRACTION,
                 shares,
                 List.of(),
+                false,
                 mix)),
         List.of());
   }

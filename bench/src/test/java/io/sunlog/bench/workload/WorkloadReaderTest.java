@@ -147,6 +147,17 @@ class WorkloadReaderTest {
   }
 
   @Test
+  void announcesEachSaleForItsOpening() throws IOException {
+    long second = Schedule.NANOS_PER_SECOND;
+    assertThat(Announcement.listAnnouncements(readSample("announced-sales")))
+        .containsExactly(
+            new Announcement("tokyo", 20 * second),
+            new Announcement("frankfurt", 200 * second),
+            new Announcement("virginia", 380 * second));
+    assertThat(Announcement.listAnnouncements(readSample("follow-the-sun"))).isEmpty();
+  }
+
+  @Test
   void mapsMissingRegionsInOrder() throws IOException {
     Workload workload = readSample("faults-at-peak");
     RegionMapping mapping =

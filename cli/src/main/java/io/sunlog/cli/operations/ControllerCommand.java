@@ -4,11 +4,18 @@ import io.sunlog.api.v1.SetPolicyRequest;
 import io.sunlog.cli.remote.RemoteOptions;
 import io.sunlog.client.Result;
 import io.sunlog.client.SunlogClient;
+import io.sunlog.core.request.Request.AnnounceSale;
 import java.io.IOException;
+import java.time.DateTimeException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.temporal.ChronoUnit;
 import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 /** {@code sunlog controller}. */
 @Command(
@@ -87,6 +94,60 @@ public final class ControllerCommand {
       request.setReadStrategy("");
     }
     setPolicy(remote, request, "Unpinned.");
+  }
+
+  @Command(name = "announce", description = "Have the leader in a region when a sale opens there.")
+  void announceSale(
+      @Parameters(paramLabel = "REGION", description = "The sale's region.") String region,
+      @Option(
+              names = "--at",
+              paramLabel = "TIME",
+              description = "The opening: 2030-05-01T10:00+09:00, or +90s, +15m or +2h from now.")
+          Optional<String> time,
+      @Option(names = "--cancel", description = "Drop the region's announcements.") boolean cancel,
+      @Mixin RemoteOptions remote)
+      throws IOException {
+    if (cancel == time.isPresent()) {
+      throw remote.createUsageError("give exactly one of --at and --cancel");
+    }
+    if (cancel) {
+      remote.runOperation(
+          client -> client.getAdmin().cancelAnnouncements(region).join(), _ -> "Cancelled.");
+      return;
+    }
+    Instant opening = parseOpening(time.orElseThrow(), remote);
+    remote.runOperation(
+        client -> {
+          // The delay is taken once a connection exists, which a new JVM needs a while for.
+          var _ = client.getAdmin().getStatus().join();
+          Duration delay = Duration.between(Instant.now(), opening);
+          return client
+              .getAdmin()
+              .announceSale(region, delay.isNegative() ? Duration.ZERO : delay)
+              .join();
+        },
+        _ -> "Announced for " + opening.truncatedTo(ChronoUnit.SECONDS) + ".");
+  }
+
+  private static Instant parseOpening(String text, RemoteOptions remote) {
+    Instant now = Instant.now();
+    Instant opening;
+    try {
+      opening =
+          text.startsWith("+")
+              ? now.plus(Duration.parse("PT" + text.substring(1)))
+              : OffsetDateTime.parse(text).toInstant();
+    } catch (DateTimeException | ArithmeticException malformed) {
+      throw remote.createUsageError(
+          "--at must be a time with an offset, such as 2030-05-01T10:00+09:00, or a delay such as"
+              + " +90s, but is '"
+              + text
+              + "'");
+    }
+    if (opening.isBefore(now) || opening.isAfter(now.plusMillis(AnnounceSale.MAX_DELAY_MILLIS))) {
+      throw remote.createUsageError("--at must be within the next 30 days, but is '" + text + "'");
+    }
+    return opening;
   }
 
   private static void setPolicy(RemoteOptions remote, SetPolicyRequest.Builder request, String text)

@@ -98,6 +98,7 @@ class RemoteCommandsTest {
           quorum set 2 | set_policy {replication_quorum: 2}
           quorum set auto | set_policy {replication_quorum: 0}
           controller explain | explain_controller {}
+          controller announce a --cancel | announce_sale {region: 'a' cancel: true}
           controller pause | set_policy {paused: true}
           controller resume | set_policy {paused: false}
           controller pin --leader a --read-strategy quorum | set_policy {leader: 'a' read_strategy: 'quorum'}
@@ -122,6 +123,10 @@ class RemoteCommandsTest {
           """
           event create e --section a | --section 'a' must be
           hold create e --buyer b | exactly one of --seats
+          controller announce a | exactly one of --at
+          controller announce a --at 10:00 | --at must be a time with an offset
+          controller announce a --at 2020-01-01T00:00Z | within the next 30 days
+          controller announce a --at +721h | within the next 30 days
           event open e --sequence 3 | both --client-id
           quorum set many | W 'many' must be
           controller pin | give --leader

@@ -67,6 +67,7 @@ record HttpRoute(HttpMethod method, List<String> segments, @Nullable FieldDescri
       case READ_LOG -> createRoute(GET, "log", ResultCase.LOG_PAGE);
       case GET_STATUS -> createRoute(GET, "status", ResultCase.STATUS);
       case MOVE_LEADER -> createRoute(POST, "admin/leader", none);
+      case ANNOUNCE_SALE -> createRoute(POST, "admin/announce", none);
       case SET_POLICY -> createRoute(POST, "admin/policy", none);
       case EXPLAIN_CONTROLLER -> createRoute(GET, "admin/explain", ResultCase.EXPLANATION);
       case RECOVER -> createRoute(POST, "admin/recover", ResultCase.RECOVERY);

@@ -2,12 +2,14 @@ package io.sunlog.core.leader;
 
 import io.sunlog.core.apply.Applier;
 import io.sunlog.core.host.ReplicaContext;
+import io.sunlog.core.host.Timeouts;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.log.ReplicatedLog;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
 import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.tuning.Controller;
 import io.sunlog.core.tuning.Tuner;
 import io.sunlog.core.tuning.TuningPolicy;
 import java.util.ArrayDeque;
@@ -51,6 +53,9 @@ public final class Administrator {
     switch (request) {
       case Request.MoveLeader(int target) -> moveLeader(target, callback);
       case Request.ChangePolicy change -> changePolicy(change, callback);
+      case Request.AnnounceSale sale -> callback.accept(announceSale(sale));
+      case Request.CancelAnnouncements(int replica) ->
+          callback.accept(cancelAnnouncements(replica));
       case Request.ExplainPlan _ ->
           callback.accept(new Outcome.Completed(log.getCommitIndex(), tuner.explainPlan()));
     }
@@ -71,8 +76,8 @@ public final class Administrator {
     int pinnedLeaders = applier.getPolicy().pinnedLeaders();
     if (target == context.getSelf()) {
       callback.accept(new Outcome.Completed(log.getLastIndex(), NO_DETAIL));
-    } else if (target < 0 || target >= context.getReplicaCount()) {
-      callback.accept(new Outcome.Refused("there is no replica with index " + target));
+    } else if (!isReplica(target)) {
+      callback.accept(refuseReplica(target));
     } else {
       String obstacle =
           pinnedLeaders != TuningPolicy.UNPINNED && !ReplicaSets.contains(pinnedLeaders, target)
@@ -82,6 +87,40 @@ public final class Administrator {
         callback.accept(new Outcome.Refused(context.getReplicaId(target) + " " + obstacle));
       }
     }
+  }
+
+  private Outcome announceSale(Request.AnnounceSale sale) {
+    if (!isReplica(sale.replica())) {
+      return refuseReplica(sale.replica());
+    }
+    if (sale.delayMillis() < 0 || sale.delayMillis() > Request.AnnounceSale.MAX_DELAY_MILLIS) {
+      return new Outcome.Refused(
+          "delayMillis must be from 0 to "
+              + Request.AnnounceSale.MAX_DELAY_MILLIS
+              + ", not "
+              + sale.delayMillis());
+    }
+    String region = context.getMembership().getRegion(sale.replica());
+    return tuner.announceSale(region, sale.delayMillis() * Timeouts.MILLISECOND)
+        ? new Outcome.Completed(log.getCommitIndex(), NO_DETAIL)
+        : new Outcome.Refused(
+            "at most " + Controller.MAX_ANNOUNCEMENT_COUNT + " sales can be announced at a time");
+  }
+
+  private Outcome cancelAnnouncements(int replica) {
+    if (!isReplica(replica)) {
+      return refuseReplica(replica);
+    }
+    tuner.cancelAnnouncements(context.getMembership().getRegion(replica));
+    return new Outcome.Completed(log.getCommitIndex(), NO_DETAIL);
+  }
+
+  private boolean isReplica(int index) {
+    return index >= 0 && index < context.getReplicaCount();
+  }
+
+  private static Outcome refuseReplica(int index) {
+    return new Outcome.Refused("there is no replica with index " + index);
   }
 
   private void changePolicy(Request.ChangePolicy change, Consumer<Outcome> callback) {

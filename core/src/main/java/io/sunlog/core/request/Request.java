@@ -36,6 +36,17 @@ public sealed interface Request {
   /** Changes a setting of the {@link TuningPolicy}, and completes when the change is committed. */
   record ChangePolicy(TuningPolicy.Setting setting, int value) implements Administration {}
 
+  /**
+   * Tells the controller that a sale opens in the region of {@code replica}, {@code delayMillis}
+   * after the leader executes this request.
+   */
+  record AnnounceSale(int replica, long delayMillis) implements Administration {
+    public static final long MAX_DELAY_MILLIS = 30L * 24 * 3600 * 1000;
+  }
+
+  /** Drops the announcements for the region of {@code replica}. */
+  record CancelAnnouncements(int replica) implements Administration {}
+
   /** Completes with the result of {@link Controller#explainPlan} as the detail. */
   record ExplainPlan() implements Administration {}
 

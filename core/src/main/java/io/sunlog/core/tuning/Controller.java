@@ -5,6 +5,8 @@ package io.sunlog.core.tuning;
  * can endanger safety.
  */
 public interface Controller {
+  int MAX_ANNOUNCEMENT_COUNT = 64;
+
   /**
    * Returns the plan to follow now, pins included. A leader calls this about every 100 ms, and at
    * once starts a handoff if the plan names another eligible leader. A change of {@code w} that is
@@ -20,12 +22,24 @@ public interface Controller {
    *
    * @param inheritedState the latest result of a former leader's {@link #exportState} that reached
    *     this replica: fresh after a handoff, possibly old after an election, or empty
+   * @param stateAgeNanos an estimate of the time since that export
    * @param handoff whether the leadership came by a handoff, and not by an election
    */
-  void startLeadership(byte[] inheritedState, boolean handoff, long nowNanos);
+  void startLeadership(byte[] inheritedState, long stateAgeNanos, boolean handoff, long nowNanos);
 
   /** Reports that an operator is moving the leader to {@code target}, before the export. */
   void recordManualMove(int target, long nowNanos);
+
+  /**
+   * Reports that a sale opens in {@code region} after {@code delayNanos}. Returns false if {@link
+   * #MAX_ANNOUNCEMENT_COUNT} are pending, or if this controller takes none.
+   */
+  default boolean announceSale(String region, long delayNanos, long nowNanos) {
+    return false;
+  }
+
+  /** Drops the announcements for {@code region}. */
+  default void cancelAnnouncements(String region) {}
 
   /** Returns the state that a successor needs, in at most 64 KiB and without clock readings. */
   byte[] exportState(long nowNanos);

@@ -26,6 +26,7 @@ public final class Tuner {
   private ReplicaContext.Stopwatch sincePlan;
   private final ReplicaContext.Stopwatch sinceStateSent;
   private byte[] inheritedState = {};
+  private long inheritedStateNanos;
 
   public Tuner(
       ReplicaContext context,
@@ -43,7 +44,11 @@ public final class Tuner {
   }
 
   public void startLeadership(boolean handoff) {
-    controller.startLeadership(inheritedState, handoff, context.getNowNanos());
+    controller.startLeadership(
+        inheritedState,
+        context.getNowNanos() - inheritedStateNanos,
+        handoff,
+        context.getNowNanos());
     sincePlan = context.createStopwatch();
   }
 
@@ -94,12 +99,27 @@ public final class Tuner {
 
   public void sendState(int recipients) {
     inheritedState = controller.exportState(context.getNowNanos());
+    inheritedStateNanos = context.getNowNanos();
     context.multicastMessage(
         recipients, new Message.ControllerState(local.terms().getTerm(), inheritedState));
   }
 
-  public void receiveState(byte[] state) {
+  public void receiveState(int sender, byte[] state) {
     inheritedState = state;
+    long transitNanos = Math.max(0, local.peers().getRoundTripMicros(sender)) * 1000L / 2;
+    inheritedStateNanos = context.getNowNanos() - transitNanos;
+  }
+
+  /** Returns whether the controller took the announcement. Every peer gets it at once. */
+  public boolean announceSale(String region, long delayNanos) {
+    boolean accepted = controller.announceSale(region, delayNanos, context.getNowNanos());
+    sendState(context.getPeerSet());
+    return accepted;
+  }
+
+  public void cancelAnnouncements(String region) {
+    controller.cancelAnnouncements(region);
+    sendState(context.getPeerSet());
   }
 
   public void recordManualMove(int target) {

@@ -18,6 +18,8 @@ final class RequestCodec {
   private static final int CHANGE_POLICY = 6;
   private static final int EXPLAIN_PLAN = 7;
   private static final int RECOVER = 8;
+  private static final int ANNOUNCE_SALE = 9;
+  private static final int CANCEL_ANNOUNCEMENTS = 10;
 
   private RequestCodec() {}
 
@@ -42,6 +44,15 @@ final class RequestCodec {
         writer.writeByte(change.setting().getCode());
         writer.writeSigned(change.value());
       }
+      case Request.AnnounceSale sale -> {
+        writer.writeByte(ANNOUNCE_SALE);
+        writer.writeSigned(sale.replica());
+        writer.writeVarLong(sale.delayMillis());
+      }
+      case Request.CancelAnnouncements cancellation -> {
+        writer.writeByte(CANCEL_ANNOUNCEMENTS);
+        writer.writeSigned(cancellation.replica());
+      }
       case Request.ExplainPlan _ -> writer.writeByte(EXPLAIN_PLAN);
       case Request.Recover recover -> {
         writer.writeByte(RECOVER);
@@ -60,6 +71,10 @@ final class RequestCodec {
       case MOVE_LEADER -> new Request.MoveLeader(reader.readInt("target", 0, replicaCount - 1));
       case CHANGE_POLICY ->
           new Request.ChangePolicy(readSetting(reader), reader.readSignedInt("value"));
+      case ANNOUNCE_SALE ->
+          new Request.AnnounceSale(
+              reader.readSignedInt("replica"), reader.readVarLong("delayMillis"));
+      case CANCEL_ANNOUNCEMENTS -> new Request.CancelAnnouncements(reader.readSignedInt("replica"));
       case EXPLAIN_PLAN -> new Request.ExplainPlan();
       case RECOVER -> new Request.Recover(reader.readBoolean("confirmed"));
       default -> throw new MalformedMessageException("unknown request tag " + tag);

@@ -105,6 +105,8 @@ final class MessageGenerator {
         new Request.IssueClientId(),
         new Request.MoveLeader(nextReplica()),
         new Request.ChangePolicy(nextElement(TuningPolicy.Setting.values()), random.nextInt()),
+        new Request.AnnounceSale(nextReplica(), nextCount()),
+        new Request.CancelAnnouncements(nextReplica()),
         new Request.ExplainPlan(),
         new Request.Recover(random.nextBoolean()));
   }

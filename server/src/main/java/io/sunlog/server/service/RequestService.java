@@ -58,6 +58,8 @@ public final class RequestService {
                 callback);
         case SET_POLICY ->
             changePolicy(policies.translateRequest(request.getSetPolicy()).iterator(), callback);
+        case ANNOUNCE_SALE ->
+            submitRequest(policies.translateAnnouncement(request.getAnnounceSale()), callback);
         case EXPLAIN_CONTROLLER -> submitRequest(new Request.ExplainPlan(), callback);
         case RECOVER ->
             submitRequest(new Request.Recover(request.getRecover().getConfirm()), callback);

@@ -1,5 +1,6 @@
 package io.sunlog.server.translation;
 
+import io.sunlog.api.v1.AnnounceSaleRequest;
 import io.sunlog.api.v1.Policy;
 import io.sunlog.api.v1.SetPolicyRequest;
 import io.sunlog.core.quorum.Membership;
@@ -9,6 +10,7 @@ import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.core.tuning.TuningPolicy.Setting;
 import io.sunlog.inventory.Limits;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -77,6 +79,33 @@ public final class PolicyTranslator {
                 new Request.ChangePolicy(
                     entry.getKey(), parseValue(entry.getKey(), entry.getValue())))
         .toList();
+  }
+
+  /** Throws {@link IllegalArgumentException} if a field of {@code request} is invalid. */
+  public Request.Administration translateAnnouncement(AnnounceSaleRequest request) {
+    List<String> regions = membership.members().stream().map(Membership.Member::region).toList();
+    int replica = regions.indexOf(request.getRegion());
+    if (replica < 0) {
+      throw new IllegalArgumentException(
+          "region must be one of "
+              + String.join(", ", new LinkedHashSet<>(regions))
+              + ", but is "
+              + Limits.quoteText(request.getRegion()));
+    }
+    if (request.getCancel() == request.hasDelayMs()) {
+      throw new IllegalArgumentException("exactly one of delay_ms and cancel is required");
+    }
+    long delay = request.getDelayMs();
+    if (delay < 0 || delay > Request.AnnounceSale.MAX_DELAY_MILLIS) {
+      throw new IllegalArgumentException(
+          "delay_ms must be from 0 to "
+              + Request.AnnounceSale.MAX_DELAY_MILLIS
+              + " (30 days), but is "
+              + delay);
+    }
+    return request.getCancel()
+        ? new Request.CancelAnnouncements(replica)
+        : new Request.AnnounceSale(replica, delay);
   }
 
   String formatValue(Setting setting, int value) {

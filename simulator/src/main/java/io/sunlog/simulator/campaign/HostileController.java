@@ -86,7 +86,8 @@ final class HostileController implements Controller {
   }
 
   @Override
-  public void startLeadership(byte[] inheritedState, boolean handoff, long nowNanos) {
+  public void startLeadership(
+      byte[] inheritedState, long stateAgeNanos, boolean handoff, long nowNanos) {
     replicationQuorum = UNCHOSEN;
   }
 

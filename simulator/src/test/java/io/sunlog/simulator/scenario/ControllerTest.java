@@ -7,11 +7,13 @@ import static io.sunlog.core.host.ProtocolEvent.QUORUM_CHANGE_APPENDED;
 import static io.sunlog.core.host.ProtocolEvent.SNAPSHOT_INSTALLED;
 import static io.sunlog.core.host.ProtocolEvent.SNAPSHOT_SAVED;
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofNanos;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.controller.AdaptiveController;
 import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.request.Request;
 import io.sunlog.core.request.Request.ChangePolicy;
 import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.tuning.ReadStrategy;
@@ -80,6 +82,27 @@ class ControllerTest extends Scenario {
     assertThat(cluster.findLeader()).isIn(VIRGINIA_1, VIRGINIA_2);
     assertLoadSucceeded(ofSeconds(2));
     assertThat(getEvents(ELECTION_STARTED)).isEmpty();
+    healAndCheckHistory();
+  }
+
+  @Test
+  void announcementSurvivesHandoffAndElectionAndCanBeCancelled() {
+    builder.setControllerFactory(AdaptiveController::new);
+    startCluster();
+    long openingNanos = cluster.getNowNanos() + ofSeconds(20).toNanos();
+    awaitOk(cluster.submitRequest(SEOUL, new Request.AnnounceSale(VIRGINIA_1, 20_000)));
+    awaitOk(cluster.submitRequest(SEOUL, new Request.AnnounceSale(FRANKFURT_2, 12_000)));
+    awaitOk(cluster.submitRequest(SEOUL, new Request.CancelAnnouncements(FRANKFURT_2)));
+    awaitOk(cluster.submitRequest(SEOUL, new Request.MoveLeader(LONDON_1)));
+    getReplica(LONDON_1).losePower();
+    awaitElection();
+    cluster.runFor(ofSeconds(1));
+    awaitOk(cluster.submitRequest(SEOUL, new Request.MoveLeader(TOKYO_2)));
+
+    cluster.runFor(ofNanos(openingNanos - cluster.getNowNanos()).minusMillis(2200));
+    assertThat(cluster.findLeader()).isEqualTo(TOKYO_2);
+    cluster.runFor(ofMillis(600));
+    assertThat(cluster.findLeader()).isIn(VIRGINIA_1, VIRGINIA_2);
     healAndCheckHistory();
   }
 

@@ -34,7 +34,8 @@ final class ScriptedController implements Controller {
   }
 
   @Override
-  public void startLeadership(byte[] inheritedState, boolean handoff, long nowNanos) {}
+  public void startLeadership(
+      byte[] inheritedState, long stateAgeNanos, boolean handoff, long nowNanos) {}
 
   @Override
   public void recordManualMove(int target, long nowNanos) {}
