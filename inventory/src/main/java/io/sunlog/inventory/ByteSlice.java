@@ -5,10 +5,9 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A movable view of a byte range, compared by content. It looks up a map entry straight from an
- * encoded message. A slice that is stored as a key must not be moved.
+ * A movable view of a byte range, compared by content.
  */
-final class ByteSlice implements Comparable<ByteSlice> {
+final class ByteSlice {
   private byte[] bytes = {};
   private int start;
   private int end;
@@ -36,11 +35,6 @@ final class ByteSlice implements Comparable<ByteSlice> {
       hash = (hash ^ (bytes[i] & 0xFF)) * 0x100000001B3L;
     }
     return hash;
-  }
-
-  @Override
-  public int compareTo(ByteSlice other) {
-    return Arrays.compareUnsigned(bytes, start, end, other.bytes, other.start, other.end);
   }
 
   @Override

@@ -45,7 +45,11 @@ final class ByteWriter {
   }
 
   ByteWriter writeBytes(byte[] value) {
-    writeNumber(value.length);
+    return writeNumber(value.length).writeEncoded(value);
+  }
+
+  /** Appends what another writer made. */
+  ByteWriter writeEncoded(byte[] value) {
     ensureCapacity(value.length);
     System.arraycopy(value, 0, bytes, size, value.length);
     size += value.length;
@@ -82,10 +86,10 @@ final class ByteWriter {
   }
 
   byte[] toByteArray() {
-    return Arrays.copyOf(bytes, size);
+    return size == bytes.length ? bytes : Arrays.copyOf(bytes, size);
   }
 
-  private void ensureCapacity(int byteCount) {
+  void ensureCapacity(int byteCount) {
     if (size + byteCount > bytes.length) {
       bytes = Arrays.copyOf(bytes, Math.max(2 * bytes.length, size + byteCount));
     }

@@ -14,6 +14,13 @@ public sealed interface Command {
     String eventId();
   }
 
+  /** A command that takes seats. */
+  sealed interface SeatRequest extends EventCommand {
+    String buyer();
+
+    SeatSelection selection();
+  }
+
   /** Creates an event. A {@code maxSeatsPerBuyer} of 0 means no limit. */
   record CreateEvent(String eventId, List<Section> sections, int maxSeatsPerBuyer, boolean onSale)
       implements EventCommand {
@@ -54,7 +61,7 @@ public sealed interface Command {
 
   /** Holds seats for at least {@code ttlSeconds}. */
   record CreateHold(String eventId, String buyer, SeatSelection selection, int ttlSeconds)
-      implements EventCommand {
+      implements SeatRequest {
     public CreateHold {
       Limits.checkEventId(eventId);
       Limits.checkBuyer(buyer);
@@ -64,7 +71,7 @@ public sealed interface Command {
 
   /** Sells seats without a hold. */
   record CreateOrder(String eventId, String buyer, SeatSelection selection, String paymentReference)
-      implements EventCommand {
+      implements SeatRequest {
     public CreateOrder {
       Limits.checkEventId(eventId);
       Limits.checkBuyer(buyer);

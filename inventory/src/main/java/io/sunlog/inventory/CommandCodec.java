@@ -17,20 +17,20 @@ import io.sunlog.inventory.SeatSelection.Named;
 
 /**
  * The binary form of a {@link Command}: version, type, the event id (empty for a record), then the
- * other fields in declaration order. {@link ConflictDetector} scans the same layout.
+ * other fields in declaration order.
  */
 public final class CommandCodec {
-  static final int CREATE_EVENT = 1;
-  static final int SET_ON_SALE = 2;
-  static final int DELETE_EVENT = 3;
-  static final int CREATE_HOLD = 4;
-  static final int CREATE_ORDER = 5;
-  static final int PURCHASE_HOLD = 6;
-  static final int RELEASE_HOLD = 7;
-  static final int EXTEND_HOLD = 8;
-  static final int REFUND_ORDER = 9;
-  static final int EXPIRE_HOLDS = 10;
-  static final int APPEND_RECORD = 11;
+  private static final int CREATE_EVENT = 1;
+  private static final int SET_ON_SALE = 2;
+  private static final int DELETE_EVENT = 3;
+  private static final int CREATE_HOLD = 4;
+  private static final int CREATE_ORDER = 5;
+  private static final int PURCHASE_HOLD = 6;
+  private static final int RELEASE_HOLD = 7;
+  private static final int EXTEND_HOLD = 8;
+  private static final int REFUND_ORDER = 9;
+  private static final int EXPIRE_HOLDS = 10;
+  private static final int APPEND_RECORD = 11;
 
   private CommandCodec() {}
 

@@ -211,7 +211,7 @@ final class Event {
       case GetSeatRange get -> getSeatRange(get.from(), get.count());
       case GetEvent _ ->
           new EventSummary(
-              getId(), onSale, definition.maxSeatsPerBuyer(), seats.summarizeSections());
+              getId(), onSale, definition.maxSeatsPerBuyer(), seats.getSummaries());
       case GetReservation get -> getReservation(get.kind(), get.id());
       case ListReservations list -> listReservations(list);
     };
@@ -228,14 +228,13 @@ final class Event {
         if (sorted[sorted.length - 1] >= seats.getSeatCount()) {
           return new Rejected(Rejection.SEAT_NOT_FOUND);
         }
-        selected = areAllFree(sorted) ? sorted : null;
+        selected = seats.areAllFree(sorted) ? sorted : null;
       }
       case BestAvailable best -> {
-        SectionSeats section = seats.findSection(ByteSlice.encodeText(best.section()));
-        if (section == null && !best.section().isEmpty()) {
+        if (!best.section().isEmpty() && seats.getSections(best.section()).isEmpty()) {
           return new Rejected(Rejection.SECTION_NOT_FOUND);
         }
-        selected = seats.findBestAvailable(section, best.count(), best.adjacent());
+        selected = seats.findBestAvailable(best);
       }
     }
     int limit = definition.maxSeatsPerBuyer();
@@ -245,15 +244,6 @@ final class Event {
       return new Rejected(Rejection.BUYER_LIMIT);
     }
     return selected == null ? new Rejected(Rejection.SEAT_UNAVAILABLE) : action.apply(selected);
-  }
-
-  private boolean areAllFree(int[] seatNumbers) {
-    for (int seat : seatNumbers) {
-      if (seats.getOwner(seat) != 0) {
-        return false;
-      }
-    }
-    return true;
   }
 
   private Result modifyHold(long holdId, String buyer, Function<Reservation, Result> action) {

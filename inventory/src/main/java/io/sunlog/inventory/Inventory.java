@@ -33,16 +33,16 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The ticket inventory as a state machine. docs/inventory.md states its rules. */
 public final class Inventory implements StateMachine {
   private static final int SNAPSHOT_VERSION = 2;
 
-  private final Map<ByteSlice, Event> events = new HashMap<>();
+  private final Map<String, Event> events = new HashMap<>();
   private final NavigableMap<String, Event> sortedEvents = new TreeMap<>();
   private final EventImages images = new EventImages();
   private final ExpirySchedule schedule = new ExpirySchedule();
-  private final ConflictDetector conflictDetector = new ConflictDetector(events);
   private final ByteReader scopeReader = new ByteReader();
   private final ByteSlice scopeText = new ByteSlice();
   private long totalSeatCount;
@@ -79,7 +79,7 @@ public final class Inventory implements StateMachine {
         switch (decoded) {
           case ListEvents list -> listEvents(list);
           case EventQuery eventQuery -> {
-            Event event = events.get(ByteSlice.encodeText(eventQuery.eventId()));
+            Event event = events.get(eventQuery.eventId());
             yield event == null
                 ? new Rejected(Rejection.EVENT_NOT_FOUND)
                 : event.executeQuery(eventQuery);
@@ -100,14 +100,6 @@ public final class Inventory implements StateMachine {
   @Override
   public PendingCommands createPendingCommands() {
     return new PendingWrites(this);
-  }
-
-  boolean hasConflict(byte[] command, byte[] query) {
-    try {
-      return conflictDetector.hasConflict(command, query, appliedIndex);
-    } catch (IllegalArgumentException malformed) {
-      return true;
-    }
   }
 
   @Override
@@ -131,6 +123,14 @@ public final class Inventory implements StateMachine {
           parts.add(output -> SnapshotPart.END.writePart(output, new byte[0]));
           return parts;
         });
+  }
+
+  @Nullable Event findEvent(String eventId) {
+    return events.get(eventId);
+  }
+
+  long getAppliedIndex() {
+    return appliedIndex;
   }
 
   static Inventory restoreSnapshot(DataInputStream input) throws IOException {
@@ -163,7 +163,7 @@ public final class Inventory implements StateMachine {
   }
 
   private Result applyToEvent(long index, long timeMillis, EventCommand command) {
-    Event event = events.get(ByteSlice.encodeText(command.eventId()));
+    Event event = events.get(command.eventId());
     if (event == null) {
       return switch (command) {
         case CreateEvent create -> createEvent(create);
@@ -192,7 +192,7 @@ public final class Inventory implements StateMachine {
       return new Rejected(Rejection.CAPACITY_EXCEEDED);
     }
     Event event = new Event(command, schedule);
-    events.put(ByteSlice.encodeText(event.getId()), event);
+    events.put(event.getId(), event);
     sortedEvents.put(event.getId(), event);
     images.markChanged(event);
     totalSeatCount += event.getSeats().getSeatCount();
@@ -201,7 +201,7 @@ public final class Inventory implements StateMachine {
 
   private Result deleteEvent(Event event) {
     event.cancelExpiries();
-    events.remove(ByteSlice.encodeText(event.getId()));
+    events.remove(event.getId());
     sortedEvents.remove(event.getId());
     images.removeEvent(event);
     totalSeatCount -= event.getSeats().getSeatCount();

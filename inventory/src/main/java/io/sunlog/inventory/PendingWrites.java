@@ -1,19 +1,16 @@
 package io.sunlog.inventory;
 
+import io.sunlog.inventory.Command.EventCommand;
+import io.sunlog.inventory.Query.EventQuery;
 import io.sunlog.statemachine.PendingCommands;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Objects;
-import java.util.TreeMap;
 
-/** The pending commands of an {@link Inventory}, by scope. */
+/** The pending commands of an {@link Inventory}, by event. Each is decoded once. */
 final class PendingWrites implements PendingCommands {
-  private static final int MAX_TEST_COUNT = 1024;
-
   private final Inventory inventory;
-  private final Map<Long, Long> scopesById = new HashMap<>();
-  private final Map<Long, NavigableMap<Long, byte[]>> commandsByScope = new HashMap<>();
+  private final Map<Long, EventWrites> eventsByWriteId = new HashMap<>();
+  private final Map<String, EventWrites> eventsById = new HashMap<>();
 
   PendingWrites(Inventory inventory) {
     this.inventory = inventory;
@@ -21,35 +18,49 @@ final class PendingWrites implements PendingCommands {
 
   @Override
   public void addCommand(long id, byte[] command) {
-    long scope = inventory.getCommandScope(command);
-    scopesById.put(id, scope);
-    commandsByScope.computeIfAbsent(scope, _ -> new TreeMap<>()).put(id, command);
+    Command decoded;
+    try {
+      decoded = CommandCodec.decodeCommand(command);
+    } catch (IllegalArgumentException malformed) {
+      return; // It will be rejected without effect.
+    }
+    if (decoded instanceof EventCommand eventCommand) {
+      EventWrites writes = eventsById.computeIfAbsent(eventCommand.eventId(), EventWrites::new);
+      writes.addWrite(new PendingWrite(id, eventCommand));
+      eventsByWriteId.put(id, writes);
+    }
   }
 
   @Override
   public void removeCommand(long id) {
-    Long scope = scopesById.remove(id);
-    if (scope != null) {
-      NavigableMap<Long, byte[]> commands = Objects.requireNonNull(commandsByScope.get(scope));
-      commands.remove(id);
-      if (commands.isEmpty()) {
-        commandsByScope.remove(scope);
+    EventWrites writes = eventsByWriteId.remove(id);
+    if (writes != null) {
+      writes.removeWrite(id);
+      if (writes.isEmpty()) {
+        eventsById.remove(writes.getEventId());
       }
     }
   }
 
   @Override
   public long findConflict(byte[] query, long throughId) {
-    NavigableMap<Long, byte[]> commands = commandsByScope.get(inventory.getQueryScope(query));
-    if (commands != null) {
-      int testCount = 0;
-      for (Map.Entry<Long, byte[]> entry :
-          commands.headMap(throughId, true).descendingMap().entrySet()) {
-        if (++testCount > MAX_TEST_COUNT || inventory.hasConflict(entry.getValue(), query)) {
-          return entry.getKey();
-        }
-      }
+    if (eventsById.isEmpty()) {
+      return NO_CONFLICT;
     }
-    return NO_CONFLICT;
+    Query decoded;
+    try {
+      decoded = QueryCodec.decodeQuery(query);
+    } catch (IllegalArgumentException malformed) {
+      return NO_CONFLICT; // Its answer is a rejection in every state.
+    }
+    if (!(decoded instanceof EventQuery eventQuery)) {
+      throw new IllegalArgumentException(decoded + " has the global scope");
+    }
+    EventWrites writes = eventsById.get(eventQuery.eventId());
+    return writes == null
+        ? NO_CONFLICT
+        : new ConflictSearch(writes, throughId)
+            .findLastConflict(
+                eventQuery, inventory.findEvent(eventQuery.eventId()), inventory.getAppliedIndex());
   }
 }

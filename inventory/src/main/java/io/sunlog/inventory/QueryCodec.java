@@ -10,15 +10,15 @@ import io.sunlog.inventory.Query.ListReservations;
 
 /**
  * The binary form of a {@link Query}: version, type, the event id (empty for the event list), then
- * the other fields in declaration order. {@link ConflictDetector} scans the same layout.
+ * the other fields in declaration order.
  */
 public final class QueryCodec {
-  static final int GET_SEAT = 1;
-  static final int GET_SEAT_RANGE = 2;
-  static final int GET_EVENT = 3;
-  static final int GET_RESERVATION = 4;
-  static final int LIST_RESERVATIONS = 5;
-  static final int LIST_EVENTS = 6;
+  private static final int GET_SEAT = 1;
+  private static final int GET_SEAT_RANGE = 2;
+  private static final int GET_EVENT = 3;
+  private static final int GET_RESERVATION = 4;
+  private static final int LIST_RESERVATIONS = 5;
+  private static final int LIST_EVENTS = 6;
 
   private QueryCodec() {}
 
@@ -66,7 +66,11 @@ public final class QueryCodec {
                   reader.readText(),
                   reader.readNumber(),
                   reader.readInt());
-          case LIST_EVENTS -> new ListEvents(reader.readText(), reader.readInt());
+          case LIST_EVENTS -> {
+            // An event id would give the query a scope, although every event affects it.
+            Limits.checkText("event_id", eventId, 0, 0);
+            yield new ListEvents(reader.readText(), reader.readInt());
+          }
           default -> throw new IllegalArgumentException("unknown query type " + type);
         });
   }

@@ -40,9 +40,14 @@ final class ReservationTable {
     return records.seekRecord(id, reader) ? Reservation.readBodyFrom(id, reader) : null;
   }
 
-  /** Moves {@code reader} to the seat list of {@code id}, and returns whether it exists. */
-  boolean seekSeats(long id, ByteReader reader) {
-    return records.seekRecord(id, reader);
+  boolean containsId(long id) {
+    return records.seekRecord(id, new ByteReader());
+  }
+
+  /** Returns whether {@code id} exists and belongs to {@code buyer}. */
+  boolean isOwnedBy(long id, String buyer) {
+    Reservation reservation = findReservation(id);
+    return reservation != null && reservation.buyer().equals(buyer);
   }
 
   /** Returns the reservation of {@code buyer} with the lowest id above {@code afterId}. */

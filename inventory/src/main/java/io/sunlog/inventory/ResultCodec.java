@@ -11,7 +11,6 @@ import io.sunlog.inventory.Result.Rejected;
 import io.sunlog.inventory.Result.ReservationPage;
 import io.sunlog.inventory.Result.Seat;
 import io.sunlog.inventory.Result.SeatRange;
-import io.sunlog.inventory.Result.SectionSummary;
 import io.sunlog.inventory.Result.Sold;
 
 /** The binary form of a {@link Result}: version, type, then the fields in declaration order. */
@@ -75,15 +74,7 @@ public final class ResultCodec {
           case EXPIRED -> new Expired(reader.readIds());
           case SEAT -> new Seat(reader.readNumber(), reader.readNumber());
           case SEAT_RANGE -> new SeatRange(reader.readInt(), reader.readBytes());
-          case EVENT_SUMMARY ->
-              new EventSummary(
-                  reader.readText(),
-                  reader.readBoolean(),
-                  reader.readInt(),
-                  reader.readList(
-                      () ->
-                          new SectionSummary(
-                              Section.readFrom(reader), reader.readInt(), reader.readInt())));
+          case EVENT_SUMMARY -> readSummary(reader);
           case EVENT_PAGE ->
               new EventPage(
                   reader.readList(
@@ -102,18 +93,19 @@ public final class ResultCodec {
         });
   }
 
+  /** The counts follow the layout, so that an event encodes its layout only once. */
   private static ByteWriter writeSummary(EventSummary summary) {
-    ByteWriter writer = ByteWriter.startMessage(EVENT_SUMMARY);
-    writer
-        .writeText(summary.eventId())
-        .writeBoolean(summary.onSale())
-        .writeNumber(summary.maxSeatsPerBuyer());
-    return writer.writeList(
-        summary.sections(),
-        item -> {
-          item.section().writeTo(writer);
-          writer.writeNumber(item.heldCount()).writeNumber(item.soldCount());
-        });
+    ByteWriter writer =
+        ByteWriter.startMessage(EVENT_SUMMARY)
+            .writeText(summary.eventId())
+            .writeBoolean(summary.onSale())
+            .writeNumber(summary.maxSeatsPerBuyer());
+    return SectionSummaries.convertList(summary.sections()).writeTo(writer);
+  }
+
+  private static EventSummary readSummary(ByteReader reader) {
+    return new EventSummary(
+        reader.readText(), reader.readBoolean(), reader.readInt(), SectionSummaries.readFrom(reader));
   }
 
   private static ByteWriter writeEventPage(EventPage page) {

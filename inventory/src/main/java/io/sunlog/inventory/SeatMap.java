@@ -1,28 +1,38 @@
 package io.sunlog.inventory;
 
+import io.sunlog.inventory.SeatSelection.BestAvailable;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The seats of one event, and the search for the best available ones. */
 final class SeatMap {
   private final SectionSeats[] sections;
   private final int[] firstSeats;
-  private final Map<ByteSlice, SectionSeats> sectionsByName = new HashMap<>();
+  private final Map<String, Integer> sectionIndexesByName = new HashMap<>();
+  private final SectionSummaries summaries;
   private final int seatCount;
+
+  /**
+   * By section, an upper bound on the length of its free runs. A failed search lowers it and a
+   * freed seat resets it, so that a search of the whole event reads only this array.
+   */
+  private final int[] runBounds;
 
   SeatMap(List<Section> layout) {
     sections = new SectionSeats[layout.size()];
     firstSeats = new int[layout.size()];
+    runBounds = new int[layout.size()];
+    summaries = new SectionSummaries(layout);
     int nextSeat = 0;
     for (int i = 0; i < sections.length; i++) {
       Section section = layout.get(i);
       sections[i] = new SectionSeats(section, nextSeat);
-      sectionsByName.put(ByteSlice.encodeText(section.name()), sections[i]);
+      sectionIndexesByName.put(section.name(), i);
       firstSeats[i] = nextSeat;
+      runBounds[i] = Integer.MAX_VALUE;
       nextSeat += section.seatCount();
     }
     seatCount = nextSeat;
@@ -32,8 +42,17 @@ final class SeatMap {
     return seatCount;
   }
 
-  @Nullable SectionSeats findSection(ByteSlice name) {
-    return sectionsByName.get(name);
+  /** Returns the section {@code name}, or nothing. */
+  List<SectionSeats> getSections(String name) {
+    Integer index = sectionIndexesByName.get(name);
+    return index == null ? List.of() : List.of(sections[index]);
+  }
+
+  /** Returns the sections with a seat in [{@code from}, {@code to}). */
+  List<SectionSeats> getSections(int from, int to) {
+    return from >= to
+        ? List.of()
+        : Arrays.asList(sections).subList(findSectionIndex(from), findSectionIndex(to - 1) + 1);
   }
 
   /** Returns 0 if {@code seat} is free, the hold id, or the negated order id. */
@@ -41,67 +60,79 @@ final class SeatMap {
     return sections[findSectionIndex(seat)].getOwner(seat);
   }
 
-  /** Sets the value that {@link #getOwner} returns for each of {@code seats}. */
+  /** Sets the value that {@link #getOwner} returns for each of the ascending {@code seats}. */
   void setOwner(int[] seats, long owner) {
+    int index = -1;
     for (int seat : seats) {
-      sections[findSectionIndex(seat)].setOwner(seat, owner);
+      if (index < 0 || seat >= sections[index].getEndSeat()) {
+        index = findSectionIndex(seat);
+      }
+      long previous = sections[index].replaceOwner(seat, owner);
+      summaries.addCounts(
+          index,
+          (owner > 0 ? 1 : 0) - (previous > 0 ? 1 : 0),
+          (owner < 0 ? 1 : 0) - (previous < 0 ? 1 : 0));
+      if (owner == 0) {
+        runBounds[index] = Integer.MAX_VALUE;
+      }
     }
   }
 
-  /** Returns whether a seat in the non-empty range [{@code from}, {@code to}) is free. */
-  boolean hasFreeSeat(int from, int to) {
-    for (int i = findSectionIndex(from); i < sections.length && firstSeats[i] < to; i++) {
-      if (sections[i].hasFreeSeat(from, to)) {
-        return true;
+  /** Returns whether each of {@code seats} exists and is free. */
+  boolean areAllFree(int[] seats) {
+    for (int seat : seats) {
+      if (seat >= seatCount || getOwner(seat) != 0) {
+        return false;
       }
     }
-    return false;
+    return true;
   }
 
   /** Returns one letter for each seat in [{@code from}, {@code to}). */
   byte[] getStates(int from, int to) {
     byte[] states = new byte[to - from];
-    int seat = from;
-    for (int i = findSectionIndex(from); seat < to; i++) {
-      for (int end = Math.min(to, sections[i].getEndSeat()); seat < end; seat++) {
-        long owner = sections[i].getOwner(seat);
-        states[seat - from] = (byte) (owner == 0 ? 'f' : owner > 0 ? 'h' : 's');
-      }
+    for (SectionSeats section : getSections(from, to)) {
+      section.copyStates(from, states);
     }
     return states;
   }
 
-  List<Result.SectionSummary> summarizeSections() {
-    return Arrays.stream(sections).map(SectionSeats::getSummary).toList();
+  /** Returns a view that the next change of a seat modifies. */
+  List<Result.SectionSummary> getSummaries() {
+    return summaries;
   }
 
-  /** Returns the lowest seats that fit, in {@code section} or in any, or null if none do. */
-  int @Nullable [] findBestAvailable(@Nullable SectionSeats section, int count, boolean adjacent) {
-    SectionSeats[] candidates = section == null ? sections : new SectionSeats[] {section};
-    return adjacent ? findAdjacentSeats(candidates, count) : findLowestSeats(candidates, count);
-  }
-
-  private static int @Nullable [] findAdjacentSeats(SectionSeats[] candidates, int count) {
-    for (SectionSeats section : candidates) {
-      int start = section.findFreeRun(section.getFirstSeat(), count);
-      if (start != SectionSeats.NOT_FOUND) {
-        return IntStream.range(start, start + count).toArray();
+  /** Returns the lowest seats that fit, or null if none do or the section does not exist. */
+  int @Nullable [] findBestAvailable(BestAvailable best) {
+    int firstIndex = 0;
+    int endIndex = sections.length;
+    if (!best.section().isEmpty()) {
+      Integer index = sectionIndexesByName.get(best.section());
+      if (index == null) {
+        return null;
       }
+      firstIndex = index;
+      endIndex = index + 1;
     }
-    return null;
-  }
-
-  private static int @Nullable [] findLowestSeats(SectionSeats[] candidates, int count) {
-    int[] seats = new int[count];
+    int runLength = best.adjacent() ? best.count() : 1;
+    int[] seats = new int[best.count()];
     int foundCount = 0;
-    for (SectionSeats section : candidates) {
-      int seat = section.findFreeRun(section.getFirstSeat(), 1);
-      while (seat != SectionSeats.NOT_FOUND) {
-        seats[foundCount++] = seat;
-        if (foundCount == count) {
+    for (int index = firstIndex; index < endIndex; index++) {
+      if (runBounds[index] < runLength) {
+        continue;
+      }
+      int start = sections[index].findFreeRun(firstSeats[index], runLength);
+      if (start == SectionSeats.NOT_FOUND) {
+        runBounds[index] = runLength - 1;
+      }
+      while (start != SectionSeats.NOT_FOUND) {
+        for (int seat = start; seat < start + runLength; seat++) {
+          seats[foundCount++] = seat;
+        }
+        if (foundCount == seats.length) {
           return seats;
         }
-        seat = section.findFreeRun(seat + 1, 1);
+        start = sections[index].findFreeRun(start + runLength, runLength);
       }
     }
     return null;

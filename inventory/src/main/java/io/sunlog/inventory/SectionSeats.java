@@ -1,6 +1,10 @@
 package io.sunlog.inventory;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,12 +17,22 @@ final class SectionSeats {
   /** At least the longest run that a write can request, so a run touches at most two blocks. */
   private static final int BLOCK_SEATS = 1024;
 
+  /** Each value's 8 bits, as the lowest bits of 8 bytes. */
+  private static final long[] BITS_AS_BYTES =
+      LongStream.range(0, 256).map(bits -> Long.expand(bits, 0x0101010101010101L)).toArray();
+
+  private static final VarHandle EIGHT_BYTES =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
   private final Section section;
   private final int firstSeat;
   private final int rowLength;
 
   /** One bit for each seat, set if it is held or sold. */
   private final long[] takenBits;
+
+  /** One bit for each seat, set if it is sold. */
+  private final long[] soldBits;
 
   /** By block, allocated on first use: 0 if free, the hold id, or the negated order id. */
   private final long[] @Nullable [] owners;
@@ -29,17 +43,26 @@ final class SectionSeats {
    */
   private final int[] runBounds;
 
-  private int heldCount;
-  private int soldCount;
+  private int freeCount;
 
   SectionSeats(Section section, int firstSeat) {
     this.section = section;
     this.firstSeat = firstSeat;
+    freeCount = section.seatCount();
     rowLength = section.rowLength() == 0 ? section.seatCount() : section.rowLength();
     takenBits = new long[Math.ceilDiv(section.seatCount(), Long.SIZE)];
+    soldBits = new long[takenBits.length];
     runBounds = new int[Math.ceilDiv(section.seatCount(), BLOCK_SEATS)];
     owners = new long[runBounds.length][];
     Arrays.fill(runBounds, rowLength);
+  }
+
+  String getName() {
+    return section.name();
+  }
+
+  boolean isRowStart(int seat) {
+    return (seat - firstSeat) % rowLength == 0;
   }
 
   int getFirstSeat() {
@@ -50,14 +73,6 @@ final class SectionSeats {
     return firstSeat + section.seatCount();
   }
 
-  int getFreeCount() {
-    return section.seatCount() - heldCount - soldCount;
-  }
-
-  Result.SectionSummary getSummary() {
-    return new Result.SectionSummary(section, heldCount, soldCount);
-  }
-
   /** Returns 0 if {@code seat} is free, the hold id, or the negated order id. */
   long getOwner(int seat) {
     int offset = seat - firstSeat;
@@ -65,8 +80,8 @@ final class SectionSeats {
     return block == null ? 0 : block[offset % BLOCK_SEATS];
   }
 
-  /** Sets the value that {@link #getOwner} returns. */
-  void setOwner(int seat, long owner) {
+  /** Sets the value that {@link #getOwner} returns, and returns the previous one. */
+  long replaceOwner(int seat, long owner) {
     int offset = seat - firstSeat;
     int blockIndex = offset / BLOCK_SEATS;
     long[] block = owners[blockIndex];
@@ -76,8 +91,12 @@ final class SectionSeats {
     }
     long previous = block[offset % BLOCK_SEATS];
     block[offset % BLOCK_SEATS] = owner;
-    heldCount += (owner > 0 ? 1 : 0) - (previous > 0 ? 1 : 0);
-    soldCount += (owner < 0 ? 1 : 0) - (previous < 0 ? 1 : 0);
+    freeCount += (owner == 0 ? 1 : 0) - (previous == 0 ? 1 : 0);
+    if (owner < 0) {
+      soldBits[offset / Long.SIZE] |= 1L << offset;
+    } else {
+      soldBits[offset / Long.SIZE] &= ~(1L << offset);
+    }
     if (owner != 0) {
       takenBits[offset / Long.SIZE] |= 1L << offset;
     } else {
@@ -85,13 +104,29 @@ final class SectionSeats {
       runBounds[blockIndex] = rowLength;
       runBounds[Math.max(0, blockIndex - 1)] = rowLength;
     }
+    return previous;
   }
 
-  /** Returns whether a seat of this section in [{@code from}, {@code to}) is free. */
-  boolean hasFreeSeat(int from, int to) {
-    int start = Math.max(from, firstSeat) - firstSeat;
-    int end = Math.min(to, getEndSeat()) - firstSeat;
-    return getFreeCount() > 0 && findOffset(false, start, end) < end;
+  /** Writes this section's letters into {@code states}, which starts at the seat {@code from}. */
+  void copyStates(int from, byte[] states) {
+    int offset = Math.max(0, from - firstSeat);
+    int endOffset = Math.min(section.seatCount(), from + states.length - firstSeat);
+    while (offset < endOffset) {
+      int taken = (int) (takenBits[offset / Long.SIZE] >>> offset) & 0xFF;
+      int sold = (int) (soldBits[offset / Long.SIZE] >>> offset) & 0xFF;
+      long letters =
+          'f' * BITS_AS_BYTES[0xFF]
+              + ('h' - 'f') * BITS_AS_BYTES[taken]
+              + ('s' - 'h') * BITS_AS_BYTES[sold];
+      int index = firstSeat + offset - from;
+      if (offset % Long.BYTES == 0 && offset + Long.BYTES <= endOffset) {
+        EIGHT_BYTES.set(states, index, letters);
+        offset += Long.BYTES;
+      } else {
+        states[index] = (byte) letters;
+        offset++;
+      }
+    }
   }
 
   /**
@@ -99,7 +134,7 @@ final class SectionSeats {
    * or {@link #NOT_FOUND}.
    */
   int findFreeRun(int from, int count) {
-    if (getFreeCount() < count) {
+    if (freeCount < count) {
       return NOT_FOUND;
     }
     int fromOffset = from - firstSeat;

@@ -22,37 +22,6 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
 class InventoryPropertyTest {
-  @Property(tries = 1500, seed = "1")
-  void commandsWithoutConflictLeaveTheAnswerUnchanged(@ForAll long seed) {
-    Random random = new Random(seed);
-    RandomOperations operations = new RandomOperations(random, 6, 16, 30);
-    InventoryDriver driver = new InventoryDriver();
-    for (int step = 0; step < 60; step++) {
-      driver.timeMillis += random.nextInt(200);
-      driver.applyCommand(operations.generateCommand(driver.index));
-      Query query = operations.generateQuery(driver.index);
-      List<Command> pending = new ArrayList<>();
-      for (int i = 0; i < 20; i++) {
-        Command command = operations.generateCommand(driver.index);
-        if (!driver.hasConflict(command, query)) {
-          pending.add(command);
-        }
-      }
-      byte[] queryBytes = QueryCodec.encodeQuery(query);
-      byte[] expected = driver.machine.executeQuery(queryBytes);
-      InventoryDriver future = driver.copyThroughSnapshot();
-      // Checking each prefix of a random sample covers subsets, orders and repetitions.
-      for (int i = 0; i < pending.size(); i++) {
-        Command command = pending.get(random.nextInt(pending.size()));
-        future.timeMillis += random.nextInt(1000);
-        future.applyCommand(command);
-        assertThat(future.machine.executeQuery(queryBytes))
-            .as("%s after %s", query, command)
-            .isEqualTo(expected);
-      }
-    }
-  }
-
   @Property(tries = 15, seed = "2")
   void snapshotIsUnaffectedByLaterCommandsAndRestoresTheSameBehavior(@ForAll long seed) {
     Random random = new Random(seed);

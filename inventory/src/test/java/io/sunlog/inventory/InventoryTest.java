@@ -26,6 +26,7 @@ import io.sunlog.inventory.Result.SeatRange;
 import io.sunlog.inventory.Result.Sold;
 import io.sunlog.inventory.SeatSelection.BestAvailable;
 import io.sunlog.inventory.SeatSelection.Named;
+import io.sunlog.statemachine.PendingCommands;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -138,6 +139,7 @@ class InventoryTest {
     long holdId = holdSeats("ana", 0).holdId();
     Command bestOnFloor = new CreateHold("e", "ben", new BestAvailable(1, "floor", true), 1);
     assertThat(driver.hasConflict(bestOnFloor, new GetSeat("e", 1))).isTrue();
+    assertThat(driver.hasConflict(bestOnFloor, new GetSeat("e", 2))).isFalse();
     assertThat(driver.hasConflict(bestOnFloor, new GetSeat("e", 0))).isFalse();
     assertThat(driver.hasConflict(bestOnFloor, new GetSeatRange("e", 10, 5))).isFalse();
     assertThat(driver.hasConflict(createHold("ben", 0, 1), new GetEvent("e"))).isFalse();
@@ -149,6 +151,32 @@ class InventoryTest {
     assertThat(driver.hasConflict(new ReleaseHold("e", "ana", 99), new GetEvent("e"))).isFalse();
     assertThat(driver.hasConflict(new ExtendHold("e", "ana", holdId, 9), new GetEvent("e")))
         .isFalse();
+  }
+
+  @Test
+  void bestAvailableReachesOnlyAsFarAsTheOtherPendingWritesCanPushIt() {
+    Command best = new CreateHold("e", "ben", new BestAvailable(1, "floor", true), 1);
+    PendingCommands pending = driver.machine.createPendingCommands();
+    pending.addCommand(1, CommandCodec.encodeCommand(best));
+    pending.addCommand(2, CommandCodec.encodeCommand(best));
+    pending.addCommand(3, CommandCodec.encodeCommand(createHold("ana", 0)));
+    byte[] thirdSeat = QueryCodec.encodeQuery(new GetSeat("e", 2));
+    assertThat(pending.findConflict(thirdSeat, 3)).isEqualTo(2);
+    assertThat(pending.findConflict(thirdSeat, 1)).isEqualTo(1);
+    assertThat(pending.canChangeAnswer(QueryCodec.encodeQuery(new GetSeat("e", 3)))).isFalse();
+    pending.removeCommand(3);
+    assertThat(pending.canChangeAnswer(thirdSeat)).isFalse();
+  }
+
+  @Test
+  void conflictIsAssumedInABacklogTooLongToExamine() {
+    PendingCommands pending = driver.machine.createPendingCommands();
+    for (int id = 1; id <= 5000; id++) {
+      pending.addCommand(id, CommandCodec.encodeCommand(new ReleaseHold("e", "ana", 99)));
+    }
+    byte[] summary = QueryCodec.encodeQuery(new GetEvent("e"));
+    assertThat(pending.findConflict(summary, 4000)).isEqualTo(4000);
+    assertThat(pending.findConflict(summary, 100)).isEqualTo(PendingCommands.NO_CONFLICT);
   }
 
   @Test

@@ -1,0 +1,158 @@
+package io.sunlog.inventory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sunlog.inventory.Command.CreateEvent;
+import io.sunlog.inventory.Command.CreateHold;
+import io.sunlog.inventory.Command.PurchaseHold;
+import io.sunlog.inventory.Command.RefundOrder;
+import io.sunlog.inventory.Command.ReleaseHold;
+import io.sunlog.inventory.Command.SetOnSale;
+import io.sunlog.inventory.Query.GetEvent;
+import io.sunlog.inventory.Query.GetSeat;
+import io.sunlog.inventory.Query.GetSeatRange;
+import io.sunlog.inventory.SeatSelection.BestAvailable;
+import io.sunlog.inventory.SeatSelection.Named;
+import io.sunlog.statemachine.PendingCommands;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.statistics.Statistics;
+
+/** A query without a conflict has the same answer after every subset and order of a pending set. */
+class PendingWritesPropertyTest {
+  private static final int SCALE = Integer.getInteger("conflict.scale", 1);
+  private static final int MAX_PENDING_COUNT = 4;
+
+  @Property(tries = 300, seed = "1")
+  void holdsForAllCommandsAndQueries(@ForAll long seed) {
+    Random random = new Random(seed);
+    RandomOperations operations = new RandomOperations(random, 6, 16, 30);
+    for (int round = 0; round < SCALE; round++) {
+      checkRandomHistory(
+          random,
+          new InventoryDriver(),
+          operations::generateCommand,
+          index ->
+              Stream.generate(() -> operations.generateQuery(index))
+                  .filter(query -> query instanceof Query.EventQuery)
+                  .limit(30)
+                  .toList());
+    }
+  }
+
+  /** Competing writes on few seats, with every seat read, test how far best available reaches. */
+  @Property(tries = 300, seed = "2")
+  void holdsForCompetingSeatRequests(@ForAll long seed) {
+    Random random = new Random(seed);
+    List<Query> queries = new ArrayList<>(List.of(new GetEvent("e")));
+    for (int seat = 0; seat < 24; seat++) {
+      queries.add(new GetSeat("e", seat));
+      queries.add(new GetSeatRange("e", seat, 2 + random.nextInt(3)));
+    }
+    for (int round = 0; round < SCALE; round++) {
+      InventoryDriver driver = new InventoryDriver();
+      int firstSize = 4 + random.nextInt(17);
+      driver.applyCommand(
+          new CreateEvent(
+              "e",
+              List.of(
+                  new Section("a", firstSize, random.nextInt(2) * random.nextInt(8)),
+                  new Section("b", 24 - firstSize, 0)),
+              0,
+              true));
+      checkRandomHistory(random, driver, index -> generateSeatCommand(random, index), _ -> queries);
+    }
+  }
+
+  private static Command generateSeatCommand(Random random, long lastIndex) {
+    long id = lastIndex + 3 - random.nextInt(10);
+    return switch (random.nextInt(16)) {
+      case 0, 1, 2 -> new ReleaseHold("e", "b", id);
+      case 3 -> new PurchaseHold("e", "b", id, "");
+      case 4 -> new RefundOrder("e", "b", id);
+      case 5 -> new SetOnSale("e", random.nextInt(4) > 0);
+      case 6, 7, 8, 9 -> {
+        int first = random.nextInt(22);
+        int[] seats = IntStream.rangeClosed(first, first + random.nextInt(3)).toArray();
+        yield new CreateHold("e", "b", new Named(seats), 1);
+      }
+      default -> {
+        String section = List.of("", "a", "a", "b").get(random.nextInt(4));
+        yield new CreateHold(
+            "e", "b", new BestAvailable(1 + random.nextInt(3), section, random.nextInt(3) > 0), 1);
+      }
+    };
+  }
+
+  /** Keeps one set while commands from inside and outside it are applied, and others dropped. */
+  private static void checkRandomHistory(
+      Random random,
+      InventoryDriver driver,
+      LongFunction<Command> commands,
+      Function<Long, List<Query>> queries) {
+    PendingCommands set = driver.machine.createPendingCommands();
+    NavigableMap<Long, Command> pending = new TreeMap<>();
+    for (long id = 1; id <= 24; id++) {
+      driver.timeMillis += random.nextInt(200);
+      pending.put(id, commands.apply(driver.index));
+      set.addCommand(id, CommandCodec.encodeCommand(pending.get(id)));
+      if (pending.size() > MAX_PENDING_COUNT || random.nextInt(4) == 0) {
+        long removedId = List.copyOf(pending.keySet()).get(random.nextInt(pending.size()));
+        Command removed = pending.remove(removedId);
+        if (random.nextInt(4) > 0) {
+          driver.applyCommand(removed);
+        }
+        set.removeCommand(removedId);
+      }
+      if (random.nextBoolean()) {
+        driver.applyCommand(commands.apply(driver.index));
+      }
+      long throughId = id - (random.nextInt(4) == 0 ? random.nextInt(3) : 0);
+      NavigableMap<Long, Command> considered = pending.headMap(throughId, true);
+      Map<Query, byte[]> answers = new LinkedHashMap<>();
+      for (Query query : queries.apply(driver.index)) {
+        byte[] bytes = QueryCodec.encodeQuery(query);
+        long conflictId = set.findConflict(bytes, throughId);
+        if (conflictId == PendingCommands.NO_CONFLICT) {
+          answers.put(query, driver.machine.executeQuery(bytes));
+        } else if (!considered.containsKey(conflictId)) {
+          throw new AssertionError(conflictId + " is not among " + considered);
+        }
+      }
+      Statistics.collect(answers.size() >= 10 && considered.size() == MAX_PENDING_COUNT);
+      checkEveryOrder(driver, List.copyOf(considered.values()), answers, considered);
+    }
+    Statistics.coverage(coverage -> coverage.check(true).percentage(percent -> percent > 10));
+  }
+
+  private static void checkEveryOrder(
+      InventoryDriver driver, List<Command> remaining, Map<Query, byte[]> answers, Object pending) {
+    for (int next = 0; next < remaining.size() && !answers.isEmpty(); next++) {
+      InventoryDriver future = driver.copyThroughSnapshot();
+      future.timeMillis += 1000;
+      List<Command> rest = new ArrayList<>(remaining);
+      Command command = rest.remove(next);
+      // A rejection changes nothing but the next id, which other orders and seeds vary too.
+      if (future.applyCommand(command) instanceof Result.Rejected) {
+        continue;
+      }
+      answers.forEach(
+          (query, expected) ->
+              assertThat(future.machine.executeQuery(QueryCodec.encodeQuery(query)))
+                  .as(() -> query + " after " + command + " of " + pending)
+                  .isEqualTo(expected));
+      checkEveryOrder(future, rest, answers, pending);
+    }
+  }
+}
