@@ -4,9 +4,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A movable view of a byte range, compared by content.
- */
+/** A movable view of a byte range, compared by content. */
 final class ByteSlice {
   private byte[] bytes = {};
   private int start;

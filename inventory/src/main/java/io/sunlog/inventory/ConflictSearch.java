@@ -149,8 +149,7 @@ final class ConflictSearch {
                 case Named named -> seats.areAllFree(named.seats());
                 case BestAvailable best -> seats.findBestAvailable(best) != null;
               };
-      case RefundOrder refund ->
-          event.getTable(ReservationKind.ORDER).containsId(refund.orderId());
+      case RefundOrder refund -> event.getTable(ReservationKind.ORDER).containsId(refund.orderId());
       case PurchaseHold _, ReleaseHold _, ExpireHolds _ ->
           hasMatchingHold(command, event.getTable(ReservationKind.HOLD)::containsId);
     };
@@ -161,7 +160,8 @@ final class ConflictSearch {
     boolean listsHolds = query.kind() == ReservationKind.HOLD;
     return switch (command) {
       case SetOnSale _, CreateEvent _, DeleteEvent _ -> false;
-      case SeatRequest request -> isCreating(command, query.kind()) && request.buyer().equals(buyer);
+      case SeatRequest request ->
+          isCreating(command, query.kind()) && request.buyer().equals(buyer);
       case PurchaseHold purchase -> purchase.buyer().equals(buyer);
       case ReleaseHold release -> listsHolds && release.buyer().equals(buyer);
       case ExtendHold extend -> listsHolds && extend.buyer().equals(buyer);

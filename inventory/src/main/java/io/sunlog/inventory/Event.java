@@ -210,8 +210,7 @@ final class Event {
       case GetSeat get -> getSeat(get.seat());
       case GetSeatRange get -> getSeatRange(get.from(), get.count());
       case GetEvent _ ->
-          new EventSummary(
-              getId(), onSale, definition.maxSeatsPerBuyer(), seats.getSummaries());
+          new EventSummary(getId(), onSale, definition.maxSeatsPerBuyer(), seats.getSummaries());
       case GetReservation get -> getReservation(get.kind(), get.id());
       case ListReservations list -> listReservations(list);
     };

@@ -105,7 +105,10 @@ public final class ResultCodec {
 
   private static EventSummary readSummary(ByteReader reader) {
     return new EventSummary(
-        reader.readText(), reader.readBoolean(), reader.readInt(), SectionSummaries.readFrom(reader));
+        reader.readText(),
+        reader.readBoolean(),
+        reader.readInt(),
+        SectionSummaries.readFrom(reader));
   }
 
   private static ByteWriter writeEventPage(EventPage page) {

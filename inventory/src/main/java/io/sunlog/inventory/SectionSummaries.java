@@ -24,7 +24,8 @@ final class SectionSummaries extends AbstractList<SectionSummary> {
     if (items instanceof SectionSummaries summaries) {
       return summaries;
     }
-    SectionSummaries copy = new SectionSummaries(items.stream().map(SectionSummary::section).toList());
+    SectionSummaries copy =
+        new SectionSummaries(items.stream().map(SectionSummary::section).toList());
     for (int index = 0; index < items.size(); index++) {
       copy.addCounts(index, items.get(index).heldCount(), items.get(index).soldCount());
     }

@@ -58,14 +58,17 @@ public final class ConflictModel {
     random = new SplittableRandom(seed);
     for (int event = 0; event < EVENT_COUNT; event++) {
       inventory.apply(
-          ++index, 0, CommandCodec.encodeCommand(SampleEvents.defineEvent("e" + event, SEAT_COUNT)));
+          ++index,
+          0,
+          CommandCodec.encodeCommand(SampleEvents.defineEvent("e" + event, SEAT_COUNT)));
     }
   }
 
   public static void main(String[] arguments) {
     double writeRate = arguments.length > 0 ? Double.parseDouble(arguments[0]) : 2700;
     double durationSeconds = arguments.length > 1 ? Double.parseDouble(arguments[1]) : 90;
-    ConflictModel model = new ConflictModel(arguments.length > 2 ? Long.parseLong(arguments[2]) : 1);
+    ConflictModel model =
+        new ConflictModel(arguments.length > 2 ? Long.parseLong(arguments[2]) : 1);
     System.out.println("| Until | Query | Conflict | Answer changed | ns a test |");
     for (int report = 1; report <= REPORT_COUNT; report++) {
       model.runUntil(durationSeconds * report / REPORT_COUNT, writeRate / (1 - READ_FRACTION));

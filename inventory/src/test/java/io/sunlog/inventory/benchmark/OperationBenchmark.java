@@ -65,7 +65,8 @@ public final class OperationBenchmark {
     this.seatCount = seatCount;
     applyCommand(null, defineEvent(EVENT));
     freeSeats = IntStream.range(0, seatCount).filter(occupancy::isFree).toArray();
-    int[] soldSeats = IntStream.range(0, seatCount).filter(seat -> !occupancy.isFree(seat)).toArray();
+    int[] soldSeats =
+        IntStream.range(0, seatCount).filter(seat -> !occupancy.isFree(seat)).toArray();
     for (int start = 0; start < soldSeats.length; start += 3) {
       int[] seats = Arrays.copyOfRange(soldSeats, start, Math.min(start + 3, soldSeats.length));
       applyCommand(null, new CreateOrder(EVENT, "buyer-" + start, new Named(seats), "payment"));
@@ -90,7 +91,8 @@ public final class OperationBenchmark {
         }
       }
     }
-    System.out.println("Median microseconds: 100 seats, then 1,000,000; empty, fragmented, nearly sold out");
+    System.out.println(
+        "Median microseconds: 100 seats, then 1,000,000; empty, fragmented, nearly sold out");
     rows.forEach((operation, cells) -> System.out.println("| " + operation + " |" + cells));
   }
 
@@ -147,7 +149,8 @@ public final class OperationBenchmark {
     Command purchase = new Command.PurchaseHold(EVENT, buyer, holdId, "payment");
     long orderId = ((Result.Sold) applyCommand("`PurchaseHold`", purchase)).orderId();
     applyCommand("`PurchaseHold`, unknown hold", purchase);
-    timeQuery("`GetOrder`", new Query.GetReservation(EVENT, ORDER, 2 + random.nextInt(seatCount / 4)));
+    timeQuery(
+        "`GetOrder`", new Query.GetReservation(EVENT, ORDER, 2 + random.nextInt(seatCount / 4)));
     timeQuery("`ListOrders`", new Query.ListReservations(EVENT, ORDER, buyer, 0, 100));
     applyCommand("`RefundOrder`", new Command.RefundOrder(EVENT, buyer, orderId));
     applyCommand("`CreateOrder`, named", new CreateOrder(EVENT, buyer, seats, "payment"));
@@ -157,7 +160,8 @@ public final class OperationBenchmark {
   }
 
   private void timeBestAvailable(String description, String buyer, SeatSelection selection) {
-    if (applyCommand("`CreateHold`, best " + description, new CreateHold(EVENT, buyer, selection, 30))
+    if (applyCommand(
+            "`CreateHold`, best " + description, new CreateHold(EVENT, buyer, selection, 30))
         instanceof Result.Held held) {
       applyCommand(null, new Command.ReleaseHold(EVENT, buyer, held.holdId()));
     }
@@ -168,7 +172,8 @@ public final class OperationBenchmark {
     timeMillis += 1000;
     timeCall(
         "Find and expire a hold",
-        () -> inventory.apply(++index, timeMillis, inventory.getDueCommands(timeMillis).getFirst()));
+        () ->
+            inventory.apply(++index, timeMillis, inventory.getDueCommands(timeMillis).getFirst()));
   }
 
   private Command drawPendingCommand(int number) {
@@ -184,7 +189,8 @@ public final class OperationBenchmark {
   }
 
   private CreateEvent defineEvent(String eventId) {
-    return new CreateEvent(eventId, SampleEvents.defineEvent(eventId, seatCount).sections(), 8, true);
+    return new CreateEvent(
+        eventId, SampleEvents.defineEvent(eventId, seatCount).sections(), 8, true);
   }
 
   private Result applyCommand(String operation, Command command) {
