@@ -253,7 +253,9 @@ public final class LeaderRole {
       return;
     }
     terms.setQuorumReaders(plan.quorumReaders());
-    if (plan.leader() != context.getSelf() && isEligible.test(plan.leader())) {
+    if (plan.leader() != context.getSelf()
+        && isEligible.test(plan.leader())
+        && !active.getGrantor().delaysHandoff()) {
       handOff(active.getReplicator(), plan.leader(), "the controller chose it");
     } else {
       PeerTable peers = local.peers();

@@ -11,6 +11,7 @@ import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.replication.Replicator;
+import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.tuning.GrantRequest;
 import io.sunlog.core.tuning.OpenGrant;
 import io.sunlog.core.tuning.Plan;
@@ -41,6 +42,9 @@ public final class Grantor {
    * have renewed any grant until its handoff, so its revocations start again.
    */
   private final Map<Long, ReplicaContext.Stopwatch> revocations = new HashMap<>();
+
+  /** The set of replicas that have been in step at any time during this leadership. */
+  private int replicasSeenInStep = ReplicaSets.EMPTY;
 
   public Grantor(
       ReplicaContext context,
@@ -79,6 +83,19 @@ public final class Grantor {
     return revocations.containsKey(grant.getIndex());
   }
 
+  /**
+   * Returns whether a planned handoff should wait, for at most about 2 s, because a holder may have
+   * failed. A successor would start the revocation again, and writes to the holder's scopes wait
+   * for its end.
+   */
+  public boolean delaysHandoff() {
+    return getGrants().stream()
+        .anyMatch(
+            grant ->
+                !ownHolder.canReachHolder(grant)
+                    || !ReplicaSets.contains(replicasSeenInStep, grant.getHolder()));
+  }
+
   /** Starts the revocations, and appends the grants, of {@code plan} that are possible. */
   public void followPlan(Plan plan) {
     for (long index : plan.revokedGrants()) {
@@ -108,6 +125,7 @@ public final class Grantor {
     for (int replica = 0; replica < sinceInStep.length; replica++) {
       if (isInStep(replica)) {
         sinceInStep[replica].restart();
+        replicasSeenInStep |= ReplicaSets.of(replica);
       }
     }
     for (Grant grant : List.copyOf(getGrants())) {

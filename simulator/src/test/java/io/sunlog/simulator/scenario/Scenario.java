@@ -264,6 +264,27 @@ abstract class Scenario {
     return awaitSeatState(submitRead(gateway, seat));
   }
 
+  static ReadStrategy getStrategy(Call read) {
+    return ((Outcome.Answered) read.getOutcome()).strategy();
+  }
+
+  /**
+   * Reads {@link #SEAT} every 10 ms, until {@link #stopLoad}. Returns the growing list of calls.
+   */
+  List<Call> pollSeat(int gateway) {
+    List<Call> reads = new ArrayList<>();
+    repeatAction(ofMillis(10), () -> reads.add(submitRead(gateway, SEAT)));
+    return reads;
+  }
+
+  /** Asserts that a new read at each of {@code gateways} has no answer after 300 ms. */
+  void assertNoReadIsAnswered(int... gateways) {
+    List<Call> reads =
+        Arrays.stream(gateways).mapToObj(gateway -> submitRead(gateway, SEAT)).toList();
+    cluster.runFor(ofMillis(300));
+    assertThat(reads).noneMatch(Call::isOk);
+  }
+
   /** Runs {@code action} now and after every {@code interval}, until {@link #stopLoad}. */
   void repeatAction(Duration interval, Runnable action) {
     int generation = loadGeneration;

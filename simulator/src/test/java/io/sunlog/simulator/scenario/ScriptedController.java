@@ -3,11 +3,17 @@ package io.sunlog.simulator.scenario;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.tuning.Controller;
+import io.sunlog.core.tuning.GrantRequest;
 import io.sunlog.core.tuning.Observation;
+import io.sunlog.core.tuning.OpenGrant;
 import io.sunlog.core.tuning.Plan;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Proposes whatever the test has set. All replicas share one instance. */
 final class ScriptedController implements Controller {
+  private final List<GrantRequest> grantRequests = new ArrayList<>();
+  private boolean revokesGrants;
   private int leader = Membership.NO_REPLICA;
   private int replicationQuorum = 3;
   private int quorumReaders = ReplicaSets.EMPTY;
@@ -25,12 +31,27 @@ final class ScriptedController implements Controller {
     this.quorumReaders = quorumReaders;
   }
 
+  /** Puts the grant into the next plan only. */
+  void requestGrant(int holder, long... scopes) {
+    grantRequests.add(new GrantRequest(holder, scopes));
+  }
+
+  /** Revokes the open grants, in every plan until there are none or a new one is requested. */
+  void revokeGrants() {
+    revokesGrants = true;
+  }
+
   @Override
   public Plan choosePlan(Observation observation) {
+    List<GrantRequest> newGrants = List.copyOf(grantRequests);
+    grantRequests.clear();
+    revokesGrants &= !observation.grants().isEmpty() && newGrants.isEmpty();
     return new Plan(
         leader == Membership.NO_REPLICA ? observation.leader() : leader,
         replicationQuorum,
-        quorumReaders);
+        quorumReaders,
+        newGrants,
+        revokesGrants ? observation.grants().stream().map(OpenGrant::index).toList() : List.of());
   }
 
   @Override

@@ -1,0 +1,60 @@
+package io.sunlog.simulator.scenario;
+
+import static io.sunlog.core.host.ProtocolEvent.GRANT_APPENDED;
+import static java.time.Duration.ofMillis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sunlog.core.log.IntentId;
+import io.sunlog.core.request.Request.Read;
+import io.sunlog.core.tuning.ReadStrategy;
+import io.sunlog.inventory.InventoryFactory;
+import io.sunlog.server.translation.RequestTranslator;
+import io.sunlog.simulator.cluster.Call;
+import io.sunlog.simulator.cluster.InventoryRequests;
+import java.util.List;
+import java.util.Objects;
+
+/** A {@link Scenario} in which frankfurt-1 holds a regional lease on the event. */
+abstract class GrantScenario extends Scenario {
+  static final int HOLDER = FRANKFURT_1;
+  static final int NEIGHBOR = FRANKFURT_2;
+  static final int OTHER_SEAT = 1;
+  static final long SCOPE = computeScope(EVENT_ID);
+
+  void startClusterWithGrant() {
+    startCluster();
+    grantEvent(HOLDER);
+    assertThat(getStrategy(awaitOk(submitRead(HOLDER, SEAT)))).isEqualTo(ReadStrategy.REGIONAL);
+  }
+
+  /** Runs until the grant is applied and renewed everywhere. */
+  void grantEvent(int holder) {
+    controller.requestGrant(holder, SCOPE);
+    cluster.awaitEvent(GRANT_APPENDED);
+    cluster.runFor(ofMillis(600));
+  }
+
+  /** Returns the intent numbers of the applied entries, in log order. */
+  List<Long> getAppliedIntentNumbers() {
+    return cluster.getAppliedEntries().stream()
+        .map(record -> record.entry().getIntent())
+        .filter(Objects::nonNull)
+        .map(IntentId::number)
+        .toList();
+  }
+
+  /** Asserts that reads are answered in both Frankfurt replicas, but not under the grant. */
+  void assertNoRegionalRead() {
+    for (Call read : List.of(submitRead(HOLDER, SEAT), submitRead(NEIGHBOR, SEAT))) {
+      assertThat(getStrategy(awaitOk(read))).isNotEqualTo(ReadStrategy.REGIONAL);
+    }
+  }
+
+  private static long computeScope(String eventId) {
+    Read read =
+        (Read)
+            new RequestTranslator("scenario")
+                .translateRequest(InventoryRequests.getSeat(eventId, SEAT));
+    return new InventoryFactory().createEmpty().getQueryScope(read.query());
+  }
+}

@@ -1,0 +1,359 @@
+package io.sunlog.simulator.scenario;
+
+import static io.sunlog.api.v1.SeatState.SEAT_STATE_FREE;
+import static io.sunlog.api.v1.SeatState.SEAT_STATE_SOLD;
+import static io.sunlog.core.host.ProtocolEvent.GRANT_EXPIRED;
+import static io.sunlog.core.host.ProtocolEvent.GRANT_RELEASED;
+import static io.sunlog.core.host.ProtocolEvent.HANDOFF_STARTED;
+import static io.sunlog.core.host.ProtocolEvent.SNAPSHOT_INSTALLED;
+import static io.sunlog.simulator.scenario.Messages.announcesCommitOf;
+import static io.sunlog.simulator.scenario.Messages.carriesEntry;
+import static io.sunlog.simulator.scenario.Messages.crossesBoundaryOf;
+import static io.sunlog.simulator.scenario.Messages.hasType;
+import static io.sunlog.simulator.scenario.Messages.isFrom;
+import static io.sunlog.simulator.scenario.Messages.isTo;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static java.util.function.Predicate.not;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sunlog.core.log.LogEntry;
+import io.sunlog.core.message.Message.AppendAccepted;
+import io.sunlog.core.message.Message.Heartbeat;
+import io.sunlog.core.message.Message.HeartbeatReply;
+import io.sunlog.core.message.Message.Propose;
+import io.sunlog.core.message.Message.ReleaseRequest;
+import io.sunlog.core.message.Message.SnapshotOffer;
+import io.sunlog.core.message.Proposal;
+import io.sunlog.core.tuning.ReadStrategy;
+import io.sunlog.simulator.cluster.Call;
+import io.sunlog.simulator.cluster.Envelope;
+import io.sunlog.simulator.cluster.InventoryRequests;
+import io.sunlog.simulator.cluster.SimulatedNetwork;
+import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
+import io.sunlog.simulator.invariant.MachineClock;
+import io.sunlog.simulator.invariant.RareState;
+import java.util.List;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each test would read an outdated seat if one rule of regional leases were missing. */
+class RegionalReadTest extends GrantScenario {
+  @ParameterizedTest
+  @ValueSource(ints = {HOLDER, NEIGHBOR})
+  void onlyReadThatConflictsWithIntentLeavesTheRegion(int gateway) {
+    startClusterWithGrant();
+    sellSeat(TOKYO_1, SEAT);
+
+    Call conflicting = submitRead(gateway, SEAT);
+    Call unrelated = submitRead(gateway, OTHER_SEAT);
+
+    assertThat(awaitSeatState(conflicting)).isEqualTo(SEAT_STATE_SOLD);
+    assertThat(conflicting.getLatency()).isBetween(ofMillis(50), ofMillis(150));
+    assertThat(getStrategy(awaitOk(unrelated))).isEqualTo(ReadStrategy.REGIONAL);
+    assertThat(unrelated.getLatency()).isLessThan(ofMillis(5));
+    healAndCheckHistory();
+  }
+
+  @Test
+  void holdExpiryPassesThroughHolder() {
+    startClusterWithGrant();
+    awaitOk(submitWrite(TOKYO_1, InventoryRequests.createHold(EVENT_ID, "ann", SEAT, 1)));
+    cluster.awaitCondition("the expiry", () -> getCount(RareState.HOLD_EXPIRED) > 0);
+
+    assertThat(readSeat(HOLDER, SEAT)).isEqualTo(SEAT_STATE_FREE);
+    assertThat(getAppliedIntentNumbers()).containsExactly(1L, 2L);
+    healAndCheckHistory();
+  }
+
+  @Test
+  void scopeIsGrantedAgainOnlyAfterItsRevocation() {
+    startClusterWithGrant();
+
+    controller.requestGrant(LONDON_1, SCOPE);
+    cluster.runFor(ofSeconds(1));
+    assertThat(cluster.getHolders(TOKYO_1)).containsExactly(HOLDER);
+
+    controller.revokeGrants();
+    cluster.awaitEvent(GRANT_RELEASED);
+    grantEvent(LONDON_1);
+    sellSeat(TOKYO_1, SEAT);
+    assertThat(cluster.getHolders(TOKYO_1)).containsExactly(LONDON_1);
+    assertThat(readSeat(HOLDER, SEAT)).isEqualTo(SEAT_STATE_SOLD);
+    healAndCheckHistory();
+  }
+
+  @Test
+  void intentOutlastsEveryTimeout() {
+    startClusterWithGrant();
+    network.dropMessages(hasType(ReleaseRequest.class));
+    network.dropMessages(isTo(HOLDER).and(carriesEntry(LogEntry::isClientCommand)));
+    Call sale = sellSeat(NEIGHBOR, SEAT);
+    List<Call> reads = pollSeat(NEIGHBOR);
+    cluster.runFor(ofMillis(1200).minus(sale.getLatency()));
+
+    assertThat(getStrategy(awaitOk(submitRead(NEIGHBOR, OTHER_SEAT))))
+        .isEqualTo(ReadStrategy.REGIONAL);
+    cluster.awaitEvent(GRANT_EXPIRED);
+    stopLoad();
+    assertThat(reads).map(this::awaitSeatState).containsOnly(SEAT_STATE_SOLD);
+    healAndCheckHistory();
+  }
+
+  @Test
+  void intentOutlastsItsArrivalInTheHoldersLog() {
+    startClusterWithGrant();
+    long saleIndex = cluster.getStatus(TOKYO_1).lastIndex() + 1;
+    network.dropMessages(isTo(HOLDER).and(announcesCommitOf(saleIndex)));
+    sellSeat(TOKYO_1, SEAT);
+    cluster.runFor(ofMillis(300));
+
+    assertThat(cluster.getStatus(HOLDER).lastIndex()).isEqualTo(saleIndex);
+    assertThat(readSeat(NEIGHBOR, SEAT)).isEqualTo(SEAT_STATE_SOLD);
+    healAndCheckHistory();
+  }
+
+  @Test
+  void lateRenewalDoesNotRestoreRevokedGrant() {
+    startClusterWithGrant();
+    Predicate<Envelope> isRenewal =
+        hasType(HeartbeatReply.class, reply -> reply.renewedGrants().length > 0);
+    Rule renewals = network.holdMessages(isTo(HOLDER, NEIGHBOR).and(isRenewal));
+    network.dropMessages(isTo(HOLDER, NEIGHBOR).and(not(isRenewal)).and(isFrom(TOKYO_1)));
+    sellSeat(TOKYO_1, SEAT);
+    // Without a proxy, the two replicas execute their reads themselves.
+    network.dropMessages(
+        isTo(HOLDER, NEIGHBOR).and(not(isRenewal)).and(crossesBoundaryOf(HOLDER, NEIGHBOR)));
+    cluster.runFor(ofMillis(550));
+
+    renewals.releaseMessages();
+    cluster.runFor(ofMillis(1));
+
+    assertThat(getEvents(GRANT_EXPIRED)).hasSize(1);
+    assertThat(cluster.getStatus(HOLDER).termLease()).isTrue();
+    assertNoReadIsAnswered(HOLDER, NEIGHBOR);
+    healAndCheckHistory();
+  }
+
+  @Test
+  void intentOutlastsSnapshotThatLacksIt() {
+    useShortLinks();
+    builder.setLimits(SmallLimits.LIMITS);
+    startClusterWithGrant();
+    network.dropMessages(hasType(ReleaseRequest.class));
+    network.dropMessages(isTo(HOLDER).and(carriesEntry(_ -> true)));
+    Rule offers = network.holdMessages(hasType(SnapshotOffer.class));
+    startRecordLoad(TOKYO_1, ofMillis(5), 4000);
+    pollUntil("an offer", () -> offers.getMatchCount() > 0);
+    stopLoad();
+    cluster.runFor(ofMillis(50));
+    long saleIndex = sellSeat(TOKYO_1, SEAT).getResponse().getIndex();
+
+    offers.releaseMessages();
+    cluster.awaitEvent(SNAPSHOT_INSTALLED);
+    Call conflicting = submitRead(NEIGHBOR, SEAT);
+    Call unrelated = submitRead(NEIGHBOR, OTHER_SEAT);
+
+    assertThat(getStrategy(awaitOk(unrelated))).isEqualTo(ReadStrategy.REGIONAL);
+    assertThat(awaitSeatState(conflicting)).isEqualTo(SEAT_STATE_SOLD);
+    assertThat(cluster.getStatus(HOLDER).appliedIndex()).isLessThan(saleIndex);
+    healAndCheckHistory();
+  }
+
+  @Test
+  void leaderThatStartedFromSnapshotHonorsItsGrant() {
+    builder.setLimits(SmallLimits.LIMITS);
+    startClusterWithGrant();
+    getReplica(SEOUL).wipeDisk();
+    startRecordLoad(TOKYO_1, ofMillis(25), 2000);
+    cluster.runFor(ofSeconds(4));
+    stopLoad();
+    getReplica(SEOUL).startProcess();
+    cluster.awaitReady();
+    moveLeader(SEOUL);
+
+    sellSeat(SEOUL, SEAT);
+
+    assertThat(getCount(RareState.GRANT_IN_INSTALLED_SNAPSHOT)).isPositive();
+    assertThat(readSeat(HOLDER, SEAT)).isEqualTo(SEAT_STATE_SOLD);
+    assertThat(getAppliedIntentNumbers()).containsExactly(1L);
+    healAndCheckHistory();
+  }
+
+  @Test
+  void revocationOutwaitsRenewalOfUnreachableHolderWithSlowClock() {
+    startClusterWithGrant();
+    getReplica(TOKYO_1).setClockRate(1);
+    applyToReplicas(replica -> replica.setClockRate(MachineClock.MIN_RATE), HOLDER, NEIGHBOR);
+    network.dropMessages(hasType(ReleaseRequest.class));
+    // The holder's heartbeats still arrive, and each reply could renew the grant.
+    network.dropMessages(isFrom(HOLDER).and(isTo(TOKYO_1)).and(not(hasType(Heartbeat.class))));
+    network.dropMessages(isTo(HOLDER).and(carriesEntry(_ -> true)));
+    List<Call> reads = pollSeat(HOLDER);
+
+    sellSeat(TOKYO_1, SEAT);
+
+    assertThat(getEvents(GRANT_EXPIRED)).hasSize(1);
+    assertThat(reads)
+        .filteredOn(Call::isOk)
+        .map(Scenario::getStrategy)
+        .contains(ReadStrategy.REGIONAL);
+    assertThat(readSeat(HOLDER, SEAT)).isEqualTo(SEAT_STATE_SOLD);
+    healAndCheckHistory();
+  }
+
+  @Test
+  void newLeaderOutwaitsRenewalsOfItsPredecessor() {
+    useShortLinks();
+    startClusterWithGrant();
+    network.cutLink(VIRGINIA_1, HOLDER);
+    pollSeat(HOLDER);
+    moveLeader(VIRGINIA_1);
+
+    sellSeat(VIRGINIA_1, SEAT);
+
+    assertThat(
+            getEvents(GRANT_EXPIRED).getFirst().timeNanos()
+                - getEvents(HANDOFF_STARTED).getFirst().timeNanos())
+        .isGreaterThan(ofSeconds(1).toNanos());
+    assertThat(readSeat(HOLDER, SEAT)).isEqualTo(SEAT_STATE_SOLD);
+    healAndCheckHistory();
+  }
+
+  @Test
+  void frozenHolderGetsNoSecondConfirmationOfItsRevokedGrant() {
+    startClusterWithGrant();
+    getReplica(HOLDER).freezeMachine();
+    network.isolateReplicas(HOLDER, NEIGHBOR);
+    sellSeat(TOKYO_1, SEAT);
+
+    getReplica(HOLDER).resumeProcess();
+
+    assertThat(cluster.getStatus(HOLDER).termLease()).isTrue();
+    assertThat(cluster.getHolders(HOLDER)).containsExactly(HOLDER);
+    assertNoReadIsAnswered(HOLDER, NEIGHBOR);
+    healAndCheckHistory();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {HOLDER, NEIGHBOR})
+  void readNeedsRenewalOnBothReplicas(int unrenewed) {
+    startClusterWithGrant();
+    network.dropMessages(
+        isFrom(TOKYO_1)
+            .and(isTo(unrenewed))
+            .and(hasType(HeartbeatReply.class, reply -> reply.renewedGrants().length > 0)));
+    cluster.runFor(ofSeconds(1));
+
+    assertNoRegionalRead();
+    healAndCheckHistory();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {HOLDER, NEIGHBOR})
+  void readNeedsTermLeaseOnBothReplicas(int unleased) {
+    startClusterWithGrant();
+    network.dropMessages(
+        isTo(unleased)
+            .and(hasType(HeartbeatReply.class))
+            .and(not(isFrom(TOKYO_1, HOLDER, NEIGHBOR))));
+    cluster.runFor(ofSeconds(1));
+
+    assertNoRegionalRead();
+    assertThat(cluster.getHolders(TOKYO_1)).containsExactly(HOLDER);
+    healAndCheckHistory();
+  }
+
+  @Test
+  void holderAnswersNoReadBeforeItHasAppliedTheGrant() {
+    startCluster();
+    long saleIndex = cluster.getStatus(TOKYO_1).lastIndex() + 1;
+    Rule acknowledgements =
+        network.holdMessages(hasType(AppendAccepted.class).and(not(isFrom(HOLDER))));
+    network.dropMessages(isTo(HOLDER).and(announcesCommitOf(saleIndex)));
+    Call sale = submitOrder(TOKYO_1, SEAT);
+    grantEvent(HOLDER);
+    acknowledgements.releaseMessages();
+    awaitOk(sale);
+
+    Call read = submitRead(NEIGHBOR, SEAT);
+
+    assertThat(cluster.getHolders(HOLDER)).containsExactly(HOLDER);
+    assertThat(awaitSeatState(read)).isEqualTo(SEAT_STATE_SOLD);
+    assertThat(getAppliedIntentNumbers()).isEmpty();
+    healAndCheckHistory();
+  }
+
+  @Test
+  void holderAnswersNoReadAfterItsRelease() {
+    startClusterWithGrant();
+    network.dropMessages(isTo(HOLDER).and(carriesEntry(_ -> true)));
+    controller.revokeGrants();
+    cluster.awaitEvent(GRANT_RELEASED);
+
+    sellSeat(TOKYO_1, SEAT);
+
+    assertThat(cluster.getHolders(HOLDER)).containsExactly(HOLDER);
+    assertThat(readSeat(HOLDER, SEAT)).isEqualTo(SEAT_STATE_SOLD);
+    healAndCheckHistory();
+  }
+
+  @Test
+  void lateAndDuplicateIntentsAreNotAppended() {
+    startClusterWithGrant();
+    network.setNoise(new SimulatedNetwork.Noise(0, 1, 0, ofMillis(1)));
+    Rule firstIntent =
+        network.holdMessages(
+            hasType(
+                Propose.class,
+                propose ->
+                    propose.proposals().stream()
+                        .map(Proposal::intent)
+                        .anyMatch(intent -> intent != null && intent.number() == 1)));
+    Call overtaken = submitOrder(HOLDER, SEAT);
+    cluster.runFor(ofMillis(20));
+    sellSeat(HOLDER, OTHER_SEAT);
+
+    firstIntent.releaseMessages();
+    pollSeat(HOLDER);
+    awaitOk(overtaken);
+
+    assertThat(firstIntent.getMatchCount()).isEqualTo(2);
+    assertThat(getAppliedIntentNumbers()).containsExactly(2L, 3L);
+    healAndCheckHistory();
+  }
+
+  @Test
+  void restartedHolderDoesNotUseGrantOfItsEarlierStart() {
+    useShortLinks();
+    startClusterWithGrant();
+    getReplica(HOLDER).restartProcess();
+    cluster.awaitReady();
+    cluster.runFor(ofMillis(50));
+    assertThat(cluster.getHolders(HOLDER)).containsExactly(HOLDER);
+
+    assertNoRegionalRead();
+    sellSeat(HOLDER, SEAT);
+
+    assertThat(getEvents(GRANT_EXPIRED)).hasSize(1);
+    assertThat(getAppliedIntentNumbers()).isEmpty();
+    healAndCheckHistory();
+  }
+
+  @Test
+  void electionEndsGrantBeforeHolderHearsOfIt() {
+    useShortLinks();
+    startClusterWithGrant();
+    network.isolateReplicas(HOLDER, NEIGHBOR);
+    getReplica(TOKYO_1).restartProcess();
+    pollSeat(HOLDER);
+
+    sellSeat(VIRGINIA_1, SEAT);
+
+    assertThat(getCount(RareState.GRANT_ENDED_BY_ELECTION)).isPositive();
+    assertNoReadIsAnswered(HOLDER, NEIGHBOR);
+    healAndCheckHistory();
+  }
+}
