@@ -2,7 +2,7 @@
 
 The project's own client and checker could share a mistake with the replicas. `tools/audit` was written from the documents alone, by a model that wrote none of the product, and was run while machines failed under load.
 
-**Result.** No wrong answer and no lost write within the fault model, in any pass. At 0754d8e (pass H) two promises failed: one of 55 planned leader moves failed requests, and a restart of all replicas with a large state stopped writes for 27 s.
+**Result.** No wrong answer and no lost write within the fault model, in any pass. At 0754d8e (pass H) two promises failed: one of 55 planned leader moves failed requests, and a restart of all replicas with a large state stopped writes for 27 s. At 9ca3d6f (pass J) a move failed requests again. The fixes for both have not been measured.
 
 ## Set-up
 Nine 4-core virtual machines in five sites with the round trips of `topologies/paired.yaml`, each with one `sunlog serve` (ZGC, 1.5 GiB heap). Their processors may differ by a factor of 2, and their network tunnels use their cores; median CPU use was 58 to 77%.
@@ -19,6 +19,8 @@ The cluster carried that rate. The generator ran late (p99 58 to 124 ms where no
 | F | 45d08eb | 36,316 | 45,939 | 1,718 | 4,594,193 | passed |
 | G | 4933743 | 155,271 | 199,395 | 6,994 | 13,793,653 | passed |
 | H | 0754d8e | 402,535 | 503,728 | 18,216 | 58,398,290 | passed |
+| I | db1c304 | 169,695 | 211,250 | 7,799 | 17,598,785 | passed; one record `incomplete` |
+| J | 9ca3d6f | 100,136 | 124,711 | 4,525 | 10,798,320 | passed; the record `incomplete` |
 
 In A to G without D, 13,151 audit writes had an attempt with an unknown outcome, and 61,265 were answered more than once, always identically. No expiry was seen sooner than 32 ms after first send plus ttl.
 
@@ -137,6 +139,22 @@ frankfurt-1, which ran throughout; the six others that did had the same shape. S
 - The inventory's arrays grew from 96 to 111 MB between minutes 8 and 21, with sales. 55% of the bench's writes were rejected, as events sold out.
 - The snapshots stopped growing with the session table, at about 150 MiB. The log follows the snapshot's size, up to 448 MiB, and the run ended before it showed a full cycle at that size.
 - **Resident memory levels off only at the maximum heap.** ZGC let the heap fill to about 90% before it collected. On virginia-1, which also served the bench's feed, that stalled the protocol thread for 0.16 s and for 2.2 s, with no fault.
+
+## Passes I and J: leases
+Both ran on new clusters, with H's set-up, for 440 and 270 s. Both had the fix to `RequestQueue`, and neither had `SO_RCVLOWAT`.
+
+**I, term leases.** 86% of the audit's reads used `lease`. 13 moves and 3 quorum changes failed no request. H's faults were repeated in similar form, except the replaced machine.
+The longest write gap was 3.5 s, after a power loss on all nine with snapshots of about 50 MB (11 to 14 s from the power loss).
+One replica ran with `-XX:SoftMaxHeapSize=2g`. After 6 minutes it had 2.3 GB resident, where two others had 3.1 and 5.5 GB.
+
+**J, regional leases,** with the load of `two-sales.yaml`. Frankfurt's two replicas were isolated, paused and lost power, and Tokyo could not send. The longest write gap was 2.7 s.
+62% of the bench's reads in Frankfurt were `regional`. None of the audit's were, because its events are used from every region, so only the project's own checker has judged that strategy.
+
+**One of J's 7 moves failed 49 attempts.** It was london-1's first takeover, from tokyo-1 at `w` = 5. seoul-1 answered no write for 1.4 s, and from 2.0 to 2.6 s after the handoff refused requests within about 10 ms each.
+There was no garbage collection on it and no proxying. The inferred cause is `AdmissionControl`: the backlog behind the small receive window reached 2 s of Seoul's answer rate.
+
+**Two records were `incomplete`, by a mistake in the set-up.** They outlasted the 256 MiB of feed, so its second reading got `log_compacted`. The first reading was complete, and every other check ran.
+A committed entry that changed after its first reading would not have shown in these two records.
 
 ## Review of changed tests
 **8f9dc04, the planned window: less strict, and rightly so.** Only attempts in flight when a fault's window begins are affected; their latency up to then still counts. They are charged to no window, so a run must leave a client timeout (6 s) between its last planned change and the next fault. Pass G left 30 s.
