@@ -92,6 +92,12 @@ groups:
         annotations:
           summary: "The data directory of {{ $labels.replica }} has under 10% of its disk free."
 
+      - alert: SunlogCertificateExpiring
+        expr: sunlog_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.replica }} expires within 30 days."
+
       - alert: SunlogFrequentRestarts
         expr: changes(process_start_time_seconds{job="sunlog"}[30m]) > 2
         labels: {severity: warning}

@@ -215,6 +215,20 @@ tests:
             exp_annotations:
               summary: "The data directory of a has under 10% of its disk free."
 
+  - name: "SunlogCertificateExpiring: it fires 30 days ahead"
+    interval: 1m
+    input_series:
+      - series: sunlog_certificate_expiry_timestamp_seconds{cluster_id="c", replica="a"}
+        values: 2592300x10
+    alert_rule_test:
+      - {alertname: SunlogCertificateExpiring, eval_time: 4m, exp_alerts: []}
+      - alertname: SunlogCertificateExpiring
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: warning, cluster_id: c, replica: a}
+            exp_annotations:
+              summary: "The certificate of a expires within 30 days."
+
   - name: "SunlogFrequentRestarts: the third restart fires"
     interval: 1m
     input_series:

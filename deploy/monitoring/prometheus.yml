@@ -8,10 +8,11 @@ rule_files:
 
 scrape_configs:
   - job_name: sunlog
+    # sunlog init writes both files to its client directory.
     # For a local cluster, remove scheme, tls_config and authorization.
     scheme: https
     tls_config:
-      ca_file: /etc/prometheus/sunlog/ca.pem
+      ca_file: /etc/prometheus/sunlog/ca.crt
     authorization:
       credentials_file: /etc/prometheus/sunlog/read.token
     static_configs:

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.security.auth.module.UnixSystem;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -14,6 +17,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.openqa.selenium.By;
+import org.openqa.selenium.Keys;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
@@ -44,6 +49,7 @@ class DashboardTest {
                 "--disable-component-update",
                 "--disable-dev-shm-usage",
                 "--window-size=1440,1000");
+    options.setAcceptInsecureCerts(true); // The secured replica has a test authority.
     if (new UnixSystem().getUid() == 0) {
       options.addArguments("--no-sandbox");
     }
@@ -127,6 +133,34 @@ class DashboardTest {
   }
 
   @Test
+  void securedReplicaAsksForAToken() throws Exception {
+    Instant expiry = Instant.now().plus(Duration.ofHours(5)).truncatedTo(ChronoUnit.SECONDS);
+    ServerConfiguration plain = TestConfigurations.createCluster(directory, 1).getFirst();
+    cluster =
+        new MonitoredCluster(
+            List.of(TestConfigurations.addSecurity(plain, directory, expiry, "secret")));
+    cluster.startReplica(0);
+    browser.get(cluster.getUrl(0).replace("http:", "https:"));
+
+    enterToken("wrong");
+    waitUntil(() -> assertThat(readText("#token-error")).contains("refused"));
+    assertThat(readText("#dashboard")).isEmpty();
+    enterToken(" secret ");
+    waitUntil(() -> assertThat(readText("#headline")).contains("replica-0 leads"));
+    browser.navigate().refresh();
+    waitUntil(() -> assertThat(readText("#decisions")).contains("Waiting for"));
+    assertThat(readText("#token-form")).isEmpty();
+    assertThat(browser.getCurrentUrl()).doesNotContain("secret");
+
+    assertThat(fetchText("/livez", "")).contains("\"ok\"");
+    assertThat(fetchText("/metrics", "")).contains("unauthenticated");
+    assertThat(fetchText("/metrics", "secret").lines())
+        .filteredOn(line -> line.startsWith("sunlog_certificate_expiry_timestamp_seconds{"))
+        .extracting(line -> Double.valueOf(line.substring(line.lastIndexOf(' '))))
+        .containsExactly((double) expiry.getEpochSecond());
+  }
+
+  @Test
   void policyBlocksMarkupAndOtherOrigins() throws Exception {
     openSingleReplica();
     assertThat(
@@ -191,6 +225,23 @@ class DashboardTest {
     cluster.startReplica(0);
     browser.get(cluster.getUrl(0));
     waitUntil(() -> assertThat(readText("#map")).contains("region-0"));
+  }
+
+  private static void enterToken(String token) {
+    waitUntil(() -> assertThat(readText("#token-form")).contains("needs a token"));
+    browser.findElement(By.id("token")).sendKeys(token, Keys.ENTER);
+  }
+
+  private static String fetchText(String path, String token) {
+    return (String)
+        browser.executeAsyncScript(
+            """
+            const [path, token, resolve] = arguments;
+            const headers = token ? {Authorization: `Bearer ${token}`} : {};
+            fetch(path, {headers}).then((response) => response.text()).then(resolve);
+            """,
+            path,
+            token);
   }
 
   private static List<Point> computeLayout(List<List<Integer>> roundTrips) {

@@ -90,6 +90,8 @@ class MonitoringTest {
     for (String file : List.of("alerts.yml", "grafana-dashboard.json")) {
       usedNames.addAll(findMetricNames(Files.readString(DEPLOYMENT.resolve(file))));
     }
+    // It needs TLS, so DashboardTest checks it.
+    usedNames.remove("sunlog_certificate_expiry_timestamp_seconds");
     waitUntil(
         () -> {
           cluster.sendTraffic(1);

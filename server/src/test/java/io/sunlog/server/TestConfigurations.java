@@ -1,16 +1,28 @@
 package io.sunlog.server;
 
+import io.netty.pkitesting.CertificateBuilder;
+import io.netty.pkitesting.X509Bundle;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.node.NodeConfiguration;
+import io.sunlog.node.tls.CertificateIdentity;
+import io.sunlog.node.tls.ReplicaTls;
+import io.sunlog.node.tls.TlsFiles;
+import io.sunlog.server.security.Role;
+import io.sunlog.server.security.TokenFile;
+import io.sunlog.server.security.TokenGrant;
+import io.sunlog.server.security.TokenStore;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /** Creates configurations of clusters on free loopback ports. */
@@ -59,5 +71,53 @@ final class TestConfigurations {
                     addresses.get(replicaCount + i),
                     addresses.get(2 * replicaCount + i)))
         .toList();
+  }
+
+  /** Adds a certificate that is valid until {@code expiry}, and one token with the read role. */
+  static ServerConfiguration addSecurity(
+      ServerConfiguration plain, Path directory, Instant expiry, String token) throws Exception {
+    NodeConfiguration node = plain.node();
+    X509Bundle authority =
+        new CertificateBuilder()
+            .subject("CN=test")
+            .setIsCertificateAuthority(true)
+            .buildSelfSigned();
+    X509Bundle leaf =
+        new CertificateBuilder()
+            .subject("CN=replica")
+            .notAfter(expiry)
+            .addSanUriName(CertificateIdentity.formatUri(node.clusterId(), node.getReplicaId()))
+            .buildIssuedBy(authority);
+    TlsFiles files =
+        new TlsFiles(
+            writeSecret(directory, authority.getCertificatePEM()),
+            writeSecret(directory, leaf.getCertificatePEM()),
+            writeSecret(directory, leaf.getPrivateKeyPEM()));
+    String grants =
+        TokenFile.formatGrants(
+            Map.of(
+                TokenFile.computeDigest(token),
+                new TokenGrant("viewer", Role.READ, TokenGrant.UNLIMITED_RATE)));
+    return new ServerConfiguration(
+        new NodeConfiguration(
+            node.clusterId(),
+            node.membership(),
+            node.self(),
+            node.dataDirectory(),
+            node.listenAddress(),
+            node.peerAddresses(),
+            node.policy(),
+            node.feedRetentionBytes(),
+            node.feedRetentionAge(),
+            node.limits(),
+            new ReplicaTls(files, node.clusterId(), node.getReplicaId())),
+        plain.grpcAddress(),
+        plain.httpAddress(),
+        new TokenStore(writeSecret(directory, grants)),
+        null);
+  }
+
+  private static Path writeSecret(Path directory, String content) throws IOException {
+    return Files.writeString(Files.createTempFile(directory, null, null), content);
   }
 }

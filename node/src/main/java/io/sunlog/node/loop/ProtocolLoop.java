@@ -45,10 +45,14 @@ public final class ProtocolLoop {
   /** A longer iteration is treated as a pause of the process. */
   private static final long PAUSE_NANOS = Duration.ofMillis(50).toNanos();
 
+  /** For this long, it is no warning that the peers of a new replica do not run yet. */
+  private static final long FIRST_START_NANOS = Duration.ofSeconds(60).toNanos();
+
   private static final int MAX_READ_PASSES_AFTER_PAUSE = 16;
   private static final int MAX_REQUESTS_PER_ITERATION = 1024;
   private static final int MAX_REQUEST_BYTES = Payload.ClientCommand.MAX_COMMAND_BYTES;
 
+  private final long startNanos = ProtocolClock.readNanos();
   private final BackgroundLogger logger;
   private final NodeCounters counters = new NodeCounters();
   private final Consumer<DiskRequest> diskRequestSink;
@@ -300,7 +304,9 @@ public final class ProtocolLoop {
 
     @Override
     public void reportWarning(String warning) {
-      logger.logLine(Level.WARN, warning);
+      boolean awaitingPeers =
+          status.term() == 0 && ProtocolClock.readNanos() - startNanos < FIRST_START_NANOS;
+      logger.logLine(awaitingPeers ? Level.INFO : Level.WARN, warning);
     }
   }
 }

@@ -11,6 +11,7 @@ import io.sunlog.core.tuning.GatewayLoad;
 import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.node.NodeConfiguration;
 import io.sunlog.node.SunlogNode;
+import io.sunlog.node.tls.ReplicaTls;
 import java.io.File;
 
 /** Converts a replica's status and counters to metrics, at the time of a scrape. */
@@ -38,6 +39,7 @@ final class ReplicaMetrics {
     writeLog();
     writeRequests();
     writePeers();
+    writeCertificate();
   }
 
   private void writeHealth() {
@@ -154,6 +156,16 @@ final class ReplicaMetrics {
     for (ReadStrategy strategy : ReadStrategy.values()) {
       reads.addSeries(
           status.measurements().requests().getReads(strategy), "strategy", formatName(strategy));
+    }
+  }
+
+  private void writeCertificate() {
+    ReplicaTls tls = configuration.tls();
+    if (tls != null) {
+      metrics.addGauge(
+          "certificate_expiry_timestamp_seconds",
+          "When the certificate in use expires.",
+          tls.getContexts().getCertificate().getNotAfter().toInstant().getEpochSecond());
     }
   }
 

@@ -1,7 +1,7 @@
 // Draws the leader, the demand and the latencies on one time axis.
 
 import { createNode } from './dom.js';
-import { formatCount, formatDuration, truncateText } from './format.js';
+import { formatCount, truncateText } from './format.js';
 import { findBusiest, getRate, sumValues } from './model.js';
 
 const LEFT_MARGIN = 46;
@@ -41,7 +41,7 @@ export function renderCharts(model, windowSeconds, width, height) {
       createNode(
         'text',
         { class: 'tick', x: chart.getX(endMs - 1000 * windowSeconds * share), y: height - 2, 'text-anchor': share ? 'middle' : 'end' },
-        share ? `−${formatDuration(windowSeconds * share)}` : 'now',
+        share ? `−${windowSeconds * share} s` : 'now',
       )),
     leaderships.slice(1).map(([first]) =>
       createNode('path', { class: 'change', d: `M${chart.getX(first.time_ms)} ${stripEnd}V${height - AXIS_HEIGHT}` })),
@@ -79,13 +79,18 @@ function renderLeadership({ model, getX, width }, run) {
   const x = getX(run[0].time_ms);
   const runWidth = Math.max(2, Math.min(width, getX(run.at(-1).time_ms + 500)) - x - 1);
   const label = leader ? `${leader} · ${quorum}` : 'no leader';
+  const maxLength = Math.floor((runWidth - 10) / 6.5);
   return createNode(
     'g',
     { class: leader ? 'leadership' : 'leadership none', '--color': model.getReplicaColor(leader) },
     createNode('title', {}, label),
     createNode('rect', { x, y: TITLE_HEIGHT, width: runWidth, height: STRIP_HEIGHT, rx: 4 }),
     runWidth > 40 &&
-      createNode('text', { x: x + 7, y: TITLE_HEIGHT + 15 }, truncateText(label, Math.floor((runWidth - 10) / 7))),
+      createNode(
+        'text',
+        { x: x + 7, y: TITLE_HEIGHT + 15 },
+        truncateText(label.length > maxLength ? (leader ?? label) : label, maxLength),
+      ),
   );
 }
 

@@ -9,7 +9,7 @@ import { renderDecisions, renderHeadline, renderReads, renderRegionLegend, rende
 const POLL_INTERVAL_MS = 500;
 const REQUEST_TIMEOUT_MS = 4000;
 const HISTORY_MS = 300_000;
-const IDLE_THRESHOLD_MS = 15_000;
+const MIN_VISIBLE_DEMAND_MS = 45_000;
 const TOKEN_KEY = 'sunlog-token';
 
 const getElement = (id) => document.getElementById(id);
@@ -37,12 +37,13 @@ function renderPage() {
   updateChildren(charts, renderCharts(model, windowSeconds, charts.clientWidth, charts.clientHeight));
 }
 
-/** A page that is opened after the demand has ended starts with the long window. */
+/** A page that is opened after the demand has ended starts with a window that shows its end. */
 function selectInitialWindow(timeMs) {
   const lastBusy = samples.findLast((sample) => findBusiest(sample.regions));
-  if (lastBusy && timeMs - lastBusy.time_ms > IDLE_THRESHOLD_MS) {
-    getElement('window').value = HISTORY_MS / 1000;
-  }
+  const idleMs = lastBusy ? timeMs - lastBusy.time_ms : 0;
+  const options = [...getElement('window').options];
+  const fitting = options.find((option) => 1000 * option.value >= idleMs + MIN_VISIBLE_DEMAND_MS);
+  (fitting ?? options.at(-1)).selected = true;
 }
 
 function showConnectionError(message) {

@@ -132,7 +132,7 @@ function renderRegion(model, region) {
     region.replicas.map((replica, index) => renderReplica(model, region, replica, index)),
     createNode(
       'text',
-      { y: labelTop + 17 },
+      { y: labelTop + (isBusy || labelTop > 0 ? 17 : 33) },
       createNode('tspan', { class: 'name' }, truncateText(region.name, 16)),
       createNode('tspan', { dx: 6 }, isBusy ? `${formatCount(getRate(traffic))}/s` : idleText),
     ),

@@ -135,7 +135,7 @@ export function renderDecisions(model) {
       policy.paused && createNode('b', { class: 'bad' }, 'Paused. '),
       pins.length > 0 && createNode('b', {}, `Pinned: ${formatList(pins)}. `),
       ageSeconds > MAX_EXPLANATION_AGE_SECONDS
-        ? `Last heard from the leader ${formatDuration(ageSeconds)} ago.`
+        ? `This list is ${formatDuration(ageSeconds)} old.`
         : `Waiting for ${explanation.waiting_for}.`,
     ),
     explanation.decisions.length === 0 && createNode('p', { class: 'muted' }, 'No decision yet.'),
