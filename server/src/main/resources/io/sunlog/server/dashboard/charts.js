@@ -19,7 +19,8 @@ export function renderCharts(model, windowSeconds, width, height) {
     model,
     width,
     samples: model.samples.filter((sample) => sample.time_ms >= startMs),
-    getX: (timeMs) => LEFT_MARGIN + ((width - LEFT_MARGIN) * (timeMs - startMs)) / (endMs - startMs),
+    getX: (timeMs) =>
+      LEFT_MARGIN + ((width - LEFT_MARGIN) * (timeMs - startMs)) / (endMs - startMs),
   };
   const stripEnd = TITLE_HEIGHT + STRIP_HEIGHT;
   const panelHeight = (height - stripEnd - AXIS_HEIGHT) / 3;
@@ -28,23 +29,46 @@ export function renderCharts(model, windowSeconds, width, height) {
     top: stripEnd + index * panelHeight + TITLE_HEIGHT,
     bottom: stripEnd + (index + 1) * panelHeight,
   }));
-  const leaderships = splitSamples(chart.samples, (sample) => `${sample.replication_quorum} ${sample.leader}`);
+  const leaderships = splitSamples(
+    chart.samples,
+    (sample) => `${sample.replication_quorum} ${sample.leader}`,
+  );
   return createNode(
     'svg',
-    { viewBox: `0 0 ${width} ${height}`, role: 'img', 'aria-label': 'Leader, demand and latency over time' },
+    {
+      viewBox: `0 0 ${width} ${height}`,
+      role: 'img',
+      'aria-label': 'Leader, demand and latency over time',
+    },
     renderTitle(TITLE_HEIGHT, 'Leader', 'and size of the write quorum'),
-    createNode('g', {}, leaderships.map((run) => renderLeadership(chart, run))),
+    createNode(
+      'g',
+      {},
+      leaderships.map((run) => renderLeadership(chart, run)),
+    ),
     createNode('g', { id: 'demand-chart' }, renderDemand(demand)),
     createNode('g', { id: 'write-chart' }, renderLatency(writes, 'Write latency', 'write_ms')),
     createNode('g', { id: 'read-chart' }, renderLatency(reads, 'Read latency', 'read_ms')),
     [1, 0.75, 0.5, 0.25, 0].map((share) =>
       createNode(
         'text',
-        { class: 'tick', x: chart.getX(endMs - 1000 * windowSeconds * share), y: height - 2, 'text-anchor': share ? 'middle' : 'end' },
+        {
+          class: 'tick',
+          x: chart.getX(endMs - 1000 * windowSeconds * share),
+          y: height - 2,
+          'text-anchor': share ? 'middle' : 'end',
+        },
         share ? `−${windowSeconds * share} s` : 'now',
-      )),
-    leaderships.slice(1).map(([first]) =>
-      createNode('path', { class: 'change', d: `M${chart.getX(first.time_ms)} ${stripEnd}V${height - AXIS_HEIGHT}` })),
+      ),
+    ),
+    leaderships
+      .slice(1)
+      .map(([first]) =>
+        createNode('path', {
+          class: 'change',
+          d: `M${chart.getX(first.time_ms)} ${stripEnd}V${height - AXIS_HEIGHT}`,
+        }),
+      ),
   );
 }
 
@@ -53,7 +77,11 @@ function splitSamples(samples, getKey = () => null) {
   const runs = [];
   samples.forEach((sample, index) => {
     const previous = samples[index - 1];
-    if (!previous || sample.time_ms - previous.time_ms > MAX_GAP_MS || getKey(sample) !== getKey(previous)) {
+    if (
+      !previous ||
+      sample.time_ms - previous.time_ms > MAX_GAP_MS ||
+      getKey(sample) !== getKey(previous)
+    ) {
       runs.push([]);
     }
     runs.at(-1).push(sample);
@@ -97,30 +125,49 @@ function renderLeadership({ model, getX, width }, run) {
 /** Returns the grid of an axis from 0 to a round number above `maxValue`, and its scale. */
 function createAxis({ top, bottom, width }, maxValue) {
   const magnitude = 10 ** Math.floor(Math.log10(Math.max(maxValue, 10)));
-  const limit = magnitude * [1, 1.2, 1.6, 2, 3, 4, 6, 8, 10].find((factor) => factor * magnitude >= maxValue);
+  const limit =
+    magnitude * [1, 1.2, 1.6, 2, 3, 4, 6, 8, 10].find((factor) => factor * magnitude >= maxValue);
   const getY = (value) => bottom - ((bottom - top) * Math.min(value, limit)) / limit;
   const grid = [0, limit / 2, limit].map((value) => [
     createNode('path', { class: 'grid', d: `M${LEFT_MARGIN} ${getY(value)}H${width}` }),
-    createNode('text', { class: 'tick', x: LEFT_MARGIN - 6, y: getY(value) + 4, 'text-anchor': 'end' }, formatCount(value)),
+    createNode(
+      'text',
+      { class: 'tick', x: LEFT_MARGIN - 6, y: getY(value) + 4, 'text-anchor': 'end' },
+      formatCount(value),
+    ),
   ]);
   return { grid, getY };
 }
 
 function formatPoints(samples, getX, getY) {
-  return samples.map((sample) => `${getX(sample.time_ms).toFixed(1)} ${getY(sample).toFixed(1)}`).join('L');
+  return samples
+    .map((sample) => `${getX(sample.time_ms).toFixed(1)} ${getY(sample).toFixed(1)}`)
+    .join('L');
 }
 
 function renderDemand(panel) {
   const { model, samples, getX } = panel;
-  const { grid, getY } = createAxis(panel, Math.max(0, ...samples.map((sample) => sumValues(sample.regions, getRate))));
+  const { grid, getY } = createAxis(
+    panel,
+    Math.max(0, ...samples.map((sample) => sumValues(sample.regions, getRate))),
+  );
   const areas = model.regions.map((region, index) => {
     const formatEdge = (run, regionCount) =>
       formatPoints(run, getX, (sample) =>
-        getY(sumValues(model.regions.slice(0, regionCount), (below) => getRate(findTraffic(sample, below)))));
+        getY(
+          sumValues(model.regions.slice(0, regionCount), (below) =>
+            getRate(findTraffic(sample, below)),
+          ),
+        ),
+      );
     const d = splitSamples(samples)
       .map((run) => `M${formatEdge(run, index + 1)}L${formatEdge(run.toReversed(), index)}z`)
       .join('');
-    return createNode('path', { class: 'area', d, '--color': region.color }, createNode('title', {}, region.name));
+    return createNode(
+      'path',
+      { class: 'area', d, '--color': region.color },
+      createNode('title', {}, region.name),
+    );
   });
   return [renderTitle(panel.top, 'Demand', 'operations a second'), grid, areas];
 }
@@ -135,9 +182,16 @@ function renderLatency(panel, title, field) {
     const measured = samples.filter((sample) => findTraffic(sample, region)?.[field] != null);
     const d = splitSamples(measured, isShown)
       .filter(([first]) => isShown(first))
-      .map((run) => `M${formatPoints(run, getX, (sample) => getY(findTraffic(sample, region)[field]))}h0`)
+      .map(
+        (run) =>
+          `M${formatPoints(run, getX, (sample) => getY(findTraffic(sample, region)[field]))}h0`,
+      )
       .join('');
-    return createNode('path', { class: className, d, '--color': region.color }, createNode('title', {}, region.name));
+    return createNode(
+      'path',
+      { class: className, d, '--color': region.color },
+      createNode('title', {}, region.name),
+    );
   };
   const isDominant = (region, sample) => {
     const busiest = findBusiest(sample.regions);
@@ -147,6 +201,8 @@ function renderLatency(panel, title, field) {
     renderTitle(panel.top, title, 'mean in ms, busiest region in bold'),
     grid,
     model.regions.map((region) => renderLine(region, 'line', () => true)),
-    model.regions.map((region) => renderLine(region, 'line dominant', (sample) => isDominant(region, sample))),
+    model.regions.map((region) =>
+      renderLine(region, 'line dominant', (sample) => isDominant(region, sample)),
+    ),
   ];
 }

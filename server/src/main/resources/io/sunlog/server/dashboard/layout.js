@@ -14,10 +14,15 @@ export function computeLayout(roundTrips, width, height, cellWidth, cellHeight) 
   const longest = Math.max(1, ...roundTrips.flat());
   // The offset separates near neighbours, and keeps the order of all distances.
   const distances = roundTrips.map((row) => row.map((value) => 0.3 + (value ?? longest) / longest));
-  const candidates = Array.from({ length: START_COUNT }, (_, start) => minimizeStress(distances, start));
+  const candidates = Array.from({ length: START_COUNT }, (_, start) =>
+    minimizeStress(distances, start),
+  );
   const best = candidates.reduce((kept, next) => (next.stress < 0.99 * kept.stress ? next : kept));
   const points = alignAxes(best.points);
-  const bounds = { x: [cellWidth / 2, width - cellWidth / 2], y: [cellHeight / 2, height - cellHeight / 2] };
+  const bounds = {
+    x: [cellWidth / 2, width - cellWidth / 2],
+    y: [cellHeight / 2, height - cellHeight / 2],
+  };
   scaleAxis(points, 'x', bounds.x);
   scaleAxis(points, 'y', bounds.y);
   separateCells(points, { x: cellWidth, y: cellHeight }, bounds);
@@ -44,7 +49,10 @@ function minimizeStress(distances, start) {
     });
   }
   const errors = points.flatMap((point, row) =>
-    points.slice(0, row).map((other, column) => measureDistance(point, other) - distances[row][column]));
+    points
+      .slice(0, row)
+      .map((other, column) => measureDistance(point, other) - distances[row][column]),
+  );
   return { points, stress: sumValues(errors, (error) => error ** 2) };
 }
 
@@ -58,9 +66,15 @@ function alignAxes(points) {
   const meanY = sumValues(points, ({ y }) => y) / points.length;
   const centered = points.map(({ x, y }) => ({ x: x - meanX, y: y - meanY }));
   const angle =
-    Math.atan2(sumValues(centered, ({ x, y }) => 2 * x * y), sumValues(centered, ({ x, y }) => x * x - y * y)) / 2;
+    Math.atan2(
+      sumValues(centered, ({ x, y }) => 2 * x * y),
+      sumValues(centered, ({ x, y }) => x * x - y * y),
+    ) / 2;
   const [cosine, sine] = [Math.cos(angle), Math.sin(angle)];
-  const turned = centered.map(({ x, y }) => ({ x: x * cosine + y * sine, y: y * cosine - x * sine }));
+  const turned = centered.map(({ x, y }) => ({
+    x: x * cosine + y * sine,
+    y: y * cosine - x * sine,
+  }));
   const signX = turned[0].x > 0 ? -1 : 1;
   const signY = sumValues(turned, ({ y }) => y ** 3) < 0 ? -1 : 1;
   return turned.map(({ x, y }) => ({ x: x * signX, y: y * signY }));

@@ -4,7 +4,14 @@ import { renderCharts } from './charts.js';
 import { updateChildren } from './dom.js';
 import { renderMap } from './map.js';
 import { createModel, findBusiest } from './model.js';
-import { renderDecisions, renderHeadline, renderReads, renderRegionLegend, renderReplicas, renderTiles } from './panels.js';
+import {
+  renderDecisions,
+  renderHeadline,
+  renderReads,
+  renderRegionLegend,
+  renderReplicas,
+  renderTiles,
+} from './panels.js';
 
 const POLL_INTERVAL_MS = 500;
 const REQUEST_TIMEOUT_MS = 4000;
@@ -23,8 +30,13 @@ function renderPage() {
   }
   const { status } = model;
   document.title = `${status.leader ? '' : 'No leader · '}${status.id} · sunlog`;
-  const readiness = status.ready ? '' : ` (not ready: ${status.not_ready_reason.replace('_', ' ')})`;
-  updateChildren(getElement('source'), `Cluster ${status.cluster_id}, seen from ${status.id}${readiness}`);
+  const readiness = status.ready
+    ? ''
+    : ` (not ready: ${status.not_ready_reason.replace('_', ' ')})`;
+  updateChildren(
+    getElement('source'),
+    `Cluster ${status.cluster_id}, seen from ${status.id}${readiness}`,
+  );
   updateChildren(getElement('headline'), renderHeadline(model));
   updateChildren(getElement('tiles'), renderTiles(model));
   updateChildren(getElement('region-legend'), renderRegionLegend(model));
@@ -34,7 +46,10 @@ function renderPage() {
   const [map, charts] = [getElement('map'), getElement('charts')];
   updateChildren(map, renderMap(model, map.clientWidth, map.clientHeight));
   const windowSeconds = Number(getElement('window').value);
-  updateChildren(charts, renderCharts(model, windowSeconds, charts.clientWidth, charts.clientHeight));
+  updateChildren(
+    charts,
+    renderCharts(model, windowSeconds, charts.clientWidth, charts.clientHeight),
+  );
 }
 
 /** A page that is opened after the demand has ended starts with a window that shows its end. */
@@ -91,14 +106,18 @@ async function refreshPage() {
   try {
     report = await fetchReport();
   } catch (error) {
-    const since = model ? ` This is its view at ${new Date(model.timeMs).toLocaleTimeString()}.` : '';
+    const since = model
+      ? ` This is its view at ${new Date(model.timeMs).toLocaleTimeString()}.`
+      : '';
     showConnectionError(
-      `This replica does not answer (${error.message}).${since} Every other replica serves the same page.`);
+      `This replica does not answer (${error.message}).${since} Every other replica serves the same page.`,
+    );
     return;
   }
   // A replica that restarts with an earlier clock would otherwise add no samples.
   samples = [...samples, ...report.samples].filter(
-    (sample) => sample.time_ms > report.time_ms - HISTORY_MS && sample.time_ms <= report.time_ms);
+    (sample) => sample.time_ms > report.time_ms - HISTORY_MS && sample.time_ms <= report.time_ms,
+  );
   if (!model) {
     selectInitialWindow(report.time_ms);
   }

@@ -15,7 +15,10 @@ let layout = null;
 
 export function renderMap(model, availableWidth, availableHeight) {
   const radius = Math.max(...model.regions.map(getRegionRadius));
-  const cell = { width: Math.max(LABEL_WIDTH, 2 * radius + 30), height: 2 * radius + 2 * LABEL_HEIGHT + 6 };
+  const cell = {
+    width: Math.max(LABEL_WIDTH, 2 * radius + 30),
+    height: 2 * radius + 2 * LABEL_HEIGHT + 6,
+  };
   const neededArea = 1.6 * model.regions.length * cell.width * cell.height;
   const scale = Math.max(1, Math.sqrt(neededArea / (availableWidth * availableHeight)));
   const [width, height] = [availableWidth * scale, availableHeight * scale];
@@ -24,7 +27,9 @@ export function renderMap(model, availableWidth, availableHeight) {
     ...region,
     ...points[index],
     radius: getRegionRadius(region),
-    labelTop: isNearestBelow(points, points[index]) ? -getRegionRadius(region) - LABEL_HEIGHT - 5 : getRegionRadius(region) + 2,
+    labelTop: isNearestBelow(points, points[index])
+      ? -getRegionRadius(region) - LABEL_HEIGHT - 5
+      : getRegionRadius(region) + 2,
   }));
   const home = placed.find((region) => region.name === model.leader?.region);
   const others = home ? placed.filter((region) => region !== home) : [];
@@ -32,23 +37,43 @@ export function renderMap(model, availableWidth, availableHeight) {
     'svg',
     { viewBox: `0 0 ${width} ${height}`, role: 'img', 'aria-label': 'Regions and replicas' },
     createNode('g', {}, placed.map(renderDemand)),
-    createNode('g', {}, others.map((region) => renderLink(model, region, home))),
-    createNode('g', {}, placed.map((region) => renderRegion(model, region))),
-    createNode('g', {}, others.map((region) => renderRoundTrip(model, region, home, placed))),
+    createNode(
+      'g',
+      {},
+      others.map((region) => renderLink(model, region, home)),
+    ),
+    createNode(
+      'g',
+      {},
+      placed.map((region) => renderRegion(model, region)),
+    ),
+    createNode(
+      'g',
+      {},
+      others.map((region) => renderRoundTrip(model, region, home, placed)),
+    ),
   );
 }
 
 /** Keeps the layout until the size or a round trip changes significantly. */
 function updateLayout(model, width, height, cell) {
   knownRoundTrips = model.regions.map((from, row) =>
-    model.regions.map((to, column) =>
-      findRoundTrip(model, from, to) ?? findRoundTrip(model, to, from) ?? knownRoundTrips[row]?.[column] ?? null));
+    model.regions.map(
+      (to, column) =>
+        findRoundTrip(model, from, to) ??
+        findRoundTrip(model, to, from) ??
+        knownRoundTrips[row]?.[column] ??
+        null,
+    ),
+  );
   const size = [width, height, model.regions.length].join();
   const hasChanged = (value, earlier) =>
     value != null && (earlier == null || Math.abs(value - earlier) > 15 + 0.3 * earlier);
   if (
     layout?.size !== size ||
-    knownRoundTrips.some((values, row) => values.some((value, column) => hasChanged(value, layout.roundTrips[row][column])))
+    knownRoundTrips.some((values, row) =>
+      values.some((value, column) => hasChanged(value, layout.roundTrips[row][column])),
+    )
   ) {
     const points = computeLayout(knownRoundTrips, width, height, cell.width, cell.height);
     layout = { size, roundTrips: knownRoundTrips, points };
@@ -78,7 +103,13 @@ function hasQuorumMember(region) {
 
 function renderDemand(region) {
   const r = region.share > 0 ? region.radius + 3 + 52 * region.share : region.radius;
-  return createNode('circle', { class: 'demand', cx: region.x, cy: region.y, r, '--color': region.color });
+  return createNode('circle', {
+    class: 'demand',
+    cx: region.x,
+    cy: region.y,
+    r,
+    '--color': region.color,
+  });
 }
 
 function renderLink(model, region, home) {
@@ -108,7 +139,9 @@ function renderRoundTrip(model, region, home, placed) {
     measureDistance(point, other) < other.radius + 24 ||
     (Math.abs(point.x - other.x) < LABEL_WIDTH / 2 + 20 &&
       Math.abs(point.y - other.y - other.labelTop - LABEL_HEIGHT / 2) < LABEL_HEIGHT / 2 + 9);
-  const { x, y } = candidates.find((point) => !placed.some((other) => coversRegion(point, other))) ?? candidates[0];
+  const { x, y } =
+    candidates.find((point) => !placed.some((other) => coversRegion(point, other))) ??
+    candidates[0];
   return createNode(
     'g',
     {
@@ -156,10 +189,18 @@ function renderReplica(model, region, replica, index) {
       'data-id': replica.id,
     },
     createNode('title', {}, `${replica.id}: ${replica.state.replace('_', ' ')}`),
-    createNode('circle', { class: 'body', r: replica === model.leader ? REPLICA_RADIUS + 3 : REPLICA_RADIUS }),
+    createNode('circle', {
+      class: 'body',
+      r: replica === model.leader ? REPLICA_RADIUS + 3 : REPLICA_RADIUS,
+    }),
     replica === model.leader &&
-      createNode('path', { class: 'star', d: 'M0-8 2.4-2.9 7.8-2.3 3.8 1.5 4.9 6.9 0 4.2-4.9 6.9-3.8 1.5-7.8-2.3-2.4-2.9z' }),
-    model.countGrantedScopes(replica) > 0 && createNode('circle', { class: 'grant', cx: 8, cy: -8, r: 5 }),
-    replica.state === 'unreachable' && createNode('path', { class: 'cross', d: 'M-4-4 4 4M4-4-4 4' }),
+      createNode('path', {
+        class: 'star',
+        d: 'M0-8 2.4-2.9 7.8-2.3 3.8 1.5 4.9 6.9 0 4.2-4.9 6.9-3.8 1.5-7.8-2.3-2.4-2.9z',
+      }),
+    model.countGrantedScopes(replica) > 0 &&
+      createNode('circle', { class: 'grant', cx: 8, cy: -8, r: 5 }),
+    replica.state === 'unreachable' &&
+      createNode('path', { class: 'cross', d: 'M-4-4 4 4M4-4-4 4' }),
   );
 }

@@ -45,7 +45,8 @@ export function createModel(report, samples) {
     controller,
     timeMs: report.time_ms,
     leader: replicas.find((replica) => replica.id === status.leader),
-    countGrantedScopes: (replica) => status.lease_holders.find((holder) => holder.id === replica.id)?.scopes ?? 0,
+    countGrantedScopes: (replica) =>
+      status.lease_holders.find((holder) => holder.id === replica.id)?.scopes ?? 0,
     getRegionColor: (name) => regions.find((region) => region.name === name)?.color,
     getReplicaColor: (id) =>
       regions.find((region) => region.replicas.some((replica) => replica.id === id))?.color,
@@ -55,7 +56,9 @@ export function createModel(report, samples) {
 /** Returns the least round trip between the replicas of two regions, or null if none is known. */
 export function findRoundTrip(model, from, to) {
   const roundTrips = from.replicas
-    .flatMap((source) => to.replicas.map((peer) => source.round_trip_ms[model.replicas.indexOf(peer)]))
+    .flatMap((source) =>
+      to.replicas.map((peer) => source.round_trip_ms[model.replicas.indexOf(peer)]),
+    )
     .filter((roundTrip) => roundTrip != null);
   return roundTrips.length > 0 ? Math.min(...roundTrips) : null;
 }

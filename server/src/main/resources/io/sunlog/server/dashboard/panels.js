@@ -1,7 +1,14 @@
 // Renders the headline, the tiles and the tables.
 
 import { createNode } from './dom.js';
-import { formatCount, formatDuration, formatList, formatMillis, formatPercent, formatQuantity } from './format.js';
+import {
+  formatCount,
+  formatDuration,
+  formatList,
+  formatMillis,
+  formatPercent,
+  formatQuantity,
+} from './format.js';
 import { findBusiest, sumValues } from './model.js';
 
 /** An older explanation is marked as out of date. */
@@ -26,8 +33,26 @@ function renderTable(headings, rows) {
   return createNode(
     'table',
     {},
-    createNode('thead', {}, createNode('tr', {}, headings.map((heading) => createNode('th', {}, heading)))),
-    createNode('tbody', {}, rows.map((cells) => createNode('tr', {}, cells.map((cell) => createNode('td', {}, cell))))),
+    createNode(
+      'thead',
+      {},
+      createNode(
+        'tr',
+        {},
+        headings.map((heading) => createNode('th', {}, heading)),
+      ),
+    ),
+    createNode(
+      'tbody',
+      {},
+      rows.map((cells) =>
+        createNode(
+          'tr',
+          {},
+          cells.map((cell) => createNode('td', {}, cell)),
+        ),
+      ),
+    ),
   );
 }
 
@@ -36,7 +61,11 @@ export function renderHeadline(model) {
   if (!leader) {
     const voterCount = status.failures_tolerated + status.election_quorum;
     return [
-      createNode('b', { class: 'bad' }, status.proxy_target ? 'No contact with a leader.' : 'No leader.'),
+      createNode(
+        'b',
+        { class: 'bad' },
+        status.proxy_target ? 'No contact with a leader.' : 'No leader.',
+      ),
       ` ${status.id} reaches ${formatQuantity(voterCount, 'voter')} of ${replicas.length} replicas,`,
       ` itself included, and an election needs ${status.election_quorum}. `,
       status.proxy_target
@@ -45,18 +74,31 @@ export function renderHeadline(model) {
     ];
   }
   const busiest = findBusiest(model.traffic);
-  const quorumRegions = model.regions.filter((region) => region.replicas.some((replica) => replica.in_quorum));
+  const quorumRegions = model.regions.filter((region) =>
+    region.replicas.some((replica) => replica.in_quorum),
+  );
   const quorumNames = quorumRegions.map((region) => region.name);
   return [
     busiest
-      ? [renderName(busiest.region, model.getRegionColor(busiest.region)), ` has ${formatPercent(busiest.share)} of the demand. `]
+      ? [
+          renderName(busiest.region, model.getRegionColor(busiest.region)),
+          ` has ${formatPercent(busiest.share)} of the demand. `,
+        ]
       : 'There is no demand. ',
     renderReplicaName(model, leader.id),
     quorumNames.length > 0
       ? ` leads and commits on ${formatQuantity(status.replication_quorum, 'replica')} in ${
-        quorumNames.length > 3 ? `${quorumNames.length} regions` : formatList(quorumNames)}.`
-      : [' was the last leader, but ', createNode('b', { class: 'bad' }, 'no write quorum is in reach.')],
-    busiest?.write_ms != null && [` A write in ${busiest.region} takes `, createNode('b', {}, formatMillis(busiest.write_ms)), '.'],
+          quorumNames.length > 3 ? `${quorumNames.length} regions` : formatList(quorumNames)
+        }.`
+      : [
+          ' was the last leader, but ',
+          createNode('b', { class: 'bad' }, 'no write quorum is in reach.'),
+        ],
+    busiest?.write_ms != null && [
+      ` A write in ${busiest.region} takes `,
+      createNode('b', {}, formatMillis(busiest.write_ms)),
+      '.',
+    ],
   ];
 }
 
@@ -66,34 +108,64 @@ export function renderTiles(model) {
   const writeRate = sumValues(model.traffic, (traffic) => traffic.writes_per_second);
   const reachableCount = replicas.filter((replica) => replica.state !== 'unreachable').length;
   const tiles = [
-    ['Leader', status.leader ?? 'none', status.handoff_target ? `handing off to ${status.handoff_target}` : `term ${status.term}`, !status.leader],
-    ['Write quorum', `${status.replication_quorum} of ${replicas.length}`, `read ${status.read_quorum}, election ${status.election_quorum}`],
+    [
+      'Leader',
+      status.leader ?? 'none',
+      status.handoff_target ? `handing off to ${status.handoff_target}` : `term ${status.term}`,
+      !status.leader,
+    ],
+    [
+      'Write quorum',
+      `${status.replication_quorum} of ${replicas.length}`,
+      `read ${status.read_quorum}, election ${status.election_quorum}`,
+    ],
     [
       'Further failures tolerated',
       String(Math.max(0, tolerated)),
-      tolerated < 0 ? 'too few voters for an election' : `${reachableCount} of ${replicas.length} reachable`,
+      tolerated < 0
+        ? 'too few voters for an election'
+        : `${reachableCount} of ${replicas.length} reachable`,
       tolerated < 0 || (tolerated === 0 && status.election_quorum < replicas.length),
     ],
     ['Operations a second', formatCount(model.totalRate), `${formatCount(writeRate)} writes`],
-    ['Commit index', formatCount(status.commit_index), `${formatCount(status.pending_requests)} requests pending here`],
+    [
+      'Commit index',
+      formatCount(status.commit_index),
+      `${formatCount(status.pending_requests)} requests pending here`,
+    ],
   ];
   return tiles.map(([label, value, note, isBad]) =>
     createNode(
       'div',
       { class: 'card' },
       createNode('dt', {}, label),
-      createNode('dd', {}, createNode('b', { class: isBad ? 'bad' : null }, value), createNode('small', {}, note)),
-    ));
+      createNode(
+        'dd',
+        {},
+        createNode('b', { class: isBad ? 'bad' : null }, value),
+        createNode('small', {}, note),
+      ),
+    ),
+  );
 }
 
 export function renderRegionLegend(model) {
   return model.regions.map((region) =>
-    createNode('li', {}, createNode('i', { class: 'key color', '--color': region.color }), region.name));
+    createNode(
+      'li',
+      {},
+      createNode('i', { class: 'key color', '--color': region.color }),
+      region.name,
+    ),
+  );
 }
 
 function formatLeases(model, replica) {
   const scopeCount = model.countGrantedScopes(replica);
-  const leases = [scopeCount > 0 && formatQuantity(scopeCount, 'event'), replica.term_lease && 'term'];
+  const leases = [
+    scopeCount > 0 && formatQuantity(scopeCount, 'event'),
+    replica.term_lease && 'term',
+  ];
   return leases.filter(Boolean).join(', ') || '–';
 }
 
@@ -105,21 +177,31 @@ export function renderReplicas(model) {
       createNode(
         'span',
         { class: `state ${replica.state}${replica.in_quorum ? ' quorum' : ''}` },
-        replica.state === 'follower' && replica.in_quorum ? 'in quorum' : replica.state.replace('_', ' '),
+        replica.state === 'follower' && replica.in_quorum
+          ? 'in quorum'
+          : replica.state.replace('_', ' '),
       ),
       formatLeases(model, replica),
       formatCount(replica.state === 'unreachable' ? null : replica.lag_entries),
       formatMillis(replica.sync_ms),
       replica.state === 'unreachable'
         ? '–'
-        : createNode('span', { class: replica.restart_safe ? null : 'bad' }, replica.restart_safe ? 'safe' : 'unsafe'),
+        : createNode(
+            'span',
+            { class: replica.restart_safe ? null : 'bad' },
+            replica.restart_safe ? 'safe' : 'unsafe',
+          ),
     ]),
   );
 }
 
 export function renderDecisions(model) {
   if (!model.controller) {
-    return createNode('p', { class: 'muted' }, 'The controller runs on the leader, which has not answered yet.');
+    return createNode(
+      'p',
+      { class: 'muted' },
+      'The controller runs on the leader, which has not answered yet.',
+    );
   }
   const { explanation, age_seconds: ageSeconds } = model.controller;
   const { policy } = model.status;
@@ -139,7 +221,13 @@ export function renderDecisions(model) {
         : `Waiting for ${explanation.waiting_for}.`,
     ),
     explanation.decisions.length === 0 && createNode('p', { class: 'muted' }, 'No decision yet.'),
-    createNode('ol', {}, explanation.decisions.toReversed().map((decision) => renderDecision(model, decision, ageSeconds))),
+    createNode(
+      'ol',
+      {},
+      explanation.decisions
+        .toReversed()
+        .map((decision) => renderDecision(model, decision, ageSeconds)),
+    ),
   ];
 }
 
@@ -155,10 +243,19 @@ function renderDecision(model, decision, extraAgeSeconds) {
     createNode(
       'p',
       {},
-      movesLeader && ['Leader ', renderReplicaName(model, decision.previous_leader), ' → ', renderReplicaName(model, decision.leader)],
+      movesLeader && [
+        'Leader ',
+        renderReplicaName(model, decision.previous_leader),
+        ' → ',
+        renderReplicaName(model, decision.leader),
+      ],
       changesQuorum && [
         movesLeader ? ', write quorum ' : 'Write quorum ',
-        createNode('b', {}, `${decision.previous_replication_quorum} → ${decision.replication_quorum}`),
+        createNode(
+          'b',
+          {},
+          `${decision.previous_replication_quorum} → ${decision.replication_quorum}`,
+        ),
       ],
     ),
     createNode(
@@ -198,7 +295,13 @@ export function renderReads(model) {
       'ul',
       { class: 'legend' },
       Object.entries(READ_STRATEGIES).map(([strategy, meaning]) =>
-        createNode('li', {}, createNode('i', { class: `key color strategy-${strategy}` }), `${strategy}: ${meaning}`)),
+        createNode(
+          'li',
+          {},
+          createNode('i', { class: `key color strategy-${strategy}` }),
+          `${strategy}: ${meaning}`,
+        ),
+      ),
     ),
   ];
 }
@@ -214,7 +317,11 @@ function renderStrategyShares(readCounts) {
     Object.keys(READ_STRATEGIES).map((strategy) => {
       const share = (readCounts[strategy] ?? 0) / total;
       const label = `${strategy} ${formatPercent(share)}`;
-      return createNode('span', { class: `strategy-${strategy}`, title: label, '--share': share }, share >= 0.5 && label);
+      return createNode(
+        'span',
+        { class: `strategy-${strategy}`, title: label, '--share': share },
+        share >= 0.5 && label,
+      );
     }),
   );
 }
