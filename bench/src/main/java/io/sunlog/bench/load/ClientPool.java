@@ -60,7 +60,8 @@ public final class ClientPool implements Closeable {
       String region = regions.get(regionIndex);
       Route route = Objects.requireNonNull(routes.get(region), region);
       int clientCount = getPartSize(workload.clientCount(), regions.size(), regionIndex);
-      int shardCount = Math.min(clientCount, getShardCount(schedule.getPeakRate(region)));
+      int shardCount =
+          Math.min(clientCount, getShardCount(schedule.getPeakRate(region), connectionCount));
       for (int shardIndex = 0; shardIndex < shardCount; shardIndex++) {
         ClientOptions options =
             new ClientOptions(route.addresses())
@@ -93,8 +94,9 @@ public final class ClientPool implements Closeable {
   }
 
   /** Returns how many event loops a region's peak rate needs, leaving each ample idle time. */
-  private int getShardCount(double peakRate) {
-    double ratePerShard = transport == Transport.STREAM ? 50_000 : 10_000;
+  private int getShardCount(double peakRate, int connectionCount) {
+    // Requests that are spread over many connections form no batches.
+    double ratePerShard = transport == Transport.STREAM && connectionCount == 0 ? 50_000 : 10_000;
     return Math.clamp((long) Math.ceil(peakRate / ratePerShard), 1, MAX_SHARDS_PER_REGION);
   }
 

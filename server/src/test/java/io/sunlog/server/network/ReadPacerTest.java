@@ -12,7 +12,7 @@ class ReadPacerTest {
   @CsvSource({
     "a sequential client, 5000, 1, 0",
     "few requests, 100, 50, 0",
-    "a busy gateway, 16000, 500, 1000",
+    "a busy gateway, 16000, 500, 375",
     "a busy gateway with a latency of 2 ms, 16000, 32, 250",
     "a distant gateway, 1000, 200, 4000",
   })
