@@ -64,6 +64,10 @@ One leader move in five still refused requests on separate machines. Gateways th
 for the handoff's target proxied their whole queue to a small peer, and that started its limit. A
 gateway now waits up to 1 s for the target, and only its own clients' requests start its limit.
 
+Two of 75 moves still did, each a replica's first takeover: TCP's receive window was small, and a far
+gateway's queue passed 2 s of its answer rate, which had decayed during the gap. The window is now
+opened beforehand, and no limit starts within 5 s of a change of leader.
+
 ## Still open: a handoff during overload
 At f4251a4, with 160,000 a second offered, the leader handed off from Tokyo to Frankfurt 57 s into the
 overload, and came back 15.5 s after the drop. The target is normal latency within 10 s. The earlier

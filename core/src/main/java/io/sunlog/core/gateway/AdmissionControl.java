@@ -18,13 +18,16 @@ final class AdmissionControl {
   /** The allowance for queueing, beyond two round trips to the farthest peer. */
   private static final long QUEUEING_ALLOWANCE = 250 * Timeouts.MILLISECOND;
 
-  /** The queue that starts the limit. A handoff or a quorum change delays no request this long. */
+  /** The queue that starts the limit. */
   private static final long CONGESTION_ONSET = 2000 * Timeouts.MILLISECOND;
 
   /**
    * How long the limit outlasts the last late or refused request, so that it does not oscillate.
    */
   private static final long CONGESTION_HOLD = 2000 * Timeouts.MILLISECOND;
+
+  /** How long a change of leader explains a queue. New connections and cold code prolong one. */
+  private static final long LEADER_CHANGE_GRACE = 5000 * Timeouts.MILLISECOND;
 
   private static final int MIN_PENDING_LIMIT = 1024;
 
@@ -37,6 +40,7 @@ final class AdmissionControl {
   private final ReplicaContext context;
   private final PeerTable peers;
   private final ReplicaContext.Stopwatch sinceCongestion;
+  private final ReplicaContext.Stopwatch sinceLeaderChange;
   private int pendingCount;
   private long pendingBytes;
   private int pendingLimit;
@@ -50,6 +54,7 @@ final class AdmissionControl {
     this.context = context;
     this.peers = peers;
     sinceCongestion = context.createStopwatch();
+    sinceLeaderChange = context.createStopwatch();
     pendingLimit = context.getLimits().maxPendingRequests();
     intervalStartNanos = context.getNowNanos();
   }
@@ -77,6 +82,10 @@ final class AdmissionControl {
     return true;
   }
 
+  void recordLeaderChange() {
+    sinceLeaderChange.restart();
+  }
+
   void recordCompletion(Request request, Outcome outcome) {
     pendingCount--;
     pendingBytes -= PendingRequest.getSizeBytes(request);
@@ -96,12 +105,13 @@ final class AdmissionControl {
     intervalStartNanos = nowNanos;
     latencyTargetNanos =
         QUEUEING_ALLOWANCE + 2 * peers.getLongestRoundTripNanos(context.getPeerSet());
-    // A late request alone may be a handoff's doing. The queue must also be too long for the rate
+    // A late request alone may come from a pause. The queue must also be too long for the rate
     // at which requests were answered before any pause. A peer's backlog does not count, as that
     // peer limits it.
     boolean congested =
         !sinceCongestion.hasElapsed(CONGESTION_HOLD)
-            || ownPendingCount > peakAnswersPerNano * CONGESTION_ONSET;
+            || (ownPendingCount > peakAnswersPerNano * CONGESTION_ONSET
+                && sinceLeaderChange.hasElapsed(LEADER_CHANGE_GRACE));
     if (leaderReachable && congested && oldestRequestAgeNanos > latencyTargetNanos) {
       sinceCongestion.restart();
     }

@@ -46,6 +46,7 @@ public final class Gateway {
 
   private final Map<PendingRequest.Origin, PendingRequest> proxiedRequests = new HashMap<>();
 
+  private int observedLeader = Membership.NO_REPLICA;
   private long lastRequestId;
   private long highestWrittenRequestId;
   private Router.Route route;
@@ -129,6 +130,7 @@ public final class Gateway {
 
   public void advanceTime() {
     router.advanceTime();
+    observeLeaderChange();
     if (sinceScan.restartIfElapsed(Timeouts.HEARTBEAT_INTERVAL)) {
       pendingRequests.values().stream()
           .filter(this::isOverdue)
@@ -153,6 +155,17 @@ public final class Gateway {
       }
     }
     writes.proposeHeldWrites();
+  }
+
+  private void observeLeaderChange() {
+    int leader = terms.getLeader();
+    if (router.isAwaitingHandoff()
+        || (leader != observedLeader
+            && observedLeader != Membership.NO_REPLICA
+            && leader != Membership.NO_REPLICA)) {
+      admission.recordLeaderChange();
+    }
+    observedLeader = leader == Membership.NO_REPLICA ? observedLeader : leader;
   }
 
   private void admitRequest(

@@ -86,7 +86,7 @@ public final class Router {
   /**
    * Every replica waits for a handoff's target, so a proxy would only receive a copy of the queue.
    */
-  private boolean isAwaitingHandoff() {
+  boolean isAwaitingHandoff() {
     return recovery.isVoter() && leaderRole.isHandoffInProgress();
   }
 

@@ -7,9 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.core.host.Timeouts;
 import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.message.Lane;
+import io.sunlog.core.message.Message;
 import io.sunlog.core.request.Outcome;
+import io.sunlog.core.request.Request;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.InventoryRequests;
+import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -72,6 +76,29 @@ class OverloadTest extends Scenario {
         .anyMatch(call -> call.getLatency().toNanos() > 2 * Timeouts.RESEND_INTERVAL);
     assertThat(cluster.getAppliedEntries().stream().map(AppliedEntry::disposition).distinct())
         .containsOnly(AppliedEntry.Disposition.PROTOCOL, AppliedEntry.Disposition.EXECUTED);
+    healAndCheckHistory();
+  }
+
+  @Test
+  void queueBehindSlowHandoffIsNotShed() {
+    repeatAction(ofMillis(1), () -> loadCalls.add(submitRead(SEOUL, SEAT)));
+    cluster.runFor(ofSeconds(2));
+    Rule coldLinks =
+        network.holdMessages(
+            envelope ->
+                envelope.recipient() == SEOUL
+                    && envelope.message().getLane() == Lane.DATA
+                    && !(envelope.sender() == TOKYO_1
+                        && envelope.message() instanceof Message.Append));
+
+    cluster.submitRequest(TOKYO_1, new Request.MoveLeader(LONDON_1));
+    cluster.runFor(ofMillis(2200));
+    assertThat(cluster.getStatus(SEOUL).pendingRequestCount()).isGreaterThan(1024);
+    coldLinks.releaseMessages();
+    cluster.runFor(ofSeconds(1));
+
+    assertThat(cluster.getStatus(SEOUL).leader()).isEqualTo(LONDON_1);
+    assertLoadSucceeded(ofSeconds(3));
     healAndCheckHistory();
   }
 
