@@ -220,6 +220,7 @@ export function renderDecisions(model) {
         ? `This list is ${formatDuration(ageSeconds)} old.`
         : `Waiting for ${explanation.waiting_for}.`,
     ),
+    explanation.announced_sales.map((sale) => renderAnnouncement(model, sale, ageSeconds)),
     explanation.decisions.length === 0 && createNode('p', { class: 'muted' }, 'No decision yet.'),
     createNode(
       'ol',
@@ -229,6 +230,17 @@ export function renderDecisions(model) {
         .map((decision) => renderDecision(model, decision, ageSeconds)),
     ),
   ];
+}
+
+function renderAnnouncement(model, sale, extraAgeSeconds) {
+  const seconds = sale.opens_in_seconds - extraAgeSeconds;
+  return createNode(
+    'p',
+    {},
+    'An announced sale in ',
+    renderName(sale.region, model.getRegionColor(sale.region)),
+    seconds > 0 ? ` opens in ${formatDuration(seconds)}.` : ' has opened.',
+  );
 }
 
 function renderDecision(model, decision, extraAgeSeconds) {
