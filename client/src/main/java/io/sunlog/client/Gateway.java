@@ -48,6 +48,10 @@ final class Gateway {
     return refusal;
   }
 
+  boolean hasCredentials() {
+    return connectionFactory.credentials() != null;
+  }
+
   Link getLink(int routingKey) {
     int index = Math.floorMod(routingKey, links.length);
     Link link = links[index];

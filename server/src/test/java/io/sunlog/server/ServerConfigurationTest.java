@@ -56,6 +56,7 @@ class ServerConfigurationTest {
     assertRefused("3MiB", "3 bytes", ":10: settings.log_retention", "3 bytes");
     assertRefused("# A comment.", "cluster_id: other", ":2: cluster_id: duplicate key");
     assertRefused("replicas:", "replicas: [", ":7: invalid YAML");
+    assertRefused("replica_id: ", "replica_id:\u00A0", ":4: invalid YAML", "no-break space");
     assertRefused(DOCUMENT, "", "the file is empty");
   }
 

@@ -7,6 +7,7 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,7 @@ import java.util.SequencedMap;
 import java.util.function.Supplier;
 import org.yaml.snakeyaml.LoaderOptions;
 import org.yaml.snakeyaml.Yaml;
+import org.yaml.snakeyaml.error.Mark;
 import org.yaml.snakeyaml.error.MarkedYAMLException;
 import org.yaml.snakeyaml.error.YAMLException;
 import org.yaml.snakeyaml.nodes.MappingNode;
@@ -72,9 +74,13 @@ public final class YamlValue {
     } catch (MarkedYAMLException failure) {
       String context = failure.getContext() == null ? "" : failure.getContext() + ": ";
       throw new IllegalArgumentException(
-          "%s:%d: invalid YAML: %s%s"
+          "%s:%d: invalid YAML: %s%s%s"
               .formatted(
-                  source, failure.getProblemMark().getLine() + 1, context, failure.getProblem()),
+                  source,
+                  failure.getProblemMark().getLine() + 1,
+                  context,
+                  failure.getProblem(),
+                  describeNoBreakSpace(failure.getProblemMark())),
           failure);
     } catch (YAMLException failure) {
       String problem =
@@ -87,6 +93,13 @@ public final class YamlValue {
       throw new IllegalArgumentException(source + ": the file is empty");
     }
     return new YamlValue(source, "", root, root, false);
+  }
+
+  /** Text that was pasted from a web page can have this character, which looks like a space. */
+  private static String describeNoBreakSpace(Mark position) {
+    return Arrays.stream(position.getBuffer()).anyMatch(codePoint -> codePoint == 0xA0)
+        ? "; the text near it has a no-break space (U+00A0) where YAML may need a space"
+        : "";
   }
 
   /** Returns an exception, for the caller to throw, that names this value's file, line and key. */

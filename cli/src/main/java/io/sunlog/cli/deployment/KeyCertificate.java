@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Date;
 import java.util.List;
 import java.util.UUID;
@@ -44,7 +45,7 @@ import org.bouncycastle.util.IPAddress;
 
 /** A P-256 private key with its certificate: an authority's, or a replica's. */
 final class KeyCertificate {
-  static final Duration AUTHORITY_LIFETIME = Duration.ofDays(3650);
+  private static final Duration AUTHORITY_LIFETIME = Duration.ofDays(3650);
 
   /** A certificate is valid this long before its creation, for machines whose clocks are behind. */
   private static final Duration CLOCK_TOLERANCE = Duration.ofDays(1);
@@ -78,7 +79,10 @@ final class KeyCertificate {
     return new KeyCertificate(keys.getPrivate(), signCertificate(builder, keys.getPrivate()));
   }
 
-  /** Issues, as this authority, a new key for a replica that clients reach at {@code hosts}. */
+  /**
+   * Issues, as this authority, a new key for a replica that clients reach at {@code hosts}. The
+   * certificate expires with the authority at the latest.
+   */
   KeyCertificate issueReplicaCertificate(
       String replicaId, Collection<String> hosts, Duration lifetime)
       throws IOException, GeneralSecurityException {
@@ -92,12 +96,7 @@ final class KeyCertificate {
           new GeneralName(
               IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName, host));
     }
-    Instant expiry = Instant.now().plus(lifetime);
-    if (expiry.isAfter(getExpiry())) {
-      throw new IllegalArgumentException(
-          "the certificate authority expires at %s, before a certificate of %d days would; replace it with --rotate-ca"
-              .formatted(getExpiry(), lifetime.toDays()));
-    }
+    Instant expiry = Collections.min(List.of(Instant.now().plus(lifetime), getExpiry()));
     KeyPair keys = generateKeys();
     X509v3CertificateBuilder builder =
         createBuilder(

@@ -184,6 +184,19 @@ class AccessControlTest {
     assertThat(executePause("write").error()).contains("set_policy needs the role admin");
   }
 
+  @Test
+  void aClientWithoutCredentialsIsToldThatItMayNeedThem() {
+    SunlogClient client = deployment.connectClient(0, Transport.STREAM, null);
+    assertThat(
+            client
+                .getAdmin()
+                .getStatus(client.getEndpoints().getFirst())
+                .join()
+                .response()
+                .getMessage())
+        .contains("requires TLS and a token");
+  }
+
   private static TestDeployment.Execution executePause(String tokenName) {
     return TestDeployment.executeCommand(
         "controller",

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HttpConnectionPool implements Connection {
   private static final int CONNECT_TIMEOUT_MILLIS = 5_000;
+  private static final int MIN_CONCURRENT_HANDSHAKES = 8;
 
   private final String host;
   private final int port;
@@ -42,6 +43,7 @@ public final class HttpConnectionPool implements Connection {
   private final Set<Channel> channels = new HashSet<>();
 
   private int busySocketCount;
+  private int connectingCount;
   private boolean closed;
 
   /** Creates an empty pool, with I/O spread over {@code group} and events on {@code loop}. */
@@ -79,6 +81,9 @@ public final class HttpConnectionPool implements Connection {
         if (busySocketCount >= (request.hasGetStatus() ? maxSocketCount + 1L : maxSocketCount)) {
           return;
         }
+        if (idleSockets.isEmpty() && !request.hasGetStatus() && !mayOpenSocket()) {
+          return;
+        }
         busySocketCount++;
         HttpSocket socket = idleSockets.pollLast();
         if (socket == null) {
@@ -91,7 +96,17 @@ public final class HttpConnectionPool implements Connection {
     }
   }
 
+  /**
+   * A TLS handshake costs far more than a request, so one for each waiting request would delay them
+   * all. The pool at most doubles in the time of one handshake.
+   */
+  private boolean mayOpenSocket() {
+    return credentials == null
+        || connectingCount < Math.max(MIN_CONCURRENT_HANDSHAKES, channels.size() - connectingCount);
+  }
+
   private void openSocket(Request request) {
+    connectingCount++;
     ChannelFuture connected =
         new Bootstrap()
             .group(group)
@@ -118,6 +133,7 @@ public final class HttpConnectionPool implements Connection {
   }
 
   private void startSocket(Channel channel, @Nullable Throwable failure, Request request) {
+    connectingCount--;
     if (failure != null) {
       Response refusal = Sockets.findRefusal(failure);
       if (refusal == null) {
@@ -133,6 +149,7 @@ public final class HttpConnectionPool implements Connection {
     var unused =
         channel.closeFuture().addListener(future -> runOnLoop(() -> removeSocket(channel, socket)));
     socket.sendRequest(request);
+    flushRequests();
   }
 
   private void removeSocket(Channel channel, HttpSocket socket) {
