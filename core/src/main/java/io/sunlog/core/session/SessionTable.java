@@ -2,11 +2,11 @@ package io.sunlog.core.session;
 
 import io.sunlog.core.host.Limits;
 import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.log.ClientId;
 import io.sunlog.core.log.Payload;
 import io.sunlog.statemachine.Snapshot;
 import java.io.DataInputStream;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -22,15 +22,16 @@ import org.jspecify.annotations.Nullable;
 public final class SessionTable {
   private static final byte[] NO_RESULT = {};
 
+  /** Occupies a free slot during a restore. No client has it: issue indexes are not negative. */
+  private static final ClientId PLACEHOLDER_ID = new ClientId(-1, 0);
+
   /** How a client's entry was applied, and the index of the execution that gave {@code result}. */
   public record Execution(AppliedEntry.Disposition disposition, long index, byte[] result) {}
 
   private final Limits limits;
 
   private final SessionIndex slotsById = new SessionIndex();
-
-  /** The sessions by slot. A snapshot copies this array. */
-  private final List<@Nullable Session> slots = new ArrayList<>();
+  private final SessionSlots slots = new SessionSlots();
 
   private final CRC32C upperHash = new CRC32C();
   private final CRC32 lowerHash = new CRC32();
@@ -53,11 +54,11 @@ public final class SessionTable {
       }
       slot = addSession(Session.createEmpty(command.clientId()));
     }
-    Session session = Objects.requireNonNull(slots.get(slot));
+    Session session = Objects.requireNonNull(slots.findSession(slot));
     long commandHash = hashCommand(command.command());
     Execution execution = findEarlierExecution(session, index, command.sequence(), commandHash);
     if (execution != null) {
-      slots.set(slot, session.withUse(index));
+      slots.setSession(slot, session.withUse(index));
     } else {
       Session.Result result =
           new Session.Result(command.sequence(), commandHash, index, executor.get());
@@ -66,7 +67,7 @@ public final class SessionTable {
               command.sequence() - limits.sessionWindow() + 1,
               Math.min(command.firstUnansweredSequence(), command.sequence()));
       resultBytes += Session.getCountedBytes(result) - session.getResultBytesBelow(minSequence);
-      slots.set(slot, session.withResult(result, minSequence));
+      slots.setSession(slot, session.withResult(result, minSequence));
       execution = new Execution(AppliedEntry.Disposition.EXECUTED, index, result.bytes());
     }
     evictLeastRecentlyUsed();
@@ -77,28 +78,37 @@ public final class SessionTable {
   }
 
   public Snapshot captureSnapshot() {
-    List<@Nullable Session> capturedSlots = new ArrayList<>(slots);
     long capturedIssueIndex = highestEvictedIssueIndex;
-    return output -> {
-      List<Session> sessions =
-          capturedSlots.stream()
-              .filter(Objects::nonNull)
-              .sorted(Comparator.comparingLong(Session::lastUsedIndex))
-              .toList();
-      output.writeLong(capturedIssueIndex);
-      output.writeInt(sessions.size());
-      for (Session session : sessions) {
-        session.writeTo(output);
-      }
-    };
+    int slotCount = slots.getSlotCount();
+    List<Snapshot> parts = slots.capturePages();
+    parts.addFirst(
+        output -> {
+          output.writeLong(capturedIssueIndex);
+          output.writeInt(slotCount);
+        });
+    return Snapshot.concatenateParts(() -> parts);
   }
 
+  /** Each session keeps its slot, so that the next snapshot can share the unchanged pages. */
   public static SessionTable restoreSnapshot(DataInputStream input, Limits limits)
       throws IOException {
     SessionTable table = new SessionTable(limits);
     table.highestEvictedIssueIndex = input.readLong();
+    int freeSlotCount = 0;
     for (int remaining = input.readInt(); remaining > 0; remaining--) {
-      table.addSession(Session.readFrom(input));
+      Session session = SessionSlots.readSlot(input);
+      freeSlotCount += session == null ? 1 : 0;
+      table.addSession(session == null ? Session.createEmpty(PLACEHOLDER_ID) : session);
+    }
+    table
+        .slots
+        .streamSessions()
+        .filter(session -> session.lastUsedIndex() > 0)
+        .sorted(Comparator.comparingLong(Session::lastUsedIndex))
+        .forEachOrdered(session -> table.slotsById.useId(session.clientId()));
+    // The placeholders were not used, so they are the oldest.
+    for (; freeSlotCount > 0; freeSlotCount--) {
+      table.slots.setSession(table.slotsById.removeOldest(), null);
     }
     return table;
   }
@@ -120,11 +130,7 @@ public final class SessionTable {
 
   private int addSession(Session session) {
     int slot = slotsById.addId(session.clientId());
-    if (slot == slots.size()) {
-      slots.add(session);
-    } else {
-      slots.set(slot, session);
-    }
+    slots.setSession(slot, session);
     resultBytes += session.resultBytes();
     return slot;
   }
@@ -132,7 +138,8 @@ public final class SessionTable {
   private void evictLeastRecentlyUsed() {
     while (slotsById.getSize() > limits.maxSessionCount()) {
       int slot = slotsById.removeOldest();
-      Session evicted = Objects.requireNonNull(slots.set(slot, null));
+      Session evicted = Objects.requireNonNull(slots.findSession(slot));
+      slots.setSession(slot, null);
       resultBytes -= evicted.resultBytes();
       highestEvictedIssueIndex =
           Math.max(highestEvictedIssueIndex, evicted.clientId().issueIndex());
@@ -145,18 +152,14 @@ public final class SessionTable {
    */
   private void dropOldestResults(long index) {
     long oldestIndex =
-        slots.stream()
-            .filter(Objects::nonNull)
-            .mapToLong(Session::getFirstResultIndex)
-            .min()
-            .orElseThrow();
+        slots.streamSessions().mapToLong(Session::getFirstResultIndex).min().orElseThrow();
     long throughIndex = oldestIndex + (index - oldestIndex) / 8;
-    for (int slot = 0; slot < slots.size(); slot++) {
-      Session session = slots.get(slot);
-      if (session != null) {
+    for (int slot = 0; slot < slots.getSlotCount(); slot++) {
+      Session session = slots.findSession(slot);
+      if (session != null && session.getFirstResultIndex() <= throughIndex) {
         Session trimmed = session.withoutResultsThrough(throughIndex);
         resultBytes -= session.getResultBytesBelow(trimmed.firstKeptSequence());
-        slots.set(slot, trimmed);
+        slots.setSession(slot, trimmed);
       }
     }
   }

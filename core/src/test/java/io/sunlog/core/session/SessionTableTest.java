@@ -12,6 +12,8 @@ import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class SessionTableTest {
@@ -116,5 +118,46 @@ class SessionTableTest {
     assertThat(applyCommand(SECOND, 1)).isEqualTo(AppliedEntry.Disposition.SESSION_EXPIRED);
     assertThat(applyCommand(FIRST, 1)).isEqualTo(AppliedEntry.Disposition.DUPLICATE);
     assertThat(applyCommand(FIRST, 2)).isEqualTo(AppliedEntry.Disposition.EXECUTED);
+  }
+
+  @Test
+  void aRestoredTableWithEvictionsBehavesAsTheOriginalAndSharesUnchangedPages() throws IOException {
+    Limits limits = new Limits(4, 300, 30_000, 1, 1, 1, 1, 1, 1);
+    SessionTable original = new SessionTable(limits);
+    SessionTable restored = new SessionTable(limits);
+    SplittableRandom random = new SplittableRandom(1);
+    for (long index = 1; index <= 5000; index++) {
+      ClientId id = new ClientId(Math.max(0, index / 4 - random.nextInt(400)), 0);
+      Payload.ClientCommand command =
+          new Payload.ClientCommand(id, 1 + random.nextInt(3), 0, new byte[0]);
+      assertThat(restored.applyCommand(index, command, () -> new byte[1]))
+          .usingRecursiveComparison()
+          .isEqualTo(original.applyCommand(index, command, () -> new byte[1]));
+      if (index % 50 == 0) {
+        byte[] bytes = writeSnapshot(restored);
+        assertThat(bytes).isEqualTo(writeSnapshot(original));
+        restored =
+            SessionTable.restoreSnapshot(
+                new DataInputStream(new ByteArrayInputStream(bytes)), limits);
+        assertThat(writeSnapshot(restored)).isEqualTo(bytes);
+      }
+    }
+
+    List<Snapshot> before = original.captureSnapshot().getParts();
+    original.applyCommand(
+        5001,
+        new Payload.ClientCommand(new ClientId(5000, 0), 1, 0, new byte[0]),
+        () -> new byte[0]);
+    // Only the header, the new session's page and the evicted one's page may change.
+    assertThat(original.captureSnapshot().getParts())
+        .hasSize(6)
+        .filteredOn(part -> !before.contains(part))
+        .hasSizeBetween(2, 3);
+  }
+
+  private static byte[] writeSnapshot(SessionTable sessions) throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    sessions.captureSnapshot().writeTo(new DataOutputStream(bytes));
+    return bytes.toByteArray();
   }
 }

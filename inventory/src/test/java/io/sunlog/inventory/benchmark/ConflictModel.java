@@ -48,7 +48,6 @@ public final class ConflictModel {
   private final long[] readCounts = new long[QUERY_KINDS.size()];
   private final long[] conflictCounts = new long[QUERY_KINDS.size()];
   private final long[] changedCounts = new long[QUERY_KINDS.size()];
-  private final long[] testNanos = new long[QUERY_KINDS.size()];
   private double seconds;
   private double nextExpirySeconds;
   private long lastId;
@@ -69,7 +68,7 @@ public final class ConflictModel {
     double durationSeconds = arguments.length > 1 ? Double.parseDouble(arguments[1]) : 90;
     ConflictModel model =
         new ConflictModel(arguments.length > 2 ? Long.parseLong(arguments[2]) : 1);
-    System.out.println("| Until | Query | Conflict | Answer changed | ns a test |");
+    System.out.println("| Until | Query | Conflict | Answer changed |");
     for (int report = 1; report <= REPORT_COUNT; report++) {
       model.runUntil(durationSeconds * report / REPORT_COUNT, writeRate / (1 - READ_FRACTION));
       model.printReport();
@@ -107,9 +106,7 @@ public final class ConflictModel {
               case 1 -> new Query.GetSeatRange(eventId, firstSeat, BLOCK_SEATS);
               default -> new Query.GetEvent(eventId);
             });
-    long startNanos = System.nanoTime();
     boolean conflicts = pending.canChangeAnswer(query);
-    addCount(testNanos, kind, System.nanoTime() - startNanos);
     if (writes.isEmpty()) {
       addCount(readCounts, kind, 1);
     } else {
@@ -178,15 +175,13 @@ public final class ConflictModel {
   private void printReport() {
     for (int kind = 0; kind < QUERY_KINDS.size(); kind++) {
       System.out.printf(
-          "| %.0f s | %s | %.1f%% | %.1f%% | %d |%n",
+          "| %.0f s | %s | %.1f%% | %.1f%% |%n",
           seconds,
           QUERY_KINDS.get(kind),
           100.0 * conflictCounts[kind] / readCounts[kind],
-          100.0 * changedCounts[kind] / readCounts[kind],
-          testNanos[kind] / readCounts[kind]);
+          100.0 * changedCounts[kind] / readCounts[kind]);
     }
-    List.of(readCounts, conflictCounts, changedCounts, testNanos)
-        .forEach(counts -> Arrays.fill(counts, 0));
+    List.of(readCounts, conflictCounts, changedCounts).forEach(counts -> Arrays.fill(counts, 0));
   }
 
   private static void addCount(long[] counts, int kind, long amount) {
