@@ -35,7 +35,8 @@ rate. It needs a quiet machine.
   replica, and a replica that refuses a probe counts as unreachable. A refusal is now reported.
 - The HTTP client opened a connection for each waiting request. With replicas on the JDK's provider and
   starved cores, 593 of 612 requests timed out; with BoringSSL none did. The likely cause is the queue
-  of handshakes, so the pool now at most doubles in the time of one handshake.
+  of handshakes, so the pool now at most doubles in the time of one handshake. One rerun on the JDK's
+  provider then had no timeout; the machine's load differed, so that does not prove the cause.
 - The hint for a client without credentials first matched gRPC's text for a closed connection. A replica
   sometimes resets the connection instead, so the hint now depends on never having had a response.
 - `init` refused a certificate that would outlive its authority, which also blocked the first step of
