@@ -1,5 +1,7 @@
 package io.sunlog.core.leader;
 
+import io.sunlog.core.message.Message;
+import io.sunlog.core.peer.PeerTable;
 import static io.sunlog.core.support.Invariants.checkInvariant;
 
 import io.sunlog.core.apply.Applier;
@@ -116,9 +118,9 @@ final class Leadership {
     if (committing) {
       sinceCommit.restart();
     }
-    // Followers that are catching up are progress too: another leader would have to wait for them.
+    // Followers that are catching up are progress too, if another leader would wait for them.
     long quorumIndex = replicator.getIndexHeldByResponsiveQuorum();
-    if (committing || quorumIndex != observedQuorumIndex) {
+    if (committing || (quorumIndex != observedQuorumIndex && !hasBetterConnectedPeer())) {
       observedQuorumIndex = quorumIndex;
       observedCommitIndex = log.getCommitIndex();
       sinceCommitProgress.restart();
@@ -133,6 +135,13 @@ final class Leadership {
       return "an election quorum does not hold the first entry of a new cluster's leader";
     }
     return null;
+  }
+
+  /** Returns whether only a peer reaches an election quorum, and so has followers to choose from. */
+  private boolean hasBetterConnectedPeer() {
+    PeerTable peers = local.peers();
+    return 1 + peers.countPeers(peers::isHealthy) < context.getMembership().getElectionQuorum()
+        && peers.countPeers(peer -> peers.isConnected(peer, Message.Heartbeat::electable)) > 0;
   }
 
   /** Returns whether commits wait for followers that another leader could feed faster. */

@@ -112,6 +112,10 @@ public final class Replicator {
 
   public void handleRejected(int sender, long senderBootId, Message.AppendRejected reply) {
     FollowerProgress progress = recordReply(sender, senderBootId);
+    if (local.peers().isConnectedVoter(sender)) {
+      // A voter that fetches a snapshot sends no other reply.
+      progress.sinceVoterReply.restart();
+    }
     boolean obsolete =
         progress.probing
             ? reply.previousIndex() != progress.nextIndex - 1

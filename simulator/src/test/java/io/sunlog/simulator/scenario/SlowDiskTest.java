@@ -1,5 +1,9 @@
 package io.sunlog.simulator.scenario;
 
+import static java.util.function.Predicate.not;
+import static io.sunlog.simulator.scenario.Messages.isTo;
+import io.sunlog.core.message.Message.Append;
+import static io.sunlog.core.host.ProtocolEvent.LEADER_STEPPED_DOWN;
 import static io.sunlog.core.host.ProtocolEvent.ELECTION_STARTED;
 import static io.sunlog.core.host.ProtocolEvent.ELECTION_WON;
 import static io.sunlog.core.host.ProtocolEvent.HANDOFF_COMPLETED;
@@ -52,6 +56,25 @@ class SlowDiskTest extends Scenario {
     assertElectionOnSlowDisks(TOKYO_1);
 
     assertThat(getEvents(ELECTION_STARTED)).hasSizeLessThan(REPLICA_COUNT);
+  }
+
+  @Test
+  void leaderThatHearsOnlyLaggingFollowersStepsDown() {
+    builder.setLimits(SmallLimits.LIMITS);
+    startCluster();
+    Rule appends = network.dropMessages(isTo(FRANKFURT_1, FRANKFURT_2).and(hasType(Append.class)));
+    startRecordLoad(TOKYO_1, ofMillis(5), 1);
+    cluster.runFor(ofMillis(1800));
+    stopLoad();
+
+    // One read of the log takes 300 ms and yields one entry.
+    getReplica(TOKYO_1).slowDisk(ofMillis(300));
+    network.dropMessages(isTo(TOKYO_1).and(not(isFrom(FRANKFURT_1, FRANKFURT_2))));
+    appends.releaseMessages();
+
+    assertWritesResume(getReplicasExcept(TOKYO_1));
+    assertThat(getReporters(LEADER_STEPPED_DOWN)).containsExactly(TOKYO_1);
+    healAndCheckHistory();
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.sunlog.simulator.scenario;
 
+import io.sunlog.simulator.cluster.SimulatedReplica;
+import static io.sunlog.core.host.ProtocolEvent.LEADER_STEPPED_DOWN;
 import static io.sunlog.api.v1.SeatState.SEAT_STATE_FREE;
 import static io.sunlog.core.host.ProtocolEvent.DISK_FLAGGED;
 import static io.sunlog.core.host.ProtocolEvent.ELECTION_STARTED;
@@ -57,6 +59,30 @@ class SnapshotTest extends Scenario {
         .hasSizeLessThanOrEqualTo(2);
     assertLoadSucceeded(ofMillis(50));
     assertThat(getEvents(ELECTION_STARTED)).isEmpty();
+    healAndCheckHistory();
+  }
+
+  @Test
+  void voterThatFetchesSnapshotCountsTowardTheQuorumCheck() {
+    useShortLinks();
+    startCluster();
+    network.isolateReplicas(FRANKFURT_1);
+    startRecordLoad(TOKYO_1, ofMillis(25), 1000);
+    awaitLeaderSnapshots(TOKYO_1, 6);
+    stopLoad();
+    controller.setReplicationQuorum(7);
+    cluster.runFor(ofMillis(500));
+    assertThat(cluster.getStatus(TOKYO_1).quorums().replicationQuorum()).isEqualTo(7);
+
+    Rule chunks = network.holdMessages(hasType(SnapshotChunk.class));
+    network.healAllLinks();
+    applyToReplicas(SimulatedReplica::killProcess, VIRGINIA_1, VIRGINIA_2);
+    cluster.runFor(ofMillis(2500));
+    chunks.releaseMessages();
+
+    sellSeat(TOKYO_1, SEAT);
+    assertThat(getReporters(SNAPSHOT_INSTALLED)).containsExactly(FRANKFURT_1);
+    assertThat(getEvents(LEADER_STEPPED_DOWN)).isEmpty();
     healAndCheckHistory();
   }
 
