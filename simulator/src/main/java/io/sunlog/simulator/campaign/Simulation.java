@@ -2,12 +2,12 @@ package io.sunlog.simulator.campaign;
 
 import io.sunlog.simulator.cluster.SimulatedCluster;
 import io.sunlog.simulator.invariant.InvariantViolation;
-import io.sunlog.simulator.invariant.InvariantViolation.Kind;
+
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.time.Duration;
-import java.util.EnumSet;
-import java.util.Set;
+
+
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -17,9 +17,7 @@ public final class Simulation {
   /** The replica count that lets the seed choose one. */
   public static final int ANY_REPLICA_COUNT = 0;
 
-  /** What a voter with an undetected rollback can cause. The other invariants hold even then. */
-  private static final Set<Kind> ROLLBACK_CONSEQUENCES =
-      EnumSet.of(Kind.LOST_COMMITTED_ENTRY, Kind.SECOND_LEADER, Kind.OUTDATED_READ);
+  
 
   private Simulation() {}
 
@@ -45,8 +43,7 @@ public final class Simulation {
       violation = failure instanceof InvariantViolation ? failure.getMessage() : failure.toString();
       outsideFaultModel =
           failure instanceof InvariantViolation broken
-              && ROLLBACK_CONSEQUENCES.contains(broken.getKind())
-              && cluster.hasUndetectedRollbackCounted();
+              && cluster.isExplainedByUndetectedRollback(broken);
       if (trace != null) {
         StringWriter stackTrace = new StringWriter();
         failure.printStackTrace(new PrintWriter(stackTrace));

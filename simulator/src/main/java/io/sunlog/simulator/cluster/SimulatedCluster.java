@@ -1,5 +1,6 @@
 package io.sunlog.simulator.cluster;
 
+import io.sunlog.core.log.LogPosition;
 import io.sunlog.api.v1.Response;
 import io.sunlog.checker.CheckOptions;
 import io.sunlog.checker.CheckResult;
@@ -122,10 +123,11 @@ public final class SimulatedCluster {
   }
 
   /**
-   * Returns whether a replica took part in a quorum on a disk whose rollback no peer could detect.
+   * Returns whether a replica took part in a quorum on a disk whose rollback no peer could detect, and had lost the state that {@code violation} concerns.
    */
-  public boolean hasUndetectedRollbackCounted() {
-    return replicas.stream().anyMatch(replica -> replica.getDiskMonitor().wasCountedWhileBehind());
+  public boolean isExplainedByUndetectedRollback(InvariantViolation violation) {
+LogPosition agreedPosition = violation.getAgreedPosition();
+    return agreedPosition != null && replicas.stream().anyMatch(replica -> replica.getDiskMonitor().wasCountedWithoutStateAfter(agreedPosition));
   }
 
   public void runFor(Duration duration) {

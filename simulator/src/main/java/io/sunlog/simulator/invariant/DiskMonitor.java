@@ -1,5 +1,8 @@
 package io.sunlog.simulator.invariant;
 
+import java.util.HashSet;
+import java.util.Set;
+import java.util.Map;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.message.DiskMark;
 import io.sunlog.simulator.invariant.InvariantViolation.Kind;
@@ -14,13 +17,18 @@ public final class DiskMonitor {
     BEHIND
   }
 
-  private final Coverage coverage;
+  private record Loss(LogPosition position, long term) {}
+
+private final Coverage coverage;
   private Condition condition = Condition.UNVERIFIED;
   private LogPosition durablePosition = LogPosition.ORIGIN;
   private DiskMark latestMark = DiskMark.NONE;
   private LogPosition lostPosition = LogPosition.ORIGIN;
   private DiskMark lostMark = DiskMark.NONE;
-  private boolean countedWhileBehind;
+  private Map<Integer, DiskMark> savedPeerMarks = Map.of();
+
+/** What the disk lacked in each vote or probe reply before it had caught up. */
+private final Set<Loss> countedLosses = new HashSet<>();
 
   /**
    * Whether the files have been altered since the last start. A running replica does not notice.
@@ -39,10 +47,10 @@ public final class DiskMonitor {
   /**
    * Returns whether the triple fault outside the fault model has occurred: the disk lost durable
    * state, no replying peer remembered a later mark, and the replica took part in an election or a
-   * read quorum before it had caught up.
+   * read quorum before it had caught up. The lost state must include an entry after {@code agreedPosition}, or a later term.
    */
-  public boolean wasCountedWhileBehind() {
-    return countedWhileBehind;
+  public boolean wasCountedWithoutStateAfter(LogPosition agreedPosition) {
+    return countedLosses.stream().anyMatch(loss -> loss.position().isAfter(agreedPosition) || loss.term() > agreedPosition.term());
   }
 
   /** Records a wipe, a rollback or a corruption. */
@@ -53,6 +61,7 @@ public final class DiskMonitor {
   void observeStart(LogPosition recoveredPosition) {
     if (altered) {
       altered = false;
+savedPeerMarks = Map.of();
       condition = Condition.UNVERIFIED;
       lostPosition = durablePosition.isAfter(lostPosition) ? durablePosition : lostPosition;
       lostMark = latestMark;
@@ -60,7 +69,11 @@ public final class DiskMonitor {
     durablePosition = recoveredPosition;
   }
 
-  void observeDurablePosition(LogPosition position) {
+  Map<Integer, DiskMark> getSavedPeerMarks() { return savedPeerMarks; }
+
+void setSavedPeerMarks(Map<Integer, DiskMark> marks) { savedPeerMarks = marks; }
+
+void observeDurablePosition(LogPosition position) {
     durablePosition = position;
   }
 
@@ -96,7 +109,7 @@ public final class DiskMonitor {
 
   /** Records a vote or a probe reply. */
   void observeParticipation() {
-    countedWhileBehind |= condition == Condition.BEHIND;
+    if (condition == Condition.BEHIND) { countedLosses.add(new Loss(lostPosition, lostMark.term())); }
   }
 
   /** A log from before the lost mark's term may still allow a second vote in that term. */

@@ -1,5 +1,6 @@
 package io.sunlog.simulator.invariant;
 
+import io.sunlog.core.log.LogPosition;
 import org.jspecify.annotations.Nullable;
 
 /** Ends a simulation that has broken an invariant or a promise. */
@@ -29,6 +30,8 @@ public final class InvariantViolation extends RuntimeException {
     /** A learner became a voter without meeting any of the three conditions. */
     INVALID_PROMOTION,
     SOUND_DISK_FLAGGED,
+/** A replica reported an earlier mark of a peer than it had seen and had had time to save. */
+PEER_MARK_FORGOTTEN,
     /** A replica voted before the end of a promise to withhold its vote. */
     EARLY_VOTE,
     /** A replica with a reliable clock confirmed a term lease or a grant that had expired. */
@@ -48,6 +51,7 @@ public final class InvariantViolation extends RuntimeException {
   }
 
   private final Kind kind;
+private transient @Nullable LogPosition agreedPosition;
 
   public InvariantViolation(Kind kind, String message) {
     this(kind, message, null);
@@ -58,7 +62,17 @@ public final class InvariantViolation extends RuntimeException {
     this.kind = kind;
   }
 
-  public Kind getKind() {
+  /** Creates a violation in which two sides agree up to {@code agreedPosition}, and no further. */
+static InvariantViolation createDivergence(Kind kind, LogPosition agreedPosition, String message) {
+InvariantViolation violation = new InvariantViolation(kind, message);
+violation.agreedPosition = agreedPosition;
+return violation;
+}
+
+/** Returns null unless a disk that lost the state after this position could be the cause. */
+public @Nullable LogPosition getAgreedPosition() { return agreedPosition; }
+
+public Kind getKind() {
     return kind;
   }
 }

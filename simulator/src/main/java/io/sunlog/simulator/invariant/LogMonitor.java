@@ -40,7 +40,7 @@ public final class LogMonitor {
     this.membership = membership;
     this.coverage = coverage;
     termLeases = new TermLeaseMonitor(membership, coverage, clocks);
-    reads = new ReadMonitor(coverage);
+    reads = new ReadMonitor(coverage, index -> committed.get((int) index).position);
     grants = new GrantMonitor(coverage, trueClock, reads::getCommandScope);
     newest = new EntryNode(membership.getInitialConfiguration());
     nodes.put(newest.position, newest);
@@ -172,9 +172,7 @@ public final class LogMonitor {
   void observeApplied(AppliedEntry record) {
     int index = (int) record.entry().getIndex();
     if (index > applied.size() + 1 || !Objects.equals(record.entry(), committed.get(index).entry)) {
-      throw new InvariantViolation(
-          Kind.LOST_COMMITTED_ENTRY,
-          "entry %s is applied, but %s is committed"
+      throw InvariantViolation.createDivergence(Kind.LOST_COMMITTED_ENTRY, committed.get(index - 1).position, "entry %s is applied, but %s is committed"
               .formatted(record.entry(), committed.get(index).entry));
     }
     if (index > applied.size()) {
@@ -210,8 +208,7 @@ public final class LogMonitor {
   void observeElectionWinner(long term, int winner) {
     Integer earlier = winnersByTerm.put(term, winner);
     if (earlier != null) {
-      throw new InvariantViolation(
-          Kind.SECOND_LEADER,
+      throw InvariantViolation.createDivergence(Kind.SECOND_LEADER, new LogPosition(term - 1, Long.MAX_VALUE),
           "%s and %s have both won term %d"
               .formatted(membership.getId(earlier), membership.getId(winner), term));
     }
@@ -260,9 +257,9 @@ public final class LogMonitor {
 
   private static void requireAncestor(EntryNode log, EntryNode committedEntry) {
     if (!log.contains(committedEntry)) {
-      throw new InvariantViolation(
-          Kind.LOST_COMMITTED_ENTRY,
-          "the leader's log that ends at %s lacks the committed %s"
+      EntryNode agreed = committedEntry;
+while (!log.contains(agreed)) { agreed = agreed.getParent(); }
+throw InvariantViolation.createDivergence(Kind.LOST_COMMITTED_ENTRY, agreed.position, "the leader's log that ends at %s lacks the committed %s"
               .formatted(log.position, committedEntry.position));
     }
   }

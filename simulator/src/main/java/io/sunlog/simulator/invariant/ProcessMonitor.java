@@ -30,6 +30,7 @@ public final class ProcessMonitor {
   private final LogMonitor logs;
   private final DiskMonitor disk;
   private final LeaseMessageMonitor leases;
+private final PeerMarkMonitor peerMarks;
   private final Membership membership;
   private final Coverage coverage;
   private final int self;
@@ -76,6 +77,7 @@ public final class ProcessMonitor {
     quorumsBeforeFlush = last.quorums;
     durable = last;
     disk.observeStart(last.position);
+peerMarks = new PeerMarkMonitor(disk);
     if (recovered.damage() != null) {
       coverage.countState(RareState.DAMAGED_DISK_DETECTED);
     }
@@ -89,7 +91,7 @@ public final class ProcessMonitor {
   public void observeReceivedMessage(int sender, long senderBootId, Message message) {
     leases.observeReceivedMessage(message);
     switch (message) {
-      case Message.Heartbeat _ -> peerBootIds[sender] = senderBootId;
+      case Message.Heartbeat heartbeat -> { peerBootIds[sender] = senderBootId; peerMarks.observeReceivedHeartbeat(heartbeat); }
       case Message.HeartbeatReply reply
           when !promotionStarted && reply.requesterBootId() == bootId -> {
         if (!reply.knownMark().isAfter(startMark)) {
@@ -115,11 +117,11 @@ public final class ProcessMonitor {
   public void observeSentMessage(int recipients, Message message) {
     leases.observeSentMessage(recipients, message);
     switch (message) {
-      case Message.HeartbeatReply reply when reply.withholdingNanos() > 0 ->
-          requireVoter("promised to withhold its vote");
+      case Message.HeartbeatReply reply -> { peerMarks.observeSentReply(Integer.numberOfTrailingZeros(recipients), reply.knownMark());
+if (reply.withholdingNanos() > 0) { requireVoter("promised to withhold its vote"); } }
       case Message.GrantConfirmation confirmation when confirmation.grants().length > 0 ->
           requireVoter("confirmed a grant");
-      case Message.Heartbeat heartbeat -> observeHeartbeat(heartbeat);
+      case Message.Heartbeat heartbeat -> { observeHeartbeat(heartbeat); peerMarks.observeSentHeartbeat(recipients, heartbeat); }
       case Message.Append append -> {
         observeCommitIndex(append);
         observeNewEntries(append);
@@ -151,6 +153,7 @@ public final class ProcessMonitor {
   public void observeDiskRequest(DiskRequest request) {
     if (request instanceof DiskRequest.Write write) {
       observeWrite(write);
+peerMarks.observeSubmittedWrite(write.sequence());
     } else if (request instanceof DiskRequest.AppendFeed(List<AppliedEntry> records)) {
       logs.observeCommit(last, records.getLast().entry().getIndex(), quorumsBeforeFlush);
       for (AppliedEntry record : records) {
@@ -164,6 +167,7 @@ public final class ProcessMonitor {
   /** Observes an event when storage produces it, which is before the replica receives it. */
   public void observeDiskEvent(DiskEvent event) {
     if (event instanceof DiskEvent.Written(long sequence)) {
+peerMarks.observeCompletedWrite(sequence);
       while (!pendingWrites.isEmpty() && pendingWrites.getFirst().sequence() <= sequence) {
         PendingWrite write = pendingWrites.removeFirst();
         durable = write.last();

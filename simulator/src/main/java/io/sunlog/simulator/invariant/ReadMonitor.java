@@ -1,5 +1,7 @@
 package io.sunlog.simulator.invariant;
 
+import java.util.function.LongFunction;
+import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.AppliedEntry;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.request.Outcome;
@@ -17,11 +19,13 @@ import java.util.function.Consumer;
  */
 public final class ReadMonitor {
   private final Coverage coverage;
-  private StateMachine reference = new InventoryFactory().createEmpty();
+  private final LongFunction<LogPosition> committedPositions;
+private StateMachine reference = new InventoryFactory().createEmpty();
   private long appliedIndex;
   private int resetCount;
 
-  ReadMonitor(Coverage coverage) {
+  ReadMonitor(Coverage coverage, LongFunction<LogPosition> committedPositions) {
+this.committedPositions = committedPositions;
     this.coverage = coverage;
   }
 
@@ -35,8 +39,7 @@ public final class ReadMonitor {
           && answer.index() < submissionIndex
           && resetCount == submissionResetCount) {
         if (!Arrays.equals(answer.result(), expected)) {
-          throw new InvariantViolation(
-              Kind.OUTDATED_READ,
+          throw InvariantViolation.createDivergence(Kind.OUTDATED_READ, committedPositions.apply(answer.index()),
               "a %s read at index %d differs from the state at its submission, at index %d"
                   .formatted(answer.strategy(), answer.index(), submissionIndex));
         }

@@ -1,0 +1,68 @@
+package io.sunlog.simulator.invariant;
+
+import io.sunlog.core.message.DiskMark;
+import io.sunlog.core.message.Message;
+import io.sunlog.simulator.invariant.InvariantViolation.Kind;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Checks that one start of a replica remembers its peers' marks. Without this check, a replica that
+ * forgot them would look like the triple fault that is outside the fault model.
+ */
+final class PeerMarkMonitor {
+  /** Marks are saved every second. Heartbeats count only the time in which a save is possible. */
+  private static final int HEARTBEATS_UNTIL_SAVED = 15;
+
+  private record Save(long writeSequence, Map<Integer, DiskMark> marks) {}
+
+  private final DiskMonitor disk;
+  private final Map<Integer, DiskMark> knownMarks;
+  private final ArrayDeque<Map<Integer, DiskMark>> marksAtHeartbeats = new ArrayDeque<>();
+  private final ArrayDeque<Save> saves = new ArrayDeque<>();
+  private DiskMark lastReceivedMark = DiskMark.NONE;
+  private long submittedSequence;
+  private long completedSequence;
+
+  PeerMarkMonitor(DiskMonitor disk) {
+    this.disk = disk;
+    knownMarks = new HashMap<>(disk.getSavedPeerMarks());
+  }
+
+  void observeReceivedHeartbeat(Message.Heartbeat heartbeat) {
+    lastReceivedMark = heartbeat.mark();
+  }
+
+  /** A reply is sent in the step that receives its heartbeat. */
+  void observeSentReply(int peer, DiskMark reportedMark) {
+    DiskMark requiredMark = knownMarks.merge(peer, lastReceivedMark, (known, received) -> received.isAfter(known) ? received : known);
+    if (requiredMark.isAfter(reportedMark)) {
+      throw new InvariantViolation(
+          Kind.PEER_MARK_FORGOTTEN,
+          "a replica that has seen %s of replica %d reports %s".formatted(requiredMark, peer, reportedMark));
+    }
+  }
+
+  void observeSentHeartbeat(int recipients, Message.Heartbeat heartbeat) {
+    // A heartbeat to one peer may be a greeting, which is not periodic.
+    if (!heartbeat.diskStalled() && Integer.bitCount(recipients) > 1) {
+      marksAtHeartbeats.addLast(Map.copyOf(knownMarks));
+      if (marksAtHeartbeats.size() > HEARTBEATS_UNTIL_SAVED) {
+        saves.addLast(new Save(submittedSequence, marksAtHeartbeats.removeFirst()));
+        observeCompletedWrite(completedSequence);
+      }
+    }
+  }
+
+  void observeSubmittedWrite(long sequence) {
+    submittedSequence = sequence;
+  }
+
+  void observeCompletedWrite(long sequence) {
+    completedSequence = sequence;
+    while (!saves.isEmpty() && saves.getFirst().writeSequence() <= sequence) {
+      disk.setSavedPeerMarks(saves.removeFirst().marks());
+    }
+  }
+}
