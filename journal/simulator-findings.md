@@ -77,3 +77,37 @@ Seeds replay only on the commit that they ran on.
 
 Any change of timing reshuffles the seeds, so a clean campaign bounds the rate of such liveness faults at a few in
 100,000 runs, and does not show that none remain.
+
+## Leases
+
+A line-by-line review and the campaigns below found no stale read. The simulator gained clock drift, frozen clocks, monitors
+for promises, confirmations, intents and revocations, and a reference inventory that judges each answer at once.
+
+| Found by | Symptom | Cause | Fix and test |
+|---|---|---|---|
+| The review; seeds 34827, 36542, 37635 at 8426ba9 | Writes to a failed holder's events waited 2.9 s with one handoff, and without end with frequent ones | Each new leader starts the 1 s wait of a revocation again | The controller's handoff waits while a holder has failed. `GrantedWriteTest` |
+| Seed 18036 at 8426ba9 | No write for 10 s, with 7 replicas connected | A leader with a slow disk heard only two lagging followers. Their catch-up counted as progress, and neither could take a handoff | Catch-up is no progress if only a peer reaches an election quorum. `SlowDiskTest#leaderThatHearsOnlyLaggingFollowersStepsDown` |
+| Seed 1884, on a working copy after db1c304 | The same, for one gateway | At `w = 7` a needed voter was waiting for a snapshot, and so only rejected appends. That was not a voter's reply, so the leader stepped down | A voter's rejection counts. `SnapshotTest#voterThatFetchesSnapshotCountsTowardTheQuorumCheck` |
+| Seeds 10142 at 60a3c90, 43488 at 8426ba9 | A replica stopped again after every start | An older snapshot, kept for a transfer, was corrupt. A start verified only the newest, and the follower asked for the older one again | Since a84aafd a start keeps only the snapshot that it has verified. `SnapshotTest#corruptOlderSnapshotStopsItsSenderOnlyOnce` |
+
+The first fault was invisible to the earlier campaign, whose liveness check wrote only records, which are never granted.
+The other option was to pass the start of each revocation along with the handoff, which would delay no move. It needs a
+format change and a new safety argument, to save about a second when a holder fails just as the leader moves. Handoffs
+by an operator or from a slow disk do not wait, and still add up to 1 s each.
+
+"No two clocks stop together" was too weak an assumption. A replica that resumes believes its leases for up to 0.9 s, so a
+second freeze within that time gives two wrong confirmations. This is from reasoning, not from a run. The documents and the
+simulator now require 1 s between freezes.
+
+Not changed: the inventory returns at most 4,096 due holds, oldest first. If they all belong to a failed holder, other
+events' holds expire late by the time of the revocation.
+
+Suspected in the review, and cleared by reading: the admission limit does not shed other writes while a failed holder's wait, as 1.6 s of requests
+stay below its onset of 2 s; and a snapshot cannot make a holder forget a release, as a term's log only grows.
+
+## A narrower excuse
+
+The excuse for the triple fault lasted for the rest of a run, and took the peers' word for what they remembered. Now a violation
+names the last position on which its two sides agree, and is excused only if the counted disk had lost an entry after it or a later
+term. The final history check is never excused. A monitor fails a replica that forgets a mark, and a damaged or empty disk counts
+as flagged whatever the replica reports.

@@ -1,7 +1,5 @@
 package io.sunlog.core.leader;
 
-import io.sunlog.core.message.Message;
-import io.sunlog.core.peer.PeerTable;
 import static io.sunlog.core.support.Invariants.checkInvariant;
 
 import io.sunlog.core.apply.Applier;
@@ -13,8 +11,10 @@ import io.sunlog.core.lease.LeaseHolder;
 import io.sunlog.core.log.IntentId;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.log.ReplicatedLog;
+import io.sunlog.core.message.Message;
 import io.sunlog.core.message.Proposal;
 import io.sunlog.core.message.Standing;
+import io.sunlog.core.peer.PeerTable;
 import io.sunlog.core.quorum.QuorumChanger;
 import io.sunlog.core.replication.Replicator;
 import io.sunlog.statemachine.StateMachine;
@@ -137,7 +137,9 @@ final class Leadership {
     return null;
   }
 
-  /** Returns whether only a peer reaches an election quorum, and so has followers to choose from. */
+  /**
+   * Returns whether only a peer reaches an election quorum, and so has followers to choose from.
+   */
   private boolean hasBetterConnectedPeer() {
     PeerTable peers = local.peers();
     return 1 + peers.countPeers(peers::isHealthy) < context.getMembership().getElectionQuorum()

@@ -2,12 +2,9 @@ package io.sunlog.simulator.campaign;
 
 import io.sunlog.simulator.cluster.SimulatedCluster;
 import io.sunlog.simulator.invariant.InvariantViolation;
-
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.time.Duration;
-
-
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -16,8 +13,6 @@ import org.jspecify.annotations.Nullable;
 public final class Simulation {
   /** The replica count that lets the seed choose one. */
   public static final int ANY_REPLICA_COUNT = 0;
-
-  
 
   private Simulation() {}
 

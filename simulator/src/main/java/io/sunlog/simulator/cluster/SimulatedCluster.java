@@ -1,6 +1,5 @@
 package io.sunlog.simulator.cluster;
 
-import io.sunlog.core.log.LogPosition;
 import io.sunlog.api.v1.Response;
 import io.sunlog.checker.CheckOptions;
 import io.sunlog.checker.CheckResult;
@@ -10,6 +9,7 @@ import io.sunlog.core.host.ProtocolEvent;
 import io.sunlog.core.host.ReplicaStatus;
 import io.sunlog.core.log.AppliedEntry;
 import io.sunlog.core.log.Grant;
+import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.message.Standing;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.request.Request;
@@ -123,11 +123,15 @@ public final class SimulatedCluster {
   }
 
   /**
-   * Returns whether a replica took part in a quorum on a disk whose rollback no peer could detect, and had lost the state that {@code violation} concerns.
+   * Returns whether a replica took part in a quorum on a disk whose rollback no peer could detect,
+   * and had lost the state that {@code violation} concerns.
    */
   public boolean isExplainedByUndetectedRollback(InvariantViolation violation) {
-LogPosition agreedPosition = violation.getAgreedPosition();
-    return agreedPosition != null && replicas.stream().anyMatch(replica -> replica.getDiskMonitor().wasCountedWithoutStateAfter(agreedPosition));
+    LogPosition agreedPosition = violation.getAgreedPosition();
+    return agreedPosition != null
+        && replicas.stream()
+            .anyMatch(
+                replica -> replica.getDiskMonitor().wasCountedWithoutStateAfter(agreedPosition));
   }
 
   public void runFor(Duration duration) {

@@ -1,11 +1,11 @@
 package io.sunlog.simulator.invariant;
 
-import java.util.HashSet;
-import java.util.Set;
-import java.util.Map;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.message.DiskMark;
 import io.sunlog.simulator.invariant.InvariantViolation.Kind;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
 
 /** Tracks, across restarts, whether one replica's disk holds all that the replica has promised. */
 public final class DiskMonitor {
@@ -19,7 +19,7 @@ public final class DiskMonitor {
 
   private record Loss(LogPosition position, long term) {}
 
-private final Coverage coverage;
+  private final Coverage coverage;
   private Condition condition = Condition.UNVERIFIED;
   private LogPosition durablePosition = LogPosition.ORIGIN;
   private DiskMark latestMark = DiskMark.NONE;
@@ -27,8 +27,8 @@ private final Coverage coverage;
   private DiskMark lostMark = DiskMark.NONE;
   private Map<Integer, DiskMark> savedPeerMarks = Map.of();
 
-/** What the disk lacked in each vote or probe reply before it had caught up. */
-private final Set<Loss> countedLosses = new HashSet<>();
+  /** What the disk lacked in each vote or probe reply before it had caught up. */
+  private final Set<Loss> countedLosses = new HashSet<>();
 
   /**
    * Whether the files have been altered since the last start. A running replica does not notice.
@@ -47,10 +47,13 @@ private final Set<Loss> countedLosses = new HashSet<>();
   /**
    * Returns whether the triple fault outside the fault model has occurred: the disk lost durable
    * state, no replying peer remembered a later mark, and the replica took part in an election or a
-   * read quorum before it had caught up. The lost state must include an entry after {@code agreedPosition}, or a later term.
+   * read quorum before it had caught up. The lost state must include an entry after {@code
+   * agreedPosition}, or a later term.
    */
   public boolean wasCountedWithoutStateAfter(LogPosition agreedPosition) {
-    return countedLosses.stream().anyMatch(loss -> loss.position().isAfter(agreedPosition) || loss.term() > agreedPosition.term());
+    return countedLosses.stream()
+        .anyMatch(
+            loss -> loss.position().isAfter(agreedPosition) || loss.term() > agreedPosition.term());
   }
 
   /** Records a wipe, a rollback or a corruption. */
@@ -61,7 +64,7 @@ private final Set<Loss> countedLosses = new HashSet<>();
   void observeStart(LogPosition recoveredPosition) {
     if (altered) {
       altered = false;
-savedPeerMarks = Map.of();
+      savedPeerMarks = Map.of();
       condition = Condition.UNVERIFIED;
       lostPosition = durablePosition.isAfter(lostPosition) ? durablePosition : lostPosition;
       lostMark = latestMark;
@@ -69,11 +72,15 @@ savedPeerMarks = Map.of();
     durablePosition = recoveredPosition;
   }
 
-  Map<Integer, DiskMark> getSavedPeerMarks() { return savedPeerMarks; }
+  Map<Integer, DiskMark> getSavedPeerMarks() {
+    return savedPeerMarks;
+  }
 
-void setSavedPeerMarks(Map<Integer, DiskMark> marks) { savedPeerMarks = marks; }
+  void setSavedPeerMarks(Map<Integer, DiskMark> marks) {
+    savedPeerMarks = marks;
+  }
 
-void observeDurablePosition(LogPosition position) {
+  void observeDurablePosition(LogPosition position) {
     durablePosition = position;
   }
 
@@ -109,7 +116,9 @@ void observeDurablePosition(LogPosition position) {
 
   /** Records a vote or a probe reply. */
   void observeParticipation() {
-    if (condition == Condition.BEHIND) { countedLosses.add(new Loss(lostPosition, lostMark.term())); }
+    if (condition == Condition.BEHIND) {
+      countedLosses.add(new Loss(lostPosition, lostMark.term()));
+    }
   }
 
   /** A log from before the lost mark's term may still allow a second vote in that term. */

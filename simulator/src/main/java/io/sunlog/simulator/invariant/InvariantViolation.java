@@ -30,8 +30,8 @@ public final class InvariantViolation extends RuntimeException {
     /** A learner became a voter without meeting any of the three conditions. */
     INVALID_PROMOTION,
     SOUND_DISK_FLAGGED,
-/** A replica reported an earlier mark of a peer than it had seen and had had time to save. */
-PEER_MARK_FORGOTTEN,
+    /** A replica reported an earlier mark of a peer than it had seen and had had time to save. */
+    PEER_MARK_FORGOTTEN,
     /** A replica voted before the end of a promise to withhold its vote. */
     EARLY_VOTE,
     /** A replica with a reliable clock confirmed a term lease or a grant that had expired. */
@@ -51,7 +51,7 @@ PEER_MARK_FORGOTTEN,
   }
 
   private final Kind kind;
-private transient @Nullable LogPosition agreedPosition;
+  private transient @Nullable LogPosition agreedPosition;
 
   public InvariantViolation(Kind kind, String message) {
     this(kind, message, null);
@@ -63,16 +63,19 @@ private transient @Nullable LogPosition agreedPosition;
   }
 
   /** Creates a violation in which two sides agree up to {@code agreedPosition}, and no further. */
-static InvariantViolation createDivergence(Kind kind, LogPosition agreedPosition, String message) {
-InvariantViolation violation = new InvariantViolation(kind, message);
-violation.agreedPosition = agreedPosition;
-return violation;
-}
+  static InvariantViolation createDivergence(
+      Kind kind, LogPosition agreedPosition, String message) {
+    InvariantViolation violation = new InvariantViolation(kind, message);
+    violation.agreedPosition = agreedPosition;
+    return violation;
+  }
 
-/** Returns null unless a disk that lost the state after this position could be the cause. */
-public @Nullable LogPosition getAgreedPosition() { return agreedPosition; }
+  /** Returns null unless a disk that lost the state after this position could be the cause. */
+  public @Nullable LogPosition getAgreedPosition() {
+    return agreedPosition;
+  }
 
-public Kind getKind() {
+  public Kind getKind() {
     return kind;
   }
 }

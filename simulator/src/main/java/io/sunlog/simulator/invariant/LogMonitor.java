@@ -172,7 +172,10 @@ public final class LogMonitor {
   void observeApplied(AppliedEntry record) {
     int index = (int) record.entry().getIndex();
     if (index > applied.size() + 1 || !Objects.equals(record.entry(), committed.get(index).entry)) {
-      throw InvariantViolation.createDivergence(Kind.LOST_COMMITTED_ENTRY, committed.get(index - 1).position, "entry %s is applied, but %s is committed"
+      throw InvariantViolation.createDivergence(
+          Kind.LOST_COMMITTED_ENTRY,
+          committed.get(index - 1).position,
+          "entry %s is applied, but %s is committed"
               .formatted(record.entry(), committed.get(index).entry));
     }
     if (index > applied.size()) {
@@ -208,7 +211,9 @@ public final class LogMonitor {
   void observeElectionWinner(long term, int winner) {
     Integer earlier = winnersByTerm.put(term, winner);
     if (earlier != null) {
-      throw InvariantViolation.createDivergence(Kind.SECOND_LEADER, new LogPosition(term - 1, Long.MAX_VALUE),
+      throw InvariantViolation.createDivergence(
+          Kind.SECOND_LEADER,
+          new LogPosition(term - 1, Long.MAX_VALUE),
           "%s and %s have both won term %d"
               .formatted(membership.getId(earlier), membership.getId(winner), term));
     }
@@ -258,8 +263,13 @@ public final class LogMonitor {
   private static void requireAncestor(EntryNode log, EntryNode committedEntry) {
     if (!log.contains(committedEntry)) {
       EntryNode agreed = committedEntry;
-while (!log.contains(agreed)) { agreed = agreed.getParent(); }
-throw InvariantViolation.createDivergence(Kind.LOST_COMMITTED_ENTRY, agreed.position, "the leader's log that ends at %s lacks the committed %s"
+      while (!log.contains(agreed)) {
+        agreed = agreed.getParent();
+      }
+      throw InvariantViolation.createDivergence(
+          Kind.LOST_COMMITTED_ENTRY,
+          agreed.position,
+          "the leader's log that ends at %s lacks the committed %s"
               .formatted(log.position, committedEntry.position));
     }
   }

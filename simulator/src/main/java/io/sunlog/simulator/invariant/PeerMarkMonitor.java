@@ -36,11 +36,16 @@ final class PeerMarkMonitor {
 
   /** A reply is sent in the step that receives its heartbeat. */
   void observeSentReply(int peer, DiskMark reportedMark) {
-    DiskMark requiredMark = knownMarks.merge(peer, lastReceivedMark, (known, received) -> received.isAfter(known) ? received : known);
+    DiskMark requiredMark =
+        knownMarks.merge(
+            peer,
+            lastReceivedMark,
+            (known, received) -> received.isAfter(known) ? received : known);
     if (requiredMark.isAfter(reportedMark)) {
       throw new InvariantViolation(
           Kind.PEER_MARK_FORGOTTEN,
-          "a replica that has seen %s of replica %d reports %s".formatted(requiredMark, peer, reportedMark));
+          "a replica that has seen %s of replica %d reports %s"
+              .formatted(requiredMark, peer, reportedMark));
     }
   }
 

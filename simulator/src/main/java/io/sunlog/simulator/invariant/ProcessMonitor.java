@@ -30,7 +30,7 @@ public final class ProcessMonitor {
   private final LogMonitor logs;
   private final DiskMonitor disk;
   private final LeaseMessageMonitor leases;
-private final PeerMarkMonitor peerMarks;
+  private final PeerMarkMonitor peerMarks;
   private final Membership membership;
   private final Coverage coverage;
   private final int self;
@@ -77,7 +77,7 @@ private final PeerMarkMonitor peerMarks;
     quorumsBeforeFlush = last.quorums;
     durable = last;
     disk.observeStart(last.position);
-peerMarks = new PeerMarkMonitor(disk);
+    peerMarks = new PeerMarkMonitor(disk);
     if (recovered.damage() != null) {
       coverage.countState(RareState.DAMAGED_DISK_DETECTED);
     }
@@ -91,7 +91,10 @@ peerMarks = new PeerMarkMonitor(disk);
   public void observeReceivedMessage(int sender, long senderBootId, Message message) {
     leases.observeReceivedMessage(message);
     switch (message) {
-      case Message.Heartbeat heartbeat -> { peerBootIds[sender] = senderBootId; peerMarks.observeReceivedHeartbeat(heartbeat); }
+      case Message.Heartbeat heartbeat -> {
+        peerBootIds[sender] = senderBootId;
+        peerMarks.observeReceivedHeartbeat(heartbeat);
+      }
       case Message.HeartbeatReply reply
           when !promotionStarted && reply.requesterBootId() == bootId -> {
         if (!reply.knownMark().isAfter(startMark)) {
@@ -117,11 +120,18 @@ peerMarks = new PeerMarkMonitor(disk);
   public void observeSentMessage(int recipients, Message message) {
     leases.observeSentMessage(recipients, message);
     switch (message) {
-      case Message.HeartbeatReply reply -> { peerMarks.observeSentReply(Integer.numberOfTrailingZeros(recipients), reply.knownMark());
-if (reply.withholdingNanos() > 0) { requireVoter("promised to withhold its vote"); } }
+      case Message.HeartbeatReply reply -> {
+        peerMarks.observeSentReply(Integer.numberOfTrailingZeros(recipients), reply.knownMark());
+        if (reply.withholdingNanos() > 0) {
+          requireVoter("promised to withhold its vote");
+        }
+      }
       case Message.GrantConfirmation confirmation when confirmation.grants().length > 0 ->
           requireVoter("confirmed a grant");
-      case Message.Heartbeat heartbeat -> { observeHeartbeat(heartbeat); peerMarks.observeSentHeartbeat(recipients, heartbeat); }
+      case Message.Heartbeat heartbeat -> {
+        observeHeartbeat(heartbeat);
+        peerMarks.observeSentHeartbeat(recipients, heartbeat);
+      }
       case Message.Append append -> {
         observeCommitIndex(append);
         observeNewEntries(append);
@@ -153,7 +163,7 @@ if (reply.withholdingNanos() > 0) { requireVoter("promised to withhold its vote"
   public void observeDiskRequest(DiskRequest request) {
     if (request instanceof DiskRequest.Write write) {
       observeWrite(write);
-peerMarks.observeSubmittedWrite(write.sequence());
+      peerMarks.observeSubmittedWrite(write.sequence());
     } else if (request instanceof DiskRequest.AppendFeed(List<AppliedEntry> records)) {
       logs.observeCommit(last, records.getLast().entry().getIndex(), quorumsBeforeFlush);
       for (AppliedEntry record : records) {
@@ -167,7 +177,7 @@ peerMarks.observeSubmittedWrite(write.sequence());
   /** Observes an event when storage produces it, which is before the replica receives it. */
   public void observeDiskEvent(DiskEvent event) {
     if (event instanceof DiskEvent.Written(long sequence)) {
-peerMarks.observeCompletedWrite(sequence);
+      peerMarks.observeCompletedWrite(sequence);
       while (!pendingWrites.isEmpty() && pendingWrites.getFirst().sequence() <= sequence) {
         PendingWrite write = pendingWrites.removeFirst();
         durable = write.last();

@@ -1,8 +1,7 @@
 package io.sunlog.simulator.invariant;
 
-import java.util.function.LongFunction;
-import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.tuning.ReadStrategy;
@@ -12,6 +11,7 @@ import io.sunlog.statemachine.StateMachine;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 
 /**
  * Compares each answer with a reference inventory, which has every entry that any replica has
@@ -20,12 +20,12 @@ import java.util.function.Consumer;
 public final class ReadMonitor {
   private final Coverage coverage;
   private final LongFunction<LogPosition> committedPositions;
-private StateMachine reference = new InventoryFactory().createEmpty();
+  private StateMachine reference = new InventoryFactory().createEmpty();
   private long appliedIndex;
   private int resetCount;
 
   ReadMonitor(Coverage coverage, LongFunction<LogPosition> committedPositions) {
-this.committedPositions = committedPositions;
+    this.committedPositions = committedPositions;
     this.coverage = coverage;
   }
 
@@ -39,7 +39,9 @@ this.committedPositions = committedPositions;
           && answer.index() < submissionIndex
           && resetCount == submissionResetCount) {
         if (!Arrays.equals(answer.result(), expected)) {
-          throw InvariantViolation.createDivergence(Kind.OUTDATED_READ, committedPositions.apply(answer.index()),
+          throw InvariantViolation.createDivergence(
+              Kind.OUTDATED_READ,
+              committedPositions.apply(answer.index()),
               "a %s read at index %d differs from the state at its submission, at index %d"
                   .formatted(answer.strategy(), answer.index(), submissionIndex));
         }

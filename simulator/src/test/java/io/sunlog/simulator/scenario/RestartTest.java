@@ -100,22 +100,23 @@ class RestartTest extends Scenario {
   }
 
   @Test
-void peersRememberMarksAcrossTheirOwnRestart() {
-startCluster();
-MemoryFileSystem backup = getReplica(SEOUL).copyDisk();
-sellSeat(TOKYO_1, SEAT);
-cluster.runFor(ofSeconds(2));
+  void peersRememberMarksAcrossTheirOwnRestart() {
+    startCluster();
+    MemoryFileSystem backup = getReplica(SEOUL).copyDisk();
+    sellSeat(TOKYO_1, SEAT);
+    cluster.runFor(ofSeconds(2));
 
-getReplica(SEOUL).rollBackDisk(backup);
-applyToReplicas(SimulatedReplica::losePower, getAllReplicas());
-applyToReplicas(SimulatedReplica::startProcess, getAllReplicas());
-cluster.runFor(ofSeconds(1));
+    getReplica(SEOUL).rollBackDisk(backup);
+    applyToReplicas(SimulatedReplica::losePower, getAllReplicas());
+    applyToReplicas(SimulatedReplica::startProcess, getAllReplicas());
+    cluster.runFor(ofSeconds(1));
 
-assertThat(getReporters(DISK_FLAGGED)).containsExactly(SEOUL);
-healAndCheckHistory();
-}
+    assertThat(getReporters(DISK_FLAGGED)).containsExactly(SEOUL);
+    healAndCheckHistory();
+  }
 
-@Test void wipedReplicaGivesNoVoteToCandidateThatStillCountsIt() {
+  @Test
+  void wipedReplicaGivesNoVoteToCandidateThatStillCountsIt() {
     useShortLinks();
     startCluster();
     network.isolateReplicas(TOKYO_1, TOKYO_2, SEOUL);

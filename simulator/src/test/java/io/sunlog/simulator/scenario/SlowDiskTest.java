@@ -1,20 +1,20 @@
 package io.sunlog.simulator.scenario;
 
-import static java.util.function.Predicate.not;
-import static io.sunlog.simulator.scenario.Messages.isTo;
-import io.sunlog.core.message.Message.Append;
-import static io.sunlog.core.host.ProtocolEvent.LEADER_STEPPED_DOWN;
 import static io.sunlog.core.host.ProtocolEvent.ELECTION_STARTED;
 import static io.sunlog.core.host.ProtocolEvent.ELECTION_WON;
 import static io.sunlog.core.host.ProtocolEvent.HANDOFF_COMPLETED;
+import static io.sunlog.core.host.ProtocolEvent.LEADER_STEPPED_DOWN;
 import static io.sunlog.core.host.ProtocolEvent.REJOINED;
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static io.sunlog.simulator.scenario.Messages.isFrom;
+import static io.sunlog.simulator.scenario.Messages.isTo;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
+import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.core.disk.DiskRequest;
+import io.sunlog.core.message.Message.Append;
 import io.sunlog.core.message.Message.HeartbeatReply;
 import io.sunlog.core.message.Standing;
 import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;

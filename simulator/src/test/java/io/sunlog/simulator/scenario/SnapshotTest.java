@@ -1,28 +1,31 @@
 package io.sunlog.simulator.scenario;
 
-import io.sunlog.simulator.cluster.SimulatedReplica;
-import static io.sunlog.core.host.ProtocolEvent.LEADER_STEPPED_DOWN;
 import static io.sunlog.api.v1.SeatState.SEAT_STATE_FREE;
 import static io.sunlog.core.host.ProtocolEvent.DISK_FLAGGED;
 import static io.sunlog.core.host.ProtocolEvent.ELECTION_STARTED;
+import static io.sunlog.core.host.ProtocolEvent.LEADER_STEPPED_DOWN;
 import static io.sunlog.core.host.ProtocolEvent.SNAPSHOT_INSTALLED;
 import static io.sunlog.core.host.ProtocolEvent.SNAPSHOT_SAVED;
 import static io.sunlog.core.host.ProtocolEvent.SNAPSHOT_TRANSFER_STARTED;
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static io.sunlog.simulator.scenario.Messages.isFrom;
+import static io.sunlog.simulator.scenario.Messages.isTo;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.api.v1.Request;
 import io.sunlog.core.message.Message.SnapshotChunk;
+import io.sunlog.core.message.Message.SnapshotChunkRequest;
 import io.sunlog.core.message.Message.SnapshotOffer;
 import io.sunlog.core.quorum.QuorumConfiguration;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.Envelope;
 import io.sunlog.simulator.cluster.ObservedEvent;
 import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
+import io.sunlog.simulator.cluster.SimulatedReplica;
 import io.sunlog.simulator.invariant.RareState;
+import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
@@ -83,6 +86,43 @@ class SnapshotTest extends Scenario {
     sellSeat(TOKYO_1, SEAT);
     assertThat(getReporters(SNAPSHOT_INSTALLED)).containsExactly(FRANKFURT_1);
     assertThat(getEvents(LEADER_STEPPED_DOWN)).isEmpty();
+    healAndCheckHistory();
+  }
+
+  @Test
+  void corruptOlderSnapshotStopsItsSenderOnlyOnce() throws IOException {
+    useShortLinks();
+    startCluster();
+    getReplica(FRANKFURT_1).killProcess();
+    startRecordLoad(TOKYO_1, ofMillis(25), 1000);
+    awaitLeaderSnapshots(TOKYO_1, 6);
+    network.dropMessages(hasType(SnapshotChunk.class));
+    getReplica(FRANKFURT_1).startProcess();
+    cluster.awaitEvent(SNAPSHOT_TRANSFER_STARTED);
+    network.dropMessages(hasType(SnapshotOffer.class));
+    awaitLeaderSnapshots(TOKYO_1, (int) countSnapshots(TOKYO_1) + 1);
+    stopLoad();
+
+    SimulatedReplica sender = getReplica(TOKYO_1);
+    List<String> dataFiles =
+        sender.getFileSystem().listFiles().stream()
+            .filter(name -> name.startsWith("snapshot-data-"))
+            .sorted()
+            .toList();
+    assertThat(dataFiles).hasSizeGreaterThan(1);
+    sender.corruptDisk(_ -> {});
+    // The offset is in the first block, which the follower requests again and again.
+    for (String name : dataFiles.subList(0, dataFiles.size() - 1)) {
+      sender.getFileSystem().flipBit(name, 64, 0);
+    }
+    pollUntil("the sender to stop", () -> !sender.isRunning());
+    List<Envelope> requests =
+        recordMessages(isTo(TOKYO_1).and(hasType(SnapshotChunkRequest.class)));
+    sender.startProcess();
+    cluster.runFor(ofSeconds(5));
+
+    assertThat(requests).isNotEmpty();
+    assertThat(sender.isRunning()).isTrue();
     healAndCheckHistory();
   }
 
