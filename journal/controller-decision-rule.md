@@ -1,5 +1,7 @@
 # The controller's decision rule
 
+The first half is from before leases. "The test bed" describes what changed with them.
+
 ## Problem
 
 The leader must reach a sale within 3 s, ignore a 1 s spike, and stop following a 5 s oscillation.
@@ -58,3 +60,56 @@ The chosen delay is `min(8 s, 1.25 s x 9^max(0, k - 1))`.
 
 Warm, on an AMD EPYC: `choosePlan` takes 8 µs for 9 replicas and 124 µs for 31. `exportState` with a
 full history takes 41 µs for 4.8 kB, and 138 µs for 18 kB.
+
+## The test bed
+
+`sunlog controller score`, described in docs/controller.md. Tuning used seeds from 10,001.
+
+| Rule, on seeds 10,001 to 10,600 | Over hindsight, median | Over the best fixed plan, worst | Above 1.1 | Near-ties with 2 or more moves, of 85 | Late shifts |
+|---|---|---|---|---|---|
+| **`GRADED`** (chosen) | 1.014 | 1.158 | 6 | 0 | 11 of 280 |
+| `THRESHOLD`, the rule above | 1.018 | 1.190 | 8 | 0 | 20 of 281 |
+| `ACCUMULATED_GAIN` | 1.014 | 1.328 | 7 | 2 | 24 of 284 |
+
+Each step's own effect on `GRADED`:
+
+| Step | Seeds | Worst over fixed | Above 1.1 | Late shifts |
+|---|---|---|---|---|
+| First run | 70 | 1.191 | 3 | 1 of 34 |
+| A failed gateway's missing demand is no evidence; grants count closed-loop clients (together) | 200 | 1.379 | 6 | 2 of 102 |
+| A dominant region costs the mean 7% at most, in place of a weight of 4; less smoothing of answers (together) | 200 | 1.138 | 3 | 4 of 95 |
+| Missing demand counts from a fifth, not a half | 200 | 1.134 | 3 | 3 of 93 |
+| The same rule on more seeds | 600 | 1.171 | 7 | 11 of 280 |
+| A plan that gained far less than leaving it counts as a reversal | 600 | 1.158 | 6 | 11 of 280 |
+
+Seeds 1 to 200 were meant for the evaluation, and their first run gave:
+
+| Rule | Over hindsight, median | Worst over fixed | Above 1.1 | Near-ties | Late shifts |
+|---|---|---|---|---|---|
+| `GRADED` | 1.015 | 1.226 | 4 | 0 of 29 | 3 of 108 |
+| `THRESHOLD` | 1.023 | 1.305 | 4 | 0 of 29 | 5 of 107 |
+| `ACCUMULATED_GAIN` | 1.015 | 1.112 | 1 | 0 of 29 | 7 of 108 |
+
+Two of `GRADED`'s misses there were oscillations that gain little in one direction and lose much in
+the other, and led to the last step, which cured one of them. Those seeds are therefore no longer independent, and the
+evaluation in docs/controller.md uses seeds 1,001 to 1,200.
+
+### Findings
+
+- **The weight of 4 was the largest error.** It gave up as much as 30% of the mean for a few
+  milliseconds of a sale's writes. With lease reads, Virginia's sale wins on the plain mean anyway.
+- **Lease reads broke two things.** At 400,000 operations a second, open-loop clients came to have
+  about one operation in flight each, were taken for closed-loop clients, and sent the leader from
+  Virginia's sale to Tokyo. The test now predicts the count of active clients within 10%. And next to
+  the leader a closed-loop client spends a sixth of its time between requests, which made the
+  leader's own region look smaller: up to 11 moves in a 55/45 swing.
+- **A longer average alone did not fix the near-tie** at 1,000 operations a second. Its gain of 21%
+  is within one standard deviation of the threshold, hence the 40% unless the demand is new.
+
+### Still missed
+
+"Never 10% worse than the best fixed plan" and "every shift within 2 s" both fail in a few percent
+of the scenarios. Of those examined, about half have a replica that fails every few seconds. The controller
+gives it no grant and no leadership, while the fixed plan uses it and pays nothing for a failed
+holder; and its outages move the best plan back and forth. The others are low rates, closed-loop
+clients, gains under the floor of 2.5 ms, and the 7% that a dominant region's writes may cost.

@@ -69,6 +69,8 @@ gateway's queue passed 2 s of its answer rate, which had decayed during the gap.
 opened beforehand, and no limit starts within 5 s of a change of leader.
 
 ## Still open: a handoff during overload
+
+## A handoff during overload
 At f4251a4, with 160,000 a second offered, the leader handed off from Tokyo to Frankfurt 57 s into the
 overload, and came back 15.5 s after the drop. The target is normal latency within 10 s. The earlier
 run at 120,000 a second did not show this, but a manual move had held its leader for part of it.
@@ -80,3 +82,13 @@ The cause is not established, as a handoff's log line gives no reason. There are
   nearest eligible replica.
 
 The slow return fits the 20 s for which the controller avoids a replica that missed heartbeats.
+
+Both were addressed in the controller, without knowing which occurred. `QueueingOverloadTest` covers each.
+
+| Change | Reason |
+|---|---|
+| Queueing for 1 s, in the gateways' latencies or in most round trips, counts as overload | The first candidate |
+| The overload state passes to the next leader | A handoff reset it, so the new leader counted the old one's silence as a failure |
+| An overload cancels a failure that silence caused in the 5 s before | Heartbeats go missing before the first refusal |
+| A silent gateway keeps its demand during overload | Otherwise the busiest region vanishes from the cost |
+| A move into a dominant region stays possible, ten times slower | The leader's distance can be what causes the queue |

@@ -270,7 +270,8 @@ public final class AdaptiveController implements Controller {
         || !evaluation.costs().getWeights().hasDemand()) {
       return null;
     }
-    timers.recordChange(regions.getRegionOf(present.leader()), region);
+    timers.recordChange(
+        regions.getRegionOf(present.leader()), region, present.costMs() - best.costMs());
     recordDecision(evaluation, best, reason);
     return Transition.planSteps(evaluation.costs(), present, best);
   }

@@ -3,7 +3,7 @@ package io.sunlog.controller;
 /**
  * A leader and a replication quorum, with the cost model's predictions.
  *
- * @param costMs the weighted mean latency, with a dominant region's extra weight
+ * @param costMs the weighted mean latency, with a penalty for a dominant region's slower writes
  * @param meanLatencyMs the weighted mean latency
  * @param worstWriteMs the highest write latency at a gateway with demand
  * @param dominantWriteMs the write latency of a region with two thirds of the demand, or 0
@@ -19,7 +19,15 @@ record Candidate(
   private static final double MIN_GAIN_MS = 2.5;
 
   boolean isSignificantlyCheaperThan(Candidate other) {
-    return other.costMs - costMs >= Math.max(MIN_GAIN_SHARE * other.costMs, MIN_GAIN_MS);
+    return measureGain(other, MIN_GAIN_SHARE, MIN_GAIN_MS) >= 1;
+  }
+
+  /**
+   * Returns the gain over {@code other} as a multiple of the larger of {@code share} and {@code
+   * minimumMs}.
+   */
+  double measureGain(Candidate other, double share, double minimumMs) {
+    return (other.costMs - costMs) / Math.max(share * other.costMs, minimumMs);
   }
 
   boolean hasSamePlan(Candidate other) {

@@ -25,8 +25,8 @@ final class CostModel {
   private static final double QUORUM_READ_STOP_RATIO = 0.97;
   private static final double MIN_QUORUM_READ_GAIN_MS = 0.5;
 
-  /** From this share of the demand, a region's write latency alone can justify a move. */
-  private static final double MIN_SALE_SHARE = 0.67;
+  /** The most that the mean latency may give up for a dominant region's writes. */
+  private static final double MAX_PENALTY_SHARE = 0.07;
 
   /** Each gateway's mean latencies. */
   private record Latencies(double[] readMs, double[] writeMs) {}
@@ -42,6 +42,7 @@ final class CostModel {
   private final double conflictsPerCommitMs;
   private final List<ScopeClass> scopeClasses;
   private final int[] holderByRegion;
+  private final double dominantFloorMs;
 
   /** {@code permittedHolders} is the set of replicas that may receive a grant. */
   CostModel(
@@ -64,6 +65,12 @@ final class CostModel {
     grantsAllowed = policy.controllerEnabled() && policy.allowsStrategy(ReadStrategy.REGIONAL);
     this.scopeClasses = grantsAllowed ? scopeClasses : List.of();
     conflictsPerCommitMs = demand.conflictsPerPendingWrite() * demand.getTotalWriteRate() / 1000;
+    dominantFloorMs =
+        IntStream.range(0, membership.getReplicaCount())
+            .mapToDouble(
+                leader -> predictDominantWrite(leader, membership.getMinReplicationQuorum()))
+            .min()
+            .orElseThrow();
     holderByRegion = new int[regions.getCount()];
     for (int region = 0; region < holderByRegion.length; region++) {
       holderByRegion[region] = weights.findBusiestGateway(region, permittedHolders);
@@ -90,37 +97,27 @@ final class CostModel {
     }
     Latencies predicted = predictLatencies(leader, quorum);
     double latencySum = 0;
-    double costSum = 0;
-    double costWeight = 0;
-    double dominantWriteSum = 0;
-    double dominantDemand = 0;
     double worstWrite = 0;
     for (int gateway = 0; gateway < membership.getReplicaCount(); gateway++) {
-      double write = latencies.predictWrite(gateway, leader, quorum);
-      double latency =
+      latencySum +=
           demand.readRates()[gateway] * predicted.readMs()[gateway]
               + Demand.WRITE_WEIGHT * demand.writeRates()[gateway] * predicted.writeMs()[gateway];
-      double weight = weights.getWeight(gateway);
-      latencySum += latency;
-      costSum += weights.getPriority(gateway) * latency;
-      costWeight += weights.getPriority(gateway) * weight;
-      if (weight > 0.001 * weights.getTotalWeight()) {
-        worstWrite = Math.max(worstWrite, write);
-      }
-      if (weights.isDominant(regions.getRegionOf(gateway))) {
-        dominantWriteSum += weight * write;
-        dominantDemand += weight;
+      if (weights.getWeight(gateway) > 0.001 * weights.getTotalWeight()) {
+        worstWrite = Math.max(worstWrite, latencies.predictWrite(gateway, leader, quorum));
       }
     }
+    double meanMs = latencySum / weights.getTotalWeight();
+    double dominantWriteMs = predictDominantWrite(leader, quorum);
+    double penaltyMs =
+        weights.getDominance()
+            * Math.min(dominantWriteMs - dominantFloorMs, MAX_PENALTY_SHARE * meanMs);
     return new Candidate(
         leader,
         quorum,
-        costSum / costWeight,
-        latencySum / weights.getTotalWeight(),
+        meanMs + penaltyMs,
+        meanMs,
         worstWrite,
-        dominantDemand < MIN_SALE_SHARE * weights.getTotalWeight()
-            ? 0
-            : dominantWriteSum / dominantDemand);
+        weights.hasSale() ? dominantWriteMs : 0);
   }
 
   /** Returns the set of gateways for which a quorum read is faster than a leader read. */
@@ -157,9 +154,12 @@ final class CostModel {
       intentLifetimes[holder] = latencies.predictWrite(holder, leader, quorum);
       for (int gateway = 0; gateway < count; gateway++) {
         readSavings[holder][gateway] =
-            latencies.predictReadSaving(gateway, holder, ungrantedReadMs[gateway]);
+            demand.scales()[gateway]
+                * latencies.predictReadSaving(gateway, holder, ungrantedReadMs[gateway]);
         writeDetours[holder][gateway] =
-            Demand.WRITE_WEIGHT * latencies.predictDetour(gateway, holder, leader);
+            demand.scales()[gateway]
+                * Demand.WRITE_WEIGHT
+                * latencies.predictDetour(gateway, holder, leader);
       }
     }
     return new GrantCosts(
@@ -199,6 +199,19 @@ final class CostModel {
         plan.meanLatencyMs(),
         plan.costMs(),
         predictions);
+  }
+
+  /** Returns the mean latency of the dominant region's writes, or 0 if there is none. */
+  private double predictDominantWrite(int leader, int quorum) {
+    double sum = 0;
+    double weight = 0;
+    for (int gateway = 0; gateway < membership.getReplicaCount(); gateway++) {
+      if (weights.isDominant(regions.getRegionOf(gateway))) {
+        sum += demand.writeRates()[gateway] * latencies.predictWrite(gateway, leader, quorum);
+        weight += demand.writeRates()[gateway];
+      }
+    }
+    return weight > 0 ? sum / weight : 0;
   }
 
   /** Predicts the latencies with every class of scopes granted that gains by it. */

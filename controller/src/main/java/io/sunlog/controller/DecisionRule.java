@@ -15,8 +15,9 @@ public enum DecisionRule {
   THRESHOLD,
 
   /**
-   * Speed in proportion to the gain, as in a rent-or-buy problem. It follows a sale soonest. Not
-   * the default, because it follows short spikes and near-ties too.
+   * Speed in proportion to the gain, as in a rent-or-buy problem. It follows a very large gain
+   * sooner. Not the default, because it is late for twice as many shifts and moves repeatedly in
+   * some near-ties.
    */
   ACCUMULATED_GAIN;
 
@@ -35,18 +36,20 @@ public enum DecisionRule {
    * Returns the seconds of evidence that one second of {@code candidate}'s gain is worth.
    *
    * @param newDemand whether the demand differs clearly from that of the last decision
+   * @param oscillating whether changes to the candidate's region have been reversed lately
    */
-  double computeSpeed(Candidate present, Candidate candidate, boolean newDemand) {
+  double computeSpeed(
+      Candidate present, Candidate candidate, boolean newDemand, boolean oscillating) {
     if (!candidate.isSignificantlyCheaperThan(present)) {
       return 0;
     }
     double gainMs = present.costMs() - candidate.costMs();
     double largeShare = this == GRADED && !newDemand ? REPEATED_LARGE_GAIN_SHARE : LARGE_GAIN_SHARE;
-    double size = gainMs / Math.max(largeShare * present.costMs(), LARGE_GAIN_MS);
-    boolean large =
-        size >= 1
-            || present.dominantWriteMs() - candidate.dominantWriteMs()
-                >= Math.max(DOMINANT_WRITE_GAIN_SHARE * present.dominantWriteMs(), LARGE_GAIN_MS);
+    double size = candidate.measureGain(present, largeShare, LARGE_GAIN_MS);
+    boolean fasterSale =
+        present.dominantWriteMs() - candidate.dominantWriteMs()
+            >= Math.max(DOMINANT_WRITE_GAIN_SHARE * present.dominantWriteMs(), LARGE_GAIN_MS);
+    boolean large = size >= 1 || (fasterSale && !oscillating);
     return switch (this) {
       case GRADED -> large ? 1 : newDemand ? size * size : 0;
       case THRESHOLD -> large ? 1 : 0;

@@ -66,24 +66,28 @@ final class DecisionTimers {
    * What a successor inherits.
    *
    * @param planSeconds the time since the present plan became the best
+   * @param planGainMs the gain for which it was chosen
    */
-  record State(List<Timers> regions, double planSeconds) {}
+  record State(List<Timers> regions, double planSeconds, double planGainMs) {}
 
   private final DecisionRule rule;
   private final List<Timers> timers;
   private double planSeconds;
+  private double planGainMs;
   private boolean newDemand;
 
   DecisionTimers(DecisionRule rule, State state) {
     this.rule = rule;
     timers = new ArrayList<>(state.regions());
     planSeconds = state.planSeconds();
+    planGainMs = state.planGainMs();
   }
 
   static State createInitialState(int regionCount) {
     return new State(
         Collections.nCopies(regionCount, Timers.createStopped(0)),
-        MIN_USEFUL_SECONDS + MAX_DELAY_SECONDS);
+        MIN_USEFUL_SECONDS + MAX_DELAY_SECONDS,
+        Double.MAX_VALUE);
   }
 
   /** Returns whether {@code reason} is a result of {@link #findDueReason}. */
@@ -92,7 +96,7 @@ final class DecisionTimers {
   }
 
   State exportState() {
-    return new State(List.copyOf(timers), planSeconds);
+    return new State(List.copyOf(timers), planSeconds, planGainMs);
   }
 
   void advanceTimers(
@@ -120,7 +124,7 @@ final class DecisionTimers {
   /** Returns why {@code best}, which leads from {@code region}, is due, or null if it is not. */
   @Nullable String findDueReason(Candidate present, Candidate best, int region) {
     Timers state = timers.get(region);
-    double speed = rule.computeSpeed(present, best, newDemand);
+    double speed = computeSpeed(state, present, best);
     if (speed > 0 && state.evidenceSeconds() >= computeDelay(state)) {
       return speed >= 1 ? LARGE_GAIN : MODERATE_GAIN;
     }
@@ -135,7 +139,7 @@ final class DecisionTimers {
       return "a change in demand or latency: no permitted plan is significantly better";
     }
     Timers state = timers.get(region);
-    double speed = Math.max(1e-9, rule.computeSpeed(present, best, newDemand));
+    double speed = Math.max(1e-9, computeSpeed(state, present, best));
     return String.format(
         Locale.ROOT,
         "the best plan's gain of %.1f ms to last another %.1f s",
@@ -145,15 +149,20 @@ final class DecisionTimers {
             SMALL_GAIN_DELAY_SECONDS - state.smallGainSeconds()));
   }
 
-  /** Lengthens the delay of a return to {@code source} if its plan was useful only briefly. */
-  void recordChange(int source, int target) {
+  /**
+   * Lengthens the delay of a return to {@code source} if its plan was the best only briefly, or
+   * gained much less than leaving it does.
+   */
+  void recordChange(int source, int target, double gainMs) {
     double delaySeconds = timers.get(target).evidenceSeconds();
+    double relativeGain = Math.min(1, 2 * planGainMs / Math.max(1, gainMs));
     double score =
-        planSeconds - delaySeconds >= MIN_USEFUL_SECONDS
+        (planSeconds - delaySeconds) * relativeGain >= MIN_USEFUL_SECONDS
             ? 0
             : Math.min(MAX_REVERSAL_SCORE, timers.get(source).reversalScore() + 1);
     timers.set(source, Timers.createStopped(score));
     planSeconds = delaySeconds;
+    planGainMs = gainMs;
   }
 
   void resetTimers() {
@@ -163,10 +172,9 @@ final class DecisionTimers {
   private Timers advanceRegion(
       Timers previous, Candidate present, Candidate candidate, double increase, double elapsed) {
     double gainMs = present.costMs() - candidate.costMs();
-    double speed = rule.computeSpeed(present, candidate, newDemand);
-    boolean oscillating = computeDelay(previous) > MIN_DELAY_SECONDS;
+    double speed = computeSpeed(previous, present, candidate);
     double decreaseSpeed =
-        !oscillating
+        !isOscillating(previous)
             ? MAX_DECREASE_SPEED
             : Math.clamp(
                 LOSS_WEIGHT * -gainMs / Math.max(1, previous.gainMs()),
@@ -197,6 +205,14 @@ final class DecisionTimers {
             ? Math.max(gainMs, Smoothing.smoothValue(previous.gainMs(), gainMs, elapsed, 1))
             : previous.gainMs();
     return new Timers(evidence, recentGainMs, deferred, small, score);
+  }
+
+  private double computeSpeed(Timers state, Candidate present, Candidate candidate) {
+    return rule.computeSpeed(present, candidate, newDemand, isOscillating(state));
+  }
+
+  private static boolean isOscillating(Timers state) {
+    return state.reversalScore() > FREE_REVERSAL_SCORE;
   }
 
   private static double computeDelay(Timers state) {

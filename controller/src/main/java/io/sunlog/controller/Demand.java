@@ -10,13 +10,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param readRates reads per second, by gateway
  * @param writeRates writes per second, by gateway
- * @param arrivalCount the operations first reported in this observation
+ * @param scales the factor by which each gateway's rates are corrected for closed-loop clients
+ * @param arrivalCount the operations first reported in this observation, or 0 while much of the
+ *     demand is missing because its gateways have just failed
  * @param conflictsPerPendingWrite the expected conflicts between a read and an uncommitted write
  * @param measuredLatencyMs the measured weighted mean latency, or null if nothing was answered
  */
 record Demand(
     double[] readRates,
     double[] writeRates,
+    double[] scales,
     long arrivalCount,
     boolean closedLoop,
     double conflictsPerPendingWrite,
@@ -25,7 +28,14 @@ record Demand(
   static final double WRITE_WEIGHT = 4;
 
   static Demand createEmpty(int replicaCount) {
-    return new Demand(new double[replicaCount], new double[replicaCount], 0, false, 0, null);
+    return new Demand(
+        new double[replicaCount],
+        new double[replicaCount],
+        new double[replicaCount],
+        0,
+        false,
+        0,
+        null);
   }
 
   double getTotalWriteRate() {

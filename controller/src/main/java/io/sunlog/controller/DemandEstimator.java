@@ -31,6 +31,9 @@ final class DemandEstimator {
   /** Gives 10% of reads a conflict at 300 writes a second and a commit latency of 150 ms. */
   private static final double PRIOR_CONFLICTS_PER_PENDING_WRITE = 0.0024;
 
+  /** The demand of gateways that have just failed, over the rest, above which it is no evidence. */
+  private static final double MAX_LOST_SHARE = 0.25;
+
   private static final int MIN_CONFLICT_SAMPLE_SIZE = 200;
   private static final double CONFLICT_TIME_CONSTANT_SECONDS = 5;
   private static final double CONFLICT_PRIOR_TIME_CONSTANT_SECONDS = 300;
@@ -103,6 +106,7 @@ final class DemandEstimator {
     double totalClientCount = meters.stream().mapToDouble(DemandEstimator::countClients).sum();
     boolean closedLoop = closedLoopScore > 0.5 && totalClientCount > 1e-6;
     double[] reads = new double[meters.size()];
+    double[] scales = new double[meters.size()];
     double[] writes = new double[meters.size()];
     for (int gateway = 0; gateway < meters.size(); gateway++) {
       Rates rates = meters.get(gateway).getRates();
@@ -112,11 +116,21 @@ final class DemandEstimator {
           closedLoop && rate > 1e-6
               ? totalRate * countClients(meters.get(gateway)) / totalClientCount / rate
               : 1;
+      scales[gateway] = scale;
       reads[gateway] = rates.reads() * scale;
       writes[gateway] = rates.writes() * scale;
     }
+    boolean incomplete =
+        meters.stream().mapToDouble(GatewayMeter::getLostRate).sum() > MAX_LOST_SHARE * totalRate;
     Double latencyMs = answers > 0.1 ? Double.valueOf(1000 * latency / answers) : null;
-    return new Demand(reads, writes, arrivalCount, closedLoop, conflictsPerPendingWrite, latencyMs);
+    return new Demand(
+        reads,
+        writes,
+        scales,
+        incomplete ? 0 : arrivalCount,
+        closedLoop,
+        conflictsPerPendingWrite,
+        latencyMs);
   }
 
   /** Fits the conflict model to the reported conflicts, and returns slowly to the prior. */

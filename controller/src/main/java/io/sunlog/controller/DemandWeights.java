@@ -3,19 +3,23 @@ package io.sunlog.controller;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.support.ReplicaSets;
 
-/** How much each gateway's latency counts in a plan's cost. */
+/** Each gateway's share of the demand, and the region that dominates it, if any. */
 final class DemandWeights {
-  /** A region's priority rises from 1 to the maximum between these shares of the demand. */
+  /** A region's dominance rises from 0 to 1 between these shares of the demand. */
   private static final double MIN_DOMINANT_SHARE = 0.6;
 
   private static final double FULL_DOMINANT_SHARE = 0.75;
   private static final double MAX_DOMINANT_PRIORITY = 4;
 
+  /** From this share, a region's write latency alone can justify a move. */
+  private static final double MIN_SALE_SHARE = 0.67;
+
   private final Regions regions;
   private final double[] weights;
   private final double totalWeight;
   private final int dominantRegion;
-  private final double dominantPriority;
+  private final double dominance;
+  private final double share;
 
   DemandWeights(Regions regions, Demand demand) {
     this.regions = regions;
@@ -32,14 +36,22 @@ final class DemandWeights {
     for (int region = 1; region < regionWeights.length; region++) {
       busiest = regionWeights[region] > regionWeights[busiest] ? region : busiest;
     }
-    double share = hasDemand() ? regionWeights[busiest] / total : 0;
-    double dominance = (share - MIN_DOMINANT_SHARE) / (FULL_DOMINANT_SHARE - MIN_DOMINANT_SHARE);
+    share = hasDemand() ? regionWeights[busiest] / total : 0;
+    dominance =
+        Math.clamp((share - MIN_DOMINANT_SHARE) / (FULL_DOMINANT_SHARE - MIN_DOMINANT_SHARE), 0, 1);
     dominantRegion = dominance > 0 ? busiest : Regions.NO_REGION;
-    dominantPriority = 1 + (MAX_DOMINANT_PRIORITY - 1) * Math.clamp(dominance, 0, 1);
   }
 
   boolean hasDemand() {
     return totalWeight >= 0.1;
+  }
+
+  double getDominance() {
+    return dominance;
+  }
+
+  boolean hasSale() {
+    return share >= MIN_SALE_SHARE;
   }
 
   boolean hasDominantRegion() {
@@ -59,9 +71,11 @@ final class DemandWeights {
     return totalWeight;
   }
 
-  /** Returns the factor on the gateway's weight: above 1 only in a dominant region. */
+  /** Returns the gateway's weight in the choice of grants: above 1 only in a dominant region. */
   double getPriority(int gateway) {
-    return isDominant(regions.getRegionOf(gateway)) ? dominantPriority : 1;
+    return isDominant(regions.getRegionOf(gateway))
+        ? 1 + (MAX_DOMINANT_PRIORITY - 1) * dominance
+        : 1;
   }
 
   /** Returns the busiest member of the set {@code candidates} in {@code region}, or no replica. */

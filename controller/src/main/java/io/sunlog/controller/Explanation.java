@@ -54,7 +54,8 @@ public record Explanation(
    * A plan and its predictions.
    *
    * @param meanLatencyMs the mean over all operations, a write weighing 4 reads
-   * @param costMs the minimised value: that mean with a dominant region's extra weight
+   * @param costMs the minimised value: that mean with a penalty for a dominant region's slower
+   *     writes
    */
   public record PlanEstimate(
       String leader,

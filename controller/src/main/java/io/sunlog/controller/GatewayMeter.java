@@ -8,8 +8,13 @@ final class GatewayMeter {
   /** A gateway whose report has not changed for this long is treated as idle. */
   private static final double REPORT_TIMEOUT_SECONDS = 1;
 
+  private static final double UNHEALTHY_TIMEOUT_SECONDS = 0.3;
+
+  /** The time that a silent gateway's clients get to return, or to appear at another gateway. */
+  private static final double CLIENT_RETURN_SECONDS = 5;
+
   /** Answers arrive in bursts, so their rates need more smoothing than arrivals do. */
-  private static final double MIN_ANSWER_TIME_CONSTANT_SECONDS = 0.25;
+  private static final double MIN_ANSWER_TIME_CONSTANT_SECONDS = 0.12;
 
   private static final double MAX_ANSWER_TIME_CONSTANT_SECONDS = 1;
 
@@ -43,6 +48,7 @@ final class GatewayMeter {
   private GatewayLoad previous = GatewayLoad.NONE;
   private long bootId;
   private double reportAgeSeconds;
+  private double lostRate;
   private ArrivalRate arrivals;
 
   GatewayMeter(Rates rates) {
@@ -52,6 +58,11 @@ final class GatewayMeter {
 
   Rates getRates() {
     return rates;
+  }
+
+  /** Returns the rate that this gateway had before it recently fell silent, or 0. */
+  double getLostRate() {
+    return reportAgeSeconds < CLIENT_RETURN_SECONDS ? lostRate : 0;
   }
 
   int getActiveClientCount() {
@@ -69,7 +80,9 @@ final class GatewayMeter {
     double interval = (load.sampleNanos() - previous.sampleNanos()) / 1e9;
     if (!known || interval <= 0) {
       reportAgeSeconds += elapsedSeconds;
-      if (reportAgeSeconds > REPORT_TIMEOUT_SECONDS && !overloaded) {
+      double timeout = report.healthy() ? REPORT_TIMEOUT_SECONDS : UNHEALTHY_TIMEOUT_SECONDS;
+      if (reportAgeSeconds > timeout && !overloaded) {
+        lostRate = Math.max(lostRate, rates.reads() + rates.writes());
         rates = Rates.ZERO;
         arrivals = new ArrivalRate(0, 0);
       }
@@ -101,6 +114,7 @@ final class GatewayMeter {
             Math.max(0, load.quorumReadCount() - previous.quorumReadCount()),
             Math.max(0, load.conflictingReadCount() - previous.conflictingReadCount()));
     reportAgeSeconds = 0;
+    lostRate = 0;
     previous = load;
     return increment;
   }

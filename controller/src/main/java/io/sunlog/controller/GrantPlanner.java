@@ -37,6 +37,9 @@ final class GrantPlanner {
   /** Another holder counts with this share of its gain, so that near-ties move nothing. */
   private static final double ALTERNATIVE_GAIN_SHARE = 0.75;
 
+  /** With fewer operations, one distant write would look like a loss. */
+  private static final double MIN_JUDGED_OPERATION_COUNT = 8;
+
   /** A scope with this much demand ends its grant as soon as it loses by it. */
   private static final double MIN_DECISIVE_OPERATION_COUNT = 50;
 
@@ -94,11 +97,7 @@ final class GrantPlanner {
 
   void recordDemand(int gateway, ScopeDemand demand, long nowNanos) {
     long[] scopes = demand.scopes();
-    double operationCount = 0;
-    for (int index = 0; index < scopes.length; index++) {
-      operationCount += (double) demand.readCounts()[index] + demand.writeCounts()[index];
-    }
-    profile.startReport(gateway, operationCount);
+    profile.startReport(gateway, nowNanos);
     for (int index = 0; index < scopes.length; index++) {
       int readCount = demand.readCounts()[index];
       int writeCount = demand.writeCounts()[index];
@@ -244,7 +243,10 @@ final class GrantPlanner {
     }
     double gainMs = costs.computeGain(scope, grant.holder);
     double alternativeMs = costs.findBestOffer(scope, regions.getRegionOf(grant.holder)).gainMs();
-    double lossMs = Math.max(0, ALTERNATIVE_GAIN_SHARE * alternativeMs - gainMs);
+    double lossMs =
+        scope.getOperationCount() < MIN_JUDGED_OPERATION_COUNT
+            ? 0
+            : Math.max(0, ALTERNATIVE_GAIN_SHARE * alternativeMs - gainMs);
     grant.recordUse(Math.max(0, gainMs) * operationCount, lossMs * operationCount);
     grant.ending |=
         gainMs < 0

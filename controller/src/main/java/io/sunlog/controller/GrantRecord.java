@@ -8,6 +8,10 @@ final class GrantRecord {
   private static final double REGRANT_SECONDS = 0.6;
 
   private static final double MIN_LOSS_MS = 50;
+
+  /** A new leader has not had every gateway's reports before this. */
+  private static final double MIN_JUDGED_AGE_SECONDS = 2;
+
   private static final double MAX_IDLE_SECONDS = 120;
 
   /** Scopes that are no longer used leave a grant only when it ends. */
@@ -45,7 +49,8 @@ final class GrantRecord {
     idleSeconds += elapsedSeconds;
     ageSeconds += elapsedSeconds;
     ending |=
-        lossMs > MIN_LOSS_MS + gainMs * REGRANT_SECONDS / TIME_CONSTANT_SECONDS
+        (ageSeconds >= MIN_JUDGED_AGE_SECONDS
+                && lossMs > MIN_LOSS_MS + gainMs * REGRANT_SECONDS / TIME_CONSTANT_SECONDS)
             || idleSeconds > MAX_IDLE_SECONDS
             || ageSeconds > MAX_AGE_SECONDS;
   }

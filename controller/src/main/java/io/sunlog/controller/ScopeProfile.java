@@ -8,9 +8,10 @@ import java.util.List;
  * without visiting a scope. Each region has one class of busy scopes and one of other scopes.
  */
 final class ScopeProfile {
-  /** A gateway's shares span at least this many operations, and at least its last three reports. */
+  /** A gateway's shares span at least this many operations. */
   private static final double MIN_OPERATION_COUNT = 200;
 
+  private static final double TIME_CONSTANT_SECONDS = 0.5;
   private static final double MIN_SHARE = 0.001;
 
   /**
@@ -25,9 +26,11 @@ final class ScopeProfile {
   private record Counts(double[] reads, double[] writes, double[] writeRateSums) {}
 
   private final int classCount;
+  private final long[] reportNanos;
   private final List<Counts> gateways = new ArrayList<>();
 
   ScopeProfile(int replicaCount, int regionCount) {
+    reportNanos = new long[replicaCount];
     classCount = 2 * regionCount;
     for (int gateway = 0; gateway < replicaCount; gateway++) {
       gateways.add(
@@ -40,11 +43,14 @@ final class ScopeProfile {
     return 2 * region + (busy ? 1 : 0);
   }
 
-  /** Discounts the earlier reports of {@code gateway} before one of {@code operationCount}. */
-  void startReport(int gateway, double operationCount) {
+  /** Discounts the earlier reports of {@code gateway} before one at {@code nowNanos}. */
+  void startReport(int gateway, long nowNanos) {
     Counts counts = gateways.get(gateway);
-    double limit = Math.max(MIN_OPERATION_COUNT, 2 * operationCount);
-    double scale = limit / Math.max(limit, sumValues(counts.reads()) + sumValues(counts.writes()));
+    double elapsedSeconds = Math.max(0, nowNanos - reportNanos[gateway]) / 1e9;
+    reportNanos[gateway] = nowNanos;
+    double total = Math.max(1, sumValues(counts.reads()) + sumValues(counts.writes()));
+    double retainedShare = Smoothing.smoothValue(1, 0, elapsedSeconds, TIME_CONSTANT_SECONDS);
+    double scale = Math.clamp(MIN_OPERATION_COUNT / total, retainedShare, 1);
     for (int index = 0; index <= classCount; index++) {
       counts.reads()[index] *= scale;
       counts.writes()[index] *= scale;

@@ -29,15 +29,12 @@ final class GrantTest {
       scopes.openSales(sale.name());
       assertThat(simulation.runPhase(sale.withDuration(10)).countMoves()).isOne();
       assertThat(simulation.getLeaderRegion()).isEqualTo(sale.name());
-      for (String region : REGIONS) {
-        if (!region.equals(sale.name())) {
-          assertThat(scopes.getHeldCatalogShare(region)).as(region).isGreaterThan(0.96);
-        }
-      }
+      assertCatalogsAreHeld(sale.name(), 0.92);
       assertThat(scopes.listSaleHolders(sale.name())).isEmpty();
       int earlierCount = scopes.getRevocationCount();
       assertThat(simulation.runPhase(sale.withDuration(60)).changes()).isEmpty();
-      assertThat(scopes.getRevocationCount() - earlierCount).isLessThan(12);
+      assertCatalogsAreHeld(sale.name(), 0.99);
+      assertThat(scopes.getRevocationCount() - earlierCount).isLessThan(8);
       assertThat(scopes.listGrants()).hasSizeLessThan(Grant.MAX_OPEN_COUNT / 2);
     }
   }
@@ -116,5 +113,13 @@ final class GrantTest {
         .forEach(scope -> table.findOrAddRecord(scope, scope));
     assertThat(table.findOrAddRecord(-1, 0)).isSameAs(active);
     assertThat(table.findOrAddRecord(-2, 0)).isNotSameAs(idle);
+  }
+
+  private void assertCatalogsAreHeld(String saleRegion, double minShare) {
+    for (String region : REGIONS) {
+      if (!region.equals(saleRegion)) {
+        assertThat(scopes.getHeldCatalogShare(region)).as(region).isGreaterThan(minShare);
+      }
+    }
   }
 }

@@ -21,6 +21,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "controller",
     description = "Inspect and constrain the controller.",
+    subcommands = ScoreCommand.class,
     synopsisSubcommandLabel = "COMMAND")
 public final class ControllerCommand {
   @Command(name = "explain", description = "Show the controller's measurements and reasons.")

@@ -7,6 +7,7 @@ import io.sunlog.core.host.Timeouts;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.peer.PeerTable;
 import io.sunlog.core.quorum.Membership;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -18,6 +19,14 @@ import org.jspecify.annotations.Nullable;
 public final class Tuner {
   private static final long STATE_INTERVAL = 1000 * Timeouts.MILLISECOND;
 
+  /** A large report reaches the controller in parts, one a tick, so that no request waits long. */
+  private static final int REPORT_PART_SIZE = 512;
+
+  private static final int MAX_QUEUED_REPORTS = 64;
+
+  private record Report(int gateway, ScopeDemand demand) {}
+
+  private final ArrayDeque<Report> reports = new ArrayDeque<>();
   private final ReplicaContext context;
   private final LocalState local;
   private final Applier applier;
@@ -44,6 +53,7 @@ public final class Tuner {
   }
 
   public void startLeadership(boolean handoff) {
+    reports.clear();
     controller.startLeadership(
         inheritedState,
         context.getNowNanos() - inheritedStateNanos,
@@ -56,6 +66,7 @@ public final class Tuner {
   public @Nullable Plan choosePlanIfDue(
       IntPredicate isEligibleLeader, Supplier<List<OpenGrant>> grants) {
     if (!sincePlan.restartIfElapsed(Timeouts.HEARTBEAT_INTERVAL)) {
+      deliverNextReport();
       return null;
     }
     List<Observation.ReplicaObservation> replicas =
@@ -93,7 +104,20 @@ public final class Tuner {
 
   public void receiveScopeDemand(int gateway, ScopeDemand demand) {
     if (local.terms().getLeader() == context.getSelf()) {
-      controller.recordScopeDemand(gateway, demand, context.getNowNanos());
+      int scopeCount = demand.scopes().length;
+      for (int from = 0;
+          from < scopeCount && reports.size() < MAX_QUEUED_REPORTS;
+          from += REPORT_PART_SIZE) {
+        int to = Math.min(scopeCount, from + REPORT_PART_SIZE);
+        reports.addLast(
+            new Report(
+                gateway,
+                new ScopeDemand(
+                    Arrays.copyOfRange(demand.scopes(), from, to),
+                    Arrays.copyOfRange(demand.readCounts(), from, to),
+                    Arrays.copyOfRange(demand.writeCounts(), from, to))));
+      }
+      deliverNextReport();
     }
   }
 
@@ -128,6 +152,13 @@ public final class Tuner {
 
   public byte[] explainPlan() {
     return controller.explainPlan(context.getNowNanos());
+  }
+
+  private void deliverNextReport() {
+    Report report = reports.pollFirst();
+    if (report != null) {
+      controller.recordScopeDemand(report.gateway(), report.demand(), context.getNowNanos());
+    }
   }
 
   private Observation.ReplicaObservation observeSelf() {
