@@ -33,3 +33,30 @@ with `delete`, `create` (another layout) and a best-available hold pending, the 
 The alternatives were to never reuse an event id (unbounded memory), to let best available conflict with every read of its event (most of the precision lost), or to test the remaining entries again after a conflicting one is applied. We took the last.
 It also allows a sharper rule: a command conflicts only if it could be the first to change what the query reads. Holds on taken seats, best available in a sold-out range, and commands on unknown holds then conflict with nothing.
 The effect of that precision on read latency has not been measured by itself.
+
+## Judging the pending set as a whole
+Regional leases keep about 190 writes pending on the hottest event of two-sales.yaml. `ConflictModel`, seed 1 (seeds 2 and 3 are within 0.2 points in total), gave these shares of conflicting reads:
+
+| Test | First 30 s: seat, range, all | Last 30 s: seat, range, all |
+|---|---|---|
+| Each command by itself (commit 8c3ed87) | 24.9%, 44.0%, 35.4% | 7.3%, 19.0%, 16.1% |
+| The set | 2.4%, 25.8%, 15.5% | 0.4%, 11.0%, 9.1% |
+| Answers that really change | 1.5%, 24.8%, 14.6% | 0.3%, 10.5%, 8.9% |
+
+The largest share was best available, which conflicted with every free seat of its section. It now counts the free runs below the range, against the seats that other pending writes can take.
+Two smaller rules went in with it (a write needs all its seats, and adjacent seats need a run); their separate gains were not measured. Summaries always conflict, and rightly: a purchase changes the counts.
+At ten times the rate 40% conflict in the first 3 s, and 36% change. Five mutations of the rules each failed the property test.
+
+Indexes of pending writes by seat, owner and section replaced the scan: with 200 pending on a million seats, a test of a seat went from 25 to 0.5 µs and of 100 seats from 24 to 2 µs, while adding and removing a write went from 0.3 to 0.9 µs.
+The indexes use no state, so `apply` cannot make them stale. Examining each seat made a range of 100,000 take 550 µs; ranges above 2,048 seats are now tested as the whole event, in 2 µs.
+
+## The gap between small and large events
+`OperationBenchmark`, a million seats, nearly sold out:
+
+| Operation | Before | Change | After |
+|---|---|---|---|
+| `GetSeatRange`, 100,000 | 255 µs | Letters from two bitmaps, eight at a time, not from the 8-byte owners | 63 µs |
+| `GetEvent` | 43 µs | No streams and a presized buffer: 36 µs. The layout encoded once, and the counts in one array | 7.5 µs |
+| Failing best available, anywhere | 4.6 µs | A bound on the free runs of each section, in one array | 2.1 µs |
+
+`CreateEvent` (180 µs for 1,000 sections) is rare, and was left.

@@ -14,5 +14,5 @@ index, after vouching and an election.
 | An interval below the snapshot's size | Rejected. A follower's link could then carry the log and yet never finish a snapshot before the next |
 
 Both went in together, so their separate gains are unknown. `independent-check.md` has the result.
-The replay still grows with the state, as the interval does; snapshots that write only what changed
-would end that.
+The replay then still grew with the state, as the interval did. `incremental-snapshots.md`
+ended that.

@@ -1,0 +1,36 @@
+# Snapshots that write only what changed
+
+## Problem
+A snapshot wrote the whole state, and its interval was at least its size. At 240 million seats that is 4.2 GB each time, and up to 6 GB of log to replay at a restart.
+
+## Options
+Only the last was built; the others were rejected on paper.
+
+| Option | Decision |
+|---|---|
+| A base and a chain of deltas | Rejected. It still rewrites everything periodically, and each state machine needs a second format |
+| One part for each event | Rejected. One refund would rewrite 1 MB of a 60,000-seat event, and 170 MB of the largest |
+| Parts named by key and version | Rejected. A wrong version, or another replica's different layout, would silently restore old data |
+| Parts compared by object identity | Chosen. The inventory's copy-on-write pages are immutable objects already, and the API gains one default method |
+
+After a restore the objects are new. Storage captures the restored state, writes it to a checksum, and shares its parts only if that equals the checksum of what it read.
+
+A shared file lives for months, so a rewrite no longer heals it. Each snapshot therefore verifies 16 MiB of the old files.
+One checksum for a whole file would have to be verified before a transfer, for seconds, on the queue that feeds followers; checksums for each block are verified as they are sent.
+
+The interval no longer grows with the state, so the log that is kept had to: otherwise a replica that was down for a minute would fetch gigabytes.
+A start deletes every snapshot but the newest. Before, a corrupt older one that a follower kept requesting stopped the replica after each start.
+
+## Measurements
+20 million seats sold and a full session table, 9 replicas, 40,000 operations a second, one run each, on a machine whose other cores were overloaded.
+
+| Version | Written by a snapshot | Tokyo's sale writes, settled p99 | Worst second of Tokyo's write p99 | Restart | Rebuild |
+|---|---|---|---|---|---|
+| Sessions as one part, 85 s | 83 to 85 of 445 MB | 47 ms | 89 ms, at the leader's first snapshot | 12.1 s | 21.8 s |
+
+That run was void as a latency measurement: the generator's p99 lateness was 2.01 ms.
+
+Wrong guess: that the inventory would be most of a snapshot's writes. The session table, then one part, was 81 of 83 MB.
+
+A restore of those 445 MB takes 3 to 5 s of user time on a cold JVM, nearly half of it for the million sessions, and as much again in page faults.
+Indexing the events in parallel was tried once, on overloaded cores: 8.4 s against 7.6 s. That shows no gain, so it was dropped.
