@@ -59,6 +59,8 @@ The model expects about 30% of the distant sale's reads in `two-sales.yaml` to c
 | The controller's state, which every replica receives each second, with its age (chosen) | Each replica counts down on its own clock. A restart of all replicas loses it |
 
 Two things follow from the workload, where a sale opens in the instant that the previous one ends.
-An early move slows the running sale, so the move starts only one one-way trip and 100 ms ahead. And
+An early move slows the running sale, so the move starts only one one-way trip and 250 ms ahead. (With
+100 ms, a real run saw its two moves 0.2 and 0.3 s after the openings, probably because the request
+itself takes a one-way trip to the leader.) And
 during the ramp the previous region sends most of the new sale's requests, which would win it the
 grant and detour the sale's writes across an ocean, so nothing is granted until the sale is confirmed.

@@ -68,8 +68,6 @@ Two of 75 moves still did, each a replica's first takeover: TCP's receive window
 gateway's queue passed 2 s of its answer rate, which had decayed during the gap. The window is now
 opened beforehand, and no limit starts within 5 s of a change of leader.
 
-## Still open: a handoff during overload
-
 ## A handoff during overload
 At f4251a4, with 160,000 a second offered, the leader handed off from Tokyo to Frankfurt 57 s into the
 overload, and came back 15.5 s after the drop. The target is normal latency within 10 s. The earlier

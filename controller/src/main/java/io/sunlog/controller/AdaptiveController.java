@@ -4,7 +4,6 @@ import io.sunlog.controller.Explanation.AnnouncedSale;
 import io.sunlog.controller.Explanation.Decision;
 import io.sunlog.controller.Explanation.Pins;
 import io.sunlog.controller.Explanation.RegionObservation;
-import io.sunlog.core.host.Timeouts;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.tuning.Controller;
@@ -26,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 public final class AdaptiveController implements Controller {
   private static final double MANUAL_MOVE_SECONDS = 60;
   private static final double ANNOUNCEMENT_LEAD_SECONDS = 2;
+
+  /** One interval between plans, and the announcement's own way from a distant gateway. */
+  private static final double MIN_ANNOUNCEMENT_LEAD_SECONDS = 0.25;
 
   /** A pause of the leader counts as at most this much evidence. */
   private static final double MAX_EVIDENCE_STEP_SECONDS = 0.3;
@@ -244,8 +246,7 @@ public final class AdaptiveController implements Controller {
       return ANNOUNCEMENT_LEAD_SECONDS;
     }
     int target = Integer.numberOfTrailingZeros(regions.getReplicas(region));
-    return Timeouts.HEARTBEAT_INTERVAL / 1e9
-        + latencies.getRoundTrip(present.leader(), target) / 2000;
+    return MIN_ANNOUNCEMENT_LEAD_SECONDS + latencies.getRoundTrip(present.leader(), target) / 2000;
   }
 
   private @Nullable Transition followDemand(
