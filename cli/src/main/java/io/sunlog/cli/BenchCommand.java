@@ -11,6 +11,7 @@ import io.sunlog.bench.run.BenchOptions;
 import io.sunlog.bench.run.Benchmark;
 import io.sunlog.bench.run.LeaderPlan;
 import io.sunlog.bench.run.OutputDirectory;
+import io.sunlog.bench.run.RegionalStart;
 import io.sunlog.bench.run.TargetCluster;
 import io.sunlog.bench.run.TemporaryCluster;
 import io.sunlog.bench.topology.Topology;
@@ -21,7 +22,9 @@ import io.sunlog.cli.remote.CredentialOptions;
 import io.sunlog.client.Transport;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -133,6 +136,18 @@ public final class BenchCommand implements Callable<Integer> {
               + " http.")
   private List<String> endpoints = new ArrayList<>();
 
+  @Option(
+      names = "--region",
+      paramLabel = "R",
+      description = "With --endpoints, generate only the load of region R. See bench-merge.")
+  private @Nullable String region;
+
+  @Option(
+      names = "--start-at",
+      paramLabel = "SECONDS",
+      description = "With --region, the Unix time at which all regions start the first phase.")
+  private @Nullable Long startEpochSeconds;
+
   @Option(names = "--secure", description = "Start the cluster with TLS and tokens.")
   private boolean secure;
 
@@ -146,18 +161,27 @@ public final class BenchCommand implements Callable<Integer> {
     baseline = findBaseline();
     validateOptions();
     Workload workload = WorkloadReader.readFile(workloadFile);
-    Report report;
+    Workload seeded = seed == null ? workload : workload.withSeed(seed);
     try {
-      report = runBenchmark(seed == null ? workload : workload.withSeed(seed));
+      if (region != null && startEpochSeconds != null) {
+        runRegion(seeded, new RegionalStart(region, Instant.ofEpochSecond(startEpochSeconds)));
+      } else {
+        printReport(json, spec, runBenchmark(seeded), outputPath);
+      }
+      return 0;
     } catch (InterruptedException interruption) {
       throw new IOException("interrupted; no report was written", interruption);
     }
+  }
+
+  /** Prints the report, and then fails the command if the report has errors. */
+  static void printReport(JsonOutput json, CommandSpec spec, Report report, Path outputPath)
+      throws IOException {
     json.printResult(
         spec.commandLine().getOut(),
         report,
         Summary.formatText(report) + "\nreport: " + outputPath.resolve(ReportFiles.HTML_FILE_NAME));
     requireNoErrors(report);
-    return 0;
   }
 
   /** Fails the command if the run had a wrong answer or could not be completed. */
@@ -183,6 +207,28 @@ public final class BenchCommand implements Callable<Integer> {
         ? runOnNewCluster(createOptions(workload, "paired.yaml"), Topology.loadDefault())
         : runOnNewCluster(
             createOptions(workload, topologyFile.toString()), Topology.load(topologyFile));
+  }
+
+  private void runRegion(Workload workload, RegionalStart start)
+      throws IOException, InterruptedException {
+    TargetCluster target =
+        TargetCluster.discoverRemote(endpoints, transport, credentials.readCredentials());
+    try (OutputDirectory output = OutputDirectory.open(outputPath);
+        ShutdownGuard _ = new ShutdownGuard()) {
+      Benchmark benchmark =
+          new Benchmark(
+              createOptions(workload, String.join(",", endpoints)),
+              output,
+              List.copyOf(target.routes().keySet()),
+              null,
+              this::printProgress);
+      output.deleteResults();
+      List<String> errors = benchmark.measureRegion(target, start, Files.readString(workloadFile));
+      if (!errors.isEmpty()) {
+        throw new IllegalStateException("the run failed: " + errors.getFirst());
+      }
+    }
+    printProgress("wrote the part of " + start.region() + "; 'sunlog bench-merge' checks it");
   }
 
   private Report runOnNewCluster(BenchOptions options, Topology topology)
@@ -294,6 +340,9 @@ public final class BenchCommand implements Callable<Integer> {
     requireUsage(
         clusterDirectory == null || endpoints.isEmpty(),
         "--dir and --endpoints exclude each other");
+    requireUsage(
+        (region == null) == (startEpochSeconds == null) && (region == null || !endpoints.isEmpty()),
+        "--region and --start-at need each other and --endpoints");
     boolean startsCluster = clusterDirectory == null && endpoints.isEmpty();
     requireUsage(
         !secure || (startsCluster && baseline == null),

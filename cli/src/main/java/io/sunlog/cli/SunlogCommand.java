@@ -34,6 +34,7 @@ import picocli.CommandLine.ScopeType;
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
       BenchCommand.class,
+      BenchMergeCommand.class,
       CheckCommand.class,
       ClusterCommand.class,
       DemoCommand.class,

@@ -19,6 +19,8 @@ import io.sunlog.server.translation.Responses;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 
@@ -130,6 +132,7 @@ public final class FrontEnd extends SunlogGrpc.SunlogImplBase {
         .setCommitIndex(state.commitIndex())
         .setAppliedIndex(state.appliedIndex())
         .setVoter(true)
+        .setWallClockMicros(ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()))
         .setReady(settings.leaderIsOnlyGateway() ? leads : !state.leader().isEmpty())
         .build();
   }

@@ -37,6 +37,9 @@ final class JraftBackend implements Backend {
   private static final int FEED_PAGE_SIZE = 2_000;
   private static final byte[] NO_CONTEXT = {};
 
+  /** A read's own timer would wake a thread every millisecond. Its RPC and its client time out. */
+  private static final long NO_TIMEOUT = -1;
+
   private record WriteKey(ClientId clientId, long sequence) {
     WriteKey(ClientCommand command) {
       this(command.clientId(), command.sequence());
@@ -166,7 +169,7 @@ final class JraftBackend implements Backend {
         .getNode()
         .readIndex(
             NO_CONTEXT,
-            new ReadIndexClosure() {
+            new ReadIndexClosure(NO_TIMEOUT) {
               @Override
               public void run(Status status, long index, byte[] context) {
                 if (status.isOk()) {

@@ -75,6 +75,10 @@ final class RaftReplica {
   private static NodeOptions createOptions(int electionTimeoutMillis) {
     NodeOptions options = new NodeOptions();
     options.setElectionTimeoutMs(electionTimeoutMillis);
+    // The unshared timers each wake a thread every millisecond.
+    options.setSharedElectionTimer(true);
+    options.setSharedVoteTimer(true);
+    options.setSharedStepDownTimer(true);
     RaftOptions raft = options.getRaftOptions();
     raft.setSync(true);
     raft.setReadOnlyOptions(ReadOnlyOption.ReadOnlyLeaseBased);
@@ -82,7 +86,7 @@ final class RaftReplica {
     raft.setApplyBatch(256);
     raft.setDisruptorBufferSize(1 << 17);
     // The default of 256 is exhausted within one intercontinental round trip.
-    raft.setMaxReplicatorInflightMsgs(Integer.getInteger("sunlog.jraft.max_inflight", 1024));
+    raft.setMaxReplicatorInflightMsgs(1024);
     return options;
   }
 

@@ -16,7 +16,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -39,15 +38,25 @@ public final class ClientPool implements Closeable {
   private final Transport transport;
   private final Path historyDirectory;
   private final @Nullable Credentials credentials;
+  private final long historyOffsetNanos;
 
-  public ClientPool(Transport transport, Path historyDirectory, @Nullable Credentials credentials) {
+  /** Also counts the shards of regions that other processes load, so that names are distinct. */
+  private int nextShardNumber;
+
+  /** The history has {@link System#nanoTime} values plus {@code historyOffsetNanos}. */
+  public ClientPool(
+      Transport transport,
+      Path historyDirectory,
+      @Nullable Credentials credentials,
+      long historyOffsetNanos) {
     this.credentials = credentials;
+    this.historyOffsetNanos = historyOffsetNanos;
     this.transport = transport;
     this.historyDirectory = historyDirectory;
   }
 
   /**
-   * Connects the workload's clients and takes all their ids.
+   * Connects the workload's clients in the regions of {@code routes}, and takes all their ids.
    *
    * @param connectionCount the connections over which the load is spread, or 0 for the client
    *     library's default
@@ -58,10 +67,14 @@ public final class ClientPool implements Closeable {
     List<String> regions = workload.getRegions();
     for (int regionIndex = 0; regionIndex < regions.size(); regionIndex++) {
       String region = regions.get(regionIndex);
-      Route route = Objects.requireNonNull(routes.get(region), region);
       int clientCount = getPartSize(workload.clientCount(), regions.size(), regionIndex);
       int shardCount =
           Math.min(clientCount, getShardCount(schedule.getPeakRate(region), connectionCount));
+      Route route = routes.get(region);
+      if (route == null) {
+        nextShardNumber += shardCount;
+        continue;
+      }
       for (int shardIndex = 0; shardIndex < shardCount; shardIndex++) {
         ClientOptions options =
             new ClientOptions(route.addresses())
@@ -107,8 +120,9 @@ public final class ClientPool implements Closeable {
 
   private void addShard(String region, double fraction, int sessionCount, ClientOptions options)
       throws IOException {
-    String name = "shard-" + shards.size();
-    String buyerPrefix = "buyer-" + shards.size() + "-";
+    String name = "shard-" + nextShardNumber;
+    String buyerPrefix = "buyer-" + nextShardNumber + "-";
+    nextShardNumber++;
     var history = HistoryWriter.createPart(historyDirectory, name);
     SunlogClient client = SunlogClient.connect(options);
     shards.add(
@@ -118,7 +132,8 @@ public final class ClientPool implements Closeable {
             client,
             Stream.generate(client::createSession).limit(sessionCount).toList(),
             IntStream.range(0, sessionCount).mapToObj(index -> buyerPrefix + index).toList(),
-            history));
+            history,
+            historyOffsetNanos));
   }
 
   private void acquireClientIds() throws IOException, InterruptedException {

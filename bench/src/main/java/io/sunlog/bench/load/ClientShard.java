@@ -15,6 +15,7 @@ import java.util.List;
  *
  * @param fraction the part of the region's load that this shard generates
  * @param buyers the buyer name of each session
+ * @param historyOffsetNanos what is added to a {@link System#nanoTime} value in the history
  */
 record ClientShard(
     String region,
@@ -22,7 +23,8 @@ record ClientShard(
     SunlogClient client,
     List<Session> sessions,
     List<String> buyers,
-    HistoryWriter<Operation> history) {
+    HistoryWriter<Operation> history,
+    long historyOffsetNanos) {
 
   /** Appends an operation to the history. The times are {@link System#nanoTime} values. */
   void recordOperation(
@@ -36,7 +38,12 @@ record ClientShard(
             && response.getOutcome() == Outcome.OUTCOME_UNKNOWN
             && WriteIdentity.readFrom(request).clientId().isEmpty();
     if (!neverSent) {
-      history.append(new Operation(request, response, invokeNanoTime, completeNanoTime));
+      history.append(
+          new Operation(
+              request,
+              response,
+              invokeNanoTime + historyOffsetNanos,
+              completeNanoTime + historyOffsetNanos));
     }
   }
 }

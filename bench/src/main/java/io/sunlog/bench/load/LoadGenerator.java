@@ -49,7 +49,11 @@ public final class LoadGenerator implements AutoCloseable {
 
   /** Starts the load, and returns the {@link System#nanoTime} value at which the clock starts. */
   public long startLoad() {
-    long clockStartNanoTime = System.nanoTime() + START_DELAY.toNanos();
+    return startLoadAt(System.nanoTime() + START_DELAY.toNanos());
+  }
+
+  /** Starts the threads, which wait for {@code clockStartNanoTime}, and returns that value. */
+  public long startLoadAt(long clockStartNanoTime) {
     for (ShardGenerator generator : generators) {
       threads.add(
           Thread.ofPlatform()
@@ -113,10 +117,11 @@ public final class LoadGenerator implements AutoCloseable {
                 .map(phase -> new OperationSampler(phase, name, eventSets))
                 .toList());
     statistics.add(region.statistics());
+    SplittableRandom regionRandom = random.split();
     List<ClientShard> shards =
         clients.getShards().stream().filter(shard -> shard.region().equals(name)).toList();
     for (ClientShard shard : shards) {
-      generators.add(new ShardGenerator(shard, region, random.split(), shards.size()));
+      generators.add(new ShardGenerator(shard, region, regionRandom.split(), shards.size()));
     }
   }
 }

@@ -10,6 +10,9 @@ import io.sunlog.client.Transport;
 import io.sunlog.client.security.Credentials;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -31,6 +34,7 @@ public final class StatusMonitor implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final Duration LEADER_POLL_INTERVAL = Duration.ofMillis(10);
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
+  private static final int CLOCK_SAMPLE_COUNT = 8;
   private static final String LEADER_ROLE = "leader";
 
   private final SunlogClient client;
@@ -149,19 +153,47 @@ public final class StatusMonitor implements AutoCloseable {
     client.close();
   }
 
-  /** Asks {@code leaderId} itself for a move, as a baseline requires, and ignores the answer. */
-  public void requestLeaderMove(String leaderId, String targetId) {
+  /** Compares the wall clock with a replica's, by the fastest of several status requests. */
+  public Optional<ClockOffset> measureClockOffset(String replicaId) {
+    List<ClockOffset> samples = new ArrayList<>();
+    findEndpoint(replicaId)
+        .ifPresent(
+            endpoint -> {
+              for (int sample = 0; sample < CLOCK_SAMPLE_COUNT; sample++) {
+                long sentMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+                if (client.getAdmin().getStatus(endpoint).join()
+                    instanceof Result.Ok<ReplicaStatus> ok) {
+                  long roundTripMicros =
+                      ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()) - sentMicros;
+                  long offsetMicros =
+                      sentMicros + roundTripMicros / 2 - ok.value().getWallClockMicros();
+                  samples.add(new ClockOffset(replicaId, offsetMicros, roundTripMicros));
+                }
+              }
+            });
+    return samples.stream().min(Comparator.comparingLong(ClockOffset::roundTripMicros));
+  }
+
+  private Optional<Endpoint> findEndpoint(String replicaId) {
     for (ReplicaProbe probe : probes) {
       ReplicaStatus status = probe.status;
-      if (status != null && status.getId().equals(leaderId)) {
-        SunlogClient leader =
-            SunlogClient.connect(
-                new ClientOptions(List.of(probe.endpoint.toString()))
-                    .setCredentials(credentials)
-                    .setTimeout(STATUS_TIMEOUT));
-        var _ = leader.getAdmin().moveLeader(targetId).thenRunAsync(leader::close);
+      if (status != null && status.getId().equals(replicaId)) {
+        return Optional.of(probe.endpoint);
       }
     }
+    return Optional.empty();
+  }
+
+  /** Asks {@code leaderId} itself for a move, as a baseline requires, and ignores the answer. */
+  public void requestLeaderMove(String leaderId, String targetId) {
+    findEndpoint(leaderId)
+        .ifPresent(
+            endpoint -> {
+              SunlogClient leader =
+                  SunlogClient.connect(
+                      new ClientOptions(List.of(endpoint.toString())).setCredentials(credentials));
+              var _ = leader.getAdmin().moveLeader(targetId).thenRunAsync(leader::close);
+            });
   }
 
   /** Returns the latest status of each replica that answers. */

@@ -55,6 +55,17 @@ public final class Timeline {
     this.state = initialState;
   }
 
+  /** Returns a timeline of {@code changes}, whose clock started at 0. */
+  public static Timeline restoreChanges(ClusterState initialState, List<Change> changes) {
+    Timeline timeline = new Timeline(initialState, 0);
+    timeline.changes.addAll(changes);
+    return timeline;
+  }
+
+  public ClusterState getInitialState() {
+    return initialState;
+  }
+
   /** Records that a replica's status showed {@code commitIndex} at {@code nanoTime}. */
   public synchronized void recordCommitIndex(long commitIndex, long nanoTime) {
     if (commitTimeByIndex.isEmpty() || commitIndex > commitTimeByIndex.lastKey()) {

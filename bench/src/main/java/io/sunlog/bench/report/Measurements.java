@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param relayLateness null if the cluster is not local
  * @param serverCpuTime null if the cluster is not local
  * @param errors failures outside the history, such as a replica that did not catch up
+ * @param clockOffset the largest difference between the clocks of the load processes
  */
 public record Measurements(
     long clockStartNanoTime,
@@ -25,4 +26,5 @@ public record Measurements(
     Latency generatorLateness,
     RelayStatistics.@Nullable Lateness relayLateness,
     @Nullable Duration serverCpuTime,
-    List<String> errors) {}
+    List<String> errors,
+    Duration clockOffset) {}

@@ -15,6 +15,7 @@ public record Report(
     @Nullable Long lostWrites,
     @Nullable Long duplicateWrites,
     @Nullable Long falseFailures,
+    double clockOffsetMs,
     long operations,
     long unknown,
     long failed,
@@ -28,6 +29,7 @@ public record Report(
     long quorumChanges,
     @JsonProperty("server_cpu_s_per_million_ops") @Nullable Double serverCpuSecondsPerMillionOps,
     double worstSecondP99Ms,
+    List<HandoffReport> handoffs,
     List<FaultReport> faults,
     List<PhaseReport> phases,
     List<TimelineEntry> timeline,
@@ -50,6 +52,14 @@ public record Report(
       Map<String, String> regionMapping,
       String eventPrefix) {}
 
+  /** One planned move of the leader, with the longest write gaps around it. */
+  public record HandoffReport(
+      double atS,
+      String leader,
+      String hotRegion,
+      double hotWriteGapMs,
+      Map<String, Double> writeGapMsByRegion) {}
+
   /** One injected fault. */
   public record FaultReport(
       double atS,
@@ -60,6 +70,8 @@ public record Report(
       List<String> peers,
       String firedBy,
       double writeOutageS,
+      @Nullable Double p99RecoveryS,
+      @Nullable Double hotWriteP99RecoveryS,
       List<String> connectedRegions,
       @JsonProperty("write_gap_s_by_region") Map<String, Double> writeGapSecondsByRegion) {}
 

@@ -2,11 +2,14 @@ package io.sunlog.bench.report;
 
 import io.sunlog.bench.fault.FaultRecord;
 import io.sunlog.bench.fault.OutageCalculator;
+import io.sunlog.bench.monitor.Timeline;
 import io.sunlog.bench.relay.RelayStatistics;
 import io.sunlog.bench.report.Report.FaultReport;
+import io.sunlog.bench.report.Report.HandoffReport;
 import io.sunlog.bench.report.Report.PhaseReport;
 import io.sunlog.bench.report.Report.Second;
 import io.sunlog.bench.report.Report.TimelineEntry;
+import io.sunlog.bench.statistics.RegionStatistics;
 import io.sunlog.bench.statistics.WriteGaps;
 import io.sunlog.bench.topology.Topology;
 import io.sunlog.bench.workload.Schedule;
@@ -15,16 +18,23 @@ import io.sunlog.bench.workload.Workload;
 import io.sunlog.checker.CheckResult;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Combines the measurements of a run and the result of its history check. */
 public final class ReportBuilder {
   /** A run is void if the p99 lateness of the generator or of the relay exceeds this. */
   static final double LATENESS_LIMIT_P99_MILLIS = 2;
+
+  private static final long HANDOFF_WINDOW_NANOS = 2 * Schedule.NANOS_PER_SECOND;
+
+  /** A leader can move ahead of the load, so the region that is hot this much later counts. */
+  private static final long HANDOFF_LEAD_NANOS = 5 * Schedule.NANOS_PER_SECOND;
 
   private final Workload workload;
   private final @Nullable Topology topology;
@@ -64,6 +74,7 @@ public final class ReportBuilder {
         check == null ? null : check.lostWrites(),
         check == null ? null : check.duplicateWrites(),
         check == null ? null : check.falseFailures(),
+        measurements.clockOffset().toNanos() / 1e6,
         operationCount,
         unknownCount,
         failedCount,
@@ -77,7 +88,8 @@ public final class ReportBuilder {
         phases.stream().mapToLong(PhaseReport::quorumChanges).sum(),
         getCpuSecondsPerMillion(operationCount - unknownCount - failedCount),
         phases.stream().mapToDouble(PhaseReport::worstSecondP99Ms).max().orElse(0),
-        buildFaults(),
+        buildHandoffs(),
+        buildFaults(seconds),
         phases,
         buildTimeline(),
         seconds);
@@ -113,7 +125,7 @@ public final class ReportBuilder {
     return Math.round(cpuTime.toMillis() * 1e4 / (double) answeredCount) / 10.0;
   }
 
-  private List<FaultReport> buildFaults() {
+  private List<FaultReport> buildFaults(List<Second> seconds) {
     Map<String, String> regionByReplica = new LinkedHashMap<>();
     if (topology != null) {
       topology.replicas().forEach(replica -> regionByReplica.put(replica.id(), replica.region()));
@@ -123,17 +135,64 @@ public final class ReportBuilder {
     OutageCalculator calculator =
         new OutageCalculator(regionByReplica, measurements.faults(), gapsByRegion);
     return measurements.faults().stream()
-        .map(fault -> buildFault(fault, calculator.computeOutage(fault)))
+        .map(fault -> buildFault(fault, calculator.computeOutage(fault), seconds))
         .toList();
   }
 
-  private static FaultReport buildFault(FaultRecord fault, OutageCalculator.Outage outage) {
+  private List<HandoffReport> buildHandoffs() {
+    return measurements.timeline().getChanges(measurements.clockStartNanoTime()).stream()
+        .filter(change -> change.kind() == Timeline.Kind.HANDOFF && change.timeNanos() >= 0)
+        .map(this::buildHandoff)
+        .toList();
+  }
+
+  private HandoffReport buildHandoff(Timeline.Change handoff) {
+    long timeNanos = handoff.timeNanos();
+    Map<String, Double> gapMillis = new LinkedHashMap<>();
+    for (RegionStatistics region : measurements.regions()) {
+      long gapNanos =
+          region
+              .writeGaps()
+              .getLongestNanos(timeNanos - HANDOFF_WINDOW_NANOS, timeNanos + HANDOFF_WINDOW_NANOS);
+      gapMillis.put(region.region(), Math.round(gapNanos / 1e5) / 10.0);
+    }
+    String hotRegion = findHotRegion(timeNanos + HANDOFF_LEAD_NANOS);
+    return new HandoffReport(
+        Schedule.toSeconds(timeNanos),
+        handoff.state().leader(),
+        hotRegion,
+        gapMillis.getOrDefault(hotRegion, 0.0),
+        gapMillis);
+  }
+
+  /** Returns the region with the largest share in the phase that runs, or ran last, at a time. */
+  private String findHotRegion(long timeNanos) {
+    ScheduledPhase phase =
+        Schedule.create(workload).phases().reversed().stream()
+            .filter(each -> each.startNanos() <= timeNanos || each.index() == 0)
+            .findFirst()
+            .orElseThrow();
+    return workload.getRegions().stream()
+        .max(Comparator.comparingDouble(phase.phase()::getRegionShare))
+        .orElseThrow();
+  }
+
+  private FaultReport buildFault(
+      FaultRecord fault, OutageCalculator.Outage outage, List<Second> seconds) {
+    double startSeconds = Schedule.toSeconds(fault.startNanos());
+    double nextFaultSeconds =
+        measurements.faults().stream()
+            .filter(other -> other.startNanos() >= fault.endNanos() && !other.equals(fault))
+            .mapToDouble(other -> Schedule.toSeconds(other.startNanos()))
+            .min()
+            .orElse(Double.POSITIVE_INFINITY);
+    String hotRegion = findHotRegion(fault.startNanos());
     Map<String, Double> gapSeconds = new LinkedHashMap<>();
     outage
         .gapNanosByRegion()
         .forEach((region, nanos) -> gapSeconds.put(region, Schedule.toSeconds(nanos)));
     return new FaultReport(
-        Schedule.toSeconds(fault.startNanos()),
+        startSeconds,
         Schedule.toSeconds(Schedule.toNanos(fault.fault().atSeconds())),
         Schedule.toSeconds(fault.endNanos()),
         formatConstant(fault.fault().action()),
@@ -141,6 +200,12 @@ public final class ReportBuilder {
         fault.peers(),
         formatConstant(fault.cause()),
         Schedule.toSeconds(outage.outageNanos()),
+        RecoveryTime.computeSeconds(seconds, Second::all, startSeconds, nextFaultSeconds),
+        RecoveryTime.computeSeconds(
+            seconds,
+            second -> Objects.requireNonNull(second.regions().get(hotRegion)).writes(),
+            startSeconds,
+            nextFaultSeconds),
         outage.connectedRegions(),
         gapSeconds);
   }

@@ -65,6 +65,7 @@ public final class ReportFiles {
     html.append(Chart.formatSvg(report, "Write median", RegionSecond::writes, Latency::p50Ms));
     html.append(Chart.formatSvg(report, "Read median", RegionSecond::reads, Latency::p50Ms));
     appendTable(html, "Phases", Summary.createPhaseTable(report));
+    appendTable(html, "Handoffs", Summary.createHandoffTable(report));
     appendTable(html, "Faults", Summary.createFaultTable(report));
     appendTable(html, "Regions", Summary.createRegionTable(report));
     appendTable(html, "Leader and quorum changes", Summary.createTimelineTable(report));

@@ -23,7 +23,11 @@ public final class Summary {
   public static String formatText(Report report) {
     StringBuilder text = new StringBuilder();
     for (Table table :
-        List.of(createPhaseTable(report), createSaleTable(report), createFaultTable(report))) {
+        List.of(
+            createPhaseTable(report),
+            createSaleTable(report),
+            createHandoffTable(report),
+            createFaultTable(report))) {
       if (!table.rows().isEmpty()) {
         text.append(table.formatText()).append('\n');
       }
@@ -72,6 +76,12 @@ public final class Summary {
             relay == null ? ABSENT : String.format(Locale.ROOT, "%.2f ms", relay.p99Ms()),
             report.latenessLimitP99Ms(),
             report.parameters().warmUpS()));
+    if (report.clockOffsetMs() > 0) {
+      lines.add(
+          "the check allowed for a clock offset of "
+              + formatNumber(report.clockOffsetMs())
+              + " ms");
+    }
     report.voidReasons().forEach(reason -> lines.add("VOID as a latency measurement: " + reason));
     report.errors().forEach(error -> lines.add("ERROR: " + error));
     return lines;
@@ -157,6 +167,20 @@ public final class Summary {
         rows);
   }
 
+  static Table createHandoffTable(Report report) {
+    return new Table(
+        List.of("handoff to", "at s", "hot region", "its write gap ms"),
+        report.handoffs().stream()
+            .map(
+                handoff ->
+                    List.of(
+                        handoff.leader(),
+                        formatNumber(handoff.atS()),
+                        handoff.hotRegion(),
+                        formatNumber(handoff.hotWriteGapMs())))
+            .toList());
+  }
+
   static Table createFaultTable(Report report) {
     List<List<String>> rows = new ArrayList<>();
     for (FaultReport fault : report.faults()) {
@@ -170,10 +194,21 @@ public final class Summary {
               String.format(Locale.ROOT, "%.2f", fault.writeOutageS())
                   + (fault.connectedRegions().isEmpty()
                       ? " (only while a quorum was connected)"
-                      : "")));
+                      : ""),
+              formatNumber(fault.p99RecoveryS()),
+              formatNumber(fault.hotWriteP99RecoveryS())));
     }
     return new Table(
-        List.of("fault", "at s", "until s", "targets", "fired by", "write outage s"), rows);
+        List.of(
+            "fault",
+            "at s",
+            "until s",
+            "targets",
+            "fired by",
+            "write outage s",
+            "p99 normal after s",
+            "hot writes normal after s"),
+        rows);
   }
 
   static Table createRegionTable(Report report) {

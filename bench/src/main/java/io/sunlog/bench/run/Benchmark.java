@@ -6,14 +6,14 @@ import io.sunlog.bench.cluster.TargetResolver;
 import io.sunlog.bench.fault.FaultInjector;
 import io.sunlog.bench.load.ClientPool;
 import io.sunlog.bench.load.LoadGenerator;
+import io.sunlog.bench.monitor.ClockOffset;
 import io.sunlog.bench.monitor.ClusterState;
 import io.sunlog.bench.monitor.FeedRecorder;
 import io.sunlog.bench.monitor.StatusMonitor;
 import io.sunlog.bench.monitor.Timeline;
 import io.sunlog.bench.report.Measurements;
 import io.sunlog.bench.report.Report;
-import io.sunlog.bench.report.ReportBuilder;
-import io.sunlog.bench.report.ReportFiles;
+import io.sunlog.bench.statistics.PhaseStatistics;
 import io.sunlog.bench.topology.Topology;
 import io.sunlog.bench.workload.Announcement;
 import io.sunlog.bench.workload.Fault;
@@ -21,9 +21,6 @@ import io.sunlog.bench.workload.RegionMapping;
 import io.sunlog.bench.workload.Schedule;
 import io.sunlog.bench.workload.WarmUp;
 import io.sunlog.bench.workload.Workload;
-import io.sunlog.checker.CheckOptions;
-import io.sunlog.checker.CheckResult;
-import io.sunlog.checker.HistoryChecker;
 import io.sunlog.client.ClientOptions;
 import java.io.IOException;
 import java.time.Duration;
@@ -31,12 +28,17 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a workload: set-up, warm-up, load with faults, recovery, and the history check. */
 public final class Benchmark {
   private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(30);
+
+  /** Between the warm-up and the load of a regional run; afterwards, for the others' clocks. */
+  private static final Duration REGIONAL_MARGIN = Duration.ofSeconds(2);
+
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofMinutes(2);
 
   /** What runs beside the load. */
@@ -54,7 +56,10 @@ public final class Benchmark {
   private final RegionMapping regionMapping;
   private final Workload workload;
   private final @Nullable LeaderPlan leaderPlan;
+  private final List<String> clusterRegions;
+  private final List<ClockOffset> clockOffsets = new ArrayList<>();
   private String eventPrefix = "";
+  private @Nullable RegionalStart regionalStart;
 
   /**
    * Scales and validates the workload, so that an error is found before a cluster is started.
@@ -72,6 +77,7 @@ public final class Benchmark {
     this.output = output;
     this.topology = topology;
     this.progress = progress;
+    this.clusterRegions = regions;
     this.regionMapping = RegionMapping.create(options.workload().getRegions(), regions);
     this.workload =
         regionMapping
@@ -103,11 +109,24 @@ public final class Benchmark {
   /** Loads the cluster and records the history. The cluster can be stopped afterwards. */
   public Measurements measureCluster(TargetCluster target)
       throws IOException, InterruptedException {
-    eventPrefix = target.fresh() ? "" : Long.toString(Instant.now().toEpochMilli(), 36) + ".";
+    Instant prefixTime = regionalStart == null ? Instant.now() : regionalStart.startTime();
+    eventPrefix = target.fresh() ? "" : Long.toString(prefixTime.toEpochMilli(), 36) + ".";
     try (StatusMonitor monitor =
         StatusMonitor.start(
             target.monitorAddresses(), target.monitorTransport(), target.credentials())) {
       ReplicaStatus leader = monitor.awaitLeader(LEADER_TIMEOUT);
+      if (regionalStart != null) {
+        String referenceId =
+            monitor.awaitAllStatuses(LEADER_TIMEOUT).stream()
+                .map(ReplicaStatus::getId)
+                .sorted()
+                .findFirst()
+                .orElseThrow();
+        clockOffsets.add(
+            monitor
+                .measureClockOffset(referenceId)
+                .orElseThrow(() -> new IOException("cannot read the clock of " + referenceId)));
+      }
       Timeline timeline =
           new Timeline(
               new ClusterState(
@@ -123,18 +142,23 @@ public final class Benchmark {
               .setCredentials(target.credentials());
       long firstIndex = target.fresh() ? 1 : leader.getCommitIndex() + 1;
       try (LeaderOperator operator =
-          leaderPlan == null ? null : new LeaderOperator(leaderPlan, monitor, timeline)) {
+          leaderPlan == null || !isCoordinator()
+              ? null
+              : new LeaderOperator(leaderPlan, monitor, timeline)) {
         if (operator != null) {
           operator.placeLeader();
         }
         try (FeedRecorder feed =
-                hasChangeFeed()
+                hasChangeFeed() && isCoordinator()
                     ? FeedRecorder.start(
                         feedOptions, timeline, output.getHistoryDirectory(), firstIndex)
                     : null;
             ClientPool clients =
                 new ClientPool(
-                    options.transport(), output.getHistoryDirectory(), target.credentials());
+                    options.transport(),
+                    output.getHistoryDirectory(),
+                    target.credentials(),
+                    RegionalStart.measureEpochOffsetNanos());
             LoadGenerator load = prepareLoad(clients, target);
             Baseline.CpuMeter cpuMeter = openCpuMeter(target.local())) {
           return runLoad(
@@ -144,35 +168,67 @@ public final class Benchmark {
     }
   }
 
+  /**
+   * Generates one region's load, and writes its part for {@link PartMerger}.
+   *
+   * @return the failures outside the history
+   */
+  public List<String> measureRegion(TargetCluster target, RegionalStart start, String workloadText)
+      throws IOException, InterruptedException {
+    if (!workload.getRegions().contains(start.region())) {
+      throw new IllegalArgumentException(
+          "--region must be one of %s, but is '%s'"
+              .formatted(workload.getRegions(), start.region()));
+    }
+    regionalStart = start;
+    Measurements measurements = measureCluster(target.selectRegion(start.region()));
+    new RegionalPart(
+            RegionalPart.VERSION,
+            start.region(),
+            clusterRegions,
+            workloadText,
+            getParameters(),
+            hasChangeFeed(),
+            clockOffsets,
+            measurements.generatorLateness(),
+            measurements.timeline().getInitialState(),
+            measurements.timeline().getChanges(measurements.clockStartNanoTime()),
+            measurements.errors(),
+            measurements
+                .regions()
+                .get(workload.getRegions().indexOf(start.region()))
+                .encodeStatistics())
+        .writeFile(output.getPath());
+    return measurements.errors();
+  }
+
   /** Checks the history, and writes and returns the report. */
   public Report createReport(Measurements measurements) throws IOException {
-    CheckResult check = null;
-    if (hasChangeFeed()) {
-      progress.accept("checking the history");
-      check = HistoryChecker.checkHistory(output.getHistoryDirectory(), CheckOptions.DEFAULT);
-    } else {
-      OutputDirectory.deleteTree(output.getHistoryDirectory());
-    }
+    return new ResultWriter(output, workload, topology, progress)
+        .writeReport(getParameters(), measurements, hasChangeFeed());
+  }
+
+  private Report.Parameters getParameters() {
     Baseline baseline = options.baseline();
-    Report.Parameters parameters =
-        new Report.Parameters(
-            baseline == null ? "sunlog" : baseline.getName(),
-            options.workloadName(),
-            options.clusterName(),
-            options.transport().name().toLowerCase(Locale.ROOT),
-            workload.seed(),
-            options.timeScale(),
-            options.rateScale(),
-            workload.clientCount(),
-            options.connectionCount(),
-            options.warmUpSeconds(),
-            options.settings(),
-            regionMapping.renamedRegions(),
-            eventPrefix);
-    Report report =
-        new ReportBuilder(workload, topology, measurements).buildReport(parameters, check);
-    ReportFiles.writeFiles(report, output.getPath());
-    return report;
+    return new Report.Parameters(
+        baseline == null ? "sunlog" : baseline.getName(),
+        options.workloadName(),
+        options.clusterName(),
+        options.transport().name().toLowerCase(Locale.ROOT),
+        workload.seed(),
+        options.timeScale(),
+        options.rateScale(),
+        workload.clientCount(),
+        options.connectionCount(),
+        options.warmUpSeconds(),
+        options.settings(),
+        regionMapping.renamedRegions(),
+        eventPrefix);
+  }
+
+  /** Returns whether this process creates the events, records the feed and acts as the operator. */
+  private boolean isCoordinator() {
+    return regionalStart == null || regionalStart.region().equals(workload.getRegions().getFirst());
   }
 
   private boolean hasChangeFeed() {
@@ -194,16 +250,28 @@ public final class Benchmark {
     progress.accept("taking " + workload.clientCount() + " client ids and creating the events");
     clients.connectClients(workload, target.routes(), options.connectionCount());
     LoadGenerator load = new LoadGenerator(clients, workload, eventPrefix);
-    load.createEvents();
+    if (isCoordinator()) {
+      load.createEvents();
+    }
     if (options.warmUpSeconds() > 0) {
       progress.accept("warming up for " + options.warmUpSeconds() + " s");
       Workload warmUpWorkload = WarmUp.createWorkload(workload, options.warmUpSeconds());
       try (LoadGenerator warmUp =
           new LoadGenerator(clients, warmUpWorkload, eventPrefix + "warm-up.")) {
-        warmUp.createEvents();
-        warmUp.startLoad();
+        if (isCoordinator()) {
+          warmUp.createEvents();
+        }
+        if (regionalStart == null) {
+          warmUp.startLoad();
+        } else {
+          warmUp.startLoadAt(
+              regionalStart.requireTimeBeforeStart(
+                  REGIONAL_MARGIN.plusNanos(warmUp.getSchedule().getEndNanos())));
+        }
         warmUp.awaitCompletion();
       }
+    } else if (regionalStart != null) {
+      var _ = regionalStart.requireTimeBeforeStart(Duration.ZERO);
     }
     return load;
   }
@@ -219,7 +287,10 @@ public final class Benchmark {
       local.resetRelayStatistics();
     }
     Duration initialCpuTime = cpuMeter == null ? Duration.ZERO : cpuMeter.getCpuTime();
-    long clockStartNanoTime = load.startLoad();
+    long clockStartNanoTime =
+        regionalStart == null
+            ? load.startLoad()
+            : load.startLoadAt(regionalStart.getStartNanoTime());
     if (observers.operator() != null) {
       observers.operator().setClockStart(clockStartNanoTime);
     }
@@ -229,7 +300,7 @@ public final class Benchmark {
         new SaleAnnouncer(
             Announcement.listAnnouncements(workload), monitor.getAdmin(), clockStartNanoTime);
     try {
-      if (options.baseline() == null) {
+      if (options.baseline() == null && isCoordinator()) {
         announcer.startAnnouncing();
       }
       if (faults != null) {
@@ -248,8 +319,21 @@ public final class Benchmark {
     var relayLateness = local == null ? null : local.getRelayStatistics().sinceReset();
     List<String> errors = new ArrayList<>(faults == null ? List.of() : faults.getErrors());
     errors.addAll(announcer.getErrors());
+    if (regionalStart != null) {
+      monitor.measureClockOffset(clockOffsets.getFirst().replicaId()).ifPresent(clockOffsets::add);
+      if (isCoordinator()) {
+        progress.accept("waiting until the other regions' operations have ended");
+        long endNanos =
+            load.getSchedule().getEndNanos()
+                + PhaseStatistics.TIMEOUT_NANOS
+                + REGIONAL_MARGIN.toNanos();
+        TimeUnit.NANOSECONDS.sleep(clockStartNanoTime + endNanos - System.nanoTime());
+      }
+    }
     try {
-      awaitRecovery(monitor, observers.feed(), load.getHighestIndex());
+      if (isCoordinator()) {
+        awaitRecovery(monitor, observers.feed(), load.getHighestIndex());
+      }
     } catch (IOException failure) {
       errors.add(String.valueOf(failure.getMessage()));
     }
@@ -261,7 +345,8 @@ public final class Benchmark {
         load.getLateness(),
         relayLateness,
         cpuTime,
-        errors);
+        errors,
+        Duration.ZERO);
   }
 
   /** Waits until the feed and every replica have all that was committed when the load ended. */

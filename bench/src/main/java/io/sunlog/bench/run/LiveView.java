@@ -39,9 +39,13 @@ record LiveView(
   private String formatLine(ScheduledPhase phase, int second, long endNanos) {
     RegionStatistics busiest =
         regions.stream()
+            .filter(
+                region ->
+                    region.phases().get(phase.index()).copySecond(second).summarizeAll().count()
+                        > 0)
             .max(
                 Comparator.comparingDouble(region -> phase.phase().getRegionShare(region.region())))
-            .orElseThrow();
+            .orElse(regions.getFirst());
     LatencySet latency = busiest.phases().get(phase.index()).copySecond(second);
     long operationCount =
         regions.stream()

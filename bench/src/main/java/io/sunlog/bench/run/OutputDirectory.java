@@ -30,7 +30,12 @@ public final class OutputDirectory implements Closeable {
     Files.createDirectories(path);
     Path lockPath = path.resolve(LOCK_FILE_NAME);
     for (String name :
-        List.of("history", "cluster", ReportFiles.JSON_FILE_NAME, ReportFiles.HTML_FILE_NAME)) {
+        List.of(
+            "history",
+            "cluster",
+            RegionalPart.FILE_NAME,
+            ReportFiles.JSON_FILE_NAME,
+            ReportFiles.HTML_FILE_NAME)) {
       if (Files.exists(path.resolve(name)) && !Files.exists(lockPath)) {
         throw new IOException(
             path.resolve(name)
@@ -84,6 +89,7 @@ public final class OutputDirectory implements Closeable {
   /** Deletes the history and reports of an earlier run. */
   public void deleteResults() throws IOException {
     deleteTree(getHistoryDirectory());
+    Files.deleteIfExists(path.resolve(RegionalPart.FILE_NAME));
     Files.deleteIfExists(path.resolve(ReportFiles.JSON_FILE_NAME));
     Files.deleteIfExists(path.resolve(ReportFiles.HTML_FILE_NAME));
   }

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,15 @@ public record TargetCluster(
     List<String> direct = cluster.getDirectEndpoints().stream().map(Endpoint::grpc).toList();
     return new TargetCluster(
         cluster, fresh, routes, direct, Transport.STREAM, cluster.readCredentials());
+  }
+
+  /** Returns this cluster as a load process in {@code region} sees it: with all replicas. */
+  TargetCluster selectRegion(String region) {
+    Route own = Objects.requireNonNull(routes.get(region), region);
+    SequencedMap<String, Route> selected = new LinkedHashMap<>();
+    selected.put(region, new Route(monitorAddresses, own.gatewayCount()));
+    return new TargetCluster(
+        local, fresh, selected, monitorAddresses, monitorTransport, credentials);
   }
 
   /**

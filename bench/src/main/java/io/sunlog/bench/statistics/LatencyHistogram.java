@@ -1,5 +1,10 @@
 package io.sunlog.bench.statistics;
 
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.zip.DataFormatException;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.PackedHistogram;
 
@@ -43,6 +48,28 @@ public final class LatencyHistogram {
     Histogram packed = new PackedHistogram(histogram.getNumberOfSignificantValueDigits());
     packed.add(histogram);
     histogram = packed;
+  }
+
+  void writeTo(DataOutput output) throws IOException {
+    byte[] encoded = new byte[histogram.getNeededByteBufferCapacity()];
+    int byteCount = histogram.encodeIntoCompressedByteBuffer(ByteBuffer.wrap(encoded));
+    output.writeLong(sumMicros);
+    output.writeLong(maxMicros);
+    output.writeInt(byteCount);
+    output.write(encoded, 0, byteCount);
+  }
+
+  /** Adds the values that {@link #writeTo} wrote. */
+  void addFrom(DataInput input) throws IOException {
+    sumMicros += input.readLong();
+    maxMicros = Math.max(maxMicros, input.readLong());
+    byte[] encoded = new byte[input.readInt()];
+    input.readFully(encoded);
+    try {
+      histogram.add(Histogram.decodeFromCompressedByteBuffer(ByteBuffer.wrap(encoded), 0));
+    } catch (DataFormatException failure) {
+      throw new IOException("a latency histogram is damaged", failure);
+    }
   }
 
   public Latency getSummary() {

@@ -1,5 +1,8 @@
 package io.sunlog.bench.statistics;
 
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
 import java.util.function.Supplier;
 
 /** One latency distribution for each {@link OperationClass}. Not thread-safe. */
@@ -38,6 +41,18 @@ public final class LatencySet {
     saleWrites.addAll(other.saleWrites);
     otherWrites.addAll(other.otherWrites);
     return this;
+  }
+
+  void writeTo(DataOutput output) throws IOException {
+    reads.writeTo(output);
+    saleWrites.writeTo(output);
+    otherWrites.writeTo(output);
+  }
+
+  void addFrom(DataInput input) throws IOException {
+    reads.addFrom(input);
+    saleWrites.addFrom(input);
+    otherWrites.addFrom(input);
   }
 
   public Latency summarizeReads() {

@@ -2,6 +2,9 @@ package io.sunlog.bench.statistics;
 
 import io.sunlog.bench.workload.Schedule;
 import io.sunlog.bench.workload.ScheduledPhase;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -57,6 +60,39 @@ public final class PhaseStatistics {
     completionCounts.computeIfAbsent(completion, _ -> new long[1])[0]++;
     if (readStrategy != null) {
       readStrategyCounts.computeIfAbsent(readStrategy, _ -> new long[1])[0]++;
+    }
+  }
+
+  synchronized void writeTo(DataOutput output) throws IOException {
+    unsettled.writeTo(output);
+    settled.writeTo(output);
+    output.writeInt(seconds.size());
+    for (int second = 0; second < seconds.size(); second++) {
+      copySecond(second).writeTo(output);
+    }
+    for (Completion completion : Completion.values()) {
+      output.writeLong(getCount(completion));
+    }
+    output.writeInt(readStrategyCounts.size());
+    for (Map.Entry<String, long[]> entry : readStrategyCounts.entrySet()) {
+      output.writeUTF(entry.getKey());
+      output.writeLong(entry.getValue()[0]);
+    }
+  }
+
+  /** Fills empty statistics with what {@link #writeTo} wrote. */
+  synchronized void readFrom(DataInput input) throws IOException {
+    unsettled.addFrom(input);
+    settled.addFrom(input);
+    for (int remaining = input.readInt(); remaining > 0; remaining--) {
+      seconds.add(new LatencySet(LatencyHistogram::createCoarse));
+      seconds.getLast().addFrom(input);
+    }
+    for (Completion completion : Completion.values()) {
+      completionCounts.put(completion, new long[] {input.readLong()});
+    }
+    for (int remaining = input.readInt(); remaining > 0; remaining--) {
+      readStrategyCounts.put(input.readUTF(), new long[] {input.readLong()});
     }
   }
 

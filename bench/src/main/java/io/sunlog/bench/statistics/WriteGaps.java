@@ -1,5 +1,8 @@
 package io.sunlog.bench.statistics;
 
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -36,6 +39,24 @@ public final class WriteGaps {
       gaps.add(new Gap(gapStartNanos, lastCompletionNanos));
     }
     gapStartNanos = pendingCount > 0 ? lastCompletionNanos : NO_GAP;
+  }
+
+  synchronized void writeTo(DataOutput output) throws IOException {
+    output.writeLong(gapStartNanos);
+    output.writeLong(lastCompletionNanos);
+    output.writeInt(gaps.size());
+    for (Gap gap : gaps) {
+      output.writeLong(gap.startNanos());
+      output.writeLong(gap.endNanos());
+    }
+  }
+
+  synchronized void readFrom(DataInput input) throws IOException {
+    gapStartNanos = input.readLong();
+    lastCompletionNanos = input.readLong();
+    for (int remaining = input.readInt(); remaining > 0; remaining--) {
+      gaps.add(new Gap(input.readLong(), input.readLong()));
+    }
   }
 
   /** Returns the longest part of any gap that lies between the two times. */

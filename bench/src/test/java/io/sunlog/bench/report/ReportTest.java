@@ -107,6 +107,39 @@ class ReportTest {
   }
 
   @Test
+  void reportsWriteGapOfHotRegionAroundHandoff() throws IOException {
+    timeline.recordEntries(
+        List.of(
+            createEntry(2).setHandoff(HandoffEntry.newBuilder().setTarget("seoul-1")).build(),
+            createEntry(3).setNoOp(NoOpEntry.newBuilder().setLeader("seoul-1")).build()),
+        toNanos(21));
+    for (double[] gap : new double[][] {{20.5, 20.75}, {40, 41}}) {
+      regions.getFirst().writeGaps().recordSend(toNanos(gap[0]));
+      regions.getFirst().writeGaps().recordCompletion(toNanos(gap[1]), true);
+    }
+
+    Report.HandoffReport handoff = buildReport(0.1).handoffs().getFirst();
+
+    assertThat(handoff.hotRegion()).isEqualTo("tokyo");
+    assertThat(handoff.hotWriteGapMs()).isEqualTo(250);
+  }
+
+  @Test
+  void recoveryEndsAtFirstOfThreeNormalSeconds() throws IOException {
+    tokyoSale = regions.getFirst().phases().getFirst();
+    for (int second = 0; second < 20; second++) {
+      int millis = List.of(5, 6, 8).contains(second) ? 900 : 100 + second;
+      recordOperation(OperationClass.READ, second, millis, Completion.OK);
+    }
+
+    Report.FaultReport kill = buildReport(0.1).faults().getFirst();
+
+    assertThat(kill.p99RecoveryS()).isEqualTo(4);
+    assertThat(RecoveryTime.computeSeconds(buildReport(0.1).seconds(), Report.Second::all, 5, 9))
+        .isNull();
+  }
+
+  @Test
   void reportsNetworkFloorOfEachSale() throws IOException {
     assertThat(buildReport(0.1).phases())
         .flatMap(PhaseReport::sales)
@@ -183,7 +216,8 @@ class ReportTest {
             lateness,
             null,
             Duration.ofSeconds(1),
-            List.of());
+            List.of(),
+            Duration.ZERO);
     return new ReportBuilder(workload, Topology.loadDefault(), measurements)
         .buildReport(
             new Report.Parameters(

@@ -119,6 +119,7 @@ final class ModelReplica extends SunlogGrpc.SunlogImplBase implements AutoClosea
               .setReady(true)
               .setVoter(true)
               .setTerm(1)
+              .setWallClockMicros((System.currentTimeMillis() - 3_600_000) * 1000)
               .setReplicationQuorum(1)
               .setReadQuorum(1)
               .setLastIndex(log.size())

@@ -8,6 +8,8 @@ import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.node.loop.ProtocolClock;
 import io.sunlog.server.monitoring.HealthChecks;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 
 /** Converts the core's status, which names replicas by index, to the API's. */
 public final class StatusTranslator {
@@ -27,6 +29,7 @@ public final class StatusTranslator {
         .setId(membership.getId(status.self()))
         .setRegion(membership.getRegion(status.self()))
         .setClusterId(clusterId)
+        .setWallClockMicros(ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()))
         .setRole(Responses.formatName(status.role()))
         .setTerm(status.term())
         .setLeader(formatReplica(status.leader()))
