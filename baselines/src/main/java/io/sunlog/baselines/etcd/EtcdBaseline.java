@@ -28,8 +28,8 @@ public final class EtcdBaseline implements Baseline {
           "election_timeout_ms", "2500",
           "gateway", "nearest",
           "batch_size", "1024",
-          "write_delay_ms", "2",
-          "read_delay_ms", "2",
+          "write_delay_ms", "10",
+          "read_delay_ms", "10",
           "event_loops", "1");
 
   /** Runs one member with its adapter: {@code serve --config FILE}. */
