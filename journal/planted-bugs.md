@@ -66,41 +66,45 @@ The seed column is mostly from a slightly earlier core; `--both-suites` fills it
 Each of these 33 is caught by its own scenario, and the 42 above still are. Three of those had gone stale with the leases.
 `no-withholding-after-start` belongs to term leases too.
 
-| Bug | What is wrong | Scenario | Caught by |
-|---|---|---|---|
-| `no-drift-margin` | A promise is used in full | `TermLeaseTest#leaseOnSlowestClockEndsBeforePromisesOnFastestClocks` | EXPIRED_LEASE_CONFIRMED |
-| `promise-timed-from-arrival` | A promise is timed from its reply's arrival | `TermLeaseTest#lateHeartbeatRepliesGiveNoLease` | EXPIRED_LEASE_CONFIRMED |
-| `one-lease-confirmation` | One replica confirms a lease read | `TermLeaseTest#frozenLeaderGetsNoSecondConfirmationOfItsExpiredLease` | OUTDATED_READ |
-| `learner-promise-counted` | A learner's promise counts toward a term lease | `TermLeaseTest#learnerDoesNotCompleteMajority` | LEARNER_COUNTED |
-| `other-term-promise-counted` | A promise for any term counts toward a term lease | `TermLeaseTest#promisesForLaterTermGiveNoLease` | EXPIRED_LEASE_CONFIRMED |
-| `minority-lease` | Four promises of nine are a term lease | `TermLeaseTest#fourOfNineHoldNoLeaseAlthoughTheyCommit` | An assertion |
-| `higher-term-ends-withholding` | A replica that learns of a higher term votes at once | `TermLeaseTest#higherTermDoesNotEndWithholding` | EARLY_VOTE |
-| `expiry-without-intent` | A hold's expiry bypasses the holder | `RegionalReadTest#holdExpiryPassesThroughHolder` | INVALID_INTENT |
-| `grant-replaced` | A scope is granted again while its grant is open | `RegionalReadTest#scopeIsGrantedAgainOnlyAfterItsRevocation` | GRANT_REPLACED |
-| `intent-dropped-by-timeout` | A holder forgets its intents after 1 s without progress | `RegionalReadTest#intentOutlastsEveryTimeout` | OUTDATED_READ |
-| `intent-dropped-by-snapshot` | A holder forgets its intents when it installs a snapshot | `RegionalReadTest#intentOutlastsSnapshotThatLacksIt` | OUTDATED_READ |
-| `intent-dropped-when-appended` | A holder drops an intent that is in its log but not applied | `RegionalReadTest#intentOutlastsItsArrivalInTheHoldersLog` | OUTDATED_READ |
-| `no-intent-conflict-wait` | A regional read ignores the pending intents | `RegionalReadTest#onlyReadThatConflictsWithIntentLeavesTheRegion` | OUTDATED_READ |
-| `grants-lost-in-snapshot` | A snapshot's grants are not restored | `RegionalReadTest#leaderThatStartedFromSnapshotHonorsItsGrant` | INVALID_INTENT |
-| `no-wait-on-revocation` | A revocation does not wait for the last renewal to expire | `RegionalReadTest#revocationOutwaitsRenewalOfUnreachableHolderWithSlowClock` | EARLY_REVOCATION |
-| `renewal-while-revoking` | A grant is renewed until its revocation is appended | `RegionalReadTest#revocationOutwaitsRenewalOfUnreachableHolderWithSlowClock` | EARLY_REVOCATION |
-| `renewal-timed-from-arrival` | A renewal is timed from its reply's arrival | `RegionalReadTest#lateRenewalDoesNotRestoreRevokedGrant` | EXPIRED_LEASE_CONFIRMED |
-| `no-renewal-at-handoff` | A new leader does not wait for its predecessor's renewals | `RegionalReadTest#newLeaderOutwaitsRenewalsOfItsPredecessor` | EARLY_REVOCATION |
-| `holder-reads-unconfirmed` | A holder answers its own clients without its peer's confirmation | `RegionalReadTest#frozenHolderGetsNoSecondConfirmationOfItsRevokedGrant` | OUTDATED_READ |
-| `neighbor-reads-unconfirmed` | A gateway sends a holder a read without confirming the grant | `RegionalReadTest#readNeedsTermLeaseOnBothReplicas` | An assertion |
-| `holder-does-not-confirm` | A holder relies on the other replica's confirmation alone | `RegionalReadTest#readNeedsRenewalOnBothReplicas` | An assertion |
-| `read-before-grant-is-applied` | A holder answers as soon as the grant is in its log | `RegionalReadTest#holderAnswersNoReadBeforeItHasAppliedTheGrant` | OUTDATED_READ |
-| `read-after-release` | A holder answers after its release | `RegionalReadTest#holderAnswersNoReadAfterItsRelease` | OUTDATED_READ |
-| `grant-without-term-lease` | A renewal alone confirms a grant | `RegionalReadTest#readNeedsTermLeaseOnBothReplicas` | An assertion |
-| `intents-out-of-order` | The leader appends an intent after a later one | `RegionalReadTest#lateAndDuplicateIntentsAreNotAppended` | INVALID_INTENT |
-| `intent-appended-twice` | The leader appends a copy of the last intent | `RegionalReadTest#lateAndDuplicateIntentsAreNotAppended` | INVALID_INTENT |
-| `grant-to-earlier-start` | A restarted holder uses the grant of its earlier start | `RegionalReadTest#restartedHolderDoesNotUseGrantOfItsEarlierStart` | An assertion |
-| `intent-never-resent` | A lost intent is not sent again | `GrantedWriteTest#lostIntentIsSentAgainAlthoughItsGatewayIsDead` | An assertion |
-| `handoff-restarts-revocation` | Planned handoffs postpone a failed holder's revocation without end | `GrantedWriteTest#frequentHandoffsDoNotPostponeRevocationForever` | An assertion |
-| `peer-marks-forgotten` | A replica forgets its peers' marks when it restarts | `RestartTest#peersRememberMarksAcrossTheirOwnRestart` | PEER_MARK_FORGOTTEN |
-| `peer-marks-never-saved` | A replica saves its peers' marks only with another change of its metadata | `RestartTest#peersRememberMarksAcrossTheirOwnRestart` | PEER_MARK_FORGOTTEN |
-| `catch-up-hides-better-leader` | A leader that hears only lagging followers waits for them | `SlowDiskTest#leaderThatHearsOnlyLaggingFollowersStepsDown` | An assertion |
-| `snapshot-voter-not-counted` | A voter that fetches a snapshot does not count toward the quorum check | `SnapshotTest#voterThatFetchesSnapshotCountsTowardTheQuorumCheck` | An assertion |
+| Bug | What is wrong | Scenario | Caught by | Failing seeds of 100 |
+|---|---|---|---|---|
+| `no-drift-margin` | A promise is used in full | `TermLeaseTest#leaseOnSlowestClockEndsBeforePromisesOnFastestClocks` | EXPIRED_LEASE_CONFIRMED | 15 |
+| `promise-timed-from-arrival` | A promise is timed from its reply's arrival | `TermLeaseTest#lateHeartbeatRepliesGiveNoLease` | EXPIRED_LEASE_CONFIRMED | 32 |
+| `one-lease-confirmation` | One replica confirms a lease read | `TermLeaseTest#frozenLeaderGetsNoSecondConfirmationOfItsExpiredLease` | OUTDATED_READ | 1 |
+| `learner-promise-counted` | A learner's promise counts toward a term lease | `TermLeaseTest#learnerDoesNotCompleteMajority` | LEARNER_COUNTED | 79 |
+| `other-term-promise-counted` | A promise for any term counts toward a term lease | `TermLeaseTest#promisesForLaterTermGiveNoLease` | EXPIRED_LEASE_CONFIRMED | 1 |
+| `minority-lease` | The first 100 seeds catch 22 of the 31 that ran against them. The other 9 rest on their scenarios; more seeds were not tried.
+
+Four promises of nine are a term lease | `TermLeaseTest#fourOfNineHoldNoLeaseAlthoughTheyCommit` | An assertion | 64 |
+| `higher-term-ends-withholding` | A replica that learns of a higher term votes at once | `TermLeaseTest#higherTermDoesNotEndWithholding` | EARLY_VOTE | 4 |
+| `expiry-without-intent` | A hold's expiry bypasses the holder | `RegionalReadTest#holdExpiryPassesThroughHolder` | INVALID_INTENT | 38 |
+| `grant-replaced` | A scope is granted again while its grant is open | `RegionalReadTest#scopeIsGrantedAgainOnlyAfterItsRevocation` | GRANT_REPLACED | 48 |
+| `intent-dropped-by-timeout` | A holder forgets its intents after 1 s without progress | `RegionalReadTest#intentOutlastsEveryTimeout` | OUTDATED_READ | 1 |
+| `intent-dropped-by-snapshot` | A holder forgets its intents when it installs a snapshot | `RegionalReadTest#intentOutlastsSnapshotThatLacksIt` | OUTDATED_READ | 0 |
+| `intent-dropped-when-appended` | A holder drops an intent that is in its log but not applied | `RegionalReadTest#intentOutlastsItsArrivalInTheHoldersLog` | OUTDATED_READ | 7 |
+| `no-intent-conflict-wait` | A regional read ignores the pending intents | `RegionalReadTest#onlyReadThatConflictsWithIntentLeavesTheRegion` | OUTDATED_READ | 17 |
+| `grants-lost-in-snapshot` | A snapshot's grants are not restored | `RegionalReadTest#leaderThatStartedFromSnapshotHonorsItsGrant` | INVALID_INTENT | 0 |
+| `no-wait-on-revocation` | A revocation does not wait for the last renewal to expire | `RegionalReadTest#revocationOutwaitsRenewalOfUnreachableHolderWithSlowClock` | EARLY_REVOCATION | 33 |
+| `renewal-while-revoking` | A grant is renewed until its revocation is appended | `RegionalReadTest#revocationOutwaitsRenewalOfUnreachableHolderWithSlowClock` | EARLY_REVOCATION | 23 |
+| `renewal-timed-from-arrival` | A renewal is timed from its reply's arrival | `RegionalReadTest#lateRenewalDoesNotRestoreRevokedGrant` | EXPIRED_LEASE_CONFIRMED | 0 |
+| `no-renewal-at-handoff` | A new leader does not wait for its predecessor's renewals | `RegionalReadTest#newLeaderOutwaitsRenewalsOfItsPredecessor` | EARLY_REVOCATION | 2 |
+| `holder-reads-unconfirmed` | A holder answers its own clients without its peer's confirmation | `RegionalReadTest#frozenHolderGetsNoSecondConfirmationOfItsRevokedGrant` | OUTDATED_READ | 0 |
+| `neighbor-reads-unconfirmed` | A gateway sends a holder a read without confirming the grant | `RegionalReadTest#readNeedsTermLeaseOnBothReplicas` | An assertion | 0 |
+| `holder-does-not-confirm` | A holder relies on the other replica's confirmation alone | `RegionalReadTest#readNeedsRenewalOnBothReplicas` | An assertion | 0 |
+| `read-before-grant-is-applied` | A holder answers as soon as the grant is in its log | `RegionalReadTest#holderAnswersNoReadBeforeItHasAppliedTheGrant` | OUTDATED_READ | 1 |
+| `read-after-release` | A holder answers after its release | `RegionalReadTest#holderAnswersNoReadAfterItsRelease` | OUTDATED_READ | 0 |
+| `grant-without-term-lease` | A renewal alone confirms a grant | `RegionalReadTest#readNeedsTermLeaseOnBothReplicas` | An assertion | 2 |
+| `intents-out-of-order` | The leader appends an intent after a later one | `RegionalReadTest#lateAndDuplicateIntentsAreNotAppended` | INVALID_INTENT | 13 |
+| `intent-appended-twice` | The leader appends a copy of the last intent | `RegionalReadTest#lateAndDuplicateIntentsAreNotAppended` | INVALID_INTENT | 14 |
+| `grant-to-earlier-start` | A restarted holder uses the grant of its earlier start | `RegionalReadTest#restartedHolderDoesNotUseGrantOfItsEarlierStart` | An assertion | 2 |
+| `intent-never-resent` | A lost intent is not sent again | `GrantedWriteTest#lostIntentIsSentAgainAlthoughItsGatewayIsDead` | An assertion | 0 |
+| `handoff-restarts-revocation` | Planned handoffs postpone a failed holder's revocation without end | `GrantedWriteTest#frequentHandoffsDoNotPostponeRevocationForever` | An assertion | 0 |
+| `peer-marks-forgotten` | A replica forgets its peers' marks when it restarts | `RestartTest#peersRememberMarksAcrossTheirOwnRestart` | PEER_MARK_FORGOTTEN | 22 |
+| `peer-marks-never-saved` | A replica saves its peers' marks only with another change of its metadata | `RestartTest#peersRememberMarksAcrossTheirOwnRestart` | PEER_MARK_FORGOTTEN | 18 |
+| `catch-up-hides-better-leader` | A leader that hears only lagging followers waits for them | `SlowDiskTest#leaderThatHearsOnlyLaggingFollowersStepsDown` | An assertion | not run |
+| `snapshot-voter-not-counted` | A voter that fetches a snapshot does not count toward the quorum check | `SnapshotTest#voterThatFetchesSnapshotCountsTowardTheQuorumCheck` | An assertion | not run |
+
+The first 100 seeds catch 22 of the 31 that ran against them. The other 9 rest on their scenarios; more seeds were not tried.
 
 Four promises of nine would be safe beside an election quorum of 7, so `minority-lease` cannot cause a stale read there. Two of
 five would not be, and the monitor requires a majority at every size.

@@ -111,3 +111,7 @@ The excuse for the triple fault lasted for the rest of a run, and took the peers
 names the last position on which its two sides agree, and is excused only if the counted disk had lost an entry after it or a later
 term. The final history check is never excused. A monitor fails a replica that forgets a mark, and a damaged or empty disk counts
 as flagged whatever the replica reports.
+
+One wrong alarm, seed 30636 at a39ef0b: a leader that paces its disk writes applied an entry that both followers had fsynced,
+before it had submitted its own write. The monitor looked for the entry only among submitted writes. It now counts the fsyncs
+of the applied entry itself, and still catches the four planted bugs that commit too early.

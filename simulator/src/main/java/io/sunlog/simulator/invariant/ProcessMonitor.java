@@ -165,7 +165,9 @@ public final class ProcessMonitor {
       observeWrite(write);
       peerMarks.observeSubmittedWrite(write.sequence());
     } else if (request instanceof DiskRequest.AppendFeed(List<AppliedEntry> records)) {
-      logs.observeCommit(last, records.getLast().entry().getIndex(), quorumsBeforeFlush);
+      // The followers' fsyncs can commit an entry that this replica has not yet sent to its disk.
+      LogPosition position = records.getLast().entry().getPosition();
+      logs.observeCommit(logs.getNode(position), position.index(), quorumsBeforeFlush);
       for (AppliedEntry record : records) {
         logs.observeApplied(record);
         rejoinEntrySeen |=
