@@ -47,8 +47,12 @@ On real processes, `follow-the-sun.yaml` at `--time-scale 0.12`, in one run besi
 settled means of 29.7, 24.9 and 33.6 ms, and settled in 1.6 to 1.7 s. A local read took about 3.2 ms
 where the model has 1 ms.
 
-The model expects about 30% of the distant sale's reads in `two-sales.yaml` to conflict. In the run,
-83% of all of Frankfurt's reads were regional, so it is pessimistic. It is not yet fitted to
+`two-sales.yaml` for 27 s, in a run that was void because the generator was 3.4 ms late, moved the
+leader to Tokyo after 4.8 s. The settled mean was 53.1 ms, and the median read 3.7 ms in Tokyo and
+5.7 ms in Frankfurt.
+
+The model expects about 30% of the distant sale's reads in `two-sales.yaml` to conflict. In two runs,
+82% and 83% of all of Frankfurt's reads were regional, so it is pessimistic. It is not yet fitted to
 `GatewayLoad.waitingRegionalReadCount`.
 
 ## Announcements
@@ -59,8 +63,19 @@ The model expects about 30% of the distant sale's reads in `two-sales.yaml` to c
 | The controller's state, which every replica receives each second, with its age (chosen) | Each replica counts down on its own clock. A restart of all replicas loses it |
 
 Two things follow from the workload, where a sale opens in the instant that the previous one ends.
-An early move slows the running sale, so the move starts only one one-way trip and 250 ms ahead. (With
-100 ms, a real run saw its two moves 0.2 and 0.3 s after the openings, probably because the request
-itself takes a one-way trip to the leader.) And
+An early move slows the running sale, so the move starts only one one-way trip and 250 ms ahead. And
 during the ramp the previous region sends most of the new sale's requests, which would win it the
 grant and detour the sale's writes across an ocean, so nothing is granted until the sale is confirmed.
+
+`announced-sales.yaml` at `--time-scale 0.15`, once for each setting. Both runs were void, with the
+generator 2.1 and 2.2 ms late. The p99 of each sale's writes, in ms, for floors of 33, 21 and 77:
+
+| Lead beyond the one-way trip | Whole phase | Settled | Move seen after the opening |
+|---|---|---|---|
+| 100 ms | 86.7, 51.6, 91.6 | 66.6, 31.6, 89.7 | 0.32 and 0.23 s |
+| 250 ms (kept) | 97.5, 76.4, 90.3 | 65.4, 35.0, 86.9 | 0.30 and 0.21 s |
+
+Neither is within 10 ms of the floor. In a phase of 27 s the two handoffs at its ends are about 1% of
+the writes, so a run at full length has to decide. Open: 150 ms more lead brought the move only about
+30 ms forward. The candidates are the announcement's trip from whichever gateway took it, which the
+leader does not subtract, and `Grantor.delaysHandoff`.
