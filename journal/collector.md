@@ -1,4 +1,4 @@
-# The collector and the heap
+# The collector, the heap and the compiler
 
 ## Problem
 ZGC's heap is shared memory, so it gets no transparent huge pages by default. With the options of
@@ -24,6 +24,11 @@ is that of a distant replica's protocol thread, in percent of a core.
 - **A soft limit that follows the live size.** A fixed one would make the collector run continuously
   once the state outgrew it.
 - **No proactive collections.** They doubled the number of cycles on a busy gateway.
+
+- **No uncommon traps** (`PerMethodTrapLimit=0`, `PerBytecodeTrapLimit=0`). The optimizing compiler then
+  also compiles branches that have not run yet, so that a first rejection or a new role does not send hot
+  code back to the interpreter. Three alternating runs on an idle machine at d4a5971: the sale's write
+  p99 was 39.8, 40.1 and 39.9 ms with these options and 40.7, 40.7 and 40.6 without, at the same CPU time.
 
 ## No gain
 - Huge pages for the code cache with compact object headers: within 3% in the same paired comparison.

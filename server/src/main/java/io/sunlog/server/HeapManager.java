@@ -50,8 +50,9 @@ public final class HeapManager {
         ManagementFactory.getMemoryPoolMXBeans().stream()
             .filter(pool -> pool.getName().contains("Old"))
             .toList();
+    // This takes seconds for each GiB, and the soft limit must not wait for it.
+    Thread.ofPlatform().name("sunlog-heap-pages").daemon().start(HeapManager::populateHeap);
     try {
-      HeapPages.populateHeap();
       while (true) {
         long liveBytes =
             oldPools.stream().mapToLong(pool -> pool.getCollectionUsage().getUsed()).sum();
@@ -60,8 +61,16 @@ public final class HeapManager {
             Long.toString(computeSoftLimit(liveBytes, heap.getInit(), heap.getMax())));
         Thread.sleep(UPDATE_INTERVAL);
       }
-    } catch (IOException | InterruptedException e) {
+    } catch (InterruptedException e) {
       LOGGER.warn("The heap's size is left to the collector", e);
+    }
+  }
+
+  private static void populateHeap() {
+    try {
+      LOGGER.debug("{} bytes of the heap are in huge pages", HeapPages.populateHeap());
+    } catch (IOException e) {
+      LOGGER.warn("The heap's pages are left to be touched on demand", e);
     }
   }
 }

@@ -45,6 +45,8 @@ record JvmOptions(int coreCount, long memoryMib, boolean sharedHugePages) {
     options.add("-XX:ActiveProcessorCount=" + Math.min(coreCount, 4));
     if (heapMib == MAX_HEAP_MIB && coreCount >= replicaCount && coreCount >= 8) {
       options.addAll(List.of("-XX:+UseZGC", "-XX:-ZProactive", "-Xms" + heapMib + "m"));
+      // Without uncommon traps, a branch's first use causes no recompilation.
+      options.addAll(List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0"));
       if (preTouch) {
         options.add("-XX:+AlwaysPreTouch");
       }
