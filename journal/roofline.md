@@ -82,10 +82,11 @@ API with concurrent readers. `SessionIndex` and batched queue counters came afte
 | Interface | Commit | Sale writes, p50 / p99 in ms | Hot reads | CPU s per million |
 |---|---|---|---|---|
 | Unary gRPC | 771b233 | 37.3 / 49.7 | 3.9 / 13.6 | 221 |
+| Unary gRPC, two client event loops (void) | d4a5971 | 37.6 / 54.0 | 4.1 / 18.5 | 220 |
 | HTTP (void) | 771b233 | 38.8 / 62.4 | 5.4 / 25.2 | 218 |
 | Streams, 18,000 connections | 771b233 | 582 / 9,732 | 544 / 9,708 | 212 |
 | Streams, 2 load processes of 15,000 connections (void) | d4a5971 | 47 / 393 and 54 / 235 | 12 / 365 and 18 / 210 | About 260 |
 
-The third row had one generator event loop for all of Tokyo's connections. It now has four, and a
+The run with 18,000 connections had one generator event loop for all of Tokyo's connections. It now has four, and a
 replica has twice the client event loops. In the last row the generators' threads waited for a core
 about as long as they ran.
