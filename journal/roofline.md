@@ -90,3 +90,7 @@ API with concurrent readers. `SessionIndex` and batched queue counters came afte
 The run with 18,000 connections had one generator event loop for all of Tokyo's connections. It now has four, and a
 replica has twice the client event loops. In the last row the generators' threads waited for a core
 about as long as they ran.
+
+A second HTTP run, at d4a5971, failed before its first measured seconds: the generator reached its
+limit of 20,000 descriptors. Its pools open a socket for each request in flight, so a backlog at
+40,000 a second can exhaust them. This is not fixed.
