@@ -25,6 +25,7 @@ import picocli.CommandLine.Spec;
     footerHeading = "%nActions:%n",
     footer = {
       "  kill      Send SIGKILL.",
+      "  stop      Send SIGTERM, and wait for the drain and the exit.",
       "  restart   Start a new process, after killing the old one if it runs.",
       "  pause     Send SIGSTOP.",
       "  resume    Send SIGCONT.",
@@ -40,6 +41,7 @@ import picocli.CommandLine.Spec;
 final class ClusterFaultCommand implements Callable<Integer> {
   enum Action {
     KILL,
+    STOP,
     RESTART,
     PAUSE,
     RESUME,
@@ -134,6 +136,7 @@ final class ClusterFaultCommand implements Callable<Integer> {
       throws IOException {
     switch (action) {
       case KILL -> cluster.killReplicas(replicaIds);
+      case STOP -> cluster.stopReplicas(replicaIds);
       case RESTART -> {
         cluster.restartReplicas(replicaIds);
         cluster.waitUntilLive(replicaIds);

@@ -12,7 +12,7 @@ import picocli.CommandLine.Option;
 /** {@code sunlog serve}. */
 @Command(
     name = "serve",
-    description = "Run one replica in the foreground, until SIGTERM or Ctrl-C.")
+    description = "Run one replica in the foreground, until SIGTERM or Ctrl-C drains it.")
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
 final class ServeCommand implements Callable<Integer> {
   @Option(
@@ -32,9 +32,34 @@ final class ServeCommand implements Callable<Integer> {
     HeapManager.start();
     try (SunlogServer server =
         SunlogServer.start(ServerConfiguration.load(configurationFile, insecure))) {
-      Runtime.getRuntime().addShutdownHook(new Thread(server::close, "shutdown"));
-      server.awaitTermination();
+      Thread hook = new Thread(() -> stopServer(server), "shutdown");
+      Runtime.getRuntime().addShutdownHook(hook);
+      try {
+        server.awaitTermination();
+      } finally {
+        removeShutdownHook(hook);
+      }
     }
     return 0;
+  }
+
+  /** Only {@link Runtime#halt} replaces the exit code that the JVM derives from a signal. */
+  private static void stopServer(SunlogServer server) {
+    server.drainAndClose();
+    try {
+      server.awaitTermination();
+      Runtime.getRuntime().halt(0);
+    } catch (IOException | InterruptedException failure) {
+      // The replica has logged the failure.
+      Runtime.getRuntime().halt(1);
+    }
+  }
+
+  private static void removeShutdownHook(Thread hook) {
+    try {
+      Runtime.getRuntime().removeShutdownHook(hook);
+    } catch (IllegalStateException _) {
+      // The hook is running, and sets the exit code.
+    }
   }
 }

@@ -26,6 +26,7 @@ import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.metrics.LatestReport;
+import io.sunlog.core.peer.PeerTable;
 import io.sunlog.core.read.ReadCoordinator;
 import io.sunlog.core.recovery.DisasterRecovery;
 import io.sunlog.core.recovery.Recovery;
@@ -176,10 +177,19 @@ public final class Replica {
     }
   }
 
+  /** Prepares a planned stop. {@link ReplicaStatus#drainPhase} tells when that is complete. */
+  public void startDrain(long nowNanos) {
+    context.setNowNanos(nowNanos);
+    local.drain().startDrain();
+  }
+
   /** Handles timeouts. The host calls this about every 10 ms. */
   public void advanceTime(long nowNanos) {
     context.setNowNanos(nowNanos);
     recovery.advanceTime();
+    if (local.drain().isStarted()) {
+      advanceDrain();
+    }
     leaderRole.advanceTime();
     if (!leaderRole.isLeading()) {
       candidate.advanceTime();
@@ -223,6 +233,16 @@ public final class Replica {
 
   public ReplicaStatus getStatus() {
     return reporter.createStatus(gateway.getPendingCount());
+  }
+
+  /** A leader does not wait for a handoff if no peer could take over, as when all are stopping. */
+  private void advanceDrain() {
+    PeerTable peers = local.peers();
+    boolean holdsGrants = holder.releaseAllGrants();
+    if ((holdsGrants || leaderRole.getReplicator() != null)
+        && peers.countPeers(peer -> peers.isConnected(peer, Message.Heartbeat::electable)) > 0) {
+      local.drain().recordResponsibility();
+    }
   }
 
   private void flushDisk() {

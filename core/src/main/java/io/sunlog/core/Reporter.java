@@ -57,7 +57,7 @@ record Reporter(
         local.log().hasClientEntries(),
         local.disk().isStalled(),
         candidate.isElectable(),
-        router.isServing(),
+        isOfferingService(),
         local.peers().findBestCandidacy(Message.Heartbeat::electable),
         local.peers().getAllRoundTripsMicros(),
         local.disk().getSyncMicros(),
@@ -82,7 +82,8 @@ record Reporter(
             : local.terms().getLeader(),
         leaderRole.getHandoffTarget(),
         router.getProxy(),
-        router.isServing() && applier.getState().getTerm() == local.terms().getTerm(),
+        isOfferingService() && applier.getState().getTerm() == local.terms().getTerm(),
+        local.drain().getPhase(),
         log.getQuorums(),
         electionQuorum,
         log.getLastIndex(),
@@ -98,6 +99,10 @@ record Reporter(
         context.getNowNanos(),
         latest.getMeasurements(),
         IntStream.range(0, context.getReplicaCount()).mapToObj(this::createPeerStatus).toList());
+  }
+
+  private boolean isOfferingService() {
+    return router.isServing() && !local.drain().isStarted();
   }
 
   private ReplicaStatus.Role getRole() {

@@ -177,6 +177,11 @@ final class RunningNode implements SunlogNode {
   }
 
   @Override
+  public void startDrain() {
+    loop.requestDrain();
+  }
+
+  @Override
   public CompletableFuture<Void> getTerminationFuture() {
     return termination;
   }

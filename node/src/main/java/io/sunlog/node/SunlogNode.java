@@ -66,6 +66,13 @@ public interface SunlogNode extends AutoCloseable {
   void removeFeedListener(LongConsumer listener);
 
   /**
+   * Prepares a planned stop without blocking: the replica stops being ready, releases its grants
+   * and hands off its leadership, but still answers requests. Call {@link #close} once {@link
+   * ReplicaStatus#drainPhase} is {@code DRAINED}, or after a timeout.
+   */
+  void startDrain();
+
+  /**
    * Returns a future that completes when the replica has stopped and released its files and ports:
    * normally after {@link #close}, and exceptionally with the cause after a failure.
    */

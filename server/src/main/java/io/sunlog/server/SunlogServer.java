@@ -15,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,6 +28,8 @@ public final class SunlogServer implements AutoCloseable {
 
   /** Stops what was started, last first. */
   private final Deque<Runnable> stopActions = new ArrayDeque<>();
+
+  private volatile @Nullable ServerDrain drain;
 
   private SunlogServer(SunlogNode node, String replicaId) {
     this.node = node;
@@ -70,6 +73,20 @@ public final class SunlogServer implements AutoCloseable {
     close();
   }
 
+  /**
+   * Moves the leadership, the grants and the clients to other replicas, which takes at most 10 s,
+   * and then closes. An interrupt skips the rest of the drain.
+   */
+  public void drainAndClose() {
+    try {
+      Objects.requireNonNull(drain).drainServer();
+    } catch (InterruptedException e) {
+      close();
+      Thread.currentThread().interrupt();
+    }
+    close();
+  }
+
   /** Closes all connections and stops the replica. Any thread may call it, more than once. */
   @Override
   public synchronized void close() {
@@ -88,26 +105,25 @@ public final class SunlogServer implements AutoCloseable {
         new RequestService(node, configuration.node(), feed, network.getReadPacer());
     ClientSecurity security = configuration.getClientSecurity();
     stopActions.push(new ConfigurationWatcher(configuration, node)::close);
+    GrpcServer grpc;
     try {
-      stopActions.push(
-          new GrpcServer(configuration.grpcAddress(), service, feed, network, security)::close);
+      grpc = new GrpcServer(configuration.grpcAddress(), service, feed, network, security);
+      stopActions.push(grpc::close);
     } catch (IOException e) {
       throw describeListenFailure("listen.grpc", configuration.grpcAddress(), e);
     }
     Monitoring monitoring = new Monitoring(node, configuration);
     stopActions.push(monitoring::close);
+    HttpServer http;
     try {
-      stopActions.push(
+      http =
           new HttpServer(
-                  configuration.httpAddress(),
-                  service,
-                  monitoring.getResources(),
-                  network,
-                  security)
-              ::close);
+              configuration.httpAddress(), service, monitoring.getResources(), network, security);
+      stopActions.push(http::close);
     } catch (IOException e) {
       throw describeListenFailure("listen.http", configuration.httpAddress(), e);
     }
+    drain = new ServerDrain(node, network, grpc, http);
     LOGGER.info(
         "Replica {} serves gRPC on {} and HTTP on {}, {} TLS and tokens, for at most {}"
             + " connections",

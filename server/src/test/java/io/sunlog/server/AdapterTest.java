@@ -1,6 +1,7 @@
 package io.sunlog.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.grpc.ManagedChannel;
@@ -46,6 +47,8 @@ class AdapterTest {
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
   private ServerConfiguration configuration;
   private RawHttpClient http;
+  private GrpcServer grpcServer;
+  private HttpServer httpServer;
 
   @BeforeEach
   void startAdapters(@TempDir Path directory) throws IOException {
@@ -54,16 +57,19 @@ class AdapterTest {
     FeedService feed = registerResource(new FeedService(node, configuration.node()));
     RequestService service =
         new RequestService(node, configuration.node(), feed, network.getReadPacer());
-    registerResource(
-        new GrpcServer(configuration.grpcAddress(), service, feed, network, ClientSecurity.NONE));
+    grpcServer =
+        registerResource(
+            new GrpcServer(
+                configuration.grpcAddress(), service, feed, network, ClientSecurity.NONE));
     Monitoring monitoring = registerResource(new Monitoring(node, configuration));
-    registerResource(
-        new HttpServer(
-            configuration.httpAddress(),
-            service,
-            monitoring.getResources(),
-            network,
-            ClientSecurity.NONE));
+    httpServer =
+        registerResource(
+            new HttpServer(
+                configuration.httpAddress(),
+                service,
+                monitoring.getResources(),
+                network,
+                ClientSecurity.NONE));
     http = connectHttp();
   }
 
@@ -226,6 +232,35 @@ class AdapterTest {
       }
     }
     assertThat(call.read()).isNull();
+  }
+
+  @Test
+  void drainClosesAnHttpConnectionAfterItsPendingAnswers() throws Exception {
+    http.sendText(RawHttpClient.formatRequest("GET", "/v1/events/e/seats/1", "").repeat(2));
+    List<ManualNode.Submission> submissions = takeSubmissions(2);
+    httpServer.startDrain();
+    submissions.forEach(each -> each.callback().accept(createAnswer(7, new Result.Seat(0, 0))));
+
+    assertThat(http.readAnswer().headers()).doesNotContainKey("connection");
+    assertThat(http.readAnswer().headers()).containsEntry("connection", "close");
+    assertThat(http.isAtEndOfInput()).isTrue();
+  }
+
+  @Test
+  void drainEndsAStreamAfterItsPendingAnswers() throws Exception {
+    ManagedChannel channel =
+        NettyChannelBuilder.forAddress(configuration.grpcAddress()).usePlaintext().build();
+    resources.push(channel::shutdownNow);
+    var call = SunlogGrpc.newBlockingV2Stub(channel).execute();
+    RequestBatch.Builder batch = RequestBatch.newBuilder();
+    batch.addRequestsBuilder().setRequestId(4).getGetSeatBuilder().setEventId("e");
+    call.write(batch.build());
+    ManualNode.Submission submission = node.submissions.take();
+    grpcServer.startDrain();
+    submission.callback().accept(createAnswer(7, new Result.Seat(5, 0)));
+
+    assertThat(call.read().getResponses(0).getRequestId()).isEqualTo(4);
+    assertThatThrownBy(call::read).hasMessage("UNAVAILABLE: the replica is draining");
   }
 
   private static String formatSession(String clusterId) {

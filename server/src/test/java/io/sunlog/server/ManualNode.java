@@ -1,5 +1,6 @@
 package io.sunlog.server;
 
+import io.sunlog.core.host.Drain;
 import io.sunlog.core.host.ReplicaStatus;
 import io.sunlog.core.message.Standing;
 import io.sunlog.core.metrics.Measurements;
@@ -41,6 +42,7 @@ final class ManualNode implements SunlogNode {
         -1,
         -1,
         false,
+        Drain.Phase.NONE,
         new QuorumConfiguration(1, 1),
         1,
         0,
@@ -86,6 +88,9 @@ final class ManualNode implements SunlogNode {
 
   @Override
   public void removeFeedListener(LongConsumer listener) {}
+
+  @Override
+  public void startDrain() {}
 
   @Override
   public CompletableFuture<Void> getTerminationFuture() {

@@ -160,6 +160,11 @@ public final class LocalCluster {
     updateReplicas(replicaIds, ProcessControl::killProcesses);
   }
 
+  /** Sends SIGTERM, and waits until the processes have drained and exited. */
+  public void stopReplicas(Collection<String> replicaIds) throws IOException {
+    updateReplicas(replicaIds, ProcessControl::terminateProcesses);
+  }
+
   /** Starts new processes, after killing any that run. Does not wait for them to be ready. */
   public void restartReplicas(Collection<String> replicaIds) throws IOException {
     updateReplicas(
@@ -174,6 +179,12 @@ public final class LocalCluster {
   public void waitUntilLive(Collection<String> replicaIds) throws IOException {
     new ClusterStarter(directory)
         .waitForReplicas(directory.readState(), validateIds(replicaIds), "/livez");
+  }
+
+  /** Waits until the replicas answer {@code /readyz}. Fails if one exits. */
+  public void waitUntilReady(Collection<String> replicaIds) throws IOException {
+    new ClusterStarter(directory)
+        .waitForReplicas(directory.readState(), validateIds(replicaIds), "/readyz");
   }
 
   /** Sends SIGSTOP. */

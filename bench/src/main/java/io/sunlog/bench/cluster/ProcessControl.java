@@ -20,7 +20,7 @@ final class ProcessControl {
   private static final String REPLICA_OPTIONS_VARIABLE = "SUNLOG_REPLICA_JAVA_OPTIONS";
   private static final String RELAY_OPTIONS_VARIABLE = "SUNLOG_RELAY_JAVA_OPTIONS";
   private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(5);
-  private static final Duration KILL_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(30);
 
   private final ClusterDirectory directory;
   private final ClusterState state;
@@ -72,11 +72,20 @@ final class ProcessControl {
 
   /** Sends SIGKILL to all the processes together, and waits until they have exited. */
   void killProcesses(Collection<String> names) throws IOException {
+    endProcesses(names, Signal.KILL);
+  }
+
+  /** Sends SIGTERM to all the processes together, and waits until they have exited. */
+  void terminateProcesses(Collection<String> names) throws IOException {
+    endProcesses(names, Signal.TERM);
+  }
+
+  private void endProcesses(Collection<String> names, Signal signal) throws IOException {
     sampleCpuTimes(names);
-    sendSignal(names, Signal.KILL);
-    if (!waitForExit(names, KILL_TIMEOUT)) {
+    sendSignal(names, signal);
+    if (!waitForExit(names, EXIT_TIMEOUT)) {
       throw new IOException(
-          names.stream().filter(state::isRunning).toList() + " did not exit after SIGKILL");
+          names.stream().filter(state::isRunning).toList() + " did not exit after SIG" + signal);
     }
   }
 

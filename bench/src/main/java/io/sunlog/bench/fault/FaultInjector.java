@@ -164,6 +164,7 @@ public final class FaultInjector {
         cluster.killReplicas(ids);
         yield createRestart(ids);
       }
+      case RESTART -> () -> restartInTurn(ids);
       case WIPE -> {
         cluster.wipeReplicas(ids);
         yield createRestart(ids);
@@ -182,6 +183,19 @@ public final class FaultInjector {
       case DELAY ->
           createHeal(cluster.delayLinks(ids, targets.peers(), fault.extraMillis(), fault.oneWay()));
     };
+  }
+
+  private void restartInTurn(List<String> ids) throws IOException {
+    for (String id : ids) {
+      if (stopSignal.getCount() == 0) {
+        throw new IOException("the load ended before the restart of " + id);
+      }
+      reportProgress(getClockNanos(), "SIGTERM to " + id);
+      cluster.stopReplicas(List.of(id));
+      reportProgress(getClockNanos(), id + " has exited");
+      cluster.restartReplicas(List.of(id));
+      cluster.waitUntilReady(List.of(id));
+    }
   }
 
   private Repair createRestart(List<String> ids) {

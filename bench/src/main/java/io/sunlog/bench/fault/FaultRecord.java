@@ -33,6 +33,7 @@ public record FaultRecord(
   /** Returns whether this fault prevents two-way contact between two different replicas. */
   boolean separates(String first, String second) {
     return switch (fault.action()) {
+      case RESTART -> false;
       case KILL, PAUSE, WIPE, ROLLBACK -> targets.contains(first) || targets.contains(second);
       case ISOLATE -> targets.contains(first) != targets.contains(second);
       case CUT ->

@@ -26,6 +26,8 @@ public record Fault(
   /** What a fault does to its targets. */
   public enum Action {
     KILL,
+    /** Drains and restarts one target after another. */
+    RESTART,
     PAUSE,
     WIPE,
     ROLLBACK,

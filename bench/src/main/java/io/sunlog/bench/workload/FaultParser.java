@@ -20,7 +20,7 @@ final class FaultParser {
         new ArrayList<>(List.of("at_s", "after", "action", "targets", "duration_s"));
     keys.addAll(
         switch (action) {
-          case KILL, PAUSE, WIPE -> List.of();
+          case KILL, RESTART, PAUSE, WIPE -> List.of();
           case ROLLBACK -> List.of("age_s");
           case ISOLATE -> List.of("one_way");
           case CUT -> List.of("peers", "one_way");
@@ -43,7 +43,7 @@ final class FaultParser {
         fault
             .findValue("duration_s")
             .map(value -> value.asDouble(0, Schedule.MAX_DURATION_SECONDS))
-            .orElse(Double.POSITIVE_INFINITY),
+            .orElse(action == Action.RESTART ? 0 : Double.POSITIVE_INFINITY),
         fault.findValue("one_way").map(YamlValue::asBoolean).orElse(false),
         action == Action.DELAY ? fault.getValue("extra_ms").asDouble(0, MAX_EXTRA_MILLIS) : 0,
         action == Action.ROLLBACK ? fault.getValue("age_s").asDouble(0, atSeconds) : 0);

@@ -136,14 +136,31 @@ final class TestDeployment implements AutoCloseable {
     servers.remove(replica).close();
   }
 
+  void drainServer(int replica) {
+    servers.remove(replica).drainAndClose();
+  }
+
   String getAddress(int replica, Transport transport) {
     return "127.0.0.1:" + (ports[replica] + (transport == Transport.HTTP ? 2 : 1));
   }
 
   SunlogClient connectClient(int replica, Transport transport, Credentials credentials) {
+    return connectClient(List.of(getAddress(replica, transport)), transport, credentials);
+  }
+
+  /** Connects an admin to all replicas. */
+  SunlogClient connectAdmin(Transport transport) throws IOException {
+    return connectClient(
+        IntStream.range(0, ports.length).mapToObj(each -> getAddress(each, transport)).toList(),
+        transport,
+        readCredentials("admin"));
+  }
+
+  private SunlogClient connectClient(
+      List<String> addresses, Transport transport, Credentials credentials) {
     clients.add(
         SunlogClient.connect(
-            new ClientOptions(List.of(getAddress(replica, transport)))
+            new ClientOptions(addresses)
                 .setTransport(transport)
                 .setTimeout(WAIT_TIMEOUT)
                 .setCredentials(credentials)));

@@ -82,6 +82,7 @@ public final class Candidate {
   public boolean isElectable() {
     return recovery.isVoter()
         && !local.disk().isStalled()
+        && !local.drain().isStarted()
         && 1 + peers.countPeers(peers::isHealthy) >= context.getMembership().getElectionQuorum();
   }
 

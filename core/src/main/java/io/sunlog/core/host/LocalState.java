@@ -10,7 +10,12 @@ import io.sunlog.core.peer.PeerTable;
 
 /** The state that most parts of one replica read. */
 public record LocalState(
-    ReplicatedLog log, Metadata metadata, DiskWriter disk, TermState terms, PeerTable peers) {
+    ReplicatedLog log,
+    Metadata metadata,
+    DiskWriter disk,
+    TermState terms,
+    PeerTable peers,
+    Drain drain) {
   /** Builds the state from what storage recovered; {@code prefix} is that of its snapshot. */
   public static LocalState recover(
       ReplicaContext context, RecoveredState recovered, LogPrefix prefix) {
@@ -26,6 +31,11 @@ public record LocalState(
     DiskWriter disk = new DiskWriter(context, log, metadata);
     log.addListener(disk);
     return new LocalState(
-        log, metadata, disk, new TermState(context, metadata), new PeerTable(context));
+        log,
+        metadata,
+        disk,
+        new TermState(context, metadata),
+        new PeerTable(context),
+        new Drain(context));
   }
 }

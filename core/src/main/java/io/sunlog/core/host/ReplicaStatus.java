@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param handoffTarget the target of a handoff that is the last entry of the log
  * @param proxy the peer that executes this replica's requests
  * @param ready whether this replica is a voter that has committed with, and is in step with, a
- *     leader
+ *     leader, and is not draining
  * @param quorumReaders see {@link Plan#quorumReaders}, with a pinned strategy taken into account
  * @param termLease whether this replica holds a lease on its term
  * @param grants the open grants in its log, oldest first
@@ -37,6 +37,7 @@ public record ReplicaStatus(
     int handoffTarget,
     int proxy,
     boolean ready,
+    Drain.Phase drainPhase,
     QuorumConfiguration quorums,
     int electionQuorum,
     long lastIndex,

@@ -243,8 +243,20 @@ public final class LeaderRole {
     } else if (replicator.isEstablished()) {
       active.appendDueEntries(proposals.getIncoming());
       active.getGrantor().advanceTime();
-      followPlan(active, isEligible);
+      if (!local.drain().isStarted() || !handOffForDrain(active, isEligible)) {
+        followPlan(active, isEligible);
+      }
     }
+  }
+
+  /** Returns false if the handoff is not possible yet. */
+  private boolean handOffForDrain(Leadership active, IntPredicate isEligible) {
+    int target = local.peers().findNearestPeer(isEligible);
+    if (target == Membership.NO_REPLICA || active.getGrantor().delaysHandoff()) {
+      return false;
+    }
+    handOff(active.getReplicator(), target, "the leader is draining");
+    return true;
   }
 
   private void followPlan(Leadership active, IntPredicate isEligible) {

@@ -159,8 +159,9 @@ public final class Grantor {
   /** Acknowledgements share a connection with intents, so they show that those can arrive too. */
   private boolean isInStep(int replica) {
     return replica == context.getSelf()
-        || (local.peers().isConnected(replica, Message.Heartbeat::serving)
-            && replicator.isCaughtUp(replica));
+        ? !local.drain().isStarted()
+        : local.peers().isConnected(replica, Message.Heartbeat::serving)
+            && replicator.isCaughtUp(replica);
   }
 
   private void appendGrant(GrantRequest request) {

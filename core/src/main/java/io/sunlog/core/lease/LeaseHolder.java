@@ -13,6 +13,7 @@ import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.request.PendingRead;
 import io.sunlog.core.tuning.LoadMeter;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -100,6 +101,16 @@ public final class LeaseHolder {
     if (held != null) {
       held.release();
     }
+  }
+
+  /** Releases all open grants of this replica, and returns whether it has any. */
+  public boolean releaseAllGrants() {
+    List<Grant> ownGrants =
+        local.log().getGrants().getGrants(local.terms().getTerm()).stream()
+            .filter(this::isOwnGrant)
+            .toList();
+    ownGrants.forEach(grant -> releaseGrant(grant.getPosition()));
+    return !ownGrants.isEmpty();
   }
 
   public boolean hasReleased(Grant grant) {

@@ -67,6 +67,7 @@ public final class ProtocolLoop {
   private final Replica replica;
   private volatile ReplicaStatus status;
   private volatile boolean stopping;
+  private volatile boolean drainRequested;
 
   private long lastFlushNanos = ProtocolClock.readNanos();
   private long nextTickNanos = lastFlushNanos;
@@ -166,6 +167,11 @@ public final class ProtocolLoop {
     return counters;
   }
 
+  /** Starts the replica's drain at the next tick. Any thread may call it. */
+  public void requestDrain() {
+    drainRequested = true;
+  }
+
   /** Makes {@link #run} return. Any thread may call it. */
   public void requestStop() {
     stopping = true;
@@ -211,6 +217,9 @@ public final class ProtocolLoop {
     if (nowNanos - nextTickNanos >= 0) {
       nextTickNanos = nowNanos + TICK_NANOS;
       transport.advanceTime(nowNanos);
+      if (drainRequested) {
+        replica.startDrain(nowNanos);
+      }
       replica.advanceTime(nowNanos);
       statusDue = true;
     }

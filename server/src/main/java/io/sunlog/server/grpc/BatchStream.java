@@ -1,5 +1,6 @@
 package io.sunlog.server.grpc;
 
+import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.sunlog.api.v1.Request;
@@ -8,6 +9,7 @@ import io.sunlog.api.v1.Response;
 import io.sunlog.api.v1.ResponseBatch;
 import io.sunlog.server.service.ReplyQueue;
 import io.sunlog.server.service.RequestExecutor;
+import java.util.Set;
 import java.util.concurrent.Executor;
 
 /**
@@ -21,24 +23,46 @@ final class BatchStream implements StreamObserver<RequestBatch> {
   private final RequestExecutor service;
   private final ServerCallStreamObserver<ResponseBatch> call;
   private final ReplyQueue replies;
+  private final Executor eventLoop;
+  private final Set<BatchStream> openStreams;
   private int inFlightCount;
   private boolean batchRequested;
   private boolean inputEnded;
+  private boolean draining;
   private boolean closed;
 
+  /** The stream is in the thread-safe set {@code openStreams} until it has ended. */
   BatchStream(
-      RequestExecutor service, ServerCallStreamObserver<ResponseBatch> call, Executor eventLoop) {
+      RequestExecutor service,
+      ServerCallStreamObserver<ResponseBatch> call,
+      Executor eventLoop,
+      Set<BatchStream> openStreams) {
+    this.eventLoop = eventLoop;
+    this.openStreams = openStreams;
     this.service = service;
     this.call = call;
     replies = new ReplyQueue(eventLoop, this::sendResponses);
     call.disableAutoRequest();
     call.setOnReadyHandler(this::sendResponses);
-    call.setOnCancelHandler(() -> closed = true);
+    call.setOnCancelHandler(this::markClosed);
+    openStreams.add(this);
     requestBatch();
+  }
+
+  /** Stops reading, and ends the stream after the pending answers. Any thread may call it. */
+  void startDrain() {
+    eventLoop.execute(
+        () -> {
+          draining = true;
+          sendResponses();
+        });
   }
 
   @Override
   public void onNext(RequestBatch batch) {
+    if (closed) {
+      return;
+    }
     batchRequested = false;
     inFlightCount += batch.getRequestsCount();
     for (Request request : batch.getRequestsList()) {
@@ -50,7 +74,7 @@ final class BatchStream implements StreamObserver<RequestBatch> {
 
   @Override
   public void onError(Throwable cause) {
-    closed = true;
+    markClosed();
   }
 
   @Override
@@ -69,10 +93,18 @@ final class BatchStream implements StreamObserver<RequestBatch> {
       call.onNext(batch);
     }
     if (!closed && inputEnded && inFlightCount == 0) {
-      closed = true;
+      markClosed();
       call.onCompleted();
+    } else if (!closed && draining && inFlightCount == 0) {
+      markClosed();
+      call.onError(Status.UNAVAILABLE.withDescription("the replica is draining").asException());
     }
     requestBatch();
+  }
+
+  private void markClosed() {
+    closed = true;
+    openStreams.remove(this);
   }
 
   private ResponseBatch pollBatch() {
@@ -90,7 +122,7 @@ final class BatchStream implements StreamObserver<RequestBatch> {
   }
 
   private void requestBatch() {
-    if (!closed && !inputEnded && !batchRequested && inFlightCount < MAX_IN_FLIGHT) {
+    if (!closed && !inputEnded && !draining && !batchRequested && inFlightCount < MAX_IN_FLIGHT) {
       batchRequested = true;
       call.request(1);
     }

@@ -35,6 +35,7 @@ public final class GrpcServer implements AutoCloseable {
   }
 
   private final Server server;
+  private final SunlogService sunlogService;
   private final ScheduledFuture<?> healthUpdates;
 
   /** Listens on {@code address}. */
@@ -47,6 +48,7 @@ public final class GrpcServer implements AutoCloseable {
       throws IOException {
     HealthStatusManager health = new HealthStatusManager();
     updateHealth(health, service);
+    sunlogService = new SunlogService(service, feed, network);
     NettyServerBuilder builder =
         NettyServerBuilder.forAddress(address)
             .channelFactory(network::createServerChannel)
@@ -59,7 +61,7 @@ public final class GrpcServer implements AutoCloseable {
             .permitKeepAliveTime(1, TimeUnit.SECONDS)
             .permitKeepAliveWithoutCalls(true)
             .intercept(new AuthenticationInterceptor(security))
-            .addService(new SunlogService(service, feed, network))
+            .addService(sunlogService)
             .addService(health.getHealthService());
     SslContext sslContext = security.createSslContext(GrpcSslContexts::configure);
     if (sslContext != null) {
@@ -75,6 +77,12 @@ public final class GrpcServer implements AutoCloseable {
                 0,
                 HEALTH_INTERVAL_MILLIS,
                 TimeUnit.MILLISECONDS);
+  }
+
+  /** Stops listening, sends GOAWAY, and ends each request stream after its pending answers. */
+  public void startDrain() {
+    server.shutdown();
+    sunlogService.drainStreams();
   }
 
   @Override

@@ -18,6 +18,8 @@ import io.sunlog.server.security.Caller;
 import io.sunlog.server.service.FeedService;
 import io.sunlog.server.service.RequestExecutor;
 import io.sunlog.server.service.RequestService;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 
@@ -26,6 +28,7 @@ final class SunlogService implements BindableService {
   private final RequestService service;
   private final FeedService feed;
   private final ClientNetwork network;
+  private final Set<BatchStream> openStreams = ConcurrentHashMap.newKeySet();
 
   SunlogService(RequestService service, FeedService feed, ClientNetwork network) {
     this.service = service;
@@ -44,7 +47,8 @@ final class SunlogService implements BindableService {
                 new BatchStream(
                     createExecutor(),
                     (ServerCallStreamObserver<ResponseBatch>) call,
-                    network.getCurrentEventLoop())));
+                    network.getCurrentEventLoop(),
+                    openStreams)));
     definition.addMethod(
         SunlogGrpc.getStreamLogMethod(), ServerCalls.asyncServerStreamingCall(this::streamLog));
     for (MethodDescriptor<?, ?> method : SunlogGrpc.getServiceDescriptor().getMethods()) {
@@ -53,6 +57,10 @@ final class SunlogService implements BindableService {
       }
     }
     return definition.build();
+  }
+
+  void drainStreams() {
+    openStreams.forEach(BatchStream::startDrain);
   }
 
   private RequestExecutor createExecutor() {

@@ -33,6 +33,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -53,6 +54,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private final Map<String, HttpResource> resources;
   private final HttpAccessControl accessControl;
   private final Channel channel;
+  private final BooleanSupplier draining;
   private final ReplyQueue replies;
 
   /** The unanswered requests, oldest first. The first {@code startedCount} have been started. */
@@ -101,7 +103,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       RequestService service,
       Map<String, HttpResource> resources,
       HttpAccessControl accessControl,
-      Channel channel) {
+      Channel channel,
+      BooleanSupplier draining) {
+    this.draining = draining;
     this.accessControl = accessControl;
     this.service = service;
     this.resources = resources;
@@ -217,6 +221,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   private void enqueueExchange(Exchange exchange) {
     incoming = null;
+    exchange.keepAlive &= !draining.getAsBoolean();
     inputEnded = !exchange.keepAlive;
     exchanges.add(exchange);
     advanceExchanges();
@@ -259,6 +264,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     Exchange exchange = exchanges.removeFirst();
     startedCount--;
     answeredCount++;
+    if (draining.getAsBoolean() && exchanges.isEmpty() && incoming == null) {
+      exchange.keepAlive = false;
+      inputEnded = true;
+    }
     HttpUtil.setKeepAlive(http.headers(), exchange.head.protocolVersion(), exchange.keepAlive);
     if (exchange.head.method().equals(HttpMethod.HEAD)) {
       http.content().clear();

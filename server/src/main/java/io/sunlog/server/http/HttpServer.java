@@ -22,6 +22,7 @@ public final class HttpServer implements AutoCloseable {
   private static final int IDLE_TIMEOUT_SECONDS = 300;
 
   private final Channel listener;
+  private volatile boolean draining;
 
   /** Listens on {@code address}. {@code resources} maps paths to what is served besides the API. */
   public HttpServer(
@@ -54,7 +55,8 @@ public final class HttpServer implements AutoCloseable {
                             // Not HttpServerCodec, which closes a deeply pipelined connection.
                             new HttpRequestDecoder(),
                             new HttpResponseEncoder(),
-                            new HttpConnection(service, resources, accessControl, channel));
+                            new HttpConnection(
+                                service, resources, accessControl, channel, () -> draining));
                   }
                 })
             .bind(address)
@@ -63,6 +65,12 @@ public final class HttpServer implements AutoCloseable {
       throw new IOException("Failed to bind to address " + address, binding.cause());
     }
     listener = binding.channel();
+  }
+
+  /** Stops listening, and closes each connection after its next response. */
+  public void startDrain() {
+    draining = true;
+    close();
   }
 
   /** Stops listening. Open connections close with the {@link ClientNetwork}. */

@@ -1,5 +1,6 @@
 package io.sunlog.server.monitoring;
 
+import io.sunlog.core.host.Drain;
 import io.sunlog.core.host.ReplicaStatus;
 import io.sunlog.core.message.Standing;
 import io.sunlog.core.quorum.Membership;
@@ -43,6 +44,9 @@ public final class HealthChecks {
     Failure stall = checkProgress(status, nowNanos, READINESS_TIMEOUT);
     if (stall != null || status.ready()) {
       return stall;
+    }
+    if (status.drainPhase() != Drain.Phase.NONE) {
+      return new Failure("draining", "the replica is about to stop");
     }
     if (status.standing() != Standing.VOTER) {
       return new Failure(

@@ -43,6 +43,10 @@ public final class ClientNetwork implements AutoCloseable {
     return readPacer;
   }
 
+  public int getConnectionCount() {
+    return limiter.getConnectionCount();
+  }
+
   /** Returns the event loop that runs the calling thread. */
   public Executor getCurrentEventLoop() {
     for (EventExecutor eventLoop : eventLoops) {

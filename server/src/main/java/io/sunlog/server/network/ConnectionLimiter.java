@@ -40,6 +40,10 @@ public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
     return MAX_CONNECTIONS;
   }
 
+  int getConnectionCount() {
+    return maxConnections - permits.availablePermits();
+  }
+
   @Override
   @SuppressWarnings("FutureReturnValueIgnored") // addListener returns its receiver.
   public void channelRead(ChannelHandlerContext context, Object message) {

@@ -55,6 +55,7 @@ final class FaultInjector {
       new EnumMap<>(ProtocolEvent.class);
   private final @Nullable MemoryFileSystem[] backups;
   private final long[] restartNanos;
+  private final List<SimulatedReplica> drainingReplicas = new ArrayList<>();
   private final int meanGapMillis;
   private final int maxDurationMillis;
   private boolean stopped;
@@ -73,6 +74,7 @@ final class FaultInjector {
             victim -> stopReplica(victim, SimulatedReplica::killProcess),
             victim -> stopReplica(victim, SimulatedReplica::losePower),
             victim -> cluster.getReplica(victim).restartProcess(),
+            this::drainReplica,
             this::losePowerTogether,
             victim ->
                 cluster
@@ -128,9 +130,10 @@ final class FaultInjector {
     superviseReplicas();
   }
 
-  /** Cancels all future faults and repairs. The present faults stay. */
+  /** Cancels all future faults and repairs. The present faults stay, and drains end. */
   void stopFaults() {
     stopped = true;
+    drainingReplicas.forEach(SimulatedReplica::killProcess);
   }
 
   private void scheduleAction(Duration delay, Runnable action) {
@@ -222,6 +225,19 @@ final class FaultInjector {
   private void stopReplica(int victim, Consumer<SimulatedReplica> fault) {
     fault.accept(cluster.getReplica(victim));
     restartNanos[victim] = cluster.getNowNanos() + drawFaultDuration().toNanos();
+  }
+
+  /** The process ends at a random time, before or after its drain is complete. */
+  private void drainReplica(int victim) {
+    SimulatedReplica replica = cluster.getReplica(victim);
+    replica.startDrain();
+    drainingReplicas.add(replica);
+    scheduleAction(
+        choices.drawDuration(100, 5000),
+        () -> {
+          drainingReplicas.remove(replica);
+          replica.killProcess();
+        });
   }
 
   private void applyTemporarily(

@@ -90,6 +90,10 @@ final class ReplicaProcess implements Effects {
     return replica.getStatus();
   }
 
+  void startDrain() {
+    runAction(() -> replica.startDrain(readClock()));
+  }
+
   boolean isPaused() {
     return paused;
   }

@@ -140,6 +140,14 @@ public final class SimulatedReplica {
     syncFailureScheduled = false;
   }
 
+  /** Starts the drain that precedes a planned stop. The process continues until it is killed. */
+  public void startDrain() {
+    if (process != null) {
+      traceFault("drain");
+      process.startDrain();
+    }
+  }
+
   public void restartProcess() {
     killProcess();
     startProcess();
