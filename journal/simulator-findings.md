@@ -115,3 +115,21 @@ as flagged whatever the replica reports.
 One wrong alarm, seed 30636 at a39ef0b: a leader that paces its disk writes applied an entry that both followers had fsynced,
 before it had submitted its own write. The monitor looked for the entry only among submitted writes. It now counts the fsyncs
 of the applied entry itself, and still catches the four planted bugs that commit too early.
+
+## Campaigns with leases
+
+| Code | Seeds | Failed | Excused by the triple fault |
+|---|---|---|---|
+| 60a3c90, before the lease monitors | 1 to 40,000 | 1 | 3 |
+| 8426ba9 | 1 to 50,000 | 5 | 8 |
+| The step-down fixes and the narrower excuse, on d4a5971 | 1 to 30,000 | 0 | 4 |
+| a39ef0b | 20,001 to 55,000 | 2: the wrong alarm above, and seed 43135 | 5 |
+
+No commit ran 100,000 seeds, for lack of CPU time. In the last row 9,591 of 35,000 seeds had a regional read, 6,289 an expired
+grant, 2,248 a frozen holder, and 122 a holder that installed a snapshot with its own grant.
+
+**Open: seed 43135 (3 replicas) breaks the 10 s bound on resuming writes.** The leader's disk takes 0.67 s for each request, and it
+reaches only one follower, which lags and is fed from that disk at 6 entries a read. The follower is not caught up, so it cannot
+take a handoff, and the leader reaches an election quorum, so the catch-up counts as progress. Stepping down alone would not help,
+as the leader has the longest log and would get the head start. Not tried: offering the snapshot when reads are slow, or not
+campaigning for a while after stepping down for a slow disk.
