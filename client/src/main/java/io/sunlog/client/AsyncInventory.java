@@ -2,6 +2,7 @@ package io.sunlog.client;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
+import io.sunlog.api.WriteIdentity;
 import io.sunlog.api.v1.AppendRecordRequest;
 import io.sunlog.api.v1.CloseEventRequest;
 import io.sunlog.api.v1.CreateEventRequest;
@@ -37,6 +38,7 @@ import io.sunlog.api.v1.Seat;
 import io.sunlog.api.v1.SeatRange;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The inventory operations of one session, without blocking. The futures never complete
@@ -45,9 +47,28 @@ import java.util.function.Function;
  */
 public final class AsyncInventory {
   private final Session session;
+  private final @Nullable WriteIdentity identity;
 
-  AsyncInventory(Session session) {
+  AsyncInventory(Session session, @Nullable WriteIdentity identity) {
     this.session = session;
+    this.identity = identity;
+  }
+
+  /**
+   * Returns these operations for one write with a fixed identity. A caller that has stored {@code
+   * clientId} can repeat that write after a crash, and gets its first result.
+   *
+   * @param clientId an id from {@link SunlogClient#createClientId}, which no session uses
+   * @param sequence from 1, and different for each of the writes with {@code clientId}
+   */
+  public AsyncInventory withIdentity(String clientId, long sequence) {
+    if (clientId.isEmpty()) {
+      throw new IllegalArgumentException("clientId must not be empty");
+    }
+    if (sequence < 1) {
+      throw new IllegalArgumentException("sequence " + sequence + " must be at least 1");
+    }
+    return new AsyncInventory(session, new WriteIdentity(clientId, sequence, 0));
   }
 
   /** Creates an event. Its seats are numbered from 0 across the sections. */
@@ -173,8 +194,12 @@ public final class AsyncInventory {
   }
 
   private <T> CompletableFuture<Result<T>> execute(
-      Request.Builder request, Function<Response, T> valueReader) {
-    return session.executeRequest(request.build(), valueReader);
+      Request.Builder builder, Function<Response, T> valueReader) {
+    Request request = builder.build();
+    if (identity != null && WriteIdentity.isWrite(request)) {
+      request = identity.applyTo(request);
+    }
+    return session.executeRequest(request, valueReader);
   }
 
   static Empty readNoValue(Response response) {

@@ -34,6 +34,11 @@ public final class Inventory {
     this.operations = operations;
   }
 
+  /** Returns these operations for one write; see {@link AsyncInventory#withIdentity}. */
+  public Inventory withIdentity(String clientId, long sequence) {
+    return new Inventory(client, operations.withIdentity(clientId, sequence));
+  }
+
   /** Creates an event. Its seats are numbered from 0 across the sections. */
   public Result<Empty> createEvent(CreateEventRequest request) {
     return client.waitForResult(() -> operations.createEvent(request));

@@ -33,7 +33,7 @@ public final class Session {
 
   /** Returns the asynchronous inventory operations of this session. */
   public AsyncInventory getAsyncInventory() {
-    return new AsyncInventory(this);
+    return new AsyncInventory(this, null);
   }
 
   /**

@@ -119,6 +119,11 @@ public final class SunlogClient implements AutoCloseable {
     return createSessionAt(null);
   }
 
+  /** Takes a new client id for {@link Inventory#withIdentity}, and blocks until it has one. */
+  public Result<String> createClientId() {
+    return waitForResult(createSession()::acquireClientId);
+  }
+
   /** Continues a session from {@link Session#getState}. No other session may use its client id. */
   public Session resumeSession(SessionState state) {
     return createSessionAt(state);

@@ -54,6 +54,20 @@ class SessionTest extends ClientFixture {
   }
 
   @Test
+  void sendsAFixedIdentityThatReleasesNoResults() throws Exception {
+    replica.handler = request -> OK;
+    SunlogClient client = connectClient();
+    String clientId = client.createClientId().getValueOrThrow();
+    Inventory secondWrite = client.getInventory().withIdentity(clientId, 2);
+
+    assertThat(secondWrite.openEvent("e").getWriteIdentity())
+        .contains(new WriteIdentity("r-1", 2, 0));
+    assertThat(secondWrite.getSeat("e", 1).getWriteIdentity()).isEmpty();
+    assertThat(client.getInventory().openEvent("e").getWriteIdentity())
+        .contains(new WriteIdentity("r-2", 1, 1));
+  }
+
+  @Test
   void resumesASavedSessionAndKeepsItsEarlierResults() throws Exception {
     replica.handler = request -> OK;
     Session session = connectClient().resumeSession(new SessionState("saved", 5_000));
