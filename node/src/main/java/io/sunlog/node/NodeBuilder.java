@@ -1,0 +1,110 @@
+package io.sunlog.node;
+
+import io.sunlog.core.host.Limits;
+import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.tuning.TuningPolicy;
+import io.sunlog.node.storage.StorageOptions;
+import io.sunlog.node.tls.ReplicaTls;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Builds the {@link NodeConfiguration} of an embedded replica, with defaults. */
+public final class NodeBuilder {
+  private final String clusterId;
+  private final String replicaId;
+  private final Path dataDirectory;
+  private final List<Membership.Member> members = new ArrayList<>();
+  private final List<InetSocketAddress> addresses = new ArrayList<>();
+  private @Nullable InetSocketAddress listenAddress;
+  private TuningPolicy policy = TuningPolicy.AUTOMATIC;
+  private long feedRetentionBytes = StorageOptions.DEFAULT.feedRetentionBytes();
+  private Duration feedRetentionAge = StorageOptions.DEFAULT.feedRetentionAge();
+  private @Nullable ReplicaTls tls;
+  private boolean plaintextAllowed;
+
+  /** Starts the configuration of the replica {@code replicaId}. */
+  public NodeBuilder(String clusterId, String replicaId, Path dataDirectory) {
+    this.clusterId = clusterId;
+    this.replicaId = replicaId;
+    this.dataDirectory = dataDirectory;
+  }
+
+  /** Adds a replica. Every replica adds all of them, itself included, in the same order. */
+  public NodeBuilder addReplica(String id, String region, String host, int port) {
+    members.add(new Membership.Member(id, region));
+    addresses.add(InetSocketAddress.createUnresolved(host, port));
+    return this;
+  }
+
+  /** Sets where this replica listens. The default is its address in {@link #addReplica}. */
+  public NodeBuilder setListenAddress(InetSocketAddress address) {
+    listenAddress = address;
+    return this;
+  }
+
+  /** Sets the limits on the controller. The default is {@link TuningPolicy#AUTOMATIC}. */
+  public NodeBuilder setPolicy(TuningPolicy policy) {
+    this.policy = policy;
+    return this;
+  }
+
+  /** Sets the size and age beyond which the change feed's oldest records are deleted. */
+  public NodeBuilder setFeedRetention(long sizeBytes, Duration age) {
+    feedRetentionBytes = sizeBytes;
+    feedRetentionAge = age;
+    return this;
+  }
+
+  /** Uses mutual TLS with the peers. */
+  public NodeBuilder setTls(ReplicaTls tls) {
+    this.tls = tls;
+    return this;
+  }
+
+  /** Allows listening beyond loopback without TLS. Any host that reaches the port is trusted. */
+  public NodeBuilder allowPlaintext() {
+    plaintextAllowed = true;
+    return this;
+  }
+
+  /** Throws {@link IllegalArgumentException} with the name and value of an invalid setting. */
+  public NodeConfiguration buildConfiguration() {
+    Membership membership = new Membership(members);
+    int self = membership.findReplica(replicaId);
+    if (self == Membership.NO_REPLICA) {
+      throw new IllegalArgumentException(
+          "replicaId %s is not one of the added replicas %s"
+              .formatted(replicaId, members.stream().map(Membership.Member::id).toList()));
+    }
+    return new NodeConfiguration(
+        clusterId,
+        membership,
+        self,
+        dataDirectory,
+        resolveListenAddress(listenAddress == null ? addresses.get(self) : listenAddress),
+        addresses,
+        policy,
+        feedRetentionBytes,
+        feedRetentionAge,
+        Limits.DEFAULT,
+        tls);
+  }
+
+  private InetSocketAddress resolveListenAddress(InetSocketAddress address) {
+    String host = address.getHostString();
+    InetSocketAddress resolved =
+        address.isUnresolved() ? new InetSocketAddress(host, address.getPort()) : address;
+    if (resolved.isUnresolved()) {
+      throw new IllegalArgumentException("cannot resolve the listen host " + host);
+    }
+    if (tls == null && !plaintextAllowed && !resolved.getAddress().isLoopbackAddress()) {
+      throw new IllegalArgumentException(
+          "the listen host " + host + " is not loopback: call setTls or allowPlaintext");
+    }
+    return resolved;
+  }
+}

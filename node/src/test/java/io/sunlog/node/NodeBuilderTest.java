@@ -1,0 +1,32 @@
+package io.sunlog.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+
+class NodeBuilderTest {
+  private static NodeBuilder createBuilder(String replicaId) {
+    return new NodeBuilder("test", replicaId, Path.of("data"))
+        .addReplica("a", "tokyo", "127.0.0.1", 7000)
+        .addReplica("b", "seoul", "192.0.2.1", 7001);
+  }
+
+  @Test
+  void listensBeyondLoopbackWithoutTlsOnlyIfAllowed() {
+    assertThat(createBuilder("a").buildConfiguration().listenAddress().toString())
+        .isEqualTo("/127.0.0.1:7000");
+    assertThatIllegalArgumentException()
+        .isThrownBy(createBuilder("b")::buildConfiguration)
+        .withMessageContaining("192.0.2.1 is not loopback");
+    assertThat(createBuilder("b").allowPlaintext().buildConfiguration().self()).isEqualTo(1);
+  }
+
+  @Test
+  void namesAnUnknownReplicaId() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(createBuilder("c")::buildConfiguration)
+        .withMessage("replicaId c is not one of the added replicas [a, b]");
+  }
+}
