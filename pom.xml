@@ -29,6 +29,7 @@
     <module>bench</module>
     <module>cli</module>
     <module>baselines</module>
+    <module>examples</module>
   </modules>
 
   <properties>

@@ -1,0 +1,44 @@
+import path from 'node:path';
+import readline from 'node:readline';
+import { completeCheckout } from './checkout.js';
+import { Client } from './client.js';
+import { PaymentProvider } from './payment-provider.js';
+import { Store } from './store.js';
+
+const USAGE = `usage: node main.js ENDPOINTS DIRECTORY CHECKOUT_ID EVENT BUYER SEAT_COUNT CARD [--step]
+CHECKOUT_ID has letters, digits, _ and -. SEAT_COUNT is from 1 to 999.
+--step waits for Enter after each step.`;
+
+const values = process.argv.slice(2);
+const [endpoints, directory, id, eventId, buyer, seatCount, card, option] = values;
+const stepping = option === '--step';
+if (values.length !== (stepping ? 8 : 7) || !/^[\w-]+$/.test(id) || !/^[1-9]\d{0,2}$/.test(seatCount)) {
+  console.error(USAGE);
+  process.exit(2);
+}
+
+const input = stepping ? readline.createInterface({ input: process.stdin, terminal: false }) : null;
+const inputLines = input?.[Symbol.asyncIterator]();
+const client = new Client(endpoints.split(','), {
+  caFile: process.env.SUNLOG_CA_FILE,
+  tokenFile: process.env.SUNLOG_TOKEN_FILE,
+});
+try {
+  const result = await completeCheckout({
+    client,
+    store: new Store(path.join(directory, 'checkouts')),
+    payments: new PaymentProvider(new Store(path.join(directory, 'payments'))),
+    cart: { id, eventId, buyer, seatCount: Number(seatCount), card },
+    async reportStep(line) {
+      console.log(line);
+      await inputLines?.next();
+    },
+  });
+  console.log(`done ${result}`);
+} catch (error) {
+  console.error(`the checkout is incomplete; run it again: ${error.message}`);
+  process.exitCode = 1;
+} finally {
+  client.close();
+  input?.close();
+}

@@ -1,0 +1,142 @@
+package io.sunlog.examples.checkout;
+
+import io.sunlog.api.v1.CreateHoldRequest;
+import io.sunlog.api.v1.HoldResult;
+import io.sunlog.api.v1.ListOrdersRequest;
+import io.sunlog.api.v1.Order;
+import io.sunlog.api.v1.OrderPage;
+import io.sunlog.api.v1.OrderResult;
+import io.sunlog.api.v1.PurchaseHoldRequest;
+import io.sunlog.client.Result;
+import io.sunlog.client.SunlogClient;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * Holds seats, charges a card and purchases the hold. After a crash or an exception, run it again
+ * with the same cart: the buyer ends with one order and one charge, or with neither.
+ *
+ * <p>The client id is saved before the first write, and each write has a fixed sequence, so a
+ * repeated write returns its first result.
+ *
+ * @param stepListener gets a line after each step
+ */
+record Checkout(
+    SunlogClient client,
+    Store store,
+    PaymentProvider payments,
+    Cart cart,
+    Consumer<String> stepListener) {
+  private static final long HOLD_SEQUENCE = 1;
+  private static final long PURCHASE_SEQUENCE = 2;
+  private static final long RELEASE_SEQUENCE = 3;
+  private static final String FAILED = "failed: ";
+
+  /** What to buy. {@code id} names this checkout in the store, the payment and the order. */
+  record Cart(String id, String eventId, String buyer, int seatCount, String card) {}
+
+  private interface Step {
+    String execute() throws IOException;
+  }
+
+  /** Returns the order id, or "failed: " and a reason. */
+  String completeCheckout() throws IOException {
+    return executeOnce("result", this::buySeats);
+  }
+
+  private String buySeats() throws IOException {
+    String clientId = executeOnce("client", () -> client.createClientId().getValueOrThrow());
+    String holdId = executeOnce("hold", () -> holdSeats(clientId));
+    if (holdId.startsWith(FAILED)) {
+      return holdId;
+    }
+    boolean approved = payments.chargeCard(cart.id(), cart.card());
+    stepListener.accept("charge " + (approved ? "approved" : "declined"));
+    if (!approved) {
+      // The outcome does not matter: a hold that is not released expires.
+      client
+          .getInventory()
+          .withIdentity(clientId, RELEASE_SEQUENCE)
+          .releaseHold(cart.eventId(), holdId, cart.buyer());
+      return FAILED + "card_declined";
+    }
+    String orderId = purchaseHold(clientId, holdId);
+    stepListener.accept("purchase " + orderId);
+    if (orderId.startsWith(FAILED)) {
+      payments.refundCharge(cart.id());
+      stepListener.accept("refund completed");
+    }
+    return orderId;
+  }
+
+  private String holdSeats(String clientId) {
+    var request =
+        CreateHoldRequest.newBuilder()
+            .setEventId(cart.eventId())
+            .setBuyer(cart.buyer())
+            .setCount(cart.seatCount());
+    Result<HoldResult> hold =
+        client.getInventory().withIdentity(clientId, HOLD_SEQUENCE).createHold(request.build());
+    // After session_expired a hold may exist, but no card was charged for it, and it expires.
+    if (hold instanceof Result.Rejected || isSessionExpired(hold)) {
+      return FAILED + hold.getReason();
+    }
+    return hold.getValueOrThrow().getHoldId();
+  }
+
+  private String purchaseHold(String clientId, String holdId) {
+    var request =
+        PurchaseHoldRequest.newBuilder()
+            .setEventId(cart.eventId())
+            .setBuyer(cart.buyer())
+            .setHoldId(holdId)
+            .setPaymentReference(cart.id());
+    Result<OrderResult> order =
+        client
+            .getInventory()
+            .withIdentity(clientId, PURCHASE_SEQUENCE)
+            .purchaseHold(request.build());
+    if (isSessionExpired(order)) {
+      // The purchase will never run again, so a look-up is conclusive.
+      return findOrderId().orElse(FAILED + order.getReason());
+    }
+    if (order instanceof Result.Rejected) {
+      return FAILED + order.getReason();
+    }
+    // Any other unknown outcome throws. A refund would be wrong: the purchase may still commit.
+    return order.getValueOrThrow().getOrderId();
+  }
+
+  private Optional<String> findOrderId() {
+    var request = ListOrdersRequest.newBuilder().setEventId(cart.eventId()).setBuyer(cart.buyer());
+    do {
+      OrderPage page = client.getInventory().listOrders(request.build()).getValueOrThrow();
+      for (Order order : page.getOrdersList()) {
+        if (order.getPaymentReference().equals(cart.id())) {
+          return Optional.of(order.getOrderId());
+        }
+      }
+      request.setPageToken(page.getNextPageToken());
+    } while (!request.getPageToken().isEmpty());
+    return Optional.empty();
+  }
+
+  private static boolean isSessionExpired(Result<?> result) {
+    return result.getReason().equals("session_expired");
+  }
+
+  /** Returns the saved value of {@code step}, after executing and saving it if there is none. */
+  private String executeOnce(String name, Step step) throws IOException {
+    String key = cart.id() + "." + name;
+    Optional<String> saved = store.findValue(key);
+    if (saved.isPresent()) {
+      return saved.get();
+    }
+    String value = step.execute();
+    stepListener.accept(name + " " + value);
+    value = store.saveIfAbsent(key, value);
+    stepListener.accept("saved " + name);
+    return value;
+  }
+}

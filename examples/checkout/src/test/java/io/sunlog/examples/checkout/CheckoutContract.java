@@ -1,0 +1,190 @@
+package io.sunlog.examples.checkout;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sunlog.api.WriteIdentity;
+import io.sunlog.api.v1.CreateEventRequest;
+import io.sunlog.api.v1.EventSummary;
+import io.sunlog.api.v1.Section;
+import io.sunlog.client.Inventory;
+import io.sunlog.client.SunlogClient;
+import io.sunlog.node.NodeBuilder;
+import io.sunlog.server.ServerConfiguration;
+import io.sunlog.server.SunlogServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs a checkout program against a real server, and sends it SIGKILL between its steps. */
+@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+abstract class CheckoutContract {
+  private static final String BUYER = "ada";
+
+  @TempDir private static Path directory;
+  private static SunlogServer server;
+  private static SunlogClient client;
+  private static Inventory inventory;
+  private static String endpoint;
+
+  /** The id of both the test's event and its checkout. */
+  private String id;
+
+  private String card = "visa";
+
+  abstract List<String> getCommand();
+
+  @BeforeAll
+  static void startServer() throws IOException {
+    InetSocketAddress grpcAddress;
+    try (var socket = new ServerSocket(0, 1, InetAddress.getByAddress(new byte[] {127, 0, 0, 1}))) {
+      grpcAddress = (InetSocketAddress) socket.getLocalSocketAddress();
+    }
+    var builder =
+        new NodeBuilder("test", "only", directory.resolve("data"))
+            .addReplica("only", "local", "127.0.0.1", 0);
+    var httpAddress = new InetSocketAddress(grpcAddress.getAddress(), 0);
+    server =
+        SunlogServer.start(
+            new ServerConfiguration(builder.buildConfiguration(), grpcAddress, httpAddress));
+    endpoint = "127.0.0.1:" + grpcAddress.getPort();
+    client = SunlogClient.connect(endpoint);
+    inventory = client.getInventory();
+  }
+
+  @AfterAll
+  static void stopServer() {
+    client.close();
+    server.close();
+  }
+
+  @BeforeEach
+  void createEvent(TestInfo test) {
+    id = test.getTestMethod().orElseThrow().getName();
+    var section = Section.newBuilder().setName("floor").setSeats(100);
+    inventory
+        .createEvent(CreateEventRequest.newBuilder().setEventId(id).addSections(section).build())
+        .getValueOrThrow();
+  }
+
+  @Test
+  void buysOnceWhenKilledAfterEachStep() throws Exception {
+    killAfterStep("client");
+    killAfterStep("saved client");
+    assertSeatCounts(0, 0);
+    String holdId = killAfterStep("hold");
+    killAfterStep("saved hold");
+    assertThat(readSavedValue("hold")).isEqualTo(holdId);
+    assertThat(getPaymentFile("charge")).doesNotExist();
+    killAfterStep("charge");
+    assertSeatCounts(2, 0);
+    String orderId = killAfterStep("purchase");
+    assertThat(killAfterStep("result")).isEqualTo(orderId);
+    killAfterStep("saved result");
+
+    assertThat(killAfterStep("done")).isEqualTo(orderId);
+    assertPaidOrder(orderId);
+  }
+
+  @Test
+  void refundsWhenTheHoldIsGoneAfterACrash() throws Exception {
+    killAfterStep("charge");
+    inventory.releaseHold(id, readSavedValue("hold"), BUYER).getValueOrThrow();
+    killAfterStep("refund");
+
+    assertThat(killAfterStep("done")).isEqualTo("failed: hold_not_found");
+    assertSeatCounts(0, 0);
+    assertThat(getPaymentFile("refund")).exists();
+  }
+
+  @Test
+  void findsItsOrderAfterTheSessionExpired() throws Exception {
+    String orderId = killAfterStep("purchase");
+    expireResults();
+
+    assertThat(killAfterStep("done")).isEqualTo(orderId);
+    assertPaidOrder(orderId);
+  }
+
+  @Test
+  void refundsWhenTheSessionExpiredBeforeThePurchase() throws Exception {
+    killAfterStep("charge");
+    expireResults();
+
+    assertThat(killAfterStep("done")).isEqualTo("failed: session_expired");
+    assertSeatCounts(2, 0);
+    assertThat(getPaymentFile("refund")).exists();
+  }
+
+  @Test
+  void releasesTheHoldWhenTheCardIsDeclined() throws Exception {
+    card = "declined";
+
+    assertThat(killAfterStep("done")).isEqualTo("failed: card_declined");
+    assertSeatCounts(0, 0);
+  }
+
+  /** Runs the checkout until it prints {@code step}, and returns the rest of that line. */
+  private String killAfterStep(String step) throws IOException, InterruptedException {
+    List<String> command = new ArrayList<>(getCommand());
+    command.addAll(List.of(endpoint, directory.toString(), id, id, BUYER, "2", card, "--step"));
+    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+    List<String> lines = new ArrayList<>();
+    try {
+      for (String line; (line = process.inputReader(UTF_8).readLine()) != null; ) {
+        if (line.startsWith(step)) {
+          return line.substring(step.length()).trim();
+        }
+        lines.add(line);
+        if (line.matches("(client|hold|charge|purchase|refund|result|saved) .*")) {
+          process.outputWriter(UTF_8).append('\n').flush();
+        }
+      }
+      throw new AssertionError("expected the step " + step + " in the output " + lines);
+    } finally {
+      process.destroyForcibly().waitFor();
+    }
+  }
+
+  /** Moves the session's window past the checkout's sequences. */
+  private void expireResults() throws IOException {
+    inventory
+        .withIdentity(readSavedValue("client"), 2L * WriteIdentity.SESSION_WINDOW)
+        .openEvent(id)
+        .getValueOrThrow();
+  }
+
+  private void assertPaidOrder(String orderId) {
+    assertSeatCounts(0, 2);
+    assertThat(inventory.getOrder(id, orderId).getValueOrThrow().getPaymentReference())
+        .isEqualTo(id);
+    assertThat(getPaymentFile("charge")).hasContent("approved");
+    assertThat(getPaymentFile("refund")).doesNotExist();
+  }
+
+  private void assertSeatCounts(int heldCount, int soldCount) {
+    assertThat(inventory.getEvent(id).getValueOrThrow())
+        .returns(heldCount, EventSummary::getHeld)
+        .returns(soldCount, EventSummary::getSold);
+  }
+
+  private String readSavedValue(String name) throws IOException {
+    return Files.readString(directory.resolve("checkouts/" + id + "." + name));
+  }
+
+  private Path getPaymentFile(String operation) {
+    return directory.resolve("payments/" + id + "." + operation);
+  }
+}
