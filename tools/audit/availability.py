@@ -69,7 +69,9 @@ def check_availability(records, windows):
             violations.append(("planned_failure", f"{window.name}: {dict(failures)}"))
         if window.mode == "planned" and p99 > MAX_PLANNED_P99_S:
             violations.append(("planned_latency", f"{window.name}: a second's p99 is {p99:.2f} s"))
+        regional_count = sum(a["answer"].get("read_strategy") == "regional" for a in attempts)
         lines.append(
             f"{window.start:4.0f}-{window.end:.0f} s {window.name} [{window.mode}]: gap {required[worst]:.1f} s"
-            f" at {worst}, p99 {p99:.2f} s, {failures.total()} unknown; {describe_leaders(records, window)}")
+            f" at {worst}, p99 {p99:.2f} s, {failures.total()} unknown, {regional_count} regional reads;"
+            f" {describe_leaders(records, window)}")
     return violations, lines

@@ -14,6 +14,14 @@ FORMAT_VERSION = 1
 EVENT_COUNT = 3
 SEAT_COUNT = 60
 DRAIN_TIMEOUT_S = 90
+POLLED_PURCHASE_SHARE = 0.02  # For each polled event. More writes would make a regional lease unprofitable.
+READERS_PER_GATEWAY = 3
+READ_INTERVAL_S = 0.04
+
+
+def choose_query(generator, seats):
+    seat = generator.choice(seats)
+    return generator.choice([(["seat", seat], f"/seats/{seat}")] * 3 + [(["range"], "/seats"), (["summary"], "")])
 
 
 class Recorder:
@@ -24,7 +32,8 @@ class Recorder:
         self.endpoints = arguments.endpoints
         self.output = output
         self.origin = time.monotonic()
-        self.events = [f"audit-{time.time_ns()}-{number}" for number in range(EVENT_COUNT)]
+        self.events = [f"audit-{time.time_ns()}-{number}" for number in range(EVENT_COUNT + len(arguments.poll))]
+        self.polling_gateways = dict(zip(self.events[EVENT_COUNT:], arguments.poll))
         self.stopping = False
         self.write_record(
             "header", version=FORMAT_VERSION, origin=self.origin, seed=arguments.seed,
@@ -87,6 +96,14 @@ class Recorder:
             previous = current
             await asyncio.sleep(0.1)
 
+    async def poll_event(self, gateway, event):
+        """Reads one event repeatedly at one gateway, so that the controller grants it to that region."""
+        generator = random.Random()
+        while not self.stopping:
+            query, path = choose_query(generator, range(SEAT_COUNT))
+            await self.read_event(gateway, event, query, path)
+            await asyncio.sleep(READ_INTERVAL_S)
+
     async def read_final_state(self, gateway, event):
         while not await self.read_event(gateway, event, ["range"], "/seats", final=True):
             await asyncio.sleep(0.5)
@@ -146,15 +163,15 @@ class Buyer:
         """Reads at any gateway, so that a stale replica is asked about a recent write."""
         if self.pinned:
             return
-        seat = self.generator.choice(seats)
-        query, path = self.generator.choice(
-            [(["seat", seat], f"/seats/{seat}")] * 3 + [(["range"], "/seats"), (["summary"], "")])
-        gateway = self.generator.choice([self.home, self.choose_gateway()])
+        query, path = choose_query(self.generator, seats)
+        gateway = self.generator.choice(self.recorder.polling_gateways.get(event, [self.home, self.choose_gateway()]))
         await self.recorder.read_event(gateway, event, query, path)
 
     async def run_purchase(self):
         draw = self.generator.random
-        event = self.generator.choice(self.recorder.events)
+        polled_events = list(self.recorder.polling_gateways)
+        is_polled = draw() < POLLED_PURCHASE_SHARE * len(polled_events)
+        event = self.generator.choice(polled_events if is_polled else self.recorder.events[:EVENT_COUNT])
         seats = self.generator.sample(range(SEAT_COUNT), self.generator.choice([1, 1, 2]))
         selection = {"seats": seats} if draw() < 0.7 else {"count": len(seats)}
 
@@ -210,6 +227,9 @@ async def record_history(recorder):
                  for event, index in first_indexes.items() for _ in range(2)]
     tasks = [asyncio.create_task(recorder.poll_status(gateway)) for gateway in gateways]
     tasks += [
+        asyncio.create_task(recorder.poll_event(gateway, event))
+        for event, readers in recorder.polling_gateways.items() for gateway in readers * READERS_PER_GATEWAY]
+    tasks += [
         asyncio.create_task(Buyer(recorder, gateway, f"{gateway}/{number}", number < 2).run_purchases())
         for gateway in gateways for number in range(arguments.clients_per_gateway)]
     while recorder.get_time() < arguments.duration and not os.path.exists(arguments.stop_file):
@@ -232,7 +252,11 @@ def main():
     parser.add_argument("--stop-file", default="", help="the load ends early once this file exists")
     parser.add_argument("--clients-per-gateway", type=int, default=20)
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--poll", type=lambda text: text.split(","), action="append", default=[], metavar="ID,...",
+                        help="adds an event that is read only at these gateways; give one region's, and repeat")
     arguments = parser.parse_args()
+    if unknown_ids := {gateway for gateways in arguments.poll for gateway in gateways} - set(arguments.endpoints):
+        parser.error(f"--poll names {sorted(unknown_ids)}, which --endpoints lacks")
     with open(arguments.output, "w", encoding="utf-8") as output:
         asyncio.run(record_history(Recorder(arguments, output)))
 
