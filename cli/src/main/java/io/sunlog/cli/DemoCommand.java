@@ -5,21 +5,15 @@ import io.sunlog.bench.cluster.LocalCluster;
 import io.sunlog.bench.report.Report;
 import io.sunlog.bench.report.ReportFiles;
 import io.sunlog.bench.report.Summary;
-import io.sunlog.bench.run.BenchOptions;
-import io.sunlog.bench.run.Benchmark;
 import io.sunlog.bench.run.OutputDirectory;
-import io.sunlog.bench.run.TargetCluster;
 import io.sunlog.bench.run.TemporaryCluster;
 import io.sunlog.bench.topology.Topology;
-import io.sunlog.bench.workload.Workload;
-import io.sunlog.bench.workload.WorkloadReader;
-import io.sunlog.client.Transport;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CountDownLatch;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -32,13 +26,12 @@ import picocli.CommandLine.Spec;
         "Start 9 replicas and watch the leader follow sales in Tokyo, Frankfurt and Virginia.")
 @SuppressWarnings("NullAway.Init")
 public final class DemoCommand implements Callable<Integer> {
-  private static final String WORKLOAD_RESOURCE = "/io/sunlog/cli/demo.yaml";
-  private static final double RATE_PER_CORE = 100;
-  private static final double WARM_UP_SECONDS = 4;
+  /** Bounds the disk use while the sales repeat. */
+  private static final Map<String, String> SETTINGS = Map.of("log_retention", "32MiB");
 
   @Spec private CommandSpec spec;
 
-  @Option(names = "--exit", description = "Stop at the end instead of waiting for Ctrl-C.")
+  @Option(names = "--exit", description = "Stop at the end instead of repeating until Ctrl-C.")
   private boolean exitAtEnd;
 
   @Option(
@@ -47,73 +40,77 @@ public final class DemoCommand implements Callable<Integer> {
       description = "The first of the cluster's consecutive ports. Default: a free range.")
   private int basePort;
 
+  /** Why the logs are kept although the demo did not fail, or null. */
+  private @Nullable String anomaly;
+
   @Override
   public Integer call() throws IOException {
-    try (ShutdownGuard guard = new ShutdownGuard()) {
-      Path directory = Files.createTempDirectory("sunlog-demo-");
+    try (ShutdownGuard guard = new ShutdownGuard();
+        OutputDirectory output = OutputDirectory.open(Files.createTempDirectory("sunlog-demo-"))) {
+      Path directory = output.getPath();
       try {
-        runDemo(directory);
+        runDemo(output);
       } catch (InterruptedException | IOException | RuntimeException failure) {
         if (!guard.isShuttingDown()) {
           throw new IOException(
               failure.getMessage() + " (logs and history: " + directory + ")", failure);
         }
       }
-      OutputDirectory.deleteTree(directory);
-      printLine("stopped the cluster and deleted its data");
+      if (anomaly == null) {
+        OutputDirectory.deleteTree(directory);
+        printLine("stopped the cluster and deleted its data");
+      } else {
+        output.deleteClusterData();
+        printLine("stopped the cluster and kept its logs in " + directory + ", as " + anomaly);
+      }
     }
     return 0;
   }
 
-  private void runDemo(Path directory) throws IOException, InterruptedException {
+  private void runDemo(OutputDirectory output) throws IOException, InterruptedException {
     Topology topology = Topology.loadDefault();
-    try (OutputDirectory output = OutputDirectory.open(directory);
-        TemporaryCluster temporary =
-            new TemporaryCluster(
-                new ClusterOptions(output.getClusterDirectory(), topology, basePort, Map.of()))) {
-      Benchmark benchmark =
-          new Benchmark(createOptions(), output, topology.getRegions(), topology, this::printLine);
+    try (TemporaryCluster temporary =
+        new TemporaryCluster(
+            new ClusterOptions(output.getClusterDirectory(), topology, basePort, SETTINGS))) {
       printLine(
           "starting %d replicas in %s, with simulated distances"
               .formatted(topology.replicas().size(), String.join(", ", topology.getRegions())));
       LocalCluster cluster = temporary.startCluster();
-      String dashboardUrl = cluster.getDirectEndpoints().getFirst().http() + "/";
-      printLine("\nWatch it live: " + dashboardUrl + "\n");
-      Report report =
-          benchmark.createReport(
-              benchmark.measureCluster(TargetCluster.createLocal(cluster, true, Transport.STREAM)));
-      printLine("\n" + Summary.formatText(report));
-      BenchCommand.requireNoErrors(report);
-      if (!exitAtEnd) {
-        printLine("\nThe cluster runs until Ctrl-C. Try:");
-        printLine("  " + dashboardUrl);
-        printLine("  ./sunlog controller explain --dir " + output.getClusterDirectory());
-        printLine(
-            "  curl "
-                + cluster.getDirectEndpoints().getFirst().http()
-                + "/v1/events/tokyo-sale-0/seats/0");
-        printLine("  file://" + directory.resolve(ReportFiles.HTML_FILE_NAME));
-        new CountDownLatch(1).await();
+      String url = cluster.getDirectEndpoints().getFirst().http();
+      printLine("\nWatch it live: " + url + "/\n");
+      try (DemoSales sales = new DemoSales(cluster, output, SETTINGS)) {
+        try {
+          runSales(sales, output, url);
+        } finally {
+          anomaly = sales.findAnomaly();
+        }
       }
     }
   }
 
-  private static BenchOptions createOptions() throws IOException {
-    Workload workload = WorkloadReader.readResource(WORKLOAD_RESOURCE);
-    double affordableRate = RATE_PER_CORE * Runtime.getRuntime().availableProcessors();
-    double rateScale = Math.min(1, affordableRate / workload.phases().getFirst().rate());
-    return new BenchOptions(
-        "demo",
-        "paired.yaml",
-        workload,
-        1,
-        rateScale,
-        Transport.STREAM,
-        0,
-        WARM_UP_SECONDS,
-        Map.of(),
-        1,
-        null);
+  private void runSales(DemoSales sales, OutputDirectory output, String url)
+      throws IOException, InterruptedException {
+    Report report = sales.runFirstSales(this::printLine);
+    printLine("\n" + Summary.formatText(report));
+    BenchCommand.requireNoErrors(report);
+    if (exitAtEnd) {
+      return;
+    }
+    printLine("\nThe sales repeat until Ctrl-C. Try:");
+    printLine("  " + url + "/");
+    printLine(
+        "  %s controller explain --dir %s"
+            .formatted(
+                System.getProperty("sunlog.command", "sunlog"), output.getClusterDirectory()));
+    printLine("  curl " + url + "/v1/events/tokyo-sale-0/seats/0");
+    printLine("  file://" + output.getPath().resolve(ReportFiles.HTML_FILE_NAME) + "\n");
+    while (true) {
+      report = sales.repeatSales();
+      BenchCommand.requireNoErrors(report);
+      printLine(
+          "%,d more operations: linearizable, %d unknown; %d leader moves"
+              .formatted(report.operations(), report.unknown(), report.leaderMoves()));
+    }
   }
 
   private void printLine(String line) {
