@@ -33,7 +33,7 @@ public sealed interface Message {
    * @param serving whether the sender executes requests itself, and so can be a proxy
    * @param bestPeer the best of the electable peers that the sender is connected to
    * @param roundTripMicros the sender's round trip to each replica, or {@link
-   *     Observation#UNREACHABLE}
+   *     io.sunlog.core.tuning.Observation#UNREACHABLE}
    * @param termLease for monitoring only: whether the sender holds a term lease
    * @param strategyReadCounts for monitoring only: the reads that it answered, for each {@link
    *     ReadStrategy} in order

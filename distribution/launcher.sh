@@ -1,0 +1,50 @@
+# shellcheck shell=bash
+# The JVM options of every command. The checkout's sunlog and the tarball's bin/sunlog source this.
+# SUNLOG_JAVA_OPTIONS adds to them.
+
+required_java_options=(
+  --enable-native-access=ALL-UNNAMED
+  --sun-misc-unsafe-memory-access=allow
+  --add-exports=java.base/jdk.internal.misc=ALL-UNNAMED
+)
+
+# Usage: launch_sunlog JAVA_HOME JAR_DIRECTORY MAIN_CLASS [ARGUMENT]...
+launch_sunlog() {
+  local java_home=$1 jars=$2 main_class=$3 java_options=("${required_java_options[@]}")
+  shift 3
+  huge_page_mode=$(cat /sys/kernel/mm/transparent_hugepage/enabled 2> /dev/null || true)
+  if [[ $huge_page_mode == *'[madvise]'* || $huge_page_mode == *'[always]'* ]]; then
+    huge_pages=-XX:+UseTransparentHugePages
+  else
+    huge_pages=-XX:-UseLargePages
+  fi
+  # The benchmark's heap: from 2 GiB, which the checker needs for the main job, to 6 GiB.
+  memory_mib=$(($(getconf _PHYS_PAGES 2> /dev/null || echo 0) * $(getconf PAGESIZE) >> 20))
+  heap_mib=$((memory_mib / 8 < 2048 ? 2048 : memory_mib / 8 > 6144 ? 6144 : memory_mib / 8))
+  bench_heap=("-Xms${heap_mib}m" "-Xmx${heap_mib}m")
+  # Percentages follow a container's memory limit. The initial heap is 25%, or 1.5 GiB
+  # rounded up to a whole percent.
+  replica_heap=(-XX:MaxRAMPercentage=40 -XX:InitialRAMPercentage=$((memory_mib < 6144 ? 25 : 1536 * 100 / memory_mib + 1)))
+  # Without uncommon traps, a branch's first use causes no recompilation.
+  replica_compiler=(-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0)
+  case ${1:-} in
+    # ZGC gets no huge page option: its heap is shared memory, where they are usually disabled.
+    # A heap that grows under load stalls on page faults, so it is fixed, and touched at the start.
+    bench) java_options+=(-XX:+UseZGC -XX:+AlwaysPreTouch "${bench_heap[@]}") ;;
+    # A replica touches its initial heap in the background, and grows it only with its live data.
+    serve) java_options+=(-XX:+ExitOnOutOfMemoryError -XX:+UseZGC -XX:-ZUncommit -XX:-ZProactive "${replica_heap[@]}" "${replica_compiler[@]}") ;;
+    # The demo's load is light, and on a small machine the C2 compiler would compete with the replicas.
+    demo) java_options+=(-XX:+UseZGC -XX:TieredStopAtLevel=1) ;;
+    bench-merge | check | simulate) java_options+=(-XX:+UseParallelGC -XX:MaxRAMPercentage=50 "$huge_pages") ;;
+    *) java_options+=(-XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:-UsePerfData) ;;
+  esac
+  # The JVM logs to standard output by default, which would corrupt --json. ZGC's warning about
+  # vm.max_map_count concerns only the maximum heap of a large machine, which no command reaches.
+  java_options+=(-Xlog:disable '-Xlog:all=warning,gc=error:stderr')
+  # The demo prints commands as the user would type them.
+  java_options+=("-Dsunlog.command=$0")
+  read -r -a extra_options <<< "${SUNLOG_JAVA_OPTIONS:-}"
+
+  exec "$java_home/bin/java" "${java_options[@]}" ${extra_options[@]+"${extra_options[@]}"} \
+    -cp "$jars/*" "$main_class" "$@"
+}
