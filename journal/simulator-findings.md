@@ -128,8 +128,10 @@ of the applied entry itself, and still catches the four planted bugs that commit
 No commit ran 100,000 seeds, for lack of CPU time. In the last row 9,591 of 35,000 seeds had a regional read, 6,289 an expired
 grant, 2,248 a frozen holder, and 122 a holder that installed a snapshot with its own grant.
 
-**Open: seed 43135 (3 replicas) breaks the 10 s bound on resuming writes.** The leader's disk takes 0.67 s for each request, and it
+**Seed 43135 (3 replicas) broke the 10 s bound on resuming writes.** The leader's disk takes 0.67 s for each request, and it
 reaches only one follower, which lags and is fed from that disk at 6 entries a read. The follower is not caught up, so it cannot
 take a handoff, and the leader reaches an election quorum, so the catch-up counts as progress. Stepping down alone would not help,
-as the leader has the longest log and would get the head start. Not tried: offering the snapshot when reads are slow, or not
-campaigning for a while after stepping down for a slow disk.
+as the leader has the longest log and would get the head start. That disk may hold the only reachable copy, so after a slow read the
+leader now reads a whole window (8 MiB) at once instead of one batch. The seed passes with that change on a39ef0b, and
+`slowDiskWithOnlyReachableCopyFeedsFollowersInLargeReads` fails without it. The scenario of seed 18036 then caught up before its
+leader had to step down, so it now has a longer backlog.

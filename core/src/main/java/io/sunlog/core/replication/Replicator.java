@@ -3,6 +3,7 @@ package io.sunlog.core.replication;
 import io.sunlog.core.disk.DiskEvent;
 import io.sunlog.core.disk.DiskRequest;
 import io.sunlog.core.disk.SnapshotDescriptor;
+import io.sunlog.core.host.Limits;
 import io.sunlog.core.host.LocalState;
 import io.sunlog.core.host.ReplicaContext;
 import io.sunlog.core.host.Timeouts;
@@ -157,7 +158,21 @@ public final class Replicator {
         && !progress.probing
         && event.request().fromIndex() == progress.nextIndex
         && progress.nextIndex > log.getBase().index()) {
-      sendAppend(ReplicaSets.of(progress.follower), progress.nextIndex, event.entries());
+      sendInBatches(progress, event.entries());
+    }
+  }
+
+  private void sendInBatches(FollowerProgress progress, List<LogEntry> entries) {
+    int start = 0;
+    long sizeBytes = 0;
+    for (int end = 1; end <= entries.size(); end++) {
+      sizeBytes += entries.get(end - 1).getEncoded().length;
+      if (sizeBytes >= context.getLimits().maxBatchBytes() || end == entries.size()) {
+        sendAppend(
+            ReplicaSets.of(progress.follower), progress.nextIndex, entries.subList(start, end));
+        start = end;
+        sizeBytes = 0;
+      }
     }
   }
 
@@ -362,12 +377,13 @@ public final class Replicator {
         && !progress.readingDisk) {
       progress.readingDisk = true;
       progress.readStartNanos = context.getNowNanos();
+      // A slow disk may hold the only reachable copy, so each of its reads must fetch more.
+      Limits limits = context.getLimits();
+      int maxBytes =
+          Math.max(limits.maxBatchBytes(), lastReadSlow ? limits.maxBacklogBytes() / 2 : 0);
       context.submitDiskRequest(
           new DiskRequest.ReadEntries(
-              progress.follower,
-              progress.nextIndex,
-              log.getFirstCachedIndex() - 1,
-              context.getLimits().maxBatchBytes()));
+              progress.follower, progress.nextIndex, log.getFirstCachedIndex() - 1, maxBytes));
     }
   }
 

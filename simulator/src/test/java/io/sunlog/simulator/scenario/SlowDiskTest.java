@@ -14,6 +14,7 @@ import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.core.disk.DiskRequest;
+import io.sunlog.core.host.Limits;
 import io.sunlog.core.message.Message.Append;
 import io.sunlog.core.message.Message.HeartbeatReply;
 import io.sunlog.core.message.Standing;
@@ -60,20 +61,38 @@ class SlowDiskTest extends Scenario {
 
   @Test
   void leaderThatHearsOnlyLaggingFollowersStepsDown() {
-    builder.setLimits(SmallLimits.LIMITS);
+    builder.setLimits(new Limits(256, 4, 1 << 20, 64, 1, 128 << 10, 8 << 10, 1L << 30, 128));
     startCluster();
     Rule appends = network.dropMessages(isTo(FRANKFURT_1, FRANKFURT_2).and(hasType(Append.class)));
-    startRecordLoad(TOKYO_1, ofMillis(5), 1);
-    cluster.runFor(ofMillis(1800));
+    startRecordLoad(TOKYO_1, ofMillis(10), 2000);
+    cluster.runFor(ofSeconds(15));
     stopLoad();
 
-    // One read of the log takes 300 ms and yields one entry.
+    // One read of the log takes 300 ms and yields 32 of the 1,500 entries.
     getReplica(TOKYO_1).slowDisk(ofMillis(300));
     network.dropMessages(isTo(TOKYO_1).and(not(isFrom(FRANKFURT_1, FRANKFURT_2))));
     appends.releaseMessages();
 
     assertWritesResume(getReplicasExcept(TOKYO_1));
     assertThat(getReporters(LEADER_STEPPED_DOWN)).containsExactly(TOKYO_1);
+    healAndCheckHistory();
+  }
+
+  @Test
+  void slowDiskWithOnlyReachableCopyFeedsFollowersInLargeReads() {
+    builder.setLimits(SmallLimits.LIMITS);
+    startCluster();
+    int[] lagging = getReplicasExcept(TOKYO_1, TOKYO_2, SEOUL);
+    Rule appends = network.dropMessages(isTo(lagging).and(hasType(Append.class)));
+    startRecordLoad(TOKYO_1, ofMillis(5), 1);
+    cluster.runFor(ofMillis(1800));
+    stopLoad();
+
+    getReplica(TOKYO_1).slowDisk(ofMillis(300));
+    applyToReplicas(SimulatedReplica::killProcess, TOKYO_2, SEOUL);
+    appends.releaseMessages();
+
+    assertWritesResume(getReplicasExcept(TOKYO_2, SEOUL));
     healAndCheckHistory();
   }
 
