@@ -5,11 +5,13 @@ import io.sunlog.cli.inventory.EventCommand;
 import io.sunlog.cli.inventory.HoldCommand;
 import io.sunlog.cli.inventory.OrderCommand;
 import io.sunlog.cli.inventory.SeatCommand;
+import io.sunlog.cli.operations.BackupCommand;
 import io.sunlog.cli.operations.ControllerCommand;
 import io.sunlog.cli.operations.LeaderCommand;
 import io.sunlog.cli.operations.LogCommand;
 import io.sunlog.cli.operations.QuorumCommand;
 import io.sunlog.cli.operations.RecoverCommand;
+import io.sunlog.cli.operations.RestoreCommand;
 import io.sunlog.cli.operations.StatusCommand;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -46,6 +48,8 @@ import picocli.CommandLine.ScopeType;
       QuorumCommand.class,
       ControllerCommand.class,
       RecoverCommand.class,
+      BackupCommand.class,
+      RestoreCommand.class,
       LogCommand.class,
       EventCommand.class,
       SeatCommand.class,

@@ -11,7 +11,11 @@ import io.sunlog.api.v1.ReplicaStatus;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Response;
 import io.sunlog.api.v1.SetPolicyRequest;
+import io.sunlog.client.transport.Responses;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -66,6 +70,42 @@ public final class Admin {
   public CompletableFuture<Result<RecoveryReport>> recoverCluster(boolean confirm) {
     var request = RecoverRequest.newBuilder().setConfirm(confirm);
     return execute(Request.newBuilder().setRecover(request), Response::getRecovery);
+  }
+
+  /**
+   * Copies a backup file from the nearest ready replica to {@code output}, in one attempt, and
+   * returns its log index. It blocks, and needs a gRPC transport.
+   *
+   * @throws SunlogException if the backup is refused or incomplete
+   */
+  public long writeBackup(OutputStream output) throws IOException, InterruptedException {
+    boolean ready = client.waitUntilReady(client.getTimeout());
+    List<ReplicaView> replicas = client.getReachableReplicas();
+    if (!ready || replicas.isEmpty()) {
+      throw createTimeout("no replica became ready");
+    }
+    Endpoint endpoint = replicas.get(0).endpoint();
+    try (PageSource chunks = client.openBackupStream(endpoint)) {
+      while (true) {
+        Response response = chunks.pollResponse(client.getTimeout().toNanos());
+        if (response == null) {
+          throw createTimeout(endpoint + " sent no part of the backup");
+        }
+        if (!response.hasBackupChunk()) {
+          throw new SunlogException(response);
+        }
+        response.getBackupChunk().getData().writeTo(output);
+        if (response.getBackupChunk().getLast()) {
+          return response.getIndex();
+        }
+      }
+    }
+  }
+
+  private SunlogException createTimeout(String problem) {
+    return new SunlogException(
+        Responses.createUnknown(
+            "timeout", problem + " within " + client.getTimeout().toMillis() + " ms"));
   }
 
   private <T> CompletableFuture<Result<T>> execute(

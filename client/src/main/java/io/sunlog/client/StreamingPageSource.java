@@ -4,11 +4,10 @@ import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.netty.channel.EventLoop;
-import io.sunlog.api.v1.ReadLogRequest;
 import io.sunlog.api.v1.Response;
-import io.sunlog.api.v1.SunlogGrpc;
 import io.sunlog.client.security.Credentials;
 import io.sunlog.client.transport.Responses;
 import io.sunlog.client.transport.Sockets;
@@ -18,24 +17,26 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** A StreamLog call on its own connection, so that large pages delay no request. */
+/** A server-streaming call on its own connection, so that large pages delay no request. */
 final class StreamingPageSource implements PageSource {
   private static final int PREFETCHED_PAGE_COUNT = 16;
 
   private final BlockingQueue<Response> responses =
       new ArrayBlockingQueue<>(PREFETCHED_PAGE_COUNT + 1);
   private final ManagedChannel channel;
-  private final ClientCall<ReadLogRequest, Response> call;
+  private final ClientCall<?, Response> call;
 
-  StreamingPageSource(
+  <Q> StreamingPageSource(
       Endpoint endpoint,
       @Nullable Credentials credentials,
       EventLoop loop,
-      ReadLogRequest request) {
+      MethodDescriptor<Q, Response> method,
+      Q request) {
     channel =
         Sockets.createGrpcChannel(
             endpoint.host(), endpoint.port(), credentials, loop, Runnable::run);
-    call = channel.newCall(SunlogGrpc.getStreamLogMethod(), CallOptions.DEFAULT);
+    ClientCall<Q, Response> typedCall = channel.newCall(method, CallOptions.DEFAULT);
+    call = typedCall;
     call.start(
         new ClientCall.Listener<>() {
           @Override
@@ -53,7 +54,7 @@ final class StreamingPageSource implements PageSource {
         },
         new Metadata());
     call.request(PREFETCHED_PAGE_COUNT);
-    call.sendMessage(request);
+    typedCall.sendMessage(request);
     call.halfClose();
   }
 

@@ -5,9 +5,11 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.sunlog.api.v1.BackupRequest;
 import io.sunlog.api.v1.ReadLogRequest;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Response;
+import io.sunlog.api.v1.SunlogGrpc;
 import io.sunlog.client.security.Credentials;
 import java.time.Duration;
 import java.util.List;
@@ -197,7 +199,20 @@ public final class SunlogClient implements AutoCloseable {
   PageSource openPageSource(Endpoint endpoint, ReadLogRequest request) {
     return transport == Transport.HTTP
         ? new PollingPageSource(this, endpoint, request)
-        : new StreamingPageSource(endpoint, credentials, group.next(), request);
+        : new StreamingPageSource(
+            endpoint, credentials, group.next(), SunlogGrpc.getStreamLogMethod(), request);
+  }
+
+  PageSource openBackupStream(Endpoint endpoint) {
+    if (transport == Transport.HTTP) {
+      throw new IllegalStateException("a backup needs the transport STREAM or GRPC, not HTTP");
+    }
+    return new StreamingPageSource(
+        endpoint,
+        credentials,
+        group.next(),
+        SunlogGrpc.getStreamBackupMethod(),
+        BackupRequest.getDefaultInstance());
   }
 
   /** Starts {@code operation} and waits for its result, which the client timeout bounds. */

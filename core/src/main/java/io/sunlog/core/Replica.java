@@ -2,6 +2,7 @@ package io.sunlog.core;
 
 import io.sunlog.core.apply.AppliedState;
 import io.sunlog.core.apply.Applier;
+import io.sunlog.core.apply.StateImage;
 import io.sunlog.core.apply.StateLoader;
 import io.sunlog.core.disk.DiskEvent;
 import io.sunlog.core.disk.RecoveredState;
@@ -243,6 +244,11 @@ public final class Replica {
         && peers.countPeers(peer -> peers.isConnected(peer, Message.Heartbeat::electable)) > 0) {
       local.drain().recordResponsibility();
     }
+  }
+
+  /** Captures the applied state machine, for another thread to write. */
+  public StateImage captureStateMachine() {
+    return applier.getState().captureStateMachine();
   }
 
   private void flushDisk() {

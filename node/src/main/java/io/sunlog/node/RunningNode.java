@@ -3,6 +3,7 @@ package io.sunlog.node;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.sunlog.controller.AdaptiveController;
 import io.sunlog.core.Replica;
+import io.sunlog.core.apply.StateImage;
 import io.sunlog.core.apply.StateLoader;
 import io.sunlog.core.disk.DiskEvent;
 import io.sunlog.core.host.ReplicaOptions;
@@ -10,6 +11,7 @@ import io.sunlog.core.host.ReplicaStatus;
 import io.sunlog.core.log.AppliedEntry;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
+import io.sunlog.node.backup.Backup;
 import io.sunlog.node.loop.BackgroundLogger;
 import io.sunlog.node.loop.DiskWorkers;
 import io.sunlog.node.loop.ProtocolClock;
@@ -24,6 +26,7 @@ import io.sunlog.statemachine.StateMachineFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -35,6 +38,7 @@ import java.util.function.LongConsumer;
 
 /** Assembles a replica from its parts, and starts and stops them in order. */
 final class RunningNode implements SunlogNode {
+  private final String clusterId;
   private final Storage storage;
   private final BackgroundLogger logger;
   private final DiskWorkers diskWorkers;
@@ -63,6 +67,7 @@ final class RunningNode implements SunlogNode {
             random.longs().filter(bootId -> bootId != 0).findFirst().orElseThrow(),
             configuration.policy(),
             configuration.limits());
+    this.clusterId = configuration.clusterId();
     this.storage = storage;
     this.peerAddresses = new CopyOnWriteArrayList<>(configuration.peerAddresses());
     this.logger = logger;
@@ -177,6 +182,14 @@ final class RunningNode implements SunlogNode {
   }
 
   @Override
+  public CompletableFuture<Backup> captureBackup() {
+    CompletableFuture<Outcome> barrier = new CompletableFuture<>();
+    CompletableFuture<Backup> backup = barrier.thenApply(this::captureAfterBarrier);
+    submit(new Request.ReadBarrier(), barrier::complete);
+    return backup;
+  }
+
+  @Override
   public void startDrain() {
     loop.requestDrain();
   }
@@ -198,6 +211,17 @@ final class RunningNode implements SunlogNode {
     } catch (InterruptedException e) {
       caller.interrupt();
     }
+  }
+
+  private Backup captureAfterBarrier(Outcome barrier) {
+    if (barrier instanceof Outcome.Answered answer) {
+      StateImage image = loop.captureStateMachine();
+      // A proxy may have answered the barrier.
+      if (image.index() >= answer.index()) {
+        return new Backup(clusterId, Instant.now(), image);
+      }
+    }
+    throw new CompletionException(new IOException("the replica is not in step with a leader"));
   }
 
   private void runProtocolThread() {

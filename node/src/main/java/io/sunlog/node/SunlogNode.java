@@ -3,6 +3,7 @@ package io.sunlog.node;
 import io.sunlog.core.host.ReplicaStatus;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
+import io.sunlog.node.backup.Backup;
 import io.sunlog.node.metrics.NodeCounters;
 import io.sunlog.statemachine.StateMachineFactory;
 import java.io.IOException;
@@ -64,6 +65,13 @@ public interface SunlogNode extends AutoCloseable {
   void addFeedListener(LongConsumer listener);
 
   void removeFeedListener(LongConsumer listener);
+
+  /**
+   * Captures a state that includes every write acknowledged before the call. The replica continues
+   * while the caller writes it. The future fails with an {@link IOException} if the replica is not
+   * in step with a leader, and completes on the protocol thread.
+   */
+  CompletableFuture<Backup> captureBackup();
 
   /**
    * Prepares a planned stop without blocking: the replica stops being ready, releases its grants

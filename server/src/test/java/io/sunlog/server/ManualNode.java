@@ -10,6 +10,7 @@ import io.sunlog.core.request.Request;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.node.FeedPage;
 import io.sunlog.node.SunlogNode;
+import io.sunlog.node.backup.Backup;
 import io.sunlog.node.loop.ProtocolClock;
 import io.sunlog.node.metrics.NodeCounters;
 import java.net.InetSocketAddress;
@@ -88,6 +89,11 @@ final class ManualNode implements SunlogNode {
 
   @Override
   public void removeFeedListener(LongConsumer listener) {}
+
+  @Override
+  public CompletableFuture<Backup> captureBackup() {
+    return new CompletableFuture<>();
+  }
 
   @Override
   public void startDrain() {}

@@ -58,8 +58,9 @@ public interface StateMachine {
 
   /**
    * Captures the current state quickly, without copying it. Another thread writes the result while
-   * {@link #apply} continues. At most one captured snapshot is in use at a time. The thread that
-   * restores a state also captures it once, to learn which {@link Snapshot#getParts} are on disk.
+   * {@link #apply} continues. A backup may write an earlier capture at the same time. The thread
+   * that restores a state also captures it once, to learn which {@link Snapshot#getParts} are on
+   * disk.
    */
   Snapshot captureSnapshot();
 }

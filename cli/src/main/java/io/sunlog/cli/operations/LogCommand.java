@@ -12,12 +12,19 @@ import io.sunlog.cli.remote.TextTable;
 import io.sunlog.cli.remote.WriteOptions;
 import io.sunlog.client.ChangeFeed;
 import io.sunlog.client.SunlogClient;
+import io.sunlog.core.quorum.Membership;
+import io.sunlog.node.storage.DirectoryInspector;
+import io.sunlog.node.storage.StorageIdentity;
+import io.sunlog.server.translation.FeedTranslator;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -43,6 +50,12 @@ public final class LogCommand implements Callable<Integer> {
   @Option(names = "--follow", description = "Keep printing entries as they commit.")
   private boolean follow;
 
+  @Option(
+      names = "--data-directory",
+      paramLabel = "D",
+      description = "Verify a stopped replica's files, and print a report and its stored entries.")
+  private @Nullable Path dataDirectory;
+
   @Mixin private RemoteOptions remote = new RemoteOptions();
 
   @Override
@@ -52,6 +65,10 @@ public final class LogCommand implements Callable<Integer> {
     }
     if (limit < 1) {
       throw remote.createUsageError("--limit " + limit + " must be at least 1");
+    }
+    if (dataDirectory != null) {
+      inspectDirectory(dataDirectory);
+      return 0;
     }
     try (SunlogClient client = remote.connectClient()) {
       // A linearizable read, so the output includes every write acknowledged before the command.
@@ -63,6 +80,48 @@ public final class LogCommand implements Callable<Integer> {
       }
     }
     return 0;
+  }
+
+  private void inspectDirectory(Path directory) throws IOException {
+    if (follow || !event.isEmpty() || remote.namesCluster()) {
+      throw remote.createUsageError(
+          "--data-directory excludes --follow, --event, --dir and --endpoints");
+    }
+    try (DirectoryInspector inspector = DirectoryInspector.open(directory)) {
+      DirectoryInspector.Report report = inspector.getReport();
+      if (remote.isJson()) {
+        remote.printLine(DirectoryPrinter.formatJson(report));
+      } else {
+        DirectoryPrinter.formatText(report).forEach(remote::printLine);
+      }
+      printStoredEntries(inspector);
+      if (!report.damage().isEmpty()) {
+        throw new IOException("the data directory is damaged: " + report.damage().getFirst());
+      }
+    }
+  }
+
+  /** A data directory does not store the other replicas' ids, so they appear as their indexes. */
+  private void printStoredEntries(DirectoryInspector inspector) throws IOException {
+    DirectoryInspector.Report report = inspector.getReport();
+    Membership membership =
+        new Membership(
+            IntStream.range(0, Math.max(1, report.replicaCount()))
+                .mapToObj(replica -> new Membership.Member("replicas[" + replica + "]", "unknown"))
+                .toList());
+    StorageIdentity identity = report.identity();
+    FeedTranslator translator =
+        new FeedTranslator(identity == null ? "" : identity.clusterId(), membership);
+    long firstIndex = Math.max(from, report.log().first());
+    long entryCount = Math.min(limit, report.log().last() - firstIndex + 1);
+    long printedCount = 0;
+    while (!remote.getOutput().checkError() && printedCount < entryCount) {
+      for (var entry : inspector.readEntries(firstIndex + printedCount)) {
+        if (printedCount++ < entryCount) {
+          remote.getOutput().println(formatEntry(translator.translateStoredEntry(entry)));
+        }
+      }
+    }
   }
 
   private void printEntries(ChangeFeed feed, long lastIndex)

@@ -51,6 +51,11 @@ public final class RemoteOptions {
     return json.isEnabled();
   }
 
+  /** Returns whether {@code --dir} or {@code --endpoints} is given. */
+  public boolean namesCluster() {
+    return directory != null || endpoints != null;
+  }
+
   public PrintWriter getOutput() {
     return spec.commandLine().getOut();
   }

@@ -26,6 +26,7 @@ import io.sunlog.client.SunlogClient;
 import io.sunlog.client.Transport;
 import io.sunlog.client.security.Credentials;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -111,6 +112,14 @@ class AccessControlTest {
     assertRefused(writer.getAdmin().recoverCluster(false).join(), "forbidden");
     assertThat(connectAs("admin", transport).getAdmin().setPolicy(PAUSE).join())
         .isInstanceOf(Result.Ok.class);
+  }
+
+  @Test
+  void backupNeedsTheAdminRole() throws IOException {
+    SunlogClient writer = connectAs("write", Transport.STREAM);
+    assertThatThrownBy(() -> writer.getAdmin().writeBackup(OutputStream.nullOutputStream()))
+        .hasMessageContaining(
+            "backup needs the role admin, but the token write has the role write");
   }
 
   @ParameterizedTest

@@ -9,6 +9,7 @@ import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.LogPrefix;
 import io.sunlog.core.log.Payload;
+import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.quorum.QuorumConfiguration;
 import io.sunlog.core.session.SessionTable;
 import io.sunlog.core.tuning.TuningPolicy;
@@ -111,15 +112,42 @@ public final class AppliedState {
   }
 
   public Snapshot captureSnapshot() {
-    List<Snapshot> snapshots =
-        List.of(captureProtocolState(), sessions.captureSnapshot(), stateMachine.captureSnapshot());
+    return concatenateSnapshots(
+        List.of(
+            captureProtocolState(getPrefix(), List.copyOf(policyChanges.values())),
+            sessions.captureSnapshot(),
+            stateMachine.captureSnapshot()));
+  }
+
+  public StateImage captureStateMachine() {
+    return new StateImage(index, logTimeMillis, stateMachine.captureSnapshot());
+  }
+
+  /**
+   * Returns the snapshot from which a restored cluster starts. It has term 0, in which no leader
+   * writes, and neither grants, pins nor sessions.
+   */
+  public static Snapshot createRestoredSnapshot(StateImage image, Membership membership) {
+    LogPrefix prefix =
+        new LogPrefix(
+            new LogPosition(0, image.index()),
+            image.logTimeMillis(),
+            membership.getInitialConfiguration(),
+            List.of());
+    return concatenateSnapshots(
+        List.of(
+            captureProtocolState(prefix, List.of()),
+            SessionTable.createExpiredThrough(image.index()).captureSnapshot(),
+            image.stateMachine()));
+  }
+
+  private static Snapshot concatenateSnapshots(List<Snapshot> snapshots) {
     return Snapshot.concatenateParts(
         () -> snapshots.stream().flatMap(snapshot -> snapshot.getParts().stream()).toList());
   }
 
-  private Snapshot captureProtocolState() {
-    LogPrefix prefix = getPrefix();
-    List<Payload.PolicyChange> changes = List.copyOf(policyChanges.values());
+  private static Snapshot captureProtocolState(
+      LogPrefix prefix, List<Payload.PolicyChange> changes) {
     return output -> {
       output.writeByte(FORMAT_VERSION);
       output.writeLong(prefix.position().term());

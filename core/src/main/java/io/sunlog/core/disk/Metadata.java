@@ -45,6 +45,11 @@ public final class Metadata {
     }
   }
 
+  /** Decodes {@code stored}, whatever the size of its cluster. */
+  public static Metadata decodeMetadata(byte[] stored) {
+    return new Metadata(stored, stored.length < 2 ? 0 : stored[1]);
+  }
+
   private void decodeFields(ByteBuffer input, int replicaCount) {
     byte version = input.get();
     checkInvariant(
@@ -66,6 +71,10 @@ public final class Metadata {
     rejoin = new LogPosition(input.getLong(), input.getLong());
     startMark = input.get() != 0 ? readMark(input) : null;
     Arrays.setAll(peerMarks, _ -> readMark(input));
+  }
+
+  public int getReplicaCount() {
+    return peerMarks.length;
   }
 
   public long getTerm() {

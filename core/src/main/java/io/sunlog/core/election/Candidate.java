@@ -137,7 +137,8 @@ public final class Candidate {
     }
     boolean consented = !sinceRecoveryConsent.hasElapsed(Timeouts.REQUEST);
     boolean unanimous =
-        recovery.needsUnanimousElection() && (consented || recovery.isClusterEmpty());
+        recovery.needsUnanimousElection()
+            && (consented || recovery.isClusterEmpty() || local.log().hasOnlyRestoredState());
     if (!unanimous && !isElectable()) {
       return null;
     }

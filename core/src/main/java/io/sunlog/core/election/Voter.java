@@ -119,6 +119,6 @@ public final class Voter {
    */
   private boolean mayVoteUnanimously(Message.VoteRequest request) {
     return request.bootIds().get(context.getSelf()) == context.getBootId()
-        && (request.recovery() || !log.hasClientEntries());
+        && (request.recovery() || !log.hasClientEntries() || log.hasOnlyRestoredState());
   }
 }

@@ -34,6 +34,7 @@ public final class ReplicatedLog {
   private LogPosition base;
   private long commitIndex;
   private long firstClientIndex;
+  private boolean onlyRestoredState;
 
   // The log time is anchorMillis at the local time anchorNanos.
   private long anchorMillis;
@@ -164,6 +165,11 @@ public final class ReplicatedLog {
     return hasClientEntriesThrough(getLastIndex());
   }
 
+  /** Returns whether the snapshot is a restored backup, and no client's entry has followed it. */
+  public boolean hasOnlyRestoredState() {
+    return onlyRestoredState;
+  }
+
   public boolean hasClientEntriesThrough(long index) {
     return firstClientIndex <= index;
   }
@@ -265,6 +271,7 @@ public final class ReplicatedLog {
     configurations.add(new ConfigurationEntry(base.index(), prefix.quorums()));
     // Only a log with client entries is ever put into a snapshot.
     firstClientIndex = base.index() > 0 ? 0 : Long.MAX_VALUE;
+    onlyRestoredState = base.index() > 0 && base.term() == 0;
     setLogTime(prefix.logTimeMillis());
   }
 
@@ -286,6 +293,7 @@ public final class ReplicatedLog {
     grants.observeEntry(entry);
     if (entry.isClientCommand()) {
       firstClientIndex = Math.min(firstClientIndex, index);
+      onlyRestoredState = false;
       return;
     }
     Payload payload = entry.decodePayload();

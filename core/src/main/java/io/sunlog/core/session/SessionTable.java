@@ -44,6 +44,13 @@ public final class SessionTable {
     this.limits = limits;
   }
 
+  /** Returns an empty table that executes no write of an id issued up to {@code issueIndex}. */
+  public static SessionTable createExpiredThrough(long issueIndex) {
+    SessionTable table = new SessionTable(Limits.DEFAULT);
+    table.highestEvictedIssueIndex = issueIndex;
+    return table;
+  }
+
   /** Applies the entry at {@code index}; {@code executor} runs only for a first execution. */
   public Execution applyCommand(
       long index, Payload.ClientCommand command, Supplier<byte[]> executor) {

@@ -1,7 +1,10 @@
 package io.sunlog.node.loop;
 
+import static io.sunlog.core.support.Invariants.checkInvariant;
+
 import io.netty.channel.ManualIoEventLoop;
 import io.sunlog.core.Replica;
+import io.sunlog.core.apply.StateImage;
 import io.sunlog.core.disk.DiskEvent;
 import io.sunlog.core.disk.DiskRequest;
 import io.sunlog.core.host.Effects;
@@ -161,6 +164,12 @@ public final class ProtocolLoop {
   /** Returns the status after the last tick or protocol event. Any thread may call it. */
   public ReplicaStatus getStatus() {
     return status;
+  }
+
+  /** Captures the state machine. Only a request's callback on the protocol thread may call it. */
+  public StateImage captureStateMachine() {
+    checkInvariant(eventLoop.inEventLoop(), "the state is captured outside the protocol thread");
+    return replica.captureStateMachine();
   }
 
   public NodeCounters getCounters() {

@@ -19,6 +19,15 @@ final class DirectoryRecords {
     this.identity = identity;
   }
 
+  /** Returns the owner that the existing identity file names, or null if the file is corrupt. */
+  static @Nullable StorageIdentity readIdentity(FileSystem fileSystem) throws IOException {
+    String stored = readText(fileSystem, FileKind.IDENTITY);
+    int separator = stored == null ? -1 : stored.indexOf(SEPARATOR);
+    return stored == null || separator < 0
+        ? null
+        : new StorageIdentity(stored.substring(0, separator), stored.substring(separator + 1));
+  }
+
   /** Returns a checksum of the identity. Log segments carry it, in case the file is lost. */
   int computeFingerprint() {
     byte[] bytes = encodeIdentity().getBytes(UTF_8);
@@ -27,18 +36,17 @@ final class DirectoryRecords {
 
   /** Returns whether the existing identity file is intact, and throws if it names another owner. */
   boolean verifyIdentity() throws IOException {
-    String stored = readText(FileKind.IDENTITY);
-    if (stored == null || stored.equals(encodeIdentity())) {
+    StorageIdentity stored = readIdentity(fileSystem);
+    if (stored == null || stored.equals(identity)) {
       return stored != null;
     }
-    int separator = stored.indexOf(SEPARATOR);
     throw new IOException(
         ("data directory %s has cluster_id \"%s\" and replica_id \"%s\", but this replica has"
                 + " cluster_id \"%s\" and replica_id \"%s\"")
             .formatted(
                 fileSystem.getPath(""),
-                stored.substring(0, Math.max(0, separator)),
-                stored.substring(separator + 1),
+                stored.clusterId(),
+                stored.replicaId(),
                 identity.clusterId(),
                 identity.replicaId()));
   }
@@ -48,8 +56,8 @@ final class DirectoryRecords {
   }
 
   /** Returns the description in the existing damage file. */
-  String readDamage() throws IOException {
-    String damage = readText(FileKind.DAMAGE);
+  static String readDamage(FileSystem fileSystem) throws IOException {
+    String damage = readText(fileSystem, FileKind.DAMAGE);
     return damage != null
         ? damage
         : fileSystem.getPath(FileKind.DAMAGE.getName()) + " is corrupt at offset 0";
@@ -68,7 +76,8 @@ final class DirectoryRecords {
     return identity.clusterId() + SEPARATOR + identity.replicaId();
   }
 
-  private @Nullable String readText(FileKind kind) throws IOException {
+  private static @Nullable String readText(FileSystem fileSystem, FileKind kind)
+      throws IOException {
     try (FileSystem.File file = fileSystem.openFile(kind.getName())) {
       ByteBuffer fields = kind.readHeader(file, fileSystem.getPath(kind.getName()));
       return fields == null ? null : UTF_8.decode(fields).toString();

@@ -19,21 +19,33 @@ import java.util.stream.Stream;
 
 /** A directory of the operating system. Interrupting a thread that uses a file closes the file. */
 public final class LocalFileSystem implements FileSystem {
-  private static final String LOCK_FILE = "lock";
+  public static final String LOCK_FILE = "lock";
 
   /** Closing any descriptor of a file drops the process's POSIX lock, so none is opened twice. */
   private static final Set<Path> LOCKED_DIRECTORIES = ConcurrentHashMap.newKeySet();
 
   private final Path directory;
+  private final boolean readOnly;
 
-  private LocalFileSystem(Path directory) {
+  private LocalFileSystem(Path directory, boolean readOnly) {
     this.directory = directory;
+    this.readOnly = readOnly;
   }
 
   /** Opens {@code directory}, and creates it durably if it does not exist. */
   public static LocalFileSystem open(Path directory) throws IOException {
     createDirectory(directory.toAbsolutePath());
-    return new LocalFileSystem(directory.toRealPath());
+    return new LocalFileSystem(directory.toRealPath(), /* readOnly= */ false);
+  }
+
+  /**
+   * Opens the existing {@code directory}. Its files are opened for reading, under a shared lock.
+   */
+  static LocalFileSystem openForReading(Path directory) throws IOException {
+    if (Files.exists(directory) && !Files.isDirectory(directory)) {
+      throw new IOException(directory + " is not a directory");
+    }
+    return new LocalFileSystem(directory.toRealPath(), /* readOnly= */ true);
   }
 
   private static void createDirectory(Path directory) throws IOException {
@@ -56,12 +68,17 @@ public final class LocalFileSystem implements FileSystem {
 
   @Override
   public Closeable lockDirectory() throws IOException {
+    Path lockFile = directory.resolve(LOCK_FILE);
+    if (readOnly && !Files.exists(lockFile)) {
+      return () -> {};
+    }
     if (!LOCKED_DIRECTORIES.add(directory)) {
       throw new IOException("data directory " + directory + " is in use by another replica");
     }
     try {
-      FileChannel channel = FileChannel.open(directory.resolve(LOCK_FILE), CREATE, WRITE);
-      if (channel.tryLock() == null) {
+      FileChannel channel =
+          FileChannel.open(lockFile, readOnly ? Set.of(READ) : Set.of(CREATE, WRITE));
+      if (channel.tryLock(0, Long.MAX_VALUE, /* shared= */ readOnly) == null) {
         channel.close();
         throw new IOException("data directory " + directory + " is in use by another process");
       }
@@ -92,7 +109,8 @@ public final class LocalFileSystem implements FileSystem {
 
   @Override
   public File openFile(String name) throws IOException {
-    return new LocalFile(FileChannel.open(directory.resolve(name), READ, WRITE));
+    return new LocalFile(
+        FileChannel.open(directory.resolve(name), readOnly ? Set.of(READ) : Set.of(READ, WRITE)));
   }
 
   @Override

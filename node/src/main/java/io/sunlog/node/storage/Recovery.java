@@ -36,7 +36,7 @@ final class Recovery {
     LogRecovery log =
         new LogRecovery(
             fileSystem, records.computeFingerprint(), FileKind.LOG.findNumbers(names), position);
-    inspectLog(log, identityValid, snapshot != null);
+    findings.addAll(findLogDamage(fileSystem, log, identityValid, snapshot != null));
 
     // A killed process may have left renames and deletions that are not durable.
     fileSystem.syncDirectory();
@@ -83,8 +83,11 @@ final class Recovery {
   }
 
   /** A new directory gets its log, then its identity, and then data: any other order is damage. */
-  private void inspectLog(LogRecovery log, boolean identityValid, boolean hasSnapshot) {
-    boolean hasIdentityFile = names.contains(FileKind.IDENTITY.getName());
+  static List<String> findLogDamage(
+      FileSystem fileSystem, LogRecovery log, boolean identityValid, boolean hasSnapshot)
+      throws IOException {
+    List<String> findings = new ArrayList<>();
+    boolean hasIdentityFile = fileSystem.listFiles().contains(FileKind.IDENTITY.getName());
     boolean hasData =
         hasSnapshot || log.getMetadata() != null || log.getIndex().getLastPosition().index() > 0;
     if (log.getDamage() != null) {
@@ -97,12 +100,13 @@ final class Recovery {
           fileSystem.getPath(FileKind.IDENTITY.getName())
               + (hasIdentityFile ? " is corrupt at offset 0" : " is missing"));
     }
+    return findings;
   }
 
   /** Returns the first damage that is not yet acknowledged by a write of metadata, or null. */
   private @Nullable String recordDamage() throws IOException {
     if (names.contains(FileKind.DAMAGE.getName())) {
-      return records.readDamage();
+      return DirectoryRecords.readDamage(fileSystem);
     }
     if (findings.isEmpty()) {
       return null;

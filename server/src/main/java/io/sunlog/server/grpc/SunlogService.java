@@ -14,7 +14,7 @@ import io.sunlog.api.v1.Response;
 import io.sunlog.api.v1.ResponseBatch;
 import io.sunlog.api.v1.SunlogGrpc;
 import io.sunlog.server.network.ClientNetwork;
-import io.sunlog.server.security.Caller;
+import io.sunlog.server.security.Role;
 import io.sunlog.server.service.FeedService;
 import io.sunlog.server.service.RequestExecutor;
 import io.sunlog.server.service.RequestService;
@@ -22,6 +22,8 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Binds the {@code Sunlog} service. Each unary method runs as the matching {@link Request}. */
 final class SunlogService implements BindableService {
@@ -51,6 +53,9 @@ final class SunlogService implements BindableService {
                     openStreams)));
     definition.addMethod(
         SunlogGrpc.getStreamLogMethod(), ServerCalls.asyncServerStreamingCall(this::streamLog));
+    definition.addMethod(
+        SunlogGrpc.getStreamBackupMethod(),
+        ServerCalls.asyncServerStreamingCall((_, call) -> streamBackup(call)));
     for (MethodDescriptor<?, ?> method : SunlogGrpc.getServiceDescriptor().getMethods()) {
       if (method.getType() == MethodDescriptor.MethodType.UNARY) {
         bindUnaryMethod(definition, method);
@@ -68,12 +73,28 @@ final class SunlogService implements BindableService {
   }
 
   private void streamLog(ReadLogRequest request, StreamObserver<Response> call) {
-    Caller caller = AuthenticationInterceptor.getCaller();
+    startStream(
+        call,
+        AuthenticationInterceptor.getCaller().admitOperation(Request.OperationCase.READ_LOG),
+        subscriber -> feed.streamPages(request, subscriber));
+  }
+
+  private void streamBackup(StreamObserver<Response> call) {
+    startStream(
+        call,
+        AuthenticationInterceptor.getCaller().requireRole(Role.ADMIN, "backup"),
+        service.getBackupService()::streamBackup);
+  }
+
+  private static void startStream(
+      StreamObserver<Response> call,
+      Response.@Nullable Builder refusal,
+      Consumer<FeedSubscriber> source) {
     FeedSubscriber subscriber =
-        new FeedSubscriber((ServerCallStreamObserver<Response>) call, caller);
-    Response.Builder refusal = caller.admitOperation(Request.OperationCase.READ_LOG);
+        new FeedSubscriber(
+            (ServerCallStreamObserver<Response>) call, AuthenticationInterceptor.getCaller());
     if (refusal == null) {
-      feed.streamPages(request, subscriber);
+      source.accept(subscriber);
     } else {
       subscriber.sendResponse(refusal.build());
       subscriber.endStream();

@@ -47,16 +47,9 @@ public final class Caller {
 
   /** Counts one {@link Request} toward the rate, and returns its refusal or null. */
   public Response.@Nullable Builder admitOperation(OperationCase operation) {
-    Role requiredRole = Role.getRequiredRole(operation);
-    if (!grant.role().includesRole(requiredRole)) {
-      return Responses.createInvalid(
-          Responses.FORBIDDEN,
-          "%s needs the role %s, but the token %s has the role %s"
-              .formatted(
-                  operation.name().toLowerCase(Locale.ROOT),
-                  requiredRole.getName(),
-                  grant.name(),
-                  grant.role().getName()));
+    Response.Builder refusal = requireRole(Role.getRequiredRole(operation), operation.name());
+    if (refusal != null) {
+      return refusal;
     }
     // Clients probe liveness with the status, and would take a refusal for a failed replica.
     if (rateLimiter != null && operation != OperationCase.GET_STATUS && !rateLimiter.tryAcquire()) {
@@ -68,6 +61,21 @@ public final class Caller {
               + grant.requestsPerSecond());
     }
     return null;
+  }
+
+  /** Returns the refusal of {@code operationName} if the token lacks {@code role}, or null. */
+  public Response.@Nullable Builder requireRole(Role role, String operationName) {
+    if (grant.role().includesRole(role)) {
+      return null;
+    }
+    return Responses.createInvalid(
+        Responses.FORBIDDEN,
+        "%s needs the role %s, but the token %s has the role %s"
+            .formatted(
+                operationName.toLowerCase(Locale.ROOT),
+                role.getName(),
+                grant.name(),
+                grant.role().getName()));
   }
 
   TokenGrant getGrant() {

@@ -25,6 +25,7 @@ public final class RequestService {
   private final SunlogNode node;
   private final Membership membership;
   private final FeedService feed;
+  private final BackupService backups;
   private final ReadPacer readPacer;
   private final RequestTranslator requests;
   private final StatusTranslator statuses;
@@ -35,10 +36,15 @@ public final class RequestService {
     this.readPacer = readPacer;
     this.node = node;
     this.feed = feed;
+    backups = new BackupService(node);
     membership = configuration.membership();
     requests = new RequestTranslator(configuration.clusterId());
     statuses = new StatusTranslator(configuration.clusterId(), membership);
     policies = new PolicyTranslator(membership);
+  }
+
+  public BackupService getBackupService() {
+    return backups;
   }
 
   public boolean isReady() {

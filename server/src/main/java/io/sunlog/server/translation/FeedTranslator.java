@@ -20,6 +20,7 @@ import io.sunlog.inventory.Result;
 import io.sunlog.inventory.ResultCodec;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Converts applied log entries to change feed entries. It is thread-safe. */
 public final class FeedTranslator {
@@ -51,15 +52,25 @@ public final class FeedTranslator {
   }
 
   public LogEntry translateEntry(AppliedEntry applied) {
+    return translateEntry(applied.entry(), applied);
+  }
+
+  /** Translates an entry as the log stores it, which is without a result. */
+  public LogEntry translateStoredEntry(io.sunlog.core.log.LogEntry stored) {
+    return translateEntry(stored, null);
+  }
+
+  private LogEntry translateEntry(
+      io.sunlog.core.log.LogEntry stored, @Nullable AppliedEntry applied) {
     LogEntry.Builder entry =
         LogEntry.newBuilder()
-            .setIndex(applied.entry().getIndex())
-            .setTerm(applied.entry().getTerm())
-            .setLogTimeMs(applied.entry().getLogTimeMillis());
-    switch (applied.entry().decodePayload()) {
+            .setIndex(stored.getIndex())
+            .setTerm(stored.getTerm())
+            .setLogTimeMs(stored.getLogTimeMillis());
+    switch (stored.decodePayload()) {
       case Payload.ClientCommand client -> setClientWrite(entry, client, applied);
       case Payload.ScheduledCommand scheduled ->
-          entry.setExpiry(formatExpiry(scheduled.command(), applied.result()));
+          entry.setExpiry(formatExpiry(scheduled.command(), applied));
       case Payload.NoOp noOp ->
           entry.setNoOp(NoOpEntry.newBuilder().setLeader(membership.getId(noOp.leader())));
       case Payload.Configuration configuration ->
@@ -94,16 +105,19 @@ public final class FeedTranslator {
   }
 
   private void setClientWrite(
-      LogEntry.Builder entry, Payload.ClientCommand client, AppliedEntry applied) {
+      LogEntry.Builder entry, Payload.ClientCommand client, @Nullable AppliedEntry applied) {
     String clientId = clientIds.formatClientId(client.clientId());
-    if (applied.disposition() == AppliedEntry.Disposition.EXECUTED) {
-      entry.setWrite(
+    if (applied == null || applied.disposition() == AppliedEntry.Disposition.EXECUTED) {
+      WriteEntry.Builder write =
           WriteEntry.newBuilder()
               .setClientId(clientId)
               .setSequence(client.sequence())
               .setRequest(
-                  CommandTranslator.formatCommand(CommandCodec.decodeCommand(client.command())))
-              .setResult(ResultTranslator.formatResult(entry.getIndex(), applied.result())));
+                  CommandTranslator.formatCommand(CommandCodec.decodeCommand(client.command())));
+      if (applied != null) {
+        write.setResult(ResultTranslator.formatResult(entry.getIndex(), applied.result()));
+      }
+      entry.setWrite(write);
     } else {
       entry.setSkippedWrite(
           SkippedWriteEntry.newBuilder()
@@ -113,13 +127,16 @@ public final class FeedTranslator {
     }
   }
 
-  private static ExpiryEntry.Builder formatExpiry(byte[] command, byte[] result) {
+  private static ExpiryEntry.Builder formatExpiry(byte[] command, @Nullable AppliedEntry applied) {
     Command.ExpireHolds expire = (Command.ExpireHolds) CommandCodec.decodeCommand(command);
-    Result.Expired expired = (Result.Expired) ResultCodec.decodeResult(result);
+    long[] expiredIds =
+        applied == null
+            ? new long[0]
+            : ((Result.Expired) ResultCodec.decodeResult(applied.result())).holdIds();
     return ExpiryEntry.newBuilder()
         .setEventId(expire.eventId())
         .addAllHoldIds(formatHoldIds(expire.holdIds()))
-        .addAllExpiredHoldIds(formatHoldIds(expired.holdIds()));
+        .addAllExpiredHoldIds(formatHoldIds(expiredIds));
   }
 
   private static List<String> formatHoldIds(long[] ids) {

@@ -1,0 +1,58 @@
+package io.sunlog.cli.deployment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The layout of an archive that {@link FixtureGenerator} wrote. */
+final class Fixture {
+  static final String CLUSTER_ID = "simulation";
+  static final int REPLICA_COUNT = 3;
+  static final List<String> REPLICA_FILES = List.of("sunlog.yaml", "tokens.yaml");
+
+  private Fixture() {}
+
+  /** Extracts the archive {@code name} into {@code directory}, and returns that. */
+  static Path extractArchive(String name, Path directory) throws Exception {
+    Path file = Path.of(Fixture.class.getResource("/fixtures/" + name).toURI());
+    try (var archive = FileSystems.newFileSystem(file)) {
+      copyTree(archive.getPath("/"), directory);
+    }
+    return directory;
+  }
+
+  static Path getDataDirectory(Path content, int replica) {
+    return content.resolve("data/a-" + (replica + 1));
+  }
+
+  /** Starts servers in {@code directory}, on copies of the data directories in {@code content}. */
+  static TestDeployment startCluster(Path content, Path directory) throws IOException {
+    TestDeployment deployment = new TestDeployment(directory, REPLICA_COUNT);
+    String document =
+        deployment.formatDocument().replace("cluster_id: test", "cluster_id: " + CLUSTER_ID)
+            + "settings: {read_strategy: quorum}\n";
+    assertThat(deployment.executeInit(document).error()).isEmpty();
+    for (int replica = 0; replica < REPLICA_COUNT; replica++) {
+      copyTree(
+          getDataDirectory(content, replica),
+          deployment.loadConfiguration(replica).node().dataDirectory());
+      deployment.startServer(replica);
+    }
+    return deployment;
+  }
+
+  static void copyTree(Path source, Path target) throws IOException {
+    try (Stream<Path> paths = Files.walk(source)) {
+      for (Path file : paths.filter(Files::isRegularFile).toList()) {
+        Path copy = target.resolve(source.relativize(file).toString());
+        Files.createDirectories(copy.getParent());
+        Files.copy(file, copy);
+      }
+    }
+  }
+}

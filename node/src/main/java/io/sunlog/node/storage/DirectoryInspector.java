@@ -1,0 +1,175 @@
+package io.sunlog.node.storage;
+
+import io.sunlog.core.disk.DiskRequest;
+import io.sunlog.core.disk.Metadata;
+import io.sunlog.core.disk.SnapshotDescriptor;
+import io.sunlog.core.log.LogEntry;
+import io.sunlog.core.log.LogPosition;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Verifies and reads a stopped replica's data directory, and changes nothing in it. */
+public final class DirectoryInspector implements Closeable {
+  private static final int PAGE_BYTES = 1 << 20;
+
+  /** The indexes from {@code first} to {@code last}; empty if {@code last} is lower. */
+  public record IndexRange(long first, long last) {}
+
+  /**
+   * What a directory holds.
+   *
+   * @param identity null if its file is missing or corrupt
+   * @param commitIndex the last index that the replica had saved as committed
+   * @param snapshots the valid snapshots, oldest first
+   * @param log the entries before any damage
+   * @param feed the valid records of the change feed after its last gap
+   * @param damage one description for each damaged file
+   */
+  public record Report(
+      @Nullable StorageIdentity identity,
+      int replicaCount,
+      long term,
+      long commitIndex,
+      List<SnapshotDescriptor> snapshots,
+      IndexRange log,
+      IndexRange feed,
+      List<String> damage) {}
+
+  private final FileSystem fileSystem;
+  private final Closeable lock;
+  private final List<String> names;
+  private final List<String> damage = new ArrayList<>();
+  private final LogReader logReader;
+  private final Report report;
+
+  private DirectoryInspector(FileSystem fileSystem, Closeable lock) throws IOException {
+    this.fileSystem = fileSystem;
+    this.lock = lock;
+    names = fileSystem.listFiles();
+    boolean hasIdentityFile = names.contains(FileKind.IDENTITY.getName());
+    if (!hasIdentityFile && FileKind.LOG.findNumbers(names).isEmpty()) {
+      throw new IOException(
+          fileSystem.getPath("") + " is not a data directory: it has no identity and no log");
+    }
+    StorageIdentity identity = hasIdentityFile ? DirectoryRecords.readIdentity(fileSystem) : null;
+    List<SnapshotDescriptor> snapshots = verifySnapshots();
+    LogPosition snapshot =
+        snapshots.isEmpty() ? LogPosition.ORIGIN : snapshots.getLast().position();
+    LogRecovery log =
+        new LogRecovery(
+            fileSystem, findFingerprint(identity), FileKind.LOG.findNumbers(names), snapshot);
+    damage.addAll(Recovery.findLogDamage(fileSystem, log, identity != null, !snapshots.isEmpty()));
+    if (names.contains(FileKind.DAMAGE.getName())) {
+      damage.add("an earlier start found: " + DirectoryRecords.readDamage(fileSystem));
+    }
+    byte[] storedMetadata = log.getMetadata();
+    Metadata metadata = storedMetadata == null ? null : Metadata.decodeMetadata(storedMetadata);
+    LogIndex index = log.getIndex();
+    logReader = new LogReader(fileSystem, index);
+    report =
+        new Report(
+            identity,
+            metadata == null ? 0 : metadata.getReplicaCount(),
+            metadata == null ? 0 : metadata.getTerm(),
+            Math.max(snapshot.index(), metadata == null ? 0 : metadata.getCommitIndex()),
+            snapshots,
+            new IndexRange(index.getBase().index() + 1, index.getLastPosition().index()),
+            verifyFeed(snapshot.index()),
+            List.copyOf(damage));
+  }
+
+  /**
+   * Verifies every checksum in {@code directory}. No replica can start on it until {@link #close}.
+   *
+   * @throws IOException also if the directory is in use, or has another format version
+   */
+  public static DirectoryInspector open(Path directory) throws IOException {
+    FileSystem fileSystem = LocalFileSystem.openForReading(directory);
+    Closeable lock = fileSystem.lockDirectory();
+    try {
+      return new DirectoryInspector(fileSystem, lock);
+    } catch (IOException | RuntimeException e) {
+      lock.close();
+      throw e;
+    }
+  }
+
+  public Report getReport() {
+    return report;
+  }
+
+  /** Returns about 1 MiB of entries from {@code fromIndex}, or none outside {@link Report#log}. */
+  public List<LogEntry> readEntries(long fromIndex) throws IOException {
+    return logReader.readEntries(
+        new DiskRequest.ReadEntries(0, fromIndex, report.log().last(), PAGE_BYTES));
+  }
+
+  @Override
+  public void close() throws IOException {
+    lock.close();
+  }
+
+  private List<SnapshotDescriptor> verifySnapshots() throws IOException {
+    List<SnapshotDescriptor> snapshots = new ArrayList<>();
+    try (SnapshotStore store = new SnapshotStore(fileSystem)) {
+      for (long index : FileKind.SNAPSHOT.findNumbers(names)) {
+        try {
+          snapshots.add(store.openSnapshot(index));
+        } catch (SnapshotDataFile.CorruptionException e) {
+          damage.add(String.valueOf(e.getMessage()));
+        }
+      }
+    }
+    return snapshots;
+  }
+
+  /** Without an identity, the log's first valid header says who owns it. */
+  private int findFingerprint(@Nullable StorageIdentity identity) throws IOException {
+    if (identity != null) {
+      return new DirectoryRecords(fileSystem, identity).computeFingerprint();
+    }
+    for (long segment : FileKind.LOG.findNumbers(names)) {
+      String name = FileKind.LOG.getName(segment);
+      try (FileSystem.File file = fileSystem.openFile(name)) {
+        ByteBuffer fields = FileKind.LOG.readHeader(file, fileSystem.getPath(name));
+        if (fields != null) {
+          return (int) fields.getLong(fields.position() + 2 * Long.BYTES);
+        }
+      }
+    }
+    return 0;
+  }
+
+  /** Records after {@code snapshotIndex} were not synced, so an invalid one there is no damage. */
+  private IndexRange verifyFeed(long snapshotIndex) throws IOException {
+    IndexRange range = new IndexRange(1, 0);
+    for (long firstIndex : FileKind.FEED.findNumbers(names)) {
+      String name = FileKind.FEED.getName(firstIndex);
+      long nextIndex = firstIndex;
+      long validBytes = 0;
+      try (FileSystem.File file = fileSystem.openFile(name)) {
+        ByteBuffer fields = FileKind.FEED.readHeader(file, fileSystem.getPath(name));
+        FeedSegment.Header header = fields == null ? null : FeedSegment.Header.decode(fields);
+        if (header != null && header.firstIndex() == firstIndex) {
+          FeedSegment.Cursor cursor =
+              new FeedSegment(header, file.getSize()).openCursor(file, firstIndex);
+          for (validBytes = cursor.getOffset(); cursor.readRecord(nextIndex) != null; nextIndex++) {
+            validBytes = cursor.getOffset();
+          }
+        }
+        if (validBytes < file.getSize() && nextIndex <= snapshotIndex) {
+          damage.add(fileSystem.getPath(name) + " is corrupt at offset " + validBytes);
+        }
+      }
+      range =
+          new IndexRange(
+              firstIndex == range.last() + 1 ? range.first() : firstIndex, nextIndex - 1);
+    }
+    return range;
+  }
+}
