@@ -1,0 +1,30 @@
+# Packaging and the examples
+
+## Problem
+
+A deployment needed a JDK, Maven and a checkout on each of nine machines, and no application had used
+the client or the node from outside this repository.
+
+## Decisions
+
+| Subject | Chosen | Instead of | Why |
+|---|---|---|---|
+| Runtime | `jlink` with the modules that `jdeps` names, plus `jcmd` | A whole JDK | One tarball of 89 MB |
+| JVM options | One Bash function that both scripts source | Argument files | The heap sizes are computed from the machine |
+| Crash-safe checkout | A stored client id, and fixed sequences (`withIdentity`) | `resumeSession` at sequence 1 | A session releases the hold's result when it sends the purchase, so a rerun would get `session_expired` |
+| Killing the checkout | Its `--step` option, and SIGKILL | A proxy between it and the server | One test serves both languages, and covers the steps that are no requests |
+| The demo's warm-up | Tokyo's demand | An even demand | The even one moved the leader to London before the first sale |
+
+## What the checks found
+
+- A project that depended only on `sunlog-client` got two Netty versions: 4.2.21 from the client and
+  4.2.17 from `grpc-netty`. The BOM that aligns them in this build does not reach a user's. The
+  client now names those modules, and `distribution/check artifacts` fails on a mix.
+- `mvn deploy` writes metadata into the local Maven cache even with `maven.install.skip`, so the
+  check deploys with a temporary cache.
+- A secured replica under `strace`, as an unprivileged user, made 96 kinds of system call, all within
+  the unit's filter. It created files only in its data directory and in `/tmp`. That run had no peers.
+- When the demo's sales repeat every 45 s, the move from Frankfurt to Virginia comes up to about 8 s
+  late, as its predicted gain is only 10 ms. The other moves take 2 to 3 s.
+
+The unit has not run under systemd, and the image has not been built.
