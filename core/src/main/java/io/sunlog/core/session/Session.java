@@ -84,16 +84,12 @@ record Session(
   /** Drops the leading results that were executed up to {@code index}. */
   Session withoutResultsThrough(long index) {
     int dropCount = 0;
+    long keptBytes = resultBytes;
     while (dropCount < results.length && results[dropCount].index() <= index) {
-      dropCount++;
+      keptBytes -= getCountedBytes(results[dropCount++]);
     }
-    return dropCount == 0
-        ? this
-        : new Session(
-            clientId,
-            lastUsedIndex,
-            results[dropCount - 1].sequence() + 1,
-            Arrays.copyOfRange(results, dropCount, results.length));
+    return dropCount == 0 ? this : new Session(clientId, lastUsedIndex, results[dropCount - 1].sequence() + 1,
+            Arrays.copyOfRange(results, dropCount, results.length), dropCount == results.length ? 0 : lastSequence, keptBytes);
   }
 
   /** Returns the counted size of the results below {@code sequence}. */

@@ -25,6 +25,12 @@ public final class SessionTable {
   /** Occupies a free slot during a restore. No client has it: issue indexes are not negative. */
   private static final ClientId PLACEHOLDER_ID = new ClientId(-1, 0);
 
+  /** Above this part of the byte limit, a session's write drops its own old results. */
+  private static final int SOFT_LIMIT_DIVISOR = 4;
+
+  /** A result is old after one entry for every this many bytes of the limit: 1,048,576 by default. */
+  private static final int LIMIT_BYTES_PER_ENTRY = 256;
+
   /** How a client's entry was applied, and the index of the execution that gave {@code result}. */
   public record Execution(AppliedEntry.Disposition disposition, long index, byte[] result) {}
 
@@ -76,6 +82,11 @@ public final class SessionTable {
       resultBytes += Session.getCountedBytes(result) - session.getResultBytesBelow(minSequence);
       slots.setSession(slot, session.withResult(result, minSequence));
       execution = new Execution(AppliedEntry.Disposition.EXECUTED, index, result.bytes());
+    }
+    // One abandoned write keeps all of its session's later results. Trimming them here, a few at a
+    // time, spares the pause of trimming every session at the limit.
+    if (resultBytes > limits.maxSessionBytes() / SOFT_LIMIT_DIVISOR) {
+      dropResultsThrough(slot, index - Math.max(limits.sessionWindow(), limits.maxSessionBytes() / LIMIT_BYTES_PER_ENTRY));
     }
     evictLeastRecentlyUsed();
     while (resultBytes > limits.maxSessionBytes()) {
@@ -162,12 +173,16 @@ public final class SessionTable {
         slots.streamSessions().mapToLong(Session::getFirstResultIndex).min().orElseThrow();
     long throughIndex = oldestIndex + (index - oldestIndex) / 8;
     for (int slot = 0; slot < slots.getSlotCount(); slot++) {
-      Session session = slots.findSession(slot);
-      if (session != null && session.getFirstResultIndex() <= throughIndex) {
-        Session trimmed = session.withoutResultsThrough(throughIndex);
-        resultBytes -= session.getResultBytesBelow(trimmed.firstKeptSequence());
-        slots.setSession(slot, trimmed);
-      }
+      dropResultsThrough(slot, throughIndex);
+    }
+  }
+
+  private void dropResultsThrough(int slot, long index) {
+    Session session = slots.findSession(slot);
+    if (session != null && session.getFirstResultIndex() <= index) {
+      Session trimmed = session.withoutResultsThrough(index);
+      resultBytes -= session.resultBytes() - trimmed.resultBytes();
+      slots.setSession(slot, trimmed);
     }
   }
 

@@ -101,6 +101,23 @@ class SessionTableTest {
   }
 
   @Test
+  void anAbandonedWriteStopsKeepingResultsBeforeTheByteLimit() {
+    table = new SessionTable(new Limits(64, 100, 25_600, 1, 1, 1, 1, 1, 1));
+    ClientId idle = new ClientId(9, 99);
+    applyCommand(idle, 1);
+    for (long sequence = 1; sequence <= 60; sequence++) {
+      for (long client = 1; client <= 10; client++) {
+        applyCommand(new ClientId(client, 0), sequence, 1, new byte[] {1});
+      }
+    }
+
+    // Reaching the limit would have dropped the idle client's result, which is the oldest.
+    assertThat(applyCommand(idle, 1)).isEqualTo(AppliedEntry.Disposition.DUPLICATE);
+    assertThat(applyCommand(new ClientId(1, 0), 40)).isEqualTo(AppliedEntry.Disposition.SESSION_EXPIRED);
+    assertThat(applyCommand(new ClientId(1, 0), 55)).isEqualTo(AppliedEntry.Disposition.DUPLICATE);
+  }
+
+  @Test
   void aSnapshotKeepsResultsAndEvictionOrderAndIgnoresLaterCommands() throws IOException {
     applyCommand(FIRST, 1);
     applyCommand(SECOND, 1);
