@@ -92,35 +92,45 @@ final class AdmissionControl {
     answerCount += outcome instanceof Outcome.Unknown ? 0 : 1;
   }
 
-  /**
-   * Sets the limit for the next interval. Without a reachable leader the delay says nothing about
-   * the load, so the gateway holds requests for the next leader.
-   */
+  /** Sets the limit for the next interval. */
   void updateLimit(int ownPendingCount, long oldestRequestAgeNanos, boolean leaderReachable) {
     long nowNanos = context.getNowNanos();
     double intervalRate = (double) answerCount / Math.max(1, nowNanos - intervalStartNanos);
     answersPerNano += RATE_SMOOTHING * (intervalRate - answersPerNano);
-    peakAnswersPerNano = Math.max(answersPerNano, PEAK_RETENTION * peakAnswersPerNano);
+    peakAnswersPerNano =
+        Math.max(answersPerNano, (leaderReachable ? PEAK_RETENTION : 1) * peakAnswersPerNano);
     answerCount = 0;
     intervalStartNanos = nowNanos;
     latencyTargetNanos =
         QUEUEING_ALLOWANCE + 2 * peers.getLongestRoundTripNanos(context.getPeerSet());
-    // A late request alone may come from a pause. The queue must also be too long for the rate
-    // at which requests were answered before any pause. A peer's backlog does not count, as that
-    // peer limits it.
-    boolean congested =
-        !sinceCongestion.hasElapsed(CONGESTION_HOLD)
-            || (ownPendingCount > peakAnswersPerNano * CONGESTION_ONSET
-                && sinceLeaderChange.hasElapsed(LEADER_CHANGE_GRACE));
-    if (leaderReachable && congested && oldestRequestAgeNanos > latencyTargetNanos) {
+    if (oldestRequestAgeNanos > latencyTargetNanos
+        && ((leaderReachable && isCongested())
+            || isQueueTooLong(ownPendingCount, leaderReachable))) {
       sinceCongestion.restart();
     }
     pendingLimit = context.getLimits().maxPendingRequests();
-    if (leaderReachable && !sinceCongestion.hasElapsed(CONGESTION_HOLD)) {
+    // An overloaded leader falls silent too, and a lifted limit would keep it so.
+    if (isCongested()) {
       pendingLimit =
           Math.min(
               pendingLimit,
               Math.max(MIN_PENDING_LIMIT, (int) (answersPerNano * latencyTargetNanos)));
     }
+  }
+
+  private boolean isCongested() {
+    return !sinceCongestion.hasElapsed(CONGESTION_HOLD);
+  }
+
+  /**
+   * A late request alone may come from a pause, so the queue must also be too long for the rate at
+   * which requests were answered before. A peer's backlog does not count, as that peer limits it.
+   * Requests are held for a missing or new leader, unless an unchanged load could not have left so
+   * many.
+   */
+  private boolean isQueueTooLong(int ownPendingCount, boolean leaderReachable) {
+    boolean steady = leaderReachable && sinceLeaderChange.hasElapsed(LEADER_CHANGE_GRACE);
+    return ownPendingCount
+        > peakAnswersPerNano * (steady ? CONGESTION_ONSET : Timeouts.REQUEST + CONGESTION_ONSET);
   }
 }

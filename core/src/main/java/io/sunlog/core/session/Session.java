@@ -88,8 +88,15 @@ record Session(
     while (dropCount < results.length && results[dropCount].index() <= index) {
       keptBytes -= getCountedBytes(results[dropCount++]);
     }
-    return dropCount == 0 ? this : new Session(clientId, lastUsedIndex, results[dropCount - 1].sequence() + 1,
-            Arrays.copyOfRange(results, dropCount, results.length), dropCount == results.length ? 0 : lastSequence, keptBytes);
+    return dropCount == 0
+        ? this
+        : new Session(
+            clientId,
+            lastUsedIndex,
+            results[dropCount - 1].sequence() + 1,
+            Arrays.copyOfRange(results, dropCount, results.length),
+            dropCount == results.length ? 0 : lastSequence,
+            keptBytes);
   }
 
   /** Returns the counted size of the results below {@code sequence}. */

@@ -28,7 +28,9 @@ public final class SessionTable {
   /** Above this part of the byte limit, a session's write drops its own old results. */
   private static final int SOFT_LIMIT_DIVISOR = 4;
 
-  /** A result is old after one entry for every this many bytes of the limit: 1,048,576 by default. */
+  /**
+   * A result is old after one entry for every this many bytes of the limit: 1,048,576 by default.
+   */
   private static final int LIMIT_BYTES_PER_ENTRY = 256;
 
   /** How a client's entry was applied, and the index of the execution that gave {@code result}. */
@@ -86,7 +88,10 @@ public final class SessionTable {
     // One abandoned write keeps all of its session's later results. Trimming them here, a few at a
     // time, spares the pause of trimming every session at the limit.
     if (resultBytes > limits.maxSessionBytes() / SOFT_LIMIT_DIVISOR) {
-      dropResultsThrough(slot, index - Math.max(limits.sessionWindow(), limits.maxSessionBytes() / LIMIT_BYTES_PER_ENTRY));
+      dropResultsThrough(
+          slot,
+          index
+              - Math.max(limits.sessionWindow(), limits.maxSessionBytes() / LIMIT_BYTES_PER_ENTRY));
     }
     evictLeastRecentlyUsed();
     while (resultBytes > limits.maxSessionBytes()) {

@@ -113,7 +113,8 @@ class SessionTableTest {
 
     // Reaching the limit would have dropped the idle client's result, which is the oldest.
     assertThat(applyCommand(idle, 1)).isEqualTo(AppliedEntry.Disposition.DUPLICATE);
-    assertThat(applyCommand(new ClientId(1, 0), 40)).isEqualTo(AppliedEntry.Disposition.SESSION_EXPIRED);
+    assertThat(applyCommand(new ClientId(1, 0), 40))
+        .isEqualTo(AppliedEntry.Disposition.SESSION_EXPIRED);
     assertThat(applyCommand(new ClientId(1, 0), 55)).isEqualTo(AppliedEntry.Disposition.DUPLICATE);
   }
 

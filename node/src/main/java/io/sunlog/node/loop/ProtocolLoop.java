@@ -51,7 +51,6 @@ public final class ProtocolLoop {
   /** For this long, it is no warning that the peers of a new replica do not run yet. */
   private static final long FIRST_START_NANOS = Duration.ofSeconds(60).toNanos();
 
-  private static final int MAX_READ_PASSES_AFTER_PAUSE = 16;
   private static final int MAX_REQUESTS_PER_ITERATION = 1024;
   private static final int MAX_REQUEST_BYTES = Payload.ClientCommand.MAX_COMMAND_BYTES;
 
@@ -124,6 +123,7 @@ public final class ProtocolLoop {
   /** Runs until {@link #requestStop} or a failure. */
   public void run() {
     try {
+      ThreadPriority.raiseCurrentThread();
       while (!stopping) {
         runIteration();
       }
@@ -244,9 +244,11 @@ public final class ProtocolLoop {
 
   /** Shows the replica what arrived during a pause, before its timeouts see the elapsed time. */
   private void readInputAfterPause() {
-    int passCount = 0;
-    while (passCount < MAX_READ_PASSES_AFTER_PAUSE && eventLoop.runNow() > 0) {
-      passCount++;
+    // An overloaded thread also seems paused, and must still send its heartbeats.
+    long startNanos = ProtocolClock.readNanos();
+    boolean active = true;
+    while (active) {
+      active = eventLoop.runNow() > 0 && ProtocolClock.readNanos() - startNanos < TICK_NANOS;
     }
     drainDiskEvents();
   }
