@@ -7,8 +7,8 @@ events:
   - {name: frankfurt-sale, region: frankfurt, count: 24, seats: 60000}
 catalog: {events_per_region: 400, seats: 2000}
 phases:
-  - name: tokyo
-    duration_s: 120
+  - name: opening
+    duration_s: 10
     ramp_s: 0
     rate: 40000
     read_fraction: 0.8
@@ -19,5 +19,7 @@ phases:
     zipf: 0.99
     reads: {seat: 0.6, range: 0.35, summary: 0.05}
     writes: {hold: 0.5, purchase: 0.35, release: 0.13, refund: 0.02}
+  - name: restarts
+    duration_s: 90
 faults:
-  - {at_s: 5, action: restart, targets: [tokyo, seoul, frankfurt, london, virginia]}
+  - {at_s: 10, action: restart, targets: [tokyo, seoul, frankfurt, london, virginia]}

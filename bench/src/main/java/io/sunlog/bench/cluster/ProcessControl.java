@@ -91,7 +91,15 @@ final class ProcessControl {
 
   /** Ends all processes, with SIGKILL if SIGTERM does not suffice. */
   void stopAllProcesses() throws IOException {
-    List<String> names = List.copyOf(state.processes().keySet());
+    // A replica's drain waits for its pending requests, which need the relay.
+    stopProcesses(
+        state.processes().keySet().stream()
+            .filter(name -> !name.equals(ClusterState.RELAY))
+            .toList());
+    stopProcesses(List.copyOf(state.processes().keySet()));
+  }
+
+  private void stopProcesses(List<String> names) throws IOException {
     sampleCpuTimes(names);
     sendSignal(names, Signal.TERM);
     sendSignal(names, Signal.CONT);
