@@ -71,8 +71,8 @@ public final class Router {
     int earlierProxy = proxy;
     if (isServing() || local.terms().getLeader() == context.getSelf()) {
       proxy = Membership.NO_REPLICA;
-    } else if (proxy == Membership.NO_REPLICA ? !isAwaitingHandoff() : !canProxy(proxy)) {
-      proxy = local.peers().findNearestPeer(this::canProxy);
+    } else if (proxy == Membership.NO_REPLICA ? !isAwaitingHandoff() : !isPreferredProxy(proxy)) {
+      proxy = chooseProxy();
     }
     if (proxy != earlierProxy) {
       context.reportEvent(
@@ -88,6 +88,18 @@ public final class Router {
    */
   boolean isAwaitingHandoff() {
     return recovery.isVoter() && leaderRole.isHandoffInProgress();
+  }
+
+  private int chooseProxy() {
+    int follower = local.peers().findNearestPeer(this::isPreferredProxy);
+    return follower != Membership.NO_REPLICA
+        ? follower
+        : local.peers().findNearestPeer(this::canProxy);
+  }
+
+  /** The leader's replies would queue behind the entries with which this replica catches up. */
+  private boolean isPreferredProxy(int peer) {
+    return peer != local.terms().getLeader() && canProxy(peer);
   }
 
   private boolean canProxy(int peer) {
