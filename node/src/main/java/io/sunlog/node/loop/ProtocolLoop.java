@@ -123,7 +123,6 @@ public final class ProtocolLoop {
   /** Runs until {@link #requestStop} or a failure. */
   public void run() {
     try {
-      ThreadPriority.raiseCurrentThread();
       while (!stopping) {
         runIteration();
       }
