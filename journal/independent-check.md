@@ -2,7 +2,7 @@
 
 The project's own client and checker could share a mistake with the replicas. `tools/audit` was written from the documents alone, by a model that wrote none of the product, and was run while machines failed under load.
 
-**Result.** No wrong answer and no lost write within the fault model, in any pass. At 0754d8e (pass H) two promises failed: one of 55 planned leader moves failed requests, and a restart of all replicas with a large state stopped writes for 27 s. At 9ca3d6f (pass J) a move failed requests again. The fixes for both have not been measured.
+**Result.** No wrong answer and no lost write within the fault model, in any pass. At 0754d8e (pass H) two promises failed: one of 55 planned leader moves failed requests, and a restart of all replicas with a large state stopped writes for 27 s. At 9ca3d6f (pass J) a move failed requests again. Pass K confirmed the fixes for both, and found a pause in the session table that lifted two moves' p99 above 2 s.
 
 ## Set-up
 Nine 4-core virtual machines in five sites with the round trips of `topologies/paired.yaml`, each with one `sunlog serve` (ZGC, 1.5 GiB heap). Their processors may differ by a factor of 2, and their network tunnels use their cores; median CPU use was 58 to 77%.
@@ -21,6 +21,7 @@ The cluster carried that rate. The generator ran late (p99 58 to 124 ms where no
 | H | 0754d8e | 402,535 | 503,728 | 18,216 | 58,398,290 | passed |
 | I | db1c304 | 169,695 | 211,250 | 7,799 | 17,598,785 | passed; one record `incomplete` |
 | J | 9ca3d6f | 100,136 | 124,711 | 4,525 | 10,798,320 | passed; the record `incomplete` |
+| K | 9166c5d | 543,916 | 888,350 | 26,287 | 63,608,622 | passed |
 
 In A to G without D, 13,151 audit writes had an attempt with an unknown outcome, and 61,265 were answered more than once, always identically. No expiry was seen sooner than 32 ms after first send plus ttl.
 
@@ -156,6 +157,43 @@ There was no garbage collection on it and no proxying. The inferred cause is `Ad
 **Two records were `incomplete`, by a mistake in the set-up.** They outlasted the 256 MiB of feed, so its second reading got `log_compacted`. The first reading was complete, and every other check ran.
 A committed entry that changed after its first reading would not have shown in these two records.
 
+## Pass K
+A fourth model, which also wrote none of the product, repeated H's set-up with both kinds of lease and `log_retention: 512MiB`. One cluster carried 540 s of Tokyo's sale, 720 s of two sales, and then 330 s of Tokyo's with new client ids.
+`record.py --poll` added an event for each of Tokyo, Frankfurt and Virginia, so 78,159 of the audit's reads were `regional` (757,654 `lease`, 30,605 `quorum`, 21,932 `leader`). All eight records were complete.
+
+| Fault | Longest write gap, s |
+|---|---|
+| Wall clocks an hour forward and back | 0.4; no failed request |
+| The leader reaches only two peers | 1.1; no failed request |
+| The leader's region cannot send (twice); cannot receive | 2.2, 2.3; 3.1 |
+| Leader and nearest follower paused; rolled back; without power | 2.0; 1.9; 2.1, and 4.4 at these two after their restart |
+| Leader destroyed, and replaced by an empty machine | 2.5 |
+| The holders of an audit event's grant isolated; paused; without power | 0.3 each; up to 3.7 at the holders after their return |
+| Power loss on all nine, with snapshots of 155 MB | 3.2, 3.0; from the power loss, 14.0 and 12.8 |
+
+Frankfurt was also isolated, and Virginia cut from Tokyo, at times when their audit events had no grant. The readers wait for each answer, so at 225 ms they read too seldom to earn one reliably.
+
+### Planned changes
+61 moves, every first takeover among them, and 7 quorum changes failed no request. First takeovers had write gaps of 0.3 to 0.8 s. One more move was asked for during the pause below, and did not happen.
+
+**Two moves exceeded the 2 s bound on a second's p99:** 2.12 s in minute 17 and 2.27 s in minute 20. Both handoffs were quick. The first guess was the new leader's major collection, which grew its heap during the first.
+A sampler then read each protocol thread's CPU time from `/proc` every 20 ms. All nine ran 0.2 to 1.5 s without blocking, in user mode, at the same moments, 47 to 59 s apart, and with no safepoint.
+The cause was `SessionTable.dropOldestResults`. The faults had left unknown writes, which keep their sessions' later results, so the table reached its 256 MiB and was trimmed whole within one entry.
+A flight recording of a later trim had 0.2 to 0.3 s in that call, mostly summing the sizes of the results that were kept. Pass H reached the same limit, but made no moves by then.
+
+### Disk and memory
+london-1, which ran throughout, in MiB.
+
+| Minute of load | Directory | Feed | Log | Snapshots | Resident | Resident, range of the five that ran throughout |
+|---|---|---|---|---|---|---|
+| 1 | 126 | 65 | 56 | 4 | 1,927 | 1,892 to 1,939 |
+| 5 | 399 | 297 | 51 | 51 | 1,983 | 1,983 to 2,285 |
+| 10 | 705 | 497 | 96 | 111 | 2,106 | 2,104 to 2,945 |
+| 15 | 713 | 501 | 67 | 144 | 2,465 | 2,465 to 3,470 |
+| 21 | 797 | 501 | 146 | 149 | 2,868 | 2,733 to 4,304 |
+
+The feed, the log and the snapshots level off. Resident memory was still rising, with the soft limit that follows the old generation; the highest is virginia-1, which served the bench's feed. No replica had an allocation stall.
+
 ## Review of changed tests
 **8f9dc04, the planned window: less strict, and rightly so.** Only attempts in flight when a fault's window begins are affected; their latency up to then still counts. They are charged to no window, so a run must leave a client timeout (6 s) between its last planned change and the next fault. Pass G left 30 s.
 
@@ -181,6 +219,12 @@ Seeds 1 to 4,000 on 3 replicas at 0754d8e, as failed / excused:
 
 - The monitor takes the replica's word for whether a disk is flagged, and the peers' word for what they remember. A bug in either looks like an undetected rollback. A scenario test guards the first.
 - The excuse is not tied to the lost entries, and lasts for the rest of the run. It was armed in 67 of the 4,000 seeds (65 with the old monitor), in which any lost entry, second leader or outdated read would pass.
+
+**f3b4192, the narrower excuse: stricter.** It excuses the same three kinds of violation under the same condition, and adds one: the disk must have lost state after the position where the two sides agree.
+Seeds 1 to 4,000 on 3 replicas at 9166c5d, as failed / excused: unchanged 0 / 7; damage is not flagged 258 / 8; peers forget their marks 925 / 8. Both blind spots above are closed.
+The excuse still does not ask whether the rolled-back replica was in the quorum that went wrong, and covers lease and regional reads too.
+
+**784f080, the commit check: as strict** (by reading). It requires the same number of fsyncs, of the entry that is applied instead of the entry at that index in the replica's submitted log.
 
 ## A mistake in the check
 The first version charged a planned window with requests that were in flight when the next window's fault struck, and so reported two failures in A. It now counts such a request only up to the fault. A was checked again from the same record, and its 2.04 s violation remained.
