@@ -32,11 +32,9 @@ public final class HeapManager {
 
   /** Returns the size below which the collector should keep a heap with {@code liveBytes}. */
   static long computeSoftLimit(long liveBytes, long initialBytes, long maxBytes) {
-    long limitBytes = Math.max(MIN_LIMIT_BYTES, 3 * liveBytes);
+    long limitBytes = Math.max(Math.max(MIN_LIMIT_BYTES, initialBytes), 3 * liveBytes);
     // A limit near the live size would make the collector run without a break.
-    return Math.max(
-        initialBytes,
-        Math.min(limitBytes, maxBytes - (long) ((maxBytes - liveBytes) * RESERVE_SHARE)));
+    return Math.min(limitBytes, maxBytes - (long) ((maxBytes - liveBytes) * RESERVE_SHARE));
   }
 
   private static void manageHeap() {

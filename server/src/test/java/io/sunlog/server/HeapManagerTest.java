@@ -13,6 +13,7 @@ class HeapManagerTest {
     "100, 8, 8000, 1024",
     "100, 2000, 8000, 2000",
     "1000, 1000, 8000, 3000",
+    "200, 1600, 1600, 1250",
     "4000, 1000, 8000, 7000"
   })
   void softLimitFollowsTheLiveSize(long live, long initial, long max, long expected) {
