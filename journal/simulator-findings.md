@@ -135,3 +135,15 @@ as the leader has the longest log and would get the head start. That disk may ho
 leader now reads a whole window (8 MiB) at once instead of one batch. The seed passes with that change on a39ef0b, and
 `slowDiskWithOnlyReachableCopyFeedsFollowersInLargeReads` fails without it. The scenario of seed 18036 then caught up before its
 leader had to step down, so it now has a longer backlog.
+
+## 100,000 seeds with leases
+| Code | Failed | Outside the fault model |
+|---|---|---|
+| 906d36c with the admission limit kept while the leader is silent | 0 | 18 |
+| 145f842 | 1: seed 22762 | 14 |
+
+Seed 22762 (3 replicas) is a consequence of the triple fault that the documents did not list. A replica won term 2 while the
+leader of term 1 was frozen, and committed with the third replica. Its disk was then rolled back to term 1. The old leader
+vouched for it, as the third replica was cut off, and committed with its acknowledgement. Neither of the two can tell this from
+a plain crash with the third replica dead, in which writes must resume. The stated limit now names it, and the monitor counts an
+acknowledgement only if it is in a term below the one that the disk lost.

@@ -46,9 +46,9 @@ public final class DiskMonitor {
 
   /**
    * Returns whether the triple fault outside the fault model has occurred: the disk lost durable
-   * state, no replying peer remembered a later mark, and the replica took part in an election or a
-   * read quorum before it had caught up. The lost state must include an entry after {@code
-   * agreedPosition}, or a later term.
+   * state, no replying peer remembered a later mark, and the replica took part in an election, a
+   * read quorum or a deposed leader's commit before it had caught up. The lost state must include
+   * an entry after {@code agreedPosition}, or a later term.
    */
   public boolean wasCountedWithoutStateAfter(LogPosition agreedPosition) {
     return countedLosses.stream()
@@ -118,6 +118,13 @@ public final class DiskMonitor {
   void observeParticipation() {
     if (condition == Condition.BEHIND) {
       countedLosses.add(new Loss(lostPosition, lostMark.term()));
+    }
+  }
+
+  /** Records a voter's acknowledgement, which lets a deposed leader commit if its term is lost. */
+  void observeAcknowledgement(long term) {
+    if (term < lostMark.term()) {
+      observeParticipation();
     }
   }
 

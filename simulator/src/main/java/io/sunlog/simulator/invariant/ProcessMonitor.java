@@ -140,6 +140,7 @@ public final class ProcessMonitor {
         disk.observeMark(reply.mark());
         if (reply.voter()) {
           requireVoter("acknowledged entries as a voter");
+          disk.observeAcknowledgement(reply.term());
         }
       }
       case Message.VoteRequest request when !request.bootIds().isEmpty() ->
