@@ -1,0 +1,205 @@
+# The baseline, the current system and SOFAJRaft, compared
+
+## Method
+"Baseline" is the tag `baseline`, commit `d3b192b5facd9dd4f053eddb3a2085540accbbbd`. All other
+configurations are commit `6f42b82b49504aeb76ad54b4b66eb662effc360e`. The cluster, relay and generator
+shared an otherwise idle 32-core virtual machine (AMD EPYC, 126 GiB, one ext4 disk), on `paired.yaml`
+with fsync on. The seven commands ran one at a time in this order, and the sequence ran three times.
+
+| Configuration | Command, with `--out DIR` |
+|---|---|
+| Baseline | `./sunlog bench --workload workloads/follow-the-sun.yaml --time-scale 0.15` |
+| Defaults | `./sunlog bench --workload workloads/follow-the-sun.yaml --time-scale 0.15` |
+| No regional leases | `./sunlog bench --workload workloads/follow-the-sun.yaml --time-scale 0.15 --set regional_leases=false` |
+| SOFAJRaft | `./sunlog bench --workload workloads/follow-the-sun.yaml --time-scale 0.15 --target jraft --set leader=sale` |
+| Two sales | `./sunlog bench --workload workloads/two-sales.yaml --time-scale 0.4` |
+| Two sales, SOFAJRaft | `./sunlog bench --workload workloads/two-sales.yaml --time-scale 0.4 --target jraft --set leader=tokyo` |
+| Announced | `./sunlog bench --workload workloads/announced-sales.yaml --time-scale 0.5` |
+
+A sale lasts 27 s in the first four configurations, 36 s with two sales, and 90 s when announced. These
+are not the unscaled headline runs: a transition weighs more in a short phase, so whole-phase figures
+are comparable only at equal time scales. The network floors are 33, 21 and 77 ms.
+
+**All 21 runs exited with code 0 and were linearizable, with no unknown or failed operation. None was void.**
+
+The virtual machine's host had other tenants. The table gives the seconds for which the virtual CPUs
+waited for the host's, summed over the CPUs, beside the CPU seconds used and the elapsed seconds.
+
+| Run | Baseline: wait / CPU / elapsed | The other six together: wait / CPU / elapsed |
+|---|---|---|
+| 1 | 43 / 1,894 / 121 | 37 / 8,456 / 842 |
+| 2 | 14 / 1,842 / 115 | 122 / 8,830 / 844 |
+| 3 | 201 / 1,727 / 114 | 127 / 8,603 / 842 |
+
+Times below are in ms, except `settle_s` and CPU. "Write" is the home region's writes to its sale, and
+"read" is all of that region's reads. "Settled" leaves out the phase's first 10 s, and "whole" does not.
+The means are over all operations of the phase. "Others' write p99" is the highest whole-phase write p99
+of the regions with no open sale. "Longest write gap" is the home region's, anywhere in the phase.
+
+## Findings
+Figures are medians, for Tokyo, Frankfurt and Virginia.
+
+- Settled write p99 is 41.8, 26.0 and 82.2 ms, against 45.5, 33.1 and 93.4 for the baseline and 157.6,
+  97.7 and 97.7 for SOFAJRaft. The baseline's p99 is higher here than in its unscaled run
+  (39.2, 26.8 and 83.6 in [baseline.md](baseline.md)), and the p50 is almost unchanged, so this gain is not shown at full length.
+- The settled mean falls from the baseline's 60.9, 48.3 and 91.7 ms to 41.4, 36.7 and 43.4 without
+  regional leases, and to 27.2, 23.3 and 32.2 with them. CPU falls from 238 to 152 s per million.
+- **Regional leases make transitions slower.** With them, the worst second's p99 is 508 ms instead of 354
+  (baseline: 320), and whole-phase write p99 is 307 and 351 ms instead of 247 and 271 in Tokyo and
+  Frankfurt. They also cost 17 CPU s per million.
+- **SOFAJRaft is faster in some figures.** Its hot reads have a p50 of 0.6 ms against 2.4. Its whole-phase
+  write p99 is lower in Tokyo and Virginia, and about equal in Frankfurt; `leader=sale` knows the schedule,
+  and the controller does not. With two sales its worst second is 387 ms against 504.
+- With announcements, whole-phase write p99 is 39.6, 25.6 and 82.2 ms, within 7 ms of the floor in every
+  run. There was no unannounced run at that time scale, so the announcement's own gain is not separated
+  from that of the longer phase. The Tokyo and Frankfurt phases contain write gaps of 113 to 227 ms.
+- In run 2 of "Announced", the leader was already in Virginia when Frankfurt's phase ended. Its
+  `settle_s` of 89.0 is that early move at the end of the phase.
+- In run 3 of "Two sales" the leader moved twice and ended in Tokyo, which raised Tokyo's whole-phase
+  write p99 to 296 ms, from 42 and 53 in the runs with no move. The cause was not investigated.
+- Runs with four leader moves have one more than there are sales. Without regional leases, the first of
+  the four handoffs had a gap of 293 to 314 ms, which is longer than any gap within a sale's phase.
+
+## Each run
+### Baseline
+| Sale | Run | Settled write p50 | Settled write p99 | Whole write p99 | Settled read p50 | Settled read p99 | Settled mean | Whole mean | `settle_s` | Others' write p99 | Longest write gap |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| Tokyo | 1 | 35.9 | 52.4 | 246.9 | 33.8 | 49.6 | 60.9 | 69.3 | 1.6 | 278.3 | 69.9 |
+| Tokyo | 2 | 35.4 | 45.2 | 245.9 | 33.5 | 43.1 | 60.1 | 68.6 | 1.6 | 277.8 | 55.1 |
+| Tokyo | 3 | 37.4 | 45.5 | 247.6 | 34.8 | 41.5 | 61.5 | 70.3 | 1.6 | 282.1 | 58.7 |
+| Frankfurt | 1 | 23.6 | 31.7 | 266.5 | 21.6 | 29.7 | 48.3 | 58.1 | 1.5 | 276.0 | 41.6 |
+| Frankfurt | 2 | 23.4 | 34.2 | 264.2 | 21.5 | 32.7 | 48.3 | 58.0 | 1.5 | 275.5 | 39.5 |
+| Frankfurt | 3 | 24.3 | 33.1 | 265.7 | 22.2 | 30.5 | 49.0 | 59.6 | 1.6 | 277.0 | 40.8 |
+| Virginia | 1 | 80.1 | 93.4 | 122.3 | 78.3 | 91.4 | 91.8 | 93.5 | 1.6 | 339.5 | 122.0 |
+| Virginia | 2 | 79.9 | 86.8 | 125.8 | 78.2 | 85.2 | 91.4 | 93.1 | 1.6 | 337.4 | 110.8 |
+| Virginia | 3 | 80.1 | 97.5 | 121.0 | 78.3 | 95.4 | 91.7 | 93.1 | 1.6 | 337.9 | 111.8 |
+
+### Defaults
+| Sale | Run | Settled write p50 | Settled write p99 | Whole write p99 | Settled read p50 | Settled read p99 | Settled mean | Whole mean | `settle_s` | Others' write p99 | Longest write gap |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| Tokyo | 1 | 35.6 | 41.2 | 256.9 | 2.4 | 5.7 | 27.3 | 34.9 | 1.5 | 293.4 | 53.7 |
+| Tokyo | 2 | 35.6 | 42.2 | 307.2 | 2.4 | 6.1 | 27.2 | 34.2 | 1.5 | 294.1 | 63.3 |
+| Tokyo | 3 | 35.6 | 41.8 | 344.3 | 2.3 | 5.6 | 26.9 | 34.1 | 1.5 | 310.5 | 86.4 |
+| Frankfurt | 1 | 23.2 | 26.0 | 327.7 | 2.4 | 4.8 | 23.3 | 31.2 | 1.5 | 377.9 | 49.8 |
+| Frankfurt | 2 | 23.1 | 26.0 | 353.0 | 2.3 | 4.2 | 23.3 | 31.7 | 1.5 | 391.4 | 63.2 |
+| Frankfurt | 3 | 23.2 | 25.8 | 350.7 | 2.3 | 4.2 | 23.3 | 31.2 | 1.6 | 380.7 | 55.3 |
+| Virginia | 1 | 79.8 | 82.2 | 123.6 | 2.4 | 3.9 | 32.2 | 35.8 | 1.6 | 346.4 | 123.6 |
+| Virginia | 2 | 79.8 | 82.2 | 134.7 | 2.4 | 4.0 | 32.2 | 35.7 | 1.6 | 358.7 | 146.3 |
+| Virginia | 3 | 79.9 | 82.6 | 120.4 | 2.4 | 4.2 | 32.2 | 35.9 | 1.6 | 349.2 | 113.4 |
+
+### No regional leases
+| Sale | Run | Settled write p50 | Settled write p99 | Whole write p99 | Settled read p50 | Settled read p99 | Settled mean | Whole mean | `settle_s` | Others' write p99 | Longest write gap |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| Tokyo | 1 | 35.5 | 40.8 | 246.3 | 2.4 | 5.8 | 41.4 | 50.2 | 1.5 | 281.9 | 48.9 |
+| Tokyo | 2 | 35.6 | 40.8 | 246.8 | 2.4 | 6.0 | 41.5 | 50.6 | 1.5 | 282.4 | 51.4 |
+| Tokyo | 3 | 35.6 | 40.6 | 246.8 | 2.4 | 5.6 | 41.4 | 50.8 | 1.5 | 282.4 | 56.8 |
+| Frankfurt | 1 | 23.1 | 25.9 | 270.3 | 2.4 | 4.6 | 36.7 | 47.0 | 1.5 | 282.9 | 39.3 |
+| Frankfurt | 2 | 23.2 | 26.2 | 271.1 | 2.4 | 4.8 | 36.7 | 47.1 | 1.5 | 284.4 | 70.6 |
+| Frankfurt | 3 | 23.4 | 27.8 | 270.6 | 2.5 | 6.0 | 36.9 | 47.7 | 1.6 | 283.6 | 42.5 |
+| Virginia | 1 | 79.7 | 81.9 | 119.7 | 2.4 | 3.7 | 43.4 | 47.6 | 1.5 | 343.0 | 108.3 |
+| Virginia | 2 | 79.8 | 82.2 | 120.0 | 2.4 | 4.0 | 43.5 | 47.7 | 1.5 | 343.0 | 105.2 |
+| Virginia | 3 | 79.7 | 82.0 | 123.3 | 2.4 | 3.8 | 43.4 | 48.1 | 1.6 | 349.4 | 113.9 |
+
+### SOFAJRaft
+| Sale | Run | Settled write p50 | Settled write p99 | Whole write p99 | Settled read p50 | Settled read p99 | Settled mean | Whole mean | `settle_s` | Others' write p99 | Longest write gap |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| Tokyo | 1 | 153.2 | 157.6 | 158.6 | 0.6 | 2.4 | 62.9 | 63.0 | 0.0 | 387.6 | 44.6 |
+| Tokyo | 2 | 153.7 | 158.5 | 161.3 | 0.7 | 3.1 | 63.2 | 63.4 | 0.0 | 390.4 | 35.1 |
+| Tokyo | 3 | 153.3 | 157.4 | 158.5 | 0.6 | 2.7 | 63.0 | 63.1 | 0.0 | 387.8 | 22.9 |
+| Frankfurt | 1 | 95.9 | 97.7 | 342.5 | 0.6 | 1.8 | 49.3 | 60.8 | 0.5 | 911.4 | 409.5 |
+| Frankfurt | 2 | 95.9 | 97.7 | 349.4 | 0.6 | 1.9 | 49.3 | 62.3 | 0.6 | 909.8 | 418.5 |
+| Frankfurt | 3 | 96.0 | 98.2 | 377.1 | 0.6 | 2.0 | 49.3 | 61.6 | 0.5 | 929.8 | 425.6 |
+| Virginia | 1 | 95.7 | 97.5 | 103.9 | 0.6 | 1.8 | 44.6 | 48.8 | 0.2 | 490.2 | 301.4 |
+| Virginia | 2 | 96.3 | 98.6 | 110.3 | 0.7 | 2.2 | 44.8 | 49.1 | 0.2 | 488.4 | 310.6 |
+| Virginia | 3 | 95.8 | 97.7 | 108.5 | 0.6 | 1.9 | 44.6 | 49.2 | 0.2 | 497.9 | 314.5 |
+
+### Announced
+| Sale | Run | Settled write p50 | Settled write p99 | Whole write p99 | Settled read p50 | Settled read p99 | Settled mean | Whole mean | `settle_s` | Others' write p99 | Longest write gap |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| Tokyo | 1 | 35.5 | 38.8 | 39.5 | 2.4 | 4.7 | 27.1 | 27.5 | 0.0 | 292.1 | 209.0 |
+| Tokyo | 2 | 35.5 | 39.3 | 39.8 | 2.4 | 4.9 | 27.1 | 27.4 | 0.0 | 292.6 | 204.6 |
+| Tokyo | 3 | 35.5 | 38.9 | 39.6 | 2.4 | 4.4 | 26.8 | 27.2 | 0.0 | 292.4 | 112.5 |
+| Frankfurt | 1 | 23.0 | 25.1 | 25.3 | 2.3 | 3.7 | 23.1 | 24.2 | 0.0 | 287.7 | 190.7 |
+| Frankfurt | 2 | 23.3 | 25.7 | 25.9 | 2.4 | 4.2 | 23.4 | 24.5 | 89.0 | 288.5 | 227.4 |
+| Frankfurt | 3 | 23.2 | 25.3 | 25.6 | 2.3 | 3.8 | 23.1 | 24.3 | 0.0 | 288.3 | 190.9 |
+| Virginia | 1 | 79.7 | 82.1 | 82.2 | 2.3 | 3.8 | 32.0 | 32.5 | 0.0 | 341.2 | 41.5 |
+| Virginia | 2 | 79.9 | 82.2 | 82.2 | 2.4 | 3.8 | 32.0 | 32.5 | 0.0 | 341.2 | 27.4 |
+| Virginia | 3 | 79.7 | 81.9 | 82.0 | 2.3 | 3.6 | 31.9 | 32.4 | 0.0 | 341.2 | 37.4 |
+
+### Two sales
+| Sale | Run | Settled write p50 | Settled write p99 | Whole write p99 | Settled read p50 | Settled read p99 | Settled mean | Whole mean | `settle_s` | Others' write p99 | Longest write gap |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| Tokyo | 1 | 35.6 | 40.7 | 42.3 | 2.5 | 5.4 | 42.6 | 45.4 | 0.0 | 301.1 | 35.4 |
+| Tokyo | 2 | 36.1 | 43.8 | 53.4 | 2.7 | 7.7 | 43.2 | 46.6 | 0.0 | 303.4 | 45.1 |
+| Tokyo | 3 | 36.2 | 43.1 | 295.7 | 2.7 | 7.1 | 42.8 | 48.3 | 3.1 | 328.4 | 249.6 |
+| Frankfurt | 1 | 268.3 | 274.7 | 280.6 | 2.9 | 236.0 | 42.6 | 45.4 | 0.0 | 301.1 | 272.5 |
+| Frankfurt | 2 | 268.8 | 277.8 | 296.7 | 3.2 | 236.7 | 43.2 | 46.6 | 0.0 | 303.4 | 280.2 |
+| Frankfurt | 3 | 268.8 | 277.5 | 304.1 | 3.1 | 236.5 | 42.8 | 48.3 | 3.1 | 328.4 | 345.5 |
+
+### Two sales, SOFAJRaft
+| Sale | Run | Settled write p50 | Settled write p99 | Whole write p99 | Settled read p50 | Settled read p99 | Settled mean | Whole mean | `settle_s` | Others' write p99 | Longest write gap |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| Tokyo | 1 | 153.3 | 157.4 | 158.7 | 0.6 | 2.3 | 128.4 | 128.4 | 0.0 | 372.2 | 154.1 |
+| Tokyo | 2 | 153.5 | 157.7 | 158.5 | 0.6 | 2.7 | 128.5 | 128.4 | 0.0 | 371.7 | 156.1 |
+| Tokyo | 3 | 153.3 | 157.3 | 158.8 | 0.6 | 2.4 | 128.4 | 128.4 | 0.0 | 372.0 | 160.9 |
+| Frankfurt | 1 | 382.0 | 386.0 | 387.3 | 229.2 | 231.7 | 128.4 | 128.4 | 0.0 | 372.2 | 381.8 |
+| Frankfurt | 2 | 382.0 | 386.3 | 386.8 | 229.2 | 231.8 | 128.5 | 128.4 | 0.0 | 371.7 | 388.3 |
+| Frankfurt | 3 | 382.0 | 385.8 | 387.3 | 229.2 | 231.7 | 128.4 | 128.4 | 0.0 | 372.0 | 385.4 |
+
+### Figures of a whole run
+| Configuration | Run | Worst second's p99 | Leader moves | Hot write gap at each handoff | CPU s per million | Generator lateness p99 | Relay lateness p99 |
+|---|---|---|---|---|---|---|---|
+| Baseline | 1 | 337.9 | 4 | Not reported | 238.0 | 0.5 | 0.7 |
+| Baseline | 2 | 319.5 | 4 | Not reported | 242.5 | 0.3 | 0.5 |
+| Baseline | 3 | 319.5 | 4 | Not reported | 223.6 | 1.0 | 1.2 |
+| Defaults | 1 | 507.9 | 3 | 53.7, 49.8, 123.6 | 153.1 | 0.4 | 0.5 |
+| Defaults | 2 | 507.9 | 3 | 63.3, 63.2, 146.3 | 150.9 | 0.4 | 0.5 |
+| Defaults | 3 | 507.9 | 3 | 86.4, 55.3, 113.4 | 151.9 | 0.4 | 0.5 |
+| No regional leases | 1 | 335.9 | 4 | 294.9, 48.9, 39.3, 108.3 | 130.6 | 0.4 | 0.5 |
+| No regional leases | 2 | 354.3 | 4 | 292.6, 51.4, 70.6, 105.2 | 135.0 | 0.4 | 0.5 |
+| No regional leases | 3 | 356.4 | 4 | 313.8, 56.8, 42.5, 113.9 | 134.9 | 0.5 | 0.6 |
+| SOFAJRaft | 1 | 970.8 | 3 | 598.7, 409.5, 301.4 | 184.8 | 0.3 | 0.4 |
+| SOFAJRaft | 2 | 987.1 | 3 | 635.9, 418.5, 310.6 | 202.3 | 0.5 | 0.5 |
+| SOFAJRaft | 3 | 983.0 | 3 | 606.4, 425.6, 314.5 | 196.1 | 0.3 | 0.4 |
+| Announced | 1 | 317.4 | 3 | 34.4, 50.4, 109.3 | 127.5 | 0.3 | 0.4 |
+| Announced | 2 | 323.6 | 4 | 183.4, 79.1, 68.5, 145.5 | 136.0 | 0.3 | 0.4 |
+| Announced | 3 | 321.5 | 3 | 71.6, 55.5, 80.7 | 127.8 | 0.3 | 0.4 |
+| Two sales | 1 | 503.8 | 0 | No handoff | 164.1 | 0.4 | 0.7 |
+| Two sales | 2 | 524.3 | 0 | No handoff | 193.8 | 1.4 | 1.1 |
+| Two sales | 3 | 493.6 | 2 | 249.6, 103.9 | 196.7 | 1.4 | 1.2 |
+| Two sales, SOFAJRaft | 1 | 387.1 | 0 | No handoff | 184.3 | 0.4 | 0.4 |
+| Two sales, SOFAJRaft | 2 | 387.1 | 0 | No handoff | 203.2 | 0.4 | 0.4 |
+| Two sales, SOFAJRaft | 3 | 389.1 | 0 | No handoff | 188.7 | 0.5 | 0.4 |
+
+## Median / worst of the three runs
+| Sale | Configuration | Settled write p50 | Settled write p99 | Whole write p99 | Settled read p50 | Settled read p99 | Settled mean | Whole mean | `settle_s` | Others' write p99 | Longest write gap |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| Tokyo | Baseline | 35.9 / 37.4 | 45.5 / 52.4 | 246.9 / 247.6 | 33.8 / 34.8 | 43.1 / 49.6 | 60.9 / 61.5 | 69.3 / 70.3 | 1.6 / 1.6 | 278.3 / 282.1 | 58.7 / 69.9 |
+| Tokyo | Defaults | 35.6 / 35.6 | 41.8 / 42.2 | 307.2 / 344.3 | 2.4 / 2.4 | 5.7 / 6.1 | 27.2 / 27.3 | 34.2 / 34.9 | 1.5 / 1.5 | 294.1 / 310.5 | 63.3 / 86.4 |
+| Tokyo | No regional leases | 35.6 / 35.6 | 40.8 / 40.8 | 246.8 / 246.8 | 2.4 / 2.4 | 5.8 / 6.0 | 41.4 / 41.5 | 50.6 / 50.8 | 1.5 / 1.5 | 282.4 / 282.4 | 51.4 / 56.8 |
+| Tokyo | SOFAJRaft | 153.3 / 153.7 | 157.6 / 158.5 | 158.6 / 161.3 | 0.6 / 0.7 | 2.7 / 3.1 | 63.0 / 63.2 | 63.1 / 63.4 | 0.0 / 0.0 | 387.8 / 390.4 | 35.1 / 44.6 |
+| Tokyo | Announced | 35.5 / 35.5 | 38.9 / 39.3 | 39.6 / 39.8 | 2.4 / 2.4 | 4.7 / 4.9 | 27.1 / 27.1 | 27.4 / 27.5 | 0.0 / 0.0 | 292.4 / 292.6 | 204.6 / 209.0 |
+| Frankfurt | Baseline | 23.6 / 24.3 | 33.1 / 34.2 | 265.7 / 266.5 | 21.6 / 22.2 | 30.5 / 32.7 | 48.3 / 49.0 | 58.1 / 59.6 | 1.5 / 1.6 | 276.0 / 277.0 | 40.8 / 41.6 |
+| Frankfurt | Defaults | 23.2 / 23.2 | 26.0 / 26.0 | 350.7 / 353.0 | 2.3 / 2.4 | 4.2 / 4.8 | 23.3 / 23.3 | 31.2 / 31.7 | 1.5 / 1.6 | 380.7 / 391.4 | 55.3 / 63.2 |
+| Frankfurt | No regional leases | 23.2 / 23.4 | 26.2 / 27.8 | 270.6 / 271.1 | 2.4 / 2.5 | 4.8 / 6.0 | 36.7 / 36.9 | 47.1 / 47.7 | 1.5 / 1.6 | 283.6 / 284.4 | 42.5 / 70.6 |
+| Frankfurt | SOFAJRaft | 95.9 / 96.0 | 97.7 / 98.2 | 349.4 / 377.1 | 0.6 / 0.6 | 1.9 / 2.0 | 49.3 / 49.3 | 61.6 / 62.3 | 0.5 / 0.6 | 911.4 / 929.8 | 418.5 / 425.6 |
+| Frankfurt | Announced | 23.2 / 23.3 | 25.3 / 25.7 | 25.6 / 25.9 | 2.3 / 2.4 | 3.8 / 4.2 | 23.1 / 23.4 | 24.3 / 24.5 | 0.0 / 89.0 | 288.3 / 288.5 | 190.9 / 227.4 |
+| Virginia | Baseline | 80.1 / 80.1 | 93.4 / 97.5 | 122.3 / 125.8 | 78.3 / 78.3 | 91.4 / 95.4 | 91.7 / 91.8 | 93.1 / 93.5 | 1.6 / 1.6 | 337.9 / 339.5 | 111.8 / 122.0 |
+| Virginia | Defaults | 79.8 / 79.9 | 82.2 / 82.6 | 123.6 / 134.7 | 2.4 / 2.4 | 4.0 / 4.2 | 32.2 / 32.2 | 35.8 / 35.9 | 1.6 / 1.6 | 349.2 / 358.7 | 123.6 / 146.3 |
+| Virginia | No regional leases | 79.7 / 79.8 | 82.0 / 82.2 | 120.0 / 123.3 | 2.4 / 2.4 | 3.8 / 4.0 | 43.4 / 43.5 | 47.7 / 48.1 | 1.5 / 1.6 | 343.0 / 349.4 | 108.3 / 113.9 |
+| Virginia | SOFAJRaft | 95.8 / 96.3 | 97.7 / 98.6 | 108.5 / 110.3 | 0.6 / 0.7 | 1.9 / 2.2 | 44.6 / 44.8 | 49.1 / 49.2 | 0.2 / 0.2 | 490.2 / 497.9 | 310.6 / 314.5 |
+| Virginia | Announced | 79.7 / 79.9 | 82.1 / 82.2 | 82.2 / 82.2 | 2.3 / 2.4 | 3.8 / 3.8 | 32.0 / 32.0 | 32.5 / 32.5 | 0.0 / 0.0 | 341.2 / 341.2 | 37.4 / 41.5 |
+| Tokyo | Two sales | 36.1 / 36.2 | 43.1 / 43.8 | 53.4 / 295.7 | 2.7 / 2.7 | 7.1 / 7.7 | 42.8 / 43.2 | 46.6 / 48.3 | 0.0 / 3.1 | 303.4 / 328.4 | 45.1 / 249.6 |
+| Tokyo | Two sales, SOFAJRaft | 153.3 / 153.5 | 157.4 / 157.7 | 158.7 / 158.8 | 0.6 / 0.6 | 2.4 / 2.7 | 128.4 / 128.5 | 128.4 / 128.4 | 0.0 / 0.0 | 372.0 / 372.2 | 156.1 / 160.9 |
+| Frankfurt | Two sales | 268.8 / 268.8 | 277.5 / 277.8 | 296.7 / 304.1 | 3.1 / 3.2 | 236.5 / 236.7 | 42.8 / 43.2 | 46.6 / 48.3 | 0.0 / 3.1 | 303.4 / 328.4 | 280.2 / 345.5 |
+| Frankfurt | Two sales, SOFAJRaft | 382.0 / 382.0 | 386.0 / 386.3 | 387.3 / 387.3 | 229.2 / 229.2 | 231.7 / 231.8 | 128.4 / 128.5 | 128.4 / 128.4 | 0.0 / 0.0 | 372.0 / 372.2 | 385.4 / 388.3 |
+
+| Configuration | Worst second's p99 | Hot write gap, over all handoffs | CPU s per million |
+|---|---|---|---|
+| Baseline | 319.5 / 337.9 | Not reported | 238.0 / 242.5 |
+| Defaults | 507.9 / 507.9 | 63.3 / 146.3 | 151.9 / 153.1 |
+| No regional leases | 354.3 / 356.4 | 87.9 / 313.8 | 134.9 / 135.0 |
+| SOFAJRaft | 983.0 / 987.1 | 418.5 / 635.9 | 196.1 / 202.3 |
+| Announced | 321.5 / 323.6 | 75.3 / 183.4 | 127.8 / 136.0 |
+| Two sales | 503.8 / 524.3 | 176.8 / 249.6 | 193.8 / 196.7 |
+| Two sales, SOFAJRaft | 387.1 / 389.1 | No handoff | 188.7 / 203.2 |
