@@ -25,3 +25,17 @@ a cut between a gateway and a holder that both reach the leader would block thos
 - The grant table assumed that it never needs to know of truncations. A follower can truncate back
   into an earlier term and then receive more of that term, with intents of grants that it had
   discarded. It now ignores the rest of that term.
+
+## Result
+Three alternating runs each; [comparisons.md](comparisons.md) has every figure. Means are of all operations, settled, in ms.
+
+| Configuration | Tokyo | Frankfurt | Virginia | Worst second's p99 | CPU s per million |
+|---|---|---|---|---|---|
+| `baseline` | 60.9 | 48.3 | 91.7 | 320 | 238 |
+| Term leases, with pacing | 41.4 | 36.7 | 43.4 | 354 | 135 |
+| Regional leases as well (the default) | 27.2 | 23.3 | 32.2 | 508 | 152 |
+
+Regional leases are the default: they save 13 ms on the mean of every second, and cost 150 ms on the p99 of a
+second at a sale's opening, which an announcement removes. That cost is not yet explained. The likely cause is that, during the
+ramp, the previous hot region sends most of the new sale's requests and is granted its events; the home region's writes then
+detour through it until the revocation. Withholding a grant while another region's demand for the scope is rising is untried.

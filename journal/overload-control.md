@@ -90,3 +90,29 @@ Both were addressed in the controller, without knowing which occurred. `Queueing
 | An overload cancels a failure that silence caused in the 5 s before | Heartbeats go missing before the first refusal |
 | A silent gateway keeps its demand during overload | Otherwise the busiest region vanishes from the cost |
 | A move into a dominant region stays possible, ten times slower | The leader's distance can be what causes the queue |
+
+Both candidates were removed on the controller's side, and each handoff now logs its reason.
+
+## Still open: collapse on starved cores
+One run each, on the same 4 cores while 12 others were saturated. The middle phase offered 160,000 a second unless stated.
+
+| Code | Answered a second | Elections | Handoffs after the onset | p99 under 600 ms after the drop |
+|---|---|---|---|---|
+| Leases, before pacing and grants | 19,100 | 0 | 0 | 7 s |
+| 9166c5d; it was already overloaded at 20,000 a second, during a planned move | 11,000 | 1 | 1 | Still 5 times its normal latency after 20 s |
+| 6f42b82 | 33,200 | 0 | 0 | 12 s |
+| The limit kept while the leader is silent; reading after a long iteration bounded to 10 ms | 32,800 | 1 | 2 | 8 s |
+| The same, with the protocol thread at nice -10 (145f842; reverted) | 15,800 | 5 | 0 | Not within 25 s |
+| 54897e7, 96,000 a second offered | 10,200 | 2 | 3 | 4 s |
+
+The runs are too noisy to rank the last four changes. What they show:
+- The optimizing compiler takes 0.5 to 1.6 of the 4 cores throughout. The JVM options are chosen for a core or more for each
+  replica, before the processes are confined. Compiling without uncommon traps may add to it; that was not separated.
+- The collector began only at 92% of a fixed heap, and its starved worker then needed 4 to 6 s. The protocol thread had
+  allocation stalls of 1.3 to 1.4 s, longer than a lease. A fixed heap now keeps a quarter in reserve.
+- A stalled gateway reports that it is not ready, so its clients move their whole load to another region. That would flood a
+  gateway whose limit has not started, and explain the moves to Frankfurt and London. It is inferred from the code and the logs.
+- Each change of proxy sends the whole queue again. There were 270 to 560 in a run.
+
+Not tried: a client that does not leave its region while it is being refused; a retry budget; a minimum time between changes of
+proxy; refusing on the client threads before a request is queued.
