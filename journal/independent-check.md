@@ -2,7 +2,7 @@
 
 The project's own client and checker could share a mistake with the replicas. `tools/audit` was written from the documents alone, by a model that wrote none of the product, and was run while machines failed under load.
 
-**Result.** No wrong answer and no lost write within the fault model, in any pass. At 0754d8e (pass H) two promises failed: one of 55 planned leader moves failed requests, and a restart of all replicas with a large state stopped writes for 27 s. At 9ca3d6f (pass J) a move failed requests again. Pass K confirmed the fixes for both, and found a pause in the session table that lifted two moves' p99 above 2 s.
+**Result.** No wrong answer and no lost write within the fault model, in any pass. At 0754d8e (pass H) two promises failed: one of 55 planned leader moves failed requests, and a restart of all replicas with a large state stopped writes for 27 s. At 9ca3d6f (pass J) a move failed requests again. Pass K confirmed the fixes for both, and found a pause in the session table that lifted two moves' p99 above 2 s. Pass L, with its fix at 145f842, found no violation.
 
 ## Set-up
 Nine 4-core virtual machines in five sites with the round trips of `topologies/paired.yaml`, each with one `sunlog serve` (ZGC, 1.5 GiB heap). Their processors may differ by a factor of 2, and their network tunnels use their cores; median CPU use was 58 to 77%.
@@ -22,6 +22,7 @@ The cluster carried that rate. The generator ran late (p99 58 to 124 ms where no
 | I | db1c304 | 169,695 | 211,250 | 7,799 | 17,598,785 | passed; one record `incomplete` |
 | J | 9ca3d6f | 100,136 | 124,711 | 4,525 | 10,798,320 | passed; the record `incomplete` |
 | K | 9166c5d | 543,916 | 888,350 | 26,287 | 63,608,622 | passed |
+| L | 145f842 | 415,233 | 688,748 | 19,443 | 40,801,262 | passed; one record was completed afterwards |
 
 In A to G without D, 13,151 audit writes had an attempt with an unknown outcome, and 61,265 were answered more than once, always identically. No expiry was seen sooner than 32 ms after first send plus ttl.
 
@@ -194,6 +195,26 @@ london-1, which ran throughout, in MiB.
 
 The feed, the log and the snapshots level off. Resident memory was still rising, with the soft limit that follows the old generation; the highest is virginia-1, which served the bench's feed. No replica had an allocation stall.
 
+## Pass L
+K's set-up on a new cluster, for 17 minutes: every first takeover, K's faults in minutes 1 to 7, 64 moves in minutes 8 to 14, and power loss on all nine twice.
+The empty machine and the power loss on a holder were not repeated. 77,481 of the audit's reads were `regional`.
+
+- **74 moves and 8 quorum changes failed no request.** The worst second's p99 was 0.86 s, and the longest write gap 0.8 s.
+- **The pauses are gone.** No protocol thread ran or blocked for 150 ms during the 64 moves.
+- The longest write gap under the faults was 2.9 s. After power loss on all nine, with snapshots of about 63 MB, it was 0.5 and 1.0 s (10.9 and 11.6 s from the power loss, most of it the start of the processes).
+
+| Minute of load | Directory | Feed | Log | Snapshots | Resident | Resident, range of the seven that ran throughout |
+|---|---|---|---|---|---|---|
+| 1 | 133 | 70 | 57 | 5 | 1,915 | 1,874 to 1,930 |
+| 5 | 393 | 296 | 58 | 37 | 1,992 | 1,983 to 2,098 |
+| 10 | 613 | 504 | 56 | 53 | 2,059 | 2,041 to 2,588 |
+| 12 | 615 | 510 | 48 | 56 | 2,059 | 2,042 to 2,826 |
+| 14 | 608 | 501 | 47 | 59 | 2,065 | 2,035 to 2,825 |
+
+The directory and resident memory were level in the last minutes. The snapshots still grew by 1.5 MiB a minute, as expected while seats are sold.
+
+**One record was `incomplete` at first, by a mistake in the schedule:** the first power loss came during its second reading of the feed. That reading was repeated after both power losses, and the same record then passed.
+
 ## Review of changed tests
 **8f9dc04, the planned window: less strict, and rightly so.** Only attempts in flight when a fault's window begins are affected; their latency up to then still counts. They are charged to no window, so a run must leave a client timeout (6 s) between its last planned change and the next fault. Pass G left 30 s.
 
@@ -225,6 +246,8 @@ Seeds 1 to 4,000 on 3 replicas at 9166c5d, as failed / excused: unchanged 0 / 7;
 The excuse still does not ask whether the rolled-back replica was in the quorum that went wrong, and covers lease and regional reads too.
 
 **784f080, the commit check: as strict** (by reading). It requires the same number of fsyncs, of the entry that is applied instead of the entry at that index in the replica's submitted log.
+
+**906d36c, `leaderThatHearsOnlyLaggingFollowersStepsDown`: as strict.** Its assertions and the 10 s bound are unchanged. The backlog is longer, so that the larger reads still need 14 s for it. The planted bug `catch-up-hides-better-leader` fails it.
 
 ## A mistake in the check
 The first version charged a planned window with requests that were in flight when the next window's fault struck, and so reported two failures in A. It now counts such a request only up to the fault. A was checked again from the same record, and its 2.04 s violation remained.
