@@ -249,5 +249,8 @@ The excuse still does not ask whether the rolled-back replica was in the quorum 
 
 **906d36c, `leaderThatHearsOnlyLaggingFollowersStepsDown`: as strict.** Its assertions and the 10 s bound are unchanged. The backlog is longer, so that the larger reads still need 14 s for it. The planted bug `catch-up-hides-better-leader` fails it.
 
+**efd3fa8, one more excused case: wider, and rightly so.** Seed 22762 fails with the old monitor and is excused with the new one, with the same trace digest. The deposed leader and the rolled-back replica see exactly what a crash with the third replica dead would show them.
+Only an acknowledgement in a term below the lost one counts, although it need not lead to a commit. On 145f842, seeds 1 to 4,000: unchanged 0 / 2; damage is not flagged 237 / 1; peers forget their marks 958 / 2.
+
 ## A mistake in the check
 The first version charged a planned window with requests that were in flight when the next window's fault struck, and so reported two failures in A. It now counts such a request only up to the fault. A was checked again from the same record, and its 2.04 s violation remained.
