@@ -93,7 +93,7 @@ Both were addressed in the controller, without knowing which occurred. `Queueing
 
 Both candidates were removed on the controller's side, and each handoff now logs its reason.
 
-## Still open: collapse on starved cores
+## Collapse on starved cores
 One run each, on the same 4 cores while 12 others were saturated. The middle phase offered 160,000 a second unless stated.
 
 | Code | Answered a second | Elections | Handoffs after the onset | p99 under 600 ms after the drop |
@@ -116,3 +116,13 @@ The runs are too noisy to rank the last four changes. What they show:
 
 Not tried: a client that does not leave its region while it is being refused; a retry budget; a minimum time between changes of
 proxy; refusing on the client threads before a request is queued.
+
+With the heap's reserve, on an otherwise idle machine, alternating with the commit before leases:
+
+| Code | Answered a second | Elections | p99 under 600 ms after the drop, s | Unknown after the drop |
+|---|---|---|---|---|
+| 0754d8e | 41,592; 36,664; 37,246 | 0 | 1; 1; 1 | 107; 2,745; 2,861 |
+| efd3fa8 | 39,290; 41,336; 47,684 | 0 | 2; 3; 4 | 12,193; 28,531; 24,714 |
+
+The target is met there, but recovery is slower than before. Whether the reserve or the idle machine removed the elections was
+not separated.
