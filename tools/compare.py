@@ -127,6 +127,16 @@ def parse_configuration(text):
     return name, shlex.split(command)
 
 
+def run_benchmark(command, output_directory, keep_history):
+    """Returns the exit code. The history of a failed run is always kept."""
+    output_directory.mkdir(parents=True)
+    with open(output_directory / "output.log", "w") as log:
+        exit_code = subprocess.call([*command, "--out", str(output_directory)], stdout=log, stderr=log)
+    if exit_code == 0 and not keep_history:
+        shutil.rmtree(output_directory / "history", ignore_errors=True)
+    return exit_code
+
+
 def run_configurations(arguments):
     """Returns whether every run exited with code 0."""
     directories = [arguments.out.resolve() / name for name, _ in arguments.configurations]
@@ -136,14 +146,9 @@ def run_configurations(arguments):
     succeeded = True
     for run in range(1, arguments.runs + 1):
         for directory, (name, command) in zip(directories, arguments.configurations):
-            output_directory = directory / str(run)
-            output_directory.mkdir(parents=True)
-            with open(output_directory / "output.log", "w") as log:
-                exit_code = subprocess.call([*command, "--out", str(output_directory)], stdout=log, stderr=log)
+            exit_code = run_benchmark(command, directory / str(run), arguments.keep_histories)
             print(f"run {run} of {name}: exit code {exit_code}", file=sys.stderr)
             succeeded &= exit_code == 0
-            if exit_code == 0 and not arguments.keep_histories:
-                shutil.rmtree(output_directory / "history", ignore_errors=True)
     print_table(directories)
     return succeeded
 
