@@ -245,6 +245,8 @@
             </goals>
             <configuration>
               <version>[25,26)</version>
+              <!-- Without a toolchain, the formatter would run on the PATH's Java. -->
+              <useJdk>Never</useJdk>
             </configuration>
           </execution>
         </executions>
