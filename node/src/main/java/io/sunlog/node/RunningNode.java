@@ -79,7 +79,8 @@ final class RunningNode implements SunlogNode {
                 options,
                 configuration.listenAddress(),
                 peerAddresses,
-                configuration.tls()),
+                configuration.tls(),
+                TransportOptions.DEFAULT_DISTANT_ROUND_TRIP),
             effects ->
                 new Replica(
                     options,

@@ -2,9 +2,9 @@ package io.sunlog.node.transport;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
-import io.sunlog.core.message.Lane;
 import io.sunlog.node.codec.MalformedMessageException;
 import java.time.Duration;
 import java.util.List;
@@ -35,16 +35,22 @@ abstract class Connection extends ByteToMessageDecoder {
 
   private final TransportContext context;
   private final Channel channel;
-  private final SendBuffer sendBuffer;
+  private final @Nullable PeerAuthenticator authenticator;
   private State state = State.CONNECTING;
   private long timerStartNanos;
   private long lastSendNanos;
   private boolean handshakeSent;
+  private @Nullable ChannelFuture lastWrite;
 
-  Connection(TransportContext context, Channel channel, int sendCapacityBytes) {
+  /**
+   * Adds TLS to the pipeline of {@code channel}, if the transport uses it.
+   *
+   * @param expectedPeerId the replica that this end connects to, or null for an accepted connection
+   */
+  Connection(TransportContext context, Channel channel, @Nullable String expectedPeerId) {
     this.context = context;
     this.channel = channel;
-    this.sendBuffer = new SendBuffer(channel, sendCapacityBytes);
+    this.authenticator = PeerAuthenticator.addToPipeline(context, channel, expectedPeerId);
     this.timerStartNanos = context.getRunningNanos();
   }
 
@@ -64,7 +70,7 @@ abstract class Connection extends ByteToMessageDecoder {
   abstract void handleRefusal(@Nullable Handshake handshake);
 
   /** Called with the body of each frame other than a keepalive. */
-  abstract void handleFrame(ByteBuf body);
+  abstract void handleSegment(ByteBuf body);
 
   /** Called once, when the connection closes for any reason. */
   abstract void handleClose();
@@ -76,18 +82,37 @@ abstract class Connection extends ByteToMessageDecoder {
     return state != State.CONNECTING && state != State.CLOSED;
   }
 
-  /** Queues a copy of {@code frame}, or returns false if the send buffer is full. */
-  final boolean offerFrame(ByteBuf frame) {
-    lastSendNanos = context.getRunningNanos();
-    return sendBuffer.offerFrame(frame);
+  /** Returns why the peer's certificate is not that of {@code replicaId}, or null. */
+  final @Nullable String findCertificateMismatch(String replicaId) {
+    return authenticator == null ? null : authenticator.findMismatch(replicaId);
   }
 
-  final void writeQueuedFrames() {
-    sendBuffer.writeQueuedFrames();
+  /** Returns whether the kernel has yet to take all of the last write. */
+  final boolean hasIncompleteWrite() {
+    return lastWrite != null && !lastWrite.isDone();
+  }
+
+  /**
+   * Writes and releases {@code frames}. Callers bound the output by {@link #hasIncompleteWrite}.
+   */
+  final void writeFrames(ByteBuf frames) {
+    lastSendNanos = context.getRunningNanos();
+    lastWrite =
+        channel
+            .writeAndFlush(frames)
+            .addListener(
+                result -> {
+                  if (!result.isSuccess() && channel.isOpen()) {
+                    channel.pipeline().fireExceptionCaught(result.cause());
+                  }
+                });
   }
 
   /** Closes the connection if a timeout has expired, and sends a keepalive if one is due. */
   final void checkTimers() {
+    if (authenticator != null) {
+      authenticator.checkAuthorities(this);
+    }
     switch (state) {
       case CONNECTING -> checkTimeout(CONNECT_TIMEOUT, "not connected");
       case AWAITING_HANDSHAKE, REFUSED -> checkTimeout(HANDSHAKE_TIMEOUT, "no valid handshake");
@@ -96,16 +121,15 @@ abstract class Connection extends ByteToMessageDecoder {
     }
     if (handshakeSent
         && isOpen()
+        && !hasIncompleteWrite()
         && context.getRunningNanos() - lastSendNanos >= KEEPALIVE_INTERVAL_NANOS) {
-      offerFrame(Frames.createKeepalive());
-      writeQueuedFrames();
+      writeFrames(Frames.createKeepalive());
     }
   }
 
-  final void sendHandshake(String receiverId, Lane lane) {
+  final void sendHandshake(Handshake handshake) {
     handshakeSent = true;
-    offerFrame(context.localHandshake.addressTo(receiverId, lane).encode());
-    writeQueuedFrames();
+    writeFrames(handshake.encode());
   }
 
   /** Closes the connection and reports {@code reason}. */
@@ -120,7 +144,6 @@ abstract class Connection extends ByteToMessageDecoder {
   final void disconnect() {
     if (state != State.CLOSED) {
       state = State.CLOSED;
-      sendBuffer.discardQueuedFrames();
       channel.close();
       handleClose();
     }
@@ -190,12 +213,12 @@ abstract class Connection extends ByteToMessageDecoder {
   private void readFrames(ByteBuf input) {
     try {
       while (state == State.ESTABLISHED) {
-        ByteBuf body = Frames.readFrame(input, Frames.MAX_BODY_BYTES);
+        ByteBuf body = Frames.readFrame(input, Segments.MAX_BODY_BYTES);
         if (body == null) {
           return;
         }
         if (body.isReadable()) {
-          handleFrame(body);
+          handleSegment(body);
         }
       }
     } catch (MalformedMessageException e) {

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The first bytes in each direction of a connection: a magic number, the wire version, and a frame
  * with these components. Only the first two have the same layout in every version.
+ *
+ * @param streamNumber counts the connecting replica's streams on this link since its start. All
+ *     connections of a stream have the same number
  */
 record Handshake(
     String clusterId,
@@ -34,6 +37,7 @@ record Handshake(
     String senderId,
     String receiverId,
     Lane lane,
+    long streamNumber,
     long bootId) {
   /** "SUNL" in ASCII. */
   private static final int MAGIC = 0x53554E4C;
@@ -55,6 +59,7 @@ record Handshake(
         replica.membership().getId(replica.self()),
         "",
         Lane.CONTROL,
+        0,
         replica.bootId());
   }
 
@@ -95,6 +100,7 @@ record Handshake(
             reader.readString("senderId"),
             reader.readString("receiverId"),
             reader.readEnum("lane", LANES),
+            reader.readVarLong("streamNumber"),
             reader.readFixedLong("bootId"));
     reader.requireEnd();
     if (handshake.bootId == 0) {
@@ -110,7 +116,7 @@ record Handshake(
         : "%s is \"%s\", expected \"%s\"".formatted(field, actual, expected);
   }
 
-  Handshake addressTo(String newReceiverId, Lane newLane) {
+  Handshake addressTo(String newReceiverId, Lane newLane, long newStreamNumber) {
     return new Handshake(
         clusterId,
         membershipDigest,
@@ -120,6 +126,7 @@ record Handshake(
         senderId,
         newReceiverId,
         newLane,
+        newStreamNumber,
         bootId);
   }
 
@@ -135,6 +142,7 @@ record Handshake(
     writer.writeString(senderId);
     writer.writeString(receiverId);
     writer.writeEnum(lane);
+    writer.writeVarLong(streamNumber);
     writer.writeFixedLong(bootId);
     Frames.endFrame(output, headerIndex);
     return output;

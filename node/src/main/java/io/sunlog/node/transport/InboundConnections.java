@@ -10,19 +10,17 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The accepted connections: at most one for each peer and lane, all from the peer's latest boot,
- * and a bounded number that have not identified themselves.
+ * The accepted connections: those of one stream for each peer and lane, all from the peer's latest
+ * boot, and a bounded number that have not identified themselves.
  */
 final class InboundConnections {
   /** More than the lanes of the largest cluster. Beyond it, the oldest connection is closed. */
   static final int MAX_UNIDENTIFIED_COUNT = 128;
-
-  /** This end sends only its handshake and keepalives. */
-  private static final int SEND_CAPACITY_BYTES = 8 << 10;
 
   /** Is told of each accepted handshake. */
   interface ContactListener {
@@ -60,12 +58,7 @@ final class InboundConnections {
   }
 
   void checkTimers() {
-    for (InboundConnection connection : listConnections()) {
-      if (connection.authenticator != null) {
-        connection.authenticator.checkAuthorities(connection);
-      }
-      connection.checkTimers();
-    }
+    listConnections().forEach(Connection::checkTimers);
   }
 
   void close() {
@@ -80,8 +73,8 @@ final class InboundConnections {
   }
 
   /**
-   * Returns whether a connection that was accepted later has replaced {@code candidate}. Handshakes
-   * can arrive in another order than their connections.
+   * Returns whether a later stream or boot has replaced that of {@code candidate}. Handshakes can
+   * arrive in another order than their connections.
    */
   private boolean isSuperseded(InboundConnection candidate) {
     int peer = candidate.peer;
@@ -90,7 +83,7 @@ final class InboundConnections {
     }
     return identified.stream()
         .anyMatch(
-            other -> other.hasSameLink(candidate) && other.acceptNumber > candidate.acceptNumber);
+            other -> other.hasSameLink(candidate) && other.streamNumber > candidate.streamNumber);
   }
 
   private void registerConnection(InboundConnection connection) {
@@ -101,10 +94,18 @@ final class InboundConnections {
       peerBootIds[peer] = connection.bootId;
       bootAcceptNumbers[peer] = connection.acceptNumber;
     }
+    int siblingCount = 0;
     for (InboundConnection other : List.copyOf(identified)) {
-      if (other.hasSameLink(connection) || (newBoot && other.peer == peer)) {
+      if (other.hasSameStream(connection)) {
+        siblingCount++;
+        connection.stream = other.stream;
+      } else if (other.hasSameLink(connection) || (newBoot && other.peer == peer)) {
         other.disconnect();
       }
+    }
+    if (siblingCount == ConnectionGroup.MAX_CONNECTION_COUNT) {
+      connection.abort("its stream has " + siblingCount + " connections already");
+      return;
     }
     unidentified.remove(connection);
     identified.add(connection);
@@ -113,16 +114,18 @@ final class InboundConnections {
 
   private final class InboundConnection extends Connection {
     private final long acceptNumber;
-    private final @Nullable PeerAuthenticator authenticator;
     private String origin;
     private int peer = Membership.NO_REPLICA;
     private Lane lane = Lane.CONTROL;
     private long bootId;
+    private long streamNumber;
+
+    /** Null until the handshake has arrived. */
+    private @Nullable ReceiveStream stream;
 
     InboundConnection(Channel channel, long acceptNumber) {
-      super(context, channel, SEND_CAPACITY_BYTES);
+      super(context, channel, null);
       this.acceptNumber = acceptNumber;
-      this.authenticator = PeerAuthenticator.addToPipeline(context, channel, null);
       // It omits the port, so that one warning stands for all attempts from a host.
       this.origin =
           channel.remoteAddress() instanceof InetSocketAddress address
@@ -132,6 +135,10 @@ final class InboundConnections {
 
     boolean hasSameLink(InboundConnection other) {
       return peer == other.peer && lane == other.lane;
+    }
+
+    boolean hasSameStream(InboundConnection other) {
+      return hasSameLink(other) && bootId == other.bootId && streamNumber == other.streamNumber;
     }
 
     @Override
@@ -153,7 +160,7 @@ final class InboundConnections {
       if (sender == Membership.NO_REPLICA || sender == context.self) {
         return "the sender id is not that of a peer";
       }
-      return authenticator == null ? null : authenticator.findMismatch(handshake.senderId());
+      return findCertificateMismatch(handshake.senderId());
     }
 
     @Override
@@ -161,22 +168,34 @@ final class InboundConnections {
       peer = context.membership.findReplica(handshake.senderId());
       lane = handshake.lane();
       bootId = handshake.bootId();
+      streamNumber = handshake.streamNumber();
+      stream = new ReceiveStream(OutboundLink.getCapacityBytes(lane));
       if (isSuperseded(this)) {
         disconnect();
       } else {
         registerConnection(this);
-        sendHandshake(handshake.senderId(), lane);
+      }
+      if (isOpen()) {
+        sendReply(handshake.senderId());
       }
     }
 
     /** Answers all the same, so that the peer can report both values too. */
     @Override
     void handleRefusal(@Nullable Handshake handshake) {
-      sendHandshake(handshake == null ? "" : handshake.senderId(), lane);
+      sendReply(handshake == null ? "" : handshake.senderId());
     }
 
     @Override
-    void handleFrame(ByteBuf body) {
+    void handleSegment(ByteBuf body) {
+      Objects.requireNonNull(stream).receiveSegment(body, this::deliverMessage);
+    }
+
+    private void sendReply(String receiverId) {
+      sendHandshake(context.localHandshake.addressTo(receiverId, lane, streamNumber));
+    }
+
+    private void deliverMessage(ByteBuf body) {
       Message message = context.codec.decodeMessage(body);
       if (message.getLane() != lane) {
         throw new MalformedMessageException(

@@ -3,6 +3,7 @@ package io.sunlog.node.transport;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.IoHandlerFactory;
@@ -14,9 +15,13 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.channel.unix.IntegerUnixChannelOption;
+import io.netty.channel.unix.RawUnixChannelOption;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 
 /**
  * Chooses epoll or NIO, and sets the socket options. Buffer sizes are left to the kernel, because a
@@ -26,6 +31,12 @@ public final class Sockets {
   /** SO_RCVLOWAT at level SOL_SOCKET, on Linux. */
   private static final ChannelOption<Integer> RECEIVE_LOW_WATERMARK =
       new IntegerUnixChannelOption("SO_RCVLOWAT", 1, 18);
+
+  private static final int TCP_CA_NAME_MAX = 16;
+
+  /** TCP_CONGESTION at level IPPROTO_TCP, on Linux. */
+  private static final ChannelOption<ByteBuffer> CONGESTION_CONTROL =
+      new RawUnixChannelOption("TCP_CONGESTION", 6, 13, TCP_CA_NAME_MAX);
 
   private static final int INITIAL_RECEIVE_WINDOW_BYTES = 2 << 20;
 
@@ -67,6 +78,25 @@ public final class Sockets {
     if (channel instanceof EpollSocketChannel) {
       channel.config().setOption(RECEIVE_LOW_WATERMARK, INITIAL_RECEIVE_WINDOW_BYTES);
       channel.config().setOption(RECEIVE_LOW_WATERMARK, 1);
+    }
+  }
+
+  /**
+   * Selects CUBIC for an unconnected socket, or Reno, which Linux always allows. Both transmit at
+   * once what fits in the congestion window. BBR delays bursts, and stalls for 200 ms every 10 s.
+   */
+  static void selectCongestionControl(Channel channel) {
+    if (channel instanceof EpollSocketChannel && !trySetCongestionControl(channel, "cubic")) {
+      trySetCongestionControl(channel, "reno");
+    }
+  }
+
+  private static boolean trySetCongestionControl(Channel channel, String algorithm) {
+    byte[] name = Arrays.copyOf(algorithm.getBytes(StandardCharsets.US_ASCII), TCP_CA_NAME_MAX);
+    try {
+      return channel.config().setOption(CONGESTION_CONTROL, ByteBuffer.wrap(name));
+    } catch (ChannelException e) {
+      return false;
     }
   }
 

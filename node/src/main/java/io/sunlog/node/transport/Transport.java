@@ -21,9 +21,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Carries messages between this replica and its peers, over one outbound connection for each peer
- * and lane. Messages may be lost, but never block the caller. Only the thread that runs the event
- * loop may use it.
+ * Carries messages between this replica and its peers, over one outbound link for each peer and
+ * lane. Messages may be lost, but never block the caller. Only the thread that runs the event loop
+ * may use it.
  */
 public final class Transport implements AutoCloseable {
   private static final int INITIAL_FRAME_BUFFER_BYTES = 64 << 10;
@@ -52,7 +52,7 @@ public final class Transport implements AutoCloseable {
       ManualIoEventLoop eventLoop,
       TransportListener listener,
       long nowNanos) {
-    this.context = new TransportContext(options, listener, nowNanos);
+    this.context = new TransportContext(options, eventLoop, listener, nowNanos);
     this.eventLoop = eventLoop;
     this.listenAddress = options.listenAddress();
     for (int peer = 0; peer < context.membership.getReplicaCount(); peer++) {
@@ -62,8 +62,7 @@ public final class Transport implements AutoCloseable {
         int peerIndex = peer;
         Supplier<InetSocketAddress> address = () -> options.peerAddresses().get(peerIndex);
         for (Lane lane : Lane.values()) {
-          peerLinks.put(
-              lane, new OutboundLink(context, eventLoop, resolverExecutor, peerId, address, lane));
+          peerLinks.put(lane, new OutboundLink(context, resolverExecutor, peerId, address, lane));
         }
       }
       linksByPeer.add(peerLinks);

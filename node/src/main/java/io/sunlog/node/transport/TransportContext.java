@@ -1,5 +1,6 @@
 package io.sunlog.node.transport;
 
+import io.netty.channel.EventLoop;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.node.codec.MessageCodec;
 import io.sunlog.node.tls.ReplicaTls;
@@ -24,19 +25,24 @@ final class TransportContext {
   final MessageCodec codec;
   final TransportListener listener;
   final @Nullable ReplicaTls tls;
+  final EventLoop eventLoop;
+  final long distantRoundTripMicros;
 
   private final Set<String> reportedWarnings = new HashSet<>();
   private long warningPeriodStartNanos;
   private long lastClockNanos;
   private long runningNanos;
 
-  TransportContext(TransportOptions options, TransportListener listener, long nowNanos) {
+  TransportContext(
+      TransportOptions options, EventLoop eventLoop, TransportListener listener, long nowNanos) {
     this.membership = options.replica().membership();
     this.self = options.replica().self();
     this.localHandshake = Handshake.createLocal(options);
     this.codec = new MessageCodec(membership.getReplicaCount());
     this.listener = listener;
     this.tls = options.tls();
+    this.eventLoop = eventLoop;
+    this.distantRoundTripMicros = options.distantRoundTrip().toNanos() / 1000;
     this.lastClockNanos = nowNanos;
   }
 

@@ -3,6 +3,7 @@ package io.sunlog.node.transport;
 import io.sunlog.core.host.ReplicaOptions;
 import io.sunlog.node.tls.ReplicaTls;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,10 +13,14 @@ import org.jspecify.annotations.Nullable;
  * @param peerAddresses the address of each replica, by index. It is read from other threads, at
  *     each connection attempt
  * @param tls null for connections without encryption or authentication
+ * @param distantRoundTrip the round trip from which a link uses several connections
  */
 public record TransportOptions(
     String clusterId,
     ReplicaOptions replica,
     InetSocketAddress listenAddress,
     List<InetSocketAddress> peerAddresses,
-    @Nullable ReplicaTls tls) {}
+    @Nullable ReplicaTls tls,
+    Duration distantRoundTrip) {
+  public static final Duration DEFAULT_DISTANT_ROUND_TRIP = Duration.ofMillis(8);
+}

@@ -127,7 +127,8 @@ final class PeerTlsTest {
             options.replica(),
             options.listenAddress(),
             options.peerAddresses(),
-            tls));
+            tls,
+            options.distantRoundTrip()));
   }
 
   private static X509Bundle createAuthority(String name) throws Exception {

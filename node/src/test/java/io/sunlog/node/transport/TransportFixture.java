@@ -83,6 +83,7 @@ final class TransportFixture implements AutoCloseable {
   }
 
   final List<InetSocketAddress> addresses = LoopbackAddresses.findUnusedAddresses(3);
+  Duration distantRoundTrip = Duration.ofHours(1);
   private final ManualIoEventLoop eventLoop =
       new ManualIoEventLoop(Thread.currentThread(), Sockets.createIoHandlerFactory());
   private final List<Endpoint> endpoints = new ArrayList<>();
@@ -110,7 +111,8 @@ final class TransportFixture implements AutoCloseable {
         new ReplicaOptions(membership, self, bootId, TuningPolicy.AUTOMATIC, limits),
         listenAddress,
         addresses,
-        null);
+        null,
+        distantRoundTrip);
   }
 
   Endpoint startEndpoint(TransportOptions options) throws IOException {

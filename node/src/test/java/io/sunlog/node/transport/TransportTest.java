@@ -3,9 +3,12 @@ package io.sunlog.node.transport;
 import static io.sunlog.node.transport.TransportFixture.MEMBERSHIP;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.channel.epoll.Epoll;
 import io.sunlog.core.disk.SnapshotDescriptor;
 import io.sunlog.core.host.Limits;
 import io.sunlog.core.log.LogPosition;
@@ -38,13 +41,12 @@ final class TransportTest {
 
   private TransportFixture fixture;
   private Endpoint endpointA;
+  private long lastStreamNumber;
 
   @BeforeEach
-  void startEndpointA() throws IOException {
+  void createFixture() throws IOException {
     fixture = new TransportFixture();
-    endpointA = fixture.startEndpoint(fixture.createOptions(A, 100));
-    fixture.waitUntil(
-        () -> endpointA.hasWarning("connection to b") && endpointA.hasWarning("connection to c"));
+    startEndpointA();
   }
 
   @AfterEach
@@ -130,7 +132,7 @@ final class TransportTest {
   void closesConnectionsWithoutAHandshake() {
     List<RawSocket> accepted = fixture.listenWithRawSockets(B);
     RawSocket inbound = fixture.connectRawSocket(A);
-    advanceClockUntilAccepted(accepted);
+    advanceClockUntilAccepted(accepted, Lane.values().length);
 
     fixture.advanceClock(Connection.HANDSHAKE_TIMEOUT.plusMillis(500));
 
@@ -154,18 +156,72 @@ final class TransportTest {
   }
 
   @Test
-  void keepsOnlyTheNewestConnectionOfALane() {
+  void keepsOnlyTheNewestStreamOfALane() {
     RawSocket oldest = connectAsB(200, Lane.DATA);
     RawSocket lateHandshake = fixture.connectRawSocket(A);
+    lastStreamNumber++;
     RawSocket newest = connectAsB(200, Lane.DATA);
     fixture.waitUntil(oldest::isClosed);
 
-    lateHandshake.sendBytes(encodeHandshakeOfB(200, Lane.DATA));
+    lateHandshake.sendBytes(encodeHandshakeOfB(200, Lane.DATA, lastStreamNumber - 1));
     fixture.waitUntil(lateHandshake::isClosed);
-    newest.sendBytes(encodeFrame(DATA_MESSAGE));
+    newest.sendBytes(encodeSegment(0, encodeFrame(DATA_MESSAGE)));
 
     fixture.waitUntil(() -> !endpointA.deliveries.isEmpty());
     assertThat(endpointA.deliveries).containsExactly(new Delivery(B, 200, DATA_MESSAGE));
+  }
+
+  @Test
+  void joinsTheConnectionsOfAStreamUpToTheCap() {
+    List<RawSocket> sockets =
+        Stream.generate(() -> connectAsB(200, Lane.DATA, 1))
+            .limit(ConnectionGroup.MAX_CONNECTION_COUNT)
+            .toList();
+    RawSocket excess = fixture.connectRawSocket(A);
+    excess.sendBytes(encodeHandshakeOfB(200, Lane.DATA, 1));
+    fixture.waitUntil(excess::isClosed);
+    ByteBuf frame = encodeFrame(DATA_MESSAGE);
+    ByteBuf prefix = frame.readSlice(5);
+
+    sockets.getFirst().sendBytes(encodeSegment(5, frame));
+    sockets.getLast().sendBytes(encodeSegment(0, prefix));
+
+    fixture.waitUntil(() -> !endpointA.deliveries.isEmpty());
+    assertThat(endpointA.deliveries).containsExactly(new Delivery(B, 200, DATA_MESSAGE));
+    assertThat(sockets).noneMatch(RawSocket::isClosed);
+  }
+
+  @Test
+  void opensSeveralConnectionsToADistantPeerAndClosesThemTogether() throws IOException {
+    restartAWithDistantPeers();
+    List<RawSocket> accepted = acceptLanesAsB(200);
+    for (int count = 4; count <= 6; count++) {
+      advanceClockUntilAccepted(accepted, count);
+      accepted.getLast().sendBytes(encodeHandshakeOfB(200, Lane.DATA, 1));
+    }
+
+    var _ = accepted.get(3).channel.close();
+
+    fixture.waitUntil(() -> accepted.stream().filter(RawSocket::isClosed).count() == 4);
+    assertThat(accepted.subList(3, 6)).allMatch(RawSocket::isClosed);
+  }
+
+  @Test
+  void deliversABurstAboveTheCongestionWindowsInOrder() throws IOException {
+    restartAWithDistantPeers();
+    Endpoint endpointB = startConnectedEndpoint(B, 200);
+    fixture.advanceClock(Duration.ofMillis(300));
+    List<Long> terms = LongStream.rangeClosed(1, 200).boxed().toList();
+
+    for (long term : terms) {
+      endpointA.transport.sendMessage(
+          ReplicaSets.of(B), new Message.ControllerState(term, new byte[100_000]));
+    }
+
+    fixture.waitUntil(() -> endpointB.deliveries.size() == terms.size());
+    assertThat(endpointB.deliveries)
+        .map(delivery -> ((Message.ControllerState) delivery.message()).term())
+        .isEqualTo(terms);
   }
 
   @Test
@@ -264,7 +320,7 @@ final class TransportTest {
   @Test
   void refusesAnotherProtocolOrVersion() {
     fixture.connectRawSocket(A).sendBytes(Unpooled.buffer().writeLong(0x474554202F204854L));
-    fixture.connectRawSocket(A).sendBytes(encodeHandshakeOfB(200, Lane.DATA).setShort(4, 99));
+    fixture.connectRawSocket(A).sendBytes(encodeHandshakeOfB(200, Lane.DATA, 1).setShort(4, 99));
 
     fixture.waitUntil(() -> endpointA.hasWarning("not a sunlog replica"));
     fixture.waitUntil(() -> endpointA.hasWarning("the wire version is 99, expected 1"));
@@ -290,14 +346,24 @@ final class TransportTest {
     return frame;
   }
 
-  private ByteBuf encodeHandshakeOfB(long bootId, Lane lane) {
-    return Handshake.createLocal(fixture.createOptions(B, bootId)).addressTo("a", lane).encode();
+  private static ByteBuf encodeSegment(long offset, ByteBuf bytes) {
+    return Segments.encodeSegments(UnpooledByteBufAllocator.DEFAULT, offset, bytes);
+  }
+
+  private ByteBuf encodeHandshakeOfB(long bootId, Lane lane, long streamNumber) {
+    return Handshake.createLocal(fixture.createOptions(B, bootId))
+        .addressTo("a", lane, streamNumber)
+        .encode();
   }
 
   /** Returns a socket whose handshake A has accepted. */
   private RawSocket connectAsB(long bootId, Lane lane) {
+    return connectAsB(bootId, lane, ++lastStreamNumber);
+  }
+
+  private RawSocket connectAsB(long bootId, Lane lane, long streamNumber) {
     RawSocket socket = fixture.connectRawSocket(A);
-    socket.sendBytes(encodeHandshakeOfB(bootId, lane));
+    socket.sendBytes(encodeHandshakeOfB(bootId, lane, streamNumber));
     fixture.waitUntil(socket.input::isReadable);
     return socket;
   }
@@ -305,17 +371,30 @@ final class TransportTest {
   /** Completes the handshakes of A's links to B, and then stays silent. */
   private List<RawSocket> acceptLanesAsB(long bootId) {
     List<RawSocket> accepted = fixture.listenWithRawSockets(B);
-    advanceClockUntilAccepted(accepted);
-    accepted.forEach(socket -> socket.sendBytes(encodeHandshakeOfB(bootId, Lane.DATA)));
+    advanceClockUntilAccepted(accepted, Lane.values().length);
+    accepted.forEach(socket -> socket.sendBytes(encodeHandshakeOfB(bootId, Lane.DATA, 1)));
     fixture.advanceClock(Duration.ofMillis(50));
     return accepted;
   }
 
-  private void advanceClockUntilAccepted(List<RawSocket> accepted) {
+  private void restartAWithDistantPeers() throws IOException {
+    assumeTrue(Epoll.isAvailable(), "only Linux reports round trips and congestion windows");
+    fixture.stopEndpoint(endpointA);
+    fixture.distantRoundTrip = Duration.ZERO;
+    startEndpointA();
+  }
+
+  private void startEndpointA() throws IOException {
+    endpointA = fixture.startEndpoint(fixture.createOptions(A, 100));
+    fixture.waitUntil(
+        () -> endpointA.hasWarning("connection to b") && endpointA.hasWarning("connection to c"));
+  }
+
+  private void advanceClockUntilAccepted(List<RawSocket> accepted, int expectedCount) {
     fixture.waitUntil(
         () -> {
           fixture.stepClock(Duration.ofMillis(1));
-          return accepted.size() == Lane.values().length;
+          return accepted.size() == expectedCount;
         });
   }
 
@@ -367,7 +446,7 @@ final class TransportTest {
 
   private void assertFrameRejected(ByteBuf frame, String expectedWarning) {
     RawSocket socket = connectAsB(200, Lane.DATA);
-    socket.sendBytes(Unpooled.wrappedBuffer(frame, encodeFrame(DATA_MESSAGE)));
+    socket.sendBytes(encodeSegment(0, Unpooled.wrappedBuffer(frame, encodeFrame(DATA_MESSAGE))));
 
     fixture.waitUntil(socket::isClosed);
     assertThat(endpointA.warnings).anyMatch(text -> text.contains(expectedWarning));

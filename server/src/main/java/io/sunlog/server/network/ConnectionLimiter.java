@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
   private static final Logger LOGGER = LoggerFactory.getLogger(ConnectionLimiter.class);
   private static final int MAX_CONNECTIONS = 65_536;
-  private static final int RESERVED_DESCRIPTORS = 1024;
+  private static final int RESERVED_DESCRIPTORS = 2048;
 
   private final int maxConnections;
   private final Semaphore permits;

@@ -14,13 +14,13 @@ import io.sunlog.simulator.fuzz.SampleData;
 import java.util.List;
 
 /**
- * Parses the bytes of a connection from a buffer: a handshake and then frames. An incomplete
+ * Parses the bytes of a connection from a buffer: a handshake and then segments. An incomplete
  * handshake or frame must consume nothing. The package gives access to the parsers.
  */
 public final class ConnectionFuzzTarget implements FuzzTarget {
   private static final int FIRST_FRAME_INDEX = Integer.BYTES + Short.BYTES;
   private static final Handshake HANDSHAKE =
-      new Handshake("cluster", 1, 2, 3, 4, "a", "b", Lane.CONTROL, 5);
+      new Handshake("cluster", 1, 2, 3, 4, "a", "b", Lane.CONTROL, 1, 5);
 
   private final MessageCodec codec = new MessageCodec(SampleData.REPLICA_COUNT);
 
@@ -37,9 +37,16 @@ public final class ConnectionFuzzTarget implements FuzzTarget {
   }
 
   private static byte[] createStream(byte[] message) {
+    ByteBuf frame = Unpooled.buffer();
+    int headerIndex = Frames.beginFrame(frame);
+    Frames.endFrame(frame.writeBytes(message), headerIndex);
     ByteBuf output = HANDSHAKE.encode().writeBytes(Frames.createKeepalive());
-    int headerIndex = Frames.beginFrame(output);
-    Frames.endFrame(output.writeBytes(message), headerIndex);
+    for (int offset : new int[] {frame.readableBytes() / 2, 0}) {
+      ByteBuf segments =
+          Segments.encodeSegments(output.alloc(), offset, frame.duplicate().skipBytes(offset));
+      output.writeBytes(segments);
+      segments.release();
+    }
     return ByteBufUtil.getBytes(output);
   }
 
@@ -64,15 +71,16 @@ public final class ConnectionFuzzTarget implements FuzzTarget {
         return false;
       }
       var _ = handshake.findMismatch(HANDSHAKE);
+      ReceiveStream receiveStream = new ReceiveStream(4096);
       while (stream.isReadable()) {
         int startIndex = stream.readerIndex();
-        ByteBuf body = Frames.readFrame(stream, Frames.MAX_BODY_BYTES);
+        ByteBuf body = Frames.readFrame(stream, Segments.MAX_BODY_BYTES);
         if (body == null) {
           assertThat(stream.readerIndex()).isEqualTo(startIndex);
           return false;
         }
         if (body.isReadable()) {
-          codec.decodeMessage(body);
+          receiveStream.receiveSegment(body, codec::decodeMessage);
         }
       }
       return true;

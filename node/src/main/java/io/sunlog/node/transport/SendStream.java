@@ -1,0 +1,96 @@
+package io.sunlog.node.transport;
+
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The bounded output of one link: a byte stream, sent as segments over one or more connections.
+ * {@link ReceiveStream} reassembles it.
+ *
+ * <p>Bytes go to the first connection that can transmit them at once, so the link's congestion
+ * window is the sum of its connections'. While the link loses packets, a duplicate goes to one of
+ * the last connections, and the receiver need not wait for a retransmission.
+ */
+final class SendStream {
+  /** A connection that carries segments. */
+  interface Stripe {
+    /** Returns the number of bytes that it can transmit without waiting for an acknowledgement. */
+    int measureFreeBytes();
+
+    /** Sends a copy of {@code bytes}, which start at {@code offset} in the stream. */
+    void writeBytes(long offset, ByteBuf bytes);
+  }
+
+  /** Duplication is continuous from about 1 lost packet in this many writes, and rare below. */
+  static final int DUPLICATED_WRITES_PER_LOSS = 4000;
+
+  private static final int MAX_DUPLICATED_WRITES = 10 * DUPLICATED_WRITES_PER_LOSS;
+
+  private final int capacityBytes;
+  private final ByteQueue queue = new ByteQueue();
+  private final List<Stripe> stripes = new ArrayList<>();
+  private long nextOffset;
+  private long remainingDuplicatedWrites;
+
+  SendStream(int capacityBytes) {
+    this.capacityBytes = capacityBytes;
+  }
+
+  void addStripe(Stripe stripe) {
+    stripes.add(stripe);
+  }
+
+  /** Copies the readable bytes of {@code frame}, or returns false if they exceed the capacity. */
+  boolean offerFrame(ByteBuf frame) {
+    if (frame.readableBytes() > capacityBytes - queue.getBytes().readableBytes()) {
+      return false;
+    }
+    queue.appendBytes(frame);
+    return true;
+  }
+
+  boolean hasQueuedBytes() {
+    return queue.getBytes().isReadable();
+  }
+
+  void recordLosses(long packetCount) {
+    remainingDuplicatedWrites =
+        Math.min(
+            remainingDuplicatedWrites + packetCount * DUPLICATED_WRITES_PER_LOSS,
+            MAX_DUPLICATED_WRITES);
+  }
+
+  /** Writes as many queued bytes as the stripes can transmit. The rest stays queued. */
+  void writeQueuedBytes() {
+    ByteBuf bytes = queue.getBytes();
+    int startIndex = bytes.readerIndex();
+    long startOffset = nextOffset;
+    int usedCount = 0;
+    while (usedCount < stripes.size() && bytes.isReadable()) {
+      nextOffset += fillStripe(stripes.get(usedCount++), nextOffset, bytes);
+    }
+    if (remainingDuplicatedWrites > 0 && nextOffset > startOffset) {
+      remainingDuplicatedWrites--;
+      ByteBuf written = bytes.slice(startIndex, bytes.readerIndex() - startIndex);
+      writeDuplicate(startOffset, written, Math.max(usedCount, stripes.size() / 2));
+    }
+    queue.discardReadBytes();
+  }
+
+  private void writeDuplicate(long startOffset, ByteBuf bytes, int minStripeIndex) {
+    long offset = startOffset;
+    for (int index = stripes.size() - 1; index >= minStripeIndex && bytes.isReadable(); index--) {
+      offset += fillStripe(stripes.get(index), offset, bytes);
+    }
+  }
+
+  /** Consumes as much of {@code bytes} as {@code stripe} can transmit, and returns that length. */
+  private static int fillStripe(Stripe stripe, long offset, ByteBuf bytes) {
+    int length = Math.min(stripe.measureFreeBytes(), bytes.readableBytes());
+    if (length > 0) {
+      stripe.writeBytes(offset, bytes.readSlice(length));
+    }
+    return length;
+  }
+}

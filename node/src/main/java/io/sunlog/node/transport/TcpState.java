@@ -1,0 +1,30 @@
+package io.sunlog.node.transport;
+
+import io.netty.channel.Channel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What Linux reports about the sending side of a connection.
+ *
+ * @param freeWindowBytes the unused part of the congestion window
+ * @param retransmissionCount the packets retransmitted so far, modulo 2^32
+ */
+record TcpState(long roundTripMicros, long freeWindowBytes, long retransmissionCount) {
+  private static final long INITIAL_WINDOW_PACKETS = 10;
+
+  /** Returns the state of {@code channel}, or null if it is closed or does not use epoll. */
+  static @Nullable TcpState readFrom(Channel channel) {
+    if (!(channel instanceof EpollSocketChannel socket && socket.isOpen())) {
+      return null;
+    }
+    EpollTcpInfo info = socket.tcpInfo();
+    long inFlightPackets = info.unacked() - info.sacked() - info.lost() + info.retrans();
+    // The kernel shrinks the window of an idle connection only at the next write (RFC 2861).
+    boolean idle = inFlightPackets == 0 && info.lastDataSent() * 1000 > info.rto();
+    long windowPackets = idle ? Math.min(info.sndCwnd(), INITIAL_WINDOW_PACKETS) : info.sndCwnd();
+    long freePackets = Math.max(windowPackets - inFlightPackets, 0);
+    return new TcpState(info.rtt(), freePackets * info.sndMss(), info.totalRetrans());
+  }
+}
