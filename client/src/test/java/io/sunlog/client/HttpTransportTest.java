@@ -7,11 +7,14 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.TextFormat;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import io.sunlog.api.v1.CreateEventRequest;
 import io.sunlog.api.v1.CreateHoldRequest;
+import io.sunlog.api.v1.EventSummary;
 import io.sunlog.api.v1.ListHoldsRequest;
 import io.sunlog.api.v1.LogEntry;
 import io.sunlog.api.v1.Response;
 import io.sunlog.api.v1.SeatState;
+import io.sunlog.api.v1.Section;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -120,6 +123,41 @@ class HttpTransportTest extends ClientFixture {
 
     assertThat(client.getAdmin().getStatus().get().getValueOrThrow().getReadStrategiesMap())
         .containsEntry("a", "quorum");
+  }
+
+  @Test
+  void writesEveryDeclaredFieldOfASection() throws Exception {
+    var section = Section.newBuilder().setName("a").setSeats(4).setRowLength(2);
+    assertThat(section.getAllFields()).containsOnlyKeys(Section.getDescriptor().getFields());
+    var event = CreateEventRequest.newBuilder().setEventId("e").addSections(section);
+    var unused = client.getAsyncInventory().createEvent(event.build());
+
+    assertThat(exchanges.take().request())
+        .endsWith("'sections':[{'name':'a','seats':4,'row_length':2}]}");
+  }
+
+  @Test
+  void mapsSectionsAndSkipsUnknownFields() throws Exception {
+    var event = client.getAsyncInventory().getEvent("e");
+    exchanges.take().respondWith(200, "{'outcome':'ok','sections':[{'sold':4294967296}]}");
+    exchanges.take().respondWith(200, "{'outcome':'ok','sections':[{'sold':1}");
+    exchanges
+        .take()
+        .respondWith(
+            200,
+            """
+            {'new':{'seats':[1]},'sections':[{'name':'a','first_seat':1,'seats':12,'row_length':2,
+             'free':3,'held':4,'sold':5,'new':6}],'seats':12,'outcome':'ok'}
+            """);
+
+    assertThat(event.get().getValueOrThrow())
+        .isEqualTo(
+            TextFormat.parse(
+                """
+                seats: 12
+                sections {name: 'a' first_seat: 1 seats: 12 row_length: 2 free: 3 held: 4 sold: 5}
+                """,
+                EventSummary.class));
   }
 
   @Test

@@ -8,8 +8,8 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpResponseDecoder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.Future;
 import io.sunlog.api.v1.Request;
@@ -19,6 +19,7 @@ import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class HttpConnectionPool implements Connection {
   private static final int CONNECT_TIMEOUT_MILLIS = 5_000;
   private static final int MIN_CONCURRENT_HANDSHAKES = 8;
+  private static final long CONNECT_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final String host;
   private final int port;
@@ -44,6 +46,7 @@ public final class HttpConnectionPool implements Connection {
 
   private int busySocketCount;
   private int connectingCount;
+  private long connectBackoffEndNanos = System.nanoTime();
   private boolean closed;
 
   /** Creates an empty pool, with I/O spread over {@code group} and events on {@code loop}. */
@@ -81,7 +84,7 @@ public final class HttpConnectionPool implements Connection {
         if (busySocketCount >= (request.hasGetStatus() ? maxSocketCount + 1L : maxSocketCount)) {
           return;
         }
-        if (idleSockets.isEmpty() && !request.hasGetStatus() && !mayOpenSocket()) {
+        if (idleSockets.isEmpty() && !mayOpenSocket(request)) {
           return;
         }
         busySocketCount++;
@@ -96,13 +99,19 @@ public final class HttpConnectionPool implements Connection {
     }
   }
 
-  /**
-   * A TLS handshake costs far more than a request, so one for each waiting request would delay them
-   * all. The pool at most doubles in the time of one handshake.
-   */
-  private boolean mayOpenSocket() {
-    return credentials == null
-        || connectingCount < Math.max(MIN_CONCURRENT_HANDSHAKES, channels.size() - connectingCount);
+  private boolean mayOpenSocket(Request request) {
+    if (countOpenSockets() > 0 && System.nanoTime() - connectBackoffEndNanos < 0) {
+      return false;
+    }
+    // A TLS handshake costs far more than a request, so one for each waiting request would delay
+    // them all. The pool at most doubles in the time of one handshake.
+    return request.hasGetStatus()
+        || credentials == null
+        || connectingCount < Math.max(MIN_CONCURRENT_HANDSHAKES, countOpenSockets());
+  }
+
+  private int countOpenSockets() {
+    return channels.size() - connectingCount;
   }
 
   private void openSocket(Request request) {
@@ -113,7 +122,7 @@ public final class HttpConnectionPool implements Connection {
             .channel(Sockets.getChannelType(loop))
             .option(ChannelOption.TCP_NODELAY, true)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
-            .handler(new HttpClientCodec())
+            .handler(new HttpResponseDecoder())
             .connect(host, port);
     channels.add(connected.channel());
     var unused = connected.addListener(future -> awaitHandshake(connected, request));
@@ -135,12 +144,9 @@ public final class HttpConnectionPool implements Connection {
   private void startSocket(Channel channel, @Nullable Throwable failure, Request request) {
     connectingCount--;
     if (failure != null) {
-      Response refusal = Sockets.findRefusal(failure);
-      if (refusal == null) {
-        listener.onFailure(Objects.requireNonNullElse(failure.getMessage(), failure.toString()));
-      } else {
-        listener.onRefusal(refusal);
-      }
+      channels.remove(channel);
+      busySocketCount--;
+      handleConnectFailure(failure, request);
       return;
     }
     String authority = (host.contains(":") ? "[" + host + "]" : host) + ":" + port;
@@ -150,6 +156,21 @@ public final class HttpConnectionPool implements Connection {
         channel.closeFuture().addListener(future -> runOnLoop(() -> removeSocket(channel, socket)));
     socket.sendRequest(request);
     flushRequests();
+  }
+
+  private void handleConnectFailure(Throwable failure, Request request) {
+    Response refusal = Sockets.findRefusal(failure);
+    if (refusal != null) {
+      listener.onRefusal(refusal);
+    } else if (countOpenSockets() == 0) {
+      listener.onFailure(Objects.requireNonNullElse(failure.getMessage(), failure.toString()));
+    } else {
+      // At a descriptor limit, or while the replica drains, the open sockets still work.
+      connectBackoffEndNanos = System.nanoTime() + CONNECT_BACKOFF_NANOS;
+      unsentRequests.addFirst(request);
+      flushRequests();
+      var unused = loop.schedule(this::flushRequests, CONNECT_BACKOFF_NANOS, TimeUnit.NANOSECONDS);
+    }
   }
 
   private void removeSocket(Channel channel, HttpSocket socket) {

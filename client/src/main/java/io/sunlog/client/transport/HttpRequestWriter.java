@@ -7,14 +7,12 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
-import io.netty.buffer.Unpooled;
-import io.netty.handler.codec.http.DefaultFullHttpRequest;
-import io.netty.handler.codec.http.FullHttpRequest;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpVersion;
 import io.sunlog.api.v1.Request;
+import io.sunlog.api.v1.Section;
+import io.sunlog.client.security.Credentials;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -22,43 +20,53 @@ import java.net.URLEncoder;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Converts a request to HTTP: the fields outside its path form a query or a JSON body. */
 final class HttpRequestWriter {
   private static final JsonFactory JSON_FACTORY = new JsonFactory();
+  private static final byte[] EMPTY_BODY = {};
 
   private HttpRequestWriter() {}
 
-  static FullHttpRequest encodeRequest(Request request, String authority) {
+  /** Returns the bytes to send. Netty's header objects and encoder would double the cost. */
+  static ByteBuf encodeRequest(
+      Request request,
+      String authority,
+      @Nullable Credentials credentials,
+      ByteBufAllocator allocator) {
     HttpRoute route = HttpRoute.getRoute(request.getOperationCase());
     FieldDescriptor operation =
         Request.getDescriptor().findFieldByNumber(request.getOperationCase().getNumber());
     Message message = (Message) request.getField(operation);
     Map<FieldDescriptor, Object> fields = new LinkedHashMap<>(message.getAllFields());
-    StringBuilder target = new StringBuilder("/v1");
+    StringBuilder head = new StringBuilder(256).append(route.method().name()).append(" /v1");
     for (String segment : route.segments()) {
       if (segment.startsWith(":")) {
         var field = message.getDescriptorForType().findFieldByName(segment.substring(1));
         fields.remove(field);
-        target.append('/').append(encodeComponent(message.getField(field)));
+        head.append('/').append(encodeComponent(message.getField(field)));
       } else {
-        target.append('/').append(segment);
+        head.append('/').append(segment);
       }
     }
     boolean hasBody = route.method().equals(HttpMethod.POST);
     if (!hasBody) {
-      appendQuery(target, fields);
+      appendQuery(head, fields);
     }
-    var body = hasBody ? Unpooled.wrappedBuffer(encodeBody(fields)) : Unpooled.EMPTY_BUFFER;
-    var http =
-        new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, route.method(), target.toString(), body);
-    http.headers().set(HttpHeaderNames.HOST, authority);
+    head.append(" HTTP/1.1\r\nhost: ").append(authority);
+    if (credentials != null) {
+      head.append("\r\nauthorization: ").append(credentials.getAuthorization());
+    }
+    byte[] body = hasBody ? encodeBody(fields) : EMPTY_BODY;
     if (hasBody) {
-      http.headers()
-          .set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
-          .setInt(HttpHeaderNames.CONTENT_LENGTH, body.readableBytes());
+      head.append("\r\ncontent-type: application/json\r\ncontent-length: ").append(body.length);
     }
-    return http;
+    byte[] headBytes = head.append("\r\n\r\n").toString().getBytes(UTF_8);
+    return allocator
+        .ioBuffer(headBytes.length + body.length)
+        .writeBytes(headBytes)
+        .writeBytes(body);
   }
 
   private static void appendQuery(StringBuilder target, Map<FieldDescriptor, Object> fields) {
@@ -95,7 +103,16 @@ final class HttpRequestWriter {
   }
 
   private static void writeValue(JsonGenerator json, Object value) throws IOException {
-    if (value instanceof Message message) {
+    if (value instanceof Section section) {
+      // Avoids reflection, because an event has up to 4,096 sections.
+      json.writeStartObject();
+      json.writeStringField("name", section.getName());
+      json.writeNumberField("seats", section.getSeats());
+      if (section.getRowLength() != 0) {
+        json.writeNumberField("row_length", section.getRowLength());
+      }
+      json.writeEndObject();
+    } else if (value instanceof Message message) {
       writeObject(json, message.getAllFields());
     } else if (value instanceof ByteString bytes) {
       json.writeBinary(bytes.toByteArray());

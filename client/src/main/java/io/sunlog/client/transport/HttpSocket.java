@@ -1,13 +1,12 @@
 package io.sunlog.client.transport;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
-import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpUtil;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Response;
@@ -45,10 +44,8 @@ final class HttpSocket extends SimpleChannelInboundHandler<FullHttpResponse> {
     }
     pendingRequest = request;
     if (channel.isActive()) {
-      FullHttpRequest http = HttpRequestWriter.encodeRequest(request, authority);
-      if (credentials != null) {
-        http.headers().set(HttpHeaderNames.AUTHORIZATION, credentials.getAuthorization());
-      }
+      ByteBuf http =
+          HttpRequestWriter.encodeRequest(request, authority, credentials, channel.alloc());
       var unused = channel.writeAndFlush(http).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
     } else {
       failExchange("the connection is closed");

@@ -1,49 +1,65 @@
 package io.sunlog.client.transport;
 
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Empty;
 import com.google.protobuf.Message;
 import io.sunlog.api.v1.Outcome;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Request.OperationCase;
 import io.sunlog.api.v1.Response;
+import io.sunlog.api.v1.SectionSummary;
 import io.sunlog.api.v1.WriteEntry;
 import java.io.IOException;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** Converts an HTTP response body to the Response that gRPC returns. Unknown fields are ignored. */
 final class JsonResponseReader {
   private static final ObjectMapper MAPPER = new ObjectMapper();
 
+  /** {@link Descriptor#findFieldByName} concatenates and hashes a full name for each lookup. */
+  private static final Map<Descriptor, Map<String, FieldDescriptor>> FIELDS_BY_NAME =
+      new ConcurrentHashMap<>();
+
   private JsonResponseReader() {}
 
   /** Throws if {@code body} is not a sunlog response, such as a proxy's error page. */
   static Response decodeResponse(OperationCase operation, byte[] body) throws IOException {
-    Response response = readResponse(operation, MAPPER.readTree(body));
-    if (response.getOutcome() == Outcome.OUTCOME_UNSPECIFIED) {
-      throw new IOException("the body has no outcome");
+    try (JsonParser json = MAPPER.createParser(body)) {
+      json.nextToken();
+      Response response = readResponse(operation, json);
+      if (response.getOutcome() == Outcome.OUTCOME_UNSPECIFIED) {
+        throw new IOException("the body has no outcome");
+      }
+      return response;
     }
-    return response;
   }
 
-  private static Response readResponse(OperationCase operation, JsonNode object)
+  private static Response readResponse(OperationCase operation, JsonParser json)
       throws IOException {
     Response.Builder response = Response.newBuilder();
-    for (FieldDescriptor field : Response.getDescriptor().getFields()) {
-      if (field.getContainingOneof() == null) {
-        readField(response, field, object.path(field.getName()));
-      }
-    }
     FieldDescriptor resultField = HttpRoute.getRoute(operation).resultField();
-    if (resultField != null) {
-      Message result = readMessage(response.newBuilderForField(resultField), object);
-      if (response.getOutcome() == Outcome.OUTCOME_OK || result.getSerializedSize() > 0) {
-        response.setField(resultField, result);
-      }
+    Message.Builder result =
+        resultField == null ? Empty.newBuilder() : response.newBuilderForField(resultField);
+    for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
+      FieldDescriptor field = findField(response, name);
+      readField(
+          field != null && field.getContainingOneof() == null ? response : result, name, json);
+    }
+    Message built = result.build();
+    if (resultField != null
+        && (response.getOutcome() == Outcome.OUTCOME_OK || built.getSerializedSize() > 0)) {
+      response.setField(resultField, built);
     }
     return response.build();
   }
@@ -52,78 +68,124 @@ final class JsonResponseReader {
   private static WriteEntry readWriteEntry(JsonNode object) throws IOException {
     JsonNode requestObject = object.path("request");
     String name = requestObject.path("operation").asText();
-    FieldDescriptor operation = Request.getDescriptor().findFieldByName(name);
+    Request.Builder request = Request.newBuilder();
+    FieldDescriptor operation = findField(request, name);
     if (operation == null || operation.getContainingOneof() == null) {
       throw new IOException("the logged operation \"" + name + "\" is not supported");
     }
-    Request.Builder request = Request.newBuilder();
-    request.setField(operation, readMessage(request.newBuilderForField(operation), requestObject));
+    request.setField(operation, readValue(request, operation, openParser(requestObject)));
     return WriteEntry.newBuilder()
         .setClientId(object.path("client_id").asText())
         .setSequence(object.path("sequence").asLong())
         .setRequest(request)
-        .setResult(readResponse(request.getOperationCase(), object.path("result")))
+        .setResult(readResponse(request.getOperationCase(), openParser(object.path("result"))))
         .build();
   }
 
-  private static Message readMessage(Message.Builder message, JsonNode object) throws IOException {
+  private static JsonParser openParser(JsonNode node) throws IOException {
+    JsonParser json = node.traverse();
+    json.nextToken();
+    return json;
+  }
+
+  private static Message readMessage(Message.Builder message, JsonParser json) throws IOException {
     if (message instanceof WriteEntry.Builder) {
-      return readWriteEntry(object);
+      return readWriteEntry(MAPPER.readTree(json));
     }
-    for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
-      readField(message, field, object.path(field.getName()));
+    for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
+      readField(message, name, json);
     }
     return message.build();
   }
 
-  private static void readField(Message.Builder message, FieldDescriptor field, JsonNode node)
+  /** Reads the value that follows the field name {@code name}. */
+  private static void readField(Message.Builder message, String name, JsonParser json)
       throws IOException {
-    if (node.isMissingNode() || node.isNull()) {
+    JsonToken token = json.nextToken();
+    if (token == JsonToken.VALUE_NUMBER_INT
+        && message instanceof SectionSummary.Builder section
+        && setSectionNumber(section, name, json)) {
       return;
     }
-    if (field.isMapField()) {
-      for (Map.Entry<String, JsonNode> property : node.properties()) {
-        JsonNode entry =
-            MAPPER
-                .createObjectNode()
-                .put("key", property.getKey())
-                .set("value", property.getValue());
-        message.addRepeatedField(field, readValue(message, field, entry));
+    FieldDescriptor field = findField(message, name);
+    if (field == null || token == JsonToken.VALUE_NULL) {
+      json.skipChildren();
+    } else if (field.isMapField()) {
+      requireType(token == JsonToken.START_OBJECT, field, json);
+      for (String key = json.nextFieldName(); key != null; key = json.nextFieldName()) {
+        Message.Builder entry = message.newBuilderForField(field);
+        entry.setField(field.getMessageType().findFieldByName("key"), key);
+        readField(entry, "value", json);
+        message.addRepeatedField(field, entry.build());
       }
     } else if (field.isRepeated()) {
-      for (JsonNode element : node) {
-        message.addRepeatedField(field, readValue(message, field, element));
+      requireType(token == JsonToken.START_ARRAY, field, json);
+      while (json.nextToken() != JsonToken.END_ARRAY) {
+        message.addRepeatedField(field, readValue(message, field, json));
       }
     } else {
-      message.setField(field, readValue(message, field, node));
+      message.setField(field, readValue(message, field, json));
     }
   }
 
-  private static Object readValue(Message.Builder parent, FieldDescriptor field, JsonNode node)
+  /**
+   * Sets a field without reflection, because an event has up to 4,096 sections. Returns false for a
+   * field that it does not know.
+   */
+  private static boolean setSectionNumber(
+      SectionSummary.Builder section, String name, JsonParser json) throws IOException {
+    switch (name) {
+      case "first_seat" -> section.setFirstSeat(json.getIntValue());
+      case "seats" -> section.setSeats(json.getIntValue());
+      case "row_length" -> section.setRowLength(json.getIntValue());
+      case "free" -> section.setFree(json.getIntValue());
+      case "held" -> section.setHeld(json.getIntValue());
+      case "sold" -> section.setSold(json.getIntValue());
+      default -> {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static @Nullable FieldDescriptor findField(Message.Builder message, String name) {
+    return FIELDS_BY_NAME
+        .computeIfAbsent(
+            message.getDescriptorForType(),
+            type -> Maps.uniqueIndex(type.getFields(), FieldDescriptor::getName))
+        .get(name);
+  }
+
+  private static Object readValue(Message.Builder parent, FieldDescriptor field, JsonParser json)
       throws IOException {
+    JsonToken token = json.currentToken();
     boolean hasExpectedType =
         switch (field.getJavaType()) {
-          case INT -> node.isInt();
-          case LONG -> node.isInt() || node.isLong();
-          case FLOAT, DOUBLE -> node.isNumber();
-          case BOOLEAN -> node.isBoolean();
-          case STRING, BYTE_STRING, ENUM -> node.isTextual();
-          case MESSAGE -> node.isObject();
+          case INT, LONG -> token == JsonToken.VALUE_NUMBER_INT;
+          case FLOAT, DOUBLE -> token.isNumeric();
+          case BOOLEAN -> token.isBoolean();
+          case STRING, BYTE_STRING, ENUM -> token == JsonToken.VALUE_STRING;
+          case MESSAGE -> token == JsonToken.START_OBJECT;
         };
-    if (!hasExpectedType) {
-      throw new IOException(field.getFullName() + " has the JSON type " + node.getNodeType());
-    }
+    requireType(hasExpectedType, field, json);
     return switch (field.getJavaType()) {
-      case INT -> node.intValue();
-      case LONG -> node.longValue();
-      case FLOAT -> node.floatValue();
-      case DOUBLE -> node.doubleValue();
-      case BOOLEAN -> node.booleanValue();
-      case STRING -> node.textValue();
-      case BYTE_STRING -> ByteString.copyFrom(node.binaryValue());
-      case ENUM -> findEnumValue(field, node.textValue());
-      case MESSAGE -> readMessage(parent.newBuilderForField(field), node);
+      case INT -> json.getIntValue();
+      case LONG -> json.getLongValue();
+      case FLOAT -> json.getFloatValue();
+      case DOUBLE -> json.getDoubleValue();
+      case BOOLEAN -> json.getBooleanValue();
+      case STRING -> json.getText();
+      case BYTE_STRING -> ByteString.copyFrom(json.getBinaryValue());
+      case ENUM -> findEnumValue(field, json.getText());
+      case MESSAGE -> readMessage(parent.newBuilderForField(field), json);
     };
+  }
+
+  private static void requireType(boolean hasExpectedType, FieldDescriptor field, JsonParser json)
+      throws IOException {
+    if (!hasExpectedType) {
+      throw new IOException(field.getFullName() + " has the JSON token " + json.currentToken());
+    }
   }
 
   /** JSON has the last word of an enum value's name: SEAT_STATE_FREE is "free". */

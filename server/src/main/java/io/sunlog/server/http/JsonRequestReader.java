@@ -9,7 +9,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import io.sunlog.inventory.Limits;
@@ -123,8 +122,14 @@ final class JsonRequestReader {
 
   /** An unpaired surrogate would become "?" in UTF-8, and so name another buyer. */
   private static boolean isWellFormed(String text) {
-    return text.codePoints()
-        .noneMatch(codePoint -> Character.getType(codePoint) == Character.SURROGATE);
+    for (int index = 0; index < text.length(); ) {
+      int codePoint = text.codePointAt(index);
+      if (codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE) {
+        return false;
+      }
+      index += Character.charCount(codePoint);
+    }
+    return true;
   }
 
   private static ByteString decodeBase64(String name, JsonNode node) {
@@ -136,17 +141,19 @@ final class JsonRequestReader {
   }
 
   private static FieldDescriptor findField(String name, Message.Builder message) {
-    Descriptor type = message.getDescriptorForType();
-    FieldDescriptor field = type.findFieldByName(name);
-    if (field == null) {
-      List<String> names = type.getFields().stream().map(FieldDescriptor::getName).toList();
-      throw new IllegalArgumentException(
-          "unknown field "
-              + Limits.quoteText(name)
-              + "; expected "
-              + (names.isEmpty() ? "none" : String.join(", ", names)));
+    // A scan of a request's few fields is faster than findFieldByName, which builds a full name.
+    List<FieldDescriptor> fields = message.getDescriptorForType().getFields();
+    for (FieldDescriptor field : fields) {
+      if (field.getName().equals(name)) {
+        return field;
+      }
     }
-    return field;
+    List<String> names = fields.stream().map(FieldDescriptor::getName).toList();
+    throw new IllegalArgumentException(
+        "unknown field "
+            + Limits.quoteText(name)
+            + "; expected "
+            + (names.isEmpty() ? "none" : String.join(", ", names)));
   }
 
   private static JsonNode checkType(boolean valid, String name, String expected, JsonNode node) {

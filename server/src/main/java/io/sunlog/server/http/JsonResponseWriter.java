@@ -2,6 +2,7 @@ package io.sunlog.server.http;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.io.SerializedString;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
@@ -11,6 +12,7 @@ import io.sunlog.api.v1.Policy;
 import io.sunlog.api.v1.ReplicaStatus;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Response;
+import io.sunlog.api.v1.SectionSummary;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -23,6 +25,13 @@ import java.util.Locale;
  */
 public final class JsonResponseWriter {
   private static final JsonFactory FACTORY = new JsonFactory();
+  private static final SerializedString NAME = new SerializedString("name");
+  private static final SerializedString FIRST_SEAT = new SerializedString("first_seat");
+  private static final SerializedString SEATS = new SerializedString("seats");
+  private static final SerializedString ROW_LENGTH = new SerializedString("row_length");
+  private static final SerializedString FREE = new SerializedString("free");
+  private static final SerializedString HELD = new SerializedString("held");
+  private static final SerializedString SOLD = new SerializedString("sold");
 
   private JsonResponseWriter() {}
 
@@ -42,6 +51,7 @@ public final class JsonResponseWriter {
     switch (message) {
       case Response response -> writeResponseFields(json, response);
       case Request request -> writeRequestFields(json, request);
+      case SectionSummary section -> writeSectionFields(json, section);
       default -> writeFields(json, message);
     }
     json.writeEndObject();
@@ -76,6 +86,25 @@ public final class JsonResponseWriter {
     for (FieldDescriptor field : write.getAllFields().keySet()) {
       writeField(json, write, field);
     }
+  }
+
+  /** Avoids reflection, because an event has up to 4,096 sections. */
+  private static void writeSectionFields(JsonGenerator json, SectionSummary section)
+      throws IOException {
+    json.writeFieldName(NAME);
+    json.writeString(section.getName());
+    writeNumberField(json, FIRST_SEAT, section.getFirstSeat());
+    writeNumberField(json, SEATS, section.getSeats());
+    writeNumberField(json, ROW_LENGTH, section.getRowLength());
+    writeNumberField(json, FREE, section.getFree());
+    writeNumberField(json, HELD, section.getHeld());
+    writeNumberField(json, SOLD, section.getSold());
+  }
+
+  private static void writeNumberField(JsonGenerator json, SerializedString name, int value)
+      throws IOException {
+    json.writeFieldName(name);
+    json.writeNumber(value);
   }
 
   private static void writeFields(JsonGenerator json, Message message) throws IOException {
