@@ -1,0 +1,128 @@
+package io.sunlog.bench.operation;
+
+import com.google.protobuf.ByteString;
+import io.sunlog.api.v1.CreateEventRequest;
+import io.sunlog.api.v1.CreateHoldRequest;
+import io.sunlog.api.v1.CreateOrderRequest;
+import io.sunlog.api.v1.HoldResult;
+import io.sunlog.api.v1.ListEventsRequest;
+import io.sunlog.api.v1.ListHoldsRequest;
+import io.sunlog.api.v1.ListOrdersRequest;
+import io.sunlog.api.v1.PurchaseHoldRequest;
+import io.sunlog.bench.operation.SampleEvent.Occupancy;
+import io.sunlog.client.Inventory;
+import io.sunlog.client.Result;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Supplier;
+import org.HdrHistogram.Histogram;
+
+/** Times every inventory operation on one event through one client. */
+final class OperationTimer {
+  private static final String BUYER = "ada";
+  private static final ByteString RECORD = ByteString.copyFrom(new byte[100]);
+
+  private final Inventory inventory;
+  private final SampleEvent event;
+  private final String eventId;
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final Map<String, Histogram> nanosByOperation = new LinkedHashMap<>();
+
+  OperationTimer(Inventory inventory, SampleEvent event) {
+    this.inventory = inventory;
+    this.event = event;
+    eventId = event.id();
+  }
+
+  Map<String, Histogram> getNanosByOperation() {
+    return nanosByOperation;
+  }
+
+  /** Runs each operation once and restores the event's seats. An unexpected outcome throws. */
+  void runRound() {
+    runCheckout();
+    runBestAvailable();
+    runEventOperations();
+  }
+
+  private void runCheckout() {
+    int seat = event.drawFreeSeat(random);
+    var hold = createHoldRequest().addSeats(seat).build();
+    String holdId =
+        timeSuccess("`CreateHold`, named", () -> inventory.createHold(hold)).getHoldId();
+    timeRejection("`CreateHold`, taken", hold);
+    timeSuccess("`ExtendHold`", () -> inventory.extendHold(eventId, holdId, BUYER, 900));
+    timeSuccess("`GetHold`", () -> inventory.getHold(eventId, holdId));
+    var holds = ListHoldsRequest.newBuilder().setEventId(eventId).setBuyer(BUYER).build();
+    timeSuccess("`ListHolds`", () -> inventory.listHolds(holds));
+    var purchase =
+        PurchaseHoldRequest.newBuilder().setEventId(eventId).setBuyer(BUYER).setHoldId(holdId);
+    String orderId =
+        timeSuccess("`PurchaseHold`", () -> inventory.purchaseHold(purchase.build())).getOrderId();
+    timeSuccess("`GetOrder`", () -> inventory.getOrder(eventId, orderId));
+    var orders = ListOrdersRequest.newBuilder().setEventId(eventId).setBuyer(BUYER).build();
+    timeSuccess("`ListOrders`", () -> inventory.listOrders(orders));
+    timeSuccess("`RefundOrder`", () -> inventory.refundOrder(eventId, orderId, BUYER));
+    var order = CreateOrderRequest.newBuilder().setEventId(eventId).setBuyer(BUYER).addSeats(seat);
+    var created = timeSuccess("`CreateOrder`, named", () -> inventory.createOrder(order.build()));
+    inventory.refundOrder(eventId, created.getOrderId(), BUYER).getValueOrThrow();
+  }
+
+  private void runBestAvailable() {
+    String section = SampleEvent.getSectionName(random.nextInt(event.seatCount()));
+    var single = createHoldRequest().setCount(1).setSection(section).build();
+    releaseHold(
+        timeSuccess("`CreateHold`, best 1 in a section", () -> inventory.createHold(single)));
+    var adjacent = createHoldRequest().setCount(4).build();
+    String name = "`CreateHold`, best 4 adjacent anywhere";
+    if (event.occupancy() == Occupancy.EMPTY) {
+      releaseHold(timeSuccess(name, () -> inventory.createHold(adjacent)));
+    } else {
+      timeRejection(name, adjacent);
+    }
+  }
+
+  private void runEventOperations() {
+    int seat = random.nextInt(event.seatCount());
+    timeSuccess("`GetSeat`", () -> inventory.getSeat(eventId, seat));
+    timeSuccess(
+        "`GetSeatRange`, 100", () -> inventory.getSeatRange(eventId, seat / 100 * 100, 100));
+    timeSuccess("`GetSeatRange`, 100,000", () -> inventory.getSeatRange(eventId, 0, 100_000));
+    timeSuccess("`GetEvent`", () -> inventory.getEvent(eventId));
+    timeSuccess("`ListEvents`", () -> inventory.listEvents(ListEventsRequest.getDefaultInstance()));
+    timeSuccess("`CloseEvent`", () -> inventory.closeEvent(eventId));
+    timeSuccess("`OpenEvent`", () -> inventory.openEvent(eventId));
+    timeSuccess("`AppendRecord`, 100 bytes", () -> inventory.appendRecord(RECORD));
+    CreateEventRequest copy = event.defineEvent(eventId + ".copy");
+    timeSuccess("`CreateEvent`", () -> inventory.createEvent(copy));
+    timeSuccess("`DeleteEvent`", () -> inventory.deleteEvent(copy.getEventId()));
+  }
+
+  private CreateHoldRequest.Builder createHoldRequest() {
+    return CreateHoldRequest.newBuilder().setEventId(eventId).setBuyer(BUYER);
+  }
+
+  private void releaseHold(HoldResult hold) {
+    timeSuccess("`ReleaseHold`", () -> inventory.releaseHold(eventId, hold.getHoldId(), BUYER));
+  }
+
+  private <T> T timeSuccess(String name, Supplier<Result<T>> operation) {
+    return timeOperation(name, operation).getValueOrThrow();
+  }
+
+  private void timeRejection(String name, CreateHoldRequest hold) {
+    Result<HoldResult> result = timeOperation(name, () -> inventory.createHold(hold));
+    if (!result.getReason().equals("seat_unavailable")) {
+      throw new IllegalStateException(name + ": expected seat_unavailable, but got " + result);
+    }
+  }
+
+  private <T> Result<T> timeOperation(String name, Supplier<Result<T>> operation) {
+    long startNanos = System.nanoTime();
+    Result<T> result = operation.get();
+    long elapsedNanos = System.nanoTime() - startNanos;
+    nanosByOperation.computeIfAbsent(name, _ -> new Histogram(3)).recordValue(elapsedNanos);
+    return result;
+  }
+}
