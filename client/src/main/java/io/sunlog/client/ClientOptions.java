@@ -91,7 +91,8 @@ public final class ClientOptions {
     return maxInFlightRequests;
   }
 
-  int getConnectionsPerReplica() {
+  /** Returns the value that was set, or else the default of the transport. */
+  public int getConnectionsPerReplica() {
     if (connectionsPerReplica > 0) {
       return connectionsPerReplica;
     }

@@ -1,7 +1,9 @@
 package io.sunlog.bench.load;
 
+import com.google.common.io.Closer;
+import io.sunlog.bench.load.ConnectionPlan.RegionClients;
+import io.sunlog.bench.load.LoadProtocol.Assignment;
 import io.sunlog.bench.statistics.PhaseStatistics;
-import io.sunlog.bench.workload.Schedule;
 import io.sunlog.bench.workload.Workload;
 import io.sunlog.checker.HistoryWriter;
 import io.sunlog.client.ClientOptions;
@@ -23,7 +25,6 @@ import org.jspecify.annotations.Nullable;
 /** The clients of a run, spread evenly over the workload's regions. */
 public final class ClientPool implements Closeable {
   private static final Duration READY_TIMEOUT = Duration.ofSeconds(30);
-  private static final int MAX_SHARDS_PER_REGION = 16;
   private static final int MAX_IN_FLIGHT_PER_SHARD = 500_000;
 
   /**
@@ -35,13 +36,11 @@ public final class ClientPool implements Closeable {
   public record Route(List<String> addresses, int gatewayCount) {}
 
   private final List<ClientShard> shards = new ArrayList<>();
+  private final List<LoadProcess> childProcesses = new ArrayList<>();
   private final Transport transport;
   private final Path historyDirectory;
   private final @Nullable Credentials credentials;
   private final long historyOffsetNanos;
-
-  /** Also counts the shards of regions that other processes load, so that names are distinct. */
-  private int nextShardNumber;
 
   /** The history has {@link System#nanoTime} values plus {@code historyOffsetNanos}. */
   public ClientPool(
@@ -57,42 +56,41 @@ public final class ClientPool implements Closeable {
 
   /**
    * Connects the workload's clients in the regions of {@code routes}, and takes all their ids.
+   * Regions that do not fit into {@code socketLimit} get child processes.
    *
    * @param connectionCount the connections over which the load is spread, or 0 for the client
    *     library's default
+   * @param socketLimit the connections that one process may open
    */
-  public void connectClients(Workload workload, Map<String, Route> routes, int connectionCount)
+  public void connectClients(
+      Workload workload, Map<String, Route> routes, int connectionCount, int socketLimit)
       throws IOException, InterruptedException {
-    Schedule schedule = Schedule.create(workload);
-    List<String> regions = workload.getRegions();
-    for (int regionIndex = 0; regionIndex < regions.size(); regionIndex++) {
-      String region = regions.get(regionIndex);
-      int clientCount = getPartSize(workload.clientCount(), regions.size(), regionIndex);
-      int shardCount =
-          Math.min(clientCount, getShardCount(schedule.getPeakRate(region), connectionCount));
-      Route route = routes.get(region);
-      if (route == null) {
-        nextShardNumber += shardCount;
-        continue;
-      }
-      for (int shardIndex = 0; shardIndex < shardCount; shardIndex++) {
-        ClientOptions options =
-            new ClientOptions(route.addresses())
-                .setTransport(transport)
-                .setCredentials(credentials)
-                .setTimeout(Duration.ofNanos(PhaseStatistics.TIMEOUT_NANOS))
-                .setMaxInFlightRequests(MAX_IN_FLIGHT_PER_SHARD);
-        if (connectionCount > 0) {
-          options.setConnectionsPerReplica(
-              Math.ceilDiv(connectionCount, regions.size() * shardCount * route.gatewayCount()));
-        }
-        addShard(
-            region, 1.0 / shardCount, getPartSize(clientCount, shardCount, shardIndex), options);
+    List<List<RegionClients>> processes =
+        new ConnectionPlan(transport, connectionCount, socketLimit).assignRegions(workload, routes);
+    for (List<RegionClients> regions : processes.subList(1, processes.size())) {
+      childProcesses.add(new LoadProcess(createAssignment(regions)));
+    }
+    connectRegions(processes.getFirst());
+    for (LoadProcess child : childProcesses) {
+      child.awaitClients();
+    }
+  }
+
+  /** Connects the clients of {@code regions} in this process, and takes their ids. */
+  void connectRegions(List<RegionClients> regions) throws IOException, InterruptedException {
+    for (RegionClients region : regions) {
+      for (int shardIndex = 0; shardIndex < region.shardCount(); shardIndex++) {
+        addShard(region, shardIndex);
       }
     }
     acquireClientIds();
   }
 
+  List<LoadProcess> getChildProcesses() {
+    return childProcesses;
+  }
+
+  /** Returns the shards in this process. */
   List<ClientShard> getShards() {
     return shards;
   }
@@ -101,34 +99,41 @@ public final class ClientPool implements Closeable {
   @Override
   public void close() throws IOException {
     shards.forEach(shard -> shard.client().close());
-    for (ClientShard shard : shards) {
-      shard.history().close();
+    try (Closer closer = Closer.create()) {
+      shards.forEach(shard -> closer.register(shard.history()));
+      childProcesses.forEach(closer::register);
     }
   }
 
-  /** Returns how many event loops a region's peak rate needs, leaving each ample idle time. */
-  private int getShardCount(double peakRate, int connectionCount) {
-    // Requests that are spread over many connections form no batches.
-    double ratePerShard = transport == Transport.STREAM && connectionCount == 0 ? 50_000 : 10_000;
-    return Math.clamp((long) Math.ceil(peakRate / ratePerShard), 1, MAX_SHARDS_PER_REGION);
+  private Assignment createAssignment(List<RegionClients> regions) {
+    Path caFile = credentials == null ? null : credentials.getCaFile();
+    return new Assignment(
+        transport,
+        historyDirectory.toString(),
+        historyOffsetNanos,
+        caFile == null ? null : caFile.toString(),
+        credentials == null ? null : credentials.getToken(),
+        regions);
   }
 
-  /** Splits {@code total} as evenly as possible, with at least 1 in each part. */
-  private static int getPartSize(int total, int partCount, int partIndex) {
-    return Math.max(1, (total + partCount - 1 - partIndex) / partCount);
-  }
-
-  private void addShard(String region, double fraction, int sessionCount, ClientOptions options)
-      throws IOException {
-    String name = "shard-" + nextShardNumber;
-    String buyerPrefix = "buyer-" + nextShardNumber + "-";
-    nextShardNumber++;
-    var history = HistoryWriter.createPart(historyDirectory, name);
+  private void addShard(RegionClients region, int shardIndex) throws IOException {
+    int shardNumber = region.firstShardNumber() + shardIndex;
+    int sessionCount =
+        ConnectionPlan.getPartSize(region.clientCount(), region.shardCount(), shardIndex);
+    String buyerPrefix = "buyer-" + shardNumber + "-";
+    ClientOptions options =
+        new ClientOptions(region.route().addresses())
+            .setTransport(transport)
+            .setCredentials(credentials)
+            .setTimeout(Duration.ofNanos(PhaseStatistics.TIMEOUT_NANOS))
+            .setMaxInFlightRequests(MAX_IN_FLIGHT_PER_SHARD)
+            .setConnectionsPerReplica(region.connectionsPerReplica());
+    var history = HistoryWriter.createPart(historyDirectory, "shard-" + shardNumber);
     SunlogClient client = SunlogClient.connect(options);
     shards.add(
         new ClientShard(
-            region,
-            fraction,
+            region.region(),
+            1.0 / region.shardCount(),
             client,
             Stream.generate(client::createSession).limit(sessionCount).toList(),
             IntStream.range(0, sessionCount).mapToObj(index -> buyerPrefix + index).toList(),

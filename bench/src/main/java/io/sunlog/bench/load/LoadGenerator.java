@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.locks.LockSupport;
 
-/** Runs one workload once, with a thread for each shard of a {@link ClientPool}. */
+/** Runs one workload once on the shards of a {@link ClientPool} and on its child processes. */
 public final class LoadGenerator implements AutoCloseable {
   /** The time for the threads to start before the first operation is due. */
   private static final Duration START_DELAY = Duration.ofMillis(50);
@@ -21,21 +21,28 @@ public final class LoadGenerator implements AutoCloseable {
 
   private final ClientPool clients;
   private final Workload workload;
+  private final String eventPrefix;
   private final Schedule schedule;
   private final List<EventSet> eventSets;
   private final SplittableRandom random;
   private final List<RegionStatistics> statistics = new ArrayList<>();
   private final List<ShardGenerator> generators = new ArrayList<>();
   private final List<Thread> threads = new ArrayList<>();
+  private final List<LoadProtocol.Results> childResults = new ArrayList<>();
 
   /** Prepares {@code workload} for events whose ids start with {@code eventPrefix}. */
-  public LoadGenerator(ClientPool clients, Workload workload, String eventPrefix) {
+  public LoadGenerator(ClientPool clients, Workload workload, String eventPrefix)
+      throws IOException {
     this.clients = clients;
     this.workload = workload;
+    this.eventPrefix = eventPrefix;
     this.schedule = Schedule.create(workload);
     this.eventSets = EventSet.createAll(workload, eventPrefix);
     this.random = new SplittableRandom(workload.seed());
     workload.getRegions().forEach(this::addRegion);
+    for (LoadProcess child : clients.getChildProcesses()) {
+      child.prepareLoad(workload, eventPrefix);
+    }
   }
 
   /** Creates the workload's events and presells its share of their seats. */
@@ -48,12 +55,15 @@ public final class LoadGenerator implements AutoCloseable {
   }
 
   /** Starts the load, and returns the {@link System#nanoTime} value at which the clock starts. */
-  public long startLoad() {
+  public long startLoad() throws IOException {
     return startLoadAt(System.nanoTime() + START_DELAY.toNanos());
   }
 
   /** Starts the threads, which wait for {@code clockStartNanoTime}, and returns that value. */
-  public long startLoadAt(long clockStartNanoTime) {
+  public long startLoadAt(long clockStartNanoTime) throws IOException {
+    for (LoadProcess child : clients.getChildProcesses()) {
+      child.startLoadAt(eventPrefix, clockStartNanoTime);
+    }
     for (ShardGenerator generator : generators) {
       threads.add(
           Thread.ofPlatform()
@@ -78,27 +88,39 @@ public final class LoadGenerator implements AutoCloseable {
         throw new IOException("the load generator failed: " + failure, failure);
       }
     }
+    for (LoadProcess child : clients.getChildProcesses()) {
+      addChildResults(child.awaitResults());
+    }
   }
 
   public Schedule getSchedule() {
     return schedule;
   }
 
-  /** Returns the statistics of each region, which grow while the load runs. */
+  /** Returns the statistics of each region. Only this process's grow while the load runs. */
   public List<RegionStatistics> getStatistics() {
     return statistics;
   }
 
-  /** Returns the delay from the scheduled to the real sends. Call it after the load completed. */
+  /**
+   * Returns the delay from the scheduled to the real sends, in the process with the highest p99.
+   * Call it after the load completed.
+   */
   public Latency getLateness() {
     LatencyHistogram total = LatencyHistogram.createPrecise();
     generators.forEach(generator -> total.addAll(generator.getLateness()));
-    return total.getSummary();
+    Latency worst = total.getSummary();
+    for (LoadProtocol.Results results : childResults) {
+      worst = results.lateness().p99Ms() > worst.p99Ms() ? results.lateness() : worst;
+    }
+    return worst;
   }
 
   /** Returns the highest log index that a response named. */
   public long getHighestIndex() {
-    return generators.stream().mapToLong(ShardGenerator::getHighestIndex).max().orElse(0);
+    return Math.max(
+        generators.stream().mapToLong(ShardGenerator::getHighestIndex).max().orElse(0),
+        childResults.stream().mapToLong(LoadProtocol.Results::highestIndex).max().orElse(0));
   }
 
   /** Stops sending. */
@@ -106,6 +128,15 @@ public final class LoadGenerator implements AutoCloseable {
   public void close() {
     generators.forEach(ShardGenerator::cancelLoad);
     threads.forEach(LockSupport::unpark);
+  }
+
+  private void addChildResults(LoadProtocol.Results results) throws IOException {
+    childResults.add(results);
+    for (var encoded : results.statistics().entrySet()) {
+      statistics.set(
+          workload.getRegions().indexOf(encoded.getKey()),
+          RegionStatistics.decodeStatistics(encoded.getKey(), schedule, encoded.getValue()));
+    }
   }
 
   private void addRegion(String name) {

@@ -5,6 +5,7 @@ import io.sunlog.bench.cluster.LocalCluster;
 import io.sunlog.bench.cluster.TargetResolver;
 import io.sunlog.bench.fault.FaultInjector;
 import io.sunlog.bench.load.ClientPool;
+import io.sunlog.bench.load.ConnectionPlan;
 import io.sunlog.bench.load.LoadGenerator;
 import io.sunlog.bench.monitor.ClockOffset;
 import io.sunlog.bench.monitor.ClusterState;
@@ -109,6 +110,11 @@ public final class Benchmark {
   /** Loads the cluster and records the history. The cluster can be stopped afterwards. */
   public Measurements measureCluster(TargetCluster target)
       throws IOException, InterruptedException {
+    return measureCluster(target, ConnectionPlan.detectSocketLimit());
+  }
+
+  Measurements measureCluster(TargetCluster target, int socketLimit)
+      throws IOException, InterruptedException {
     Instant prefixTime = regionalStart == null ? Instant.now() : regionalStart.startTime();
     eventPrefix = target.fresh() ? "" : Long.toString(prefixTime.toEpochMilli(), 36) + ".";
     try (StatusMonitor monitor =
@@ -159,7 +165,7 @@ public final class Benchmark {
                     output.getHistoryDirectory(),
                     target.credentials(),
                     RegionalStart.measureEpochOffsetNanos());
-            LoadGenerator load = prepareLoad(clients, target);
+            LoadGenerator load = prepareLoad(clients, target, socketLimit);
             Baseline.CpuMeter cpuMeter = openCpuMeter(target.local())) {
           return runLoad(
               load, target.local(), new Observers(monitor, timeline, feed, cpuMeter, operator));
@@ -245,10 +251,10 @@ public final class Benchmark {
     return baseline == null ? local::getReplicaCpuTime : baseline.openCpuMeter(local);
   }
 
-  private LoadGenerator prepareLoad(ClientPool clients, TargetCluster target)
+  private LoadGenerator prepareLoad(ClientPool clients, TargetCluster target, int socketLimit)
       throws IOException, InterruptedException {
     progress.accept("taking " + workload.clientCount() + " client ids and creating the events");
-    clients.connectClients(workload, target.routes(), options.connectionCount());
+    clients.connectClients(workload, target.routes(), options.connectionCount(), socketLimit);
     LoadGenerator load = new LoadGenerator(clients, workload, eventPrefix);
     if (isCoordinator()) {
       load.createEvents();

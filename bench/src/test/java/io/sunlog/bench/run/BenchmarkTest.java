@@ -14,6 +14,7 @@ import io.sunlog.client.Transport;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -70,6 +71,36 @@ class BenchmarkTest {
               .mapToInt(write -> write.getRequest().getCreateOrder().getSeatsCount())
               .sum();
       assertThat(presoldCount).isCloseTo((2 * 2550 + 3 * 500) / 5, withinPercentage(10));
+    }
+  }
+
+  @Test
+  void movesRegionsBeyondTheSocketLimitToAChildProcess() throws Exception {
+    BenchOptions options = createOptions(WORKLOAD.replace("{east: 1}", "{west: 0.25, east: 0.75}"));
+    try (ModelReplica replica = new ModelReplica(false);
+        OutputDirectory output = OutputDirectory.open(directory.resolve("out"))) {
+      TargetCluster target =
+          TargetCluster.discoverRemote(List.of(replica.getAddress()), Transport.STREAM, null);
+      List<String> regions = List.of("west", "east");
+      regions.forEach(region -> target.routes().put(region, target.routes().get("only")));
+      List<Long> childCounts = new ArrayList<>();
+      Benchmark benchmark =
+          new Benchmark(
+              options,
+              output,
+              regions,
+              null,
+              _ -> childCounts.add(ProcessHandle.current().children().count()));
+
+      Report report = benchmark.createReport(benchmark.measureCluster(target, 1));
+
+      assertThat(childCounts).contains(1L).endsWith(0L);
+      assertThat(report.errors()).isEmpty();
+      assertThat(report.linearizable()).isTrue();
+      assertThat(report.operations()).isCloseTo(2000, withinPercentage(8));
+      assertThat(report.phases().getFirst().regions().get("east").saleWrites().count())
+          .isCloseTo(600, withinPercentage(12));
+      assertThat(replica.getClientCount()).isEqualTo(50);
     }
   }
 

@@ -23,10 +23,12 @@ public final class Credentials {
 
   private record Contexts(SslContext grpc, SslContext http) {}
 
+  private final @Nullable Path caFile;
   private final Supplier<Contexts> contexts;
   private final Supplier<String> token;
 
   private Credentials(@Nullable Path caFile, Supplier<String> token) throws IOException {
+    this.caFile = caFile;
     this.token = token;
     if (caFile == null) {
       Contexts defaults = buildContexts(SslContextBuilder.forClient());
@@ -55,6 +57,16 @@ public final class Credentials {
       throws IOException {
     String parsedToken = parseToken("token", token);
     return new Credentials(caFile, () -> parsedToken);
+  }
+
+  /** Returns the file of the authorities, or null for those that the JVM trusts. */
+  public @Nullable Path getCaFile() {
+    return caFile;
+  }
+
+  /** Returns the present token, which is a secret. */
+  public String getToken() {
+    return token.get();
   }
 
   /** Returns the present value of the Authorization header, which is a secret. */

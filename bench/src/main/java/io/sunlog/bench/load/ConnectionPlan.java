@@ -1,0 +1,115 @@
+package io.sunlog.bench.load;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import io.sunlog.bench.load.ClientPool.Route;
+import io.sunlog.bench.workload.Schedule;
+import io.sunlog.bench.workload.Workload;
+import io.sunlog.client.ClientOptions;
+import io.sunlog.client.Transport;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Divides a workload's clients into shards, and its regions among as few processes as the
+ * descriptor limit allows.
+ *
+ * @param connectionCount the connections of all regions, or 0 for the client library's default
+ * @param socketLimit the connections that one process may open
+ */
+public record ConnectionPlan(Transport transport, int connectionCount, int socketLimit) {
+  private static final int MAX_SHARDS_PER_REGION = 16;
+
+  /** For jars, history files, event loops and the connections that carry only probes. */
+  private static final int RESERVED_DESCRIPTORS = 1024;
+
+  /** The clients of one region. Its shards are numbered from {@code firstShardNumber}. */
+  record RegionClients(
+      String region,
+      Route route,
+      int clientCount,
+      int firstShardNumber,
+      int shardCount,
+      int connectionsPerReplica) {
+    long countSockets() {
+      return (long) shardCount * route.gatewayCount() * connectionsPerReplica;
+    }
+  }
+
+  /** Returns the {@code socketLimit} of this process, which its child processes inherit. */
+  public static int detectSocketLimit() {
+    long limit =
+        ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
+                && system.getMaxFileDescriptorCount() > 0
+            ? system.getMaxFileDescriptorCount()
+            : Integer.MAX_VALUE;
+    return Math.clamp(Math.max(limit / 2, limit - RESERVED_DESCRIPTORS), 1, Integer.MAX_VALUE);
+  }
+
+  /** Returns the regions of {@code routes} that each process loads, starting with this process. */
+  List<List<RegionClients>> assignRegions(Workload workload, Map<String, Route> routes) {
+    // After a failover, a region also has connections to another region's gateways.
+    int failoverFactor = workload.faults().isEmpty() ? 1 : 2;
+    List<List<RegionClients>> processes = new ArrayList<>();
+    long socketCount = 0;
+    for (RegionClients region : divideClients(workload, routes)) {
+      if (region.countSockets() > socketLimit) {
+        throw new IllegalArgumentException(
+            ("the clients in %s need %d connections, but a process may open %d; lower"
+                    + " --connections or raise the descriptor limit (ulimit -n)")
+                .formatted(region.region(), region.countSockets(), socketLimit));
+      }
+      long reservedCount = failoverFactor * region.countSockets();
+      if (processes.isEmpty() || socketCount + reservedCount > socketLimit) {
+        processes.add(new ArrayList<>());
+        socketCount = 0;
+      }
+      processes.getLast().add(region);
+      socketCount += reservedCount;
+    }
+    return processes;
+  }
+
+  /** Splits {@code total} as evenly as possible, with at least 1 in each part. */
+  static int getPartSize(int total, int partCount, int partIndex) {
+    return Math.max(1, (total + partCount - 1 - partIndex) / partCount);
+  }
+
+  private List<RegionClients> divideClients(Workload workload, Map<String, Route> routes) {
+    Schedule schedule = Schedule.create(workload);
+    List<String> regions = workload.getRegions();
+    List<RegionClients> divided = new ArrayList<>();
+    // Regions without a route are counted too, so that all machines' shard numbers are distinct.
+    int shardNumber = 0;
+    for (int regionIndex = 0; regionIndex < regions.size(); regionIndex++) {
+      String region = regions.get(regionIndex);
+      int clientCount = getPartSize(workload.clientCount(), regions.size(), regionIndex);
+      int shardCount = Math.min(clientCount, getShardCount(schedule.getPeakRate(region)));
+      Route route = routes.get(region);
+      if (route != null) {
+        int perReplica = getConnectionsPerReplica(route, shardCount, regions.size());
+        divided.add(
+            new RegionClients(region, route, clientCount, shardNumber, shardCount, perReplica));
+      }
+      shardNumber += shardCount;
+    }
+    return divided;
+  }
+
+  private int getConnectionsPerReplica(Route route, int shardCount, int regionCount) {
+    int poolCount = shardCount * route.gatewayCount();
+    if (connectionCount > 0) {
+      return Math.ceilDiv(connectionCount, regionCount * poolCount);
+    }
+    ClientOptions defaults = new ClientOptions(route.addresses()).setTransport(transport);
+    return Math.clamp(socketLimit / poolCount, 1, defaults.getConnectionsPerReplica());
+  }
+
+  /** Returns how many event loops a region's peak rate needs, leaving each ample idle time. */
+  private int getShardCount(double peakRate) {
+    // Requests that are spread over many connections form no batches.
+    double ratePerShard = transport == Transport.STREAM && connectionCount == 0 ? 50_000 : 10_000;
+    return Math.clamp((long) Math.ceil(peakRate / ratePerShard), 1, MAX_SHARDS_PER_REGION);
+  }
+}
