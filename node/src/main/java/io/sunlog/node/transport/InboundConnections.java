@@ -8,8 +8,10 @@ import io.sunlog.core.quorum.Membership;
 import io.sunlog.node.codec.MalformedMessageException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,8 @@ final class InboundConnections {
     void handlePeerContact(int peer, long bootId, boolean restarted);
   }
 
+  private record LinkId(int peer, Lane lane) {}
+
   private final TransportContext context;
   private final ContactListener contactListener;
   private final SequencedSet<InboundConnection> unidentified = new LinkedHashSet<>();
@@ -35,6 +39,9 @@ final class InboundConnections {
 
   /** For each peer, the accept number of the connection that introduced its latest boot id. */
   private final long[] bootAcceptNumbers;
+
+  /** The highest stream number of each link's latest boot, also after that stream has closed. */
+  private final Map<LinkId, Long> lastStreamNumbers = new HashMap<>();
 
   private long acceptCount;
 
@@ -73,17 +80,18 @@ final class InboundConnections {
   }
 
   /**
-   * Returns whether a later stream or boot has replaced that of {@code candidate}. Handshakes can
-   * arrive in another order than their connections.
+   * Returns whether a later stream or boot has replaced that of {@code candidate}, or its stream
+   * has closed. Handshakes can arrive in another order than their connections.
    */
   private boolean isSuperseded(InboundConnection candidate) {
     int peer = candidate.peer;
     if (candidate.bootId != peerBootIds[peer]) {
       return candidate.acceptNumber < bootAcceptNumbers[peer];
     }
-    return identified.stream()
-        .anyMatch(
-            other -> other.hasSameLink(candidate) && other.streamNumber > candidate.streamNumber);
+    Long lastStreamNumber = lastStreamNumbers.get(new LinkId(peer, candidate.lane));
+    return lastStreamNumber != null
+        && candidate.streamNumber <= lastStreamNumber
+        && identified.stream().noneMatch(candidate::hasSameStream);
   }
 
   private void registerConnection(InboundConnection connection) {
@@ -93,7 +101,9 @@ final class InboundConnections {
     if (newBoot) {
       peerBootIds[peer] = connection.bootId;
       bootAcceptNumbers[peer] = connection.acceptNumber;
+      lastStreamNumbers.keySet().removeIf(link -> link.peer() == peer);
     }
+    lastStreamNumbers.put(new LinkId(peer, connection.lane), connection.streamNumber);
     int siblingCount = 0;
     for (InboundConnection other : List.copyOf(identified)) {
       if (other.hasSameStream(connection)) {

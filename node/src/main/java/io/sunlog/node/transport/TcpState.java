@@ -14,12 +14,19 @@ import org.jspecify.annotations.Nullable;
 record TcpState(long roundTripMicros, long freeWindowBytes, long retransmissionCount) {
   private static final long INITIAL_WINDOW_PACKETS = 10;
 
-  /** Returns the state of {@code channel}, or null if it is closed or does not use epoll. */
+  /** Returns the state of {@code channel}, or null if it is closed or its state is unavailable. */
   static @Nullable TcpState readFrom(Channel channel) {
-    if (!(channel instanceof EpollSocketChannel socket && socket.isOpen())) {
+    return channel instanceof EpollSocketChannel socket && socket.isOpen()
+        ? decodeTcpInfo(socket.tcpInfo())
+        : null;
+  }
+
+  /** Returns null if {@code info} lacks the size of the congestion window. */
+  static @Nullable TcpState decodeTcpInfo(EpollTcpInfo info) {
+    // An emulation of Linux may leave fields at 0. A window of 0 bytes would never admit a write.
+    if (info.sndCwnd() == 0 || info.sndMss() == 0) {
       return null;
     }
-    EpollTcpInfo info = socket.tcpInfo();
     long inFlightPackets = info.unacked() - info.sacked() - info.lost() + info.retrans();
     // The kernel shrinks the window of an idle connection only at the next write (RFC 2861).
     boolean idle = inFlightPackets == 0 && info.lastDataSent() * 1000 > info.rto();

@@ -29,6 +29,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class TransportTest {
   private static final int A = 0;
@@ -169,6 +171,22 @@ final class TransportTest {
 
     fixture.waitUntil(() -> !endpointA.deliveries.isEmpty());
     assertThat(endpointA.deliveries).containsExactly(new Delivery(B, 200, DATA_MESSAGE));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void refusesALateConnectionAfterTheNewestStreamHasClosed(long lateStreamNumber) {
+    RawSocket lateHandshake = fixture.connectRawSocket(A);
+    var _ = connectAsB(200, Lane.DATA, 2).channel.close();
+    fixture.waitUntil(() -> endpointA.hasWarning("closed by the peer"));
+
+    lateHandshake.sendBytes(
+        Unpooled.wrappedBuffer(
+            encodeHandshakeOfB(200, Lane.DATA, lateStreamNumber),
+            encodeSegment(0, encodeFrame(DATA_MESSAGE))));
+
+    fixture.waitUntil(() -> lateHandshake.isClosed() || !endpointA.deliveries.isEmpty());
+    assertThat(endpointA.deliveries).isEmpty();
   }
 
   @Test
