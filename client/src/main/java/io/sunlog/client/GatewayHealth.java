@@ -18,6 +18,7 @@ final class GatewayHealth {
   private static final long BUSY_PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
   private static final long IDLE_PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
   private static final long STABLE_READINESS_NANOS = MILLISECONDS.toNanos(1_000);
+  private static final long SLOW_START_NANOS = MILLISECONDS.toNanos(5_000);
 
   /** The first probes are sent back to back, because they include connection setup. */
   private static final int WARM_UP_SAMPLE_COUNT = 4;
@@ -28,6 +29,12 @@ final class GatewayHealth {
   private long livenessTimeoutNanos = MAX_LIVENESS_TIMEOUT_NANOS;
   private @Nullable ReplicaStatus status;
   private long readinessChangeNanos;
+  private long statusRequestNanos;
+
+  /** Whether the replica has been ready since it was last unreachable, and from when. */
+  private boolean hasBeenReady;
+
+  private long firstReadyNanos;
   private boolean probed;
   private boolean probeOutstanding;
   private long probeStartNanos;
@@ -49,6 +56,27 @@ final class GatewayHealth {
   /** Returns whether the readiness is old enough for the other replicas' to have been probed. */
   boolean hasStableReadiness(long nowNanos) {
     return nowNanos - readinessChangeNanos >= STABLE_READINESS_NANOS;
+  }
+
+  /**
+   * Returns whether this replica lost its leader too recently for the status of {@code other} to
+   * show that too.
+   */
+  boolean lostLeaderAfterStatusOf(GatewayHealth other) {
+    return status != null
+        && hasBeenReady
+        && status.getNotReadyReason().equals("no_leader")
+        && other.statusRequestNanos - readinessChangeNanos < BUSY_PROBE_INTERVAL_NANOS;
+  }
+
+  /**
+   * Returns a weight that rises from 0 to 1 after the replica's return. One that has restarted runs
+   * uncompiled code, and would queue its full share of the requests.
+   */
+  double getSlowStartWeight() {
+    double progress =
+        hasBeenReady ? (double) (statusRequestNanos - firstReadyNanos) / SLOW_START_NANOS : 0;
+    return Math.min(1, progress * progress);
   }
 
   boolean isWarm() {
@@ -87,6 +115,11 @@ final class GatewayHealth {
         Math.min(MAX_LIVENESS_TIMEOUT_NANOS, MIN_LIVENESS_TIMEOUT_NANOS + 3 * sampleNanos);
     if (status == null || status.getReady() != newStatus.getReady()) {
       readinessChangeNanos = nowNanos;
+    }
+    statusRequestNanos = probeStartNanos;
+    if (status == null || !hasBeenReady) {
+      hasBeenReady = newStatus.getReady();
+      firstReadyNanos = statusRequestNanos;
     }
     status = newStatus;
     probeOutstanding = false;

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the gateway of each attempt. Owned by the event loop, except where stated. */
@@ -25,6 +26,8 @@ final class Router {
 
   /** The candidates that tie with the nearest, in endpoint order so that routing is stable. */
   private List<Gateway> nearest = List.of();
+
+  private List<Gateway> nearestAtFullWeight = List.of();
 
   private volatile List<ReplicaView> views = List.of();
   private volatile boolean measured;
@@ -65,14 +68,32 @@ final class Router {
         gateways.stream()
             .allMatch(gateway -> gateway.health.isWarm() || gateway.getLastFailure() != null);
     List<Gateway> ready = ranked.stream().filter(gateway -> gateway.health.isReady()).toList();
-    candidates = ready.isEmpty() ? ranked : ready;
-    long bestNanos = candidates.isEmpty() ? 0 : candidates.get(0).health.getRoundTripNanos();
-    long limitNanos = bestNanos + Math.max(MIN_TIE_TOLERANCE_NANOS, bestNanos / 10);
+    candidates =
+        ready.isEmpty()
+            ? ranked
+            : Stream.concat(
+                    ranked.stream().filter(gateway -> mayAwaitElection(gateway, ready)),
+                    ready.stream())
+                .toList();
     nearest =
         gateways.stream()
             .filter(candidates::contains)
-            .filter(gateway -> gateway.health.getRoundTripNanos() <= limitNanos)
+            .filter(gateway -> !isClearlyNearer(candidates.get(0), gateway))
             .toList();
+    nearestAtFullWeight =
+        nearest.stream().filter(gateway -> gateway.health.getSlowStartWeight() >= 1).toList();
+  }
+
+  /** Distant gateways are probed rarely, so they still seem ready at the start of an election. */
+  private static boolean mayAwaitElection(Gateway gateway, List<Gateway> ready) {
+    return isClearlyNearer(gateway, ready.get(0))
+        && ready.stream().allMatch(other -> gateway.health.lostLeaderAfterStatusOf(other.health));
+  }
+
+  private static boolean isClearlyNearer(Gateway gateway, Gateway other) {
+    long roundTripNanos = gateway.health.getRoundTripNanos();
+    return other.health.getRoundTripNanos()
+        > roundTripNanos + Math.max(MIN_TIE_TOLERANCE_NANOS, roundTripNanos / 10);
   }
 
   /**
@@ -105,6 +126,12 @@ final class Router {
       return null;
     }
     Gateway selected = nearest.get(Math.floorMod(routingKey, nearest.size()));
+    if (call.lastGateway == null
+        && !nearestAtFullWeight.isEmpty()
+        && hashToFraction(routingKey) >= selected.health.getSlowStartWeight()) {
+      return nearestAtFullWeight.get(
+          Math.floorMod(routingKey / nearest.size(), nearestAtFullWeight.size()));
+    }
     if (!selected.equals(call.lastGateway)) {
       return selected;
     }
@@ -115,6 +142,11 @@ final class Router {
     boolean overloaded =
         call.lastResponse != null && call.lastResponse.getReason().equals("overloaded");
     return overloaded || candidates.size() == 1 ? selected : candidates.get(1);
+  }
+
+  /** Maps consecutive keys evenly to the range from 0 to below 1. */
+  private static double hashToFraction(int routingKey) {
+    return Integer.toUnsignedLong(routingKey * 0x9E3779B9) * 0x1p-32;
   }
 
   /**
