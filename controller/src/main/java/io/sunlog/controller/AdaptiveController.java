@@ -1,22 +1,14 @@
 package io.sunlog.controller;
 
-import io.sunlog.controller.Explanation.AnnouncedSale;
 import io.sunlog.controller.Explanation.Decision;
-import io.sunlog.controller.Explanation.Pins;
-import io.sunlog.controller.Explanation.RegionObservation;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.tuning.Controller;
 import io.sunlog.core.tuning.Observation;
-import io.sunlog.core.tuning.OpenGrant;
 import io.sunlog.core.tuning.Plan;
-import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.core.tuning.ScopeDemand;
 import io.sunlog.core.tuning.TuningPolicy;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,9 +27,8 @@ public final class AdaptiveController implements Controller {
   /** Under overload, only a move into a dominant region is considered, and this much slower. */
   private static final double OVERLOAD_EVIDENCE_FACTOR = 0.1;
 
-  /** The results of the latest observation. */
-  private record Evaluation(
-      Observation observation, Demand demand, CostModel costs, Candidate present, Candidate best) {}
+  /** How long after an election its winner, whom no decision chose, is replaced without delay. */
+  private static final double FAILOVER_SECONDS = 2;
 
   private final Membership membership;
   private final DecisionRule rule;
@@ -54,6 +45,7 @@ public final class AdaptiveController implements Controller {
   private @Nullable Evaluation latest;
   private int manualLeader;
   private double manualSeconds;
+  private double failoverSeconds;
   private int quorumReaders;
   private long previousNanos;
 
@@ -77,6 +69,7 @@ public final class AdaptiveController implements Controller {
         ControllerState.decodeOrCreate(
             inheritedState, membership.getReplicaCount(), regions.getCount());
     restoreState(handoff ? state : state.discardVolatileState(), nowNanos - stateAgeNanos);
+    failoverSeconds = handoff || inheritedState.length == 0 ? 0 : FAILOVER_SECONDS;
   }
 
   @Override
@@ -84,6 +77,7 @@ public final class AdaptiveController implements Controller {
     double elapsed = latest == null ? 0 : Math.max(0, observation.nowNanos() - previousNanos) / 1e9;
     previousNanos = observation.nowNanos();
     manualSeconds = Math.max(0, manualSeconds - elapsed);
+    failoverSeconds = Math.max(0, failoverSeconds - elapsed);
     double evidenceSeconds = Math.min(elapsed, MAX_EVIDENCE_STEP_SECONDS);
     var latencies = new LatencyModel(membership, observation);
     overload.recordLoad(observation, latencies, evidenceSeconds);
@@ -111,7 +105,12 @@ public final class AdaptiveController implements Controller {
     int saleReplicas = saleRegion == Regions.NO_REGION ? 0 : regions.getReplicas(saleRegion);
     Constraints constraints =
         Constraints.deriveConstraints(
-            membership, observation, failures, isManualLeader(leader), saleReplicas);
+            membership,
+            observation,
+            failures,
+            findAvoidedLeaders(),
+            isManualLeader(leader),
+            saleReplicas);
     var search = new PlanSearch(costs, regions, constraints, leader);
     var evaluation = new Evaluation(observation, demand, costs, present, search.getBest());
     latest = evaluation;
@@ -195,30 +194,12 @@ public final class AdaptiveController implements Controller {
   /** Returns an encoded {@link Explanation} of the latest observation. */
   @Override
   public byte[] explainPlan(long nowNanos) {
-    TuningPolicy policy = latest == null ? TuningPolicy.AUTOMATIC : latest.observation().policy();
-    Demand demand =
-        latest == null ? Demand.createEmpty(membership.getReplicaCount()) : latest.demand();
-    int pinnedQuorum = policy.pinnedReplicationQuorum();
-    ReadStrategy strategy = policy.pinnedReadStrategy();
-    return new Explanation(
-            policy.controllerEnabled(),
-            new Pins(
-                getReplicaIds(policy.pinnedLeaders()),
-                pinnedQuorum == TuningPolicy.UNPINNED ? null : Integer.valueOf(pinnedQuorum),
-                strategy == null ? null : strategy.name().toLowerCase(Locale.ROOT)),
-            demand.closedLoop(),
-            demand.describeRegions(regions),
-            latest == null ? null : latest.costs().describePlan(latest.present(), quorumReaders),
-            latest == null ? null : latest.costs().describePlan(latest.best(), quorumReaders),
-            latest == null ? List.of() : observeRegions(latest.observation().grants()),
+    return new Explainer(membership, regions, estimator, failures, announcements, history)
+        .createExplanation(
+            latest,
+            quorumReaders,
             latest == null ? "the leader's first observation" : describeWait(latest),
-            getReplicaIds(failures.getAvoidedReplicas(FailureTracker.RECOVERY_SECONDS)),
-            announcements.listSales(nowNanos).stream()
-                .map(
-                    sale ->
-                        new AnnouncedSale(regions.getName(sale.region()), sale.remainingSeconds()))
-                .toList(),
-            history.getDecisions())
+            nowNanos)
         .encode();
   }
 
@@ -265,7 +246,7 @@ public final class AdaptiveController implements Controller {
         overload.isOverloaded() ? OVERLOAD_EVIDENCE_FACTOR * elapsedSeconds : elapsedSeconds;
     boolean newDemand = history.isNewDemand(evaluation.demand().describeRegions(regions));
     timers.advanceTimers(present, search, evaluation.demand().arrivalCount(), newDemand, step);
-    String reason = timers.findDueReason(present, best, region);
+    String reason = timers.findDueReason(present, best, region, failoverSeconds > 0);
     if (reason == null
         || best.hasSamePlan(present)
         || !evaluation.costs().getWeights().hasDemand()) {
@@ -346,33 +327,13 @@ public final class AdaptiveController implements Controller {
     return timers.describeWait(present, best, regions.getRegionOf(best.leader()));
   }
 
-  private List<RegionObservation> observeRegions(List<OpenGrant> openGrants) {
-    List<RegionObservation> observations = new ArrayList<>();
-    for (int region = 0; region < regions.getCount(); region++) {
-      int replicas = regions.getReplicas(region);
-      List<OpenGrant> held =
-          openGrants.stream()
-              .filter(grant -> ReplicaSets.contains(replicas, grant.holder()))
-              .toList();
-      observations.add(
-          new RegionObservation(
-              regions.getName(region),
-              estimator.measureReadLatency(replicas),
-              estimator.measureWriteLatency(replicas),
-              held.size(),
-              held.stream().mapToInt(grant -> grant.scopes().length).sum()));
-    }
-    return observations;
+  private int findAvoidedLeaders() {
+    return failoverSeconds > 0
+        ? failures.getAvoidedReplicasAtFailover()
+        : failures.getAvoidedReplicas(FailureTracker.RECOVERY_SECONDS);
   }
 
   private boolean isManualLeader(int replica) {
     return replica == manualLeader && manualSeconds > 0;
-  }
-
-  private List<String> getReplicaIds(int replicas) {
-    return IntStream.range(0, membership.getReplicaCount())
-        .filter(replica -> ReplicaSets.contains(replicas, replica))
-        .mapToObj(membership::getId)
-        .toList();
   }
 }

@@ -18,12 +18,14 @@ record Constraints(int leaders, int minQuorum, int maxQuorum) {
       Membership membership,
       Observation observation,
       FailureTracker failures,
+      int avoidedLeaders,
       boolean manual,
       int saleReplicas) {
     int healthy = findReplicas(observation, ReplicaObservation::healthy);
     int healthyCount = ReplicaSets.countMembers(healthy);
     int eligible = healthy & findReplicas(observation, ReplicaObservation::eligibleLeader);
-    int leaders = findLeaders(observation, eligible, failures, manual, saleReplicas);
+    int leaders =
+        findLeaders(observation, eligible, failures, avoidedLeaders, manual, saleReplicas);
     TuningPolicy policy = observation.policy();
     int min = membership.getMinReplicationQuorum();
     int max = membership.getMaxReplicationQuorum();
@@ -37,6 +39,10 @@ record Constraints(int leaders, int minQuorum, int maxQuorum) {
     }
     if ((leaders & ~saleReplicas) == 0) {
       return new Constraints(leaders, min, min);
+    }
+    // A larger quorum can cost nothing while a replica is missing, and much once it has restarted.
+    if (failures.hasRecentOutage()) {
+      max = observation.quorums().replicationQuorum();
     }
     // Commits must survive one more failure.
     return new Constraints(leaders, min, Math.clamp(healthyCount - 1L, min, max));
@@ -69,6 +75,7 @@ record Constraints(int leaders, int minQuorum, int maxQuorum) {
       Observation observation,
       int eligible,
       FailureTracker failures,
+      int avoidedLeaders,
       boolean manual,
       int saleReplicas) {
     int present = ReplicaSets.of(observation.leader());
@@ -84,8 +91,7 @@ record Constraints(int leaders, int minQuorum, int maxQuorum) {
     if (!observation.policy().controllerEnabled()) {
       return present;
     }
-    int candidates =
-        present | (eligible & ~failures.getAvoidedReplicas(FailureTracker.RECOVERY_SECONDS));
+    int candidates = present | (eligible & ~avoidedLeaders);
     if ((candidates & saleReplicas) != 0) {
       return candidates & saleReplicas;
     }

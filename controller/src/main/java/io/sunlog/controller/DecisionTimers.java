@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class DecisionTimers {
   private static final double MIN_DELAY_SECONDS = 1.25;
   private static final double MAX_DELAY_SECONDS = 8;
+  private static final double FAILOVER_DELAY_SECONDS = 0.15;
   private static final double SMALL_GAIN_DELAY_SECONDS = 60;
 
   /**
@@ -122,9 +123,12 @@ final class DecisionTimers {
   }
 
   /** Returns why {@code best}, which leads from {@code region}, is due, or null if it is not. */
-  @Nullable String findDueReason(Candidate present, Candidate best, int region) {
+  @Nullable String findDueReason(Candidate present, Candidate best, int region, boolean failover) {
     Timers state = timers.get(region);
     double speed = computeSpeed(state, present, best);
+    if (failover && speed >= 1 && state.evidenceSeconds() >= FAILOVER_DELAY_SECONDS) {
+      return LARGE_GAIN;
+    }
     if (speed > 0 && state.evidenceSeconds() >= computeDelay(state)) {
       return speed >= 1 ? LARGE_GAIN : MODERATE_GAIN;
     }

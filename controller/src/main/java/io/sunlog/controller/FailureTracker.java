@@ -6,6 +6,7 @@ import io.sunlog.core.tuning.Observation.ReplicaObservation;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Remembers recent failures. A replica that has never been healthy has not failed. */
 final class FailureTracker {
@@ -13,6 +14,8 @@ final class FailureTracker {
   static final double RECOVERY_SECONDS = 20;
 
   static final double PINNED_RECOVERY_SECONDS = 5;
+
+  private static final double FAILOVER_RECOVERY_SECONDS = 3;
 
   /** Each failure up to this count doubles the recovery time. */
   private static final int MAX_FAILURE_COUNT = 4;
@@ -86,14 +89,31 @@ final class FailureTracker {
 
   /** Returns the set of replicas that have not been healthy for long enough since a failure. */
   int getAvoidedReplicas(double recoverySeconds) {
-    int avoided = 0;
+    return findFailedReplicas(
+        history ->
+            history.healthySeconds() < Math.scalb(recoverySeconds, history.failureCount() - 1));
+  }
+
+  /** Any healthy replica could have won the election, so only the latest failures count. */
+  int getAvoidedReplicasAtFailover() {
+    return findFailedReplicas(history -> history.healthySeconds() < FAILOVER_RECOVERY_SECONDS);
+  }
+
+  /** Returns whether a replica has been lost so recently that it may be restarting. */
+  boolean hasRecentOutage() {
+    return histories.stream()
+        .anyMatch(
+            history -> history.outageSeconds() > 0 && history.outageSeconds() < RECOVERY_SECONDS);
+  }
+
+  private int findFailedReplicas(Predicate<History> condition) {
+    int found = 0;
     for (int replica = 0; replica < histories.size(); replica++) {
       History history = histories.get(replica);
-      if (history.failureCount() > 0
-          && history.healthySeconds() < Math.scalb(recoverySeconds, history.failureCount() - 1)) {
-        avoided |= ReplicaSets.of(replica);
+      if (history.failureCount() > 0 && condition.test(history)) {
+        found |= ReplicaSets.of(replica);
       }
     }
-    return avoided;
+    return found;
   }
 }

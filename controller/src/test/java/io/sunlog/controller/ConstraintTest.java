@@ -28,6 +28,29 @@ final class ConstraintTest {
   }
 
   @Test
+  void replacesElectionWinnerAtOnceAlthoughTheBestLeaderFailedEarlier() {
+    runSale(5);
+    simulation.setRunning("tokyo-2", true);
+    runSale(6);
+    simulation.setRunning("tokyo-1", false);
+    simulation.electLeader("seoul-1");
+
+    assertThat(runSale(4).getSettleSeconds()).isLessThan(0.6);
+    assertThat(simulation.getLeaderId()).isEqualTo("tokyo-2");
+  }
+
+  @Test
+  void raisesQuorumOnlyOnceFailedReplicaHasHadTimeToRestart() {
+    runSale(5);
+    simulation.setRunning("london-2", false);
+
+    simulation.runPhase(BROWSE.withDuration(19));
+    assertThat(simulation.getReplicationQuorum()).isEqualTo(3);
+    simulation.runPhase(BROWSE.withDuration(70));
+    assertThat(simulation.getReplicationQuorum()).isGreaterThan(3);
+  }
+
+  @Test
   void returnsToFailedRegionAfterItsRecoveryTime() {
     runSale(5);
     setTokyoRunning(false);

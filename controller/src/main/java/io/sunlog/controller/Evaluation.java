@@ -1,0 +1,7 @@
+package io.sunlog.controller;
+
+import io.sunlog.core.tuning.Observation;
+
+/** The results of one observation. */
+record Evaluation(
+    Observation observation, Demand demand, CostModel costs, Candidate present, Candidate best) {}
