@@ -98,6 +98,7 @@ final class RunningNode implements SunlogNode {
 
   static RunningNode start(NodeConfiguration configuration, StateMachineFactory factory)
       throws IOException {
+    LeaderWarmUp.startOnce();
     StateLoader loader = new StateLoader(factory, configuration.limits());
     Storage storage =
         Storage.open(

@@ -1,0 +1,201 @@
+package io.sunlog.node;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.sunlog.controller.AdaptiveController;
+import io.sunlog.core.Replica;
+import io.sunlog.core.apply.StateLoader;
+import io.sunlog.core.disk.DiskEvent;
+import io.sunlog.core.disk.DiskRequest;
+import io.sunlog.core.disk.RecoveredState;
+import io.sunlog.core.host.Effects;
+import io.sunlog.core.host.Limits;
+import io.sunlog.core.host.ProtocolEvent;
+import io.sunlog.core.host.ReplicaOptions;
+import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.log.ClientId;
+import io.sunlog.core.log.Payload;
+import io.sunlog.core.message.Message;
+import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.request.Request;
+import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.tuning.TuningPolicy;
+import io.sunlog.node.codec.MessageCodec;
+import io.sunlog.statemachine.Snapshot;
+import io.sunlog.statemachine.StateMachine;
+import io.sunlog.statemachine.StateMachineFactory;
+import java.io.DataInputStream;
+import java.util.ArrayDeque;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Takes four replicas through an election, a handoff and a grant, in memory and in simulated time.
+ * A process would otherwise load and link that code on its protocol thread when it first leads,
+ * while every write waits.
+ */
+final class LeaderWarmUp {
+  /** The time that a disk request, or a message but those between neighbors, takes. */
+  private static final long STEP_NANOS = 50 * Timeouts.MILLISECOND;
+
+  private static final int MAX_STEP_COUNT = 400;
+  private static final int READER = 1;
+  private static final int WRITER = 2;
+  private static final int NEIGHBORS = ReplicaSets.of(0) | ReplicaSets.of(READER);
+  private static final AtomicBoolean STARTED = new AtomicBoolean();
+
+  private final Membership membership =
+      new Membership(
+          Stream.of("a", "b", "c", "d").map(id -> new Membership.Member(id, id)).toList());
+  private final MessageCodec codec = new MessageCodec(membership.getReplicaCount());
+  private final ByteBuf buffer = Unpooled.buffer();
+  private final ArrayDeque<Runnable> deliveries = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> immediateDeliveries = new ArrayDeque<>();
+  private final Set<ProtocolEvent> events = EnumSet.noneOf(ProtocolEvent.class);
+  private final List<Replica> replicas =
+      IntStream.range(0, membership.getReplicaCount()).mapToObj(this::createReplica).toList();
+  private long nowNanos;
+
+  /** Starts the warm-up on a thread of its own, unless this process has done so before. */
+  static void startOnce() {
+    if (STARTED.compareAndSet(false, true)) {
+      Thread.ofPlatform()
+          .name("sunlog-warm-up")
+          .daemon()
+          .start(() -> new LeaderWarmUp().runCluster());
+    }
+  }
+
+  /** Runs until the grant is revoked. Returns the events. */
+  Set<ProtocolEvent> runCluster() {
+    for (int step = 1;
+        step <= MAX_STEP_COUNT && !events.contains(ProtocolEvent.GRANT_RELEASED);
+        step++) {
+      nowNanos += STEP_NANOS;
+      for (int remaining = deliveries.size(); remaining > 0; remaining--) {
+        deliveries.removeFirst().run();
+      }
+      if (events.contains(ProtocolEvent.HANDOFF_COMPLETED)) {
+        submitRequests(step);
+      } else if (step % 10 == 0) {
+        replicas.get(WRITER).submitRequest(new Request.MoveLeader(WRITER), _ -> {}, nowNanos);
+      }
+      for (Replica replica : replicas) {
+        replica.advanceTime(nowNanos);
+        replica.flush(nowNanos);
+        replica.getStatus();
+      }
+      while (!immediateDeliveries.isEmpty()) {
+        immediateDeliveries.removeFirst().run();
+      }
+    }
+    return events;
+  }
+
+  /** The reads cause a grant once the writer leads, and writes to its scope then end it. */
+  private void submitRequests(int step) {
+    byte[] query = {1};
+    byte[] command = events.contains(ProtocolEvent.GRANT_APPENDED) ? query : new byte[] {2};
+    replicas.get(READER).submitRequest(new Request.Read(query), _ -> {}, nowNanos);
+    var write = new Payload.ClientCommand(new ClientId(1, 1), step, 0, command);
+    replicas.get(WRITER).submitRequest(new Request.Write(write), _ -> {}, nowNanos);
+  }
+
+  private Replica createReplica(int self) {
+    var options =
+        new ReplicaOptions(membership, self, self + 1L, TuningPolicy.AUTOMATIC, Limits.DEFAULT);
+    return new Replica(
+        options,
+        RecoveredState.EMPTY,
+        new StateLoader(new EmptyStateMachine(), options.limits()),
+        new AdaptiveController(membership),
+        new SplittableRandom(self),
+        new QueuedEffects(options),
+        nowNanos);
+  }
+
+  private final class QueuedEffects implements Effects {
+    private final ReplicaOptions options;
+
+    QueuedEffects(ReplicaOptions options) {
+      this.options = options;
+    }
+
+    @Override
+    public void sendMessage(int recipients, Message message) {
+      codec.encodeMessage(message, buffer.clear());
+      Message decoded = codec.decodeMessage(buffer);
+      for (int index = 0; index < replicas.size(); index++) {
+        Replica recipient = replicas.get(index);
+        if (ReplicaSets.contains(recipients, index)) {
+          boolean immediate = (ReplicaSets.of(index) | ReplicaSets.of(options.self())) == NEIGHBORS;
+          (immediate ? immediateDeliveries : deliveries)
+              .addLast(
+                  () ->
+                      recipient.receiveMessage(
+                          options.self(), options.bootId(), decoded, nowNanos));
+        }
+      }
+    }
+
+    @Override
+    public void submitDiskRequest(DiskRequest request) {
+      DiskEvent event =
+          switch (request) {
+            case DiskRequest.Write write -> new DiskEvent.Written(write.sequence());
+            case DiskRequest.AppendFeed feed ->
+                new DiskEvent.FeedAppended(feed.records().getLast().entry().getIndex());
+            default -> throw new IllegalStateException("the warm-up has no disk for " + request);
+          };
+      deliveries.addLast(() -> replicas.get(options.self()).completeDiskRequest(event, nowNanos));
+    }
+
+    @Override
+    public void reportEvent(ProtocolEvent event, String detail) {
+      events.add(event);
+    }
+  }
+
+  /** Has no state. The first byte of a request is its scope. */
+  private static final class EmptyStateMachine implements StateMachine, StateMachineFactory {
+    @Override
+    public byte[] apply(long index, long logTimeMillis, byte[] command) {
+      return command;
+    }
+
+    @Override
+    public byte[] executeQuery(byte[] query) {
+      return query;
+    }
+
+    @Override
+    public long getCommandScope(byte[] command) {
+      return command[0];
+    }
+
+    @Override
+    public long getQueryScope(byte[] query) {
+      return query[0];
+    }
+
+    @Override
+    public Snapshot captureSnapshot() {
+      return _ -> {};
+    }
+
+    @Override
+    public StateMachine createEmpty() {
+      return this;
+    }
+
+    @Override
+    public StateMachine restoreSnapshot(DataInputStream input) {
+      return this;
+    }
+  }
+}

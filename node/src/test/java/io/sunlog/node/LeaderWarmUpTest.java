@@ -1,0 +1,18 @@
+package io.sunlog.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sunlog.core.host.ProtocolEvent;
+import org.junit.jupiter.api.Test;
+
+class LeaderWarmUpTest {
+  @Test
+  void coversElectionHandoffGrantAndRevocation() {
+    assertThat(new LeaderWarmUp().runCluster())
+        .contains(
+            ProtocolEvent.ELECTION_WON,
+            ProtocolEvent.HANDOFF_COMPLETED,
+            ProtocolEvent.GRANT_APPENDED,
+            ProtocolEvent.GRANT_RELEASED);
+  }
+}
