@@ -140,6 +140,8 @@ public final class LeaderRole {
       return true;
     }
     if (append.takeoverIndex() < replicator.getTakeoverIndex()) {
+      // This log contains the predecessor's, whose commits answer the writes that are in flight.
+      local.log().commitThrough(Math.min(append.commitIndex(), replicator.getTakeoverIndex() - 1));
       return false;
     }
     checkInvariant(

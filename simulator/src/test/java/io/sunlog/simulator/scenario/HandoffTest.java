@@ -22,6 +22,7 @@ import io.sunlog.core.request.Request.MoveLeader;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
 import io.sunlog.simulator.invariant.RareState;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class HandoffTest extends Scenario {
@@ -108,6 +109,21 @@ class HandoffTest extends Scenario {
     assertThat(getCount(RareState.TAKEOVER_REFUSED_AFTER_RESTART)).isPositive();
     assertThat(getEvents(HANDOFF_COMPLETED)).hasSize(1);
     assertThat(readSeat(LONDON_1, SEAT)).isEqualTo(SEAT_STATE_SOLD);
+    healAndCheckHistory();
+  }
+
+  @Test
+  void targetAnswersItsWriteWhenThePredecessorCommitsIt() {
+    startCluster();
+    Duration usualLatency = sellSeat(VIRGINIA_1, SEAT + 1).getLatency();
+    Call write = submitOrder(VIRGINIA_1, SEAT);
+    // It reaches the leader after 74 ms, and commits 33 ms later.
+    cluster.runFor(ofMillis(85));
+
+    cluster.submitRequest(TOKYO_1, new MoveLeader(VIRGINIA_1));
+
+    assertThat(awaitOk(write).getLatency()).isLessThan(usualLatency.plusMillis(10));
+    assertThat(getReporters(HANDOFF_COMPLETED)).containsExactly(VIRGINIA_1);
     healAndCheckHistory();
   }
 
