@@ -290,7 +290,7 @@ public final class Replica {
           throw new IllegalStateException("a heartbeat was dispatched twice");
       case Message.HeartbeatReply reply -> {
         if (reply.requesterBootId() == context.getBootId()) {
-          local.peers().recordReply(sender, reply.sentNanos());
+          local.peers().recordReply(sender, reply);
           recovery.handleKnownMark(sender, reply.knownMark());
           leases.handleReply(sender, reply);
         }

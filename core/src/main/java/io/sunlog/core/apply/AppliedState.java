@@ -106,6 +106,7 @@ public final class AppliedState {
           Payload.Rejoin _,
           Payload.RejoinAll _,
           Payload.GrantScopes _,
+          Payload.ActivateGrant _,
           Payload.RevokeGrant _ -> {}
     }
     return new SessionTable.Execution(AppliedEntry.Disposition.PROTOCOL, index, NO_RESULT);

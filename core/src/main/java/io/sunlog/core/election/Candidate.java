@@ -31,6 +31,9 @@ public final class Candidate {
   private static final long MAX_JITTER = 100 * Timeouts.MILLISECOND;
   private static final long PRE_VOTE_VALIDITY = 1500 * Timeouts.MILLISECOND;
 
+  /** How long before the end of its vote withholding the best candidate starts its pre-vote. */
+  private static final long PRE_VOTE_LEAD = 300 * Timeouts.MILLISECOND;
+
   /** One request and the set of replicas that have granted it. */
   private static final class Ballot {
     final Message.VoteRequest request;
@@ -103,6 +106,8 @@ public final class Candidate {
       preVote = new Ballot(request, context.startStopwatch());
       recordGrant(preVote, context.getSelf());
       requestMissingGrants(preVote);
+    } else {
+      completeIfGranted(preVote);
     }
     if (sinceResend.restartIfElapsed(Timeouts.HEARTBEAT_INTERVAL)) {
       requestMissingGrants(preVote);
@@ -121,8 +126,8 @@ public final class Candidate {
   }
 
   private void dropObsoleteBallots() {
-    boolean leaderSilent = terms.isLeaderSilentFor(Timeouts.VOTE_WITHHOLDING);
-    if (preVote != null && (!leaderSilent || preVote.request.term() != terms.getTerm() + 1)) {
+    if (preVote != null
+        && (!terms.allowsPreVote() || preVote.request.term() != terms.getTerm() + 1)) {
       preVote = null;
     }
     if (vote != null
@@ -132,7 +137,7 @@ public final class Candidate {
   }
 
   private Message.@Nullable VoteRequest createDuePreVote() {
-    if (!terms.isLeaderSilentFor(Timeouts.VOTE_WITHHOLDING)) {
+    if (!terms.allowsPreVote()) {
       return null;
     }
     boolean consented = !sinceRecoveryConsent.hasElapsed(Timeouts.REQUEST);
@@ -145,7 +150,8 @@ public final class Candidate {
     int rank = countBetterCandidates(unanimous);
     long delayNanos =
         Timeouts.VOTE_WITHHOLDING + jitterNanos + (rank == 0 ? 0 : HEAD_START + rank * RANK_DELAY);
-    if (!terms.isLeaderSilentFor(delayNanos) || voter.isAwaitingElection(delayNanos)) {
+    if (!terms.isLeaderSilentFor(rank == 0 ? delayNanos - PRE_VOTE_LEAD : delayNanos)
+        || voter.isAwaitingElection(delayNanos)) {
       return null;
     }
     return new Message.VoteRequest(
@@ -196,6 +202,10 @@ public final class Candidate {
 
   private void recordGrant(Ballot ballot, int replica) {
     ballot.grants |= ReplicaSets.of(replica);
+    completeIfGranted(ballot);
+  }
+
+  private void completeIfGranted(Ballot ballot) {
     int requiredCount =
         ballot.request.bootIds().isEmpty()
             ? context.getMembership().getElectionQuorum()
@@ -203,10 +213,10 @@ public final class Candidate {
     if (ReplicaSets.countMembers(ballot.grants) < requiredCount) {
       return;
     }
-    if (ballot.request.preVote()) {
-      startVote(ballot.request);
-    } else {
+    if (!ballot.request.preVote()) {
       winElection(ballot.request);
+    } else if (terms.isLeaderSilentFor(Timeouts.VOTE_WITHHOLDING)) {
+      startVote(ballot.request);
     }
   }
 

@@ -8,6 +8,8 @@ import io.sunlog.core.tuning.Plan;
 
 /** The current term, and what this replica knows of its leader. */
 public final class TermState {
+  private static final long PRE_VOTE_SILENCE = 600 * Timeouts.MILLISECOND;
+
   private final Metadata metadata;
   private final ReplicaContext.Stopwatch sinceStart;
   private final ReplicaContext.Stopwatch sinceLeaderMessage;
@@ -62,13 +64,30 @@ public final class TermState {
     sinceLeaderMessage.restart();
   }
 
+  /** Returns the time since a leader's message, or {@link Long#MAX_VALUE} if there was none. */
+  public long getLeaderSilenceNanos() {
+    return sinceLeaderMessage.getElapsedNanos();
+  }
+
   public boolean hasRecentLeaderMessage() {
     return leader != Membership.NO_REPLICA && !sinceLeaderMessage.hasElapsed(Timeouts.CONTACT);
   }
 
   /** Returns whether there was neither a leader's message nor a start for {@code timeoutNanos}. */
   public boolean isLeaderSilentFor(long timeoutNanos) {
-    return sinceLeaderMessage.hasElapsed(timeoutNanos) && sinceStart.hasElapsed(timeoutNanos);
+    return sinceLeaderMessage.hasElapsed(timeoutNanos) && hasRunFor(timeoutNanos);
+  }
+
+  /**
+   * Returns whether a pre-vote may be asked for or granted. It changes no state, so it need not
+   * wait for the leases to expire, and its round trip adds nothing to an outage.
+   */
+  public boolean allowsPreVote() {
+    return sinceLeaderMessage.hasElapsed(PRE_VOTE_SILENCE) && hasRunFor(Timeouts.VOTE_WITHHOLDING);
+  }
+
+  private boolean hasRunFor(long timeoutNanos) {
+    return sinceStart.hasElapsed(timeoutNanos);
   }
 
   /** Returns how much longer a leader's last message makes this replica withhold its vote. */

@@ -105,7 +105,9 @@ public final class Voter {
   }
 
   private boolean isAcceptable(Message.VoteRequest request) {
-    return terms.isLeaderSilentFor(Timeouts.VOTE_WITHHOLDING)
+    return (request.preVote()
+            ? terms.allowsPreVote()
+            : terms.isLeaderSilentFor(Timeouts.VOTE_WITHHOLDING))
         && !disk.isStalled()
         && !log.getLastPosition().isAfter(request.lastPosition())
         && (request.bootIds().isEmpty()

@@ -91,10 +91,23 @@ public final class Router {
   }
 
   private int chooseProxy() {
-    int follower = local.peers().findNearestPeer(this::isPreferredProxy);
+    int follower =
+        local
+            .peers()
+            .findNearestPeer(peer -> isPreferredProxy(peer) && !mayHaveLostLeaderToo(peer));
     return follower != Membership.NO_REPLICA
         ? follower
-        : local.peers().findNearestPeer(this::canProxy);
+        : local.peers().findNearestPeer(peer -> canProxy(peer) && !mayHaveLostLeaderToo(peer));
+  }
+
+  /**
+   * A distant peer's heartbeats say that it serves for some time after the leader has failed. Each
+   * such peer would get a copy of the queue, and propose it to the next leader.
+   */
+  private boolean mayHaveLostLeaderToo(int peer) {
+    long silenceNanos = local.terms().getLeaderSilenceNanos();
+    return silenceNanos >= Timeouts.CONTACT / 2
+        && local.peers().getLeaderSilenceNanos(peer) >= silenceNanos - Timeouts.HEARTBEAT_INTERVAL;
   }
 
   /** The leader's replies would queue behind the entries with which this replica catches up. */

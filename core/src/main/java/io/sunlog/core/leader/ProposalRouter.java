@@ -102,6 +102,9 @@ final class ProposalRouter {
       if (intent.number() > grant.getLastIntentNumber()) {
         leadership.appendCommand(proposal.command(), intent);
       }
+    } else if (!grant.isActive()) {
+      // Its gateway sent it before hearing of the grant, and a detour would double its latency.
+      leadership.appendCommand(proposal.command(), null);
     } else if (holder.isOwnGrant(grant)) {
       registerIntent(grant, proposal);
     } else if (leadership.getGrantor().isRevoking(grant) || !holder.canReachHolder(grant)) {

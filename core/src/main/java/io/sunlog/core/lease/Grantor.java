@@ -29,6 +29,9 @@ public final class Grantor {
   /** How long a connected holder may lag before its grants are revoked. */
   private static final long HOLDER_LAG_TIMEOUT = 1000 * Timeouts.MILLISECOND;
 
+  /** Beyond the holder's round trip, the time for which the grant and a proposal may be paced. */
+  private static final long ACTIVATION_SLACK = 20 * Timeouts.MILLISECOND;
+
   private final ReplicaContext context;
   private final LocalState local;
   private final Applier applier;
@@ -42,6 +45,9 @@ public final class Grantor {
    * have renewed any grant until its handoff, so its revocations start again.
    */
   private final Map<Long, ReplicaContext.Stopwatch> revocations = new HashMap<>();
+
+  /** The inactive grants, by index, with the time since this leader first saw them. */
+  private final Map<Long, ReplicaContext.Stopwatch> inactiveGrants = new HashMap<>();
 
   /** The set of replicas that have been in step at any time during this leadership. */
   private int replicasSeenInStep = ReplicaSets.EMPTY;
@@ -117,7 +123,10 @@ public final class Grantor {
     }
   }
 
-  /** Revokes the grants of failed holders, and ends the revocations whose leases have expired. */
+  /**
+   * Activates grants, revokes those of failed holders, and ends the revocations whose leases have
+   * expired.
+   */
   public void advanceTime() {
     if (!sinceScan.restartIfElapsed(Timeouts.HEARTBEAT_INTERVAL / 2)) {
       return;
@@ -138,6 +147,8 @@ public final class Grantor {
           || !ownHolder.canReachHolder(grant)
           || sinceInStep[grant.getHolder()].hasElapsed(HOLDER_LAG_TIMEOUT)) {
         startRevocation(grant);
+      } else if (sinceRenewal == null) {
+        activateIfDue(grant);
       }
     }
   }
@@ -196,6 +207,20 @@ public final class Grantor {
     }
   }
 
+  /** Waits for the commands that the holder's region sent before it heard of {@code grant}. */
+  private void activateIfDue(Grant grant) {
+    if (grant.isActive()) {
+      inactiveGrants.remove(grant.getIndex());
+      return;
+    }
+    long roundTripNanos = local.peers().getLongestRoundTripNanos(ReplicaSets.of(grant.getHolder()));
+    if (inactiveGrants
+        .computeIfAbsent(grant.getIndex(), _ -> context.startStopwatch())
+        .hasElapsed(roundTripNanos + ACTIVATION_SLACK)) {
+      local.log().appendNew(replicator.getTerm(), new Payload.ActivateGrant(grant.getIndex()));
+    }
+  }
+
   private void startRevocation(Grant grant) {
     revocations.computeIfAbsent(grant.getIndex(), _ -> context.startStopwatch());
     ownHolder.releaseGrant(grant.getPosition());
@@ -217,6 +242,7 @@ public final class Grantor {
 
   private void appendRevocation(Grant grant, ProtocolEvent event) {
     revocations.remove(grant.getIndex());
+    inactiveGrants.remove(grant.getIndex());
     local.log().appendNew(replicator.getTerm(), new Payload.RevokeGrant(grant.getIndex()));
     context.reportEvent(
         event, "of " + context.getReplicaId(grant.getHolder()) + " from index " + grant.getIndex());

@@ -22,8 +22,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Holds this replica's regional leases.
  *
- * <p>The leader appends a command on a granted scope only after it was registered here as an
- * intent. The applied state and the intents therefore cover every write that could have committed.
+ * <p>The leader appends a command on a scope of an active grant only after it was registered here
+ * as an intent. The applied state and the intents therefore cover every write that could have
+ * committed.
  */
 public final class LeaseHolder {
   private final ReplicaContext context;
@@ -86,7 +87,7 @@ public final class LeaseHolder {
     HeldGrant held = findHeldGrant(grant);
     if (held != null
         && !held.isReleased()
-        && applier.getAppliedIndex() >= grant.index()
+        && hasAppliedActivation(grant)
         && leases.confirmsGrant(grant)
         && waitingReadCount < context.getLimits().maxPendingRequests()) {
       boolean waiting = held.executeRead(read, query);
@@ -148,6 +149,11 @@ public final class LeaseHolder {
       heldGrants.values().forEach(HeldGrant::dropAppliedIntents);
       updateTotals();
     }
+  }
+
+  private boolean hasAppliedActivation(LogPosition grant) {
+    Grant applied = applier.getState().getGrants().findByPosition(grant);
+    return applied != null && applied.isActive();
   }
 
   private void updateTotals() {

@@ -10,6 +10,9 @@ public final class Grant {
   /** The scopes of one grant. */
   public static final int MAX_SCOPE_COUNT = 1024;
 
+  /** The last intent number of a grant that is not active. */
+  static final long INACTIVE = -1;
+
   /** An immutable description of a grant. */
   public record Summary(long index, int holder, int scopeCount) {}
 
@@ -48,6 +51,18 @@ public final class Grant {
   /** Returns the number of the last intent in the prefix. No lower number can follow it. */
   public long getLastIntentNumber() {
     return lastIntentNumber;
+  }
+
+  /**
+   * Returns whether the prefix has an intent or an activation of this grant. Only then does a
+   * command on its scopes need an intent, and only then may the holder answer reads.
+   */
+  public boolean isActive() {
+    return lastIntentNumber != INACTIVE;
+  }
+
+  void recordActivation() {
+    lastIntentNumber = Math.max(lastIntentNumber, 0);
   }
 
   void recordIntent(long number) {

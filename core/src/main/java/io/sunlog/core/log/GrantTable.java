@@ -90,7 +90,11 @@ public final class GrantTable {
           .recordIntent(intent.number());
     } else if (!entry.isClientCommand()) {
       switch (entry.decodePayload()) {
-        case Payload.GrantScopes grant -> addGrant(new Grant(entry.getPosition(), grant, 0));
+        case Payload.GrantScopes grant ->
+            addGrant(new Grant(entry.getPosition(), grant, Grant.INACTIVE));
+        case Payload.ActivateGrant(long grantIndex) ->
+            Objects.requireNonNull(grantsByIndex.get(grantIndex), "an activated grant is not open")
+                .recordActivation();
         case Payload.RevokeGrant(long grantIndex) -> removeGrant(grantIndex);
         default -> {}
       }

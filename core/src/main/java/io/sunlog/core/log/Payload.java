@@ -47,6 +47,9 @@ public sealed interface Payload {
   /** Gives {@code scopes} to one start of {@code holder}, until a revocation or the term's end. */
   record GrantScopes(int holder, long holderBootId, long[] scopes) implements Payload {}
 
+  /** Activates the grant at {@code grantIndex}, which has had no intent. */
+  record ActivateGrant(long grantIndex) implements Payload {}
+
   /** Ends the grant at {@code grantIndex}, under which no read can be answered any more. */
   record RevokeGrant(long grantIndex) implements Payload {}
 }

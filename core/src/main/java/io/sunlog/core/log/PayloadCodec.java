@@ -20,6 +20,7 @@ final class PayloadCodec {
   private static final byte POLICY_CHANGE = 8;
   private static final byte GRANT_SCOPES = 9;
   private static final byte REVOKE_GRANT = 10;
+  private static final byte ACTIVATE_GRANT = 11;
   private static final int CLIENT_HEADER_BYTES = 4 * Long.BYTES;
 
   private PayloadCodec() {}
@@ -35,7 +36,7 @@ final class PayloadCodec {
           case Payload.RejoinAll all -> 1 + Long.BYTES * all.bootIds().size();
           case Payload.PolicyChange _ -> 1 + 2 * Integer.BYTES;
           case Payload.GrantScopes grant -> 1 + Long.BYTES * (1 + grant.scopes().length);
-          case Payload.RevokeGrant _ -> Long.BYTES;
+          case Payload.ActivateGrant _, Payload.RevokeGrant _ -> Long.BYTES;
         };
   }
 
@@ -74,6 +75,7 @@ final class PayloadCodec {
         output.put(GRANT_SCOPES).put((byte) holder).putLong(bootId);
         Arrays.stream(scopes).forEach(output::putLong);
       }
+      case Payload.ActivateGrant(long grantIndex) -> output.put(ACTIVATE_GRANT).putLong(grantIndex);
       case Payload.RevokeGrant(long grantIndex) -> output.put(REVOKE_GRANT).putLong(grantIndex);
     }
   }
@@ -123,6 +125,7 @@ final class PayloadCodec {
               input.get(),
               input.getLong(),
               readRemainingLongs(input).stream().mapToLong(Long::longValue).toArray());
+      case ACTIVATE_GRANT -> new Payload.ActivateGrant(input.getLong());
       case REVOKE_GRANT -> new Payload.RevokeGrant(input.getLong());
       default -> throw new IllegalArgumentException("unknown entry kind " + kind);
     };

@@ -25,6 +25,7 @@ public final class PeerTable {
     int nextSample;
     int roundTripMicros = Integer.MAX_VALUE;
     long bootId;
+    long leaderContactNanos;
     Message.@Nullable Heartbeat heartbeat;
 
     Peer(ReplicaContext.Stopwatch sinceReply) {
@@ -55,12 +56,12 @@ public final class PeerTable {
     }
   }
 
-  /**
-   * Records the reply to the heartbeat that this start of the replica sent at {@code sentNanos}.
-   */
-  public void recordReply(int sender, long sentNanos) {
+  /** Records the reply to a heartbeat of this start of the replica. */
+  public void recordReply(int sender, Message.HeartbeatReply reply) {
+    long sentNanos = reply.sentNanos();
     Peer peer = peers[sender];
     peer.sinceReply.restart();
+    peer.leaderContactNanos = sentNanos + reply.withholdingNanos() - Timeouts.VOTE_WITHHOLDING;
     peer.samplesMicros[peer.nextSample] =
         Math.clamp((context.getNowNanos() - sentNanos) / 1000, 0, Integer.MAX_VALUE);
     peer.nextSample = (peer.nextSample + 1) % ROUND_TRIP_SAMPLE_COUNT;
@@ -89,6 +90,14 @@ public final class PeerTable {
   public boolean isConnected(int peer, Predicate<Message.Heartbeat> condition) {
     Message.Heartbeat heartbeat = peers[peer].heartbeat;
     return heartbeat != null && isConnected(peer) && condition.test(heartbeat);
+  }
+
+  /**
+   * Returns an upper bound on the time since a connected voter heard a leader, provided that it
+   * still withheld its vote in its last reply.
+   */
+  public long getLeaderSilenceNanos(int peer) {
+    return context.getNowNanos() - peers[peer].leaderContactNanos;
   }
 
   public boolean isConnectedVoter(int peer) {

@@ -239,7 +239,10 @@ final class MessageDecoder {
         checkRange("holder", grant.holder(), 0, lastReplica);
         checkRange("scopes.length", grant.scopes().length, 1, Grant.MAX_SCOPE_COUNT);
       }
-      case Payload.Command _, Payload.PolicyChange _, Payload.RevokeGrant _ -> {}
+      case Payload.Command _,
+          Payload.PolicyChange _,
+          Payload.ActivateGrant _,
+          Payload.RevokeGrant _ -> {}
     }
   }
 

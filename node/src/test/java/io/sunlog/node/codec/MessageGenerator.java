@@ -207,6 +207,7 @@ final class MessageGenerator {
           new Payload.RejoinAll(nextReplica(), nextBootIds()),
           new Payload.PolicyChange(TuningPolicy.Setting.CONTROLLER_ENABLED, 0, 1),
           new Payload.GrantScopes(nextReplica(), random.nextLong(), random.longs(2).toArray()),
+          new Payload.ActivateGrant(nextCount()),
           new Payload.RevokeGrant(nextCount())
         });
   }

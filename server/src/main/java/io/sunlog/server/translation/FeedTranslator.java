@@ -1,5 +1,6 @@
 package io.sunlog.server.translation;
 
+import io.sunlog.api.v1.ActivateEntry;
 import io.sunlog.api.v1.ConfigurationEntry;
 import io.sunlog.api.v1.ExpiryEntry;
 import io.sunlog.api.v1.GrantEntry;
@@ -93,6 +94,8 @@ public final class FeedTranslator {
               GrantEntry.newBuilder()
                   .setHolder(membership.getId(grant.holder()))
                   .setEventCount(grant.scopes().length));
+      case Payload.ActivateGrant activate ->
+          entry.setActivate(ActivateEntry.newBuilder().setGrantIndex(activate.grantIndex()));
       case Payload.RevokeGrant revoke ->
           entry.setRevoke(RevokeEntry.newBuilder().setGrantIndex(revoke.grantIndex()));
       case Payload.PolicyChange change ->

@@ -24,6 +24,7 @@ public final class GrantMonitor {
     final long index;
     final Payload.GrantScopes entry;
     long lastIntentNumber;
+    boolean active;
     boolean released;
 
     /** The index of the revocation, if there is one. */
@@ -145,6 +146,7 @@ public final class GrantMonitor {
     switch (entry.decodePayload()) {
       case Payload.Command command -> checkCommand(term, entry, command);
       case Payload.GrantScopes grant -> openGrant(term, new GrantState(entry.getIndex(), grant));
+      case Payload.ActivateGrant(long index) -> activateGrant(term, entry, index);
       case Payload.RevokeGrant(long index) -> revokeGrant(term, entry, index);
       case Payload.RejoinAll all -> term.leader = all.leader();
       case Payload.NoOp(int leader) -> {
@@ -162,6 +164,10 @@ public final class GrantMonitor {
             : term.openGrantsByScope.get(commandScopes.applyAsLong(command.command()));
     IntentId intent = entry.getIntent();
     if (grant == null && intent == null) {
+      return;
+    }
+    if (grant != null && !grant.active && intent == null) {
+      coverage.countState(RareState.COMMAND_UNDER_INACTIVE_GRANT);
       return;
     }
     if (grant == null
@@ -187,6 +193,7 @@ public final class GrantMonitor {
       coverage.countState(RareState.EXPIRY_THROUGH_HOLDER);
     }
     grant.lastIntentNumber = intent.number();
+    grant.active = true;
   }
 
   /** A holder that leads registers its intents without a message. */
@@ -211,6 +218,16 @@ public final class GrantMonitor {
       }
     }
     coverage.countState(RareState.GRANT_APPENDED);
+  }
+
+  private static void activateGrant(TermState term, LogEntry entry, long index) {
+    GrantState grant = term.grantsByIndex.get(index);
+    if (grant == null || !grant.isOpen() || grant.active) {
+      throw new InvariantViolation(
+          Kind.INVALID_INTENT,
+          "entry %s activates %d, which is not an open, inactive grant".formatted(entry, index));
+    }
+    grant.active = true;
   }
 
   private void revokeGrant(TermState term, LogEntry entry, long index) {

@@ -10,6 +10,7 @@ import static io.sunlog.simulator.scenario.Messages.hasType;
 import static io.sunlog.simulator.scenario.Messages.isFrom;
 import static io.sunlog.simulator.scenario.Messages.isTo;
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofNanos;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -89,6 +90,19 @@ class ElectionTest extends Scenario {
     network.releaseAllRules();
     assertThat(readSeat(VIRGINIA_2, SEAT)).isEqualTo(SEAT_STATE_FREE);
     assertThat(order.isOk()).isFalse();
+    healAndCheckHistory();
+  }
+
+  @Test
+  void preVoteOverlapsTheLeaseAndVoteFollowsItsExpiry() {
+    startCluster();
+    sellSeat(TOKYO_2, SEAT);
+    getReplica(TOKYO_1).killProcess();
+    long killNanos = cluster.getNowNanos();
+
+    long voteNanos = cluster.awaitEvent(ELECTION_STARTED).timeNanos();
+
+    assertThat(ofNanos(voteNanos - killNanos)).isBetween(ofMillis(1000), ofMillis(1100));
     healAndCheckHistory();
   }
 

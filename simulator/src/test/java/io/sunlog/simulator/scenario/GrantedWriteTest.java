@@ -156,6 +156,20 @@ class GrantedWriteTest extends GrantScenario {
   }
 
   @Test
+  void writesInFlightWhenGrantIsAppendedTakeNoDetour() {
+    startCluster();
+    startLoad(HOLDER);
+    cluster.runFor(ofSeconds(1));
+
+    grantEvent(HOLDER);
+
+    assertLoadSucceeded(ofMillis(300));
+    assertThat(getCount(RareState.COMMAND_UNDER_INACTIVE_GRANT)).isPositive();
+    assertThat(getAppliedIntentNumbers()).isNotEmpty();
+    healAndCheckHistory();
+  }
+
+  @Test
   void lostIntentIsSentAgainAlthoughItsGatewayIsDead() {
     startClusterWithGrant();
     Rule intents = network.dropMessages(isFrom(HOLDER).and(hasType(Propose.class)));

@@ -4,6 +4,7 @@ import static io.sunlog.core.host.ProtocolEvent.ELECTION_STARTED;
 import static io.sunlog.core.host.ProtocolEvent.HANDOFF_COMPLETED;
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static io.sunlog.simulator.scenario.Messages.isTo;
+import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.core.message.Message.Propose;
@@ -61,5 +62,21 @@ class ProxyTest extends Scenario {
     assertThat(cluster.getStatus(TOKYO_1).policy().pinnedReplicationQuorum()).isEqualTo(5);
     healAndCheckHistory();
     awaitStatus("all to have the pin", status -> status.policy().pinnedReplicationQuorum() == 5);
+  }
+
+  @Test
+  void noGatewayProxiesWhileAllHaveLostTheLeader() {
+    startCluster();
+    startLoad(getReplicasExcept(TOKYO_1));
+    cluster.runFor(ofSeconds(1));
+    List<Envelope> proxyRequests = recordMessages(hasType(ProxyRequest.class));
+
+    getReplica(TOKYO_1).killProcess();
+    awaitElection();
+    cluster.runFor(ofSeconds(1));
+
+    assertThat(proxyRequests).isEmpty();
+    assertLoadSucceeded(ofSeconds(2));
+    healAndCheckHistory();
   }
 }

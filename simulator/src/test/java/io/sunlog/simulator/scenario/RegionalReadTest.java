@@ -2,6 +2,7 @@ package io.sunlog.simulator.scenario;
 
 import static io.sunlog.api.v1.SeatState.SEAT_STATE_FREE;
 import static io.sunlog.api.v1.SeatState.SEAT_STATE_SOLD;
+import static io.sunlog.core.host.ProtocolEvent.GRANT_APPENDED;
 import static io.sunlog.core.host.ProtocolEvent.GRANT_EXPIRED;
 import static io.sunlog.core.host.ProtocolEvent.GRANT_RELEASED;
 import static io.sunlog.core.host.ProtocolEvent.HANDOFF_STARTED;
@@ -282,6 +283,23 @@ class RegionalReadTest extends GrantScenario {
 
     assertThat(cluster.getHolders(HOLDER)).containsExactly(HOLDER);
     assertThat(awaitSeatState(read)).isEqualTo(SEAT_STATE_SOLD);
+    assertThat(getAppliedIntentNumbers()).isEmpty();
+    healAndCheckHistory();
+  }
+
+  @Test
+  void holderAnswersNoReadUnderInactiveGrant() {
+    startCluster();
+    controller.requestGrant(HOLDER, SCOPE);
+    cluster.awaitEvent(GRANT_APPENDED);
+    long grantIndex = cluster.getStatus(TOKYO_1).lastIndex();
+    cluster.runFor(ofMillis(100));
+    network.dropMessages(isTo(HOLDER).and(carriesEntry(entry -> entry.getIndex() > grantIndex)));
+    sellSeat(TOKYO_1, SEAT);
+    cluster.runFor(ofMillis(200));
+
+    assertThat(cluster.getStatus(HOLDER).appliedIndex()).isEqualTo(grantIndex);
+    assertThat(readSeat(NEIGHBOR, SEAT)).isEqualTo(SEAT_STATE_SOLD);
     assertThat(getAppliedIntentNumbers()).isEmpty();
     healAndCheckHistory();
   }
