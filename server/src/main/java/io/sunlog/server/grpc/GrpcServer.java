@@ -26,6 +26,12 @@ public final class GrpcServer implements AutoCloseable {
   private static final int MAX_CALLS_PER_CONNECTION = 4096;
   private static final int HEALTH_INTERVAL_MILLIS = 100;
 
+  /**
+   * A fixed window turns off gRPC's estimate of the bandwidth-delay product, which answers received
+   * data with a PING: two more packets for each request on a connection that forms no batches.
+   */
+  private static final int FLOW_CONTROL_WINDOW_BYTES = 1 << 20;
+
   /** Logs a stack trace for each failed TLS handshake. A level lasts while this is referenced. */
   private static final Logger CONNECTION_LOGGER =
       Logger.getLogger("io.grpc.netty.NettyServerTransport.connections");
@@ -55,6 +61,7 @@ public final class GrpcServer implements AutoCloseable {
             .bossEventLoopGroup(network.getEventLoops())
             .workerEventLoopGroup(network.getEventLoops())
             .directExecutor()
+            .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
             .maxInboundMessageSize(MAX_MESSAGE_BYTES)
             .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
             .keepAliveTime(1, TimeUnit.MINUTES)
