@@ -41,6 +41,8 @@ launch_sunlog() {
   # The JVM logs to standard output by default, which would corrupt --json. ZGC's warning about
   # vm.max_map_count concerns only the maximum heap of a large machine, which no command reaches.
   java_options+=(-Xlog:disable '-Xlog:all=warning,gc=error:stderr')
+  # Netty's leak detector records stack traces, which takes 2% of an HTTP event loop's time.
+  java_options+=(-Dio.netty.leakDetection.level=disabled)
   # The demo prints commands as the user would type them.
   java_options+=("-Dsunlog.command=$0")
   read -r -a extra_options <<< "${SUNLOG_JAVA_OPTIONS:-}"

@@ -24,7 +24,7 @@ public final class ClientNetwork implements AutoCloseable {
 
   public ClientNetwork(int maxConnections) {
     int threadCount =
-        Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_EVENT_LOOPS);
+        Math.clamp(Runtime.getRuntime().availableProcessors() - 1, 1, MAX_EVENT_LOOPS);
     IoHandlerFactory handlers =
         Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
     IoHandlerFactory pacedHandlers =
