@@ -119,6 +119,7 @@ public final class HttpConnectionPool implements Connection {
     ChannelFuture connected =
         new Bootstrap()
             .group(group)
+            .resolver(HostResolver.DEFAULT)
             .channel(Sockets.getChannelType(loop))
             .option(ChannelOption.TCP_NODELAY, true)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
