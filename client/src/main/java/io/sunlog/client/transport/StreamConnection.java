@@ -12,7 +12,6 @@ import io.sunlog.api.v1.Response;
 import io.sunlog.api.v1.ResponseBatch;
 import io.sunlog.api.v1.SunlogGrpc;
 import io.sunlog.client.security.Credentials;
-import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /** One Execute stream. It batches the queued requests, and holds them while it is not writable. */
@@ -20,9 +19,7 @@ public final class StreamConnection implements Connection {
   private static final int MAX_BATCH_BYTES = 128 << 10;
   private static final int PREFETCHED_BATCH_COUNT = 64;
 
-  private record UnsentRequest(Request request, long queuedNanos) {}
-
-  private final ArrayDeque<UnsentRequest> unsentRequests = new ArrayDeque<>();
+  private final UnsentRequests unsentRequests;
   private final Listener listener;
   private final ManagedChannel channel;
   private final ClientCall<RequestBatch, ResponseBatch> call;
@@ -32,6 +29,7 @@ public final class StreamConnection implements Connection {
   public StreamConnection(
       String host, int port, @Nullable Credentials credentials, EventLoop loop, Listener listener) {
     this.listener = listener;
+    unsentRequests = new UnsentRequests(listener);
     channel = Sockets.createGrpcChannel(host, port, credentials, loop, loop);
     call = channel.newCall(SunlogGrpc.getExecuteMethod(), CallOptions.DEFAULT);
     call.start(new StreamListener(), new Metadata());
@@ -40,45 +38,33 @@ public final class StreamConnection implements Connection {
 
   @Override
   public void sendRequest(Request request) {
-    if (request.hasGetStatus()) {
-      // A liveness probe must not wait behind a backlog.
-      UnsentRequest oldest = unsentRequests.peek();
-      unsentRequests.addFirst(
-          new UnsentRequest(request, oldest == null ? System.nanoTime() : oldest.queuedNanos()));
-    } else {
-      unsentRequests.addLast(new UnsentRequest(request, System.nanoTime()));
-    }
+    unsentRequests.addRequest(request);
   }
 
   @Override
   public long getSendDelayNanos(long nowNanos) {
-    UnsentRequest oldest = unsentRequests.peek();
-    return oldest == null ? 0 : nowNanos - oldest.queuedNanos();
+    return unsentRequests.getDelayNanos(nowNanos);
   }
 
   @Override
   public void flushRequests() {
-    while (!closed && !unsentRequests.isEmpty() && call.isReady()) {
-      RequestBatch batch = takeBatch();
-      if (batch.getRequestsCount() > 0) {
-        call.sendMessage(batch);
-      }
+    while (!closed && call.isReady() && unsentRequests.peekRequest() != null) {
+      call.sendMessage(takeBatch());
     }
   }
 
   private RequestBatch takeBatch() {
     RequestBatch.Builder batch = RequestBatch.newBuilder();
     int batchBytes = 0;
-    while (!unsentRequests.isEmpty()) {
-      Request next = unsentRequests.element().request();
-      if (listener.isPending(next.getRequestId())) {
-        batchBytes += next.getSerializedSize();
-        if (batchBytes > MAX_BATCH_BYTES && batch.getRequestsCount() > 0) {
-          break;
-        }
-        batch.addRequests(next);
+    for (Request next = unsentRequests.peekRequest();
+        next != null;
+        next = unsentRequests.peekRequest()) {
+      batchBytes += next.getSerializedSize();
+      if (batchBytes > MAX_BATCH_BYTES && batch.getRequestsCount() > 0) {
+        break;
       }
-      unsentRequests.remove();
+      batch.addRequests(next);
+      unsentRequests.removeRequest();
     }
     return batch.build();
   }
@@ -86,7 +72,7 @@ public final class StreamConnection implements Connection {
   @Override
   public void close() {
     closed = true;
-    unsentRequests.clear();
+    unsentRequests.clearRequests();
     channel.shutdownNow();
   }
 

@@ -24,8 +24,15 @@ public final class UnaryConnection implements Connection {
 
   private static final Map<OperationCase, Operation> OPERATIONS = indexOperations();
 
+  /**
+   * A replica's limit. gRPC would buffer further calls without bound, and send them however late.
+   */
+  private static final int MAX_CONCURRENT_CALLS = 4096;
+
   private final Listener listener;
   private final ManagedChannel channel;
+  private final UnsentRequests unsentRequests;
+  private int activeCallCount;
 
   /** Connects to {@code host:port}, with I/O on {@code ioLoop} and events on {@code loop}. */
   public UnaryConnection(
@@ -36,6 +43,7 @@ public final class UnaryConnection implements Connection {
       EventLoop loop,
       Listener listener) {
     this.listener = listener;
+    unsentRequests = new UnsentRequests(listener);
     channel = Sockets.createGrpcChannel(host, port, credentials, ioLoop, loop);
   }
 
@@ -56,6 +64,16 @@ public final class UnaryConnection implements Connection {
 
   @Override
   public void sendRequest(Request request) {
+    unsentRequests.addRequest(request);
+  }
+
+  @Override
+  public long getSendDelayNanos(long nowNanos) {
+    return unsentRequests.getDelayNanos(nowNanos);
+  }
+
+  private void startCall(Request request) {
+    activeCallCount++;
     Operation operation = Objects.requireNonNull(OPERATIONS.get(request.getOperationCase()));
     ClientCall<Object, Response> call = channel.newCall(operation.method(), CallOptions.DEFAULT);
     call.start(new CallListener(request.getRequestId()), new Metadata());
@@ -67,10 +85,21 @@ public final class UnaryConnection implements Connection {
   @Override
   public void flushRequests() {
     // gRPC coalesces the writes of concurrent calls.
+    for (Request next = unsentRequests.peekRequest();
+        next != null;
+        next = unsentRequests.peekRequest()) {
+      // The last call is reserved for a liveness probe.
+      if (activeCallCount >= MAX_CONCURRENT_CALLS - (next.hasGetStatus() ? 0 : 1)) {
+        return;
+      }
+      unsentRequests.removeRequest();
+      startCall(next);
+    }
   }
 
   @Override
   public void close() {
+    unsentRequests.clearRequests();
     channel.shutdownNow();
   }
 
@@ -89,6 +118,7 @@ public final class UnaryConnection implements Connection {
 
     @Override
     public void onClose(Status status, Metadata trailers) {
+      activeCallCount--;
       Response refusal = Sockets.findRefusal(status);
       if (response != null) {
         listener.onResponse(requestId, response);
@@ -99,6 +129,7 @@ public final class UnaryConnection implements Connection {
       } else {
         listener.onResponse(requestId, Responses.createUnreachable(Sockets.describeStatus(status)));
       }
+      flushRequests();
     }
   }
 }
