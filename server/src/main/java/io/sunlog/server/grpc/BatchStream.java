@@ -45,6 +45,8 @@ final class BatchStream implements StreamObserver<RequestBatch> {
     call.disableAutoRequest();
     call.setOnReadyHandler(this::sendResponses);
     call.setOnCancelHandler(this::markClosed);
+    // A call that an interceptor or gRPC closes with an error status is not cancelled.
+    call.setOnCloseHandler(this::markClosed);
     openStreams.add(this);
     requestBatch();
   }
