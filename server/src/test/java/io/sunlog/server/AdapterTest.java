@@ -177,6 +177,16 @@ class AdapterTest {
   }
 
   @Test
+  void refusalReachesAClientThatIsStillSendingItsLastRequest() throws IOException {
+    String request = RawHttpClient.formatRequest("POST", "/v1/log", " ".repeat(16 << 20));
+
+    http.sendText(request.replace("Host:", "Connection: close\r\nHost:"));
+
+    assertInvalid(http.readAnswer(), 413, "body");
+    assertThat(http.isAtEndOfInput()).isTrue();
+  }
+
+  @Test
   void compactedFeedNamesTheFirstIndexKept() throws Exception {
     http.sendText(RawHttpClient.formatRequest("GET", "/v1/log?from=3", ""));
     node.submissions

@@ -1,5 +1,6 @@
 package io.sunlog.cli.deployment;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -27,6 +28,7 @@ import io.sunlog.client.Transport;
 import io.sunlog.client.security.Credentials;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -34,6 +36,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -231,20 +234,39 @@ class AccessControlTest {
     return "Bearer " + Files.readString(deployment.getTokenFile(tokenName)).strip();
   }
 
-  private static HttpResponse<String> sendGet(String path, String authorization) throws Exception {
+  @Test
+  void refusalReachesAClientThatIsStillSendingOverTls() throws Exception {
+    URI address = URI.create("https://" + deployment.getAddress(0, Transport.HTTP));
+    byte[] body = new byte[16 << 20];
+    String head = "POST /v1/log HTTP/1.1\r\nConnection: close\r\nContent-Length: " + body.length;
+    try (Socket socket =
+        createSslContext().getSocketFactory().createSocket(address.getHost(), address.getPort())) {
+      socket.getOutputStream().write((head + "\r\n\r\n").getBytes(UTF_8));
+      socket.getOutputStream().write(body);
+
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+          .startsWith("HTTP/1.1 401");
+    }
+  }
+
+  private static SSLContext createSslContext() throws Exception {
     JdkSslContext context =
         (JdkSslContext)
             SslContextBuilder.forClient()
                 .sslProvider(SslProvider.JDK)
                 .trustManager(deployment.getCaFile().toFile())
                 .build();
+    return context.context();
+  }
+
+  private static HttpResponse<String> sendGet(String path, String authorization) throws Exception {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(
             URI.create("https://" + deployment.getAddress(0, Transport.HTTP) + path));
     if (authorization != null) {
       request.header("Authorization", authorization);
     }
-    try (HttpClient client = HttpClient.newBuilder().sslContext(context.context()).build()) {
+    try (HttpClient client = HttpClient.newBuilder().sslContext(createSslContext()).build()) {
       return client.send(request.build(), HttpResponse.BodyHandlers.ofString());
     }
   }

@@ -3,7 +3,6 @@ package io.sunlog.server.http;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
@@ -67,6 +66,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private @Nullable Exchange incoming;
 
   private boolean inputEnded;
+  private boolean outputEnded;
 
   private static final class Exchange {
     final HttpRequest head;
@@ -244,8 +244,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       }
       written = true;
     } while (!exchanges.isEmpty());
-    if (inputEnded && exchanges.isEmpty()) {
-      channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+    if (inputEnded && exchanges.isEmpty() && !outputEnded) {
+      outputEnded = true;
+      channel
+          .writeAndFlush(Unpooled.EMPTY_BUFFER)
+          .addListener(_ -> LingeringClose.closeChannel(channel));
     } else if (written) {
       channel.flush();
     }
