@@ -49,8 +49,9 @@ public record ConnectionPlan(Transport transport, int connectionCount, int socke
 
   /** Returns the regions of {@code routes} that each process loads, starting with this process. */
   List<List<RegionClients>> assignRegions(Workload workload, Map<String, Route> routes) {
-    // After a failover, a region also has connections to another region's gateways.
-    int failoverFactor = workload.faults().isEmpty() ? 1 : 2;
+    // A region also connects to other regions' gateways: in full after a failover, and in part
+    // while its own answer probes slowly, as they do before the JIT compilers have finished.
+    double failoverFactor = workload.faults().isEmpty() ? 1.5 : 2;
     List<List<RegionClients>> processes = new ArrayList<>();
     long socketCount = 0;
     for (RegionClients region : divideClients(workload, routes)) {
@@ -60,7 +61,7 @@ public record ConnectionPlan(Transport transport, int connectionCount, int socke
                     + " --connections or raise the descriptor limit (ulimit -n)")
                 .formatted(region.region(), region.countSockets(), socketLimit));
       }
-      long reservedCount = failoverFactor * region.countSockets();
+      long reservedCount = Math.round(failoverFactor * region.countSockets());
       if (processes.isEmpty() || socketCount + reservedCount > socketLimit) {
         processes.add(new ArrayList<>());
         socketCount = 0;

@@ -4,6 +4,7 @@ import io.sunlog.bench.operation.SampleEvent.Occupancy;
 import io.sunlog.client.ClientOptions;
 import io.sunlog.client.SunlogClient;
 import io.sunlog.client.Transport;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -31,17 +32,17 @@ public final class InterfaceBenchmark {
 
   public static void main(String[] arguments) {
     if (arguments.length != 3) {
-      System.err.println("Usage: InterfaceBenchmark GRPC_ADDRESS HTTP_ADDRESS ROUND_COUNT");
+      System.err.println("Usage: InterfaceBenchmark GRPC_ADDRESS HTTP_ADDRESS SECONDS");
       System.exit(2);
     }
-    int roundCount = Integer.parseInt(arguments[2]);
+    Duration duration = Duration.ofSeconds(Long.parseLong(arguments[2]));
     try (SunlogClient stream = connectClient(arguments[0], Transport.STREAM);
         SunlogClient unary = connectClient(arguments[0], Transport.GRPC);
         SunlogClient http = connectClient(arguments[1], Transport.HTTP)) {
       List<Column> columns = createColumns(List.of(stream, unary, http));
       // The first pass is the warm-up.
-      runRounds(columns, roundCount);
-      runRounds(columns, roundCount);
+      runRounds(columns, duration);
+      runRounds(columns, duration);
       printTable(columns);
       for (Column column : columns) {
         stream.getInventory().deleteEvent(column.event().id()).getValueOrThrow();
@@ -69,13 +70,14 @@ public final class InterfaceBenchmark {
   }
 
   /** Alternates between the events and interfaces, so that a disturbance affects all equally. */
-  private static void runRounds(List<Column> columns, int roundCount) {
+  private static void runRounds(List<Column> columns, Duration duration) {
     List<OperationTimer> timers =
         columns.stream().flatMap(column -> column.timers().stream()).toList();
     timers.forEach(timer -> timer.getNanosByOperation().clear());
-    for (int round = 0; round < roundCount; round++) {
+    long endNanos = System.nanoTime() + duration.toNanos();
+    do {
       timers.forEach(OperationTimer::runRound);
-    }
+    } while (System.nanoTime() - endNanos < 0);
   }
 
   private static void printTable(List<Column> columns) {
