@@ -14,6 +14,7 @@ import io.sunlog.client.transport.Sockets;
 import java.util.Objects;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,7 @@ final class StreamingPageSource implements PageSource {
       new ArrayBlockingQueue<>(PREFETCHED_PAGE_COUNT + 1);
   private final ManagedChannel channel;
   private final ClientCall<?, Response> call;
+  private volatile boolean closed;
 
   <Q> StreamingPageSource(
       Endpoint endpoint,
@@ -41,7 +43,9 @@ final class StreamingPageSource implements PageSource {
         new ClientCall.Listener<>() {
           @Override
           public void onMessage(Response response) {
-            responses.add(response);
+            if (!closed) {
+              responses.add(response);
+            }
           }
 
           @Override
@@ -69,6 +73,13 @@ final class StreamingPageSource implements PageSource {
 
   @Override
   public void close() {
+    closed = true;
     channel.shutdownNow();
+    try {
+      // A shutdown skips a stream that has ended, whose buffers gRPC releases only on delivery.
+      call.request(Integer.MAX_VALUE);
+    } catch (RejectedExecutionException stopped) {
+      // The client was closed first, and has stopped its event loop.
+    }
   }
 }
