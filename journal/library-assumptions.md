@@ -1,0 +1,57 @@
+# What the code assumes about its libraries and the kernel
+
+## Problem
+The simulator replaces sockets, files and clocks, so it cannot find a wrong assumption about the real ones.
+
+## Method
+A model that did not write the code compared `node`, `server` and `client` with the sources below. "Holds" means that
+reading found no mismatch, not that a test proves it. Sources:
+
+- Netty 4.2.21 for transport and buffer, and 4.2.7 for epoll, handler, codecs and common.
+- grpc-java 1.85.1 for api and stub, and 1.76.0 for core and netty. The older versions stand in for source jars that were unavailable.
+- The source of Temurin 25, and the Linux man pages 6.03.
+
+## Mismatches, all fixed
+| Assumption | Source | What happened | Test that failed before |
+|---|---|---|---|
+| A late connection is superseded only by an open stream | `InboundConnections` | Once the newer stream had closed, an older one delivered its messages after it. The protocol tolerates reordering | `TransportTest` |
+| `TCP_INFO` reports a window and a segment size | tcp(7): not portable. An old revision of gVisor's netstack.go leaves all fields at 0 | With a round trip but no window, a link would send only keepalives. No such kernel was run | `TcpStateTest` |
+| A server call ends through the stream's own code or a cancellation | `ServerCallImpl`, `AbstractServerStream`, `ServerCalls` | A close by an interceptor is a completion. The stream of a revoked token was never released | `BatchStreamTest` |
+| A unary call is sent at once | `StreamBufferingEncoder` | Above 4,096 calls, gRPC buffered without bound, sent abandoned requests and held the liveness probe | `UnaryConnectionTest` |
+| `shutdownNow` releases a channel's buffers | `NettyClientHandler.forcefulClose`, `AbstractClientStream` | It skips a stream that has ended. Unread feed or backup pages leaked direct memory | `StreamingPageSourceTest` |
+| `Bootstrap.connect(host, port)` does not block | `Bootstrap`; the bytecode of `DefaultNameResolver` | One slow lookup stopped an HTTP client's event loop | Reproduced with a FIFO as `jdk.net.hosts.file`. `HostResolverTest` covers the new resolver |
+| A flushed response survives `close` | RFC 9112, section 9.6, as other projects quote it | A client with `Connection: close` that was still sending got a reset in place of 413 | `AdapterTest` |
+
+## Other assumptions
+| Assumption | Source | Verdict |
+|---|---|---|
+| Registration on the event loop's thread completes at once | `ManualIoEventLoop`, `AbstractChannel`, `AbstractEpollChannel` | Holds |
+| `canBlock` is asked after the sleep is announced; `run` ends at a scheduled task | `EpollIoHandler`, `ManualIoEventLoop` | Holds. `run(0)` blocks without a limit, and the loop avoids it |
+| An I/O error in a write closes the channel | `AbstractChannel.handleWriteError` | Holds. A group that closes inside a write offers no further window |
+| `discardSomeReadBytes` bounds a queue | `AbstractByteBuf` | Holds, at about twice its content |
+| An error in the transport stops the replica | `ScheduledFutureTask` | Not in the window poll, whose future keeps it. Exhausted direct memory there would drop bytes, and the receiver's checksum rejects a cut frame. Left |
+| An idle connection's window shrinks after one retransmission timeout | tcp(7) | Holds by default; otherwise one write is smaller than it could be |
+| Reno is allowed without privileges | tcp(7) | Holds by default |
+| `SO_RCVLOWAT` grows the receive buffer | Kernel patches to `tcp_set_rcvlowat` | Holds, up to half of `tcp_rmem`'s maximum |
+| The TLS handshake event precedes plaintext | `SslHandler.unwrap` | Holds |
+| Clients verify the host name; peers verify the replica id | `SslContextBuilder`, `ProtocolNegotiators` | Holds |
+| No peer session is resumed after a rotation | `OpenSslClientSessionCache` | Holds: peers give no host and port as a cache key, and a rotation builds new contexts |
+| A gRPC listener follows a rotation | `ProtocolNegotiators` | Holds: it calls `newEngine` for each connection |
+| gRPC does not retry | `ManagedChannelBuilder.disableRetry` | Holds |
+| A direct executor does not re-enter a listener | `ServerImpl` | Holds |
+| `force(false)` persists a file's length | fsync(2), `FileChannelImpl` | Holds |
+| A creation, rename or deletion needs an fsync of the directory | fsync(2) | Storage and backups make it. The CLI's key and token files omit it. Left |
+| Another descriptor's fsync cannot hide an error from the log's | fsync(2) | Holds from Linux 4.13 |
+| `ATOMIC_MOVE` replaces its target | `Files.move` | Specific to the implementation; the code needs POSIX rename |
+| A write may be short; an interrupt closes a channel | `WritableByteChannel` | Handled: reads and writes loop, and each feed reader opens its own channel |
+| Closing any descriptor drops a file lock | fcntl(2) | Handled |
+| The protocol's clock counts a suspend and never goes back | clock_getres(2) | Holds. NTP changes its rate, which the lease's margin must cover |
+| A peer's name is resolved at each attempt | `InetAddressCachePolicy`, java.security | The JVM caches an answer for 30 s, as documented, and a failure for 10 s |
+
+Netty's paranoid leak detection ran over the transport, client, adapter, server, access control and rotation tests. Its two
+reports came from a test's own gRPC channel, and led to the finding about `shutdownNow`.
+
+## Left in the striped link
+- Any one connection's idle timeout resets the link, even if it carries only keepalives. Under heavy loss, 16
+  connections should therefore reset more often than one. This was not measured.
+- The reserve of 2,048 descriptors covers 9 replicas with every link at 32 connections (1,536), but not 12.
