@@ -3,7 +3,6 @@ package io.sunlog.cli.deployment;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.security.GeneralSecurityException;
 import java.util.List;
 import java.util.Locale;
@@ -65,7 +64,7 @@ final class AuthorityStore {
       case TRUST -> createAuthority(nextFile, clusterId);
       case SWITCH -> {
         PrivateFiles.writeFile(previousFile, Files.readString(currentFile));
-        Files.move(nextFile, currentFile, StandardCopyOption.ATOMIC_MOVE);
+        PrivateFiles.moveFile(nextFile, currentFile);
       }
       case FINISH -> Files.delete(previousFile);
     }

@@ -1,6 +1,7 @@
 package io.sunlog.cli.deployment;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -25,9 +26,17 @@ final class PrivateFiles {
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
     try {
       Files.writeString(temporary, content, StandardOpenOption.WRITE, StandardOpenOption.DSYNC);
-      Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
+      moveFile(temporary, file);
     } finally {
       Files.deleteIfExists(temporary);
+    }
+  }
+
+  /** Renames {@code source} within its directory, atomically and durably. */
+  static void moveFile(Path source, Path target) throws IOException {
+    Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+    try (FileChannel directory = FileChannel.open(target.toAbsolutePath().resolveSibling(""))) {
+      directory.force(true);
     }
   }
 }
