@@ -85,7 +85,8 @@ final class ConnectionGroup {
       // The kernel has no event for an acknowledgement.
       awaitingWindow = true;
       var _ =
-          context.eventLoop.schedule(this::pollWindows, WINDOW_POLL_MILLIS, TimeUnit.MILLISECONDS);
+          context.eventLoop.schedule(
+              this::resumeWriting, WINDOW_POLL_MILLIS, TimeUnit.MILLISECONDS);
     }
   }
 
@@ -138,9 +139,9 @@ final class ConnectionGroup {
     }
   }
 
-  private void pollWindows() {
+  /** The event loop's owner writes after each task, so that a failure stops the replica. */
+  private void resumeWriting() {
     awaitingWindow = false;
-    writeQueuedFrames();
   }
 
   private void handleFailure(boolean streamLost) {
