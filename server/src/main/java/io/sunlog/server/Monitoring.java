@@ -1,13 +1,16 @@
 package io.sunlog.server;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.sunlog.core.host.ReplicaStatus;
 import io.sunlog.node.SunlogNode;
+import io.sunlog.node.loop.ProtocolClock;
 import io.sunlog.server.dashboard.DashboardDocument;
 import io.sunlog.server.dashboard.DashboardFiles;
 import io.sunlog.server.http.HttpResource;
 import io.sunlog.server.monitoring.ExplanationCache;
 import io.sunlog.server.monitoring.HealthChecks;
 import io.sunlog.server.monitoring.MetricsExporter;
+import io.sunlog.server.monitoring.ReadinessLogger;
 import io.sunlog.server.monitoring.TrafficHistory;
 import io.sunlog.server.translation.Responses;
 import java.io.IOException;
@@ -63,9 +66,14 @@ final class Monitoring implements AutoCloseable {
                   HttpResource.Content.JSON_TYPE,
                   () -> document.encodeDocument(node.getStatus(), readTimeMillis(), afterMs));
             }));
+    ReadinessLogger readiness = new ReadinessLogger(configuration.node().membership());
     var _ =
         executor.scheduleWithFixedDelay(
-            () -> traffic.recordStatus(node.getStatus(), readTimeMillis()),
+            () -> {
+              ReplicaStatus status = node.getStatus();
+              traffic.recordStatus(status, readTimeMillis());
+              readiness.recordStatus(status, ProtocolClock.readNanos());
+            },
             0,
             TrafficHistory.SAMPLE_INTERVAL.toMillis(),
             TimeUnit.MILLISECONDS);

@@ -158,6 +158,20 @@ class AdapterTest {
     assertThat(node.submissions).isEmpty();
   }
 
+  @Test
+  void wrongTypeIsNamedAndNotQuotedAsAString() throws IOException {
+    String holds = "/v1/events/e/holds";
+    assertInvalid(http.sendPost(holds, "{'buyer':42}"), 400, "buyer", "is the number 42");
+    assertInvalid(http.sendPost(holds, "{'count':true}"), 400, "count", "is true");
+    assertInvalid(http.sendPost(holds, "{'count':[1]}"), 400, "count", "is an array");
+    assertInvalid(http.sendPost(holds, "{'seats':{}}"), 400, "seats", "is an object");
+  }
+
+  @Test
+  void queryThatIsNotUtf8IsInvalid() throws IOException {
+    assertInvalid(http.sendGet("/v1/events/e/holds?buyer=zo%EB"), 400, "zo%EB", "not UTF-8");
+  }
+
   @RepeatedTest(20) // The half-close races with the responses.
   void pipelinedRequestsAreAnsweredInOrderAfterAHalfClose() throws Exception {
     int groupSize = 100;

@@ -163,6 +163,17 @@ class SunlogServerTest {
   }
 
   @Test
+  void findsABuyerByEscapedOrUnescapedUtf8() throws Exception {
+    createCluster(1);
+    sendWrite("/v1/events/gala/orders", "'buyer':'Åsa à 山田','count':1");
+    for (String buyer :
+        List.of("%C3%85sa+%C3%A0+%E5%B1%B1%E7%94%B0", "Åsa+à+山田", "Åsa+%C3%A0+山田")) {
+      Answer page = connections.getFirst().sendGet("/v1/events/gala/orders?buyer=" + buyer);
+      assertThat(page.body().get("orders")).as(buyer).hasSize(1);
+    }
+  }
+
+  @Test
   void operatorMovesTheLeaderAndPinsTheReadStrategy() throws Exception {
     createCluster(3);
     RawHttpClient http = connections.getFirst();

@@ -1,5 +1,6 @@
 package io.sunlog.server.http;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import io.netty.handler.codec.http.HttpMethod;
@@ -72,8 +73,10 @@ final class HttpRoutes {
 
   private HttpRoutes() {}
 
+  /** Each character of the result's parameters is one byte of {@code url}, escaped or not. */
   static QueryStringDecoder parseUrl(String url) {
-    return new QueryStringDecoder(url, StandardCharsets.UTF_8, true, MAX_QUERY_PARAMETERS, true);
+    return new QueryStringDecoder(
+        url, StandardCharsets.ISO_8859_1, true, MAX_QUERY_PARAMETERS, true);
   }
 
   /** Throws {@link IllegalArgumentException} for an unknown route or a malformed field. */
@@ -86,7 +89,9 @@ final class HttpRoutes {
       url.parameters()
           .forEach(
               (name, values) ->
-                  values.forEach(value -> JsonRequestReader.readParameter(name, value, message)));
+                  values.forEach(
+                      value ->
+                          JsonRequestReader.readParameter(name, decodeUtf8(value, url), message)));
     } else if (url.rawQuery().isEmpty()) {
       JsonRequestReader.readBody(body, message);
     } else {
@@ -98,10 +103,23 @@ final class HttpRoutes {
       String segment = route.segments().get(i);
       if (segment.startsWith(":")) {
         JsonRequestReader.readParameter(
-            segment.substring(1), QueryStringDecoder.decodeComponent(path[i]), message);
+            segment.substring(1),
+            decodeUtf8(
+                QueryStringDecoder.decodeComponent(path[i], StandardCharsets.ISO_8859_1), url),
+            message);
       }
     }
     return request.setField(route.operation(), message.build()).build();
+  }
+
+  /** Refuses malformed {@code bytes}, since a replacement character would name another buyer. */
+  private static String decodeUtf8(String bytes, QueryStringDecoder url) {
+    ByteString encoded = ByteString.copyFrom(bytes, StandardCharsets.ISO_8859_1);
+    if (!encoded.isValidUtf8()) {
+      throw new IllegalArgumentException(
+          "the URL " + Limits.quoteText(url.uri()) + " is not UTF-8");
+    }
+    return encoded.toStringUtf8();
   }
 
   private static Route findRoute(HttpMethod method, QueryStringDecoder url, String[] path) {

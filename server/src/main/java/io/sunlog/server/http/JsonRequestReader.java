@@ -166,9 +166,13 @@ final class JsonRequestReader {
   private static IllegalArgumentException createException(
       String name, String expected, JsonNode node) {
     String actual =
-        node.isTextual()
-            ? "the string " + Limits.quoteText(node.textValue())
-            : Limits.quoteText(node.toString());
+        switch (node.getNodeType()) {
+          case STRING -> "the string " + Limits.quoteText(node.textValue());
+          case NUMBER -> "the number " + node.asText();
+          case ARRAY -> "an array";
+          case OBJECT -> "an object";
+          default -> node.toString();
+        };
     return new IllegalArgumentException(name + " must be " + expected + ", but is " + actual);
   }
 }
