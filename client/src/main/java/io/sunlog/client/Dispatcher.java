@@ -289,7 +289,17 @@ final class Dispatcher {
       message += "; no replica is reachable";
       message += failure == null ? "" : "; " + gateway.endpoint + ": " + failure;
     }
-    return Responses.createUnknown("timeout", message);
+    return Responses.createUnknown("timeout", message + describeReadiness());
+  }
+
+  private String describeReadiness() {
+    List<ReplicaView> views = router.getViews();
+    if (views.isEmpty() || views.stream().anyMatch(view -> view.status().getReady())) {
+      return "";
+    }
+    ReplicaView nearest = views.get(0);
+    return "; no replica is ready (%s: %s)"
+        .formatted(nearest.endpoint(), nearest.status().getNotReadyReason());
   }
 
   /** Retries lost attempts, such as those on a silent connection that carries no probes. */

@@ -30,6 +30,7 @@ final class Gateway {
   private final @Nullable Link[] links;
   private volatile @Nullable String lastFailure;
   private @Nullable Response refusal;
+  private boolean answeredProbe;
 
   Gateway(Dispatcher dispatcher, ConnectionFactory connectionFactory, Endpoint endpoint) {
     this.dispatcher = dispatcher;
@@ -48,8 +49,20 @@ final class Gateway {
     return refusal;
   }
 
-  boolean hasCredentials() {
-    return connectionFactory.credentials() != null;
+  /** Adds the likely mistakes to {@code failure}, if a listener never answered as a replica. */
+  String explainFailure(String failure) {
+    if (answeredProbe || failure.contains("Connection refused")) {
+      return failure;
+    }
+    String protocol = connectionFactory.transport() == Transport.HTTP ? "HTTP" : "gRPC";
+    // A secured replica closes or resets a connection without TLS, and cannot say why.
+    return failure
+        + "; the endpoint must be a replica's "
+        + protocol
+        + " port"
+        + (connectionFactory.credentials() == null
+            ? ", and a secured cluster requires TLS and a token"
+            : "");
   }
 
   Link getLink(int routingKey) {
@@ -96,6 +109,7 @@ final class Gateway {
     }
     long nowNanos = System.nanoTime();
     health.recordProbeResponse(nowNanos, response.getStatus());
+    answeredProbe = true;
     lastFailure = null;
     refusal = null;
     dispatcher.updateRoutes();

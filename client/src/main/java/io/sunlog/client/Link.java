@@ -141,13 +141,7 @@ final class Link implements Connection.Listener {
   @Override
   public void onFailure(String failure) {
     if (!closed) {
-      // A secured replica closes or resets a connection without TLS, and cannot say why.
-      boolean mayNeedCredentials =
-          highestAnsweredRequestId == 0
-              && !gateway.hasCredentials()
-              && !failure.contains("Connection refused");
-      String cause =
-          mayNeedCredentials ? failure + "; a secured cluster requires TLS and a token" : failure;
+      String cause = gateway.explainFailure(failure);
       close();
       gateway.recordLinkFailure(this, cause);
       abandonAttempts(Responses.createUnreachable(gateway.endpoint + ": " + cause));

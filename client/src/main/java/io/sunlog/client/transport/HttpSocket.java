@@ -60,7 +60,9 @@ final class HttpSocket extends SimpleChannelInboundHandler<FullHttpResponse> {
   protected void channelRead0(ChannelHandlerContext context, FullHttpResponse http) {
     Request request = pendingRequest;
     if (request == null || http.decoderResult().isFailure()) {
-      failExchange("the HTTP response is malformed or unsolicited");
+      failExchange(
+          "the HTTP response is malformed or unsolicited; the endpoint must be a replica's HTTP"
+              + " port");
       return;
     }
     try {
