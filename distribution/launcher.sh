@@ -47,6 +47,11 @@ launch_sunlog() {
   java_options+=("-Dsunlog.command=$0")
   read -r -a extra_options <<< "${SUNLOG_JAVA_OPTIONS:-}"
 
+  # In an ASCII locale, Java would replace each non-ASCII byte of an argument with U+FFFD.
+  if [[ $(locale charmap 2> /dev/null) == ANSI_X3.4-1968 ]]; then
+    export LC_ALL=C.UTF-8
+  fi
+
   exec "$java_home/bin/java" "${java_options[@]}" ${extra_options[@]+"${extra_options[@]}"} \
     -cp "$jars/*" "$main_class" "$@"
 }

@@ -2,6 +2,7 @@ package io.sunlog.cli;
 
 import io.sunlog.bench.cluster.LocalCluster;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -108,11 +109,25 @@ final class ClusterFaultCommand implements Callable<Integer> {
     List<List<String>> resolved = cluster.resolveTargetLists(List.of(targets, peers), new Random());
     Result result = new Result(action.toString(), resolved.get(0), resolved.get(1));
     applyAction(cluster, result.targets, result.peers);
+    if (action == Action.PAUSE || action == Action.RESUME) {
+      reportExitedTargets(cluster, result.targets);
+    }
     String text =
         (action + " " + String.join(" ", result.targets)).strip()
             + (peers.isEmpty() ? "" : " --peers " + String.join(",", result.peers));
     json.printResult(spec.commandLine().getOut(), result, text);
     return 0;
+  }
+
+  private void reportExitedTargets(LocalCluster cluster, List<String> replicaIds)
+      throws IOException {
+    PrintWriter errors = spec.commandLine().getErr();
+    for (String id : replicaIds) {
+      if (!cluster.hasProcess(id)) {
+        errors.printf("sunlog: %s is not running, so %s has no effect; use restart%n", id, action);
+      }
+    }
+    errors.flush();
   }
 
   private void validateArguments() {

@@ -5,8 +5,12 @@ import io.sunlog.bench.cluster.ClusterOptions;
 import io.sunlog.bench.cluster.LocalCluster;
 import io.sunlog.bench.topology.Topology;
 import io.sunlog.cli.deployment.CredentialsDirectory;
+import io.sunlog.node.backup.Backup;
+import io.sunlog.node.backup.Restorer;
+import io.sunlog.server.ServerConfiguration;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -56,6 +60,12 @@ final class ClusterUpCommand implements Callable<Integer> {
       description = "Use TLS and tokens, which are written to D/credentials. D then stays secured.")
   private boolean secure;
 
+  @Option(
+      names = "--restore",
+      paramLabel = "FILE",
+      description = "Start a new cluster from a file that 'sunlog backup' wrote.")
+  private @Nullable Path backupFile;
+
   @Override
   public Integer call() throws IOException {
     Topology topology = topologyFile == null ? null : Topology.load(topologyFile);
@@ -64,10 +74,21 @@ final class ClusterUpCommand implements Callable<Integer> {
       options = options.withCredentialIssuer(CredentialsDirectory::issueLocalCredentials);
     }
     ClusterSettings.validateSettings(settings, LocalCluster.selectTopology(options));
-    LocalCluster.start(options);
+    if (backupFile != null) {
+      Backup backup = Backup.readFile(backupFile);
+      options = options.withDataInitializer(file -> restoreBackup(backup, file));
+    }
+    try (ShutdownGuard _ = new ShutdownGuard()) {
+      LocalCluster.start(options);
+    }
     ClusterFile cluster = ClusterFile.read(directory);
     json.printResult(spec.commandLine().getOut(), cluster, formatCluster(cluster));
     return 0;
+  }
+
+  private static void restoreBackup(Backup backup, Path configurationFile) throws IOException {
+    var configuration = ServerConfiguration.load(configurationFile, /* insecure= */ false);
+    Restorer.restoreBackup(backup, configuration.node(), Instant.now());
   }
 
   private String formatCluster(ClusterFile cluster) {

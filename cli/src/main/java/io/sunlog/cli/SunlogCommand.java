@@ -58,6 +58,7 @@ import picocli.CommandLine.ScopeType;
     })
 public final class SunlogCommand {
   private static final String DEBUG_VARIABLE = "SUNLOG_DEBUG";
+  private static final int REPLACEMENT_CHARACTER = 0xFFFD;
 
   @Option(
       names = {"-h", "--help"},
@@ -83,14 +84,33 @@ public final class SunlogCommand {
     return commandLine
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
+        .registerConverter(String.class, SunlogCommand::requireDecodedText)
         .setParameterExceptionHandler((failure, _) -> reportUsageError(failure))
         .setExecutionExceptionHandler((failure, command, _) -> reportFailure(failure, command));
+  }
+
+  /** Java replaces undecodable bytes of an argument with U+FFFD, which would name another buyer. */
+  private static String requireDecodedText(String argument) {
+    if (argument.indexOf(REPLACEMENT_CHARACTER) >= 0) {
+      throw new CommandLine.TypeConversionException(
+          "'%s' is not in the locale's character encoding, %s"
+              .formatted(argument, System.getProperty("native.encoding")));
+    }
+    return argument;
   }
 
   private static int reportUsageError(ParameterException failure) {
     CommandLine command = failure.getCommandLine();
     String name = command.getCommandSpec().qualifiedName();
-    printError(command, describeFailure(failure) + " (see '" + name + " --help')");
+    String suggestion =
+        failure instanceof CommandLine.UnmatchedArgumentException unmatched
+            ? unmatched.getUnmatched().stream()
+                .findFirst()
+                .flatMap(argument -> Suggestions.findClosestName(command, argument))
+                .map(closest -> "; did you mean '" + closest + "'?")
+                .orElse("")
+            : "";
+    printError(command, describeFailure(failure) + suggestion + " (see '" + name + " --help')");
     return CommandLine.ExitCode.USAGE;
   }
 

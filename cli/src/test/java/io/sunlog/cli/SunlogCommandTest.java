@@ -49,6 +49,10 @@ class SunlogCommandTest {
       textBlock =
           """
           cluster                                       | 2 | Missing required subcommand
+          stauts --dir DIR                              | 2 | did you mean 'status'
+          cluster status                                | 2 | index 1: 'status' (see
+          status --endpoint a                           | 2 | did you mean '--endpoints'
+          order list e --buyer Zo\uFFFD --dir DIR       | 2 | character encoding
           cluster fault --dir DIR explode leader        | 2 | explode
           cluster fault --dir DIR kill                  | 2 | needs at least one target
           cluster fault --dir DIR heal leader           | 2 | takes no target

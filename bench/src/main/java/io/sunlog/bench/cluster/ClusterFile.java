@@ -8,7 +8,7 @@ import java.util.List;
 /** The content of {@code cluster.json}: how clients and scripts reach a local cluster. */
 public record ClusterFile(int version, String clusterId, List<Replica> replicas) {
   static final int VERSION = 1;
-  private static final String FILE_NAME = "cluster.json";
+  static final String FILE_NAME = "cluster.json";
 
   /**
    * One replica, with addresses that bypass the delay relay.
@@ -31,6 +31,18 @@ public record ClusterFile(int version, String clusterId, List<Replica> replicas)
     ClusterFile content = JsonFiles.readFile(file, ClusterFile.class);
     if (content.version != VERSION) {
       throw new IOException(file + " has version " + content.version + ", expected " + VERSION);
+    }
+    return content;
+  }
+
+  /** Like {@link #read}, but refuses a stopped cluster, whose ports another may now be using. */
+  public static ClusterFile readRunningCluster(Path directory) throws IOException {
+    ClusterFile content = read(directory);
+    ClusterDirectory files = new ClusterDirectory(directory);
+    if (files.hasState() && !files.readState().hasRunningProcess()) {
+      throw new IOException(
+          "the cluster in %s is not running; start it with 'sunlog cluster up --dir %s'"
+              .formatted(directory, directory));
     }
     return content;
   }

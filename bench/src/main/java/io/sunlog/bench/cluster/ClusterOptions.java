@@ -1,6 +1,7 @@
 package io.sunlog.bench.cluster;
 
 import io.sunlog.bench.topology.Topology;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -13,13 +14,20 @@ import org.jspecify.annotations.Nullable;
  * @param basePort the first of the cluster's consecutive ports, or 0 to select free ones
  * @param settings the {@code settings} section of every replica's configuration
  * @param credentialIssuer secures the cluster with TLS and tokens; null leaves it as it last ran
+ * @param dataInitializer writes the initial state of a new cluster; null starts it empty
  */
 public record ClusterOptions(
     Path directory,
     @Nullable Topology topology,
     int basePort,
     Map<String, String> settings,
-    CredentialPaths.@Nullable Issuer credentialIssuer) {
+    CredentialPaths.@Nullable Issuer credentialIssuer,
+    @Nullable DataInitializer dataInitializer) {
+  /** Fills the data directory of one replica before its first start. */
+  public interface DataInitializer {
+    void initializeData(Path configurationFile) throws IOException;
+  }
+
   public ClusterOptions {
     directory = directory.toAbsolutePath().normalize();
     settings = Map.copyOf(settings);
@@ -27,10 +35,15 @@ public record ClusterOptions(
 
   public ClusterOptions(
       Path directory, @Nullable Topology topology, int basePort, Map<String, String> settings) {
-    this(directory, topology, basePort, settings, null);
+    this(directory, topology, basePort, settings, null, null);
   }
 
   public ClusterOptions withCredentialIssuer(CredentialPaths.Issuer issuer) {
-    return new ClusterOptions(directory, topology, basePort, settings, issuer);
+    return new ClusterOptions(directory, topology, basePort, settings, issuer, dataInitializer);
+  }
+
+  public ClusterOptions withDataInitializer(DataInitializer initializer) {
+    return new ClusterOptions(
+        directory, topology, basePort, settings, credentialIssuer, initializer);
   }
 }

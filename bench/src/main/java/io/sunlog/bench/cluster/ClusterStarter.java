@@ -4,6 +4,7 @@ import io.sunlog.bench.relay.RelayClient;
 import io.sunlog.bench.topology.Topology;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -63,11 +64,7 @@ final class ClusterStarter {
   private ClusterState launchProcesses(ClusterOptions options, String replicaMainClass)
       throws IOException {
     ClusterState previous = directory.hasState() ? directory.readState() : null;
-    if (previous != null && previous.processes().keySet().stream().anyMatch(previous::isRunning)) {
-      throw new IOException(
-          "a cluster is already running in %s; stop it with 'sunlog cluster down --dir %s'"
-              .formatted(directory.getRoot(), directory.getRoot()));
-    }
+    requireUsableDirectory(options, previous);
     Topology topology = selectTopology(options.topology(), previous);
     int basePort =
         options.basePort() != 0
@@ -83,6 +80,11 @@ final class ClusterStarter {
           .issueCredentials(directory.getCredentialPaths(), clusterId, topology.getReplicaIds());
     }
     directory.writeConfigurations(state, options.settings());
+    if (options.dataInitializer() != null) {
+      options
+          .dataInitializer()
+          .initializeData(directory.getConfigurationFile(topology.getReplicaIds().getFirst()));
+    }
     ProcessControl control = new ProcessControl(directory, state);
     try {
       control.startRelay();
@@ -93,6 +95,24 @@ final class ClusterStarter {
       throw failure;
     }
     return state;
+  }
+
+  private void requireUsableDirectory(ClusterOptions options, @Nullable ClusterState previous)
+      throws IOException {
+    Path root = directory.getRoot();
+    if (previous == null) {
+      if (Files.exists(root.resolve(ClusterFile.FILE_NAME))) {
+        throw new IOException(
+            "%s holds no cluster, but a %s that would be replaced; use another directory"
+                .formatted(root, ClusterFile.FILE_NAME));
+      }
+    } else if (previous.hasRunningProcess()) {
+      throw new IOException(
+          "a cluster is already running in %s; stop it with 'sunlog cluster down --dir %s'"
+              .formatted(root, root));
+    } else if (options.dataInitializer() != null) {
+      throw new IOException(root + " already holds a cluster; restore into a new directory");
+    }
   }
 
   /** Returns the topology that {@code options} would start. */

@@ -59,6 +59,10 @@ record ClusterState(
     return process;
   }
 
+  boolean hasRunningProcess() {
+    return processes.keySet().stream().anyMatch(this::isRunning);
+  }
+
   boolean isRunning(String name) {
     ProcessState process = processes.get(name);
     return process != null && process.identity().isRunning();

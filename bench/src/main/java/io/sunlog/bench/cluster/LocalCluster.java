@@ -147,6 +147,11 @@ public final class LocalCluster {
                     "no replica reported a leader within " + LEADER_TIMEOUT.toSeconds() + " s"));
   }
 
+  /** Returns whether the replica has a process, which may be paused. */
+  public boolean hasProcess(String replicaId) throws IOException {
+    return directory.readState().isRunning(replicaId);
+  }
+
   /** Returns the replicas that are neither down nor paused. */
   private List<String> getRunningIds() throws IOException {
     ClusterState state = requireRunning(directory.readState());

@@ -85,7 +85,7 @@ public final class RemoteOptions {
 
   private List<String> getAddresses() throws IOException {
     if (directory != null && endpoints == null) {
-      return ClusterFile.read(directory).replicas().stream()
+      return ClusterFile.readRunningCluster(directory).replicas().stream()
           .map(ClusterFile.Replica::grpc)
           .toList();
     }

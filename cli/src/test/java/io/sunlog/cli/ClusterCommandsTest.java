@@ -1,0 +1,152 @@
+package io.sunlog.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sunlog.bench.cluster.ClusterFile;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the commands against local clusters of real replica processes. */
+@Timeout(240)
+class ClusterCommandsTest {
+  private record Execution(int exitCode, String output, String error) {}
+
+  @TempDir Path directory;
+
+  @BeforeEach
+  void writeTopologies() throws IOException {
+    Files.writeString(directory.resolve("one.yaml"), "regions: {a: 1}");
+    Files.writeString(directory.resolve("two.yaml"), "regions: {a: 2}");
+  }
+
+  @AfterEach
+  void stopClusters() {
+    executeCommand("cluster down --dir DIR/first");
+    executeCommand("cluster down --dir DIR/second");
+  }
+
+  @Test
+  void restoresABackupOnlyIntoANewCluster() {
+    requireSuccess("cluster up --dir DIR/first --topology DIR/one.yaml");
+    requireSuccess("event create gala --section floor:3 --dir DIR/first");
+    requireSuccess("order create gala --buyer ada --seats 1 --dir DIR/first");
+    requireSuccess("backup DIR/backup --dir DIR/first");
+    requireSuccess("cluster down --dir DIR/first");
+
+    assertThat(executeCommand("cluster up --dir DIR/first --restore DIR/backup").error())
+        .contains("already holds a cluster");
+    requireSuccess("cluster up --dir DIR/second --topology DIR/two.yaml --restore DIR/backup");
+    assertThat(requireSuccess("seat list gala --dir DIR/second").output()).contains("fsf");
+  }
+
+  @Test
+  void stoppedDirectoryDoesNotReachTheClusterThatReusesItsPorts() throws IOException {
+    requireSuccess("cluster up --dir DIR/first --topology DIR/one.yaml");
+    String url = ClusterFile.read(directory.resolve("first")).replicas().getFirst().http();
+    int basePort = URI.create(url).getPort() - 2;
+    requireSuccess("cluster down --dir DIR/first");
+    requireSuccess("cluster up --dir DIR/second --topology DIR/one.yaml --base-port " + basePort);
+
+    Execution write = executeCommand("event create gala --section floor:3 --dir DIR/first");
+
+    assertThat(requireSuccess("event list --dir DIR/second").output()).doesNotContain("gala");
+    assertThat(write.exitCode()).isEqualTo(1);
+    assertThat(write.error()).contains("is not running", "cluster up");
+  }
+
+  @Test
+  void survivorLogsTheLossOfItsLeader() throws Exception {
+    requireSuccess("cluster up --dir DIR/first --topology DIR/two.yaml");
+    String killOutput = requireSuccess("cluster fault --dir DIR/first kill leader").output();
+    Path log =
+        directory.resolve("first/logs").resolve(killOutput.contains("a-1") ? "a-2.log" : "a-1.log");
+
+    while (!Files.readString(log).contains("no_leader")) {
+      Thread.sleep(50);
+    }
+
+    assertThat(Files.readAllLines(log))
+        .anySatisfy(line -> assertThat(line).contains("\"warn\"", "is not ready", "no_leader"));
+  }
+
+  @Test
+  void resumeWarnsOfAReplicaThatIsDown() {
+    requireSuccess("cluster up --dir DIR/first --topology DIR/one.yaml");
+    assertThat(requireSuccess("cluster fault --dir DIR/first pause a-1").error()).isEmpty();
+    requireSuccess("cluster fault --dir DIR/first kill a-1");
+
+    assertThat(requireSuccess("cluster fault --dir DIR/first resume a-1").error())
+        .contains("a-1 is not running", "restart");
+  }
+
+  @Test
+  void keepsAClusterFileOfAnotherProgram() throws IOException {
+    Path file = Files.createDirectory(directory.resolve("first")).resolve("cluster.json");
+    Files.writeString(file, "{}");
+
+    Execution start = executeCommand("cluster up --dir DIR/first --topology DIR/one.yaml");
+
+    assertThat(file).hasContent("{}");
+    assertThat(start.error()).contains("cluster.json", "use another directory");
+  }
+
+  @Test
+  void interruptedStartStopsItsProcesses() throws Exception {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(List.of("-cp", System.getProperty("java.class.path")));
+    command.add(SunlogCommand.class.getName());
+    command.addAll(parseArguments("cluster up --dir DIR/first --topology DIR/one.yaml"));
+    ProcessBuilder builder = new ProcessBuilder(command);
+    // The replica's JVM waits before its main method, so the cluster never becomes ready.
+    builder
+        .environment()
+        .put("SUNLOG_REPLICA_JAVA_OPTIONS", "-XX:+UnlockDiagnosticVMOptions -XX:+PauseAtStartup");
+    Process process = builder.start();
+    while (process.isAlive() && !Files.exists(directory.resolve("first/cluster.json"))) {
+      Thread.sleep(10);
+    }
+
+    process.destroy();
+
+    assertThat(process.waitFor()).isNotZero();
+    assertThat(executeCommand("cluster fault --dir DIR/first heal").error())
+        .contains("is not running");
+    assertThat(executeCommand("status --dir DIR/first").error()).contains("is not running");
+  }
+
+  private Execution requireSuccess(String commandLine) {
+    Execution execution = executeCommand(commandLine);
+    assertThat(execution.exitCode()).as("%s: %s", commandLine, execution.error()).isZero();
+    return execution;
+  }
+
+  private Execution executeCommand(String commandLine) {
+    StringWriter output = new StringWriter();
+    StringWriter error = new StringWriter();
+    int exitCode =
+        SunlogCommand.createCommandLine()
+            .setOut(new PrintWriter(output))
+            .setErr(new PrintWriter(error))
+            .execute(parseArguments(commandLine).toArray(String[]::new));
+    return new Execution(exitCode, output.toString(), error.toString());
+  }
+
+  private List<String> parseArguments(String commandLine) {
+    return Stream.of(commandLine.split(" ", -1))
+        .map(word -> word.replace("DIR", directory.toString()))
+        .toList();
+  }
+}
