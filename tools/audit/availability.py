@@ -4,6 +4,7 @@ import itertools
 import math
 from collections import Counter, defaultdict, namedtuple
 
+from safety import get_definite_attempts, get_end_time
 from transport import is_definite
 
 MAX_WRITE_GAP_S = 10
@@ -40,21 +41,31 @@ def describe_leaders(records, window):
     return f"{first} -> {last}, {moves} moves, {quorum_changes} quorum changes"
 
 
+def compute_write_gaps(records, windows):
+    """Yields each window's longest gap by gateway. A gap spans consecutive windows that require the gateway."""
+    answer_times = defaultdict(list)
+    for write in records["write"]:
+        for attempt in get_definite_attempts(write):
+            if attempt["start"] < get_end_time(write):  # A later duplicate needs no commit.
+                answer_times[attempt["gateway"]].append(attempt["end"])
+    gap_starts = {}
+    for window in windows:
+        excluded = window.mode.removeprefix("except:").split(",")
+        times = {
+            gateway: [gap_starts.get(gateway, window.start)]
+            + sorted(time for time in answer_times[gateway] if window.start <= time < window.end)
+            for gateway in records["header"][0]["gateways"] if gateway not in excluded}
+        gap_starts = {} if window.mode == "none" else {gateway: values[-1] for gateway, values in times.items()}
+        yield {gateway: max(b - a for a, b in itertools.pairwise([*values, window.end]))
+               for gateway, values in times.items()}
+
+
 def check_availability(records, windows):
     """Returns the violations, and one line of measurements for each window."""
     write_attempts = [attempt for write in records["write"] for attempt in write["attempts"]]
-    answer_times = defaultdict(list)
-    for attempt in write_attempts:
-        if is_definite(attempt["answer"]):
-            answer_times[attempt["gateway"]].append(attempt["end"])
     violations, lines = [], []
-    for window, successor in itertools.zip_longest(windows, windows[1:]):
-        excluded = window.mode.removeprefix("except:").split(",")
-        gaps = {}
-        for gateway in records["header"][0]["gateways"]:
-            times = sorted(time for time in answer_times[gateway] if window.start < time < window.end)
-            gaps[gateway] = max(b - a for a, b in itertools.pairwise([window.start, *times, window.end]))
-        required = {gateway: gap for gateway, gap in gaps.items() if gateway not in excluded}
+    for window, successor, required in itertools.zip_longest(
+            windows, windows[1:], compute_write_gaps(records, windows)):
         worst = max(required, key=required.get)
         if window.mode != "none" and required[worst] > MAX_WRITE_GAP_S:
             violations.append(("write_outage", f"{window.name}: { {g: round(v, 1) for g, v in required.items()} }"))

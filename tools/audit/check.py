@@ -28,13 +28,17 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("record")
     parser.add_argument("--windows", type=Path, help="the fault windows; by default all gateways must stay available")
+    parser.add_argument("--disk-losses", type=Path, help="lines 'TIME ID', for each wiped or rolled-back replica")
     arguments = parser.parse_args()
     records = load_records(arguments.record)
-    default_window = f"{records['header'][0]['origin']} run all"
+    origin = records["header"][0]["origin"]
+    loss_lines = arguments.disk_losses.read_text().splitlines() if arguments.disk_losses else []
+    disk_losses = [(float(time) - origin, gateway) for time, gateway in map(str.split, loss_lines)]
+    default_window = f"{origin} run all"
     window_text = arguments.windows.read_text() if arguments.windows else default_window
     checker = SafetyChecker(records)
     violations, lines = check_availability(records, parse_windows(window_text.splitlines(), records))
-    violations += checker.check_all()
+    violations += checker.check_all(disk_losses)
     print(*lines, checker.count_operations(), sep="\n")
     if margins := checker.expiry_margins:
         print(f"expiries were seen {min(margins):.3f} to {max(margins):.3f} s after first send + ttl")

@@ -92,7 +92,8 @@ class Recorder:
             answer = await self.endpoints[gateway].send_request("/v1/status", timeout_s=1)
             current = {key: answer.get(key) for key in keys}
             if current != previous:
-                self.write_record("status", gateway=gateway, time=self.get_time(), **current)
+                self.write_record(
+                    "status", gateway=gateway, time=self.get_time(), last_index=answer.get("last_index"), **current)
             previous = current
             await asyncio.sleep(0.1)
 

@@ -13,6 +13,9 @@ from collections import Counter, defaultdict
 from model import EventModel, matches_state
 from transport import is_definite
 
+MAX_CLOCK_RATE = 1.001  # Of a replica's monotonic clock, relative to the recorder's.
+LOG_TIME_TOLERANCE_S = 0.1
+
 
 def get_key(write):
     return write["client_id"], write["sequence"]
@@ -44,16 +47,26 @@ class SafetyChecker:
         self.executed_indexes = defaultdict(list)
         self.violations = []
         self.expiry_margins = []
+        answers = sorted((get_end_time(w), get_answer(w)["index"]) for w in self.writes.values() if get_answer(w))
+        self.answer_times = [time for time, _ in answers]
+        self.highest_indexes = list(itertools.accumulate((index for _, index in answers), max, initial=0))
+
+    def get_acknowledged_index(self, time):
+        """Returns the highest index of a write that was answered before time."""
+        return self.highest_indexes[bisect.bisect_left(self.answer_times, time)]
 
     def report_violation(self, kind, message):
         self.violations.append((kind, message))
 
-    def check_all(self):
+    def check_all(self, disk_losses=()):
         for event in self.header["events"]:
             self.check_event(event)
         self.check_answers()
         self.check_write_order()
         self.check_sales()
+        self.check_feed_freshness()
+        for time, gateway in disk_losses:
+            self.check_rejoin(time, gateway)
         return self.violations
 
     def merge_feed(self, event):
@@ -96,7 +109,10 @@ class SafetyChecker:
             states.append(model.capture_state())
             starts.append(start)
             ends.append(end)
-        self.check_reads(event, states, starts, ends)
+        reads = [r for r in self.records["read"] if r["event"] == event and is_definite(r["answer"])]
+        self.check_reads(event, reads, states, starts, ends)
+        self.check_read_indexes(reads, [entry["index"] for entry in entries], states)
+        self.check_log_time(entries)
         ends = compute_suffix_minima(ends)
         for position, hold_id, deadline in expiries:
             self.expiry_margins.append(ends[position] - deadline)
@@ -117,9 +133,8 @@ class SafetyChecker:
                     "false_failure" if is_false_failure else "wrong_answer",
                     f"index {entry['index']} at {write['start']:.2f} s: expected {expected}, got {answer}")
 
-    def check_reads(self, event, states, starts, ends):
+    def check_reads(self, event, reads, states, starts, ends):
         """Gives each read its earliest legal position, and lowers ends to when it saw that entry."""
-        reads = [r for r in self.records["read"] if r["event"] == event and is_definite(r["answer"])]
         final_gateways = {read["gateway"] for read in reads if read["final"]}
         for gateway in set(self.header["gateways"]) - final_gateways:
             self.report_violation("incomplete", f"{gateway} gave no final state of {event}")
@@ -136,6 +151,42 @@ class SafetyChecker:
             else:
                 heapq.heappush(completions, (read["end"], position))
                 ends[position] = min(ends[position], read["end"])
+
+    def check_read_indexes(self, reads, indexes, states):
+        for read in reads:
+            position = bisect.bisect_right(indexes, read["answer"]["index"]) - 1
+            if position < 0 or not matches_state(read["query"], read["answer"], states[position]):
+                self.report_violation("wrong_read_index", f"the state at its index does not explain {read}")
+
+    def check_log_time(self, entries):
+        """Between any two writes, log time neither decreases nor advances by more than real time."""
+        for earlier, later in itertools.pairwise(entries):
+            if later["log_time_ms"] < earlier["log_time_ms"]:
+                self.report_violation("wrong_log_time", f"log_time_ms decreases at index {later['index']}")
+        max_offset = math.inf
+        for entry in entries:
+            if entry["kind"] == "write" and (write := self.writes.get(get_key(entry["write"]))):
+                log_time = entry["log_time_ms"] / 1000 / MAX_CLOCK_RATE
+                if (excess := log_time - get_end_time(write) - max_offset) > LOG_TIME_TOLERANCE_S:
+                    self.report_violation("wrong_log_time", f"index {entry['index']} is {excess:.3f} s ahead")
+                    max_offset = math.inf
+                max_offset = min(max_offset, log_time - write["start"])
+
+    def check_feed_freshness(self):
+        for page in self.records["feed"]:
+            answer, expected_index = page["answer"], self.get_acknowledged_index(page["start"])
+            if answer["index"] < answer["next_index"] <= expected_index:
+                self.report_violation(
+                    "stale_feed", f"{page['gateway']} at {page['start']:.2f} s ended before index {expected_index}")
+
+    def check_rejoin(self, time, gateway):
+        """A replica whose disk was lost at time must have all earlier acknowledged writes once it is a voter."""
+        statuses = (s for s in self.records["status"] if s["gateway"] == gateway and s["time"] > time and s["voter"])
+        status, expected_index = next(statuses, None), self.get_acknowledged_index(time)
+        if not status:
+            self.report_violation("incomplete", f"{gateway} was not a voter after its disk loss at {time:.2f} s")
+        elif status["last_index"] < expected_index:
+            self.report_violation("early_voter", f"expected last_index >= {expected_index}, got {status}")
 
     def check_answers(self):
         for key, write in self.writes.items():

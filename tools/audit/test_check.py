@@ -28,7 +28,7 @@ class CheckTest(unittest.TestCase):
         self.add_write(2, "create_hold", {"outcome": "ok", "hold_id": "h2", "seats": [0]}, seats=[0], ttl_s=2)
         self.add_write(3, "create_order", {"outcome": "ok", "order_id": "o3", "seats": [1]}, count=1)
         self.add_write(4, "create_order", {"outcome": "rejected", "reason": "seat_unavailable"}, seats=[1])
-        self.entries.append({"index": 5, "kind": "expiry", "expiry": {"expired_hold_ids": ["h2"]}})
+        self.entries.append({"index": 5, "log_time_ms": 5000, "kind": "expiry", "expiry": {"expired_hold_ids": ["h2"]}})
         self.add_write(6, "purchase_hold", {"outcome": "rejected", "reason": "hold_expired"}, target="h2")
         self.add_write(7, "refund_order", {"outcome": "ok"}, target="o3")
         self.add_read(3.5, "hs")
@@ -43,15 +43,17 @@ class CheckTest(unittest.TestCase):
             **identity, "event": "e", "operation": operation, "target": target, "start": index,
             "fields": {"buyer": "b", **fields}, "attempts": [create_attempt(index, result)]}
         self.records["write"].append(self.writes[index])
-        self.entries.append({"index": index, "kind": "write", "write": {**identity, "result": result}})
+        self.entries.append(
+            {"index": index, "log_time_ms": 1000 * index, "kind": "write", "write": {**identity, "result": result}})
 
     def add_read(self, start, states):
-        attempt = create_attempt(start, {"outcome": "ok", "states": states})
+        index = {"hf": 2, "hs": 3, "fs": 5, "ff": 7}[states]
+        attempt = create_attempt(start, {"outcome": "ok", "index": index, "states": states})
         self.records["read"].append({"event": "e", "query": ["range"], "final": start == 8, **attempt})
 
-    def find_violations(self, mode="planned", end=9):
+    def find_violations(self, mode="planned", end=9, disk_losses=()):
         violations, _ = check_availability(self.records, [Window(0, end, "test", mode)])
-        return {kind for kind, _ in violations + SafetyChecker(self.records).check_all()}
+        return {kind for kind, _ in violations + SafetyChecker(self.records).check_all(disk_losses)}
 
     def test_valid_record_passes(self):
         self.assertEqual(set(), self.find_violations())
@@ -96,7 +98,7 @@ class CheckTest(unittest.TestCase):
 
     def test_log_order_against_real_time(self):
         self.writes[4].update(start=6.5, attempts=[create_attempt(6.5, self.entries[3]["write"]["result"])])
-        self.assertEqual({"write_order"}, self.find_violations())
+        self.assertEqual({"write_order", "wrong_log_time"}, self.find_violations())
 
     def test_hold_expires_before_ttl(self):
         self.writes[2]["fields"]["ttl_s"] = 3
@@ -121,6 +123,36 @@ class CheckTest(unittest.TestCase):
     def test_write_gap_above_limit(self):
         self.assertEqual(set(), self.find_violations("all", end=17))
         self.assertEqual({"write_outage"}, self.find_violations("all", end=17.2))
+
+    def test_write_gap_spans_windows_that_require_the_gateway(self):
+        for first_mode, expected_count in (("all", 1), ("none", 0)):
+            windows = [Window(0, 12, "first", first_mode), Window(12, 18, "second", "all")]
+            self.assertEqual(expected_count, len(check_availability(self.records, windows)[0]))
+
+    def test_duplicate_after_the_answer_does_not_end_write_gap(self):
+        self.writes[7]["attempts"].append(create_attempt(12, self.writes[7]["attempts"][0]["answer"]))
+        self.assertEqual({"write_outage"}, self.find_violations("all", end=18))
+
+    def test_read_with_index_of_another_state(self):
+        self.records["read"][0]["answer"]["index"] = 2
+        self.assertEqual({"wrong_read_index"}, self.find_violations())
+
+    def test_log_time_may_only_lag_real_time(self):
+        for log_time_ms, expected in ((6000, set()), (5999, {"wrong_log_time"}), (7300, {"wrong_log_time"})):
+            self.entries[-1]["log_time_ms"] = log_time_ms
+            self.assertEqual(expected, self.find_violations())
+
+    def test_feed_that_ends_before_acknowledged_write(self):
+        page = {"outcome": "ok", "entries": self.entries[:3], "index": 3, "next_index": 4}
+        for start, expected in ((4.05, set()), (4.2, {"stale_feed"})):
+            self.records["feed"].append({"event": "e", "first_index": 1, "final": False, **create_attempt(start, page)})
+            self.assertEqual(expected, self.find_violations())
+
+    def test_voter_without_acknowledged_writes_after_disk_loss(self):
+        for voter, last_index, expected in ((True, 4, set()), (True, 3, {"early_voter"}), (False, 3, {"incomplete"})):
+            self.records["status"] = [
+                {"gateway": "a", "time": 6, "role": "follower", "voter": voter, "last_index": last_index}]
+            self.assertEqual(expected, self.find_violations(disk_losses=[(5, "a")]))
 
     def test_unknown_outcome_during_planned_change(self):
         self.writes[7]["attempts"].insert(0, create_attempt(7, UNKNOWN))
