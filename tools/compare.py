@@ -62,7 +62,8 @@ def extract_figures(report):
     yield from get_handoff_gaps(report)
     for fault in report["faults"]:
         yield f"{fault['action']} write outage s", fault["write_outage_s"]
-        for row, field in (("p99", "p99_recovery_s"), ("hot write p99", "hot_write_p99_recovery_s")):
+        for row, field in (("p99", "p99_recovery_s"), ("hot write p99", "hot_write_p99_recovery_s"),
+                           ("survivor floor", "survivor_floor_recovery_s")):
             if field in fault:
                 yield f"{fault['action']} until {row} is normal s", NEVER if fault[field] is None else fault[field]
     if report["server_cpu_s_per_million_ops"] is not None:

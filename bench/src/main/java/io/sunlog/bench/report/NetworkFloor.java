@@ -2,6 +2,8 @@ package io.sunlog.bench.report;
 
 import io.sunlog.bench.fault.OutageCalculator;
 import io.sunlog.bench.topology.Topology;
+import java.util.List;
+import java.util.OptionalDouble;
 
 /**
  * The write latency that a topology's round trips alone impose: from the client's region to the
@@ -12,23 +14,39 @@ final class NetworkFloor {
 
   /** Returns the floor with the best leader and the smallest permitted replication quorum. */
   static double getBestMillis(Topology topology, String clientRegion) {
+    return findBestMillis(topology, clientRegion, List.of()).orElseThrow();
+  }
+
+  /** As {@link #getBestMillis} without {@code failedIds}; empty if no quorum remains. */
+  static OptionalDouble findBestMillis(
+      Topology topology, String clientRegion, List<String> failedIds) {
     int quorum = OutageCalculator.getToleratedFailureCount(topology.replicas().size()) + 1;
-    return topology.getReplicaIds().stream()
-        .mapToDouble(leader -> getMillis(topology, clientRegion, leader, quorum))
-        .min()
-        .orElseThrow();
+    List<String> voters =
+        topology.getReplicaIds().stream().filter(id -> !failedIds.contains(id)).toList();
+    return voters.size() < quorum
+        ? OptionalDouble.empty()
+        : voters.stream()
+            .mapToDouble(leader -> getMillis(topology, clientRegion, leader, quorum, voters))
+            .min();
   }
 
   static double getMillis(
       Topology topology, String clientRegion, String leader, int replicationQuorum) {
+    return getMillis(topology, clientRegion, leader, replicationQuorum, topology.getReplicaIds());
+  }
+
+  private static double getMillis(
+      Topology topology,
+      String clientRegion,
+      String leader,
+      int replicationQuorum,
+      List<String> voters) {
     String leaderRegion = topology.getRegion(leader);
     double[] roundTrips =
-        topology.replicas().stream()
+        voters.stream()
             .mapToDouble(
-                replica ->
-                    replica.id().equals(leader)
-                        ? 0
-                        : topology.getRttMs(leaderRegion, replica.region()))
+                id ->
+                    id.equals(leader) ? 0 : topology.getRttMs(leaderRegion, topology.getRegion(id)))
             .sorted()
             .toArray();
     return topology.getRttMs(clientRegion, leaderRegion) + roundTrips[replicationQuorum - 1];

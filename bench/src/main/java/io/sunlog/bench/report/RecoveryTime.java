@@ -4,6 +4,7 @@ import io.sunlog.bench.report.Report.Second;
 import io.sunlog.bench.statistics.Latency;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.IntToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The time from a fault until a per-second p99 is normal again. */
@@ -24,6 +25,21 @@ final class RecoveryTime {
       Function<Second, Latency> selector,
       double faultSeconds,
       double limitSeconds) {
+    return computeSeconds(
+        seconds,
+        selector,
+        phaseIndex -> computeLowerQuartileMillis(seconds, selector, phaseIndex),
+        faultSeconds,
+        limitSeconds);
+  }
+
+  /** As above, with the reference that {@code getReferenceMillis} returns for a phase index. */
+  static @Nullable Double computeSeconds(
+      List<Second> seconds,
+      Function<Second, Latency> selector,
+      IntToDoubleFunction getReferenceMillis,
+      double faultSeconds,
+      double limitSeconds) {
     List<Second> later =
         seconds.stream()
             .filter(second -> second.atS() + second.durationS() > faultSeconds)
@@ -32,7 +48,9 @@ final class RecoveryTime {
     for (int index = 0; index < later.size(); index++) {
       Second second = later.get(index);
       boolean normal =
-          selector.apply(second).p99Ms() <= getLimitMillis(seconds, selector, second.phaseIndex());
+          selector.apply(second).p99Ms()
+              <= getReferenceMillis.applyAsDouble(second.phaseIndex()) * NORMAL_FACTOR
+                  + NORMAL_MARGIN_MILLIS;
       normalCount = normal ? normalCount + 1 : 0;
       if (normalCount == NORMAL_SECOND_COUNT) {
         double startSeconds = later.get(index + 1 - NORMAL_SECOND_COUNT).atS();
@@ -44,7 +62,7 @@ final class RecoveryTime {
     return null;
   }
 
-  private static double getLimitMillis(
+  private static double computeLowerQuartileMillis(
       List<Second> seconds, Function<Second, Latency> selector, int phaseIndex) {
     double[] sorted =
         seconds.stream()
@@ -52,6 +70,6 @@ final class RecoveryTime {
             .mapToDouble(second -> selector.apply(second).p99Ms())
             .sorted()
             .toArray();
-    return sorted[sorted.length / 4] * NORMAL_FACTOR + NORMAL_MARGIN_MILLIS;
+    return sorted[sorted.length / 4];
   }
 }

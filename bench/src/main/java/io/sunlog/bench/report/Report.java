@@ -72,6 +72,7 @@ public record Report(
       double writeOutageS,
       @Nullable Double p99RecoveryS,
       @Nullable Double hotWriteP99RecoveryS,
+      @Nullable Double survivorFloorRecoveryS,
       List<String> connectedRegions,
       @JsonProperty("write_gap_s_by_region") Map<String, Double> writeGapSecondsByRegion) {}
 

@@ -9,6 +9,7 @@ import io.sunlog.bench.report.Report.HandoffReport;
 import io.sunlog.bench.report.Report.PhaseReport;
 import io.sunlog.bench.report.Report.Second;
 import io.sunlog.bench.report.Report.TimelineEntry;
+import io.sunlog.bench.statistics.Latency;
 import io.sunlog.bench.statistics.RegionStatistics;
 import io.sunlog.bench.statistics.WriteGaps;
 import io.sunlog.bench.topology.Topology;
@@ -24,6 +25,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalDouble;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Combines the measurements of a run and the result of its history check. */
@@ -191,6 +194,12 @@ public final class ReportBuilder {
     outage
         .gapNanosByRegion()
         .forEach((region, nanos) -> gapSeconds.put(region, Schedule.toSeconds(nanos)));
+    Function<Second, Latency> getHotWrites =
+        second -> Objects.requireNonNull(second.regions().get(hotRegion)).writes();
+    OptionalDouble survivorFloorMillis =
+        topology == null
+            ? OptionalDouble.empty()
+            : NetworkFloor.findBestMillis(topology, hotRegion, fault.targets());
     return new FaultReport(
         startSeconds,
         Schedule.toSeconds(Schedule.toNanos(fault.fault().atSeconds())),
@@ -201,11 +210,15 @@ public final class ReportBuilder {
         formatConstant(fault.cause()),
         Schedule.toSeconds(outage.outageNanos()),
         RecoveryTime.computeSeconds(seconds, Second::all, startSeconds, nextFaultSeconds),
-        RecoveryTime.computeSeconds(
-            seconds,
-            second -> Objects.requireNonNull(second.regions().get(hotRegion)).writes(),
-            startSeconds,
-            nextFaultSeconds),
+        RecoveryTime.computeSeconds(seconds, getHotWrites, startSeconds, nextFaultSeconds),
+        survivorFloorMillis.isEmpty()
+            ? null
+            : RecoveryTime.computeSeconds(
+                seconds,
+                getHotWrites,
+                _ -> survivorFloorMillis.getAsDouble(),
+                startSeconds,
+                nextFaultSeconds),
         outage.connectedRegions(),
         gapSeconds);
   }

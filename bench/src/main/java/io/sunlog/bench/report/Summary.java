@@ -196,7 +196,8 @@ public final class Summary {
                       ? " (only while a quorum was connected)"
                       : ""),
               formatNumber(fault.p99RecoveryS()),
-              formatNumber(fault.hotWriteP99RecoveryS())));
+              formatNumber(fault.hotWriteP99RecoveryS()),
+              formatNumber(fault.survivorFloorRecoveryS())));
     }
     return new Table(
         List.of(
@@ -207,7 +208,8 @@ public final class Summary {
             "fired by",
             "write outage s",
             "p99 normal after s",
-            "hot writes normal after s"),
+            "hot writes normal after s",
+            "at survivors' floor after s"),
         rows);
   }
 

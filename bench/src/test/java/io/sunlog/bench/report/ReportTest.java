@@ -140,6 +140,23 @@ class ReportTest {
   }
 
   @Test
+  void survivorFloorLeavesOutTheTargetsOfTheFault() throws IOException {
+    tokyoSale = regions.getFirst().phases().getFirst();
+    Topology topology = Topology.loadDefault();
+    // Without seoul-1, a commit in Tokyo takes 148 ms.
+    assertThat(NetworkFloor.findBestMillis(topology, "tokyo", List.of("seoul-1"))).hasValue(148);
+    assertThat(NetworkFloor.findBestMillis(topology, "tokyo", topology.getReplicaIds())).isEmpty();
+    for (int second = 0; second < 20; second++) {
+      recordOperation(OperationClass.READ, second, second < 7 ? 216 : 155, Completion.OK);
+    }
+
+    assertThat(
+            RecoveryTime.computeSeconds(
+                buildReport(0.1).seconds(), Report.Second::all, _ -> 148, 5, 20))
+        .isEqualTo(2);
+  }
+
+  @Test
   void reportsNetworkFloorOfEachSale() throws IOException {
     assertThat(buildReport(0.1).phases())
         .flatMap(PhaseReport::sales)
