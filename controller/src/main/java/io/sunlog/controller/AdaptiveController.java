@@ -329,7 +329,7 @@ public final class AdaptiveController implements Controller {
 
   private int findAvoidedLeaders() {
     return failoverSeconds > 0
-        ? failures.getAvoidedReplicasAtFailover()
+        ? failures.getAvoidedReplicasAtFailover(FAILOVER_SECONDS - failoverSeconds)
         : failures.getAvoidedReplicas(FailureTracker.RECOVERY_SECONDS);
   }
 

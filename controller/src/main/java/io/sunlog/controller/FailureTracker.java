@@ -15,8 +15,6 @@ final class FailureTracker {
 
   static final double PINNED_RECOVERY_SECONDS = 5;
 
-  private static final double FAILOVER_RECOVERY_SECONDS = 3;
-
   /** Each failure up to this count doubles the recovery time. */
   private static final int MAX_FAILURE_COUNT = 4;
 
@@ -94,9 +92,10 @@ final class FailureTracker {
             history.healthySeconds() < Math.scalb(recoverySeconds, history.failureCount() - 1));
   }
 
-  /** Any healthy replica could have won the election, so only the latest failures count. */
-  int getAvoidedReplicasAtFailover() {
-    return findFailedReplicas(history -> history.healthySeconds() < FAILOVER_RECOVERY_SECONDS);
+  /** Ignores the failures of a replica that was healthy at the election, and could have won it. */
+  int getAvoidedReplicasAtFailover(double secondsSinceElection) {
+    return findFailedReplicas(
+        history -> history.healthySeconds() < secondsSinceElection + MIN_UPTIME_SECONDS);
   }
 
   /** Returns whether a replica has been lost so recently that it may be restarting. */

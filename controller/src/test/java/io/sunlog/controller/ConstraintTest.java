@@ -31,7 +31,7 @@ final class ConstraintTest {
   void replacesElectionWinnerAtOnceAlthoughTheBestLeaderFailedEarlier() {
     runSale(5);
     simulation.setRunning("tokyo-2", true);
-    runSale(6);
+    runSale(2);
     simulation.setRunning("tokyo-1", false);
     simulation.electLeader("seoul-1");
 
