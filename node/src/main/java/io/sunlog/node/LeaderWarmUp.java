@@ -44,6 +44,11 @@ final class LeaderWarmUp {
   private static final long STEP_NANOS = 50 * Timeouts.MILLISECOND;
 
   private static final int MAX_STEP_COUNT = 400;
+  private static final int REQUESTS_PER_STEP = 16;
+
+  /** More than the calls after which the JVM compiles a method or specializes a method handle. */
+  private static final int STATE_TRANSFER_COUNT = 300;
+
   private static final int READER = 1;
   private static final int WRITER = 2;
   private static final int NEIGHBORS = ReplicaSets.of(0) | ReplicaSets.of(READER);
@@ -57,9 +62,11 @@ final class LeaderWarmUp {
   private final ArrayDeque<Runnable> deliveries = new ArrayDeque<>();
   private final ArrayDeque<Runnable> immediateDeliveries = new ArrayDeque<>();
   private final Set<ProtocolEvent> events = EnumSet.noneOf(ProtocolEvent.class);
+  private final List<AdaptiveController> controllers = Stream.generate(() -> new AdaptiveController(membership)).limit(membership.getReplicaCount()).toList();
   private final List<Replica> replicas =
       IntStream.range(0, membership.getReplicaCount()).mapToObj(this::createReplica).toList();
   private long nowNanos;
+ private long lastSequence;
 
   /** Starts the warm-up on a thread of its own, unless this process has done so before. */
   static void startOnce() {
@@ -81,7 +88,7 @@ final class LeaderWarmUp {
         deliveries.removeFirst().run();
       }
       if (events.contains(ProtocolEvent.HANDOFF_COMPLETED)) {
-        submitRequests(step);
+        for (int count = 0; count < REQUESTS_PER_STEP; count++) { submitRequests(); }
       } else if (step % 10 == 0) {
         replicas.get(WRITER).submitRequest(new Request.MoveLeader(WRITER), _ -> {}, nowNanos);
       }
@@ -94,15 +101,18 @@ final class LeaderWarmUp {
         immediateDeliveries.removeFirst().run();
       }
     }
+    for (int count = 0; count < STATE_TRANSFER_COUNT; count++) {
+      controllers.get(READER).startLeadership(controllers.get(WRITER).exportState(nowNanos), 0, true, nowNanos);
+    }
     return events;
   }
 
   /** The reads cause a grant once the writer leads, and writes to its scope then end it. */
-  private void submitRequests(int step) {
+  private void submitRequests() {
     byte[] query = {1};
     byte[] command = events.contains(ProtocolEvent.GRANT_APPENDED) ? query : new byte[] {2};
     replicas.get(READER).submitRequest(new Request.Read(query), _ -> {}, nowNanos);
-    var write = new Payload.ClientCommand(new ClientId(1, 1), step, 0, command);
+    var write = new Payload.ClientCommand(new ClientId(1, 1), ++lastSequence, 0, command);
     replicas.get(WRITER).submitRequest(new Request.Write(write), _ -> {}, nowNanos);
   }
 
