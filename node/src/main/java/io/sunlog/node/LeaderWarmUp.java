@@ -62,11 +62,14 @@ final class LeaderWarmUp {
   private final ArrayDeque<Runnable> deliveries = new ArrayDeque<>();
   private final ArrayDeque<Runnable> immediateDeliveries = new ArrayDeque<>();
   private final Set<ProtocolEvent> events = EnumSet.noneOf(ProtocolEvent.class);
-  private final List<AdaptiveController> controllers = Stream.generate(() -> new AdaptiveController(membership)).limit(membership.getReplicaCount()).toList();
+  private final List<AdaptiveController> controllers =
+      Stream.generate(() -> new AdaptiveController(membership))
+          .limit(membership.getReplicaCount())
+          .toList();
   private final List<Replica> replicas =
       IntStream.range(0, membership.getReplicaCount()).mapToObj(this::createReplica).toList();
   private long nowNanos;
- private long lastSequence;
+  private long lastSequence;
 
   /** Starts the warm-up on a thread of its own, unless this process has done so before. */
   static void startOnce() {
@@ -88,7 +91,9 @@ final class LeaderWarmUp {
         deliveries.removeFirst().run();
       }
       if (events.contains(ProtocolEvent.HANDOFF_COMPLETED)) {
-        for (int count = 0; count < REQUESTS_PER_STEP; count++) { submitRequests(); }
+        for (int count = 0; count < REQUESTS_PER_STEP; count++) {
+          submitRequests();
+        }
       } else if (step % 10 == 0) {
         replicas.get(WRITER).submitRequest(new Request.MoveLeader(WRITER), _ -> {}, nowNanos);
       }
@@ -102,7 +107,9 @@ final class LeaderWarmUp {
       }
     }
     for (int count = 0; count < STATE_TRANSFER_COUNT; count++) {
-      controllers.get(READER).startLeadership(controllers.get(WRITER).exportState(nowNanos), 0, true, nowNanos);
+      controllers
+          .get(READER)
+          .startLeadership(controllers.get(WRITER).exportState(nowNanos), 0, true, nowNanos);
     }
     return events;
   }

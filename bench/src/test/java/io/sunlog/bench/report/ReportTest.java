@@ -143,8 +143,8 @@ class ReportTest {
   void survivorFloorLeavesOutTheTargetsOfTheFault() throws IOException {
     tokyoSale = regions.getFirst().phases().getFirst();
     Topology topology = Topology.loadDefault();
-    // Without seoul-1, a commit in Tokyo takes 148 ms.
-    assertThat(NetworkFloor.findBestMillis(topology, "tokyo", List.of("seoul-1"))).hasValue(148);
+    // Without seoul-1, a write in Tokyo takes 149 ms.
+    assertThat(NetworkFloor.findBestMillis(topology, "tokyo", List.of("seoul-1"))).hasValue(149);
     assertThat(NetworkFloor.findBestMillis(topology, "tokyo", topology.getReplicaIds())).isEmpty();
     for (int second = 0; second < 20; second++) {
       recordOperation(OperationClass.READ, second, second < 7 ? 216 : 155, Completion.OK);
@@ -152,7 +152,7 @@ class ReportTest {
 
     assertThat(
             RecoveryTime.computeSeconds(
-                buildReport(0.1).seconds(), Report.Second::all, _ -> 148, 5, 20))
+                buildReport(0.1).seconds(), Report.Second::all, _ -> 149, 5, 20))
         .isEqualTo(2);
   }
 
