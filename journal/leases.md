@@ -36,6 +36,5 @@ Three alternating runs each; [comparisons.md](comparisons.md) has every figure. 
 | Regional leases as well (the default) | 27.2 | 23.3 | 32.2 | 508 | 152 |
 
 Regional leases are the default: they save 13 ms on the mean of every second, and cost 150 ms on the p99 of a
-second at a sale's opening, which an announcement removes. That cost is not yet explained. The likely cause is that, during the
-ramp, the previous hot region sends most of the new sale's requests and is granted its events; the home region's writes then
-detour through it until the revocation. Withholding a grant while another region's demand for the scope is rising is untried.
+second at a sale's opening, which an announcement removes. The guess was that the previous hot region is granted
+the new sale's events during the ramp. [transitions.md](transitions.md) has the real cause, and its removal.
