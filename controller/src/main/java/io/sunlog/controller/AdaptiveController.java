@@ -18,7 +18,7 @@ public final class AdaptiveController implements Controller {
   private static final double MANUAL_MOVE_SECONDS = 60;
   private static final double ANNOUNCEMENT_LEAD_SECONDS = 2;
 
-  /** One interval between plans, and the announcement's own way from a distant gateway. */
+  /** One interval between plans, and the new leader's first commit. */
   private static final double MIN_ANNOUNCEMENT_LEAD_SECONDS = 0.25;
 
   /** A pause of the leader counts as at most this much evidence. */

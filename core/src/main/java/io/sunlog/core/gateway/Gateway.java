@@ -218,7 +218,11 @@ public final class Gateway {
     if (executor == context.getSelf()) {
       executeLocally(pending);
     } else if (executor != Membership.NO_REPLICA) {
-      context.sendMessage(executor, new Message.ProxyRequest(pending.id, pending.request));
+      long ageNanos = context.getNowNanos() - pending.arrivalNanos;
+      context.sendMessage(
+          executor,
+          new Message.ProxyRequest(
+              pending.id, router.adjustDelay(pending.request, ageNanos, executor)));
     }
   }
 

@@ -9,6 +9,8 @@ import io.sunlog.core.leader.LeaderRole;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.recovery.Recovery;
+import io.sunlog.core.request.Request;
+import io.sunlog.core.support.ReplicaSets;
 
 /** Decides whether a gateway executes requests itself, or proxies them to a peer that can. */
 public final class Router {
@@ -64,6 +66,17 @@ public final class Router {
     int executor = proxy == Membership.NO_REPLICA && recovery.isVoter() ? context.getSelf() : proxy;
     return new Route(
         executor, local.terms().getTerm(), local.terms().getLeader() != Membership.NO_REPLICA);
+  }
+
+  /** Subtracts from an announcement's delay its age on arrival at {@code executor}. */
+  Request adjustDelay(Request request, long ageNanos, int executor) {
+    if (!(request instanceof Request.AnnounceSale sale) || !sale.hasValidDelay()) {
+      return request;
+    }
+    long transitNanos = local.peers().getLongestRoundTripNanos(ReplicaSets.of(executor)) / 2;
+    long elapsedMillis = (ageNanos + transitNanos) / Timeouts.MILLISECOND;
+    return new Request.AnnounceSale(
+        sale.replica(), Math.max(0, sale.delayMillis() - elapsedMillis));
   }
 
   void advanceTime() {

@@ -93,7 +93,7 @@ public final class Administrator {
     if (!isReplica(sale.replica())) {
       return refuseReplica(sale.replica());
     }
-    if (sale.delayMillis() < 0 || sale.delayMillis() > Request.AnnounceSale.MAX_DELAY_MILLIS) {
+    if (!sale.hasValidDelay()) {
       return new Outcome.Refused(
           "delayMillis must be from 0 to "
               + Request.AnnounceSale.MAX_DELAY_MILLIS

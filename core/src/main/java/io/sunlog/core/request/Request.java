@@ -42,6 +42,10 @@ public sealed interface Request {
    */
   record AnnounceSale(int replica, long delayMillis) implements Administration {
     public static final long MAX_DELAY_MILLIS = 30L * 24 * 3600 * 1000;
+
+    public boolean hasValidDelay() {
+      return delayMillis >= 0 && delayMillis <= MAX_DELAY_MILLIS;
+    }
   }
 
   /** Drops the announcements for the region of {@code replica}. */

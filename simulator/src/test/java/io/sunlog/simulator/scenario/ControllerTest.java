@@ -12,7 +12,9 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.controller.AdaptiveController;
+import io.sunlog.controller.Explanation;
 import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
 import io.sunlog.core.request.Request.ChangePolicy;
 import io.sunlog.core.support.ReplicaSets;
@@ -104,6 +106,20 @@ class ControllerTest extends Scenario {
     cluster.runFor(ofMillis(600));
     assertThat(cluster.findLeader()).isIn(VIRGINIA_1, VIRGINIA_2);
     healAndCheckHistory();
+  }
+
+  @Test
+  void announcementIsTimedFromItsArrivalAtTheGateway() {
+    builder.setControllerFactory(AdaptiveController::new);
+    startCluster();
+    cluster.submitRequest(FRANKFURT_1, new Request.AnnounceSale(VIRGINIA_1, 20_000));
+    cluster.runFor(ofSeconds(1));
+
+    var plan =
+        (Outcome.Completed) awaitOutcome(cluster.submitRequest(TOKYO_1, new Request.ExplainPlan()));
+
+    assertThat(Explanation.decode(plan.detail()).announcedSales().getFirst().opensInSeconds())
+        .isBetween(18.99, 19.01);
   }
 
   @Test
