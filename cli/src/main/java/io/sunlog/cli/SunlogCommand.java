@@ -37,6 +37,7 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       BenchCommand.class,
       BenchMergeCommand.class,
+      BenchPlotCommand.class,
       CheckCommand.class,
       ClusterCommand.class,
       DemoCommand.class,

@@ -2,18 +2,24 @@ package io.sunlog.bench.report;
 
 import io.sunlog.bench.report.Report.FaultReport;
 import io.sunlog.bench.report.Report.PhaseReport;
-import io.sunlog.bench.report.Report.RegionSecond;
 import io.sunlog.bench.report.Report.Second;
 import io.sunlog.bench.report.Report.TimelineEntry;
-import io.sunlog.bench.statistics.Latency;
 import java.math.BigDecimal;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Function;
-import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
 
-/** An SVG chart of one latency percentile over time, with a line for each region. */
+/** An SVG chart of latencies over a run, with its phases, faults, leaders and quorums. */
 final class Chart {
+  static final String STYLE =
+      """
+      text { font-size: 12px; fill: #333 }
+      path { fill: none }
+      .plain { fill: #fff } .shaded { fill: #f4f4f4 } .fault { fill: #d00; opacity: .12 }
+      .grid { stroke: #ddd } .leader { stroke: #333 } .quorum { stroke: #73c; stroke-dasharray: 4 3 }
+      .series { stroke-width: 1.6; stroke-linecap: round; stroke-linejoin: round }
+      """;
+
   private static final List<String> COLORS =
       List.of(
           "#0072b2", "#e69f00", "#009e73", "#cc79a7", "#56b4e9", "#d55e00", "#7f7f7f", "#000000");
@@ -23,40 +29,61 @@ final class Chart {
   private static final double BOTTOM = 324;
   private static final double CHARACTER_WIDTH = 7;
 
-  /** The logarithmic axis runs from 0.1 ms to just above the client timeout. */
-  private static final double MIN_MILLIS = 0.1;
-
-  private static final double MAX_MILLIS = 20_000;
+  /** The highest ratio of the axis limits at which 2 and 5 get grid lines too. */
+  private static final double MAX_FINE_GRID_RATIO = 5000;
 
   private final Report report;
   private final double endSeconds;
+  private final double minMillis;
+  private final double maxMillis;
   private final StringBuilder svg = new StringBuilder();
+  private int seriesCount;
 
-  private Chart(Report report) {
+  /** The logarithmic axis runs from {@code minMillis} to {@code maxMillis}. */
+  Chart(Report report, double minMillis, double maxMillis) {
     this.report = report;
+    this.minMillis = minMillis;
+    this.maxMillis = maxMillis;
     PhaseReport last = report.phases().getLast();
     this.endSeconds = Math.max(0.001, last.startS() + last.durationS());
+    drawPhases();
+    drawAxes();
+    drawFaults();
+    drawChanges();
   }
 
-  static String formatSvg(
-      Report report,
-      String title,
-      Function<RegionSecond, Latency> selector,
-      ToDoubleFunction<Latency> percentile) {
-    Chart chart = new Chart(report);
-    chart.drawPhases();
-    chart.drawAxes();
-    chart.drawFaults();
-    chart.drawChanges();
-    List<String> regions = List.copyOf(report.phases().getFirst().regions().keySet());
-    for (int index = 0; index < regions.size(); index++) {
-      chart.drawRegion(regions.get(index), index, selector, percentile);
-    }
+  /** Returns the {@code svg} element, with the markup {@code prologue} before the drawing. */
+  String formatSvg(String title, String prologue) {
     return Markup.format(
-            "<h2>%s</h2><svg viewBox=\"0 0 1200 350\" role=\"img\" aria-label=\"%s\">",
-            title, title)
-        + chart.svg
+            "<svg xmlns=\"http://www.w3.org/2000/svg\" viewBox=\"0 0 1200 350\" role=\"img\""
+                + " aria-label=\"%s\">",
+            title)
+        + prologue
+        + svg
         + "</svg>\n";
+  }
+
+  /** Draws a line and its legend. The line has a gap where {@code getMillis} returns null. */
+  void drawSeries(
+      String label, List<Second> seconds, Function<Second, @Nullable Double> getMillis) {
+    SeriesPath path = new SeriesPath();
+    for (Second second : seconds) {
+      Double millis = getMillis.apply(second);
+      if (millis == null) {
+        path.endLine();
+      } else {
+        path.addPoint(getX(second.atS() + second.durationS() / 2), getY(millis));
+      }
+    }
+    double legendY = TOP + 10 + 18 * seriesCount;
+    path.endLine();
+    path.addPoint(RIGHT + 10, legendY);
+    path.addPoint(RIGHT + 24, legendY);
+    svg.append(
+        Markup.format(
+            "<path class=\"series\" stroke=\"%s\" d=\"%s\"><title>%s</title></path>",
+            COLORS.get(seriesCount++ % COLORS.size()), path.formatData(), label));
+    drawText("start", RIGHT + 30, legendY + 4, label);
   }
 
   private void drawPhases() {
@@ -73,16 +100,26 @@ final class Chart {
   }
 
   private void drawAxes() {
+    List<Integer> multiples =
+        maxMillis / minMillis > MAX_FINE_GRID_RATIO ? List.of(1) : List.of(1, 2, 5);
     for (int exponent = -1; exponent <= 4; exponent++) {
-      BigDecimal millis = BigDecimal.ONE.scaleByPowerOfTen(exponent);
-      double y = getY(millis.doubleValue());
-      svg.append(Markup.format("<path class=\"grid\" d=\"M%.1f %.1fH%.1f\"/>", LEFT, y, RIGHT));
-      drawText("end", LEFT - 6, y + 4, millis.toPlainString());
+      for (int multiple : multiples) {
+        drawGridLine(BigDecimal.valueOf(multiple).scaleByPowerOfTen(exponent));
+      }
     }
+    drawText("end", LEFT - 6, TOP - 12, "ms");
     long step = Math.max(1, Math.round(Math.pow(10, Math.floor(Math.log10(endSeconds / 2)))));
     step *= endSeconds / (double) step > 12 ? 2 : 1;
     for (long second = 0; (double) second <= endSeconds; second += step) {
       drawText("middle", getX((double) second), BOTTOM + 18, second + " s");
+    }
+  }
+
+  private void drawGridLine(BigDecimal millis) {
+    if (millis.doubleValue() >= minMillis && millis.doubleValue() <= maxMillis) {
+      double y = getY(millis.doubleValue());
+      svg.append(Markup.format("<path class=\"grid\" d=\"M%.1f %.1fH%.1f\"/>", LEFT, y, RIGHT));
+      drawText("end", LEFT - 6, y + 4, millis.toPlainString());
     }
   }
 
@@ -114,33 +151,6 @@ final class Chart {
     }
   }
 
-  private void drawRegion(
-      String region,
-      int index,
-      Function<RegionSecond, Latency> selector,
-      ToDoubleFunction<Latency> percentile) {
-    StringBuilder path = new StringBuilder();
-    boolean continuing = false;
-    for (Second second : report.seconds()) {
-      Latency latency = selector.apply(Objects.requireNonNull(second.regions().get(region)));
-      if (latency.count() > 0) {
-        double x = getX(second.atS() + second.durationS() / 2);
-        path.append(
-            Markup.format(
-                "%s%.1f %.1fh0",
-                continuing ? "L" : "M", x, getY(percentile.applyAsDouble(latency))));
-      }
-      continuing = latency.count() > 0;
-    }
-    double legendY = TOP + 10 + 18 * index;
-    path.append(Markup.format("M%.1f %.1fh14", RIGHT + 10, legendY));
-    svg.append(
-        Markup.format(
-            "<path class=\"series\" stroke=\"%s\" d=\"%s\"><title>%s</title></path>",
-            COLORS.get(index % COLORS.size()), path.toString(), region));
-    drawText("start", RIGHT + 30, legendY + 4, region);
-  }
-
   private void drawBand(String styleClass, double left, double right, String title) {
     svg.append(
         Markup.format(
@@ -166,8 +176,8 @@ final class Chart {
     return LEFT + (RIGHT - LEFT) * Math.clamp(seconds / endSeconds, 0, 1);
   }
 
-  private static double getY(double millis) {
-    double position = Math.log(Math.clamp(millis, MIN_MILLIS, MAX_MILLIS) / MIN_MILLIS);
-    return BOTTOM - (BOTTOM - TOP) * position / Math.log(MAX_MILLIS / MIN_MILLIS);
+  private double getY(double millis) {
+    double position = Math.log(Math.clamp(millis, minMillis, maxMillis) / minMillis);
+    return BOTTOM - (BOTTOM - TOP) * position / Math.log(maxMillis / minMillis);
   }
 }

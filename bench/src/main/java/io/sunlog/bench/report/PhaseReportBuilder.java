@@ -146,7 +146,9 @@ final class PhaseReportBuilder {
     for (RegionStatistics region : measurements.regions()) {
       LatencySet set = getStatistics(region).copySecond(second);
       total.addAll(set);
-      regions.put(region.region(), new RegionSecond(set.summarizeWrites(), set.summarizeReads()));
+      regions.put(
+          region.region(),
+          new RegionSecond(set.summarizeWrites(), set.summarizeReads(), set.summarizeSaleWrites()));
     }
     long durationNanos = Math.min(Schedule.NANOS_PER_SECOND, phase.endNanos() - startNanos);
     return new Second(

@@ -136,5 +136,5 @@ public record Report(
       Map<String, RegionSecond> regions) {}
 
   /** One region's part of a {@link Second}. */
-  public record RegionSecond(Latency writes, Latency reads) {}
+  public record RegionSecond(Latency writes, Latency reads, Latency saleWrites) {}
 }

@@ -1,5 +1,7 @@
 package io.sunlog.bench.report;
 
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import io.sunlog.bench.report.Report.RegionSecond;
@@ -7,8 +9,11 @@ import io.sunlog.bench.statistics.Latency;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
 
-/** Writes {@code report.json} and the self-contained {@code report.html}. */
+/** Reads and writes {@code report.json}, and writes the self-contained {@code report.html}. */
 public final class ReportFiles {
   public static final String JSON_FILE_NAME = "report.json";
   public static final String HTML_FILE_NAME = "report.html";
@@ -23,22 +28,39 @@ public final class ReportFiles {
       h2 { font-size: 1.1em; margin: 1.5em 0 .4em }
       table { border-collapse: collapse; font-variant-numeric: tabular-nums }
       th, td { padding: .2em .7em; border-bottom: 1px solid #ddd; text-align: left }
-      text { font-size: 12px; fill: #333 }
-      path { fill: none }
-      .plain { fill: #fff } .shaded { fill: #f4f4f4 } .fault { fill: #d00; opacity: .12 }
-      .grid { stroke: #ddd } .leader { stroke: #333 } .quorum { stroke: #73c; stroke-dasharray: 4 3 }
-      .series { stroke-width: 1.6; stroke-linecap: round; stroke-linejoin: round }
-      </style></head><body>
-      """;
+      """
+          + Chart.STYLE
+          + "</style></head><body>\n";
+
+  /** The charts' axis runs from 0.1 ms to just above the client timeout. */
+  private static final double MIN_MILLIS = 0.1;
+
+  private static final double MAX_MILLIS = 20_000;
+
+  private static final ObjectMapper MAPPER =
+      new ObjectMapper()
+          .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
+          .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
 
   private ReportFiles() {}
 
   public static void writeFiles(Report report, Path directory) throws IOException {
-    new ObjectMapper()
-        .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+    MAPPER
         .writerWithDefaultPrettyPrinter()
         .writeValue(directory.resolve(JSON_FILE_NAME).toFile(), report);
     Files.writeString(directory.resolve(HTML_FILE_NAME), formatHtml(report));
+  }
+
+  public static Report readReport(Path directory) throws IOException {
+    Path file = directory.resolve(JSON_FILE_NAME);
+    try {
+      return MAPPER.readValue(Files.readAllBytes(file), Report.class);
+    } catch (JacksonException failure) {
+      throw new IOException(
+          file + " is not a report of this version of sunlog: " + failure.getOriginalMessage(),
+          failure);
+    }
   }
 
   private static String formatHtml(Report report) {
@@ -60,16 +82,34 @@ public final class ReportFiles {
     html.append("</ul>\n<p>Latencies are in milliseconds. Solid lines mark a new leader, dashed")
         .append(" lines a new replication quorum, and red bands a fault.</p>\n");
     appendTable(html, "Sales: the home region's writes", Summary.createSaleTable(report));
-    html.append(Chart.formatSvg(report, "Write p99", RegionSecond::writes, Latency::p99Ms));
-    html.append(Chart.formatSvg(report, "Read p99", RegionSecond::reads, Latency::p99Ms));
-    html.append(Chart.formatSvg(report, "Write median", RegionSecond::writes, Latency::p50Ms));
-    html.append(Chart.formatSvg(report, "Read median", RegionSecond::reads, Latency::p50Ms));
+    html.append(formatChart(report, "Write p99", RegionSecond::writes, Latency::p99Ms));
+    html.append(formatChart(report, "Read p99", RegionSecond::reads, Latency::p99Ms));
+    html.append(formatChart(report, "Write median", RegionSecond::writes, Latency::p50Ms));
+    html.append(formatChart(report, "Read median", RegionSecond::reads, Latency::p50Ms));
     appendTable(html, "Phases", Summary.createPhaseTable(report));
     appendTable(html, "Handoffs", Summary.createHandoffTable(report));
     appendTable(html, "Faults", Summary.createFaultTable(report));
     appendTable(html, "Regions", Summary.createRegionTable(report));
     appendTable(html, "Leader and quorum changes", Summary.createTimelineTable(report));
     return html.append("</body></html>\n").toString();
+  }
+
+  private static String formatChart(
+      Report report,
+      String title,
+      Function<RegionSecond, Latency> selector,
+      ToDoubleFunction<Latency> percentile) {
+    Chart chart = new Chart(report, MIN_MILLIS, MAX_MILLIS);
+    for (String region : report.phases().getFirst().regions().keySet()) {
+      chart.drawSeries(
+          region,
+          report.seconds(),
+          second -> {
+            Latency latency = selector.apply(Objects.requireNonNull(second.regions().get(region)));
+            return latency.count() == 0 ? null : percentile.applyAsDouble(latency);
+          });
+    }
+    return Markup.format("<h2>%s</h2>", title) + chart.formatSvg(title, "");
   }
 
   private static void appendTable(StringBuilder html, String title, Table table) {

@@ -2,6 +2,7 @@ package io.sunlog.bench.report;
 
 import static io.sunlog.bench.workload.Schedule.toNanos;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -208,6 +209,48 @@ class ReportTest {
     assertThat(Files.readString(directory.resolve("report.html")))
         .contains("<svg", "&lt;script&gt;")
         .doesNotContain("<script>");
+  }
+
+  @Test
+  void readsWrittenReportAndRefusesIncompleteFile(@TempDir Path directory) throws IOException {
+    recordOperation(OperationClass.SALE_WRITE, 40, 33, Completion.OK);
+    Report report = buildReport(0.1);
+    ReportFiles.writeFiles(report, directory);
+    assertThat(ReportFiles.readReport(directory)).isEqualTo(report);
+
+    Files.writeString(directory.resolve("report.json"), "{\"version\": 1}");
+    assertThatThrownBy(() -> ReportFiles.readReport(directory))
+        .hasMessageContainingAll("report.json is not a report", "parameters");
+  }
+
+  @Test
+  void plotsOnlySaleWritesWithFloorAndEscapedLabel() throws IOException {
+    recordOperation(OperationClass.SALE_WRITE, 40, 36, Completion.OK);
+    String svg = SalePlot.formatSvg(List.of(new SalePlot.Run("a<b", buildReport(0.1))));
+    assertThat(svg).contains("<title>a&lt;b</title>", "<title>floor</title>", ">50</text>");
+
+    recordOperation(OperationClass.OTHER_WRITE, 40, 500, Completion.OK);
+    assertThat(SalePlot.formatSvg(List.of(new SalePlot.Run("a<b", buildReport(0.1)))))
+        .isEqualTo(svg)
+        .doesNotContain(">500</text>");
+
+    recordOperation(OperationClass.SALE_WRITE, 41, 500, Completion.OK);
+    assertThat(SalePlot.formatSvg(List.of(new SalePlot.Run("a<b", buildReport(0.1)))))
+        .contains(">500</text>");
+  }
+
+  @Test
+  void refusesPlotWithoutSaleWritesOrWithDifferentPhases() throws IOException {
+    SalePlot.Run empty = new SalePlot.Run("empty", buildReport(0.1));
+    recordOperation(OperationClass.SALE_WRITE, 40, 36, Completion.OK);
+    SalePlot.Run first = new SalePlot.Run("first", buildReport(0.1));
+    workload = WorkloadReader.readFile(Path.of("../workloads/two-sales.yaml"));
+    SalePlot.Run second = new SalePlot.Run("second", buildReport(0.1));
+
+    assertThatThrownBy(() -> SalePlot.formatSvg(List.of(empty)))
+        .hasMessageContaining("'empty' has no write to a sale");
+    assertThatThrownBy(() -> SalePlot.formatSvg(List.of(first, second)))
+        .hasMessageContaining("'first' and 'second' have different phases");
   }
 
   private void recordOperation(
