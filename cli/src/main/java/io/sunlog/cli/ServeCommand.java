@@ -6,6 +6,7 @@ import io.sunlog.server.SunlogServer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -29,9 +30,11 @@ final class ServeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    HeapManager.start();
+    CompletableFuture<Void> serverStarted = new CompletableFuture<>();
+    HeapManager.start(serverStarted);
     try (SunlogServer server =
         SunlogServer.start(ServerConfiguration.load(configurationFile, insecure))) {
+      serverStarted.complete(null);
       Thread hook = new Thread(() -> stopServer(server), "shutdown");
       Runtime.getRuntime().addShutdownHook(hook);
       try {

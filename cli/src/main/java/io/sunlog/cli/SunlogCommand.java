@@ -17,6 +17,8 @@ import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import picocli.CommandLine;
@@ -33,33 +35,33 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "sunlog",
     description = "A replicated log that retunes its leader, quorums and read strategy live.",
-    synopsisSubcommandLabel = "COMMAND",
-    subcommands = {
-      BenchCommand.class,
-      BenchMergeCommand.class,
-      BenchPlotCommand.class,
-      CheckCommand.class,
-      ClusterCommand.class,
-      DemoCommand.class,
-      InitCommand.class,
-      ServeCommand.class,
-      SimulateCommand.class,
-      StatusCommand.class,
-      LeaderCommand.class,
-      QuorumCommand.class,
-      ControllerCommand.class,
-      RecoverCommand.class,
-      BackupCommand.class,
-      RestoreCommand.class,
-      LogCommand.class,
-      EventCommand.class,
-      SeatCommand.class,
-      HoldCommand.class,
-      OrderCommand.class,
-    })
+    synopsisSubcommandLabel = "COMMAND")
 public final class SunlogCommand {
   private static final String DEBUG_VARIABLE = "SUNLOG_DEBUG";
   private static final int REPLACEMENT_CHARACTER = 0xFFFD;
+  private static final List<Class<?>> SUBCOMMANDS =
+      List.of(
+          BenchCommand.class,
+          BenchMergeCommand.class,
+          BenchPlotCommand.class,
+          CheckCommand.class,
+          ClusterCommand.class,
+          DemoCommand.class,
+          InitCommand.class,
+          ServeCommand.class,
+          SimulateCommand.class,
+          StatusCommand.class,
+          LeaderCommand.class,
+          QuorumCommand.class,
+          ControllerCommand.class,
+          RecoverCommand.class,
+          BackupCommand.class,
+          RestoreCommand.class,
+          LogCommand.class,
+          EventCommand.class,
+          SeatCommand.class,
+          HoldCommand.class,
+          OrderCommand.class);
 
   @Option(
       names = {"-h", "--help"},
@@ -74,12 +76,24 @@ public final class SunlogCommand {
   private SunlogCommand() {}
 
   public static void main(String[] arguments) {
-    System.exit(createCommandLine().execute(arguments));
+    System.exit(createCommandLine(arguments).execute(arguments));
   }
 
-  /** Returns the command tree. Its exit code is 2 for a usage error and 1 for any other failure. */
-  public static CommandLine createCommandLine() {
+  /**
+   * Returns the command tree. Its exit code is 2 for a usage error and 1 for any other failure. If
+   * {@code arguments} start with a subcommand, the tree has only that one, which shortens the
+   * start.
+   */
+  public static CommandLine createCommandLine(String... arguments) {
     CommandLine commandLine = new CommandLine(new SunlogCommand());
+    String name = arguments.length == 0 ? "" : arguments[0];
+    List<Class<?>> named =
+        SUBCOMMANDS.stream()
+            .filter(
+                type ->
+                    Objects.requireNonNull(type.getAnnotation(Command.class)).name().equals(name))
+            .toList();
+    (named.isEmpty() ? SUBCOMMANDS : named).forEach(commandLine::addSubcommand);
     String version = SunlogCommand.class.getPackage().getImplementationVersion();
     commandLine.getCommandSpec().version("sunlog " + (version == null ? "development" : version));
     return commandLine

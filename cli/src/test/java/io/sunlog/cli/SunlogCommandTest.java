@@ -19,13 +19,14 @@ class SunlogCommandTest {
   @TempDir Path directory;
 
   private int runCommand(String commandLine) {
-    return SunlogCommand.createCommandLine()
+    String[] arguments =
+        Stream.of(commandLine.split(" ", -1))
+            .map(word -> word.replace("DIR", directory.toString()))
+            .toArray(String[]::new);
+    return SunlogCommand.createCommandLine(arguments)
         .setOut(new PrintWriter(output))
         .setErr(new PrintWriter(errors))
-        .execute(
-            Stream.of(commandLine.split(" ", -1))
-                .map(word -> word.replace("DIR", directory.toString()))
-                .toArray(String[]::new));
+        .execute(arguments);
   }
 
   private static Stream<CommandLine> listCommands(CommandLine command) {
@@ -41,6 +42,18 @@ class SunlogCommandTest {
       assertThat(runCommand((name + " --help").substring("sunlog ".length()))).as(name).isZero();
       assertThat(output.toString()).contains("Usage: " + name);
     }
+  }
+
+  @Test
+  void rootHelpListsEverySubcommand() {
+    assertThat(runCommand("--help")).isZero();
+    assertThat(output.toString()).contains("bench-merge", "serve", "order");
+  }
+
+  @Test
+  void onlyTheNamedSubcommandIsLoaded() {
+    assertThat(SunlogCommand.createCommandLine("serve", "--help").getSubcommands())
+        .containsOnlyKeys("serve");
   }
 
   @ParameterizedTest

@@ -7,6 +7,7 @@ import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryUsage;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,11 +24,18 @@ public final class HeapManager {
 
   private static final long MIN_LIMIT_BYTES = 1L << 30;
 
+  /** With fewer cores, populating the heap during the start doubles the start's duration. */
+  private static final int MIN_CORES_TO_POPULATE_EARLY = 4;
+
   private HeapManager() {}
 
-  /** Starts a daemon thread, unless the process uses another collector. */
-  public static void start() {
-    Thread.ofPlatform().name("sunlog-heap").daemon().start(HeapManager::manageHeap);
+  /**
+   * Starts a daemon thread, unless the process uses another collector.
+   *
+   * @param serverStarted completes when the server listens
+   */
+  public static void start(CompletableFuture<?> serverStarted) {
+    Thread.ofPlatform().name("sunlog-heap").daemon().start(() -> manageHeap(serverStarted));
   }
 
   /** Returns the size below which the collector should keep a heap with {@code liveBytes}. */
@@ -37,7 +45,7 @@ public final class HeapManager {
     return Math.min(limitBytes, maxBytes - (long) ((maxBytes - liveBytes) * RESERVE_SHARE));
   }
 
-  private static void manageHeap() {
+  private static void manageHeap(CompletableFuture<?> serverStarted) {
     HotSpotDiagnosticMXBean options =
         ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
     if (!Boolean.parseBoolean(options.getVMOption("UseZGC").getValue())) {
@@ -49,7 +57,7 @@ public final class HeapManager {
             .filter(pool -> pool.getName().contains("Old"))
             .toList();
     // This takes seconds for each GiB, and the soft limit must not wait for it.
-    Thread.ofPlatform().name("sunlog-heap-pages").daemon().start(HeapManager::populateHeap);
+    Thread.ofPlatform().name("sunlog-heap-pages").daemon().start(() -> populateHeap(serverStarted));
     try {
       while (true) {
         long liveBytes =
@@ -64,7 +72,10 @@ public final class HeapManager {
     }
   }
 
-  private static void populateHeap() {
+  private static void populateHeap(CompletableFuture<?> serverStarted) {
+    if (Runtime.getRuntime().availableProcessors() < MIN_CORES_TO_POPULATE_EARLY) {
+      serverStarted.join();
+    }
     try {
       LOGGER.debug("{} bytes of the heap are in huge pages", HeapPages.populateHeap());
     } catch (IOException e) {
