@@ -74,13 +74,17 @@ final class Event {
         case HOLD_PAGE -> holds.restorePage(input);
         case ORDER_PAGE -> orders.restorePage(input);
         case EVENT, END -> {
-          holds.indexRestoredPages(seats::setOwner);
           holds.forEachReservation(hold -> schedule.addHold(getId(), hold));
-          orders.indexRestoredPages((sold, id) -> seats.setOwner(sold, -id));
           return kind;
         }
       }
     }
+  }
+
+  /** Derives the seats and buyer indexes after {@link #restoreParts}. It uses no shared state. */
+  void indexRestoredParts() {
+    holds.indexRestoredPages(seats::setOwner);
+    orders.indexRestoredPages((sold, id) -> seats.setOwner(sold, -id));
   }
 
   private static Snapshot createSettingsPart(CreateEvent created, boolean onSale) {

@@ -133,7 +133,8 @@ public final class Inventory implements StateMachine {
     return appliedIndex;
   }
 
-  static Inventory restoreSnapshot(DataInputStream input) throws IOException {
+  static Inventory restoreSnapshot(DataInputStream input, InventoryFactory.TaskRunner taskRunner)
+      throws IOException {
     int version = input.readInt();
     if (version != SNAPSHOT_VERSION) {
       throw new IOException(
@@ -155,6 +156,10 @@ public final class Inventory implements StateMachine {
                 .restoreParts(input);
       }
       SnapshotPart.readBody(input);
+      taskRunner.runTasks(
+          inventory.sortedEvents.values().stream()
+              .<Runnable>map(event -> event::indexRestoredParts)
+              .toList());
     } catch (IllegalArgumentException malformed) {
       throw new IOException(
           "the inventory snapshot is malformed: " + malformed.getMessage(), malformed);

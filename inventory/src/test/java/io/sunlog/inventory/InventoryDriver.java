@@ -67,7 +67,7 @@ final class InventoryDriver {
 
   static StateMachine restoreSnapshot(byte[] bytes) {
     try {
-      return new InventoryFactory()
+      return new InventoryFactory(tasks -> tasks.parallelStream().forEach(Runnable::run))
           .restoreSnapshot(new DataInputStream(new ByteArrayInputStream(bytes)));
     } catch (IOException e) {
       throw new UncheckedIOException(e);

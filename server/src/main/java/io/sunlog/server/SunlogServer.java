@@ -1,5 +1,8 @@
 package io.sunlog.server;
 
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.sunlog.api.v1.Response;
+import io.sunlog.api.v1.SunlogGrpc;
 import io.sunlog.inventory.InventoryFactory;
 import io.sunlog.node.SunlogNode;
 import io.sunlog.server.grpc.GrpcServer;
@@ -13,7 +16,9 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,11 +48,17 @@ public final class SunlogServer implements AutoCloseable {
    * @throws IOException if the data directory or an address cannot be used
    */
   public static SunlogServer start(ServerConfiguration configuration) throws IOException {
+    CompletableFuture<Void> libraries =
+        CompletableFuture.runAsync(
+            SunlogServer::loadLibraries,
+            Thread.ofPlatform().name("sunlog-preload").daemon()::start);
+    InventoryFactory factory =
+        new InventoryFactory(tasks -> tasks.parallelStream().forEach(Runnable::run));
     SunlogServer server =
         new SunlogServer(
-            SunlogNode.start(configuration.node(), new InventoryFactory()),
-            configuration.node().getReplicaId());
+            SunlogNode.start(configuration.node(), factory), configuration.node().getReplicaId());
     try {
+      libraries.join();
       server.startListeners(configuration);
     } catch (IOException | RuntimeException e) {
       server.close();
@@ -93,6 +104,16 @@ public final class SunlogServer implements AutoCloseable {
     while (!stopActions.isEmpty()) {
       stopActions.pop().run();
     }
+  }
+
+  /**
+   * Initializes libraries that the listeners need, during the recovery. The node must use none of
+   * them: two threads that initialize the same classes can deadlock.
+   */
+  private static void loadLibraries() {
+    var _ = SunlogGrpc.getServiceDescriptor();
+    var _ = Response.getDefaultInstance().getAllFields();
+    var _ = JsonMapper.builder().build().valueToTree(Map.of());
   }
 
   private synchronized void startListeners(ServerConfiguration configuration) throws IOException {
