@@ -160,7 +160,7 @@ public final class Inventory implements StateMachine {
           inventory.sortedEvents.values().stream()
               .<Runnable>map(event -> event::indexRestoredParts)
               .toList());
-    } catch (IllegalArgumentException malformed) {
+    } catch (IllegalArgumentException | IndexOutOfBoundsException malformed) {
       throw new IOException(
           "the inventory snapshot is malformed: " + malformed.getMessage(), malformed);
     }

@@ -4,7 +4,9 @@ import io.sunlog.core.apply.StateImage;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
+import java.io.UTFDataFormatException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
@@ -73,6 +75,8 @@ public record Backup(String clusterId, Instant creationTime, StateImage image) {
           clusterId,
           creationTime,
           new StateImage(index, logTimeMillis, output -> copyContent(file, stateOffset, output)));
+    } catch (EOFException | UTFDataFormatException e) {
+      throw new IOException(file + " has a malformed header", e);
     }
   }
 

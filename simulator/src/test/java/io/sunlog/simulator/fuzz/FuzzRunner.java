@@ -20,7 +20,8 @@ public final class FuzzRunner {
           "feed",
           "snapshot",
           "snapshot-data",
-          "identity");
+          "identity",
+"backup");
 
   private static FuzzTarget target;
 
@@ -57,6 +58,7 @@ public final class FuzzRunner {
       case "message" -> new MessageFuzzTarget();
       case "inventory" -> new InventoryFuzzTarget();
       case "log", "feed", "snapshot", "snapshot-data", "identity" -> new StorageFuzzTarget(name);
+      case "backup" -> new BackupFuzzTarget();
       default ->
           throw new IllegalArgumentException(
               "fuzz.targets has \"" + name + "\", expected \"all\" or some of " + TARGET_NAMES);

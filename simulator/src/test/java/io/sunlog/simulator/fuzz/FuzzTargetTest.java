@@ -58,6 +58,20 @@ final class FuzzTargetTest {
     assertThat(target.testInput(input)).as(description).isEqualTo(expectedAccepted);
   }
 
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "cluster id beyond the file, 8, 60",
+    "cluster id that is not UTF-8, 10, ff",
+    "sold seat beyond its event, 118, 7f"
+  })
+  void rejectsMalformedBackupWithValidDigest(String description, int offset, String hex)
+      throws IOException {
+    FuzzTarget target = FuzzRunner.createTarget("backup");
+    byte[] input = target.createSeeds().getFirst();
+    ByteBuffer.wrap(input).put(offset, HexFormat.of().parseHex(hex));
+    assertThat(target.testInput(input)).as(description).isFalse();
+  }
+
   @Test
   void rejectsTruncatedMetadata() {
     assertThatIllegalStateException()

@@ -11,6 +11,7 @@ import io.sunlog.core.message.Message;
 import io.sunlog.node.codec.MalformedMessageException;
 import io.sunlog.node.codec.MessageCodec;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Decodes a message. What decodes must have a stable encoding, and entries that decode. */
 public final class MessageFuzzTarget implements FuzzTarget {
@@ -18,9 +19,10 @@ public final class MessageFuzzTarget implements FuzzTarget {
 
   @Override
   public List<byte[]> createSeeds() {
-    return SampleData.createEntries().stream()
+    Stream<Message> appends = SampleData.createEntries().stream()
         .map(
-            entry -> new Message.Append(1, 1, true, true, getPrevious(entry), List.of(entry), 0, 0))
+            entry -> new Message.Append(1, 1, true, true, getPrevious(entry), List.of(entry), 0, 0));
+    return Stream.concat(appends, SampleData.createLeaseMessages().stream())
         .map(this::encodeMessage)
         .toList();
   }

@@ -1,10 +1,15 @@
 package io.sunlog.simulator.fuzz;
 
+import io.sunlog.core.message.DiskMark;
 import io.sunlog.core.host.Limits;
 import io.sunlog.core.log.ClientId;
 import io.sunlog.core.log.GrantTable;
+import io.sunlog.core.log.IntentId;
 import io.sunlog.core.log.LogEntry;
+import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.Payload;
+import io.sunlog.core.message.Message;
+import io.sunlog.core.message.Proposal;
 import io.sunlog.core.quorum.QuorumConfiguration;
 import io.sunlog.core.session.SessionTable;
 import io.sunlog.core.tuning.TuningPolicy;
@@ -25,6 +30,8 @@ public final class SampleData {
   private static final Payload.ClientCommand CLIENT_COMMAND =
       new Payload.ClientCommand(new ClientId(1, 7), 1, 0, new byte[] {1, 2});
 
+  private static final Payload.GrantScopes GRANT = new Payload.GrantScopes(1, 2, new long[] {5, 6});
+
   private SampleData() {}
 
   /** Returns entries of term 1 from index 1, one for each kind of payload. */
@@ -38,10 +45,30 @@ public final class SampleData {
             new Payload.Handoff(1, 2),
             new Payload.NoOp(1),
             new Payload.Rejoin(2, 4),
-            new Payload.PolicyChange(TuningPolicy.Setting.CONTROLLER_ENABLED, 1, 0));
+            new Payload.PolicyChange(TuningPolicy.Setting.CONTROLLER_ENABLED, 1, 0),
+GRANT,
+new Payload.RevokeGrant(9));
     return IntStream.range(0, payloads.size())
         .mapToObj(i -> LogEntry.create(i + 1, 1, i, payloads.get(i)))
         .toList();
+  }
+
+  /** Returns the messages that carry leases, grants and intents. */
+  static List<Message> createLeaseMessages() {
+    LogPosition grant = new LogPosition(1, 9);
+    long[] grants = {grant.index()};
+    IntentId intent = new IntentId(grant, 1);
+    LogEntry entry = LogEntry.create(10, 1, 9, CLIENT_COMMAND, intent);
+    return List.of(
+        new Message.Append(1, 1, true, true, grant, List.of(entry), 0, 0),
+        new Message.Propose(List.of(new Proposal(CLIENT_COMMAND, intent, 1))),
+        new Message.HeartbeatReply(1, 2, new DiskMark(grant, 1, 9), 1, 1000, grants),
+        new Message.ProbeReply(1, 2, 1, 9, grant, 2, true),
+        new Message.GrantProbe(2, 1, grants),
+        new Message.GrantConfirmation(1, 2, grants),
+        new Message.RegionalRead(3, grant, new byte[] {1}),
+        new Message.ReleaseRequest(1, grants),
+        new Message.Release(1, grants));
   }
 
   /** Returns the event "e" with the holds 2 and 3, the order 4, and the expired hold 5. */
@@ -62,14 +89,16 @@ public final class SampleData {
     return inventory;
   }
 
-  /** Writes the content of a snapshot at {@code index} with a policy change and a session. */
+  /** Writes the content of a snapshot at {@code index} with a grant, a pin and a session. */
   public static void writeSnapshot(DataOutputStream output, long index) throws IOException {
     output.writeByte(1);
     output.writeLong(1);
     output.writeLong(index);
     output.writeLong(index);
     output.write(new byte[] {2, 2});
-    GrantTable.writeGrants(List.of(), output);
+    GrantTable grants = new GrantTable(1, List.of());
+    grants.observeEntry(LogEntry.create(3, 1, 2, GRANT));
+    GrantTable.writeGrants(grants.copyGrants(), output);
     output.writeByte(1);
     output.writeByte(TuningPolicy.Setting.CONTROLLER_ENABLED.getCode());
     output.writeInt(1);

@@ -1,0 +1,81 @@
+package io.sunlog.simulator.fuzz;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sunlog.core.apply.StateImage;
+import io.sunlog.inventory.InventoryFactory;
+import io.sunlog.node.backup.Backup;
+import io.sunlog.statemachine.Snapshot;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.time.Instant;
+import java.util.List;
+
+/**
+ * Reads a backup file with a repaired digest, and restores its inventory. A refusal of the file
+ * must name it, and a restored inventory must have a stable encoding.
+ */
+final class BackupFuzzTarget implements FuzzTarget {
+  @Override
+  public List<byte[]> createSeeds() throws IOException {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    StateImage image = new StateImage(6, 5000, SampleData.createInventory().captureSnapshot());
+    new Backup("cluster", Instant.EPOCH, image).writeTo(output);
+    return List.of(output.toByteArray());
+  }
+
+  @Override
+  public boolean testInput(byte[] input) throws IOException {
+    Path file = Files.write(Files.createTempFile("sunlog-fuzz", ".backup"), repairDigest(input));
+    byte[] state;
+    try {
+      state = encodeSnapshot(Backup.readFile(file).image().stateMachine());
+    } catch (IOException refusal) {
+      assertThat(refusal).hasMessageContaining(file.toString());
+      return false;
+    } finally {
+      Files.delete(file);
+    }
+    byte[] encoded;
+    try {
+      encoded = reencodeInventory(state);
+    } catch (IOException _) {
+      return false;
+    }
+    assertThat(reencodeInventory(encoded)).isEqualTo(encoded);
+    return true;
+  }
+
+  private static byte[] reencodeInventory(byte[] state) throws IOException {
+    DataInputStream input = new DataInputStream(new ByteArrayInputStream(state));
+    return encodeSnapshot(new InventoryFactory().restoreSnapshot(input).captureSnapshot());
+  }
+
+  private static byte[] encodeSnapshot(Snapshot snapshot) throws IOException {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    snapshot.writeTo(new DataOutputStream(output));
+    return output.toByteArray();
+  }
+
+  private static byte[] repairDigest(byte[] input) {
+    try {
+      MessageDigest digest = MessageDigest.getInstance("SHA-256");
+      int contentBytes = input.length - digest.getDigestLength();
+      if (contentBytes < 0) {
+        return input;
+      }
+      digest.update(input, 0, contentBytes);
+      return ByteBuffer.wrap(input.clone()).put(contentBytes, digest.digest()).array();
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every Java runtime has SHA-256", e);
+    }
+  }
+}
