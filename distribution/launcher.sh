@@ -22,16 +22,16 @@ launch_sunlog() {
   memory_mib=$(($(getconf _PHYS_PAGES 2> /dev/null || echo 0) * $(getconf PAGESIZE) >> 20))
   heap_mib=$((memory_mib / 8 < 2048 ? 2048 : memory_mib / 8 > 6144 ? 6144 : memory_mib / 8))
   bench_heap=("-Xms${heap_mib}m" "-Xmx${heap_mib}m")
-  # Percentages follow a container's memory limit. The initial heap is 25%, or 1.5 GiB
-  # rounded up to a whole percent.
-  replica_heap=(-XX:MaxRAMPercentage=40 -XX:InitialRAMPercentage=$((memory_mib < 6144 ? 25 : 1536 * 100 / memory_mib + 1)))
+  # The percentage follows a container's memory limit. The JVM commits the initial heap before it
+  # runs any code, which can take seconds for each GiB.
+  replica_heap=(-XX:MaxRAMPercentage=40 -Xms32m)
   # Without uncommon traps, a branch's first use causes no recompilation.
   replica_compiler=(-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0)
   case ${1:-} in
     # ZGC gets no huge page option: its heap is shared memory, where they are usually disabled.
     # A heap that grows under load stalls on page faults, so it is fixed, and touched at the start.
     bench) java_options+=(-XX:+UseZGC -XX:+AlwaysPreTouch "${bench_heap[@]}") ;;
-    # A replica touches its initial heap in the background, and grows it only with its live data.
+    # A replica touches its heap in the background, and grows it only with its live data.
     serve) java_options+=(-XX:+ExitOnOutOfMemoryError -XX:+UseZGC -XX:-ZUncommit -XX:-ZProactive "${replica_heap[@]}" "${replica_compiler[@]}") ;;
     # The demo's load is light, and on a small machine the C2 compiler would compete with the replicas.
     demo) java_options+=(-XX:+UseZGC -XX:TieredStopAtLevel=1) ;;

@@ -8,6 +8,7 @@ import java.lang.management.MemoryUsage;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,9 +23,9 @@ public final class HeapManager {
   /** The soft limit leaves this share of the maximum heap for a burst of allocation. */
   private static final double RESERVE_SHARE = 0.25;
 
-  private static final long MIN_LIMIT_BYTES = 1L << 30;
+  private static final long MIN_LIMIT_BYTES = 1536L << 20;
 
-  /** With fewer cores, populating the heap during the start doubles the start's duration. */
+  /** With fewer cores, populating the heap during the start delays the start by seconds. */
   private static final int MIN_CORES_TO_POPULATE_EARLY = 4;
 
   private HeapManager() {}
@@ -56,15 +57,15 @@ public final class HeapManager {
         ManagementFactory.getMemoryPoolMXBeans().stream()
             .filter(pool -> pool.getName().contains("Old"))
             .toList();
+    AtomicLong softLimit = new AtomicLong();
     // This takes seconds for each GiB, and the soft limit must not wait for it.
-    Thread.ofPlatform().name("sunlog-heap-pages").daemon().start(() -> populateHeap(serverStarted));
+    Thread.ofPlatform().name("sunlog-heap-pages").daemon().start(() -> populateHeap(serverStarted, softLimit));
     try {
       while (true) {
         long liveBytes =
             oldPools.stream().mapToLong(pool -> pool.getCollectionUsage().getUsed()).sum();
-        options.setVMOption(
-            "SoftMaxHeapSize",
-            Long.toString(computeSoftLimit(liveBytes, heap.getInit(), heap.getMax())));
+        softLimit.set(computeSoftLimit(liveBytes, heap.getInit(), heap.getMax()));
+        options.setVMOption("SoftMaxHeapSize", softLimit.toString());
         Thread.sleep(UPDATE_INTERVAL);
       }
     } catch (InterruptedException e) {
@@ -72,13 +73,20 @@ public final class HeapManager {
     }
   }
 
-  private static void populateHeap(CompletableFuture<?> serverStarted) {
+  /** Keeps the heap resident up to {@code softLimit}, ahead of the collector's use of it. */
+  private static void populateHeap(CompletableFuture<?> serverStarted, AtomicLong softLimit) {
     if (Runtime.getRuntime().availableProcessors() < MIN_CORES_TO_POPULATE_EARLY) {
       serverStarted.join();
     }
     try {
-      LOGGER.debug("{} bytes of the heap are in huge pages", HeapPages.populateHeap());
-    } catch (IOException e) {
+      HeapPages pages = HeapPages.openHeap();
+      while (pages != null) {
+        MemoryUsage heap = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage();
+        pages.populatePages(
+            Math.clamp(Math.max(MIN_LIMIT_BYTES, softLimit.get()), heap.getCommitted(), heap.getMax()));
+        Thread.sleep(UPDATE_INTERVAL);
+      }
+    } catch (IOException | InterruptedException e) {
       LOGGER.warn("The heap's pages are left to be touched on demand", e);
     }
   }

@@ -2,7 +2,16 @@ package io.sunlog.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Objects;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -10,7 +19,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class HeapManagerTest {
   @ParameterizedTest
   @CsvSource({
-    "100, 8, 8000, 1024",
+    "100, 8, 8000, 1536",
+    "100, 8, 500, 400",
     "100, 2000, 8000, 2000",
     "1000, 1000, 8000, 3000",
     "200, 1600, 1600, 1250",
@@ -22,14 +32,22 @@ class HeapManagerTest {
   }
 
   @Test
-  void findsOnlyTheCommittedHeap() {
-    List<String> mappings =
-        List.of(
-            "40000000000-40060000000 rw-s 00000000 00:01 7 /memfd:java_heap (deleted)",
-            "40060000000-40600000000 ---p 00000000 00:00 0",
-            "7f0000000000-7f0000200000 rw-s 00000000 00:01 8 /dev/shm/other");
+  @EnabledOnOs(OS.LINUX)
+  void populatingMakesASparseFileResidentAndKeepsItsContent(@TempDir Path directory) throws IOException {
+    Path file = Files.createFile(directory.toRealPath().resolve("heap"));
+    byte[] expected = new byte[4 << 20];
+    try (FileChannel channel = FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+      for (int offset : new int[] {0, expected.length / 2, expected.length - 1}) {
+        expected[offset] = 1;
+        channel.write(ByteBuffer.wrap(expected, offset, 1), offset);
+      }
 
-    assertThat(HeapPages.findHeapRanges(mappings))
-        .containsExactly(new HeapPages.Range(0x40000000000L, 0x40060000000L));
+      new HeapPages(Objects.requireNonNull(HeapPages.findDescriptor(file.toString())))
+          .populatePages(expected.length);
+
+      assertThat(channel.map(FileChannel.MapMode.READ_ONLY, 0, expected.length).isLoaded()).isTrue();
+    }
+    assertThat(Files.readAllBytes(file)).isEqualTo(expected);
+    assertThat(HeapPages.findDescriptor(file.toString())).isNull();
   }
 }

@@ -44,12 +44,11 @@ record JvmOptions(int coreCount, long memoryMib, boolean sharedHugePages) {
     options.add("-Xmx" + heapMib + "m");
     options.add("-XX:ActiveProcessorCount=" + Math.min(coreCount, 4));
     if (heapMib == MAX_HEAP_MIB && coreCount >= replicaCount && coreCount >= 8) {
-      options.addAll(List.of("-XX:+UseZGC", "-XX:-ZProactive", "-Xms" + heapMib + "m"));
+      options.addAll(List.of("-XX:+UseZGC", "-XX:-ZProactive", "-XX:-ZUncommit"));
       // Without uncommon traps, a branch's first use causes no recompilation.
       options.addAll(List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0"));
-      if (preTouch) {
-        options.add("-XX:+AlwaysPreTouch");
-      }
+      options.addAll(
+          preTouch ? List.of("-Xms" + heapMib + "m", "-XX:+AlwaysPreTouch") : List.of("-Xms32m"));
       if (sharedHugePages) {
         options.add("-XX:+UseTransparentHugePages");
       }
