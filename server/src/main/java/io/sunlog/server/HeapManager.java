@@ -59,7 +59,10 @@ public final class HeapManager {
             .toList();
     AtomicLong softLimit = new AtomicLong();
     // This takes seconds for each GiB, and the soft limit must not wait for it.
-    Thread.ofPlatform().name("sunlog-heap-pages").daemon().start(() -> populateHeap(serverStarted, softLimit));
+    Thread.ofPlatform()
+        .name("sunlog-heap-pages")
+        .daemon()
+        .start(() -> populateHeap(serverStarted, softLimit));
     try {
       while (true) {
         long liveBytes =
@@ -83,7 +86,8 @@ public final class HeapManager {
       while (pages != null) {
         MemoryUsage heap = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage();
         pages.populatePages(
-            Math.clamp(Math.max(MIN_LIMIT_BYTES, softLimit.get()), heap.getCommitted(), heap.getMax()));
+            Math.clamp(
+                Math.max(MIN_LIMIT_BYTES, softLimit.get()), heap.getCommitted(), heap.getMax()));
         Thread.sleep(UPDATE_INTERVAL);
       }
     } catch (IOException | InterruptedException e) {

@@ -9,10 +9,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Objects;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -33,10 +33,12 @@ class HeapManagerTest {
 
   @Test
   @EnabledOnOs(OS.LINUX)
-  void populatingMakesASparseFileResidentAndKeepsItsContent(@TempDir Path directory) throws IOException {
+  void populatingMakesASparseFileResidentAndKeepsItsContent(@TempDir Path directory)
+      throws IOException {
     Path file = Files.createFile(directory.toRealPath().resolve("heap"));
     byte[] expected = new byte[4 << 20];
-    try (FileChannel channel = FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+    try (FileChannel channel =
+        FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
       for (int offset : new int[] {0, expected.length / 2, expected.length - 1}) {
         expected[offset] = 1;
         channel.write(ByteBuffer.wrap(expected, offset, 1), offset);
@@ -45,7 +47,8 @@ class HeapManagerTest {
       new HeapPages(Objects.requireNonNull(HeapPages.findDescriptor(file.toString())))
           .populatePages(expected.length);
 
-      assertThat(channel.map(FileChannel.MapMode.READ_ONLY, 0, expected.length).isLoaded()).isTrue();
+      assertThat(channel.map(FileChannel.MapMode.READ_ONLY, 0, expected.length).isLoaded())
+          .isTrue();
     }
     assertThat(Files.readAllBytes(file)).isEqualTo(expected);
     assertThat(HeapPages.findDescriptor(file.toString())).isNull();

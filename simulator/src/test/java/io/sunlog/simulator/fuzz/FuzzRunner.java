@@ -21,7 +21,7 @@ public final class FuzzRunner {
           "snapshot",
           "snapshot-data",
           "identity",
-"backup");
+          "backup");
 
   private static FuzzTarget target;
 

@@ -47,7 +47,7 @@ final class FuzzTargetTest {
     "snapshot, missing data file, 41, 02, false",
     "snapshot-data, header without fields, 0, 00000008, false",
     "snapshot-data, unknown content version, 40, 09, false",
-    "snapshot-data, unknown policy setting, 70, 00, false"
+    "snapshot-data, unknown policy setting, 113, 00, false"
   })
   void handlesMalformedFileWithValidChecksums(
       String name, String description, int offset, String hex, boolean expectedAccepted)

@@ -19,9 +19,11 @@ public final class MessageFuzzTarget implements FuzzTarget {
 
   @Override
   public List<byte[]> createSeeds() {
-    Stream<Message> appends = SampleData.createEntries().stream()
-        .map(
-            entry -> new Message.Append(1, 1, true, true, getPrevious(entry), List.of(entry), 0, 0));
+    Stream<Message> appends =
+        SampleData.createEntries().stream()
+            .map(
+                entry ->
+                    new Message.Append(1, 1, true, true, getPrevious(entry), List.of(entry), 0, 0));
     return Stream.concat(appends, SampleData.createLeaseMessages().stream())
         .map(this::encodeMessage)
         .toList();

@@ -1,6 +1,5 @@
 package io.sunlog.simulator.fuzz;
 
-import io.sunlog.core.message.DiskMark;
 import io.sunlog.core.host.Limits;
 import io.sunlog.core.log.ClientId;
 import io.sunlog.core.log.GrantTable;
@@ -8,6 +7,7 @@ import io.sunlog.core.log.IntentId;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.Payload;
+import io.sunlog.core.message.DiskMark;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.message.Proposal;
 import io.sunlog.core.quorum.QuorumConfiguration;
@@ -46,8 +46,9 @@ public final class SampleData {
             new Payload.NoOp(1),
             new Payload.Rejoin(2, 4),
             new Payload.PolicyChange(TuningPolicy.Setting.CONTROLLER_ENABLED, 1, 0),
-GRANT,
-new Payload.RevokeGrant(9));
+            GRANT,
+            new Payload.ActivateGrant(9),
+            new Payload.RevokeGrant(9));
     return IntStream.range(0, payloads.size())
         .mapToObj(i -> LogEntry.create(i + 1, 1, i, payloads.get(i)))
         .toList();
