@@ -3,7 +3,10 @@ package io.sunlog.client;
 import io.netty.channel.EventLoopGroup;
 import io.sunlog.client.security.Credentials;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The settings of a {@link SunlogClient}, which reads them once, when it connects. */
@@ -11,6 +14,7 @@ public final class ClientOptions {
   private static final int DEFAULT_HTTP_CONNECTION_COUNT = 1024;
 
   private final List<Endpoint> endpoints;
+  private final Map<Endpoint, Integer> connectionsByEndpoint = new HashMap<>();
   private Transport transport = Transport.STREAM;
   private Duration timeout = Duration.ofSeconds(15);
   private int maxInFlightRequests = 200_000;
@@ -56,6 +60,17 @@ public final class ClientOptions {
     return this;
   }
 
+  /** Overrides the maximum number of connections for one of the endpoints. */
+  public ClientOptions setConnectionsPerReplica(String endpoint, int connectionsPerReplica) {
+    Endpoint parsed = Endpoint.parseAddress(endpoint);
+    if (!endpoints.contains(parsed)) {
+      throw new IllegalArgumentException("endpoint " + endpoint + " is not in " + endpoints);
+    }
+    connectionsByEndpoint.put(
+        parsed, requirePositive("connectionsPerReplica", connectionsPerReplica));
+    return this;
+  }
+
   /**
    * Runs the client on a shared NIO or epoll group, which the caller shuts down after closing the
    * client. By default the client owns one thread.
@@ -97,6 +112,12 @@ public final class ClientOptions {
       return connectionsPerReplica;
     }
     return transport == Transport.HTTP ? DEFAULT_HTTP_CONNECTION_COUNT : 1;
+  }
+
+  ToIntFunction<Endpoint> getConnectionLimits() {
+    Map<Endpoint, Integer> overrides = Map.copyOf(connectionsByEndpoint);
+    int defaultLimit = getConnectionsPerReplica();
+    return endpoint -> overrides.getOrDefault(endpoint, defaultLimit);
   }
 
   @Nullable EventLoopGroup getEventLoopGroup() {

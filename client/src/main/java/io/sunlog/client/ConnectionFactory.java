@@ -7,19 +7,20 @@ import io.sunlog.client.transport.Connection;
 import io.sunlog.client.transport.HttpConnectionPool;
 import io.sunlog.client.transport.StreamConnection;
 import io.sunlog.client.transport.UnaryConnection;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Opens the connections of one client, whose events all run on {@code loop}. */
 record ConnectionFactory(
     Transport transport,
-    int connectionsPerReplica,
+    ToIntFunction<Endpoint> connectionLimits,
     EventLoopGroup group,
     EventLoop loop,
     @Nullable Credentials credentials) {
 
   /** Returns the number of links to a replica. An HTTP link is a whole pool. */
-  int getLinkCount() {
-    return transport == Transport.HTTP ? 1 : connectionsPerReplica;
+  int getLinkCount(Endpoint endpoint) {
+    return transport == Transport.HTTP ? 1 : connectionLimits.applyAsInt(endpoint);
   }
 
   Connection openConnection(Endpoint endpoint, Connection.Listener listener) {
@@ -30,7 +31,13 @@ record ConnectionFactory(
       case GRPC -> new UnaryConnection(host, port, credentials, group.next(), loop, listener);
       case HTTP ->
           new HttpConnectionPool(
-              host, port, credentials, connectionsPerReplica, group, loop, listener);
+              host,
+              port,
+              credentials,
+              connectionLimits.applyAsInt(endpoint),
+              group,
+              loop,
+              listener);
     };
   }
 }

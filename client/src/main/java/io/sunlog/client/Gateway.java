@@ -36,7 +36,7 @@ final class Gateway {
     this.dispatcher = dispatcher;
     this.connectionFactory = connectionFactory;
     this.endpoint = endpoint;
-    this.links = new Link[connectionFactory.getLinkCount()];
+    this.links = new Link[connectionFactory.getLinkCount(endpoint)];
   }
 
   /** Returns why the replica is unreachable; null if it is not, or not known to be. */

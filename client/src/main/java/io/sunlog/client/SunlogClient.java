@@ -54,8 +54,7 @@ public final class SunlogClient implements AutoCloseable {
     timeout = options.getTimeout();
     credentials = options.getCredentials();
     var factory =
-        new ConnectionFactory(
-            transport, options.getConnectionsPerReplica(), group, loop, credentials);
+        new ConnectionFactory(transport, options.getConnectionLimits(), group, loop, credentials);
     dispatcher = new Dispatcher(options, factory);
     defaultSession = createSession();
     loop.execute(dispatcher::startTicks);

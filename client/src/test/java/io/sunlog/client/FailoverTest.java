@@ -99,6 +99,27 @@ class FailoverTest extends ClientFixture {
   }
 
   @Test
+  void keepsTheConnectionLimitOfEachReplica() throws Exception {
+    FakeReplica near = startReplica("near", 0);
+    FakeReplica far = startReplica("far", FAR_MILLIS);
+    near.handler = request -> OK;
+    far.handler = request -> OK;
+    var options = createOptions().setConnectionsPerReplica(4);
+    Inventory inventory =
+        connectClient(options.setConnectionsPerReplica(far.getAddress(), 1)).getInventory();
+
+    while (near.streamCount.get() < 4) {
+      inventory.getSeat("e", 0).getValueOrThrow();
+    }
+    near.close();
+    for (int seat = 0; seat < 8; seat++) {
+      inventory.getSeat("e", seat).getValueOrThrow();
+    }
+
+    assertThat(far.streamCount).hasValue(1);
+  }
+
+  @Test
   void retriesOverloadInTheSameRegion() throws Exception {
     FakeReplica near = startReplica("near", 0);
     FakeReplica far = startReplica("far", FAR_MILLIS);

@@ -46,6 +46,7 @@ final class FakeReplica implements AutoCloseable {
   final List<Long> feedStartIndexes = new CopyOnWriteArrayList<>();
   final AtomicInteger issuedClientIdCount = new AtomicInteger();
   final AtomicInteger probeCount = new AtomicInteger();
+  final AtomicInteger streamCount = new AtomicInteger();
 
   /** If set, answers requests in place of {@link #exchanges}. */
   volatile Function<Request, Response> handler;
@@ -118,6 +119,7 @@ final class FakeReplica implements AutoCloseable {
   }
 
   private StreamObserver<RequestBatch> openStream(StreamObserver<ResponseBatch> responses) {
+    streamCount.incrementAndGet();
     Object lock = new Object();
     return new StreamObserver<>() {
       @Override

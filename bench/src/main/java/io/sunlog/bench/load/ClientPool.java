@@ -30,7 +30,7 @@ public final class ClientPool implements Closeable {
   /**
    * How one region's clients reach the cluster.
    *
-   * @param addresses all replicas
+   * @param addresses all replicas, starting with the region's own
    * @param gatewayCount how many of them the clients use while all are healthy
    */
   public record Route(List<String> addresses, int gatewayCount) {}
@@ -128,6 +128,12 @@ public final class ClientPool implements Closeable {
             .setTimeout(Duration.ofNanos(PhaseStatistics.TIMEOUT_NANOS))
             .setMaxInFlightRequests(MAX_IN_FLIGHT_PER_SHARD)
             .setConnectionsPerReplica(region.connectionsPerReplica());
+    if (transport != Transport.HTTP) {
+      // Thousands of failover connections would exhaust this process's or the relay's descriptors.
+      region.route().addresses().stream()
+          .skip(region.route().gatewayCount())
+          .forEach(address -> options.setConnectionsPerReplica(address, 1));
+    }
     var history = HistoryWriter.createPart(historyDirectory, "shard-" + shardNumber);
     SunlogClient client = SunlogClient.connect(options);
     shards.add(

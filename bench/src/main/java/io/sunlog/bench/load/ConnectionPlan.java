@@ -49,9 +49,8 @@ public record ConnectionPlan(Transport transport, int connectionCount, int socke
 
   /** Returns the regions of {@code routes} that each process loads, starting with this process. */
   List<List<RegionClients>> assignRegions(Workload workload, Map<String, Route> routes) {
-    // A region also connects to other regions' gateways: in full after a failover, and in part
-    // while its own answer probes slowly, as they do before the JIT compilers have finished.
-    double failoverFactor = workload.faults().isEmpty() ? 1.5 : 2;
+    // HTTP clients also fill pools to another region when their own gateways fail or are slow.
+    int failoverFactor = transport == Transport.HTTP ? 2 : 1;
     List<List<RegionClients>> processes = new ArrayList<>();
     long socketCount = 0;
     for (RegionClients region : divideClients(workload, routes)) {
@@ -61,7 +60,7 @@ public record ConnectionPlan(Transport transport, int connectionCount, int socke
                     + " --connections or raise the descriptor limit (ulimit -n)")
                 .formatted(region.region(), region.countSockets(), socketLimit));
       }
-      long reservedCount = Math.round(failoverFactor * region.countSockets());
+      long reservedCount = failoverFactor * region.countSockets();
       if (processes.isEmpty() || socketCount + reservedCount > socketLimit) {
         processes.add(new ArrayList<>());
         socketCount = 0;

@@ -24,17 +24,17 @@ public final class LoadProcessMain {
   public static void main(String[] arguments) {
     LoadProtocol protocol = new LoadProtocol(System.in, System.out);
     System.setOut(System.err);
-    var _ =
-        ProcessHandle.current()
-            .parent()
-            .map(parent -> parent.onExit().thenRun(() -> Runtime.getRuntime().halt(1)));
     try {
       runAssignment(protocol.readMessage(Assignment.class), protocol);
       System.exit(0);
     } catch (IOException | InterruptedException | RuntimeException failure) {
-      System.err.println("sunlog: a load process failed: " + failure);
-      System.exit(1);
+      exitWithFailure(failure);
     }
+  }
+
+  private static void exitWithFailure(Exception failure) {
+    System.err.println("sunlog: a load process failed: " + failure);
+    System.exit(1);
   }
 
   private static void runAssignment(Assignment assignment, LoadProtocol protocol)
@@ -55,11 +55,10 @@ public final class LoadProcessMain {
             protocol.writeMessage(new Ready(System.nanoTime()));
           }
           case Start(String eventPrefix, long clockStartNanoTime) -> {
-            try (LoadGenerator load = Objects.requireNonNull(loads.remove(eventPrefix))) {
-              load.startLoadAt(clockStartNanoTime);
-              load.awaitCompletion();
-              protocol.writeMessage(collectResults(assignment, load));
-            }
+            LoadGenerator load = Objects.requireNonNull(loads.remove(eventPrefix));
+            load.startLoadAt(clockStartNanoTime);
+            // This thread keeps reading, so that the process exits as soon as its parent does.
+            Thread.ofPlatform().daemon().start(() -> reportResults(assignment, load, protocol));
           }
           case null -> {
             return;
@@ -75,6 +74,16 @@ public final class LoadProcessMain {
       return protocol.readMessage(Command.class);
     } catch (EOFException end) {
       return null;
+    }
+  }
+
+  private static void reportResults(
+      Assignment assignment, LoadGenerator load, LoadProtocol protocol) {
+    try (load) {
+      load.awaitCompletion();
+      protocol.writeMessage(collectResults(assignment, load));
+    } catch (IOException | InterruptedException | RuntimeException failure) {
+      exitWithFailure(failure);
     }
   }
 

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,7 +55,9 @@ public record TargetCluster(
   TargetCluster selectRegion(String region) {
     Route own = Objects.requireNonNull(routes.get(region), region);
     SequencedMap<String, Route> selected = new LinkedHashMap<>();
-    selected.put(region, new Route(monitorAddresses, own.gatewayCount()));
+    List<String> addresses =
+        Stream.concat(own.addresses().stream(), monitorAddresses.stream()).distinct().toList();
+    selected.put(region, new Route(addresses, own.gatewayCount()));
     return new TargetCluster(
         local, fresh, selected, monitorAddresses, monitorTransport, credentials);
   }

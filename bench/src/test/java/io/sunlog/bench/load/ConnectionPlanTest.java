@@ -19,8 +19,8 @@ class ConnectionPlanTest {
   @Test
   void usesAsFewProcessesAsTheLimitAllows() throws IOException {
     assertThat(countSockets("one-sale", new ConnectionPlan(Transport.STREAM, 30_000, 19_000)))
-        .containsExactly(12_000L, 12_000L, 6_000L);
-    assertThat(countSockets("one-sale", new ConnectionPlan(Transport.STREAM, 30_000, 45_000)))
+        .containsExactly(18_000L, 12_000L);
+    assertThat(countSockets("one-sale", new ConnectionPlan(Transport.STREAM, 30_000, 30_000)))
         .containsExactly(30_000L);
   }
 
@@ -34,8 +34,8 @@ class ConnectionPlanTest {
   }
 
   @Test
-  void reservesDescriptorsForFailover() throws IOException {
-    assertThat(countSockets("leader-kills", new ConnectionPlan(Transport.STREAM, 30_000, 19_000)))
+  void reservesDescriptorsForHttpFailover() throws IOException {
+    assertThat(countSockets("one-sale", new ConnectionPlan(Transport.HTTP, 30_000, 19_000)))
         .hasSize(5);
   }
 
