@@ -1,13 +1,10 @@
 package io.sunlog.core.replication;
 
 import io.sunlog.core.disk.DiskEvent;
-import io.sunlog.core.disk.DiskRequest;
 import io.sunlog.core.disk.SnapshotDescriptor;
-import io.sunlog.core.host.Limits;
 import io.sunlog.core.host.LocalState;
 import io.sunlog.core.host.ReplicaContext;
 import io.sunlog.core.host.Timeouts;
-import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.ReplicatedLog;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.recovery.Recovery;
@@ -19,17 +16,12 @@ import java.util.List;
 import java.util.function.Predicate;
 
 /**
- * Sends the log to every follower for one leadership, and commits on the fastest {@code w} fsyncs.
- *
- * <p>Appends are pipelined within a window of bytes. Followers at the same index share one message,
- * so it is encoded once.
+ * Tracks every follower's log for one leadership, and commits on the fastest {@code w} fsyncs.
+ * {@link AppendSender} sends the entries.
  */
 public final class Replicator {
   /** How much longer than its round trip a caught-up follower may take to acknowledge. */
   private static final long CAUGHT_UP_SLACK = 300 * Timeouts.MILLISECOND;
-
-  /** A read of one batch that takes this long shows a failing disk. */
-  private static final long SLOW_READ = 200 * Timeouts.MILLISECOND;
 
   private final ReplicaContext context;
   private final LocalState local;
@@ -37,6 +29,7 @@ public final class Replicator {
   private final Recovery recovery;
   private final Snapshotter snapshotter;
   private final Pacing pacing;
+  private final AppendSender appendSender;
   private final long term;
   private final long takeoverIndex;
   private final List<FollowerProgress> followers = new ArrayList<>();
@@ -45,8 +38,6 @@ public final class Replicator {
 
   /** The index of this leader's handoff entry, which it must not commit; absent while it leads. */
   private long handoffIndex = Long.MAX_VALUE;
-
-  private boolean lastReadSlow;
 
   /** Starts replication for a leader that is about to append its first entry. */
   public Replicator(
@@ -65,9 +56,11 @@ public final class Replicator {
       if (replica != context.getSelf()) {
         followers.add(
             new FollowerProgress(
-                context, replica, local.peers().getBootId(replica), guessNextIndex(replica)));
+                context, replica, local.peers().getBootId(replica), estimateNextIndex(replica)));
       }
     }
+    appendSender =
+        new AppendSender(context, local, pacing, followers, takeoverIndex, this::isLeading);
   }
 
   public long getTerm() {
@@ -149,33 +142,6 @@ public final class Replicator {
             && replacedBytes > snapshot.sizeBytes() + context.getLimits().maxBacklogBytes());
   }
 
-  public void completeRead(DiskEvent.EntriesRead event) {
-    FollowerProgress progress = getProgress(event.request().follower());
-    lastReadSlow =
-        progress.readingDisk && context.getNowNanos() - progress.readStartNanos >= SLOW_READ;
-    progress.readingDisk = false;
-    if (!event.entries().isEmpty()
-        && !progress.probing
-        && event.request().fromIndex() == progress.nextIndex
-        && progress.nextIndex > log.getBase().index()) {
-      sendInBatches(progress, event.entries());
-    }
-  }
-
-  private void sendInBatches(FollowerProgress progress, List<LogEntry> entries) {
-    int start = 0;
-    long sizeBytes = 0;
-    for (int end = 1; end <= entries.size(); end++) {
-      sizeBytes += entries.get(end - 1).getEncoded().length;
-      if (sizeBytes >= context.getLimits().maxBatchBytes() || end == entries.size()) {
-        sendAppend(
-            ReplicaSets.of(progress.follower), progress.nextIndex, entries.subList(start, end));
-        start = end;
-        sizeBytes = 0;
-      }
-    }
-  }
-
   /** Returns the minimum interval between this replica's own writes of entries. */
   public long getWriteIntervalNanos() {
     return isLeading() ? pacing.getEntryIntervalNanos(context.getSelf()) : 0;
@@ -233,35 +199,16 @@ public final class Replicator {
 
   /** Sends each follower the entries, commit index or heartbeat that it is due. */
   public void sendAppends() {
-    for (FollowerProgress progress : followers) {
-      if (progress.nextIndex <= log.getBase().index()) {
-        progress.startProbing(log.getBase().index() + 1);
-      }
-      progress.entriesDue = areEntriesDue(progress);
-    }
-    for (FollowerProgress progress : followers) {
-      while (needsCachedEntries(progress)) {
-        sendAppend(
-            findFollowersAt(progress.nextIndex, this::needsCachedEntries),
-            progress.nextIndex,
-            log.getEntries(progress.nextIndex, context.getLimits().maxBatchBytes()));
-      }
-      readEntriesIfNeeded(progress);
-    }
-    for (FollowerProgress progress : followers) {
-      if (needsEmptyAppend(progress)) {
-        sendAppend(
-            findFollowersAt(progress.nextIndex, this::needsEmptyAppend),
-            progress.nextIndex,
-            List.of());
-      }
-    }
-    pacing.finishFlush();
+    appendSender.sendAppends();
+  }
+
+  public void completeRead(DiskEvent.EntriesRead event) {
+    appendSender.completeRead(getProgress(event.request().follower()), event);
   }
 
   /** Returns whether this replica's disk slows the followers that are catching up. */
   public boolean isReadingSlowly() {
-    return lastReadSlow && followers.stream().anyMatch(progress -> progress.readingDisk);
+    return appendSender.isReadingSlowly();
   }
 
   /** Returns whether enough voters have replied recently to form a replication quorum. */
@@ -287,7 +234,7 @@ public final class Replicator {
     long roundTripNanos = local.peers().getLongestRoundTripNanos(ReplicaSets.of(follower));
     return isReceivingLog(follower)
         && progress.matchedIndex >= takeoverIndex
-        && (progress.nextIndex > log.getCommitIndex() || isHeldOnlyByPacing(progress))
+        && (progress.nextIndex > log.getCommitIndex() || appendSender.isHeldOnlyByPacing(progress))
         && !progress.sinceReply.hasElapsed(Timeouts.CONTACT)
         && progress.getOldestUnacknowledgedAgeNanos(context.getNowNanos())
             < roundTripNanos + CAUGHT_UP_SLACK;
@@ -306,7 +253,7 @@ public final class Replicator {
    * A follower most likely holds the committed entries. Starting there lets a new leader pipeline
    * at once, even to a follower that the old leader's last entries have not reached yet.
    */
-  private long guessNextIndex(int follower) {
+  private long estimateNextIndex(int follower) {
     Message.Heartbeat heartbeat = local.peers().getLastHeartbeat(follower);
     long reportedIndex =
         heartbeat == null ? 0 : log.findLastPossibleMatch(heartbeat.lastPosition());
@@ -322,105 +269,5 @@ public final class Replicator {
     progress.observeBootId(senderBootId);
     progress.sinceReply.restart();
     return progress;
-  }
-
-  private boolean isHeldOnlyByPacing(FollowerProgress progress) {
-    return progress.lastBatchEndedLog && needsEntries(progress);
-  }
-
-  private boolean needsEntries(FollowerProgress progress) {
-    return progress.nextIndex <= log.getLastIndex()
-        && progress.isWindowOpen(context.getLimits().maxBacklogBytes() / 2);
-  }
-
-  private boolean needsCachedEntries(FollowerProgress progress) {
-    return progress.entriesDue
-        && needsEntries(progress)
-        && progress.nextIndex >= log.getFirstCachedIndex();
-  }
-
-  private boolean needsEmptyAppend(FollowerProgress progress) {
-    return progress.heartbeatDue
-        || (!progress.probing
-            && progress.announcedCommitIndex
-                < Math.min(log.getCommitIndex(), progress.nextIndex - 1)
-            && isCommitIntervalOver(progress));
-  }
-
-  /** Returns whether the follower's unsent entries have waited for long enough. */
-  private boolean areEntriesDue(FollowerProgress progress) {
-    if (!needsEntries(progress)) {
-      return false;
-    }
-    long intervalNanos = pacing.getEntryIntervalNanos(progress.follower);
-    boolean commitWaiting = progress.announcedCommitIndex < log.getCommitIndex();
-    return progress.heartbeatDue
-        || !isLeading()
-        || progress.sinceEntries.hasElapsedOrRequestFlush(intervalNanos)
-        // An announcement takes the entries along if it covers some, or if they are nearly due.
-        || (commitWaiting
-            && (progress.nextIndex <= log.getCommitIndex()
-                || progress.sinceEntries.hasElapsed(
-                    intervalNanos - pacing.getCommitIntervalNanos(progress.follower)))
-            && isCommitIntervalOver(progress));
-  }
-
-  private boolean isCommitIntervalOver(FollowerProgress progress) {
-    return !isLeading()
-        || progress.sinceAppend.hasElapsedOrRequestFlush(
-            pacing.getCommitIntervalNanos(progress.follower));
-  }
-
-  private void readEntriesIfNeeded(FollowerProgress progress) {
-    if (needsEntries(progress)
-        && progress.nextIndex < log.getFirstCachedIndex()
-        && !progress.readingDisk) {
-      progress.readingDisk = true;
-      progress.readStartNanos = context.getNowNanos();
-      // A slow disk may hold the only reachable copy, so each of its reads must fetch more.
-      Limits limits = context.getLimits();
-      int maxBytes =
-          Math.max(limits.maxBatchBytes(), lastReadSlow ? limits.maxBacklogBytes() / 2 : 0);
-      context.submitDiskRequest(
-          new DiskRequest.ReadEntries(
-              progress.follower, progress.nextIndex, log.getFirstCachedIndex() - 1, maxBytes));
-    }
-  }
-
-  private int findFollowersAt(long nextIndex, Predicate<FollowerProgress> condition) {
-    int found = ReplicaSets.EMPTY;
-    for (FollowerProgress progress : followers) {
-      if (progress.nextIndex == nextIndex && condition.test(progress)) {
-        found |= ReplicaSets.of(progress.follower);
-      }
-    }
-    return found;
-  }
-
-  private void sendAppend(int recipients, long nextIndex, List<LogEntry> entries) {
-    boolean replyRequested = false;
-    for (FollowerProgress progress : followers) {
-      if (ReplicaSets.contains(recipients, progress.follower)) {
-        replyRequested |= progress.heartbeatDue;
-        progress.heartbeatDue = false;
-        progress.sinceAppend.restart();
-        if (!entries.isEmpty()) {
-          progress.recordBatch(entries, context.getNowNanos());
-          progress.lastBatchEndedLog = progress.nextIndex > log.getLastIndex();
-        }
-        progress.announcedCommitIndex = Math.min(log.getCommitIndex(), progress.nextIndex - 1);
-      }
-    }
-    context.multicastMessage(
-        recipients,
-        new Message.Append(
-            term,
-            takeoverIndex,
-            isLeading(),
-            replyRequested,
-            log.getPosition(nextIndex - 1),
-            entries,
-            log.getCommitIndex(),
-            local.terms().getQuorumReaders()));
   }
 }

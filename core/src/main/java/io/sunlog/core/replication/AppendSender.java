@@ -1,0 +1,213 @@
+package io.sunlog.core.replication;
+
+import io.sunlog.core.disk.DiskEvent;
+import io.sunlog.core.disk.DiskRequest;
+import io.sunlog.core.host.Limits;
+import io.sunlog.core.host.LocalState;
+import io.sunlog.core.host.ReplicaContext;
+import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.log.LogEntry;
+import io.sunlog.core.log.ReplicatedLog;
+import io.sunlog.core.message.Message;
+import io.sunlog.core.support.ReplicaSets;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+
+/**
+ * Sends a leader's appends, from memory or from disk, when {@link Pacing} allows them.
+ *
+ * <p>Appends are pipelined within a window of bytes. Followers at the same index share one message,
+ * so it is encoded once.
+ */
+final class AppendSender {
+  /** A read of one batch that takes this long shows a failing disk. */
+  private static final long SLOW_READ = 200 * Timeouts.MILLISECOND;
+
+  private final ReplicaContext context;
+  private final LocalState local;
+  private final ReplicatedLog log;
+  private final Pacing pacing;
+  private final List<FollowerProgress> followers;
+  private final long term;
+  private final long takeoverIndex;
+
+  /** False after the handoff entry, from which on nothing is paced. */
+  private final BooleanSupplier leading;
+
+  private boolean lastReadSlow;
+
+  AppendSender(
+      ReplicaContext context,
+      LocalState local,
+      Pacing pacing,
+      List<FollowerProgress> followers,
+      long takeoverIndex,
+      BooleanSupplier leading) {
+    this.context = context;
+    this.local = local;
+    this.pacing = pacing;
+    this.followers = followers;
+    this.takeoverIndex = takeoverIndex;
+    this.leading = leading;
+    log = local.log();
+    term = local.terms().getTerm();
+  }
+
+  void sendAppends() {
+    for (FollowerProgress progress : followers) {
+      if (progress.nextIndex <= log.getBase().index()) {
+        progress.startProbing(log.getBase().index() + 1);
+      }
+      progress.entriesDue = areEntriesDue(progress);
+    }
+    for (FollowerProgress progress : followers) {
+      while (needsCachedEntries(progress)) {
+        sendAppend(
+            findFollowersAt(progress.nextIndex, this::needsCachedEntries),
+            progress.nextIndex,
+            log.getEntries(progress.nextIndex, context.getLimits().maxBatchBytes()));
+      }
+      readEntriesIfNeeded(progress);
+    }
+    for (FollowerProgress progress : followers) {
+      if (needsEmptyAppend(progress)) {
+        sendAppend(
+            findFollowersAt(progress.nextIndex, this::needsEmptyAppend),
+            progress.nextIndex,
+            List.of());
+      }
+    }
+    pacing.finishFlush();
+  }
+
+  void completeRead(FollowerProgress progress, DiskEvent.EntriesRead event) {
+    lastReadSlow =
+        progress.readingDisk && context.getNowNanos() - progress.readStartNanos >= SLOW_READ;
+    progress.readingDisk = false;
+    if (!event.entries().isEmpty()
+        && !progress.probing
+        && event.request().fromIndex() == progress.nextIndex
+        && progress.nextIndex > log.getBase().index()) {
+      sendInBatches(progress, event.entries());
+    }
+  }
+
+  boolean isReadingSlowly() {
+    return lastReadSlow && followers.stream().anyMatch(progress -> progress.readingDisk);
+  }
+
+  boolean isHeldOnlyByPacing(FollowerProgress progress) {
+    return progress.lastBatchEndedLog && needsEntries(progress);
+  }
+
+  private boolean needsEntries(FollowerProgress progress) {
+    return progress.nextIndex <= log.getLastIndex()
+        && progress.isWindowOpen(context.getLimits().maxBacklogBytes() / 2);
+  }
+
+  private boolean needsCachedEntries(FollowerProgress progress) {
+    return progress.entriesDue
+        && needsEntries(progress)
+        && progress.nextIndex >= log.getFirstCachedIndex();
+  }
+
+  private boolean needsEmptyAppend(FollowerProgress progress) {
+    return progress.heartbeatDue
+        || (!progress.probing
+            && progress.announcedCommitIndex
+                < Math.min(log.getCommitIndex(), progress.nextIndex - 1)
+            && isCommitIntervalOver(progress));
+  }
+
+  /** Returns whether the follower's unsent entries have waited for long enough. */
+  private boolean areEntriesDue(FollowerProgress progress) {
+    if (!needsEntries(progress)) {
+      return false;
+    }
+    long intervalNanos = pacing.getEntryIntervalNanos(progress.follower);
+    boolean commitWaiting = progress.announcedCommitIndex < log.getCommitIndex();
+    return progress.heartbeatDue
+        || !leading.getAsBoolean()
+        || progress.sinceEntries.hasElapsedOrRequestFlush(intervalNanos)
+        // An announcement takes the entries along if it covers some, or if they are nearly due.
+        || (commitWaiting
+            && (progress.nextIndex <= log.getCommitIndex()
+                || progress.sinceEntries.hasElapsed(
+                    intervalNanos - pacing.getCommitIntervalNanos(progress.follower)))
+            && isCommitIntervalOver(progress));
+  }
+
+  private boolean isCommitIntervalOver(FollowerProgress progress) {
+    return !leading.getAsBoolean()
+        || progress.sinceAppend.hasElapsedOrRequestFlush(
+            pacing.getCommitIntervalNanos(progress.follower));
+  }
+
+  private void readEntriesIfNeeded(FollowerProgress progress) {
+    if (needsEntries(progress)
+        && progress.nextIndex < log.getFirstCachedIndex()
+        && !progress.readingDisk) {
+      progress.readingDisk = true;
+      progress.readStartNanos = context.getNowNanos();
+      // A slow disk may hold the only reachable copy, so each of its reads must fetch more.
+      Limits limits = context.getLimits();
+      int maxBytes =
+          Math.max(limits.maxBatchBytes(), lastReadSlow ? limits.maxBacklogBytes() / 2 : 0);
+      context.submitDiskRequest(
+          new DiskRequest.ReadEntries(
+              progress.follower, progress.nextIndex, log.getFirstCachedIndex() - 1, maxBytes));
+    }
+  }
+
+  private int findFollowersAt(long nextIndex, Predicate<FollowerProgress> condition) {
+    int found = ReplicaSets.EMPTY;
+    for (FollowerProgress progress : followers) {
+      if (progress.nextIndex == nextIndex && condition.test(progress)) {
+        found |= ReplicaSets.of(progress.follower);
+      }
+    }
+    return found;
+  }
+
+  private void sendInBatches(FollowerProgress progress, List<LogEntry> entries) {
+    int start = 0;
+    long sizeBytes = 0;
+    for (int end = 1; end <= entries.size(); end++) {
+      sizeBytes += entries.get(end - 1).getEncoded().length;
+      if (sizeBytes >= context.getLimits().maxBatchBytes() || end == entries.size()) {
+        sendAppend(
+            ReplicaSets.of(progress.follower), progress.nextIndex, entries.subList(start, end));
+        start = end;
+        sizeBytes = 0;
+      }
+    }
+  }
+
+  private void sendAppend(int recipients, long nextIndex, List<LogEntry> entries) {
+    boolean replyRequested = false;
+    for (FollowerProgress progress : followers) {
+      if (ReplicaSets.contains(recipients, progress.follower)) {
+        replyRequested |= progress.heartbeatDue;
+        progress.heartbeatDue = false;
+        progress.sinceAppend.restart();
+        if (!entries.isEmpty()) {
+          progress.recordBatch(entries, context.getNowNanos());
+          progress.lastBatchEndedLog = progress.nextIndex > log.getLastIndex();
+        }
+        progress.announcedCommitIndex = Math.min(log.getCommitIndex(), progress.nextIndex - 1);
+      }
+    }
+    context.multicastMessage(
+        recipients,
+        new Message.Append(
+            term,
+            takeoverIndex,
+            leading.getAsBoolean(),
+            replyRequested,
+            log.getPosition(nextIndex - 1),
+            entries,
+            log.getCommitIndex(),
+            local.terms().getQuorumReaders()));
+  }
+}
