@@ -1,8 +1,10 @@
 package io.sunlog.simulator.campaign;
 
+import io.sunlog.core.support.ReplicaSets;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 
 /** Random choices for one part of a run. */
 record RandomChoices(SplittableRandom random) {
@@ -31,6 +33,13 @@ record RandomChoices(SplittableRandom random) {
 
   Duration drawDuration(int minimumMillis, int maximumMillis) {
     return Duration.ofNanos(1000L * drawLogUniform(1000 * minimumMillis, 1000 * maximumMillis));
+  }
+
+  int drawReplicaSet(int replicaCount, double probability) {
+    return IntStream.range(0, replicaCount)
+        .filter(_ -> drawBoolean(probability))
+        .map(ReplicaSets::of)
+        .sum();
   }
 
   <T> T drawElement(List<T> elements) {

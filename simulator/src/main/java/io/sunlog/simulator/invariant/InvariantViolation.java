@@ -50,7 +50,6 @@ public final class InvariantViolation extends RuntimeException {
     LIVENESS
   }
 
-  private final Kind kind;
   private transient @Nullable LogPosition agreedPosition;
 
   public InvariantViolation(Kind kind, String message) {
@@ -59,7 +58,6 @@ public final class InvariantViolation extends RuntimeException {
 
   public InvariantViolation(Kind kind, String message, @Nullable Throwable cause) {
     super(kind + ": " + message, cause);
-    this.kind = kind;
   }
 
   /** Creates a violation in which two sides agree up to {@code agreedPosition}, and no further. */
@@ -73,9 +71,5 @@ public final class InvariantViolation extends RuntimeException {
   /** Returns null unless a disk that lost the state after this position could be the cause. */
   public @Nullable LogPosition getAgreedPosition() {
     return agreedPosition;
-  }
-
-  public Kind getKind() {
-    return kind;
   }
 }

@@ -2,7 +2,6 @@ package io.sunlog.simulator.invariant;
 
 import io.sunlog.core.disk.DiskEvent;
 import io.sunlog.core.disk.DiskRequest;
-import io.sunlog.core.disk.Metadata;
 import io.sunlog.core.disk.RecoveredState;
 import io.sunlog.core.disk.SnapshotDescriptor;
 import io.sunlog.core.host.ProtocolEvent;
@@ -10,20 +9,17 @@ import io.sunlog.core.log.AppliedEntry;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.Payload;
-import io.sunlog.core.message.DiskMark;
 import io.sunlog.core.message.Message;
-import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.quorum.QuorumConfiguration;
 import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.simulator.invariant.InvariantViolation.Kind;
 import java.util.ArrayDeque;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 
-/** Checks one start of a replica against its inputs and outputs. */
+/**
+ * Follows the log of one start of a replica, and passes its inputs and outputs to the monitors of
+ * each rule.
+ */
 public final class ProcessMonitor {
   private record PendingWrite(long sequence, EntryNode last) {}
 
@@ -31,14 +27,12 @@ public final class ProcessMonitor {
   private final DiskMonitor disk;
   private final LeaseMessageMonitor leases;
   private final PeerMarkMonitor peerMarks;
-  private final Membership membership;
+  private final PromotionMonitor promotion;
+  private final ElectionMonitor elections;
   private final Coverage coverage;
   private final int self;
   private final long bootId;
   private final ArrayDeque<PendingWrite> pendingWrites = new ArrayDeque<>();
-  private final Map<Long, Integer> votersByTerm = new HashMap<>();
-  private final Set<Long> unanimousTerms = new HashSet<>();
-  private final long[] peerBootIds;
 
   /** The log as of the last submitted write. */
   private EntryNode last;
@@ -47,13 +41,6 @@ public final class ProcessMonitor {
   private EntryNode durable;
 
   private QuorumConfiguration quorumsBeforeFlush;
-  private DiskMark startMark = DiskMark.NONE;
-  private int vouchingPeers;
-  private int refusingPeers;
-  private boolean flagged;
-  private boolean rejoinEntrySeen;
-  private boolean promotionStarted;
-  private boolean voter;
   private long takeoverIndex;
   private long conflictingReadCount;
 
@@ -63,12 +50,10 @@ public final class ProcessMonitor {
     this.disk = disk;
     this.self = self;
     this.bootId = bootId;
-    membership = logs.getMembership();
     coverage = logs.getCoverage();
     leases = new LeaseMessageMonitor(logs, self, bootId);
-    peerBootIds = new long[membership.getReplicaCount()];
-    // Taken from the disk, so that a core which overlooks damage does not also weaken the check.
-    flagged = recovered.damage() != null || recovered.metadata() == null;
+    promotion = new PromotionMonitor(logs, disk, self, bootId, recovered);
+    elections = new ElectionMonitor(logs, disk, promotion, self, bootId);
     SnapshotDescriptor snapshot = recovered.snapshot();
     last =
         logs.observeEntries(
@@ -90,29 +75,15 @@ public final class ProcessMonitor {
 
   public void observeReceivedMessage(int sender, long senderBootId, Message message) {
     leases.observeReceivedMessage(message);
+    promotion.observeReceivedMessage(sender, senderBootId, message);
     switch (message) {
-      case Message.Heartbeat heartbeat -> {
-        peerBootIds[sender] = senderBootId;
-        peerMarks.observeReceivedHeartbeat(heartbeat);
-      }
-      case Message.HeartbeatReply reply
-          when !promotionStarted && reply.requesterBootId() == bootId -> {
-        if (!reply.knownMark().isAfter(startMark)) {
-          vouchingPeers |= ReplicaSets.of(sender);
-        } else if (peerBootIds[sender] == senderBootId) {
-          refusingPeers |= ReplicaSets.of(sender);
-        }
-      }
-      case Message.VoteRequest request when !request.bootIds().isEmpty() ->
-          unanimousTerms.add(request.term());
-      case Message.VoteReply reply when !reply.preVote() && reply.candidateBootId() == bootId ->
-          votersByTerm.merge(
-              reply.term(), ReplicaSets.of(sender), (first, second) -> first | second);
+      case Message.Heartbeat heartbeat -> peerMarks.observeReceivedHeartbeat(heartbeat);
+      case Message.VoteRequest request -> elections.observeVoteRequest(request);
+      case Message.VoteReply reply -> elections.observeReceivedReply(sender, reply);
       case Message.ProbeReply reply
           when reply.readQuorum() > last.quorums.readQuorum()
               && reply.lastPosition().isAfter(last.position) ->
           coverage.countState(RareState.QUORUM_READ_WITH_STALE_CONFIGURATION);
-
       default -> {}
     }
   }
@@ -123,11 +94,11 @@ public final class ProcessMonitor {
       case Message.HeartbeatReply reply -> {
         peerMarks.observeSentReply(Integer.numberOfTrailingZeros(recipients), reply.knownMark());
         if (reply.withholdingNanos() > 0) {
-          requireVoter("promised to withhold its vote");
+          promotion.requireVoter("promised to withhold its vote");
         }
       }
       case Message.GrantConfirmation confirmation when confirmation.grants().length > 0 ->
-          requireVoter("confirmed a grant");
+          promotion.requireVoter("confirmed a grant");
       case Message.Heartbeat heartbeat -> {
         observeHeartbeat(heartbeat);
         peerMarks.observeSentHeartbeat(recipients, heartbeat);
@@ -139,20 +110,19 @@ public final class ProcessMonitor {
       case Message.AppendAccepted reply -> {
         disk.observeMark(reply.mark());
         if (reply.voter()) {
-          requireVoter("acknowledged entries as a voter");
+          promotion.requireVoter("acknowledged entries as a voter");
           disk.observeAcknowledgement(reply.term());
         }
       }
-      case Message.VoteRequest request when !request.bootIds().isEmpty() ->
-          unanimousTerms.add(request.term());
+      case Message.VoteRequest request -> elections.observeVoteRequest(request);
       case Message.VoteReply reply -> {
         disk.observeMark(reply.mark());
         if (!reply.preVote()) {
-          observeVote(reply.term());
+          elections.observeVote(reply.term());
         }
       }
       case Message.ProbeReply _ -> {
-        requireVoter("answered a read probe");
+        promotion.requireVoter("answered a read probe");
         disk.observeParticipation();
       }
       // A gateway counts its own state in its rounds.
@@ -171,8 +141,7 @@ public final class ProcessMonitor {
       logs.observeCommit(logs.getNode(position), position.index(), quorumsBeforeFlush);
       for (AppliedEntry record : records) {
         logs.observeApplied(record);
-        rejoinEntrySeen |=
-            !voter && record.entry().decodePayload().equals(new Payload.Rejoin(self, bootId));
+        promotion.observeAppliedEntry(record.entry());
       }
     }
   }
@@ -196,9 +165,10 @@ public final class ProcessMonitor {
     leases.observeEvent(event, detail);
     switch (event) {
       case ELECTION_STARTED -> logs.observeElectionStart();
-      case ELECTION_WON -> observeElectionWin(Long.parseLong(detail.substring("term ".length())));
+      case ELECTION_WON ->
+          elections.observeElectionWin(Long.parseLong(detail.substring("term ".length())));
       case HANDOFF_COMPLETED -> {
-        requireVoter("took over");
+        promotion.requireVoter("took over");
         takeoverIndex = Long.parseLong(detail.substring("at index ".length()));
         coverage.countState(RareState.HANDOFF_COMPLETED);
       }
@@ -206,18 +176,10 @@ public final class ProcessMonitor {
       case QUORUM_CHANGE_TRUNCATED -> coverage.countState(RareState.QUORUM_CHANGE_TRUNCATED);
       case LOG_TRUNCATED -> coverage.countState(RareState.LOG_TRUNCATED);
       case SNAPSHOT_INSTALLED -> coverage.countState(RareState.SNAPSHOT_INSTALLED);
-      case DISK_FLAGGED, EMPTY_DISK_FLAGGED -> {
-        flagged = true;
-        disk.observeFlag(detail);
-        if (refusingPeers != ReplicaSets.EMPTY) {
-          coverage.countState(RareState.OLD_DISK_REFUSED);
-        }
-      }
+      case DISK_FLAGGED, EMPTY_DISK_FLAGGED -> promotion.observeFlag(detail);
       case DISK_VOUCHED_FOR -> {
-        voter = true;
+        promotion.observeVouching();
         countDurableEntries();
-        coverage.countState(RareState.DISK_VOUCHED_FOR);
-        disk.observeVouching(startMark);
       }
       case REJOINED -> observeRejoin();
       default -> {}
@@ -226,7 +188,7 @@ public final class ProcessMonitor {
 
   private void observeHeartbeat(Message.Heartbeat heartbeat) {
     disk.observeMark(heartbeat.mark());
-    startMark = voter ? startMark : heartbeat.mark();
+    promotion.observeSentHeartbeat(heartbeat);
     if (heartbeat.load().conflictingReadCount() > conflictingReadCount) {
       conflictingReadCount = heartbeat.load().conflictingReadCount();
       coverage.countState(RareState.CONFLICTING_QUORUM_READ);
@@ -274,15 +236,13 @@ public final class ProcessMonitor {
     if (!write.entries().isEmpty() && !write.entries().getLast().isClientCommand()) {
       countRefusedTakeover();
     }
-    if (!promotionStarted && write.metadata() != null) {
-      observeLearnerMetadata(new Metadata(write.metadata(), membership.getReplicaCount()));
-    }
+    promotion.observeWrite(write);
   }
 
   private void observeProtocolEntry(LogEntry entry) {
     Payload payload = entry.decodePayload();
     if (payload instanceof Payload.RejoinAll all) {
-      rejoinEntrySeen |= all.bootIds().get(self) == bootId;
+      promotion.observeRejoinAllEntry(all);
     } else if (payload.equals(new Payload.NoOp(self)) && entry.getIndex() == takeoverIndex) {
       takeoverIndex = 0;
       EntryNode parent = logs.getNode(entry.getPosition()).getParent();
@@ -294,60 +254,12 @@ public final class ProcessMonitor {
     }
   }
 
-  /** A promotion begins with the write that clears the start mark. */
-  private void observeLearnerMetadata(Metadata metadata) {
-    if (metadata.getStartMark() != null) {
-      return;
-    }
-    promotionStarted = true;
-    boolean vouchedFor =
-        !flagged
-            && refusingPeers == ReplicaSets.EMPTY
-            && ReplicaSets.countMembers(vouchingPeers) >= membership.getElectionQuorum() - 1;
-    if (!rejoinEntrySeen && !vouchedFor) {
-      throw new InvariantViolation(
-          Kind.INVALID_PROMOTION,
-          "%s has no rejoin entry; flagged %b, vouching peer set %d, refusing peer set %d"
-              .formatted(membership.getId(self), flagged, vouchingPeers, refusingPeers));
-    }
-  }
-
   private void observeRejoin() {
-    if (!rejoinEntrySeen) {
-      throw new InvariantViolation(
-          Kind.INVALID_PROMOTION, membership.getId(self) + " rejoined without a rejoin entry");
-    }
-    voter = true;
+    promotion.observeRejoin();
     countDurableEntries();
-    disk.observeRejoin();
-    if (unanimousTerms.isEmpty()) {
+    if (!elections.hasSeenUnanimousElection()) {
       coverage.countState(RareState.REJOINED);
     }
-  }
-
-  private void observeVote(long term) {
-    if (!unanimousTerms.contains(term)) {
-      requireVoter("voted in term " + term);
-    }
-    disk.observeParticipation();
-  }
-
-  private void observeElectionWin(long term) {
-    int voteCount =
-        ReplicaSets.countMembers(
-            votersByTerm.getOrDefault(term, ReplicaSets.EMPTY) | ReplicaSets.of(self));
-    int count = membership.getReplicaCount();
-    // Computed here, so that a wrong size in the core does not also weaken the check.
-    int requiredCount = voter ? count - Math.min(2, (count - 1) / 2) : count;
-    if (voteCount < requiredCount) {
-      throw new InvariantViolation(
-          Kind.INVALID_ELECTION,
-          "%s won term %d with %d votes, not %d"
-              .formatted(membership.getId(self), term, voteCount, requiredCount));
-    }
-    disk.observeParticipation();
-    logs.observeElectionWinner(term, self);
-    coverage.countState(RareState.ELECTION_WON);
   }
 
   private void countRefusedTakeover() {
@@ -361,16 +273,11 @@ public final class ProcessMonitor {
   /** A learner's fsyncs count only once it is a voter. */
   private void countDurableEntries() {
     for (EntryNode node = durable;
-        voter && node.getIndex() > 0 && !ReplicaSets.contains(node.durableReplicas, self);
+        promotion.isVoter()
+            && node.getIndex() > 0
+            && !ReplicaSets.contains(node.durableReplicas, self);
         node = node.getParent()) {
       node.durableReplicas |= ReplicaSets.of(self);
-    }
-  }
-
-  private void requireVoter(String action) {
-    if (!voter) {
-      throw new InvariantViolation(
-          Kind.LEARNER_COUNTED, "the learner " + membership.getId(self) + " " + action);
     }
   }
 }

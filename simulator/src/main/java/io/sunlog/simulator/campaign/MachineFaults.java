@@ -1,0 +1,181 @@
+package io.sunlog.simulator.campaign;
+
+import io.sunlog.core.message.Message;
+import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.simulator.cluster.SimulatedCluster;
+import io.sunlog.simulator.cluster.SimulatedReplica;
+import io.sunlog.simulator.disk.MemoryFileSystem;
+import io.sunlog.simulator.invariant.MachineClock;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The faults of a replica's process, disk and clock. */
+final class MachineFaults {
+  private static final Duration SUPERVISION_INTERVAL = Duration.ofMillis(100);
+
+  /** A pause between such a message and the next step tests when a lease's clock is read. */
+  private static final List<Class<? extends Message>> LEASE_MESSAGE_TYPES =
+      List.of(
+          Message.Heartbeat.class,
+          Message.HeartbeatReply.class,
+          Message.ProbeReply.class,
+          Message.GrantProbe.class,
+          Message.GrantConfirmation.class,
+          Message.RegionalRead.class,
+          Message.ReleaseRequest.class,
+          Message.Propose.class);
+
+  private final SimulatedCluster cluster;
+  private final RandomChoices choices;
+  private final FaultScheduler scheduler;
+  private final NetworkFaults networkFaults;
+  private final int replicaCount;
+  private final @Nullable MemoryFileSystem[] backups;
+  private final long[] restartNanos;
+  private final List<SimulatedReplica> drainingReplicas = new ArrayList<>();
+
+  MachineFaults(
+      SimulatedCluster cluster,
+      RandomChoices choices,
+      FaultScheduler scheduler,
+      NetworkFaults networkFaults) {
+    this.cluster = cluster;
+    this.choices = choices;
+    this.scheduler = scheduler;
+    this.networkFaults = networkFaults;
+    replicaCount = cluster.getReplicas().size();
+    backups = new MemoryFileSystem[replicaCount];
+    restartNanos = new long[replicaCount];
+  }
+
+  /** Periodically restarts stopped replicas, and copies disks for later rollbacks. */
+  void superviseReplicas() {
+    for (SimulatedReplica replica : cluster.getReplicas()) {
+      int index = replica.getIndex();
+      if (!replica.isRunning()
+          && cluster.getNowNanos() >= restartNanos[index]
+          && choices.drawBoolean(0.5)) {
+        if (choices.drawBoolean(0.1)) {
+          replica.crashDuringDiskOperation(choices.drawIndex(10), true);
+        }
+        replica.startProcess();
+      }
+      if (choices.drawBoolean(backups[index] == null ? 0.1 : 0.02)) {
+        backups[index] = replica.copyDisk();
+      }
+    }
+    scheduler.scheduleAction(SUPERVISION_INTERVAL, this::superviseReplicas);
+  }
+
+  void stopReplica(int target, Consumer<SimulatedReplica> fault) {
+    fault.accept(cluster.getReplica(target));
+    restartNanos[target] = cluster.getNowNanos() + scheduler.drawFaultDuration().toNanos();
+  }
+
+  /** The process ends at a random time, before or after its drain is complete. */
+  void drainReplica(int target) {
+    SimulatedReplica replica = cluster.getReplica(target);
+    replica.startDrain();
+    drainingReplicas.add(replica);
+    scheduler.scheduleAction(
+        choices.drawDuration(100, 5000),
+        () -> {
+          drainingReplicas.remove(replica);
+          replica.killProcess();
+        });
+  }
+
+  void endDrains() {
+    drainingReplicas.forEach(SimulatedReplica::killProcess);
+  }
+
+  void applyTemporarily(
+      int target, Consumer<SimulatedReplica> fault, Consumer<SimulatedReplica> repair) {
+    fault.accept(cluster.getReplica(target));
+    scheduler.scheduleAction(
+        scheduler.drawFaultDuration(), () -> repair.accept(cluster.getReplica(target)));
+  }
+
+  void changeClockRate(int target) {
+    double drift = choices.drawBoolean(0.7) ? choices.drawIndex(2) : choices.random().nextDouble();
+    cluster
+        .getReplica(target)
+        .setClockRate(Math.max(MachineClock.MIN_RATE, 1 - drift * (1 - MachineClock.MIN_RATE)));
+  }
+
+  /**
+   * Freezes {@code target}, or only pauses it if another clock is unreliable. It often resumes in a
+   * minority that cannot tell it what it has missed.
+   */
+  void suspendReplica(int target) {
+    boolean mayFreeze =
+        cluster.getReplicas().stream()
+            .allMatch(replica -> replica.getIndex() == target || replica.isClockReliable());
+    applyTemporarily(
+        target,
+        mayFreeze && choices.drawBoolean(0.8)
+            ? SimulatedReplica::freezeMachine
+            : SimulatedReplica::pauseProcess,
+        SimulatedReplica::resumeProcess);
+    if (choices.drawBoolean(0.6)) {
+      networkFaults.partitionNetwork(
+          ReplicaSets.of(target)
+              | (choices.drawBoolean(0.7)
+                  ? ReplicaSets.of(choices.drawIndex(replicaCount))
+                  : ReplicaSets.EMPTY));
+    }
+  }
+
+  /** Suspends {@code target} just before it handles the next message of a random type. */
+  void suspendAtLeaseMessage(int target) {
+    Class<? extends Message> type = choices.drawElement(LEASE_MESSAGE_TYPES);
+    cluster
+        .getNetwork()
+        .runBeforeNextMessage(
+            envelope -> envelope.recipient() == target && type.isInstance(envelope.message()),
+            () -> {
+              if (!scheduler.isStopped()) {
+                suspendReplica(target);
+              }
+            });
+  }
+
+  void losePowerTogether(int target) {
+    int targets =
+        ReplicaSets.of(target)
+            | choices.drawReplicaSet(replicaCount, choices.drawBoolean(0.4) ? 1 : 0.25);
+    for (SimulatedReplica replica : cluster.getReplicas()) {
+      if (ReplicaSets.contains(targets, replica.getIndex())) {
+        replica.losePower();
+      }
+    }
+  }
+
+  /** The fault model allows at most {@code f} disks that are lost, or new, and not caught up. */
+  void loseDisk(int target, Consumer<SimulatedReplica> fault) {
+    long unsoundCount =
+        cluster.getReplicas().stream()
+            .filter(replica -> replica.getIndex() == target || !replica.isDiskSound())
+            .count();
+    if (unsoundCount <= cluster.getMembership().getToleratedFailures()) {
+      fault.accept(cluster.getReplica(target));
+    }
+  }
+
+  void corruptDisk(SimulatedReplica replica) {
+    replica.corruptDisk();
+    scheduler.scheduleAction(
+        scheduler.drawFaultDuration(),
+        choices.drawBoolean(0.5) ? replica::killProcess : replica::losePower);
+  }
+
+  void rollBackDisk(int target) {
+    MemoryFileSystem backup = backups[target];
+    if (backup != null) {
+      loseDisk(target, replica -> replica.rollBackDisk(backup));
+    }
+  }
+}

@@ -1,0 +1,126 @@
+package io.sunlog.simulator.invariant;
+
+import io.sunlog.core.disk.DiskRequest;
+import io.sunlog.core.disk.Metadata;
+import io.sunlog.core.disk.RecoveredState;
+import io.sunlog.core.log.LogEntry;
+import io.sunlog.core.log.Payload;
+import io.sunlog.core.message.DiskMark;
+import io.sunlog.core.message.Message;
+import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.simulator.invariant.InvariantViolation.Kind;
+
+/** Checks that one start of a replica acts as a voter only after a valid promotion. */
+final class PromotionMonitor {
+  private final DiskMonitor disk;
+  private final Membership membership;
+  private final Coverage coverage;
+  private final int self;
+  private final long bootId;
+  private final long[] peerBootIds;
+  private DiskMark startMark = DiskMark.NONE;
+  private int vouchingPeers;
+  private int refusingPeers;
+  private boolean flagged;
+  private boolean rejoinEntrySeen;
+  private boolean promotionStarted;
+  private boolean voter;
+
+  PromotionMonitor(
+      LogMonitor logs, DiskMonitor disk, int self, long bootId, RecoveredState recovered) {
+    this.disk = disk;
+    this.self = self;
+    this.bootId = bootId;
+    membership = logs.getMembership();
+    coverage = logs.getCoverage();
+    peerBootIds = new long[membership.getReplicaCount()];
+    // Taken from the disk, so that a core which overlooks damage does not also weaken the check.
+    flagged = recovered.damage() != null || recovered.metadata() == null;
+  }
+
+  boolean isVoter() {
+    return voter;
+  }
+
+  void observeReceivedMessage(int sender, long senderBootId, Message message) {
+    switch (message) {
+      case Message.Heartbeat _ -> peerBootIds[sender] = senderBootId;
+      case Message.HeartbeatReply reply
+          when !promotionStarted && reply.requesterBootId() == bootId -> {
+        if (!reply.knownMark().isAfter(startMark)) {
+          vouchingPeers |= ReplicaSets.of(sender);
+        } else if (peerBootIds[sender] == senderBootId) {
+          refusingPeers |= ReplicaSets.of(sender);
+        }
+      }
+      default -> {}
+    }
+  }
+
+  void observeSentHeartbeat(Message.Heartbeat heartbeat) {
+    startMark = voter ? startMark : heartbeat.mark();
+  }
+
+  void observeAppliedEntry(LogEntry entry) {
+    rejoinEntrySeen |= !voter && entry.decodePayload().equals(new Payload.Rejoin(self, bootId));
+  }
+
+  void observeRejoinAllEntry(Payload.RejoinAll all) {
+    rejoinEntrySeen |= all.bootIds().get(self) == bootId;
+  }
+
+  void observeWrite(DiskRequest.Write write) {
+    if (!promotionStarted && write.metadata() != null) {
+      observeLearnerMetadata(new Metadata(write.metadata(), membership.getReplicaCount()));
+    }
+  }
+
+  void observeFlag(String detail) {
+    flagged = true;
+    disk.observeFlag(detail);
+    if (refusingPeers != ReplicaSets.EMPTY) {
+      coverage.countState(RareState.OLD_DISK_REFUSED);
+    }
+  }
+
+  void observeVouching() {
+    voter = true;
+    coverage.countState(RareState.DISK_VOUCHED_FOR);
+    disk.observeVouching(startMark);
+  }
+
+  void observeRejoin() {
+    if (!rejoinEntrySeen) {
+      throw new InvariantViolation(
+          Kind.INVALID_PROMOTION, membership.getId(self) + " rejoined without a rejoin entry");
+    }
+    voter = true;
+    disk.observeRejoin();
+  }
+
+  /** A promotion begins with the write that clears the start mark. */
+  private void observeLearnerMetadata(Metadata metadata) {
+    if (metadata.getStartMark() != null) {
+      return;
+    }
+    promotionStarted = true;
+    boolean vouchedFor =
+        !flagged
+            && refusingPeers == ReplicaSets.EMPTY
+            && ReplicaSets.countMembers(vouchingPeers) >= membership.getElectionQuorum() - 1;
+    if (!rejoinEntrySeen && !vouchedFor) {
+      throw new InvariantViolation(
+          Kind.INVALID_PROMOTION,
+          "%s has no rejoin entry; flagged %b, vouching peer set %d, refusing peer set %d"
+              .formatted(membership.getId(self), flagged, vouchingPeers, refusingPeers));
+    }
+  }
+
+  void requireVoter(String action) {
+    if (!voter) {
+      throw new InvariantViolation(
+          Kind.LEARNER_COUNTED, "the learner " + membership.getId(self) + " " + action);
+    }
+  }
+}
