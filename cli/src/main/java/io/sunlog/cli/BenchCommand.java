@@ -1,28 +1,19 @@
 package io.sunlog.cli;
 
-import io.sunlog.bench.cluster.ClusterOptions;
 import io.sunlog.bench.cluster.LocalCluster;
-import io.sunlog.bench.report.Measurements;
 import io.sunlog.bench.report.Report;
-import io.sunlog.bench.report.ReportFiles;
-import io.sunlog.bench.report.Summary;
 import io.sunlog.bench.run.Baseline;
 import io.sunlog.bench.run.BenchOptions;
-import io.sunlog.bench.run.Benchmark;
 import io.sunlog.bench.run.LeaderPlan;
-import io.sunlog.bench.run.OutputDirectory;
 import io.sunlog.bench.run.RegionalStart;
 import io.sunlog.bench.run.TargetCluster;
-import io.sunlog.bench.run.TemporaryCluster;
 import io.sunlog.bench.topology.Topology;
 import io.sunlog.bench.workload.Workload;
 import io.sunlog.bench.workload.WorkloadReader;
-import io.sunlog.cli.deployment.CredentialsDirectory;
 import io.sunlog.cli.remote.CredentialOptions;
 import io.sunlog.client.Transport;
 import java.io.IOException;
 import java.math.BigDecimal;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -164,9 +155,11 @@ public final class BenchCommand implements Callable<Integer> {
     Workload seeded = seed == null ? workload : workload.withSeed(seed);
     try {
       if (region != null && startEpochSeconds != null) {
-        runRegion(seeded, new RegionalStart(region, Instant.ofEpochSecond(startEpochSeconds)));
+        RegionalStart start = new RegionalStart(region, Instant.ofEpochSecond(startEpochSeconds));
+        createRunner(seeded, String.join(",", endpoints))
+            .runRegion(discoverCluster(), start, workloadFile);
       } else {
-        printReport(json, spec, runBenchmark(seeded), outputPath);
+        ReportOutput.printReport(json, spec, runBenchmark(seeded), outputPath);
       }
       return 0;
     } catch (InterruptedException interruption) {
@@ -174,131 +167,45 @@ public final class BenchCommand implements Callable<Integer> {
     }
   }
 
-  /** Prints the report, and then fails the command if the report has errors. */
-  static void printReport(JsonOutput json, CommandSpec spec, Report report, Path outputPath)
-      throws IOException {
-    json.printResult(
-        spec.commandLine().getOut(),
-        report,
-        Summary.formatText(report) + "\nreport: " + outputPath.resolve(ReportFiles.HTML_FILE_NAME));
-    requireNoErrors(report);
-  }
-
-  /** Fails the command if the run had a wrong answer or could not be completed. */
-  static void requireNoErrors(Report report) {
-    if (!report.errors().isEmpty()) {
-      throw new IllegalStateException("the run failed: " + report.errors().getFirst());
-    }
-  }
-
   private Report runBenchmark(Workload workload) throws IOException, InterruptedException {
     if (clusterDirectory != null) {
       LocalCluster cluster = LocalCluster.open(clusterDirectory);
-      return runOnExistingCluster(
-          createOptions(workload, clusterDirectory.toString()),
-          TargetCluster.createLocal(cluster, false, transport));
+      return createRunner(workload, clusterDirectory.toString())
+          .runOnExistingCluster(TargetCluster.createLocal(cluster, false, transport));
     }
     if (!endpoints.isEmpty()) {
-      return runOnExistingCluster(
-          createOptions(workload, String.join(",", endpoints)),
-          TargetCluster.discoverRemote(endpoints, transport, credentials.readCredentials()));
+      return createRunner(workload, String.join(",", endpoints))
+          .runOnExistingCluster(discoverCluster());
     }
-    return topologyFile == null
-        ? runOnNewCluster(createOptions(workload, "paired.yaml"), Topology.loadDefault())
-        : runOnNewCluster(
-            createOptions(workload, topologyFile.toString()), Topology.load(topologyFile));
-  }
-
-  private void runRegion(Workload workload, RegionalStart start)
-      throws IOException, InterruptedException {
-    TargetCluster target =
-        TargetCluster.discoverRemote(endpoints, transport, credentials.readCredentials());
-    try (OutputDirectory output = OutputDirectory.open(outputPath);
-        ShutdownGuard _ = new ShutdownGuard()) {
-      Benchmark benchmark =
-          new Benchmark(
-              createOptions(workload, String.join(",", endpoints)),
-              output,
-              List.copyOf(target.routes().keySet()),
-              null,
-              this::printProgress);
-      output.deleteResults();
-      List<String> errors = benchmark.measureRegion(target, start, Files.readString(workloadFile));
-      if (!errors.isEmpty()) {
-        throw new IllegalStateException("the run failed: " + errors.getFirst());
-      }
-    }
-    printProgress("wrote the part of " + start.region() + "; 'sunlog bench-merge' checks it");
-  }
-
-  private Report runOnNewCluster(BenchOptions options, Topology topology)
-      throws IOException, InterruptedException {
+    Topology topology = topologyFile == null ? Topology.loadDefault() : Topology.load(topologyFile);
     if (baseline == null) {
       ClusterSettings.validateSettings(settings, topology);
     } else {
       baseline.validateSettings(getReplicaSettings());
     }
-    try (OutputDirectory output = OutputDirectory.open(outputPath)) {
-      Benchmark benchmark =
-          new Benchmark(options, output, topology.getRegions(), topology, this::printProgress);
-      ClusterOptions clusterOptions =
-          new ClusterOptions(
-              output.getClusterDirectory(), topology, basePort, getReplicaSettings());
-      if (secure) {
-        clusterOptions =
-            clusterOptions.withCredentialIssuer(CredentialsDirectory::issueLocalCredentials);
-      }
-      output.deleteResults();
-      Measurements measurements;
-      try (ShutdownGuard _ = new ShutdownGuard();
-          TemporaryCluster cluster = new TemporaryCluster(clusterOptions)) {
-        printProgress("starting " + topology.replicas().size() + " replicas");
-        LocalCluster local =
-            baseline == null ? cluster.startCluster() : cluster.startBaseline(baseline);
-        measurements = benchmark.measureCluster(TargetCluster.createLocal(local, true, transport));
-      }
-      Report report = benchmark.createReport(measurements);
-      if (report.errors().isEmpty()) {
-        output.deleteClusterData();
-      }
-      return report;
-    }
+    return createRunner(workload, topologyFile == null ? "paired.yaml" : topologyFile.toString())
+        .runOnNewCluster(topology, basePort, getReplicaSettings(), secure);
   }
 
-  private Report runOnExistingCluster(BenchOptions options, TargetCluster target)
-      throws IOException, InterruptedException {
-    LocalCluster local = target.local();
-    Topology topology = local == null ? null : local.getTopology();
-    try (OutputDirectory output = OutputDirectory.open(outputPath)) {
-      Benchmark benchmark =
-          new Benchmark(
-              options,
-              output,
-              List.copyOf(target.routes().keySet()),
-              topology,
-              this::printProgress);
-      output.deleteResults();
-      Measurements measurements;
-      try (ShutdownGuard _ = new ShutdownGuard()) {
-        measurements = benchmark.measureCluster(target);
-      }
-      return benchmark.createReport(measurements);
-    }
+  private TargetCluster discoverCluster() throws IOException, InterruptedException {
+    return TargetCluster.discoverRemote(endpoints, transport, credentials.readCredentials());
   }
 
-  private BenchOptions createOptions(Workload workload, String clusterName) {
-    return new BenchOptions(
-        workloadFile.toString(),
-        clusterName,
-        workload,
-        timeScale,
-        rateScale,
-        transport,
-        connectionCount == null ? 0 : connectionCount,
-        warmUpSeconds,
-        settings,
-        LIVE_INTERVAL_SECONDS,
-        baseline);
+  private BenchRunner createRunner(Workload workload, String clusterName) {
+    BenchOptions options =
+        new BenchOptions(
+            workloadFile.toString(),
+            clusterName,
+            workload,
+            timeScale,
+            rateScale,
+            transport,
+            connectionCount == null ? 0 : connectionCount,
+            warmUpSeconds,
+            settings,
+            LIVE_INTERVAL_SECONDS,
+            baseline);
+    return new BenchRunner(options, outputPath, this::printProgress);
   }
 
   private @Nullable Baseline findBaseline() {

@@ -73,7 +73,7 @@ public final class BenchMergeCommand implements Callable<Integer> {
               clockOffsetMillis == null ? null : Duration.ofMillis(clockOffsetMillis),
               spec.commandLine().getErr()::println);
     }
-    BenchCommand.printReport(json, spec, report, outputPath);
+    ReportOutput.printReport(json, spec, report, outputPath);
     return 0;
   }
 }

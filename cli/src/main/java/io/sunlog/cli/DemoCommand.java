@@ -92,7 +92,7 @@ public final class DemoCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     Report report = sales.runFirstSales(this::printLine);
     printLine("\n" + Summary.formatText(report));
-    BenchCommand.requireNoErrors(report);
+    ReportOutput.requireNoErrors(report.errors());
     if (exitAtEnd) {
       return;
     }
@@ -106,7 +106,7 @@ public final class DemoCommand implements Callable<Integer> {
     printLine("  file://" + output.getPath().resolve(ReportFiles.HTML_FILE_NAME) + "\n");
     while (true) {
       report = sales.repeatSales();
-      BenchCommand.requireNoErrors(report);
+      ReportOutput.requireNoErrors(report.errors());
       printLine(
           "%,d more operations: linearizable, %d unknown; %d leader moves"
               .formatted(report.operations(), report.unknown(), report.leaderMoves()));

@@ -27,4 +27,8 @@ public record BenchOptions(
     double warmUpSeconds,
     Map<String, String> settings,
     int liveIntervalSeconds,
-    @Nullable Baseline baseline) {}
+    @Nullable Baseline baseline) {
+  boolean hasChangeFeed() {
+    return baseline == null || baseline.hasChangeFeed();
+  }
+}
