@@ -46,7 +46,7 @@ The seed column is mostly from a slightly earlier core; `--both-suites` fills it
 | `wiped-replica-votes` | A learner on an empty disk votes | `RestartTest#wipedReplicaGivesNoVoteToCandidateThatStillCountsIt` | not run |
 | `learner-acknowledgement-counted` | A learner's acknowledgement counts toward a commit | `RestartTest#acknowledgementsOfLearnersCommitNothing` | seed 1: PREMATURE_COMMIT |
 | `rollback-not-detected` | A peer's later mark does not refuse the disk | `RestartTest#rolledBackDiskIsRefusedAlsoAfterSecondRestart` | not run |
-| `start-mark-forgotten` | A learner that restarts is judged by its new mark | `RestartTest#rolledBackDiskThatReplicatesBeforeItIsJudgedIsStillRefused` | not run |
+| `start-mark-forgotten` | A learner that restarts is judged by its new mark | `RestartTest#rolledBackDiskThatReplicatesBeforeItIsValidatedIsStillRefused` | not run |
 | `recovery-without-consent` | All replicas elect a leader after three lost disks, without the operator | `DisasterRecoveryTest#dryRunNamesTheLossAndChangesNothing` | not run |
 | `no-fencing` | A directory from before a recovery is admitted | `DisasterRecoveryTest#directoryFromBeforeRecoveryIsFenced` | not run |
 | `no-deduplication` | A retry is executed again | `NormalOperationTest#retryAtAnotherGatewayGetsTheFirstResult` | not run |
@@ -84,10 +84,10 @@ Four promises of nine are a term lease | `TermLeaseTest#fourOfNineHoldNoLeaseAlt
 | `intent-dropped-when-appended` | A holder drops an intent that is in its log but not applied | `RegionalReadTest#intentOutlastsItsArrivalInTheHoldersLog` | OUTDATED_READ | 7 |
 | `no-intent-conflict-wait` | A regional read ignores the pending intents | `RegionalReadTest#onlyReadThatConflictsWithIntentLeavesTheRegion` | OUTDATED_READ | 17 |
 | `grants-lost-in-snapshot` | A snapshot's grants are not restored | `RegionalReadTest#leaderThatStartedFromSnapshotHonorsItsGrant` | INVALID_INTENT | 0 |
-| `no-wait-on-revocation` | A revocation does not wait for the last renewal to expire | `RegionalReadTest#revocationOutwaitsRenewalOfUnreachableHolderWithSlowClock` | EARLY_REVOCATION | 33 |
-| `renewal-while-revoking` | A grant is renewed until its revocation is appended | `RegionalReadTest#revocationOutwaitsRenewalOfUnreachableHolderWithSlowClock` | EARLY_REVOCATION | 23 |
+| `no-wait-on-revocation` | A revocation does not wait for the last renewal to expire | `RegionalReadTest#revocationAwaitsLeaseExpiryOfUnreachableHolderWithSlowClock` | EARLY_REVOCATION | 33 |
+| `renewal-while-revoking` | A grant is renewed until its revocation is appended | `RegionalReadTest#revocationAwaitsLeaseExpiryOfUnreachableHolderWithSlowClock` | EARLY_REVOCATION | 23 |
 | `renewal-timed-from-arrival` | A renewal is timed from its reply's arrival | `RegionalReadTest#lateRenewalDoesNotRestoreRevokedGrant` | EXPIRED_LEASE_CONFIRMED | 0 |
-| `no-renewal-at-handoff` | A new leader does not wait for its predecessor's renewals | `RegionalReadTest#newLeaderOutwaitsRenewalsOfItsPredecessor` | EARLY_REVOCATION | 2 |
+| `no-renewal-at-handoff` | A new leader does not wait for its predecessor's renewals | `RegionalReadTest#newLeaderAwaitsExpiryOfItsPredecessorsRenewals` | EARLY_REVOCATION | 2 |
 | `holder-reads-unconfirmed` | A holder answers its own clients without its peer's confirmation | `RegionalReadTest#frozenHolderGetsNoSecondConfirmationOfItsRevokedGrant` | OUTDATED_READ | 0 |
 | `neighbor-reads-unconfirmed` | A gateway sends a holder a read without confirming the grant | `RegionalReadTest#readNeedsTermLeaseOnBothReplicas` | An assertion | 0 |
 | `holder-does-not-confirm` | A holder relies on the other replica's confirmation alone | `RegionalReadTest#readNeedsRenewalOnBothReplicas` | An assertion | 0 |

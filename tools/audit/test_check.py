@@ -1,4 +1,4 @@
-"""Shows that each check can fail: a valid record passes, and each doctored copy does not.
+"""Shows that each check can fail: a valid record passes, and each altered copy does not.
 
 Run with: python3 -m unittest discover tools/audit
 """

@@ -225,7 +225,7 @@ public final class BenchCommand implements Callable<Integer> {
                         + " ./sunlog in a checkout of the sources"));
   }
 
-  /** A baseline's leader is placed by the benchmark, not by its replicas. */
+  /** A baseline's leader is chosen by the benchmark, not by its replicas. */
   private Map<String, String> getReplicaSettings() {
     Map<String, String> replicaSettings = new LinkedHashMap<>(settings);
     if (baseline != null) {

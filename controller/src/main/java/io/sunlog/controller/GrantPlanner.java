@@ -17,8 +17,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the regional leases to grant and to revoke. A scope is judged when a report names it, and
- * no call visits more than a fixed number of other scopes, however many exist.
+ * Chooses the regional leases to grant and to revoke. A scope is evaluated when a report names it,
+ * and no call visits more than a fixed number of other scopes, however many exist.
  */
 final class GrantPlanner {
   /** A grant is revoked as a whole, so busy scopes get small ones while few are open. */
@@ -38,7 +38,7 @@ final class GrantPlanner {
   private static final double ALTERNATIVE_GAIN_SHARE = 0.75;
 
   /** With fewer operations, one distant write would look like a loss. */
-  private static final double MIN_JUDGED_OPERATION_COUNT = 8;
+  private static final double MIN_EVALUATED_OPERATION_COUNT = 8;
 
   /** A scope with this much demand ends its grant as soon as it loses by it. */
   private static final double MIN_DECISIVE_OPERATION_COUNT = 50;
@@ -86,7 +86,7 @@ final class GrantPlanner {
     return costs != null;
   }
 
-  /** Sets the costs by which scopes are judged. Null ends all grants. */
+  /** Sets the costs by which scopes are evaluated. Null ends all grants. */
   void setCosts(@Nullable GrantCosts newCosts) {
     costs = newCosts;
     if (newCosts == null) {
@@ -244,7 +244,7 @@ final class GrantPlanner {
     double gainMs = costs.computeGain(scope, grant.holder);
     double alternativeMs = costs.findBestOffer(scope, regions.getRegionOf(grant.holder)).gainMs();
     double lossMs =
-        scope.getOperationCount() < MIN_JUDGED_OPERATION_COUNT
+        scope.getOperationCount() < MIN_EVALUATED_OPERATION_COUNT
             ? 0
             : Math.max(0, ALTERNATIVE_GAIN_SHARE * alternativeMs - gainMs);
     grant.recordUse(Math.max(0, gainMs) * operationCount, lossMs * operationCount);

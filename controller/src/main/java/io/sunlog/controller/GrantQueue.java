@@ -7,16 +7,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The scopes that wait for a grant to one region. Open grants are limited in number, so scopes are
- * batched until the latency lost by waiting exceeds the price of one more grant.
+ * batched until the latency lost by waiting exceeds the cost of one more grant.
  */
 final class GrantQueue {
   private static final int MAX_LENGTH = 8192;
   private static final double MAX_WAIT_SECONDS = 10;
 
-  /** The price of a grant, in weighted latency. It doubles with each so many open grants. */
-  private static final double BASE_PRICE_MS = 500;
+  /** The cost of a grant, in weighted latency. It doubles with each so many open grants. */
+  private static final double BASE_COST_MS = 500;
 
-  private static final int GRANTS_PER_PRICE_DOUBLING = 24;
+  private static final int GRANTS_PER_COST_DOUBLING = 24;
 
   private final int region;
   private final ArrayDeque<ScopeRecord> scopes = new ArrayDeque<>();
@@ -44,7 +44,7 @@ final class GrantQueue {
   boolean isDue(int grantSize, int openGrantCount) {
     return scopes.size() >= grantSize
         || waitSeconds >= MAX_WAIT_SECONDS
-        || lossMs >= Math.scalb(BASE_PRICE_MS, openGrantCount / GRANTS_PER_PRICE_DOUBLING);
+        || lossMs >= Math.scalb(BASE_COST_MS, openGrantCount / GRANTS_PER_COST_DOUBLING);
   }
 
   int getLength() {

@@ -10,7 +10,7 @@ final class GrantRecord {
   private static final double MIN_LOSS_MS = 50;
 
   /** A new leader has not had every gateway's reports before this. */
-  private static final double MIN_JUDGED_AGE_SECONDS = 2;
+  private static final double MIN_EVALUATED_AGE_SECONDS = 2;
 
   private static final double MAX_IDLE_SECONDS = 120;
 
@@ -49,7 +49,7 @@ final class GrantRecord {
     idleSeconds += elapsedSeconds;
     ageSeconds += elapsedSeconds;
     ending |=
-        (ageSeconds >= MIN_JUDGED_AGE_SECONDS
+        (ageSeconds >= MIN_EVALUATED_AGE_SECONDS
                 && lossMs > MIN_LOSS_MS + gainMs * REGRANT_SECONDS / TIME_CONSTANT_SECONDS)
             || idleSeconds > MAX_IDLE_SECONDS
             || ageSeconds > MAX_AGE_SECONDS;

@@ -106,7 +106,7 @@ public record ConnectionPlan(Transport transport, int connectionCount, int socke
     return Math.clamp(socketLimit / poolCount, 1, defaults.getConnectionsPerReplica());
   }
 
-  /** Returns how many event loops a region's peak rate needs, leaving each ample idle time. */
+  /** Returns how many event loops a region's peak rate needs, leaving each idle time. */
   private int getShardCount(double peakRate) {
     // Requests that are spread over many connections form no batches.
     double ratePerShard = transport == Transport.STREAM && connectionCount == 0 ? 50_000 : 10_000;

@@ -13,7 +13,7 @@ import java.util.concurrent.locks.LockSupport;
 final class LeaderOperator implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
   private static final Duration RETRY_INTERVAL = Duration.ofSeconds(2);
-  private static final Duration PLACEMENT_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration INITIAL_MOVE_TIMEOUT = Duration.ofSeconds(60);
 
   /** A transfer stalls writes until its target has caught up, so a lagging replica is no target. */
   private static final long MAX_TARGET_LAG_ENTRIES = 50_000;
@@ -31,7 +31,7 @@ final class LeaderOperator implements AutoCloseable {
   }
 
   /** Starts following the plan, and returns when the leader is in the plan's first region. */
-  void placeLeader() throws IOException, InterruptedException {
+  void moveInitialLeader() throws IOException, InterruptedException {
     Thread.ofPlatform().daemon().name("leader-operator").start(this::followPlan);
     String region = plan.getRegion(Long.MIN_VALUE);
     if (monitor
@@ -40,11 +40,11 @@ final class LeaderOperator implements AutoCloseable {
                 Optional.of(status)
                     .filter(StatusMonitor::isLeader)
                     .filter(leader -> leader.getRegion().equals(region)),
-            PLACEMENT_TIMEOUT)
+            INITIAL_MOVE_TIMEOUT)
         .isEmpty()) {
       throw new IOException(
           "the leader did not move to %s within %d s"
-              .formatted(region, PLACEMENT_TIMEOUT.toSeconds()));
+              .formatted(region, INITIAL_MOVE_TIMEOUT.toSeconds()));
     }
   }
 

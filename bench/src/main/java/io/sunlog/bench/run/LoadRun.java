@@ -104,7 +104,7 @@ final class LoadRun {
               ? null
               : new LeaderOperator(leaderPlan, monitor, timeline)) {
         if (operator != null) {
-          operator.placeLeader();
+          operator.moveInitialLeader();
         }
         try (FeedRecorder feed =
                 options.hasChangeFeed() && isCoordinator()

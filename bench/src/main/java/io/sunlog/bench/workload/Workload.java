@@ -24,7 +24,7 @@ public record Workload(
   /** Events that go on sale together and are at home in {@code region}. */
   public record EventGroup(String name, String region, int eventCount, int seatCount) {}
 
-  /** The everyday events of each region. */
+  /** The events of each region that belong to no sale. */
   public record Catalog(int eventsPerRegion, int seatCount) {}
 
   /** The shape of holds, and the share of seats sold before the clock starts. */

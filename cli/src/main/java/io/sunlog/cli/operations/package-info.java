@@ -1,4 +1,4 @@
-/** The commands that inspect and steer a running cluster. */
+/** The commands that inspect and administer a running cluster. */
 @NullMarked
 package io.sunlog.cli.operations;
 

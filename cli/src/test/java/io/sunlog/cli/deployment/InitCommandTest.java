@@ -104,7 +104,7 @@ class InitCommandTest {
   }
 
   @Test
-  void aReplicaRefusesUnfitFilesAndKeepsItsFormerCredentials() throws IOException {
+  void aReplicaRefusesInvalidFilesAndKeepsItsFormerCredentials() throws IOException {
     deployment.writeFiles("");
     ServerConfiguration configuration = deployment.loadConfiguration(0);
     ReplicaTls tls = configuration.node().tls();

@@ -63,7 +63,7 @@ public sealed interface DiskRequest {
   /**
    * Adds consecutive records to the change feed, and answers {@link DiskEvent.FeedAppended}. After
    * a restart they repeat from the snapshot on. After an installed snapshot they skip indexes, and
-   * the feed then starts anew.
+   * the feed then restarts.
    */
   record AppendFeed(List<AppliedEntry> records) implements DiskRequest {}
 
@@ -86,7 +86,7 @@ public sealed interface DiskRequest {
       implements DiskRequest {}
 
   /**
-   * Appends to the one incoming snapshot file, which offset 0 starts anew. Answers {@link
+   * Appends to the one incoming snapshot file, which offset 0 truncates. Answers {@link
    * DiskEvent.ChunkWritten}.
    */
   record WriteSnapshotChunk(long offset, byte[] data) implements DiskRequest {}

@@ -126,7 +126,7 @@ public final class Metadata {
     changed = true;
   }
 
-  /** Returns the mark by which the disk is judged, or null while the replica is a voter. */
+  /** Returns the mark with which the disk is validated, or null while the replica is a voter. */
   public @Nullable DiskMark getStartMark() {
     return startMark;
   }

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * others follow after a bounded delay.
  */
 public final class Candidate {
-  private static final long HEAD_START = 1000 * Timeouts.MILLISECOND;
+  private static final long LOWER_RANK_DELAY = 1000 * Timeouts.MILLISECOND;
   private static final long RANK_DELAY = 300 * Timeouts.MILLISECOND;
   private static final long MAX_JITTER = 100 * Timeouts.MILLISECOND;
   private static final long PRE_VOTE_VALIDITY = 1500 * Timeouts.MILLISECOND;
@@ -149,7 +149,9 @@ public final class Candidate {
     }
     int rank = countBetterCandidates(unanimous);
     long delayNanos =
-        Timeouts.VOTE_WITHHOLDING + jitterNanos + (rank == 0 ? 0 : HEAD_START + rank * RANK_DELAY);
+        Timeouts.VOTE_WITHHOLDING
+            + jitterNanos
+            + (rank == 0 ? 0 : LOWER_RANK_DELAY + rank * RANK_DELAY);
     if (!terms.isLeaderSilentFor(rank == 0 ? delayNanos - PRE_VOTE_LEAD : delayNanos)
         || voter.isAwaitingElection(delayNanos)) {
       return null;

@@ -81,7 +81,7 @@ public final class Voter {
 
   /**
    * Starts the timeout of a new term's election. Heartbeats announce the term before its candidate
-   * has finished its fsync and asks for votes, and a rival must wait from then on.
+   * has finished its fsync and asks for votes, and another candidate must wait from then on.
    */
   void observeElectionStart() {
     if (observedTerm != terms.getTerm()) {

@@ -28,7 +28,7 @@ public final class Handoff implements LogListener {
   }
 
   /** Returns why {@code target} must not be handed the leadership now, or null if it may. */
-  public @Nullable String findObstacle(Replicator replicator, int target) {
+  public @Nullable String findRefusalReason(Replicator replicator, int target) {
     PeerTable peers = local.peers();
     if (!peers.isConnected(target)) {
       return "is not connected to the leader";

@@ -79,12 +79,12 @@ public final class Administrator {
     } else if (!isReplica(target)) {
       callback.accept(refuseReplica(target));
     } else {
-      String obstacle =
+      String refusalReason =
           pinnedLeaders != TuningPolicy.UNPINNED && !ReplicaSets.contains(pinnedLeaders, target)
               ? "is not among the pinned leaders; unpin the leader first"
               : leaderRole.moveLeader(target);
-      if (obstacle != null) {
-        callback.accept(new Outcome.Refused(context.getReplicaId(target) + " " + obstacle));
+      if (refusalReason != null) {
+        callback.accept(new Outcome.Refused(context.getReplicaId(target) + " " + refusalReason));
       }
     }
   }

@@ -163,12 +163,12 @@ public final class LeaderRole {
   /** Hands off to {@code target} for an operator. Returns what prevents that, or null. */
   @Nullable String moveLeader(int target) {
     Replicator replicator = Objects.requireNonNull(getActiveLeadership()).getReplicator();
-    String obstacle = handoff.findObstacle(replicator, target);
-    if (obstacle == null) {
+    String refusalReason = handoff.findRefusalReason(replicator, target);
+    if (refusalReason == null) {
       tuner.recordManualMove(target);
       handOff(replicator, target, "an operator asked for it");
     }
-    return obstacle;
+    return refusalReason;
   }
 
   public void advanceTime() {
@@ -226,7 +226,7 @@ public final class LeaderRole {
 
   private void performDuties(Leadership active) {
     Replicator replicator = active.getReplicator();
-    IntPredicate isEligible = peer -> handoff.findObstacle(replicator, peer) == null;
+    IntPredicate isEligible = peer -> handoff.findRefusalReason(replicator, peer) == null;
     String reason = active.findReasonToStepDown();
     if (reason != null) {
       stepDown(replicator, reason);

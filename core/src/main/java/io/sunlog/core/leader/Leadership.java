@@ -211,7 +211,7 @@ final class Leadership {
 
   /**
    * The first client entry waits until an election quorum are voters. Before that, a crash could
-   * leave a cluster that can neither elect a leader nor start anew.
+   * leave a cluster that can neither elect a leader nor form again.
    */
   private boolean isClusterFormed() {
     clusterFormed =

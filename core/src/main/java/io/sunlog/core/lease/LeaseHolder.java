@@ -34,7 +34,7 @@ public final class LeaseHolder {
   private final LoadMeter loadMeter;
   private final ReplicaContext.Stopwatch sinceScan;
 
-  /** Entries are made on demand, and removed once the grant has ended for good. */
+  /** Entries are made on demand, and removed once the grant has ended permanently. */
   private final Map<LogPosition, HeldGrant> heldGrants = new LinkedHashMap<>();
 
   private int observedLeader = Membership.NO_REPLICA;
@@ -96,7 +96,7 @@ public final class LeaseHolder {
     }
   }
 
-  /** Stops answering reads under {@code grant} for good, if this replica holds it. */
+  /** Stops answering reads under {@code grant} permanently, if this replica holds it. */
   public void releaseGrant(LogPosition grant) {
     HeldGrant held = findHeldGrant(grant);
     if (held != null) {

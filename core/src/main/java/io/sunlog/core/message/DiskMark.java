@@ -3,8 +3,8 @@ package io.sunlog.core.message;
 import io.sunlog.core.log.LogPosition;
 
 /**
- * How far a replica's disk has come. It never decreases on a sound disk, so a peer that remembers a
- * later mark exposes a rollback.
+ * How far a replica's disk has come. It never decreases on an intact disk, so a peer that remembers
+ * a later mark exposes a rollback.
  *
  * @param rejoin the entry by which the replica last became a voter
  * @param term its durable current term

@@ -132,7 +132,7 @@ public final class Recovery implements LogListener {
     return generation == metadata.getGeneration();
   }
 
-  /** Judges the disk by the latest mark that {@code peer} knows of it. */
+  /** Validates the disk against the latest mark that {@code peer} knows of it. */
   public void handleKnownMark(int peer, DiskMark knownMark) {
     if (promotionStarted || metadata.isFlagged()) {
       return;

@@ -2,7 +2,7 @@ package io.sunlog.core.tuning;
 
 /**
  * Chooses the {@link Plan}. It is deterministic, and only the protocol thread calls it. No decision
- * can endanger safety.
+ * can violate safety.
  */
 public interface Controller {
   int MAX_ANNOUNCEMENT_COUNT = 64;

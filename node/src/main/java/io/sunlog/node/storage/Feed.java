@@ -68,7 +68,7 @@ final class Feed implements Closeable {
     return lastIndex;
   }
 
-  /** Appends ascending {@code records}. It ignores repeated ones, and starts anew after a gap. */
+  /** Appends ascending {@code records}. It ignores repeated ones, and restarts after a gap. */
   void appendRecords(List<AppliedEntry> records) throws IOException {
     long nowMillis = options.clock().millis();
     int start = 0;

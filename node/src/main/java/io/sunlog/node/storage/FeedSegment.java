@@ -23,7 +23,7 @@ final class FeedSegment {
   /**
    * The file header. Its link to the previous segment lets recovery find gaps without a scan.
    *
-   * @param previousFirstIndex 0 if the feed starts anew in this segment
+   * @param previousFirstIndex 0 if the feed restarts in this segment
    */
   record Header(
       long firstIndex, long createdMillis, long previousFirstIndex, long previousSizeBytes) {

@@ -33,11 +33,11 @@ final class LivenessCheck {
     network = cluster.getNetwork();
   }
 
-  /** Connects only {@code N - f} replicas with sound disks, and requires a write through each. */
+  /** Connects only {@code N - f} replicas with intact disks, and requires a write through each. */
   void requireWritesToResume() {
     List<SimulatedReplica> quorum =
         new ArrayList<>(
-            cluster.getReplicas().stream().filter(SimulatedReplica::isDiskSound).toList());
+            cluster.getReplicas().stream().filter(SimulatedReplica::isDiskIntact).toList());
     int quorumSize = cluster.getMembership().getElectionQuorum();
     if (quorum.size() < quorumSize) {
       return; // The faults kept the new cluster from forming, which needs all replicas.
@@ -65,7 +65,7 @@ final class LivenessCheck {
   void requireConvergence() {
     repairNetwork();
     for (SimulatedReplica replica : cluster.getReplicas()) {
-      if (!replica.isDiskSound()) {
+      if (!replica.isDiskIntact()) {
         replica.killProcess(); // A corruption may stop a running process at any later time.
       }
       repairReplica(replica);

@@ -156,11 +156,11 @@ final class MachineFaults {
 
   /** The fault model allows at most {@code f} disks that are lost, or new, and not caught up. */
   void loseDisk(int target, Consumer<SimulatedReplica> fault) {
-    long unsoundCount =
+    long lostDiskCount =
         cluster.getReplicas().stream()
-            .filter(replica -> replica.getIndex() == target || !replica.isDiskSound())
+            .filter(replica -> replica.getIndex() == target || !replica.isDiskIntact())
             .count();
-    if (unsoundCount <= cluster.getMembership().getToleratedFailures()) {
+    if (lostDiskCount <= cluster.getMembership().getToleratedFailures()) {
       fault.accept(cluster.getReplica(target));
     }
   }

@@ -42,7 +42,7 @@ final class RandomClusters {
       double revocationProbability = 1.0 / choices.drawLogUniform(2, 100);
       builder.setControllerFactory(
           membership ->
-              new HostileController(
+              new RandomController(
                   membership, controllerChoices, changeProbability, revocationProbability));
     }
     return builder;

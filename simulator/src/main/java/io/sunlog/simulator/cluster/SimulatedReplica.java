@@ -86,8 +86,8 @@ public final class SimulatedReplica {
   }
 
   /** Returns false for a new, wiped, rolled-back or corrupted disk until it has caught up. */
-  public boolean isDiskSound() {
-    return diskMonitor.isSound();
+  public boolean isDiskIntact() {
+    return diskMonitor.isIntact();
   }
 
   /** Returns the data directory, for faults that this class does not name. */

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * lock is released, open files become invalid and scheduled faults are cancelled.
  */
 public final class MemoryFileSystem implements FileSystem {
-  /** Far smaller than a real sector, so that the tiny writes of a simulation tear. */
+  /** Far smaller than a real sector, so that the small writes of a simulation tear. */
   private static final int BLOCK_BYTES = 32;
 
   private static final long NEVER = Long.MAX_VALUE;
@@ -223,7 +223,7 @@ public final class MemoryFileSystem implements FileSystem {
     return file;
   }
 
-  /** Favors the extremes, which a fair coin for each block would almost never produce. */
+  /** Favors the extremes, which an independent choice for each block would almost never produce. */
   private BooleanSupplier choosePersistence() {
     double probability = Math.clamp(random.nextDouble(-0.25, 1.25), 0, 1);
     return () -> random.nextDouble() < probability;

@@ -10,7 +10,7 @@ import java.util.Set;
 /** Tracks, across restarts, whether one replica's disk holds all that the replica has promised. */
 public final class DiskMonitor {
   private enum Condition {
-    SOUND,
+    INTACT,
     /** New, or recovered after an alteration, and its replica has not been a voter since. */
     UNVERIFIED,
     /** Vouched for, although it lacks some of what it held. */
@@ -40,8 +40,8 @@ public final class DiskMonitor {
   }
 
   /** Returns false from the loss of data, and for a new disk, until the replica has caught up. */
-  public boolean isSound() {
-    return condition == Condition.SOUND && !altered;
+  public boolean isIntact() {
+    return condition == Condition.INTACT && !altered;
   }
 
   /**
@@ -88,18 +88,18 @@ public final class DiskMonitor {
   void observeMark(DiskMark mark) {
     latestMark = mark.isAfter(latestMark) ? mark : latestMark;
     if (condition == Condition.BEHIND && hasCaughtUp(mark)) {
-      markSound();
+      markIntact();
     }
   }
 
   void observeFlag(String reason) {
-    if (isSound()) {
-      throw new InvariantViolation(Kind.SOUND_DISK_FLAGGED, reason);
+    if (isIntact()) {
+      throw new InvariantViolation(Kind.INTACT_DISK_FLAGGED, reason);
     }
   }
 
   void observeRejoin() {
-    markSound();
+    markIntact();
   }
 
   void observeVouching(DiskMark startMark) {
@@ -107,7 +107,7 @@ public final class DiskMonitor {
       return;
     }
     if (hasCaughtUp(startMark)) {
-      markSound();
+      markIntact();
     } else {
       condition = Condition.BEHIND;
       coverage.countState(RareState.OLD_DISK_UNDETECTED);
@@ -135,8 +135,8 @@ public final class DiskMonitor {
         && durablePosition.term() >= lostMark.term();
   }
 
-  private void markSound() {
-    condition = Condition.SOUND;
+  private void markIntact() {
+    condition = Condition.INTACT;
     lostPosition = LogPosition.ORIGIN;
     lostMark = DiskMark.NONE;
   }

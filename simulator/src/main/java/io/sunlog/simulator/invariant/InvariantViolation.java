@@ -29,7 +29,7 @@ public final class InvariantViolation extends RuntimeException {
     LEARNER_COUNTED,
     /** A learner became a voter without meeting any of the three conditions. */
     INVALID_PROMOTION,
-    SOUND_DISK_FLAGGED,
+    INTACT_DISK_FLAGGED,
     /** A replica reported an earlier mark of a peer than it had seen and had had time to save. */
     PEER_MARK_FORGOTTEN,
     /** A replica voted before the end of a promise to withhold its vote. */

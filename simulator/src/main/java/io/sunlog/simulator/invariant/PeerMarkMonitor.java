@@ -50,7 +50,7 @@ final class PeerMarkMonitor {
   }
 
   void observeSentHeartbeat(int recipients, Message.Heartbeat heartbeat) {
-    // A heartbeat to one peer may be a greeting, which is not periodic.
+    // A heartbeat to one peer may answer that peer's start, and is then not periodic.
     if (!heartbeat.diskStalled() && Integer.bitCount(recipients) > 1) {
       marksAtHeartbeats.addLast(Map.copyOf(knownMarks));
       if (marksAtHeartbeats.size() > HEARTBEATS_UNTIL_SAVED) {

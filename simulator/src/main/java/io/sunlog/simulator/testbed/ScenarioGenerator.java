@@ -124,7 +124,8 @@ final class ScenarioGenerator {
   }
 
   private void addSales() {
-    phases.add(createEveryday(drawSteps(20, 60), 0.2 * peakRate, random.nextDouble(0.7, 0.95)));
+    phases.add(
+        createBackgroundPhase(drawSteps(20, 60), 0.2 * peakRate, random.nextDouble(0.7, 0.95)));
     int region = random.nextInt(regionCount);
     for (int sale = 0; sale < 3; sale++) {
       phases.add(createSale(drawSteps(60, 240), drawSteps(0, 3), region));
@@ -174,7 +175,8 @@ final class ScenarioGenerator {
     for (int round = 0; round < 2; round++) {
       double readShare = random.nextBoolean() ? 1 : random.nextDouble(0.98, 1);
       phases.add(
-          createEveryday(drawSteps(60, 180), peakRate * random.nextDouble(0.05, 0.8), readShare));
+          createBackgroundPhase(
+              drawSteps(60, 180), peakRate * random.nextDouble(0.05, 0.8), readShare));
       phases.add(createSale(drawSteps(60, 180), drawSteps(0, 3), random.nextInt(regionCount)));
     }
   }
@@ -192,7 +194,7 @@ final class ScenarioGenerator {
     phases.add(createSale(drawSteps(60, 180), 0, random.nextInt(regionCount)));
   }
 
-  private Phase createEveryday(int stepCount, double rate, double readShare) {
+  private Phase createBackgroundPhase(int stepCount, double rate, double readShare) {
     double[] weights = random.doubles(regionCount, 0.3, 1).toArray();
     double total = Arrays.stream(weights).sum();
     double[] shares = Arrays.stream(weights).map(weight -> weight / total).toArray();

@@ -98,7 +98,7 @@ public final class StorageFuzzTarget implements FuzzTarget {
     return fileSystem;
   }
 
-  /** Describes the data file {@code name} anew, so that content of another length is parsed. */
+  /** Describes the data file {@code name} again, so that content of another length is parsed. */
   private static void repairManifest(FileSystem fileSystem, String name) throws IOException {
     SnapshotDataFile data;
     try (FileSystem.File file = fileSystem.openFile(name)) {

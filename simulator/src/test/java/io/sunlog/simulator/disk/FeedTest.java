@@ -38,7 +38,7 @@ class FeedTest {
   }
 
   @Test
-  void startsAnewAfterAGap() throws IOException {
+  void restartsAfterAGap() throws IOException {
     StorageFixture fixture = new StorageFixture(disk, createOptions(512));
     fixture.appendFeed(1, 20);
     fixture.appendFeed(50, 60);

@@ -67,7 +67,7 @@ class DisasterRecoveryTest extends Scenario {
   }
 
   @Test
-  void recoveryIsRefusedWhileSoundReplicaIsDown() {
+  void recoveryIsRefusedWhileIntactReplicaIsDown() {
     getReplica(VIRGINIA_1).killProcess();
     replaceLostDisks();
 

@@ -83,18 +83,18 @@ class DiskFaultTest extends Scenario {
 
   @ParameterizedTest(name = "replica {0}")
   @ValueSource(ints = {TOKYO_1, TOKYO_2})
-  void failedFsyncStopsReplicaUntilItRecoversFromItsDisk(int victim) {
+  void failedFsyncStopsReplicaUntilItRecoversFromItsDisk(int faultTarget) {
     startCluster();
     startLoad(getAllReplicas());
 
-    getReplica(victim).failSync(3);
-    pollUntil("the stop", () -> !getReplica(victim).isRunning());
-    assertWritesResume(getReplicasExcept(victim));
-    int[] killed = {victim == TOKYO_1 ? TOKYO_2 : TOKYO_1, SEOUL};
+    getReplica(faultTarget).failSync(3);
+    pollUntil("the stop", () -> !getReplica(faultTarget).isRunning());
+    assertWritesResume(getReplicasExcept(faultTarget));
+    int[] killed = {faultTarget == TOKYO_1 ? TOKYO_2 : TOKYO_1, SEOUL};
     applyToReplicas(SimulatedReplica::killProcess, killed);
-    getReplica(victim).startProcess();
+    getReplica(faultTarget).startProcess();
 
-    assertThat(getReplica(victim).getStopReason()).contains("Input/output error");
+    assertThat(getReplica(faultTarget).getStopReason()).contains("Input/output error");
     assertWritesResume(getReplicasExcept(killed));
     healAndCheckHistory();
   }
@@ -117,22 +117,24 @@ class DiskFaultTest extends Scenario {
   }
 
   @Test
-  void replicasRestartUnaidedAfterHundredTornWrites() {
+  void replicasRestartWithoutOperatorAfterHundredTornWrites() {
     useShortLinks();
     startCluster();
     startLoad(getAllReplicas());
 
     for (int round = 0; getCount(RareState.CRASH_DURING_DISK_OPERATION) < 100; round++) {
       int operationCount = round % 7;
-      int[] victims = round % 20 == 0 ? getAllReplicas() : new int[] {round % REPLICA_COUNT};
-      applyToReplicas(replica -> replica.crashDuringDiskOperation(operationCount, true), victims);
+      int[] faultTargets = round % 20 == 0 ? getAllReplicas() : new int[] {round % REPLICA_COUNT};
+      applyToReplicas(
+          replica -> replica.crashDuringDiskOperation(operationCount, true), faultTargets);
       cluster.runFor(ofMillis(300));
       // A second crash interrupts the repair of the first.
-      applyToReplicas(replica -> replica.crashDuringDiskOperation(operationCount, true), victims);
-      applyToReplicas(SimulatedReplica::startProcess, victims);
-      applyToReplicas(SimulatedReplica::cancelDiskFaults, victims);
-      applyToReplicas(SimulatedReplica::startProcess, victims);
-      assertWritesResume(victims);
+      applyToReplicas(
+          replica -> replica.crashDuringDiskOperation(operationCount, true), faultTargets);
+      applyToReplicas(SimulatedReplica::startProcess, faultTargets);
+      applyToReplicas(SimulatedReplica::cancelDiskFaults, faultTargets);
+      applyToReplicas(SimulatedReplica::startProcess, faultTargets);
+      assertWritesResume(faultTargets);
     }
 
     assertThat(getEvents(DISK_FLAGGED)).isEmpty();
@@ -160,19 +162,20 @@ class DiskFaultTest extends Scenario {
 
   @ParameterizedTest(name = "{0} disks")
   @ValueSource(ints = {1, 2})
-  void replicaWithCorruptOldRecordLeadsOnlyAfterItRejoins(int victimCount) {
+  void replicaWithCorruptOldRecordLeadsOnlyAfterItRejoins(int faultTargetCount) {
     startCluster();
     sellSeat(TOKYO_1, SEAT);
-    int[] victims = Arrays.copyOf(new int[] {TOKYO_2, SEOUL}, victimCount);
-    applyToReplicas(SimulatedReplica::killProcess, victims);
-    applyToReplicas(replica -> replica.corruptDisk(disk -> corruptRecord(disk, EVENT_ID)), victims);
-    Rule repair = network.dropMessages(isTo(victims).and(carriesEntry(_ -> true)));
+    int[] faultTargets = Arrays.copyOf(new int[] {TOKYO_2, SEOUL}, faultTargetCount);
+    applyToReplicas(SimulatedReplica::killProcess, faultTargets);
+    applyToReplicas(
+        replica -> replica.corruptDisk(disk -> corruptRecord(disk, EVENT_ID)), faultTargets);
+    Rule repair = network.dropMessages(isTo(faultTargets).and(carriesEntry(_ -> true)));
 
-    applyToReplicas(SimulatedReplica::startProcess, victims);
+    applyToReplicas(SimulatedReplica::startProcess, faultTargets);
     cluster.runFor(ofSeconds(2));
 
     assertThat(getEvents(DISK_FLAGGED))
-        .hasSize(victimCount)
+        .hasSize(faultTargetCount)
         .allSatisfy(event -> assertThat(event.detail()).contains("log-", "offset"));
     assertRefused(cluster.submitRequest(TOKYO_1, new MoveLeader(TOKYO_2)), "is a learner");
     repair.releaseMessages();

@@ -53,10 +53,10 @@ class ElectionTest extends Scenario {
     network.healAllLinks();
 
     Rule seoulCampaign = network.dropMessages(isFrom(SEOUL).and(hasType(VoteRequest.class)));
-    List<Envelope> rivalRequests = recordMessages(isTo(SEOUL).and(hasType(VoteRequest.class)));
+    List<Envelope> competingRequests = recordMessages(isTo(SEOUL).and(hasType(VoteRequest.class)));
     cluster.runFor(ofSeconds(6));
 
-    assertThat(rivalRequests).isNotEmpty();
+    assertThat(competingRequests).isNotEmpty();
     assertThat(getEvents(ELECTION_STARTED)).isEmpty();
     seoulCampaign.releaseMessages();
     assertThat(awaitElection()).isEqualTo(SEOUL);
@@ -73,10 +73,10 @@ class ElectionTest extends Scenario {
     network.dropMessages(carriesEntry(entry -> entry.getTerm() > saleTerm));
     network.isolateReplicas(TOKYO_1, TOKYO_2);
     Call order = submitOrder(TOKYO_1, SEAT);
-    // The rival alone holds another entry at the sale's index, with a later term.
-    int rival = awaitElection();
+    // The second leader alone holds another entry at the sale's index, with a later term.
+    int secondLeader = awaitElection();
     cluster.runFor(ofMillis(50));
-    getReplica(rival).killProcess();
+    getReplica(secondLeader).killProcess();
 
     network.healAllLinks();
     int leader = awaitElection();
@@ -85,8 +85,8 @@ class ElectionTest extends Scenario {
     assertThat(cluster.getStatus(VIRGINIA_2).lastIndex()).isGreaterThanOrEqualTo(saleIndex);
     assertThat(cluster.getStatus(leader).commitIndex()).isLessThan(saleIndex);
     applyToReplicas(SimulatedReplica::killProcess, TOKYO_1, TOKYO_2);
-    getReplica(rival).startProcess();
-    assertThat(awaitElection()).isEqualTo(rival);
+    getReplica(secondLeader).startProcess();
+    assertThat(awaitElection()).isEqualTo(secondLeader);
     network.releaseAllRules();
     assertThat(readSeat(VIRGINIA_2, SEAT)).isEqualTo(SEAT_STATE_FREE);
     assertThat(order.isOk()).isFalse();

@@ -184,7 +184,7 @@ class RegionalReadTest extends GrantScenario {
   }
 
   @Test
-  void revocationOutwaitsRenewalOfUnreachableHolderWithSlowClock() {
+  void revocationAwaitsLeaseExpiryOfUnreachableHolderWithSlowClock() {
     startClusterWithGrant();
     getReplica(TOKYO_1).setClockRate(1);
     applyToReplicas(replica -> replica.setClockRate(MachineClock.MIN_RATE), HOLDER, NEIGHBOR);
@@ -206,7 +206,7 @@ class RegionalReadTest extends GrantScenario {
   }
 
   @Test
-  void newLeaderOutwaitsRenewalsOfItsPredecessor() {
+  void newLeaderAwaitsExpiryOfItsPredecessorsRenewals() {
     useShortLinks();
     startClusterWithGrant();
     network.cutLink(VIRGINIA_1, HOLDER);

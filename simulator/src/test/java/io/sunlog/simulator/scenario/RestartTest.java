@@ -62,14 +62,14 @@ class RestartTest extends Scenario {
   @ParameterizedTest(name = "{0} replicas lose power {1} ms after {2}")
   @MethodSource("listFirstStartCrashes")
   void firstStartInterruptedByCrashesNeedsNoOperator(
-      int victimCount, int delayMillis, ProtocolEvent event) {
+      int faultTargetCount, int delayMillis, ProtocolEvent event) {
     startProcesses();
     cluster.awaitEvent(event);
     cluster.runFor(ofMillis(delayMillis));
-    int[] victims = Arrays.copyOf(getAllReplicas(), victimCount);
+    int[] faultTargets = Arrays.copyOf(getAllReplicas(), faultTargetCount);
 
-    applyToReplicas(SimulatedReplica::losePower, victims);
-    applyToReplicas(SimulatedReplica::startProcess, victims);
+    applyToReplicas(SimulatedReplica::losePower, faultTargets);
+    applyToReplicas(SimulatedReplica::startProcess, faultTargets);
 
     cluster.awaitReady();
     createEvent();
@@ -171,7 +171,7 @@ class RestartTest extends Scenario {
   }
 
   @Test
-  void rolledBackDiskThatReplicatesBeforeItIsJudgedIsStillRefused() {
+  void rolledBackDiskThatReplicatesBeforeItIsValidatedIsStillRefused() {
     rollBackSeoulPastSale();
     Rule verdicts = network.dropMessages(isTo(SEOUL).and(hasType(HeartbeatReply.class)));
     getReplica(SEOUL).startProcess();

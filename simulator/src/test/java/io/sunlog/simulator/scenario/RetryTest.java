@@ -64,12 +64,12 @@ class RetryTest extends Scenario {
     network.isolateReplicas(TOKYO_1, TOKYO_2);
     Request order = createOrder(SEAT);
     Call firstAttempt = cluster.submitRequest(TOKYO_1, order);
-    int rival = awaitElection();
-    network.dropMessages(isFrom(rival).and(not(isTo(TOKYO_1))).and(hasType(Append.class)));
-    network.healLink(rival, TOKYO_1);
+    int secondLeader = awaitElection();
+    network.dropMessages(isFrom(secondLeader).and(not(isTo(TOKYO_1))).and(hasType(Append.class)));
+    network.healLink(secondLeader, TOKYO_1);
     assertThat(cluster.awaitEvent(LOG_TRUNCATED).replica()).isEqualTo(TOKYO_1);
 
-    getReplica(rival).killProcess();
+    getReplica(secondLeader).killProcess();
     network.healAllLinks();
     network.isolateReplicas(TOKYO_1);
 
@@ -81,7 +81,7 @@ class RetryTest extends Scenario {
   }
 
   @Test
-  void saleForwardedToDyingLeaderIsResentToItsSuccessor() {
+  void saleForwardedToFailingLeaderIsResentToItsSuccessor() {
     startCluster();
     Call order = submitOrder(LONDON_1, SEAT);
     cluster.runFor(ofMillis(50));

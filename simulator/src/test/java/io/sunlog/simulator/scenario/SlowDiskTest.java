@@ -50,7 +50,7 @@ class SlowDiskTest extends Scenario {
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6})
-  void rivalsWaitForCandidateWhoseFsyncIsSlow(long seed) {
+  void otherCandidatesWaitForCandidateWhoseFsyncIsSlow(long seed) {
     builder.setSeed(seed);
     useShortLinks();
 

@@ -14,7 +14,7 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /** Asks for random leaders, quorum sizes, read strategies and grants, illegal sizes included. */
-final class HostileController implements Controller {
+final class RandomController implements Controller {
   private static final byte[] NO_STATE = {};
   private static final int UNCHOSEN = -1;
 
@@ -30,7 +30,7 @@ final class HostileController implements Controller {
    * {@code changeProbability} is that of a change in each plan, and {@code revocationProbability}
    * that of the revocation of each open grant.
    */
-  HostileController(
+  RandomController(
       Membership membership,
       RandomChoices choices,
       double changeProbability,
@@ -49,7 +49,7 @@ final class HostileController implements Controller {
     if (choices.drawBoolean(changeProbability)) {
       replicationQuorum = choices.drawInteger(0, replicaCount + 1);
       if (choices.drawBoolean(0.5)) {
-        // The swing between the extremes leaves the smallest intersections.
+        // Alternating between the extremes leaves the smallest intersections.
         replicationQuorum =
             observation.quorums().replicationQuorum() > observation.quorums().readQuorum()
                 ? 0
