@@ -93,4 +93,4 @@ about as long as they ran.
 
 A second HTTP run, at d4a5971, failed before its first measured seconds: the generator reached its
 limit of 20,000 descriptors. Its pools open a socket for each request in flight, so a backlog at
-40,000 a second can exhaust them. This is not fixed.
+40,000 a second can exhaust them. [Interfaces](interfaces.md) has the fix and later runs.
