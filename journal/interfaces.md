@@ -26,7 +26,7 @@ Netty and grpc-java; no Java method has 4% by itself.
 | The replica reads it with no stream for each string, and no `findFieldByName` | 429 to 308 µs |
 | Together: `GetEvent` of a million seats over HTTP, less the same over the stream | 2.4 to 1.0 and 1.3 ms |
 | The client's JSON changes, requests encoded straight to bytes, and no leak detection (2% by the profile) | 75 to 62 and 70 µs for each HTTP request in the generator; not measured apart |
-| A fixed flow-control window | No PING and acknowledgement for a request: 2 packets instead of 4 where no batches form. CPU time not measured apart |
+| A fixed flow-control window | No PING and acknowledgement for a request: by calculation, 2 packets instead of 4 where no batches form. CPU time not measured apart |
 | 3 client event loops instead of 2, on 4 processors | Each is 35 to 42% busy instead of 55%, for 2.5 times the wake-ups and up to 12% more CPU time in all. The effect on latency was below the noise |
 
 The JSON times are the best thread CPU time of 25 batches of 100 calls. `GetEvent` over HTTP was the worst
@@ -57,8 +57,9 @@ outcome. Settled p50 / p99 in ms.
 | HTTP | 38.1 / 58.9 | 4.2 / 23.2 | 236 | 1.6 | No steal time |
 | 30,000 streams | 38.2 / 247 | 4.2 / 219 | 220 | 1.9 | A profiler's pause. In 15 of the first 16 seconds the p99 was 40 to 44, and 6 to 9 for reads |
 | 30,000 streams, 3 processes | 39.5 / 105 | 5.5 / 75 | 232 | 2.3 (void) | Up to 1 core of steal time |
-| Unary gRPC | 40.3 / 294 | | 200 | 7.5 (void) | The relay was late too, and a profiler ran. In the first 16 seconds the p99 was 45 to 58 |
-| Unary gRPC | 66.9 / 221 | | 198 | 8.2 (void) | 3 to 8 cores of steal time |
+| 30,000 streams, one failover connection | 87.5 / 568 | 51.1 / 555 | 225 | 6.4 (void) | 1 to 9 cores of steal time |
+| Unary gRPC | 40.3 / 294 | 5.6 / 228 | 200 | 7.5 (void) | The relay was late too, and a profiler ran. In the first 16 seconds the p99 was 45 to 58 |
+| Unary gRPC | 66.9 / 221 | 25.0 / 174 | 198 | 8.2 (void) | 3 to 8 cores of steal time |
 
 With 30,000 connections the worst seconds coincide with ZGC cycles in a hot replica or the generator.
 The likely cause is that every pointer of a connection takes the load barrier's slow path once after
