@@ -29,6 +29,9 @@ final class AdmissionControl {
   /** How long a change of leader explains a queue. New connections and cold code prolong one. */
   private static final long LEADER_CHANGE_GRACE = 5000 * Timeouts.MILLISECOND;
 
+  /** How long the smoothed answer rate needs to recover from an outage. */
+  private static final long RATE_RECOVERY = 1000 * Timeouts.MILLISECOND;
+
   private static final int MIN_PENDING_LIMIT = 1024;
 
   /** The weight of the latest interval in the smoothed answer rate. */
@@ -41,6 +44,7 @@ final class AdmissionControl {
   private final PeerTable peers;
   private final ReplicaContext.Stopwatch sinceCongestion;
   private final ReplicaContext.Stopwatch sinceLeaderChange;
+  private final ReplicaContext.Stopwatch sinceOutage;
   private int pendingCount;
   private long pendingBytes;
   private int pendingLimit;
@@ -55,6 +59,7 @@ final class AdmissionControl {
     this.peers = peers;
     sinceCongestion = context.createStopwatch();
     sinceLeaderChange = context.createStopwatch();
+    sinceOutage = context.createStopwatch();
     pendingLimit = context.getLimits().maxPendingRequests();
     intervalStartNanos = context.getNowNanos();
   }
@@ -109,12 +114,16 @@ final class AdmissionControl {
       sinceCongestion.restart();
     }
     pendingLimit = context.getLimits().maxPendingRequests();
+    if (!leaderReachable) {
+      sinceOutage.restart();
+    }
+    double expectedRate =
+        sinceOutage.hasElapsed(RATE_RECOVERY) ? answersPerNano : peakAnswersPerNano;
     // An overloaded leader falls silent too, and a lifted limit would keep it so.
     if (isCongested()) {
       pendingLimit =
           Math.min(
-              pendingLimit,
-              Math.max(MIN_PENDING_LIMIT, (int) (answersPerNano * latencyTargetNanos)));
+              pendingLimit, Math.max(MIN_PENDING_LIMIT, (int) (expectedRate * latencyTargetNanos)));
     }
   }
 

@@ -2,6 +2,7 @@ package io.sunlog.simulator.scenario;
 
 import static io.sunlog.core.host.ProtocolEvent.ELECTION_STARTED;
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofNanos;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,10 +12,12 @@ import io.sunlog.core.message.Lane;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
+import io.sunlog.core.request.Request.ReadBarrier;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.InventoryRequests;
 import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -115,5 +118,30 @@ class OverloadTest extends Scenario {
             loadCalls.add(submitWrite(gateway, InventoryRequests.appendRecord(RECORD_BYTES)));
           }
         });
+  }
+
+  @Test
+  void gatewayAdmitsItsUsualLoadAsSoonAsLongOutageEnds() {
+    startCluster();
+    List<Call> reads = new ArrayList<>();
+    Runnable addRead = () -> reads.add(cluster.submitRequest(FRANKFURT_1, new ReadBarrier()));
+    repeatAction(ofNanos(100_000), addRead);
+    cluster.runFor(ofSeconds(2));
+    network.isolateReplicas(TOKYO_1, TOKYO_2, SEOUL);
+    // This load stands for the clients' retries.
+    repeatAction(ofNanos(100_000), addRead);
+    cluster.runFor(ofSeconds(10));
+    assertThat(reads.getLast().getOutcome())
+        .isEqualTo(new Outcome.Unknown(Outcome.Reason.OVERLOADED));
+    stopLoad();
+    repeatAction(ofNanos(100_000), addRead);
+
+    network.healAllLinks();
+    pollUntil("contact with the leader", () -> cluster.getStatus(FRANKFURT_1).ready());
+    cluster.runFor(ofMillis(300));
+    reads.clear();
+    cluster.runFor(ofSeconds(2));
+
+    assertThat(reads.stream().filter(read -> read.isDone() && !read.isOk()).count()).isZero();
   }
 }
