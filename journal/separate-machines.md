@@ -9,7 +9,7 @@ Each site has its replicas and one `bench --region` process; `bench-merge` check
 Their traffic goes through tunnels that use their cores: a connection inside a site takes 2.2 ms instead of 1. Processors may differ by a factor of 2, and the host took up to 15% of a machine's CPU time. The kernel's default is BBR.
 SOFAJRaft has `leader=sale` and default settings. **Each row is one run.** Triples are Tokyo, Frankfurt and Virginia, whose floors are 33, 21 and 77 ms.
 
-## Results
+## With one connection for each link
 Times are in ms; all but the last three columns and the worst second are settled. Every history was linearizable, with a clock offset of 27 to 40 ms allowed for.
 The first and fifth rows ran at e60136d. The others ran at 6e41032, three at a time on separate sets of machines. Loss is in each direction between sites.
 
@@ -31,7 +31,7 @@ The fifth row is unfair to SOFAJRaft: with the options of `serve`, its heap grew
 The TLS run used the files of `sunlog init` as docs/deployment.md describes, but not its tarball or systemd steps. Its cost is below the variation between runs.
 
 ## What only this run shows
-1. **With CUBIC, Linux's usual default, 0.1% loss stops the job (open).** A follower needs about 0.9 MB a second. The leader's congestion window to Tokyo stayed at 45 to 119 segments on a 210 ms link, which carries 0.3 to 0.8.
+1. **With CUBIC, Linux's usual default, 0.1% loss stops the job.** A follower needs about 0.9 MB a second. The leader's congestion window to Tokyo stayed at 45 to 119 segments on a 210 ms link, which carries 0.3 to 0.8.
    Up to 0.9 MB waited unsent, far followers fell ever further behind, and 42% of the operations ended unknown. The leader stayed in Europe, presumably because no far replica was caught up.
    SOFAJRaft was not run with CUBIC.
 2. **BBR pauses each link about every 11 s.** To measure the round trip it cuts the window to 4 segments for at least 200 ms. `ss -ti` caught this on tokyo-2's link to Seoul, with 86 KB unsent.
@@ -40,7 +40,47 @@ The TLS run used the files of `sunlog init` as docs/deployment.md describes, but
 
 The first guess, after seeing only 2, was to force CUBIC. The run with loss refuted it.
 
-## Likely fixes, none tried
-- Ask for BBR on peer sockets with `TCP_CONGESTION`, and warn if the kernel refuses. That should remove 1.
-- Send the entries of the commit quorum over two connections, so that one's pause or retransmission delays nothing. That addresses 2.
-- Compress entries on far links, and send filler ahead of a planned handoff, for 1 and 3.
+## Options
+| Option | Decision |
+|---|---|
+| Ask for BBR on peer sockets | Rejected. It fixes 1 and causes 2, and an unprivileged process cannot load it |
+| Our own protocol on UDP, or QUIC | Not tried. The first needs its own encryption and congestion control; the second has the same single window |
+| Compress entries on far links | Not tried. It would gain a factor of 2 or 3, where a cold window lacks a factor of 13 |
+| Several connections, round robin | Not tried. Ordered delivery would run at the pace of the smallest window |
+| **Several connections, each filled up to its window as `TCP_INFO` reports it, with duplicates after a loss** | Chosen; docs/transport.md has the rules |
+
+Filling the windows in order matters: Linux grows a window only while it is full, so spreading the
+bytes evenly would let losses shrink every window for good. Duplicates are paid for by losses, not by a
+timer, so that a nearly clean link does not double its traffic between regions. Striping and duplication
+went in together; their separate gains were not measured. The relay's loopback connections count as near,
+so only `TransportTest`, `StripedStreamTest` and runs like these exercise either.
+
+## With striped links
+A first run used five network namespaces on one busy machine, joined by a TUN forwarder with 0.1% loss, at
+`--time-scale 0.1`. The settled write p99 was 45.7, 26.6 and 83.6 ms. It was void: a generator ran 874 ms late, and
+592 operations ended unknown, with the worst second in Tokyo's sale. The generators' 1 GiB heaps are suspected.
+
+These runs are of 75b529e, on 14 machines as above, alternating. All were linearizable and valid, with no
+unknown or failed operation. The clock offset allowed for grew from 22 to 88 ms. The host took up to 12% of a
+machine's CPU time.
+
+| Run | Sale write p50 | Sale write p99 | Hot read p50 | Hot read p99 | Mean of all | Worst second's p99 | Hot write gap |
+|---|---|---|---|---|---|---|---|
+| sunlog, CUBIC, 0.1% loss | 42, 30, 84 | 61, 44, 97 | 9, 9, 9 | 26, 22, 21 | 34 | 432 | 41, 45, 86 |
+| | 52, 27, 89 | 71, 34, 103 | 13, 6, 11 | 30, 13, 25 | 36 | 428 | 72, 32, 89 |
+| | 42, 33, 84 | 60, 45, 94 | 8, 11, 7 | 19, 23, 16 | 34 | 455 | 48, 73, 79 |
+| | 40, 30, 83 | 53, 42, 92 | 6, 10, 6 | 16, 20, 14 | 32 | 578 | 111, 19, 97 |
+| SOFAJRaft, BBR, 0.1% loss | 162, 105, 100 | 237, 172, 161 | 4, 6, 4 | 17, 57, 24 | 65 | 2,736 | 1,040, 723, 334 |
+| | 158, 104, 103 | 237, 166, 156 | 3, 6, 3 | 10, 37, 14 | 64 | 2,277 | 670, 595, 340 |
+| sunlog, CUBIC | 43, 26, 81 | 59, 37, 88 | 9, 7, 5 | 24, 16, 12 | 32 | 434 | 36, 63, 77 |
+| | 41, 29, 80 | 52, 41, 86 | 9, 9, 4 | 19, 19, 10 | 32 | 406 | 43, 38, 88 |
+| | 43, 28, 81 | 59, 45, 87 | 9, 10, 4 | 19, 24, 10 | 33 | 430 | 96, 63, 73 |
+| SOFAJRaft, CUBIC | 165, 100, 100 | 179, 111, 109 | 7, 4, 4 | 19, 13, 11 | 57 | 2,261 | 776, 678, 566 |
+| | 156, 99, 100 | 167, 107, 121 | 3, 4, 4 | 10, 10, 17 | 55 | 2,392 | 765, 827, 715 |
+
+SOFAJRaft with CUBIC and 0.1% loss was run once. It lost its leader about 30 s in, answered little afterwards, and
+the run was stopped before it wrote a report. Its later runs with loss therefore have BBR.
+
+Loss now costs sunlog 1 to 8 ms of p99 at the median. The targets of floor + 5 ms and 5 ms reads are still missed on
+these machines, with or without loss: SOFAJRaft's read, which is one round trip inside a site, has a p99
+of 10 to 19 ms there, and a lease read needs two.
