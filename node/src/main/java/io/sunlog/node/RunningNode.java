@@ -1,5 +1,6 @@
 package io.sunlog.node;
 
+import java.util.concurrent.Executor;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.sunlog.controller.AdaptiveController;
 import io.sunlog.core.Replica;
@@ -128,6 +129,11 @@ final class RunningNode implements SunlogNode {
   @Override
   public void submit(Request request, Consumer<Outcome> callback) {
     loop.submitRequest(request, callback);
+  }
+
+  @Override
+  public RequestSubmitter createSubmitter(Executor eventLoop) {
+    return loop.createSubmitter(eventLoop)::accept;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.sunlog.node;
 
+import java.util.concurrent.Executor;
 import io.sunlog.core.host.ReplicaStatus;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
@@ -31,6 +32,13 @@ public interface SunlogNode extends AutoCloseable {
    * Outcome.Unknown}, if the replica is overloaded or has stopped.
    */
   void submit(Request request, Consumer<Outcome> callback);
+
+  /**
+   * Returns a cheaper form of {@link #submit} that only the one thread of {@code eventLoop} may
+   * use. Requests reach the replica in batches, at the latest through a task of {@code eventLoop}.
+   * Most callbacks run there too, but any may run on another thread.
+   */
+  RequestSubmitter createSubmitter(Executor eventLoop);
 
   /**
    * Returns the status without blocking. It is at most about 10 ms old, and is published at once

@@ -56,7 +56,7 @@ class AdapterTest {
     ClientNetwork network = registerResource(new ClientNetwork(MAX_CONNECTIONS));
     FeedService feed = registerResource(new FeedService(node, configuration.node()));
     RequestService service =
-        new RequestService(node, configuration.node(), feed, network.getReadPacer());
+        new RequestService(node, configuration.node(), feed, network);
     grpcServer =
         registerResource(
             new GrpcServer(

@@ -1,5 +1,7 @@
 package io.sunlog.server;
 
+import io.sunlog.node.RequestSubmitter;
+import java.util.concurrent.Executor;
 import io.sunlog.core.host.Drain;
 import io.sunlog.core.host.ReplicaStatus;
 import io.sunlog.core.message.Standing;
@@ -30,6 +32,11 @@ final class ManualNode implements SunlogNode {
   @Override
   public void submit(Request request, Consumer<Outcome> callback) {
     submissions.add(new Submission(request, callback));
+  }
+
+  @Override
+  public RequestSubmitter createSubmitter(Executor eventLoop) {
+    return this::submit;
   }
 
   @Override

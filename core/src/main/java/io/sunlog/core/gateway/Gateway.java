@@ -41,9 +41,7 @@ public final class Gateway {
   private final ReplicaContext.Stopwatch sinceScan;
   private final ReplicaContext.Stopwatch sinceWriteProgress;
 
-  /** In order of arrival. */
-  private final LinkedHashMap<Long, PendingRequest> pendingRequests = new LinkedHashMap<>();
-
+  private final RequestTable pendingRequests = new RequestTable();
   private final Map<PendingRequest.Origin, PendingRequest> proxiedRequests = new HashMap<>();
 
   private int observedLeader = Membership.NO_REPLICA;
@@ -81,7 +79,7 @@ public final class Gateway {
   }
 
   public int getPendingCount() {
-    return pendingRequests.size();
+    return pendingRequests.getRequestCount();
   }
 
   /** Admits a request from this replica's own client. */
@@ -109,7 +107,7 @@ public final class Gateway {
   public void handleProxyReply(Message.ProxyReply reply) {
     PendingRequest pending =
         reply.requesterBootId() == context.getBootId()
-            ? pendingRequests.get(reply.requestId())
+            ? pendingRequests.findRequest(reply.requestId())
             : null;
     if (pending != null) {
       pending.complete(reply.outcome());
@@ -125,23 +123,18 @@ public final class Gateway {
    * Repeats every pending request, as its entry may be hidden in a snapshot or lost with a term.
    */
   public void resendAllRequests() {
-    List.copyOf(pendingRequests.values()).forEach(this::repeatRequest);
+    pendingRequests.selectRequests(_ -> true).forEach(this::repeatRequest);
   }
 
   public void advanceTime() {
     router.advanceTime();
     observeLeaderChange();
     if (sinceScan.restartIfElapsed(Timeouts.HEARTBEAT_INTERVAL)) {
-      pendingRequests.values().stream()
-          .filter(this::isOverdue)
-          .toList()
-          .forEach(this::handleOverdueRequest);
-      long oldestAgeNanos =
-          pendingRequests.isEmpty()
-              ? 0
-              : context.getNowNanos() - pendingRequests.firstEntry().getValue().arrivalNanos;
+      pendingRequests.selectRequests(this::isOverdue).forEach(this::handleOverdueRequest);
+      PendingRequest oldest = pendingRequests.findOldestRequest();
+      long oldestAgeNanos = oldest == null ? 0 : context.getNowNanos() - oldest.arrivalNanos;
       admission.updateLimit(
-          pendingRequests.size() - proxiedRequests.size(), oldestAgeNanos, isLeaderReachable());
+          pendingRequests.getRequestCount() - proxiedRequests.size(), oldestAgeNanos, isLeaderReachable());
     }
   }
 
@@ -180,7 +173,7 @@ public final class Gateway {
       PendingRequest pending =
           new PendingRequest(
               ++lastRequestId, request, callback, context.getNowNanos(), origin, onCompletion);
-      pendingRequests.put(pending.id, pending);
+      pendingRequests.addRequest(pending);
       if (origin != null) {
         proxiedRequests.put(origin, pending);
       }
@@ -305,7 +298,7 @@ public final class Gateway {
   }
 
   private void finishRequest(PendingRequest pending, Outcome outcome) {
-    pendingRequests.remove(pending.id);
+    pendingRequests.removeRequest(pending);
     admission.recordCompletion(pending.request, outcome);
     if (outcome instanceof Outcome.Written && pending.id > highestWrittenRequestId) {
       highestWrittenRequestId = pending.id;

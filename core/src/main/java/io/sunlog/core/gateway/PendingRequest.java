@@ -25,6 +25,9 @@ final class PendingRequest implements PendingRead {
 
   long attemptNanos;
 
+  /** Maintained by {@link RequestTable}. */
+  int tableSlot;
+
   /** The leader that was known at the last attempt. */
   int attemptLeader = Membership.NO_REPLICA;
 

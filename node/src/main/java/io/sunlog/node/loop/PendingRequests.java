@@ -1,5 +1,10 @@
 package io.sunlog.node.loop;
 
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Executor;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.ArrayList;
 import static io.sunlog.core.support.Invariants.checkInvariant;
 
 import io.sunlog.core.request.Outcome;
@@ -13,8 +18,11 @@ import org.jspecify.annotations.Nullable;
  * protocol thread uses it.
  */
 final class PendingRequests {
+  /** A larger result is not queued for an executor, so that its callback can bound the memory. */
+  static final int MAX_QUEUED_RESULT_BYTES = 1024;
+
   private final RequestQueue.OutcomeSink outcomeSink;
-  private final ArrayDeque<PendingRequest> answered = new ArrayDeque<>();
+  private final IdentityHashMap<Executor, List<PendingRequest>> answered = new IdentityHashMap<>(4);
 
   /** The head of a doubly linked list of the unanswered requests. */
   private @Nullable PendingRequest newest;
@@ -26,8 +34,8 @@ final class PendingRequests {
   }
 
   /** Returns the callback to give to the replica in place of {@code callback}. */
-  Consumer<Outcome> trackRequest(Consumer<Outcome> callback) {
-    PendingRequest request = new PendingRequest(callback);
+  Consumer<Outcome> trackRequest(Consumer<Outcome> callback, Executor executor) {
+    PendingRequest request = new PendingRequest(callback, executor);
     request.older = newest;
     if (newest != null) {
       newest.newer = request;
@@ -44,10 +52,28 @@ final class PendingRequests {
     return administrationCompleted || (newest == null && !answered.isEmpty());
   }
 
+  /** Gives each executor one task for all of its outcomes. */
   void deliverOutcomes() {
     administrationCompleted = false;
-    for (PendingRequest next = answered.poll(); next != null; next = answered.poll()) {
-      outcomeSink.deliverOutcome(next.callback, next.outcome);
+    if (!answered.isEmpty()) {
+      answered.forEach(this::runCallbacks);
+      answered.clear();
+    }
+  }
+
+  private void runCallbacks(Executor executor, List<PendingRequest> requests) {
+    // The task reads no field of this object, whose cache line the protocol thread keeps writing.
+    RequestQueue.OutcomeSink sink = outcomeSink;
+    Runnable task =
+        () -> {
+          for (PendingRequest request : requests) {
+            sink.deliverOutcome(request.callback, request.outcome);
+          }
+        };
+    try {
+      executor.execute(task);
+    } catch (RejectedExecutionException stopped) {
+      task.run();
     }
   }
 
@@ -61,12 +87,14 @@ final class PendingRequests {
 
   private final class PendingRequest implements Consumer<Outcome> {
     private final Consumer<Outcome> callback;
+    private final Executor executor;
     private Outcome outcome = RequestQueue.STOPPED;
     private boolean hasOutcome;
     private @Nullable PendingRequest older;
     private @Nullable PendingRequest newer;
 
-    PendingRequest(Consumer<Outcome> callback) {
+    PendingRequest(Consumer<Outcome> callback, Executor executor) {
+      this.executor = executor;
       this.callback = callback;
     }
 
@@ -86,7 +114,12 @@ final class PendingRequests {
       }
       older = null;
       newer = null;
-      answered.add(this);
+      boolean large =
+          newOutcome instanceof Outcome.Answered answer
+              && answer.result().length > MAX_QUEUED_RESULT_BYTES;
+      answered
+          .computeIfAbsent(large ? RequestBatch.DIRECT_EXECUTOR : executor, _ -> new ArrayList<>())
+          .add(this);
     }
   }
 }

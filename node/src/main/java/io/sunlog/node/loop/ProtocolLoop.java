@@ -1,5 +1,9 @@
 package io.sunlog.node.loop;
 
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
+import java.util.List;
+import java.util.ArrayList;
 import static io.sunlog.core.support.Invariants.checkInvariant;
 
 import io.netty.channel.ManualIoEventLoop;
@@ -141,12 +145,34 @@ public final class ProtocolLoop {
 
   /** Queues {@code request}. Any thread may call it. */
   public void submitRequest(Request request, Consumer<Outcome> callback) {
+    if (validateRequest(request, callback)) {
+      RequestBatch batch = new RequestBatch(RequestBatch.DIRECT_EXECUTOR);
+      batch.addRequest(request, callback);
+      submitBatch(batch);
+    }
+  }
+
+  /** Returns a batching {@link #submitRequest} for the thread of {@code clientLoop}. */
+  public BiConsumer<Request, Consumer<Outcome>> createSubmitter(Executor clientLoop) {
+    RequestBatcher batcher = new RequestBatcher(clientLoop, this::submitBatch);
+    return (request, callback) -> {
+      if (validateRequest(request, callback)) {
+        batcher.addRequest(request, callback);
+      }
+    };
+  }
+
+  /** Refuses an invalid request, and returns false then. */
+  private boolean validateRequest(Request request, Consumer<Outcome> callback) {
     String problem = findProblem(request);
     if (problem != null) {
       deliverOutcome(callback, new Outcome.Refused(problem));
-      return;
     }
-    requests.offerRequest(request, callback);
+    return problem == null;
+  }
+
+  private void submitBatch(RequestBatch batch) {
+    requests.offerBatch(batch);
     // Only the first call after the thread has gone to sleep makes a system call.
     eventLoop.wakeup();
   }
@@ -213,7 +239,7 @@ public final class ProtocolLoop {
       eventLoop.runNow();
     }
     drainDiskEvents();
-    requests.drainRequests(MAX_REQUESTS_PER_ITERATION, this::passRequestToReplica);
+    requests.drainRequests(MAX_REQUESTS_PER_ITERATION, this::passBatchToReplica);
     long nowNanos = ProtocolClock.readNanos();
     if (nowNanos - lastFlushNanos > PAUSE_NANOS) {
       readInputAfterPause();
@@ -258,16 +284,20 @@ public final class ProtocolLoop {
     }
   }
 
-  private void passRequestToReplica(Request request, Consumer<Outcome> callback, long nowNanos) {
-    Consumer<Outcome> trackedCallback = pendingRequests.trackRequest(callback);
-    if (!stopping) {
-      replica.submitRequest(request, trackedCallback, nowNanos);
+  private void passBatchToReplica(RequestBatch batch, long nowNanos) {
+    // All are tracked first, so that they are answered even if the replica fails on one.
+    List<Consumer<Outcome>> callbacks = new ArrayList<>(batch.getRequestCount());
+    for (Consumer<Outcome> callback : batch.getCallbacks()) {
+      callbacks.add(pendingRequests.trackRequest(callback, batch.getCallbackExecutor()));
+    }
+    for (int index = 0; index < callbacks.size() && !stopping; index++) {
+      replica.submitRequest(batch.getRequest(index), callbacks.get(index), nowNanos);
     }
   }
 
   /** Returns why {@code request} could not travel to a peer, or null. */
   private @Nullable String findProblem(Request request) {
-    int sizeBytes = RequestQueue.getSizeBytes(request);
+    int sizeBytes = RequestBatch.getRequestBytes(request);
     if (sizeBytes > MAX_REQUEST_BYTES) {
       return "a command or query may have " + MAX_REQUEST_BYTES + " bytes, not " + sizeBytes;
     }

@@ -1,5 +1,6 @@
 package io.sunlog.node.loop;
 
+import org.jspecify.annotations.Nullable;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
 import java.time.Duration;
@@ -29,7 +30,7 @@ final class RequestQueue {
   static final Outcome OVERLOADED = new Outcome.Unknown(Outcome.Reason.OVERLOADED);
   static final Outcome STOPPED = new Outcome.Unknown(Outcome.Reason.NO_LEADER);
 
-  private record Submission(Request request, Consumer<Outcome> callback, long submitNanos) {}
+  private record Submission(RequestBatch batch, long submitNanos) {}
 
   private final Queue<Submission> submissions = new ConcurrentLinkedQueue<>();
   private final AtomicInteger queuedCount = new AtomicInteger();
@@ -46,9 +47,9 @@ final class RequestQueue {
     void deliverOutcome(Consumer<Outcome> callback, Outcome outcome);
   }
 
-  /** Takes a request, with a clock reading from after its removal. */
-  interface RequestHandler {
-    void handleRequest(Request request, Consumer<Outcome> callback, long nowNanos);
+  /** Takes a batch, with a clock reading from after its removal. */
+  interface BatchHandler {
+    void handleBatch(RequestBatch batch, long nowNanos);
   }
 
   RequestQueue(int maxCount, long maxBytes, LongSupplier clock, OutcomeSink outcomeSink) {
@@ -58,44 +59,37 @@ final class RequestQueue {
     this.outcomeSink = outcomeSink;
   }
 
-  /** Returns the size of the request's command or query. */
-  static int getSizeBytes(Request request) {
-    return switch (request) {
-      case Request.Write write -> write.command().command().length;
-      case Request.Read read -> read.query().length;
-      default -> 0;
-    };
-  }
-
-  /** Queues {@code request} or answers it at once. Any thread may call it. */
-  void offerRequest(Request request, Consumer<Outcome> callback) {
+  /** Queues {@code batch} or answers it at once. Any thread may call it. */
+  void offerBatch(RequestBatch batch) {
     long nowNanos = clock.getAsLong();
     Submission oldest = submissions.peek();
     if (oldest == null) {
       lastEmptyNanos = nowNanos;
     }
-    if ((oldest != null && isExpired(oldest, nowNanos)) || !reserveCapacity(request)) {
-      outcomeSink.deliverOutcome(callback, OVERLOADED);
+    if ((oldest != null && isExpired(oldest, nowNanos)) || !reserveCapacity(batch)) {
+      answerBatch(batch, OVERLOADED);
       return;
     }
-    submissions.add(new Submission(request, callback, nowNanos));
+    submissions.add(new Submission(batch, nowNanos));
     if (closed) {
       answerQueuedRequests();
     }
   }
 
-  /** Removes up to {@code maxCount} requests, and gives the unexpired ones to {@code handler}. */
-  void drainRequests(int maxCount, RequestHandler handler) {
-    if (submissions.isEmpty()) {
-      return;
-    }
-    List<Submission> batch = removeOldest(maxCount);
-    long nowNanos = clock.getAsLong();
-    for (Submission submission : batch) {
+  /** Removes batches until {@code maxCount} requests have left, and passes on the unexpired. */
+  void drainRequests(int maxCount, BatchHandler handler) {
+    int removedCount = 0;
+    while (removedCount < maxCount) {
+      Submission submission = removeOldest();
+      if (submission == null) {
+        return;
+      }
+      removedCount += submission.batch().getRequestCount();
+      long nowNanos = clock.getAsLong();
       if (isExpired(submission, nowNanos)) {
-        outcomeSink.deliverOutcome(submission.callback(), OVERLOADED);
+        answerBatch(submission.batch(), OVERLOADED);
       } else {
-        handler.handleRequest(submission.request(), submission.callback(), nowNanos);
+        handler.handleBatch(submission.batch(), nowNanos);
       }
     }
   }
@@ -115,41 +109,37 @@ final class RequestQueue {
         && nowNanos - lastEmptyNanos > MAX_BURST_DURATION.toNanos();
   }
 
-  private boolean reserveCapacity(Request request) {
-    int count = queuedCount.incrementAndGet();
-    long bytes = queuedBytes.addAndGet(getSizeBytes(request));
-    // A request is never too large for an empty queue.
-    if (count > maxCount || (bytes > maxBytes && count > 1)) {
-      releaseCapacity(1, getSizeBytes(request));
+  private boolean reserveCapacity(RequestBatch batch) {
+    int count = queuedCount.addAndGet(batch.getRequestCount());
+    long bytes = queuedBytes.addAndGet(batch.getSizeBytes());
+    // A batch is never too large for an empty queue.
+    if ((count > maxCount || bytes > maxBytes) && count > batch.getRequestCount()) {
+      releaseCapacity(batch);
       return false;
     }
     return true;
   }
 
-  private void releaseCapacity(int count, long sizeBytes) {
-    queuedCount.addAndGet(-count);
-    queuedBytes.addAndGet(-sizeBytes);
+  private void releaseCapacity(RequestBatch batch) {
+    queuedCount.addAndGet(-batch.getRequestCount());
+    queuedBytes.addAndGet(-batch.getSizeBytes());
   }
 
-  /** Updates the counters once, since the submitting threads contend for them. */
-  private List<Submission> removeOldest(int maxCount) {
-    List<Submission> batch = new ArrayList<>();
-    long sizeBytes = 0;
-    while (batch.size() < maxCount) {
-      Submission submission = submissions.poll();
-      if (submission == null) {
-        break;
-      }
-      batch.add(submission);
-      sizeBytes += getSizeBytes(submission.request());
+  private @Nullable Submission removeOldest() {
+    Submission submission = submissions.poll();
+    if (submission != null) {
+      releaseCapacity(submission.batch());
     }
-    releaseCapacity(batch.size(), sizeBytes);
-    return batch;
+    return submission;
   }
 
   private void answerQueuedRequests() {
-    for (Submission submission : removeOldest(Integer.MAX_VALUE)) {
-      outcomeSink.deliverOutcome(submission.callback(), STOPPED);
+    for (Submission next = removeOldest(); next != null; next = removeOldest()) {
+      answerBatch(next.batch(), STOPPED);
     }
+  }
+
+  private void answerBatch(RequestBatch batch, Outcome outcome) {
+    batch.getCallbacks().forEach(callback -> outcomeSink.deliverOutcome(callback, outcome));
   }
 }

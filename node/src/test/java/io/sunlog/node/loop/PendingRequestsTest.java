@@ -1,5 +1,8 @@
 package io.sunlog.node.loop;
 
+import io.sunlog.core.tuning.ReadStrategy;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Executor;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
@@ -39,8 +42,39 @@ final class PendingRequestsTest {
     assertThatIllegalStateException().isThrownBy(() -> callback.accept(ANSWER));
   }
 
+  @Test
+  void givesAnExecutorOneTaskForAllSmallOutcomes() {
+    List<Runnable> tasks = new ArrayList<>();
+    Executor executor = tasks::add;
+    byte[] largeResult = new byte[PendingRequests.MAX_QUEUED_RESULT_BYTES + 1];
+    trackRequest(0, executor).accept(ANSWER);
+    trackRequest(1, executor).accept(new Outcome.Answered(1, ReadStrategy.LEASE, 0, largeResult));
+    trackRequest(2, executor).accept(ANSWER);
+
+    requests.deliverOutcomes();
+    assertThat(deliveries).containsExactly("1 Answered");
+    assertThat(tasks).hasSize(1);
+
+    tasks.getFirst().run();
+    assertThat(deliveries).containsExactly("1 Answered", "0 SessionExpired", "2 SessionExpired");
+  }
+
+  @Test
+  void runsCallbacksItselfWhenTheirExecutorHasStopped() {
+    Executor stopped = _ -> { throw new RejectedExecutionException(); };
+    trackRequest(0, stopped).accept(ANSWER);
+
+    requests.deliverOutcomes();
+
+    assertThat(deliveries).containsExactly("0 SessionExpired");
+  }
+
   private Consumer<Outcome> trackRequest(int number) {
+    return trackRequest(number, RequestBatch.DIRECT_EXECUTOR);
+  }
+
+  private Consumer<Outcome> trackRequest(int number, Executor executor) {
     return requests.trackRequest(
-        outcome -> deliveries.add(number + " " + outcome.getClass().getSimpleName()));
+        outcome -> deliveries.add(number + " " + outcome.getClass().getSimpleName()), executor);
   }
 }

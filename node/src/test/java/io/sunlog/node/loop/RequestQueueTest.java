@@ -89,8 +89,7 @@ final class RequestQueueTest {
       for (int count = 0; count < 40_000; count++) {
         executor.execute(
             () ->
-                shared.offerRequest(
-                    new Request.ReadBarrier(), _ -> outcomeCount.incrementAndGet()));
+shared.offerBatch(createBatch(new Request.ReadBarrier(), _ -> outcomeCount.incrementAndGet())));
         if (count == 20_000) {
           executor.execute(shared::close);
         }
@@ -100,15 +99,35 @@ final class RequestQueueTest {
     assertThat(outcomeCount).hasValue(40_000);
   }
 
+  @Test
+  void answersEveryRequestOfAShedBatchAndReleasesItsCapacity() {
+    offerRead(1);
+    offerRead(1);
+    RequestBatch batch = createBatch(new Request.ReadBarrier(), outcomes::add);
+    batch.addRequest(new Request.ReadBarrier(), outcomes::add);
+
+    queue.offerBatch(batch);
+    offerRead(1);
+
+    assertThat(outcomes).containsExactly(OVERLOADED, OVERLOADED);
+    assertThat(drainRequests(5)).hasSize(3);
+  }
+
+  private static RequestBatch createBatch(Request request, Consumer<Outcome> callback) {
+    RequestBatch batch = new RequestBatch(RequestBatch.DIRECT_EXECUTOR);
+    batch.addRequest(request, callback);
+    return batch;
+  }
+
   private List<Request> drainRequests(int maxCount) {
     List<Request> requests = new ArrayList<>();
-    queue.drainRequests(maxCount, (request, _, _) -> requests.add(request));
+    queue.drainRequests(maxCount, (batch, _) -> requests.add(batch.getRequest(0)));
     return requests;
   }
 
   private Request offerRead(int sizeBytes) {
     Request request = new Request.Read(new byte[sizeBytes]);
-    queue.offerRequest(request, outcomes::add);
+    queue.offerBatch(createBatch(request, outcomes::add));
     return request;
   }
 }

@@ -1,5 +1,6 @@
 package io.sunlog.server.network;
 
+import org.jspecify.annotations.Nullable;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -49,12 +50,21 @@ public final class ClientNetwork implements AutoCloseable {
 
   /** Returns the event loop that runs the calling thread. */
   public Executor getCurrentEventLoop() {
+    Executor eventLoop = findCurrentEventLoop();
+    if (eventLoop == null) {
+      throw new IllegalStateException(Thread.currentThread() + " is not a client event loop");
+    }
+    return eventLoop;
+  }
+
+  /** Returns the event loop that runs the calling thread, or null. */
+  public @Nullable Executor findCurrentEventLoop() {
     for (EventExecutor eventLoop : eventLoops) {
       if (eventLoop.inEventLoop()) {
         return eventLoop;
       }
     }
-    throw new IllegalStateException(Thread.currentThread() + " is not a client event loop");
+    return null;
   }
 
   /** Creates a listening channel whose connections count toward the shared cap. */

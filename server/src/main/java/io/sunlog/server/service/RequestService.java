@@ -1,5 +1,8 @@
 package io.sunlog.server.service;
 
+import io.sunlog.server.network.ClientNetwork;
+import io.sunlog.node.RequestSubmitter;
+import java.util.concurrent.Executor;
 import io.sunlog.api.v1.RecoveryReport;
 import io.sunlog.api.v1.Response;
 import io.sunlog.core.quorum.Membership;
@@ -27,13 +30,21 @@ public final class RequestService {
   private final FeedService feed;
   private final BackupService backups;
   private final ReadPacer readPacer;
+  @SuppressWarnings("ThreadLocalUsage") // Each value belongs to this service's node.
+  private final ThreadLocal<RequestSubmitter> submitters;
   private final RequestTranslator requests;
   private final StatusTranslator statuses;
   private final PolicyTranslator policies;
 
   public RequestService(
-      SunlogNode node, NodeConfiguration configuration, FeedService feed, ReadPacer readPacer) {
-    this.readPacer = readPacer;
+      SunlogNode node, NodeConfiguration configuration, FeedService feed, ClientNetwork network) {
+    readPacer = network.getReadPacer();
+    submitters =
+        ThreadLocal.withInitial(
+            () -> {
+              Executor eventLoop = network.findCurrentEventLoop();
+              return eventLoop == null ? node::submit : node.createSubmitter(eventLoop);
+            });
     this.node = node;
     this.feed = feed;
     backups = new BackupService(node);
@@ -78,7 +89,7 @@ public final class RequestService {
 
   private void submitRequest(Request request, Consumer<Reply> callback) {
     readPacer.recordRequest();
-    node.submit(
+    submitters.get().submitRequest(
         request,
         outcome -> {
           readPacer.recordReply();
