@@ -73,11 +73,22 @@ final class RecordTable {
 
   /** Visits the records by ascending id. */
   void visitRecords(RecordVisitor visitor) {
+    visitLastRecords(recordCount, visitor);
+  }
+
+  /** Visits the {@code count} records with the highest ids, by ascending id. */
+  void visitLastRecords(int count, RecordVisitor visitor) {
+    int pageIndex = pages.size();
+    int firstSlot = -count;
+    while (firstSlot < 0) {
+      firstSlot += pages.get(--pageIndex).getCount();
+    }
     ByteReader reader = new ByteReader();
-    for (RecordPage page : pages) {
-      for (int slot = 0; slot < page.getCount(); slot++) {
+    for (RecordPage page : pages.subList(pageIndex, pages.size())) {
+      for (int slot = firstSlot; slot < page.getCount(); slot++) {
         visitor.visitRecord(page.getId(slot), page.seekRecord(slot, reader));
       }
+      firstSlot = 0;
     }
   }
 
@@ -95,13 +106,17 @@ final class RecordTable {
     recordCount += page.getCount();
   }
 
-  private long getLastId() {
+  long getLastId() {
     return pages.isEmpty() ? 0 : pages.getLast().getId(pages.getLast().getCount() - 1);
   }
 
   private int findPageIndex(long id) {
     int low = 0;
     int high = pages.size() - 1;
+    // Most lookups are for a recent record.
+    if (high < 0 || pages.get(high).getBaseId() <= id) {
+      return high;
+    }
     while (low <= high) {
       int middle = (low + high) >>> 1;
       if (pages.get(middle).getBaseId() <= id) {

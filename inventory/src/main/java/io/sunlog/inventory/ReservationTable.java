@@ -11,10 +11,20 @@ import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** The holds, or the orders, of one event, by id and by buyer. */
+/**
+ * The holds, or the orders, of one event, by id and by buyer. The newest enter the buyer index in a
+ * batch, or when it is searched: most holds end before that, and a batch takes fewer cache misses.
+ */
 final class ReservationTable {
+  private static final int MAX_UNINDEXED_COUNT = 512;
+
   private final RecordTable records;
   private final BuyerIndex buyerIndex = new BuyerIndex();
+
+  /** The buyer index has exactly the reservations up to this id. */
+  private long lastIndexedId;
+
+  private int unindexedCount;
 
   ReservationTable(SnapshotPart pageKind) {
     records = new RecordTable(pageKind);
@@ -22,7 +32,9 @@ final class ReservationTable {
 
   void addReservation(Reservation reservation) {
     records.appendRecord(reservation.id(), encodeBody(reservation));
-    buyerIndex.addPair(hashBuyer(reservation.buyer()), reservation.id());
+    if (++unindexedCount >= MAX_UNINDEXED_COUNT) {
+      updateBuyerIndex();
+    }
   }
 
   /** Replaces the reservation with the same id and buyer. */
@@ -32,7 +44,11 @@ final class ReservationTable {
 
   void removeReservation(Reservation reservation) {
     records.removeRecord(reservation.id());
-    buyerIndex.removePair(hashBuyer(reservation.buyer()), reservation.id());
+    if (reservation.id() > lastIndexedId) {
+      unindexedCount--;
+    } else {
+      buyerIndex.removePair(hashBuyer(reservation.buyer()), reservation.id());
+    }
   }
 
   @Nullable Reservation findReservation(long id) {
@@ -52,6 +68,7 @@ final class ReservationTable {
 
   /** Returns the reservation of {@code buyer} with the lowest id above {@code afterId}. */
   @Nullable Reservation findNextOfBuyer(String buyer, long afterId) {
+    updateBuyerIndex();
     int hash = hashBuyer(buyer);
     for (long id = buyerIndex.findNextId(hash, afterId);
         id != BuyerIndex.NO_ID;
@@ -99,6 +116,22 @@ final class ReservationTable {
           ids.put(id);
         });
     buyerIndex.loadPairs(hashes.array(), ids.array());
+    lastIndexedId = records.getLastId();
+  }
+
+  private void updateBuyerIndex() {
+    if (unindexedCount == 0) {
+      return;
+    }
+    ByteSlice buyer = new ByteSlice();
+    records.visitLastRecords(
+        unindexedCount,
+        (id, reader) -> {
+          reader.readSeats();
+          buyerIndex.addPair(reader.readSlice(buyer).hashCode(), id);
+        });
+    lastIndexedId = records.getLastId();
+    unindexedCount = 0;
   }
 
   private Reservation getReservation(long id) {

@@ -79,6 +79,11 @@ public final class AppliedState {
     return policy;
   }
 
+  /** Makes applying {@code payloads} faster, and changes no state. */
+  void prefetchState(Payload[] payloads) {
+    sessions.prefetchSessions(payloads);
+  }
+
   SessionTable.Execution applyEntry(LogEntry entry, Payload payload) {
     checkInvariant(
         entry.getIndex() == index + 1, "entry %d is applied after %d", entry.getIndex(), index);

@@ -20,6 +20,7 @@ public final class Applier {
   /** Bounds the time for which a backlog keeps the protocol thread from its messages. */
   private static final int MAX_ENTRIES_PER_CALL = 4096;
 
+  private static final int PREFETCH_COUNT = 64;
   private static final byte[] NO_RESULT = {};
 
   /** Observes each entry after it has been applied. */
@@ -89,8 +90,8 @@ public final class Applier {
     List<AppliedEntry> records = new ArrayList<>((int) (lastIndex - state.getIndex()));
     long sizeBytes = 0;
     while (state.getIndex() < lastIndex) {
+      for (Payload payload : prepareNextPayloads(lastIndex)) {
       LogEntry entry = log.getEntry(state.getIndex() + 1);
-      Payload payload = entry.decodePayload();
       SessionTable.Execution execution = state.applyEntry(entry, payload);
       if (payload instanceof Payload.PolicyChange) {
         policy = state.overridePolicy(context.getConfiguredPolicy());
@@ -98,9 +99,20 @@ public final class Applier {
       records.add(new AppliedEntry(entry, execution.disposition(), execution.result()));
       sizeBytes += entry.getEncoded().length;
       listener.onApplied(entry, payload, execution);
+}
     }
     appliedBytes += sizeBytes;
     feed.appendRecords(records, sizeBytes);
+  }
+
+  /** Decodes some of the unapplied entries up to {@code lastIndex}, and prefetches their state. */
+  private Payload[] prepareNextPayloads(long lastIndex) {
+    Payload[] payloads = new Payload[(int) Math.min(PREFETCH_COUNT, lastIndex - state.getIndex())];
+    for (int offset = 0; offset < payloads.length; offset++) {
+      payloads[offset] = log.getEntry(state.getIndex() + 1 + offset).decodePayload();
+    }
+    state.prefetchState(payloads);
+    return payloads;
   }
 
   /** Replaces the state with that of a snapshot, unless that would move it backwards. */

@@ -19,9 +19,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Proposes a gateway's writes, and answers each when an entry with its command is applied. */
 final class WriteTracker {
-  private record WriteKey(ClientId clientId, long sequence) {
+  /** It holds the client id's fields, so that a comparison follows no reference. */
+  private record WriteKey(long issueIndex, long randomBits, long sequence) {
     WriteKey(Payload.ClientCommand command) {
-      this(command.clientId(), command.sequence());
+      this(command.clientId().issueIndex(), command.clientId().randomBits(), command.sequence());
     }
   }
 

@@ -35,7 +35,7 @@ final class SessionIndex {
 
   /** Returns the slot of {@code id} and makes it the newest, or returns {@link #NO_SLOT}. */
   int useId(ClientId id) {
-    int slot = buckets[getBucket(id.issueIndex(), id.randomBits())];
+    int slot = getFirstCandidate(id);
     while (slot != NO_SLOT
         && (getField(slot, RANDOM_BITS) != id.randomBits()
             || getField(slot, ISSUE_INDEX) != id.issueIndex())) {
@@ -46,6 +46,18 @@ final class SessionIndex {
       appendToOrder(slot);
     }
     return slot;
+  }
+
+  /** Returns the slot that {@link #useId} examines first, or {@link #NO_SLOT}. */
+  int getFirstCandidate(ClientId id) {
+    return buckets[getBucket(id.issueIndex(), id.randomBits())];
+  }
+
+  /** Reads the records that a use of {@code slot} changes, and returns an arbitrary value. */
+  long prefetchRecords(int slot) {
+    return getField(Math.max(0, getLink(slot, OLDER)), NEWER)
+        + getField(Math.max(0, getLink(slot, NEWER)), OLDER)
+        + getField(slot, ISSUE_INDEX);
   }
 
   /** Adds the absent {@code id} as the newest. Its slot is a freed one, or the next unused one. */

@@ -45,6 +45,9 @@ public final class SessionTable {
   private final CRC32 lowerHash = new CRC32();
   private long resultBytes;
 
+  @SuppressWarnings("UnusedVariable") // The store keeps the compiler from removing the loads.
+  private long prefetchedSum;
+
   /** An unknown id issued at or before this index may be an evicted one. */
   private long highestEvictedIssueIndex = -1;
 
@@ -57,6 +60,24 @@ public final class SessionTable {
     SessionTable table = new SessionTable(Limits.DEFAULT);
     table.highestEvictedIssueIndex = issueIndex;
     return table;
+  }
+
+  /**
+   * Loads the sessions of {@code payloads} into the processor's cache. In this short loop their
+   * cache misses overlap, whereas {@link #applyCommand} would wait for one after another.
+   */
+  public void prefetchSessions(Payload[] payloads) {
+    long sum = 0;
+    for (Payload payload : payloads) {
+      if (payload instanceof Payload.ClientCommand command) {
+        int slot = slotsById.getFirstCandidate(command.clientId());
+        Session session = slot == SessionIndex.NO_SLOT ? null : slots.findSession(slot);
+        if (session != null) {
+          sum += slotsById.prefetchRecords(slot) + session.lastSequence() + session.results().length;
+        }
+      }
+    }
+    prefetchedSum = sum;
   }
 
   /** Applies the entry at {@code index}; {@code executor} runs only for a first execution. */
