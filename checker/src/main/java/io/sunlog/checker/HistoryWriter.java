@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Writes one file of a history directory: a part with operations, or the change feed.
  *
- * <p>Thread-safe. {@link #append} only adds the record to a batch; a background thread encodes,
- * compresses and writes the batches. Any number of threads or processes may write parts of their
+ * <p>Thread-safe. {@link #append} encodes the record while it is in the processor's cache; a
+ * background thread compresses and writes the blocks. Any number of threads or processes may write parts of their
  * own to one directory. A history has one feed.
  */
 public final class HistoryWriter<T> implements Closeable {
@@ -26,25 +26,30 @@ public final class HistoryWriter<T> implements Closeable {
   static final String PART_SUFFIX = ".operations";
 
   private static final Pattern PART_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,99}");
-  private static final int BATCH_SIZE = 512;
-  private static final int MAX_QUEUED_BATCHES = 512;
+  private static final int MAX_QUEUED_BLOCKS = 512;
+  private static final BlockEncoder.Block END = new BlockEncoder.Block(new byte[0], 0, 0, 0);
 
   private final Path file;
-  private final BlockingQueue<List<T>> queue = new ArrayBlockingQueue<>(MAX_QUEUED_BATCHES);
+  private final BlockingQueue<BlockEncoder.Block> queue = new ArrayBlockingQueue<>(MAX_QUEUED_BLOCKS);
+  private final RecordCodec<T> codec;
+  private final BlockEncoder<T> regularBlocks;
+  private final BlockEncoder<T> outlierBlocks;
   private final Thread thread;
   private volatile @Nullable Throwable failure;
-  private List<T> batch = new ArrayList<>(BATCH_SIZE);
   private long blockedNanos;
   private boolean closed;
 
   private HistoryWriter(Path file, RecordCodec<T> codec) throws IOException {
     this.file = file;
-    BlockFileWriter<T> output = new BlockFileWriter<>(file, codec);
+    this.codec = codec;
+    regularBlocks = new BlockEncoder<>(codec, this::enqueueBlock);
+    outlierBlocks = new BlockEncoder<>(codec, this::enqueueBlock);
+    BlockFileWriter output = new BlockFileWriter(file);
     thread =
         Thread.ofPlatform()
             .daemon()
             .name("history-writer-" + file.getFileName())
-            .start(() -> writeBatches(output));
+            .start(() -> writeBlocks(output));
   }
 
   /**
@@ -70,7 +75,7 @@ public final class HistoryWriter<T> implements Closeable {
   }
 
   /**
-   * Adds {@code record}. No record is dropped: the call blocks while 262,144 records are queued.
+   * Adds {@code record}. No record is dropped: the call blocks while 64 MiB are queued.
    *
    * @throws UncheckedIOException if an earlier record could not be written
    */
@@ -78,11 +83,7 @@ public final class HistoryWriter<T> implements Closeable {
     if (closed) {
       throw new IllegalStateException("the writer of " + file + " is closed");
     }
-    batch.add(record);
-    if (batch.size() >= BATCH_SIZE) {
-      enqueueBatch(batch);
-      batch = new ArrayList<>(BATCH_SIZE);
-    }
+    (codec.isOutlier(record) ? outlierBlocks : regularBlocks).appendRecord(record);
   }
 
   /** Returns the total time for which {@link #append} has waited for the background thread. */
@@ -98,10 +99,9 @@ public final class HistoryWriter<T> implements Closeable {
     }
     closed = true;
     try {
-      if (!batch.isEmpty()) {
-        enqueueBatch(batch);
-      }
-      enqueueBatch(List.of());
+      regularBlocks.flushBlock();
+      outlierBlocks.flushBlock();
+      enqueueBlock(END);
       thread.join();
       requireNoFailure();
     } catch (InterruptedException e) {
@@ -112,14 +112,14 @@ public final class HistoryWriter<T> implements Closeable {
     }
   }
 
-  private void enqueueBatch(List<T> records) {
+  private void enqueueBlock(BlockEncoder.Block block) {
     requireNoFailure();
-    if (queue.offer(records)) {
+    if (queue.offer(block)) {
       return;
     }
     long startNanos = System.nanoTime();
     try {
-      while (!queue.offer(records, 100, TimeUnit.MILLISECONDS)) {
+      while (!queue.offer(block, 100, TimeUnit.MILLISECONDS)) {
         requireNoFailure();
       }
     } catch (InterruptedException e) {
@@ -137,13 +137,11 @@ public final class HistoryWriter<T> implements Closeable {
     }
   }
 
-  /** Runs until the empty batch that {@link #close} enqueues. */
-  private void writeBatches(BlockFileWriter<T> output) {
+  /** Runs until the empty block that {@link #close} enqueues. */
+  private void writeBlocks(BlockFileWriter output) {
     try (output) {
-      for (List<T> records = queue.take(); !records.isEmpty(); records = queue.take()) {
-        for (T record : records) {
-          output.append(record);
-        }
+      for (BlockEncoder.Block block = queue.take(); block.recordCount() > 0; block = queue.take()) {
+        output.writeBlock(block);
       }
       output.finish();
     } catch (IOException | InterruptedException | RuntimeException | Error e) {

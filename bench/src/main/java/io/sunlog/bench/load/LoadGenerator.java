@@ -152,7 +152,7 @@ public final class LoadGenerator implements AutoCloseable {
     List<ClientShard> shards =
         clients.getShards().stream().filter(shard -> shard.region().equals(name)).toList();
     for (ClientShard shard : shards) {
-      generators.add(new ShardGenerator(shard, region, regionRandom.split(), shards.size()));
+      generators.add(new ShardGenerator(shard, region, regionRandom.split()));
     }
   }
 }

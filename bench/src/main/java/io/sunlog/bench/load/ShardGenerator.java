@@ -32,15 +32,16 @@ final class ShardGenerator {
       RegionStatistics statistics, RequestFactory requests, List<OperationSampler> samplers) {}
 
   /**
-   * Each of a region's shards beyond the first lengthens the shortest sleep, so that thread
-   * wake-ups do not take the machine at a high rate. The added delay counts as lateness and as
-   * latency.
+   * Above this rate of all regions, the shortest sleep grows with the rate, so that thread wake-ups
+   * do not take the machine. The added delay counts as lateness and as latency.
    */
-  private static final long MIN_SLEEP_NANOS_PER_SHARD = 100_000;
+  private static final double MAX_UNBATCHED_RATE = 50_000;
+
+  /** The growth of the shortest sleep for each further operation a second. */
+  private static final double MIN_SLEEP_NANOS_PER_RATE = 2;
 
   private static final long MAX_MIN_SLEEP_NANOS = 500_000;
 
-  private final long minSleepNanos;
   private final ClientShard shard;
   private final Region region;
   private final SplittableRandom arrivalRandom;
@@ -52,9 +53,7 @@ final class ShardGenerator {
   private volatile @Nullable RuntimeException failure;
   private long clockStartNanoTime;
 
-  ShardGenerator(ClientShard shard, Region region, SplittableRandom random, int shardCount) {
-    this.minSleepNanos =
-        Math.min(MIN_SLEEP_NANOS_PER_SHARD * (shardCount - 1), MAX_MIN_SLEEP_NANOS);
+  ShardGenerator(ClientShard shard, Region region, SplittableRandom random) {
     this.shard = shard;
     this.region = region;
     // How many values a request draws depends on earlier responses. Separate streams keep the
@@ -101,12 +100,14 @@ final class ShardGenerator {
     PhaseStatistics statistics = region.statistics().phases().get(phase.index());
     ArrivalProcess arrivals =
         new ArrivalProcess(phase, shard.region(), shard.fraction(), arrivalRandom);
+    long minSleepNanos =
+        Math.clamp((long) ((phase.phase().rate() - MAX_UNBATCHED_RATE) * MIN_SLEEP_NANOS_PER_RATE), 0, MAX_MIN_SLEEP_NANOS);
     for (long scheduledNanos = arrivals.drawArrivalNanos();
         scheduledNanos != ArrivalProcess.END;
         scheduledNanos = arrivals.drawArrivalNanos()) {
       OperationType type = sampler.drawType(phase.getReadFraction(scheduledNanos), arrivalRandom);
       EventSet set = sampler.drawEventSet(arrivalRandom);
-      if (!awaitTime(scheduledNanos)) {
+      if (!awaitTime(scheduledNanos, minSleepNanos)) {
         return;
       }
       sendOperation(type, set, sampler, statistics, scheduledNanos);
@@ -141,7 +142,7 @@ final class ShardGenerator {
   }
 
   /** Returns false if the load was cancelled. */
-  private boolean awaitTime(long timeNanos) {
+  private boolean awaitTime(long timeNanos, long minSleepNanos) {
     for (long remaining = timeNanos - getClockNanos();
         remaining > 0 && !cancelled;
         remaining = timeNanos - getClockNanos()) {
