@@ -23,6 +23,9 @@ final class RecordTable {
 
   private int recordCount;
 
+  /** The highest id that was added, which may have been removed since. */
+  private long lastId;
+
   RecordTable(SnapshotPart pageKind) {
     this.pageKind = pageKind;
   }
@@ -40,6 +43,7 @@ final class RecordTable {
       pages.add(new RecordPage(pageKind, id));
     }
     getWritablePage(pages.size() - 1).appendRecord(id, record);
+    lastId = id;
     recordCount++;
   }
 
@@ -103,11 +107,12 @@ final class RecordTable {
     RecordPage page = RecordPage.readPage(pageKind, input);
     Limits.checkRange("a page's first id", page.getBaseId(), getLastId() + 1, Long.MAX_VALUE);
     pages.add(page);
+    lastId = page.getId(page.getCount() - 1);
     recordCount += page.getCount();
   }
 
   long getLastId() {
-    return pages.isEmpty() ? 0 : pages.getLast().getId(pages.getLast().getCount() - 1);
+    return lastId;
   }
 
   private int findPageIndex(long id) {

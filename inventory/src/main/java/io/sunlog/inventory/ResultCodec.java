@@ -1,5 +1,8 @@
 package io.sunlog.inventory;
 
+import java.util.Objects;
+import java.util.EnumMap;
+import java.util.Map;
 import io.sunlog.inventory.Result.Done;
 import io.sunlog.inventory.Result.EventListing;
 import io.sunlog.inventory.Result.EventPage;
@@ -27,10 +30,27 @@ public final class ResultCodec {
   private static final int FOUND_RESERVATION = 10;
   private static final int RESERVATION_PAGE = 11;
 
+  private static final byte[] ENCODED_DONE = writeResult(new Done());
+  private static final Map<Rejection, byte[]> ENCODED_REJECTIONS = new EnumMap<>(Rejection.class);
+
+  static {
+    for (Rejection rejection : Rejection.values()) {
+      ENCODED_REJECTIONS.put(rejection, writeResult(new Rejected(rejection)));
+    }
+  }
+
   private ResultCodec() {}
 
-  /** Returns the bytes of {@code result}. */
+  /** Returns the bytes of {@code result}, which the caller must not modify. */
   public static byte[] encodeResult(Result result) {
+    return switch (result) {
+      case Done _ -> ENCODED_DONE;
+      case Rejected rejected -> Objects.requireNonNull(ENCODED_REJECTIONS.get(rejected.rejection()));
+      default -> writeResult(result);
+    };
+  }
+
+  private static byte[] writeResult(Result result) {
     ByteWriter writer =
         switch (result) {
           case Done _ -> ByteWriter.startMessage(DONE);

@@ -67,7 +67,7 @@ final class SeatMap {
       if (index < 0 || seat >= sections[index].getEndSeat()) {
         index = findSectionIndex(seat);
       }
-      long previous = sections[index].replaceOwner(seat, owner);
+      int previous = sections[index].replaceOwner(seat, owner);
       summaries.addCounts(
           index,
           (owner > 0 ? 1 : 0) - (previous > 0 ? 1 : 0),
@@ -81,7 +81,7 @@ final class SeatMap {
   /** Returns whether each of {@code seats} exists and is free. */
   boolean areAllFree(int[] seats) {
     for (int seat : seats) {
-      if (seat >= seatCount || getOwner(seat) != 0) {
+      if (seat >= seatCount || sections[findSectionIndex(seat)].getOwnerSign(seat) != 0) {
         return false;
       }
     }

@@ -80,8 +80,15 @@ final class SectionSeats {
     return block == null ? 0 : block[offset % BLOCK_SEATS];
   }
 
-  /** Sets the value that {@link #getOwner} returns, and returns the previous one. */
-  long replaceOwner(int seat, long owner) {
+  /** Returns the sign of {@link #getOwner}, from the bitmaps, which are more likely in a cache. */
+  int getOwnerSign(int seat) {
+    int offset = seat - firstSeat;
+    int taken = (int) (takenBits[offset / Long.SIZE] >>> offset) & 1;
+    return taken == 0 ? 0 : 1 - 2 * ((int) (soldBits[offset / Long.SIZE] >>> offset) & 1);
+  }
+
+  /** Sets the value that {@link #getOwner} returns, and returns the sign of the previous one. */
+  int replaceOwner(int seat, long owner) {
     int offset = seat - firstSeat;
     int blockIndex = offset / BLOCK_SEATS;
     long[] block = owners[blockIndex];
@@ -89,7 +96,7 @@ final class SectionSeats {
       block = new long[Math.min(BLOCK_SEATS, section.seatCount() - blockIndex * BLOCK_SEATS)];
       owners[blockIndex] = block;
     }
-    long previous = block[offset % BLOCK_SEATS];
+    int previous = getOwnerSign(seat);
     block[offset % BLOCK_SEATS] = owner;
     freeCount += (owner == 0 ? 1 : 0) - (previous == 0 ? 1 : 0);
     if (owner < 0) {

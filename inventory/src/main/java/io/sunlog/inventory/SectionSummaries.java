@@ -1,5 +1,6 @@
 package io.sunlog.inventory;
 
+import java.util.ArrayList;
 import io.sunlog.inventory.Result.SectionSummary;
 import java.util.AbstractList;
 import java.util.List;
@@ -33,9 +34,12 @@ final class SectionSummaries extends AbstractList<SectionSummary> {
   }
 
   static List<SectionSummary> readFrom(ByteReader reader) {
-    return reader.readList(() -> Section.readFrom(reader)).stream()
-        .map(section -> new SectionSummary(section, reader.readInt(), reader.readInt()))
-        .toList();
+    List<Section> sections = reader.readList(() -> Section.readFrom(reader));
+    List<SectionSummary> summaries = new ArrayList<>(sections.size());
+    for (Section section : sections) {
+      summaries.add(new SectionSummary(section, reader.readInt(), reader.readInt()));
+    }
+    return summaries;
   }
 
   ByteWriter writeTo(ByteWriter writer) {

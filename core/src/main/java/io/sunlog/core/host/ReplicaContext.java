@@ -11,6 +11,8 @@ import java.util.random.RandomGenerator;
 
 /** What all parts of one replica share: its identity, the present time and its outputs. */
 public final class ReplicaContext {
+  private static final long MIN_INTERVAL_WITH_SLACK = 4 * Timeouts.MILLISECOND;
+
   private final ReplicaOptions options;
   private final RandomGenerator random;
   private final Effects effects;
@@ -58,12 +60,14 @@ public final class ReplicaContext {
 
     /**
      * Returns whether {@code intervalNanos} have elapsed, and otherwise requests a flush for when
-     * they have. Call it during a flush.
+     * they have. Call it during a flush. A long interval may end an eighth early or late, so that
+     * most need no wake-up of their own.
      */
     public boolean hasElapsedOrRequestFlush(long intervalNanos) {
-      boolean elapsed = hasElapsed(intervalNanos);
+      long slackNanos = intervalNanos < MIN_INTERVAL_WITH_SLACK ? 0 : intervalNanos / 8;
+      boolean elapsed = hasElapsed(intervalNanos - slackNanos);
       if (!elapsed) {
-        requestFlushBy(startNanos + intervalNanos);
+        requestFlushBy(startNanos + intervalNanos + slackNanos);
       }
       return elapsed;
     }

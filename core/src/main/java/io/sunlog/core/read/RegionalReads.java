@@ -129,10 +129,21 @@ final class RegionalReads {
     int confirmer = findConfirmer();
     if (confirmer != Membership.NO_REPLICA && rounds.size() < MAX_ROUND_COUNT) {
       rounds.addLast(new Round(++lastRound, context.getNowNanos(), reads));
-      long[] grants =
-          reads.stream().mapToLong(read -> read.grant().index()).sorted().distinct().toArray();
-      context.sendMessage(confirmer, new Message.GrantProbe(lastRound, term, grants));
+      context.sendMessage(confirmer, new Message.GrantProbe(lastRound, term, listGrants(reads)));
     }
+  }
+
+  /** Returns the ascending indexes of the few distinct grants of {@code reads}. */
+  private static long[] listGrants(List<OwnRead> reads) {
+    long[] indexes = {};
+    for (OwnRead read : reads) {
+      if (Arrays.binarySearch(indexes, read.grant().index()) < 0) {
+        indexes = Arrays.copyOf(indexes, indexes.length + 1);
+        indexes[indexes.length - 1] = read.grant().index();
+        Arrays.sort(indexes);
+      }
+    }
+    return indexes;
   }
 
   void handleProbe(int sender, long senderBootId, Message.GrantProbe probe) {

@@ -49,6 +49,9 @@ import org.slf4j.event.Level;
 public final class ProtocolLoop {
   private static final long TICK_NANOS = Duration.ofMillis(10).toNanos();
 
+  /** A tick may be this early or late, so that most need no wake-up of their own. */
+  private static final long TICK_SLACK_NANOS = Duration.ofMillis(1).toNanos();
+
   /** A longer iteration is treated as a pause of the process. */
   private static final long PAUSE_NANOS = Duration.ofMillis(50).toNanos();
 
@@ -248,7 +251,7 @@ public final class ProtocolLoop {
     if (stopping) {
       return;
     }
-    if (nowNanos - nextTickNanos >= 0) {
+    if (nowNanos - nextTickNanos >= -TICK_SLACK_NANOS) {
       nextTickNanos = nowNanos + TICK_NANOS;
       transport.advanceTime(nowNanos);
       if (drainRequested) {
@@ -257,7 +260,7 @@ public final class ProtocolLoop {
       replica.advanceTime(nowNanos);
       statusDue = true;
     }
-    nextFlushNanos = nowNanos + Math.min(replica.flush(nowNanos), nextTickNanos - nowNanos);
+    nextFlushNanos = nowNanos + Math.min(replica.flush(nowNanos), nextTickNanos + TICK_SLACK_NANOS - nowNanos);
     lastFlushNanos = nowNanos;
     transport.writeQueuedMessages();
     if (statusDue || pendingRequests.needsCurrentStatus()) {

@@ -9,12 +9,20 @@ import java.util.concurrent.atomic.LongAdder;
  * journal/pacing.md.
  */
 public final class ReadPacer {
-  private static final long MAX_INTERVAL_NANOS = 4_000_000;
+  private static final long MAX_INTERVAL_NANOS = 6_000_000;
   private static final long MIN_INTERVAL_NANOS = 100_000;
   private static final long SAMPLE_INTERVAL_NANOS = 20_000_000;
 
   /** A batch of 16 saves 7% of the CPU time, and adds 1 ms to the p99 at a busy gateway. */
   private static final int TARGET_BATCH_SIZE = 6;
+
+  /**
+   * Near its capacity a gateway has no time for the wake-ups of small batches, so the interval also
+   * grows with the rate. It reaches {@link #FULL_LOAD_INTERVAL_NANOS} when requests are this close.
+   */
+  private static final long FULL_LOAD_REQUEST_INTERVAL_NANOS = 8_000;
+
+  private static final long FULL_LOAD_INTERVAL_NANOS = 1_000_000;
 
   /** By Little's law, the interval is then at most the requests' mean latency divided by this. */
   private static final int IN_FLIGHT_DIVISOR = 8;
@@ -58,14 +66,20 @@ public final class ReadPacer {
     }
     long started = startedCount.sum();
     long requestCount = started - sampledStartedCount;
-    long batchSize =
-        Math.min((started - finishedCount.sum()) / IN_FLIGHT_DIVISOR, TARGET_BATCH_SIZE);
-    long requestIntervalNanos = elapsedNanos / Math.max(requestCount, 1);
     intervalNanos =
-        batchSize < 2 || requestIntervalNanos >= MAX_INTERVAL_NANOS
-            ? 0
-            : Math.clamp(batchSize * requestIntervalNanos, MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS);
+        computeIntervalNanos(elapsedNanos / Math.max(requestCount, 1), started - finishedCount.sum());
     sampledStartedCount = started;
     sampleNanos = nowNanos;
+  }
+
+  private static long computeIntervalNanos(long requestIntervalNanos, long inFlightCount) {
+    long maxBatchSize = inFlightCount / IN_FLIGHT_DIVISOR;
+    if (maxBatchSize < 2 || requestIntervalNanos >= MAX_INTERVAL_NANOS) {
+      return 0;
+    }
+    long loadIntervalNanos =
+        FULL_LOAD_INTERVAL_NANOS * FULL_LOAD_REQUEST_INTERVAL_NANOS / Math.max(requestIntervalNanos, FULL_LOAD_REQUEST_INTERVAL_NANOS);
+    long targetNanos = Math.max(TARGET_BATCH_SIZE * requestIntervalNanos, loadIntervalNanos);
+    return Math.clamp(Math.min(targetNanos, maxBatchSize * requestIntervalNanos), MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS);
   }
 }

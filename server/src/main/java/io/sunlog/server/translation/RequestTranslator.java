@@ -1,5 +1,9 @@
 package io.sunlog.server.translation;
 
+import io.sunlog.core.tuning.ReadStrategy;
+import com.google.protobuf.ByteString;
+import java.util.EnumMap;
+import java.util.Map;
 import io.sunlog.api.WriteIdentity;
 import io.sunlog.api.v1.ClientResult;
 import io.sunlog.api.v1.Response;
@@ -13,6 +17,14 @@ import io.sunlog.inventory.QueryCodec;
 
 /** Converts API requests to core requests, and their outcomes back. It is thread-safe. */
 public final class RequestTranslator {
+  private static final Map<ReadStrategy, ByteString> STRATEGY_NAMES = new EnumMap<>(ReadStrategy.class);
+
+  static {
+    for (ReadStrategy strategy : ReadStrategy.values()) {
+      STRATEGY_NAMES.put(strategy, ByteString.copyFromUtf8(Responses.formatName(strategy)));
+    }
+  }
+
   private final ClientIdCodec clientIds;
 
   public RequestTranslator(String clusterId) {
@@ -57,7 +69,7 @@ public final class RequestTranslator {
             request instanceof Request.ReadBarrier
                 ? Responses.createOk().setIndex(answered.index())
                 : ResultTranslator.formatResult(answered.index(), answered.result());
-        yield response.setReadStrategy(Responses.formatName(answered.strategy()));
+        yield response.setReadStrategyBytes(STRATEGY_NAMES.get(answered.strategy()));
       }
       case Outcome.ClientIdIssued issued ->
           Responses.createOk()

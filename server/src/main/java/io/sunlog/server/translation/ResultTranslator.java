@@ -1,5 +1,6 @@
 package io.sunlog.server.translation;
 
+import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.ByteString;
 import io.sunlog.api.v1.EventListing;
 import io.sunlog.api.v1.EventPage;
@@ -48,7 +49,7 @@ final class ResultTranslator {
           response.setSeatRange(
               SeatRange.newBuilder()
                   .setFrom(range.from())
-                  .setStatesBytes(ByteString.copyFrom(range.states())));
+                  .setStatesBytes(UnsafeByteOperations.unsafeWrap(range.states())));
       case Result.EventSummary summary -> response.setEvent(formatSummary(summary));
       case Result.EventPage page -> response.setEventPage(formatEventPage(page));
       case Result.FoundReservation found ->
