@@ -15,6 +15,9 @@ record JvmOptions(int coreCount, long memoryMib, boolean sharedHugePages) {
   private static final long MAX_HEAP_MIB = 1536;
   private static final long MIN_HEAP_MIB = 128;
 
+  /** Without this reserve above its usual heap, ZGC collects continuously at a high rate. */
+  private static final long MAX_ZGC_HEAP_MIB = 5120;
+
   /** Netty's epoll, protobuf and Agrona fail or print warnings without these. */
   static final List<String> REQUIRED_OPTIONS =
       List.of(
@@ -39,12 +42,13 @@ record JvmOptions(int coreCount, long memoryMib, boolean sharedHugePages) {
   /** {@code preTouch} trades seconds of start-up time for a heap that causes no page faults. */
   List<String> getReplicaOptions(int replicaCount, boolean preTouch) {
     // All heaps together take at most 40% of the memory.
-    long heapMib = Math.clamp(memoryMib * 2 / 5 / replicaCount, MIN_HEAP_MIB, MAX_HEAP_MIB);
+    long availableMib = memoryMib * 2 / 5 / replicaCount;
+    long heapMib = Math.clamp(availableMib, MIN_HEAP_MIB, MAX_HEAP_MIB);
     List<String> options = new ArrayList<>();
-    options.add("-Xmx" + heapMib + "m");
     options.add("-XX:ActiveProcessorCount=" + Math.min(coreCount, 4));
     if (heapMib == MAX_HEAP_MIB && coreCount >= replicaCount && coreCount >= 8) {
       options.addAll(List.of("-XX:+UseZGC", "-XX:-ZProactive", "-XX:-ZUncommit"));
+      options.add("-Xmx" + Math.min(availableMib, MAX_ZGC_HEAP_MIB) + "m");
       // Without uncommon traps, a branch's first use causes no recompilation.
       options.addAll(List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0"));
       options.addAll(
@@ -54,6 +58,7 @@ record JvmOptions(int coreCount, long memoryMib, boolean sharedHugePages) {
       }
     } else {
       options.addAll(List.of("-XX:+UseSerialGC", "-Xmn48m", "-Xms" + MIN_HEAP_MIB + "m"));
+      options.add("-Xmx" + heapMib + "m");
       if (coreCount < 4) {
         // One optimizing compiler for each replica would take these cores for minutes.
         options.add("-XX:TieredStopAtLevel=1");
