@@ -12,9 +12,15 @@ import java.util.BitSet;
  * caller can resend it, until a new write needs its slot.
  */
 final class SequenceWindow {
+  private static final long IN_FLIGHT = 1;
+  private static final long UNANSWERED = 2;
+  private static final int FLAG_COUNT = 2;
+
   private final String clientId;
-  private final BitSet inFlight = new BitSet();
-  private final BitSet unanswered = new BitSet();
+
+  /** The flags of each slot are adjacent bits, so that a write touches one cache line. */
+  private final long[] flags = new long[FLAG_COUNT * SESSION_WINDOW / Long.SIZE];
+
   private long firstUnanswered;
   private long nextSequence;
 
@@ -24,7 +30,7 @@ final class SequenceWindow {
     nextSequence = state.nextSequence();
     firstUnanswered = Math.max(1, nextSequence - SESSION_WINDOW);
     for (long sequence = firstUnanswered; sequence < nextSequence; sequence++) {
-      unanswered.set(getSlot(sequence));
+      setFlags(sequence, UNANSWERED);
     }
   }
 
@@ -37,7 +43,7 @@ final class SequenceWindow {
   }
 
   boolean hasCapacity() {
-    return !inFlight.get(getSlot(nextSequence));
+    return !hasAnyFlag(nextSequence, IN_FLIGHT);
   }
 
   /** Takes the next sequence. The window must have capacity. */
@@ -46,8 +52,7 @@ final class SequenceWindow {
       throw new IllegalStateException("sequence " + nextSequence + " is outside the window");
     }
     long sequence = nextSequence++;
-    inFlight.set(getSlot(sequence));
-    unanswered.set(getSlot(sequence));
+setFlags(sequence, IN_FLIGHT | UNANSWERED);
     firstUnanswered = Math.max(firstUnanswered, nextSequence - SESSION_WINDOW);
     skipAnsweredSequences();
     return new WriteIdentity(clientId, sequence, firstUnanswered);
@@ -56,16 +61,16 @@ final class SequenceWindow {
   /** Records that the caller resends {@code sequence}. */
   void recordResend(long sequence) {
     if (containsSequence(sequence)) {
-      inFlight.set(getSlot(sequence));
+      setFlags(sequence, IN_FLIGHT);
     }
   }
 
   /** Records the end of a call with {@code sequence}, which is answered unless it is unknown. */
   void recordCompletion(long sequence, boolean answered) {
     if (containsSequence(sequence)) {
-      inFlight.clear(getSlot(sequence));
+      clearFlags(sequence, IN_FLIGHT);
       if (answered) {
-        unanswered.clear(getSlot(sequence));
+        clearFlags(sequence, UNANSWERED);
         skipAnsweredSequences();
       }
     }
@@ -73,8 +78,7 @@ final class SequenceWindow {
 
   private void skipAnsweredSequences() {
     while (firstUnanswered < nextSequence
-        && !unanswered.get(getSlot(firstUnanswered))
-        && !inFlight.get(getSlot(firstUnanswered))) {
+        && !hasAnyFlag(firstUnanswered, IN_FLIGHT | UNANSWERED)) {
       firstUnanswered++;
     }
   }
@@ -83,7 +87,22 @@ final class SequenceWindow {
     return sequence >= firstUnanswered && sequence < nextSequence;
   }
 
-  private static int getSlot(long sequence) {
-    return (int) (sequence % SESSION_WINDOW);
+  private boolean hasAnyFlag(long sequence, long mask) {
+    int bit = getFirstBit(sequence);
+    return (flags[bit / Long.SIZE] & (mask << bit)) != 0;
+  }
+
+  private void setFlags(long sequence, long mask) {
+    int bit = getFirstBit(sequence);
+    flags[bit / Long.SIZE] |= mask << bit;
+  }
+
+  private void clearFlags(long sequence, long mask) {
+    int bit = getFirstBit(sequence);
+    flags[bit / Long.SIZE] &= ~(mask << bit);
+  }
+
+  private static int getFirstBit(long sequence) {
+    return FLAG_COUNT * (int) (sequence % SESSION_WINDOW);
   }
 }

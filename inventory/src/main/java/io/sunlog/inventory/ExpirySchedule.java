@@ -1,5 +1,7 @@
 package io.sunlog.inventory;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -7,9 +9,16 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
-/** The holds of all events by deadline. It is derived from the holds, so snapshots omit it. */
+/**
+ * The holds of all events by deadline. It is derived from the holds, so snapshots omit it. The
+ * newest holds wait in arrays, so that one which ends early never enters the slower sorted map.
+ */
 final class ExpirySchedule {
   private static final int MAX_DUE_HOLDS = 4096;
+  private static final int RECENT_CAPACITY = 8192;
+
+  /** How many holds move to the map together. It bounds the pause. */
+  private static final int MOVE_COUNT = 1024;
 
   private record Deadline(long millis, long holdId) implements Comparable<Deadline> {
     @Override
@@ -21,16 +30,57 @@ final class ExpirySchedule {
 
   private final NavigableMap<Deadline, String> eventIds = new TreeMap<>();
 
+  // The recent holds, by ascending id. A removed hold has no event id.
+  private final long[] recentIds = new long[RECENT_CAPACITY];
+  private final long[] recentDeadlines = new long[RECENT_CAPACITY];
+  private final @Nullable String[] recentEventIds = new String[RECENT_CAPACITY];
+  private int recentCount;
+
+  /** No recent hold has an earlier deadline. */
+  private long minRecentDeadline = Long.MAX_VALUE;
+
   void addHold(String eventId, Reservation hold) {
-    eventIds.put(new Deadline(hold.deadlineMillis(), hold.id()), eventId);
+    if (recentCount > 0 && hold.id() <= recentIds[recentCount - 1]) {
+      eventIds.put(new Deadline(hold.deadlineMillis(), hold.id()), eventId);
+      return;
+    }
+    if (recentCount == RECENT_CAPACITY) {
+      moveOldestToMap(MOVE_COUNT);
+    }
+    recentIds[recentCount] = hold.id();
+    recentDeadlines[recentCount] = hold.deadlineMillis();
+    recentEventIds[recentCount++] = eventId;
+    minRecentDeadline = Math.min(minRecentDeadline, hold.deadlineMillis());
   }
 
   void removeHold(Reservation hold) {
-    eventIds.remove(new Deadline(hold.deadlineMillis(), hold.id()));
+    int slot = Arrays.binarySearch(recentIds, 0, recentCount, hold.id());
+    if (slot >= 0 && recentEventIds[slot] != null) {
+      recentEventIds[slot] = null;
+    } else {
+      eventIds.remove(new Deadline(hold.deadlineMillis(), hold.id()));
+    }
+  }
+
+  private void moveOldestToMap(int count) {
+    for (int slot = 0; slot < count; slot++) {
+      String eventId = recentEventIds[slot];
+      if (eventId != null) {
+        eventIds.put(new Deadline(recentDeadlines[slot], recentIds[slot]), eventId);
+      }
+    }
+    recentCount -= count;
+    System.arraycopy(recentIds, count, recentIds, 0, recentCount);
+    System.arraycopy(recentDeadlines, count, recentDeadlines, 0, recentCount);
+    System.arraycopy(recentEventIds, count, recentEventIds, 0, recentCount);
+    minRecentDeadline = Arrays.stream(recentDeadlines, 0, recentCount).min().orElse(Long.MAX_VALUE);
   }
 
   /** Returns one command for each event, for the earliest holds due at {@code logTimeMillis}. */
   List<byte[]> getDueCommands(long logTimeMillis) {
+    while (recentCount > 0 && minRecentDeadline <= logTimeMillis) {
+      moveOldestToMap(Math.min(MOVE_COUNT, recentCount));
+    }
     if (eventIds.isEmpty() || eventIds.firstKey().millis() > logTimeMillis) {
       return List.of();
     }

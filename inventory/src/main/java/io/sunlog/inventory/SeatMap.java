@@ -30,7 +30,8 @@ final class SeatMap {
     for (int i = 0; i < sections.length; i++) {
       Section section = layout.get(i);
       sections[i] = new SectionSeats(section, nextSeat);
-      sectionIndexesByName.put(section.name(), i);
+      // Events share their section names, and one copy of each stays in the processor's cache.
+      sectionIndexesByName.put(section.name().intern(), i);
       firstSeats[i] = nextSeat;
       runBounds[i] = Integer.MAX_VALUE;
       nextSeat += section.seatCount();

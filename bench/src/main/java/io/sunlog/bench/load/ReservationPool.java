@@ -1,9 +1,12 @@
 package io.sunlog.bench.load;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Queue;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
-/** Acknowledged holds or orders that later writes can act on, oldest first. Thread-safe. */
+/** Acknowledged holds or orders that later writes can act on, oldest first. It is lock-free, so that a preempted thread delays no generator. */
 final class ReservationPool {
   /**
    * A hold or an order.
@@ -13,25 +16,34 @@ final class ReservationPool {
   record Reservation(String eventId, String id, String buyer, long deadlineNanos) {}
 
   private final int capacity;
-  private final ArrayDeque<Reservation> reservations = new ArrayDeque<>();
+  private final Queue<Reservation> reservations = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger reservationCount = new AtomicInteger();
 
   ReservationPool(int capacity) {
     this.capacity = capacity;
   }
 
   /** Adds {@code reservation}, and drops the oldest one if the pool is full. */
-  synchronized void addReservation(Reservation reservation) {
-    if (reservations.size() == capacity) {
-      reservations.removeFirst();
+  void addReservation(Reservation reservation) {
+    reservations.add(reservation);
+    if (reservationCount.incrementAndGet() > capacity) {
+      removeOldest();
     }
-    reservations.addLast(reservation);
   }
 
   /** Removes and returns the oldest reservation whose deadline is after {@code nowNanos}. */
-  synchronized @Nullable Reservation takeReservation(long nowNanos) {
-    Reservation reservation = reservations.pollFirst();
+  @Nullable Reservation takeReservation(long nowNanos) {
+    Reservation reservation = removeOldest();
     while (reservation != null && reservation.deadlineNanos() <= nowNanos) {
-      reservation = reservations.pollFirst();
+      reservation = removeOldest();
+    }
+    return reservation;
+  }
+
+  private @Nullable Reservation removeOldest() {
+    Reservation reservation = reservations.poll();
+    if (reservation != null) {
+      reservationCount.decrementAndGet();
     }
     return reservation;
   }

@@ -120,7 +120,9 @@ final class ShardGenerator {
       OperationSampler sampler,
       PhaseStatistics statistics,
       long scheduledNanos) {
-    int sessionIndex = requestRandom.nextInt(shard.sessions().size());
+    int drawnIndex = requestRandom.nextInt(shard.sessions().size());
+    // A read uses nothing of its session, so it takes one that is in the processor's cache.
+    int sessionIndex = type.isRead() ? 0 : drawnIndex;
     String buyer = shard.buyers().get(sessionIndex);
     Request request =
         region.requests().createRequest(type, set, sampler, buyer, scheduledNanos, requestRandom);

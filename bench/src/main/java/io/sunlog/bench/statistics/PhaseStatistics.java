@@ -1,5 +1,8 @@
 package io.sunlog.bench.statistics;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Queue;
 import io.sunlog.bench.workload.Schedule;
 import io.sunlog.bench.workload.ScheduledPhase;
 import java.io.DataInput;
@@ -27,6 +30,14 @@ public final class PhaseStatistics {
   /** The age at which a second no longer receives results, so that it can be packed. */
   private static final int PACKING_AGE_SECONDS = 20;
 
+  private static final int SAMPLE_BATCH_SIZE = 64;
+
+  private record Sample(OperationClass operationClass, long offsetNanos, long latencyNanos, Completion completion, @Nullable String readStrategy) {}
+
+  /** Event loops queue their samples, so that none waits for a preempted holder of the lock. */
+  private final Queue<Sample> queuedSamples = new ConcurrentLinkedQueue<>();
+
+  private final AtomicInteger queuedCount = new AtomicInteger();
   private final long startNanos;
   private final LatencySet unsettled = new LatencySet(LatencyHistogram::createPrecise);
   private final LatencySet settled = new LatencySet(LatencyHistogram::createPrecise);
@@ -39,7 +50,7 @@ public final class PhaseStatistics {
   }
 
   /** Records an operation; {@code readStrategy} is null unless it is an answered read. */
-  public synchronized void recordOperation(
+  public void recordOperation(
       OperationClass operationClass,
       long scheduledNanos,
       long completedNanos,
@@ -47,7 +58,25 @@ public final class PhaseStatistics {
       @Nullable String readStrategy) {
     long latencyNanos =
         completion.isAcknowledged() ? completedNanos - scheduledNanos : TIMEOUT_NANOS;
-    long offsetNanos = scheduledNanos - startNanos;
+    queuedSamples.add(new Sample(operationClass, scheduledNanos - startNanos, latencyNanos, completion, readStrategy));
+    // No other thread meets this condition until the count is reset.
+    if (queuedCount.incrementAndGet() == SAMPLE_BATCH_SIZE) {
+      addQueuedSamples();
+      queuedCount.set(0);
+    }
+  }
+
+  private synchronized void addQueuedSamples() {
+    for (Sample sample = queuedSamples.poll(); sample != null; sample = queuedSamples.poll()) {
+      addLatency(sample.operationClass(), sample.offsetNanos(), sample.latencyNanos());
+      completionCounts.computeIfAbsent(sample.completion(), _ -> new long[1])[0]++;
+      if (sample.readStrategy() != null) {
+        readStrategyCounts.computeIfAbsent(sample.readStrategy(), _ -> new long[1])[0]++;
+      }
+    }
+  }
+
+  private void addLatency(OperationClass operationClass, long offsetNanos, long latencyNanos) {
     (offsetNanos < SETTLING_NANOS ? unsettled : settled).recordNanos(operationClass, latencyNanos);
     int second = (int) (offsetNanos / Schedule.NANOS_PER_SECOND);
     while (seconds.size() <= second) {
@@ -57,13 +86,10 @@ public final class PhaseStatistics {
       }
     }
     seconds.get(second).recordNanos(operationClass, latencyNanos);
-    completionCounts.computeIfAbsent(completion, _ -> new long[1])[0]++;
-    if (readStrategy != null) {
-      readStrategyCounts.computeIfAbsent(readStrategy, _ -> new long[1])[0]++;
-    }
   }
 
   synchronized void writeTo(DataOutput output) throws IOException {
+    addQueuedSamples();
     unsettled.writeTo(output);
     settled.writeTo(output);
     output.writeInt(seconds.size());
@@ -101,21 +127,25 @@ public final class PhaseStatistics {
   }
 
   public synchronized LatencySet copySettled() {
+    addQueuedSamples();
     return new LatencySet(LatencyHistogram::createPrecise).addAll(settled);
   }
 
   public synchronized LatencySet copySecond(int second) {
+    addQueuedSamples();
     LatencySet copy = new LatencySet(LatencyHistogram::createCoarse);
     return second < seconds.size() ? copy.addAll(seconds.get(second)) : copy;
   }
 
   public synchronized long getCount(Completion completion) {
+    addQueuedSamples();
     long[] count = completionCounts.get(completion);
     return count == null ? 0 : count[0];
   }
 
   /** Returns the number of answered reads by the name of their strategy. */
   public synchronized Map<String, Long> getReadStrategyCounts() {
+    addQueuedSamples();
     Map<String, Long> counts = new TreeMap<>();
     readStrategyCounts.forEach((strategy, count) -> counts.put(strategy, count[0]));
     return counts;

@@ -1,5 +1,6 @@
 package io.sunlog.bench.statistics;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -18,19 +19,27 @@ public final class WriteGaps {
   private record Gap(long startNanos, long endNanos) {}
 
   private final List<Gap> gaps = new ArrayList<>();
+  private final AtomicInteger pendingCount = new AtomicInteger();
   private long gapStartNanos = NO_GAP;
   private long lastCompletionNanos;
-  private int pendingCount;
 
-  public synchronized void recordSend(long nowNanos) {
-    pendingCount++;
+  /** Takes no lock while writes are pending, so that a preempted thread delays no generator. */
+  public void recordSend(long nowNanos) {
+    if (pendingCount.getAndIncrement() == 0) {
+      startGap(nowNanos);
+    }
+  }
+
+  private synchronized void startGap(long nowNanos) {
     if (gapStartNanos == NO_GAP) {
       gapStartNanos = nowNanos;
     }
   }
 
   public synchronized void recordCompletion(long nowNanos, boolean acknowledged) {
-    pendingCount--;
+    // The sender of an earlier write may not have started the gap yet.
+    startGap(nowNanos);
+    int remainingCount = pendingCount.decrementAndGet();
     lastCompletionNanos = Math.max(lastCompletionNanos, nowNanos);
     if (!acknowledged) {
       return;
@@ -38,7 +47,7 @@ public final class WriteGaps {
     if (lastCompletionNanos - gapStartNanos >= MIN_GAP_NANOS) {
       gaps.add(new Gap(gapStartNanos, lastCompletionNanos));
     }
-    gapStartNanos = pendingCount > 0 ? lastCompletionNanos : NO_GAP;
+    gapStartNanos = remainingCount > 0 ? lastCompletionNanos : NO_GAP;
   }
 
   synchronized void writeTo(DataOutput output) throws IOException {
