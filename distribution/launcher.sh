@@ -24,9 +24,13 @@ launch_sunlog() {
   bench_heap=("-Xms${heap_mib}m" "-Xmx${heap_mib}m")
   # The percentage follows a container's memory limit. The JVM commits the initial heap before it
   # runs any code, which can take seconds for each GiB.
-  replica_heap=(-XX:MaxRAMPercentage=40 -Xms32m)
+  replica_heap=(-XX:MaxRAMPercentage=40 -Xms32m -XX:+UseCompactObjectHeaders)
   # Without uncommon traps, a branch's first use causes no recompilation.
   replica_compiler=(-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0)
+  # Code that runs once for each batch would otherwise stay unoptimized for minutes.
+  replica_compiler+=(-XX:Tier4InvocationThreshold=1000 -XX:Tier4MinInvocationThreshold=200 -XX:Tier4CompileThreshold=3000)
+  # The compiled code gets huge pages, even where the JVM warns that ZGC's heap does not.
+  replica_compiler+=("$huge_pages")
   case ${1:-} in
     # ZGC gets no huge page option: its heap is shared memory, where they are usually disabled.
     # A heap that grows under load stalls on page faults, so it is fixed, and touched at the start.
@@ -40,7 +44,7 @@ launch_sunlog() {
   esac
   # The JVM logs to standard output by default, which would corrupt --json. ZGC's warning about
   # vm.max_map_count concerns only the maximum heap of a large machine, which no command reaches.
-  java_options+=(-Xlog:disable '-Xlog:all=warning,gc=error:stderr')
+  java_options+=(-Xlog:disable '-Xlog:all=warning,gc=error,pagesize=error:stderr')
   # Netty's leak detector records stack traces, which takes 2% of an HTTP event loop's time.
   java_options+=(-Dio.netty.leakDetection.level=disabled)
   # The demo prints commands as the user would type them.

@@ -43,6 +43,7 @@ final class Event {
   private final ReservationTable orders = new ReservationTable(SnapshotPart.ORDER_PAGE);
   private final ExpiredHolds expiredHolds = new ExpiredHolds();
   private boolean onSale;
+  private boolean uncaptured;
 
   /** The snapshot part with the definition and {@link #onSale}. */
   private Snapshot settingsPart;
@@ -55,8 +56,16 @@ final class Event {
     settingsPart = createSettingsPart(definition, onSale);
   }
 
+  /** Notes a change, and returns whether it is the first since {@link #captureParts}. */
+  boolean markUncaptured() {
+    boolean first = !uncaptured;
+    uncaptured = true;
+    return first;
+  }
+
   /** Returns the event's snapshot parts. An unchanged part is the same object as before. */
   List<Snapshot> captureParts() {
+    uncaptured = false;
     List<Snapshot> parts = new ArrayList<>();
     parts.add(settingsPart);
     expiredHolds.captureIds(parts);

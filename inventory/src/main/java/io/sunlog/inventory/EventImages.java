@@ -20,7 +20,9 @@ final class EventImages {
 
   /** Records that {@code event} is new, or may have changed. */
   void markChanged(Event event) {
-    changedEvents.add(event);
+    if (event.markUncaptured()) {
+      changedEvents.add(event);
+    }
   }
 
   void removeEvent(Event event) {

@@ -9,9 +9,9 @@ import java.util.List;
 /**
  * Sizes the JVMs of a cluster to the machine. journal/delay-relay.md has the measurements.
  *
- * @param sharedHugePages whether transparent huge pages apply to shared memory, as ZGC's heap is
+ * @param hugePages whether the kernel offers transparent huge pages
  */
-record JvmOptions(int coreCount, long memoryMib, boolean sharedHugePages) {
+record JvmOptions(int coreCount, long memoryMib, boolean hugePages) {
   private static final long MAX_HEAP_MIB = 1536;
   private static final long MIN_HEAP_MIB = 128;
 
@@ -31,12 +31,12 @@ record JvmOptions(int coreCount, long memoryMib, boolean sharedHugePages) {
   static JvmOptions detectMachine() {
     long memoryBytes =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-    boolean sharedHugePages =
-        ProcessIdentity.readProcFile(Path.of("/sys/kernel/mm/transparent_hugepage/shmem_enabled"))
-            .filter(mode -> !mode.contains("[never]") && !mode.contains("[deny]"))
+    boolean hugePages =
+        ProcessIdentity.readProcFile(Path.of("/sys/kernel/mm/transparent_hugepage/enabled"))
+            .filter(mode -> !mode.contains("[never]"))
             .isPresent();
     return new JvmOptions(
-        Runtime.getRuntime().availableProcessors(), memoryBytes >> 20, sharedHugePages);
+        Runtime.getRuntime().availableProcessors(), memoryBytes >> 20, hugePages);
   }
 
   /** {@code preTouch} trades seconds of start-up time for a heap that causes no page faults. */
@@ -51,10 +51,14 @@ record JvmOptions(int coreCount, long memoryMib, boolean sharedHugePages) {
       options.add("-Xmx" + Math.min(availableMib, MAX_ZGC_HEAP_MIB) + "m");
       // Without uncommon traps, a branch's first use causes no recompilation.
       options.addAll(List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0"));
+      // Code that runs once for each batch would otherwise stay unoptimized for minutes.
+      options.addAll(List.of("-XX:Tier4InvocationThreshold=1000", "-XX:Tier4MinInvocationThreshold=200", "-XX:Tier4CompileThreshold=3000"));
+      options.add("-XX:+UseCompactObjectHeaders");
       options.addAll(
           preTouch ? List.of("-Xms" + heapMib + "m", "-XX:+AlwaysPreTouch") : List.of("-Xms32m"));
-      if (sharedHugePages) {
-        options.add("-XX:+UseTransparentHugePages");
+      if (hugePages) {
+        // The compiled code gets them, even where the JVM warns that the heap does not.
+        options.addAll(List.of("-XX:+UseTransparentHugePages", "-Xlog:pagesize=error"));
       }
     } else {
       options.addAll(List.of("-XX:+UseSerialGC", "-Xmn48m", "-Xms" + MIN_HEAP_MIB + "m"));

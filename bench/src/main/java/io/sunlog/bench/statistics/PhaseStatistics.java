@@ -1,5 +1,6 @@
 package io.sunlog.bench.statistics;
 
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.Queue;
@@ -30,11 +31,11 @@ public final class PhaseStatistics {
   /** The age at which a second no longer receives results, so that it can be packed. */
   private static final int PACKING_AGE_SECONDS = 20;
 
-  private static final int SAMPLE_BATCH_SIZE = 64;
+  private static final int SAMPLE_BATCH_SIZE = 1024;
 
   private record Sample(OperationClass operationClass, long offsetNanos, long latencyNanos, Completion completion, @Nullable String readStrategy) {}
 
-  /** Event loops queue their samples, so that none waits for a preempted holder of the lock. */
+  /** Event loops only queue samples, as resizing or packing a histogram takes milliseconds. */
   private final Queue<Sample> queuedSamples = new ConcurrentLinkedQueue<>();
 
   private final AtomicInteger queuedCount = new AtomicInteger();
@@ -61,8 +62,10 @@ public final class PhaseStatistics {
     queuedSamples.add(new Sample(operationClass, scheduledNanos - startNanos, latencyNanos, completion, readStrategy));
     // No other thread meets this condition until the count is reset.
     if (queuedCount.incrementAndGet() == SAMPLE_BATCH_SIZE) {
+      ForkJoinPool.commonPool().execute(() -> {
       addQueuedSamples();
       queuedCount.set(0);
+      });
     }
   }
 
