@@ -1,8 +1,6 @@
 package io.sunlog.checker;
 
 import com.github.luben.zstd.ZstdCompressCtx;
-import com.google.protobuf.CodedOutputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -28,7 +26,10 @@ final class BlockFileWriter implements Closeable {
           "a block of " + sizeBytes + " bytes exceeds " + BlockHeader.MAX_BLOCK_BYTES);
     }
     byte[] frame = compressor.compress(block.bytes());
-    writeFully(new BlockHeader(block.recordCount(), sizeBytes, frame.length, block.minKey(), block.maxKey()).encode());
+    writeFully(
+        new BlockHeader(
+                block.recordCount(), sizeBytes, frame.length, block.minKey(), block.maxKey())
+            .encode());
     writeFully(ByteBuffer.wrap(frame));
   }
 

@@ -6,8 +6,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -18,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * Writes one file of a history directory: a part with operations, or the change feed.
  *
  * <p>Thread-safe. {@link #append} encodes the record while it is in the processor's cache; a
- * background thread compresses and writes the blocks. Any number of threads or processes may write parts of their
- * own to one directory. A history has one feed.
+ * background thread compresses and writes the blocks. Any number of threads or processes may write
+ * parts of their own to one directory. A history has one feed.
  */
 public final class HistoryWriter<T> implements Closeable {
   static final String FEED_FILE_NAME = "feed.log";
@@ -30,7 +28,8 @@ public final class HistoryWriter<T> implements Closeable {
   private static final BlockEncoder.Block END = new BlockEncoder.Block(new byte[0], 0, 0, 0);
 
   private final Path file;
-  private final BlockingQueue<BlockEncoder.Block> queue = new ArrayBlockingQueue<>(MAX_QUEUED_BLOCKS);
+  private final BlockingQueue<BlockEncoder.Block> queue =
+      new ArrayBlockingQueue<>(MAX_QUEUED_BLOCKS);
   private final RecordCodec<T> codec;
   private final BlockEncoder<T> regularBlocks;
   private final BlockEncoder<T> outlierBlocks;

@@ -3,7 +3,6 @@ package io.sunlog.client;
 import static io.sunlog.api.WriteIdentity.SESSION_WINDOW;
 
 import io.sunlog.api.WriteIdentity;
-import java.util.BitSet;
 
 /**
  * The sequences of one client id whose results the server must keep.
@@ -52,7 +51,7 @@ final class SequenceWindow {
       throw new IllegalStateException("sequence " + nextSequence + " is outside the window");
     }
     long sequence = nextSequence++;
-setFlags(sequence, IN_FLIGHT | UNANSWERED);
+    setFlags(sequence, IN_FLIGHT | UNANSWERED);
     firstUnanswered = Math.max(firstUnanswered, nextSequence - SESSION_WINDOW);
     skipAnsweredSequences();
     return new WriteIdentity(clientId, sequence, firstUnanswered);
@@ -77,8 +76,7 @@ setFlags(sequence, IN_FLIGHT | UNANSWERED);
   }
 
   private void skipAnsweredSequences() {
-    while (firstUnanswered < nextSequence
-        && !hasAnyFlag(firstUnanswered, IN_FLIGHT | UNANSWERED)) {
+    while (firstUnanswered < nextSequence && !hasAnyFlag(firstUnanswered, IN_FLIGHT | UNANSWERED)) {
       firstUnanswered++;
     }
   }

@@ -1,8 +1,5 @@
 package io.sunlog.inventory;
 
-import java.util.Objects;
-import java.util.EnumMap;
-import java.util.Map;
 import io.sunlog.inventory.Result.Done;
 import io.sunlog.inventory.Result.EventListing;
 import io.sunlog.inventory.Result.EventPage;
@@ -15,6 +12,9 @@ import io.sunlog.inventory.Result.ReservationPage;
 import io.sunlog.inventory.Result.Seat;
 import io.sunlog.inventory.Result.SeatRange;
 import io.sunlog.inventory.Result.Sold;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
 
 /** The binary form of a {@link Result}: version, type, then the fields in declaration order. */
 public final class ResultCodec {
@@ -45,7 +45,8 @@ public final class ResultCodec {
   public static byte[] encodeResult(Result result) {
     return switch (result) {
       case Done _ -> ENCODED_DONE;
-      case Rejected rejected -> Objects.requireNonNull(ENCODED_REJECTIONS.get(rejected.rejection()));
+      case Rejected rejected ->
+          Objects.requireNonNull(ENCODED_REJECTIONS.get(rejected.rejection()));
       default -> writeResult(result);
     };
   }

@@ -1,8 +1,8 @@
 package io.sunlog.inventory;
 
-import java.util.ArrayList;
 import io.sunlog.inventory.Result.SectionSummary;
 import java.util.AbstractList;
+import java.util.ArrayList;
 import java.util.List;
 
 /** The sections of an event summary, held in the form in which they are encoded. */

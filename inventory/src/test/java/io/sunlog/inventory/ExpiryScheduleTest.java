@@ -45,14 +45,17 @@ final class ExpiryScheduleTest {
 
   private long[] listDueIds() {
     return schedule.getDueCommands(DUE_MILLIS).stream()
-        .flatMapToLong(command -> Arrays.stream(((ExpireHolds) CommandCodec.decodeCommand(command)).holdIds()))
+        .flatMapToLong(
+            command -> Arrays.stream(((ExpireHolds) CommandCodec.decodeCommand(command)).holdIds()))
         .toArray();
   }
 
   private long[] listExpectedIds() {
     return holds.values().stream()
         .filter(hold -> hold.deadlineMillis() <= DUE_MILLIS)
-        .sorted(Comparator.comparingLong(Reservation::deadlineMillis).thenComparingLong(Reservation::id))
+        .sorted(
+            Comparator.comparingLong(Reservation::deadlineMillis)
+                .thenComparingLong(Reservation::id))
         .mapToLong(Reservation::id)
         .toArray();
   }

@@ -29,14 +29,21 @@ final class ReservationTableTest {
       }
 
       if (id % searchInterval == 0) {
-        assertThat(listIds(added.buyer())).isEqualTo(expected.values().stream().filter(item -> item.buyer().equals(added.buyer())).map(Reservation::id).toList());
+        assertThat(listIds(added.buyer()))
+            .isEqualTo(
+                expected.values().stream()
+                    .filter(item -> item.buyer().equals(added.buyer()))
+                    .map(Reservation::id)
+                    .toList());
       }
     }
   }
 
   private List<Long> listIds(String buyer) {
     List<Long> ids = new ArrayList<>();
-    for (Reservation next = table.findNextOfBuyer(buyer, 0); next != null; next = table.findNextOfBuyer(buyer, next.id())) {
+    for (Reservation next = table.findNextOfBuyer(buyer, 0);
+        next != null;
+        next = table.findNextOfBuyer(buyer, next.id())) {
       ids.add(next.id());
     }
     return ids;

@@ -122,8 +122,7 @@ public final class SunlogServer implements AutoCloseable {
     stopActions.push(network::close);
     FeedService feed = new FeedService(node, configuration.node());
     stopActions.push(feed::close);
-    RequestService service =
-        new RequestService(node, configuration.node(), feed, network);
+    RequestService service = new RequestService(node, configuration.node(), feed, network);
     ClientSecurity security = configuration.getClientSecurity();
     stopActions.push(new ConfigurationWatcher(configuration, node)::close);
     GrpcServer grpc;

@@ -55,8 +55,7 @@ class AdapterTest {
     configuration = TestConfigurations.createCluster(directory, 1).getFirst();
     ClientNetwork network = registerResource(new ClientNetwork(MAX_CONNECTIONS));
     FeedService feed = registerResource(new FeedService(node, configuration.node()));
-    RequestService service =
-        new RequestService(node, configuration.node(), feed, network);
+    RequestService service = new RequestService(node, configuration.node(), feed, network);
     grpcServer =
         registerResource(
             new GrpcServer(

@@ -1,7 +1,5 @@
 package io.sunlog.server;
 
-import io.sunlog.node.RequestSubmitter;
-import java.util.concurrent.Executor;
 import io.sunlog.core.host.Drain;
 import io.sunlog.core.host.ReplicaStatus;
 import io.sunlog.core.message.Standing;
@@ -11,6 +9,7 @@ import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.node.FeedPage;
+import io.sunlog.node.RequestSubmitter;
 import io.sunlog.node.SunlogNode;
 import io.sunlog.node.backup.Backup;
 import io.sunlog.node.loop.ProtocolClock;
@@ -19,6 +18,7 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;

@@ -25,9 +25,9 @@ final class ClusterStarter {
   }
 
   /** Returns when all replicas are ready. After a failure, no process that it started remains. */
-  ClusterState startCluster(ClusterOptions options, String replicaMainClass) throws IOException {
+  ClusterState startCluster(ClusterOptions options, String replicaMainClass, SessionMode sessionMode) throws IOException {
     Files.createDirectories(directory.getRoot());
-    ClusterState state = directory.runLocked(() -> launchProcesses(options, replicaMainClass));
+    ClusterState state = directory.runLocked(() -> launchProcesses(options, replicaMainClass, sessionMode));
     try {
       RelayClient relay =
           new RelayClient(new PortLayout(state.topology(), state.basePort()).getControlPort());
@@ -61,7 +61,7 @@ final class ClusterStarter {
         state, replicaIds, id -> probe.checkHealth(ports.getDirectEndpoint(id), healthPath));
   }
 
-  private ClusterState launchProcesses(ClusterOptions options, String replicaMainClass)
+  private ClusterState launchProcesses(ClusterOptions options, String replicaMainClass, SessionMode sessionMode)
       throws IOException {
     ClusterState previous = directory.hasState() ? directory.readState() : null;
     requireUsableDirectory(options, previous);
@@ -85,7 +85,7 @@ final class ClusterStarter {
           .dataInitializer()
           .initializeData(directory.getConfigurationFile(topology.getReplicaIds().getFirst()));
     }
-    ProcessControl control = new ProcessControl(directory, state);
+    ProcessControl control = new ProcessControl(directory, state, sessionMode);
     try {
       control.startRelay();
       control.startReplicas(topology.getReplicaIds(), /* preTouch= */ true);

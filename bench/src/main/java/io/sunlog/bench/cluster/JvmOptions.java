@@ -35,8 +35,7 @@ record JvmOptions(int coreCount, long memoryMib, boolean hugePages) {
         ProcessIdentity.readProcFile(Path.of("/sys/kernel/mm/transparent_hugepage/enabled"))
             .filter(mode -> !mode.contains("[never]"))
             .isPresent();
-    return new JvmOptions(
-        Runtime.getRuntime().availableProcessors(), memoryBytes >> 20, hugePages);
+    return new JvmOptions(Runtime.getRuntime().availableProcessors(), memoryBytes >> 20, hugePages);
   }
 
   /** {@code preTouch} trades seconds of start-up time for a heap that causes no page faults. */
@@ -52,7 +51,11 @@ record JvmOptions(int coreCount, long memoryMib, boolean hugePages) {
       // Without uncommon traps, a branch's first use causes no recompilation.
       options.addAll(List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0"));
       // Code that runs once for each batch would otherwise stay unoptimized for minutes.
-      options.addAll(List.of("-XX:Tier4InvocationThreshold=1000", "-XX:Tier4MinInvocationThreshold=200", "-XX:Tier4CompileThreshold=3000"));
+      options.addAll(
+          List.of(
+              "-XX:Tier4InvocationThreshold=1000",
+              "-XX:Tier4MinInvocationThreshold=200",
+              "-XX:Tier4CompileThreshold=3000"));
       options.add("-XX:+UseCompactObjectHeaders");
       options.addAll(
           preTouch ? List.of("-Xms" + heapMib + "m", "-XX:+AlwaysPreTouch") : List.of("-Xms32m"));

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * cluster.
  */
 public final class LocalCluster {
-  private static final String REPLICA_MAIN_CLASS = "io.sunlog.cli.SunlogCommand";
+  public static final String REPLICA_MAIN_CLASS = "io.sunlog.cli.SunlogCommand";
   private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration PAUSE_TIMEOUT = Duration.ofSeconds(5);
   private static final double MAX_EXTRA_MS = 600_000;
@@ -40,8 +40,10 @@ public final class LocalCluster {
   private final Topology topology;
   private final PortLayout ports;
   private final RelayClient relay;
+  private final SessionMode sessionMode;
 
-  private LocalCluster(ClusterDirectory directory, ClusterState state) {
+  private LocalCluster(ClusterDirectory directory, ClusterState state, SessionMode sessionMode) {
+    this.sessionMode = sessionMode;
     this.directory = directory;
     this.topology = state.topology();
     this.ports = directory.createPortLayout(state);
@@ -50,15 +52,17 @@ public final class LocalCluster {
 
   /** Starts the relay and all replicas, and returns when all are ready. A failure stops them. */
   public static LocalCluster start(ClusterOptions options) throws IOException {
-    return start(options, REPLICA_MAIN_CLASS);
+    return start(options, REPLICA_MAIN_CLASS, SessionMode.SEPARATE);
   }
 
   /** Starts a cluster whose replicas run {@code replicaMainClass serve --config FILE}. */
-  public static LocalCluster start(ClusterOptions options, String replicaMainClass)
-      throws IOException {
+  public static LocalCluster start(
+      ClusterOptions options, String replicaMainClass, SessionMode sessionMode) throws IOException {
     ClusterDirectory directory = new ClusterDirectory(options.directory());
     return new LocalCluster(
-        directory, new ClusterStarter(directory).startCluster(options, replicaMainClass));
+        directory,
+        new ClusterStarter(directory).startCluster(options, replicaMainClass, sessionMode),
+        sessionMode);
   }
 
   /** Returns the topology that {@link #start} would run with these options. */
@@ -69,7 +73,7 @@ public final class LocalCluster {
   /** Attaches to the cluster that was started in {@code directory}. */
   public static LocalCluster open(Path directory) throws IOException {
     ClusterDirectory clusterDirectory = new ClusterDirectory(directory);
-    return new LocalCluster(clusterDirectory, clusterDirectory.readState());
+    return new LocalCluster(clusterDirectory, clusterDirectory.readState(), SessionMode.SEPARATE);
   }
 
   /** Stops all processes, paused ones too, and keeps the data. Idempotent. */
@@ -335,7 +339,8 @@ public final class LocalCluster {
       throws IOException {
     Set<String> ids = validateIds(replicaIds);
     directory.updateState(
-        state -> operation.run(new ProcessControl(directory, requireRunning(state)), ids));
+        state ->
+            operation.run(new ProcessControl(directory, requireRunning(state), sessionMode), ids));
   }
 
   private LinkFault addLinkFault(

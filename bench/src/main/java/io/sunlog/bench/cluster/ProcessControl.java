@@ -24,8 +24,14 @@ final class ProcessControl {
 
   private final ClusterDirectory directory;
   private final ClusterState state;
+  private final SessionMode sessionMode;
 
   ProcessControl(ClusterDirectory directory, ClusterState state) {
+    this(directory, state, SessionMode.SEPARATE);
+  }
+
+  ProcessControl(ClusterDirectory directory, ClusterState state, SessionMode sessionMode) {
+    this.sessionMode = sessionMode;
     this.directory = directory;
     this.state = state;
   }
@@ -51,7 +57,10 @@ final class ProcessControl {
   private void startJvm(String name, List<String> arguments) throws IOException {
     List<String> command = new ArrayList<>();
     // Both programs exec the JVM, so the pid stays the same. macOS has no setsid.
-    command.add(isOnPath("setsid") ? "setsid" : "nohup");
+    command.addAll(
+        sessionMode == SessionMode.SEPARATE && isOnPath("setsid")
+            ? List.of("setsid")
+            : List.of("sh", "-c", "trap '' HUP INT; exec \"$@\"", "sh"));
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(List.of("-cp", getAbsoluteClassPath()));
     command.addAll(JvmOptions.REQUIRED_OPTIONS);

@@ -1,12 +1,14 @@
 package io.sunlog.bench.load;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.Queue;
-import java.util.ArrayDeque;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
-/** Acknowledged holds or orders that later writes can act on, oldest first. It is lock-free, so that a preempted thread delays no generator. */
+/**
+ * Acknowledged holds or orders that later writes can act on, oldest first. It is lock-free, so that
+ * a preempted thread delays no generator.
+ */
 final class ReservationPool {
   /**
    * A hold or an order.

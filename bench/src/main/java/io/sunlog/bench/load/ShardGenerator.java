@@ -101,7 +101,10 @@ final class ShardGenerator {
     ArrivalProcess arrivals =
         new ArrivalProcess(phase, shard.region(), shard.fraction(), arrivalRandom);
     long minSleepNanos =
-        Math.clamp((long) ((phase.phase().rate() - MAX_UNBATCHED_RATE) * MIN_SLEEP_NANOS_PER_RATE), 0, MAX_MIN_SLEEP_NANOS);
+        Math.clamp(
+            (long) ((phase.phase().rate() - MAX_UNBATCHED_RATE) * MIN_SLEEP_NANOS_PER_RATE),
+            0,
+            MAX_MIN_SLEEP_NANOS);
     for (long scheduledNanos = arrivals.drawArrivalNanos();
         scheduledNanos != ArrivalProcess.END;
         scheduledNanos = arrivals.drawArrivalNanos()) {

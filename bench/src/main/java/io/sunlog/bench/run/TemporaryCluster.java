@@ -2,6 +2,7 @@ package io.sunlog.bench.run;
 
 import io.sunlog.bench.cluster.ClusterOptions;
 import io.sunlog.bench.cluster.LocalCluster;
+import io.sunlog.bench.cluster.SessionMode;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -19,13 +20,13 @@ public final class TemporaryCluster implements Closeable {
   /** Starts the cluster, after stopping and deleting any that an earlier run left behind. */
   public LocalCluster startCluster() throws IOException {
     deleteCluster();
-    return LocalCluster.start(options);
+    return LocalCluster.start(options, LocalCluster.REPLICA_MAIN_CLASS, SessionMode.SHARED);
   }
 
   /** Starts a cluster of another system in the same way. */
   public LocalCluster startBaseline(Baseline baseline) throws IOException {
     deleteCluster();
-    return LocalCluster.start(options, baseline.getClass().getName());
+    return LocalCluster.start(options, baseline.getClass().getName(), SessionMode.SHARED);
   }
 
   private void deleteCluster() throws IOException {

@@ -1,9 +1,5 @@
 package io.sunlog.bench.statistics;
 
-import java.util.concurrent.ForkJoinPool;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.Queue;
 import io.sunlog.bench.workload.Schedule;
 import io.sunlog.bench.workload.ScheduledPhase;
 import java.io.DataInput;
@@ -14,7 +10,11 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +33,12 @@ public final class PhaseStatistics {
 
   private static final int SAMPLE_BATCH_SIZE = 1024;
 
-  private record Sample(OperationClass operationClass, long offsetNanos, long latencyNanos, Completion completion, @Nullable String readStrategy) {}
+  private record Sample(
+      OperationClass operationClass,
+      long offsetNanos,
+      long latencyNanos,
+      Completion completion,
+      @Nullable String readStrategy) {}
 
   /** Event loops only queue samples, as resizing or packing a histogram takes milliseconds. */
   private final Queue<Sample> queuedSamples = new ConcurrentLinkedQueue<>();
@@ -59,13 +64,17 @@ public final class PhaseStatistics {
       @Nullable String readStrategy) {
     long latencyNanos =
         completion.isAcknowledged() ? completedNanos - scheduledNanos : TIMEOUT_NANOS;
-    queuedSamples.add(new Sample(operationClass, scheduledNanos - startNanos, latencyNanos, completion, readStrategy));
+    queuedSamples.add(
+        new Sample(
+            operationClass, scheduledNanos - startNanos, latencyNanos, completion, readStrategy));
     // No other thread meets this condition until the count is reset.
     if (queuedCount.incrementAndGet() == SAMPLE_BATCH_SIZE) {
-      ForkJoinPool.commonPool().execute(() -> {
-      addQueuedSamples();
-      queuedCount.set(0);
-      });
+      ForkJoinPool.commonPool()
+          .execute(
+              () -> {
+                addQueuedSamples();
+                queuedCount.set(0);
+              });
     }
   }
 

@@ -1,11 +1,11 @@
 package io.sunlog.bench.statistics;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * The intervals in which a region had unacknowledged writes and received no acknowledgement. Time

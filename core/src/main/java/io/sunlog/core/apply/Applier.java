@@ -91,15 +91,15 @@ public final class Applier {
     long sizeBytes = 0;
     while (state.getIndex() < lastIndex) {
       for (Payload payload : prepareNextPayloads(lastIndex)) {
-      LogEntry entry = log.getEntry(state.getIndex() + 1);
-      SessionTable.Execution execution = state.applyEntry(entry, payload);
-      if (payload instanceof Payload.PolicyChange) {
-        policy = state.overridePolicy(context.getConfiguredPolicy());
+        LogEntry entry = log.getEntry(state.getIndex() + 1);
+        SessionTable.Execution execution = state.applyEntry(entry, payload);
+        if (payload instanceof Payload.PolicyChange) {
+          policy = state.overridePolicy(context.getConfiguredPolicy());
+        }
+        records.add(new AppliedEntry(entry, execution.disposition(), execution.result()));
+        sizeBytes += entry.getEncoded().length;
+        listener.onApplied(entry, payload, execution);
       }
-      records.add(new AppliedEntry(entry, execution.disposition(), execution.result()));
-      sizeBytes += entry.getEncoded().length;
-      listener.onApplied(entry, payload, execution);
-}
     }
     appliedBytes += sizeBytes;
     feed.appendRecords(records, sizeBytes);

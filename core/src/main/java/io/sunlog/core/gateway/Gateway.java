@@ -18,8 +18,6 @@ import io.sunlog.core.request.Request;
 import io.sunlog.core.session.SessionTable;
 import io.sunlog.core.tuning.LoadMeter;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -134,7 +132,9 @@ public final class Gateway {
       PendingRequest oldest = pendingRequests.findOldestRequest();
       long oldestAgeNanos = oldest == null ? 0 : context.getNowNanos() - oldest.arrivalNanos;
       admission.updateLimit(
-          pendingRequests.getRequestCount() - proxiedRequests.size(), oldestAgeNanos, isLeaderReachable());
+          pendingRequests.getRequestCount() - proxiedRequests.size(),
+          oldestAgeNanos,
+          isLeaderReachable());
     }
   }
 

@@ -2,7 +2,6 @@ package io.sunlog.core.gateway;
 
 import io.sunlog.core.election.TermState;
 import io.sunlog.core.leader.ProposalQueue;
-import io.sunlog.core.log.ClientId;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.message.Proposal;
 import io.sunlog.core.read.ReadCoordinator;

@@ -148,6 +148,13 @@ record Session(
 
   /** Returns the slot of the first result whose sequence is at least {@code sequence}. */
   private int findSlot(long sequence) {
+    if (sequence > lastSequence) {
+      return results.length;
+    }
+    // Without gaps in the sequences no result is read, each of which would be a cache miss.
+    if (sequence <= firstKeptSequence || lastSequence - firstKeptSequence + 1 == results.length) {
+      return (int) Math.max(0, sequence - firstKeptSequence);
+    }
     int low = 0;
     int high = results.length;
     while (low < high) {

@@ -73,7 +73,8 @@ public final class SessionTable {
         int slot = slotsById.getFirstCandidate(command.clientId());
         Session session = slot == SessionIndex.NO_SLOT ? null : slots.findSession(slot);
         if (session != null) {
-          sum += slotsById.prefetchRecords(slot) + session.lastSequence() + session.results().length;
+          sum +=
+              slotsById.prefetchRecords(slot) + session.lastSequence() + session.results().length;
         }
       }
     }

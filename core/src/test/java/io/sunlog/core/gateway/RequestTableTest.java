@@ -16,7 +16,8 @@ final class RequestTableTest {
     SplittableRandom random = new SplittableRandom(1);
 
     for (long id = 1; id <= 5000; id++) {
-      PendingRequest added = new PendingRequest(id, new Request.ReadBarrier(), _ -> {}, 0, null, (_, _) -> {});
+      PendingRequest added =
+          new PendingRequest(id, new Request.ReadBarrier(), _ -> {}, 0, null, (_, _) -> {});
       table.addRequest(added);
       expected.put(id, added);
 
@@ -26,7 +27,8 @@ final class RequestTableTest {
       if (removed != null) {
         table.removeRequest(removed);
       }
-      assertThat(table.findOldestRequest()).isSameAs(expected.isEmpty() ? null : expected.firstEntry().getValue());
+      assertThat(table.findOldestRequest())
+          .isSameAs(expected.isEmpty() ? null : expected.firstEntry().getValue());
     }
 
     assertThat(table.getRequestCount()).isEqualTo(expected.size());

@@ -1,14 +1,13 @@
 package io.sunlog.node.loop;
 
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.Executor;
-import java.util.IdentityHashMap;
-import java.util.List;
-import java.util.ArrayList;
 import static io.sunlog.core.support.Invariants.checkInvariant;
 
 import io.sunlog.core.request.Outcome;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

@@ -1,9 +1,5 @@
 package io.sunlog.node.loop;
 
-import java.util.concurrent.Executor;
-import java.util.function.BiConsumer;
-import java.util.List;
-import java.util.ArrayList;
 import static io.sunlog.core.support.Invariants.checkInvariant;
 
 import io.netty.channel.ManualIoEventLoop;
@@ -26,12 +22,16 @@ import io.sunlog.node.transport.TransportListener;
 import io.sunlog.node.transport.TransportOptions;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -260,7 +260,8 @@ public final class ProtocolLoop {
       replica.advanceTime(nowNanos);
       statusDue = true;
     }
-    nextFlushNanos = nowNanos + Math.min(replica.flush(nowNanos), nextTickNanos + TICK_SLACK_NANOS - nowNanos);
+    nextFlushNanos =
+        nowNanos + Math.min(replica.flush(nowNanos), nextTickNanos + TICK_SLACK_NANOS - nowNanos);
     lastFlushNanos = nowNanos;
     transport.writeQueuedMessages();
     if (statusDue || pendingRequests.needsCurrentStatus()) {

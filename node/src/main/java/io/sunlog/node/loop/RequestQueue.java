@@ -1,17 +1,14 @@
 package io.sunlog.node.loop;
 
-import org.jspecify.annotations.Nullable;
 import io.sunlog.core.request.Outcome;
-import io.sunlog.core.request.Request;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The lock-free queue from the submitting threads to the protocol thread. It is bounded by count,

@@ -1,14 +1,14 @@
 package io.sunlog.node.loop;
 
-import io.sunlog.core.tuning.ReadStrategy;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.Executor;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import io.sunlog.core.request.Outcome;
+import io.sunlog.core.tuning.ReadStrategy;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -61,7 +61,10 @@ final class PendingRequestsTest {
 
   @Test
   void runsCallbacksItselfWhenTheirExecutorHasStopped() {
-    Executor stopped = _ -> { throw new RejectedExecutionException(); };
+    Executor stopped =
+        _ -> {
+          throw new RejectedExecutionException();
+        };
     trackRequest(0, stopped).accept(ANSWER);
 
     requests.deliverOutcomes();

@@ -22,7 +22,9 @@ final class RequestBatcherTest {
 
     tasks.forEach(Runnable::run);
 
-    assertThat(batches).extracting(RequestBatch::getRequestCount).containsExactly(RequestBatcher.MAX_BATCH_COUNT, 2);
+    assertThat(batches)
+        .extracting(RequestBatch::getRequestCount)
+        .containsExactly(RequestBatcher.MAX_BATCH_COUNT, 2);
   }
 
   @Test
@@ -34,7 +36,11 @@ final class RequestBatcherTest {
 
   @Test
   void sendsAtOnceWhenTheEventLoopHasStopped() {
-    new RequestBatcher(_ -> { throw new RejectedExecutionException(); }, batches::add)
+    new RequestBatcher(
+            _ -> {
+              throw new RejectedExecutionException();
+            },
+            batches::add)
         .addRequest(new Request.ReadBarrier(), _ -> {});
 
     assertThat(batches).hasSize(1);

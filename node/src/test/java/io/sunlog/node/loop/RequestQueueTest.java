@@ -89,7 +89,8 @@ final class RequestQueueTest {
       for (int count = 0; count < 40_000; count++) {
         executor.execute(
             () ->
-shared.offerBatch(createBatch(new Request.ReadBarrier(), _ -> outcomeCount.incrementAndGet())));
+                shared.offerBatch(
+                    createBatch(new Request.ReadBarrier(), _ -> outcomeCount.incrementAndGet())));
         if (count == 20_000) {
           executor.execute(shared::close);
         }

@@ -67,7 +67,8 @@ public final class ReadPacer {
     long started = startedCount.sum();
     long requestCount = started - sampledStartedCount;
     intervalNanos =
-        computeIntervalNanos(elapsedNanos / Math.max(requestCount, 1), started - finishedCount.sum());
+        computeIntervalNanos(
+            elapsedNanos / Math.max(requestCount, 1), started - finishedCount.sum());
     sampledStartedCount = started;
     sampleNanos = nowNanos;
   }
@@ -78,8 +79,13 @@ public final class ReadPacer {
       return 0;
     }
     long loadIntervalNanos =
-        FULL_LOAD_INTERVAL_NANOS * FULL_LOAD_REQUEST_INTERVAL_NANOS / Math.max(requestIntervalNanos, FULL_LOAD_REQUEST_INTERVAL_NANOS);
+        FULL_LOAD_INTERVAL_NANOS
+            * FULL_LOAD_REQUEST_INTERVAL_NANOS
+            / Math.max(requestIntervalNanos, FULL_LOAD_REQUEST_INTERVAL_NANOS);
     long targetNanos = Math.max(TARGET_BATCH_SIZE * requestIntervalNanos, loadIntervalNanos);
-    return Math.clamp(Math.min(targetNanos, maxBatchSize * requestIntervalNanos), MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS);
+    return Math.clamp(
+        Math.min(targetNanos, maxBatchSize * requestIntervalNanos),
+        MIN_INTERVAL_NANOS,
+        MAX_INTERVAL_NANOS);
   }
 }

@@ -1,8 +1,5 @@
 package io.sunlog.server.service;
 
-import io.sunlog.server.network.ClientNetwork;
-import io.sunlog.node.RequestSubmitter;
-import java.util.concurrent.Executor;
 import io.sunlog.api.v1.RecoveryReport;
 import io.sunlog.api.v1.Response;
 import io.sunlog.core.quorum.Membership;
@@ -10,8 +7,10 @@ import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
 import io.sunlog.inventory.Limits;
 import io.sunlog.node.NodeConfiguration;
+import io.sunlog.node.RequestSubmitter;
 import io.sunlog.node.SunlogNode;
 import io.sunlog.server.monitoring.HealthChecks;
+import io.sunlog.server.network.ClientNetwork;
 import io.sunlog.server.network.ReadPacer;
 import io.sunlog.server.translation.ExplanationTranslator;
 import io.sunlog.server.translation.PolicyTranslator;
@@ -20,6 +19,7 @@ import io.sunlog.server.translation.Responses;
 import io.sunlog.server.translation.StatusTranslator;
 import java.nio.charset.StandardCharsets;
 import java.util.Iterator;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
@@ -30,8 +30,10 @@ public final class RequestService {
   private final FeedService feed;
   private final BackupService backups;
   private final ReadPacer readPacer;
+
   @SuppressWarnings("ThreadLocalUsage") // Each value belongs to this service's node.
   private final ThreadLocal<RequestSubmitter> submitters;
+
   private final RequestTranslator requests;
   private final StatusTranslator statuses;
   private final PolicyTranslator policies;
@@ -89,12 +91,14 @@ public final class RequestService {
 
   private void submitRequest(Request request, Consumer<Reply> callback) {
     readPacer.recordRequest();
-    submitters.get().submitRequest(
-        request,
-        outcome -> {
-          readPacer.recordReply();
-          callback.accept(createReply(request, outcome));
-        });
+    submitters
+        .get()
+        .submitRequest(
+            request,
+            outcome -> {
+              readPacer.recordReply();
+              callback.accept(createReply(request, outcome));
+            });
   }
 
   /** Submits the changes one after another, and replies with the last outcome. */

@@ -1,9 +1,6 @@
 package io.sunlog.server.translation;
 
-import io.sunlog.core.tuning.ReadStrategy;
 import com.google.protobuf.ByteString;
-import java.util.EnumMap;
-import java.util.Map;
 import io.sunlog.api.WriteIdentity;
 import io.sunlog.api.v1.ClientResult;
 import io.sunlog.api.v1.Response;
@@ -11,13 +8,17 @@ import io.sunlog.core.log.ClientId;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
+import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.inventory.CommandCodec;
 import io.sunlog.inventory.Limits;
 import io.sunlog.inventory.QueryCodec;
+import java.util.EnumMap;
+import java.util.Map;
 
 /** Converts API requests to core requests, and their outcomes back. It is thread-safe. */
 public final class RequestTranslator {
-  private static final Map<ReadStrategy, ByteString> STRATEGY_NAMES = new EnumMap<>(ReadStrategy.class);
+  private static final Map<ReadStrategy, ByteString> STRATEGY_NAMES =
+      new EnumMap<>(ReadStrategy.class);
 
   static {
     for (ReadStrategy strategy : ReadStrategy.values()) {

@@ -1,7 +1,6 @@
 package io.sunlog.server.translation;
 
 import com.google.protobuf.UnsafeByteOperations;
-import com.google.protobuf.ByteString;
 import io.sunlog.api.v1.EventListing;
 import io.sunlog.api.v1.EventPage;
 import io.sunlog.api.v1.EventSummary;
