@@ -11,8 +11,6 @@ import java.util.random.RandomGenerator;
 
 /** What all parts of one replica share: its identity, the present time and its outputs. */
 public final class ReplicaContext {
-  private static final long MIN_INTERVAL_WITH_SLACK = 4 * Timeouts.MILLISECOND;
-
   private final ReplicaOptions options;
   private final RandomGenerator random;
   private final Effects effects;
@@ -60,14 +58,12 @@ public final class ReplicaContext {
 
     /**
      * Returns whether {@code intervalNanos} have elapsed, and otherwise requests a flush for when
-     * they have. Call it during a flush. A long interval may end an eighth early or late, so that
-     * most need no wake-up of their own.
+     * they have. Call it during a flush.
      */
     public boolean hasElapsedOrRequestFlush(long intervalNanos) {
-      long slackNanos = intervalNanos < MIN_INTERVAL_WITH_SLACK ? 0 : intervalNanos / 8;
-      boolean elapsed = hasElapsed(intervalNanos - slackNanos);
+      boolean elapsed = hasElapsed(intervalNanos);
       if (!elapsed) {
-        requestFlushBy(startNanos + intervalNanos + slackNanos);
+        requestFlushBy(startNanos + intervalNanos);
       }
       return elapsed;
     }
