@@ -25,9 +25,11 @@ final class ClusterStarter {
   }
 
   /** Returns when all replicas are ready. After a failure, no process that it started remains. */
-  ClusterState startCluster(ClusterOptions options, String replicaMainClass, SessionMode sessionMode) throws IOException {
+  ClusterState startCluster(
+      ClusterOptions options, String replicaMainClass, SessionMode sessionMode) throws IOException {
     Files.createDirectories(directory.getRoot());
-    ClusterState state = directory.runLocked(() -> launchProcesses(options, replicaMainClass, sessionMode));
+    ClusterState state =
+        directory.runLocked(() -> launchProcesses(options, replicaMainClass, sessionMode));
     try {
       RelayClient relay =
           new RelayClient(new PortLayout(state.topology(), state.basePort()).getControlPort());
@@ -61,8 +63,8 @@ final class ClusterStarter {
         state, replicaIds, id -> probe.checkHealth(ports.getDirectEndpoint(id), healthPath));
   }
 
-  private ClusterState launchProcesses(ClusterOptions options, String replicaMainClass, SessionMode sessionMode)
-      throws IOException {
+  private ClusterState launchProcesses(
+      ClusterOptions options, String replicaMainClass, SessionMode sessionMode) throws IOException {
     ClusterState previous = directory.hasState() ? directory.readState() : null;
     requireUsableDirectory(options, previous);
     Topology topology = selectTopology(options.topology(), previous);

@@ -39,7 +39,7 @@ class LocalClusterTest {
       throws IOException {
     Topology loaded = Topology.load(Files.writeString(directory.resolve("t.yaml"), topology));
     return LocalCluster.start(
-        new ClusterOptions(directory, loaded, basePort, settings), FakeReplica.class.getName());
+        new ClusterOptions(directory, loaded, basePort, settings), FakeReplica.class.getName(), SessionMode.SEPARATE);
   }
 
   private ClusterState readState() throws IOException {
