@@ -39,7 +39,9 @@ class LocalClusterTest {
       throws IOException {
     Topology loaded = Topology.load(Files.writeString(directory.resolve("t.yaml"), topology));
     return LocalCluster.start(
-        new ClusterOptions(directory, loaded, basePort, settings), FakeReplica.class.getName(), SessionMode.SEPARATE);
+        new ClusterOptions(directory, loaded, basePort, settings),
+        FakeReplica.class.getName(),
+        SessionMode.SEPARATE);
   }
 
   private ClusterState readState() throws IOException {
