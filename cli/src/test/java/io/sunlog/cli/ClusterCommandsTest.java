@@ -9,7 +9,6 @@ import java.io.StringWriter;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -104,12 +103,9 @@ class ClusterCommandsTest {
 
   @Test
   void interruptedStartStopsItsProcesses() throws Exception {
-    List<String> command = new ArrayList<>();
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(List.of("-cp", System.getProperty("java.class.path")));
-    command.add(SunlogCommand.class.getName());
-    command.addAll(parseArguments("cluster up --dir DIR/first --topology DIR/one.yaml"));
-    ProcessBuilder builder = new ProcessBuilder(command);
+    ProcessBuilder builder =
+        CommandProcesses.createProcessBuilder(
+            parseArguments("cluster up --dir DIR/first --topology DIR/one.yaml"));
     // The replica's JVM waits before its main method, so the cluster never becomes ready.
     builder
         .environment()

@@ -4,6 +4,7 @@ import io.sunlog.api.WriteIdentity;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Response;
 import io.sunlog.client.Result;
+import io.sunlog.client.Session;
 import io.sunlog.client.SunlogClient;
 import io.sunlog.client.SunlogException;
 import java.io.IOException;
@@ -35,7 +36,7 @@ public final class WriteOptions {
     }
     Result<Response> result;
     try (SunlogClient client = remote.connectClient()) {
-      result = client.getDefaultSession().executeRequest(request).join();
+      result = executeWrite(remote, client.getDefaultSession(), request);
     }
     try {
       remote.printResult(result, formatter);
@@ -46,11 +47,36 @@ public final class WriteOptions {
           || result.getReason().equals("session_expired")) {
         throw failure;
       }
-      throw new IOException(
-          "%s; the write may take effect, so repeat the command with --client-id %s --sequence %d"
-              .formatted(
-                  failure.getMessage(), identity.get().clientId(), identity.get().sequence()),
-          failure);
+      throw new IOException(failure.getMessage() + "; " + describeResend(identity.get()), failure);
     }
+  }
+
+  /** Determines the write's identity before sending it, so that Ctrl-C can print it. */
+  private Result<Response> executeWrite(RemoteOptions remote, Session session, Request request) {
+    WriteIdentity identity =
+        clientId != null && sequence != null
+            ? new WriteIdentity(clientId, sequence, 0)
+            : new WriteIdentity(acquireClientId(remote, session), 1, 0);
+    Thread hook =
+        new Thread(() -> System.err.println("sunlog: interrupted; " + describeResend(identity)));
+    Runtime.getRuntime().addShutdownHook(hook);
+    try {
+      return session.executeRequest(request).join();
+    } finally {
+      Runtime.getRuntime().removeShutdownHook(hook);
+    }
+  }
+
+  private static String acquireClientId(RemoteOptions remote, Session session) {
+    Result<String> result = session.acquireClientId().join();
+    if (!(result instanceof Result.Ok<String>)) {
+      remote.printResult(result, Function.identity());
+    }
+    return result.getValueOrThrow();
+  }
+
+  private static String describeResend(WriteIdentity identity) {
+    return "the write may take effect, so repeat the command with --client-id %s --sequence %d"
+        .formatted(identity.clientId(), identity.sequence());
   }
 }

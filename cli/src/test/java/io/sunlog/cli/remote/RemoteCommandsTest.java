@@ -13,12 +13,14 @@ import io.sunlog.api.v1.RequestBatch;
 import io.sunlog.api.v1.Response;
 import io.sunlog.api.v1.ResponseBatch;
 import io.sunlog.api.v1.SunlogGrpc;
+import io.sunlog.cli.CommandProcesses;
 import io.sunlog.cli.SunlogCommand;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -167,6 +169,29 @@ class RemoteCommandsTest {
 
     assertThat(execution.exitCode()).isEqualTo(1);
     assertThat(execution.error()).hasLineCount(1).endsWith("--client-id c --sequence 1");
+  }
+
+  @Test
+  void saysHowToResendAnInterruptedWrite() throws Exception {
+    responses.addAll(Collections.nCopies(1000, "outcome: OUTCOME_UNKNOWN reason: 'timeout'"));
+    String endpoint = "127.0.0.1:" + server.getPort();
+    Process process =
+        CommandProcesses.createProcessBuilder(
+                List.of("event", "open", "e", "--timeout", "60", "--endpoints", endpoint))
+            .start();
+    while (requests.isEmpty()) {
+      Thread.sleep(10);
+    }
+
+    // Unlike Process.destroy, this leaves the streams open.
+    assertThat(process.toHandle().destroy()).isTrue();
+
+    assertThat(process.errorReader().lines().toList())
+        .anySatisfy(
+            line ->
+                assertThat(line)
+                    .startsWith("sunlog: interrupted")
+                    .endsWith("--client-id c --sequence 1"));
   }
 
   @Test
