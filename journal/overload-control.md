@@ -131,5 +131,5 @@ not separated.
 With no quorum for 12 s at 40,000 operations a second, nearly all requests of the outage ended as unknown, and
 half of those in the first second after the election. The limit restarted from 1,024, as nothing had been answered.
 It now starts from the earlier peak rate. In `OverloadTest`, refusals later than 0.3 s after the leader's return fell
-from 68 to 0; real processes were not measured again. Holding every request of the outage was not built: the hot
+from 68 to 0; on real processes, in one run, shedding ended with the second of the election. Holding every request of the outage was not built: the hot
 region's 235,000 for each gateway exceed the bound of 131,072.

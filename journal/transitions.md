@@ -54,7 +54,7 @@ In another run, the takeover's step took 9 to 15 ms under load and 2 ms without,
 | Cause | Change | Gain |
 |---|---|---|
 | The pre-vote began when the leases had expired | It runs during their last 0.3 s | Simulated outage: from 1.61-1.81 s to 1.39-1.51 s. The bound is a lease, a vote and a commit: 1.37 s |
-| Seoul usually wins, and led for 1.5 s more; or for good, once both Tokyo replicas had failed within 20 s | An election's winner is replaced after 0.15 s of a large gain, by any replica that was healthy at the election | The move starts 0.4 s after the election |
+| Seoul usually wins, and led for 1.5 s more; or for good, once both Tokyo replicas had failed within 20 s | An election's winner is replaced after 0.15 s of a large gain, by a replica of the former leader's region that was healthy at the election | The move starts 0.4 s after the election |
 | `w` rose to 4, which cost nothing until the replica returned | No raise in the first 20 s of an outage | 1.35 s in the simulator |
 | A gateway sent its whole queue to up to five proxies in turn, on outdated heartbeats | A proxy must have heard the leader later than the gateway | No proxying in three real kills. Latency not separated |
 | Clients left for distant gateways whose status was up to 500 ms old | They need a later status | Found by reading; not separated |
@@ -70,10 +70,13 @@ In another run, the takeover's step took 9 to 15 ms under load and 2 ms without,
 The last row is 4 s of downtime, 3 s of process start and 0.3 to 0.9 s of connecting and vouching.
 
 Wrong at first: the winner's replacement had to be healthy for 3 s. A slow restart missed that in two of three kills.
+It could also be in any region. On a starved machine, with the relay 14 ms late, the leader then went from Seoul to
+London during Tokyo's sale, probably because clients had moved there. That run's outages were 2.7, 1.7 and 1.5 s,
+and its p99 never reached the floor.
 
 Not built: sending the leader's neighbour every batch, so that it wins. That costs wake-ups all the time to save
-0.4 s at a failover. The price is that a distant follower sometimes has the last batch. Frankfurt won one of ten
-real elections, which is the 1.9 s and the second figure of each row.
+0.4 s at a failover. The price is that a distant follower sometimes has the last batch. Frankfurt and Virginia each won one of ten
+real elections. The first is the 1.9 s and the second figure of each row.
 
 ## Announced moves
 In the simulator the target takes over 50 to 150 ms before the opening. The leader counted the delay from its own

@@ -27,8 +27,8 @@ public final class AdaptiveController implements Controller {
   /** Under overload, only a move into a dominant region is considered, and this much slower. */
   private static final double OVERLOAD_EVIDENCE_FACTOR = 0.1;
 
-  /** How long after an election its winner, whom no decision chose, is replaced without delay. */
-  private static final double FAILOVER_SECONDS = 2;
+  /** How long after an election the leadership may return to its former region without delay. */
+  private static final double FAILOVER_SECONDS = 5;
 
   private final Membership membership;
   private final DecisionRule rule;
@@ -46,6 +46,7 @@ public final class AdaptiveController implements Controller {
   private int manualLeader;
   private double manualSeconds;
   private double failoverSeconds;
+  private int formerLeader;
   private int quorumReaders;
   private long previousNanos;
 
@@ -69,7 +70,8 @@ public final class AdaptiveController implements Controller {
         ControllerState.decodeOrCreate(
             inheritedState, membership.getReplicaCount(), regions.getCount());
     restoreState(handoff ? state : state.discardVolatileState(), nowNanos - stateAgeNanos);
-    failoverSeconds = handoff || inheritedState.length == 0 ? 0 : FAILOVER_SECONDS;
+    formerLeader = state.leader();
+    failoverSeconds = handoff || formerLeader == Membership.NO_REPLICA ? 0 : FAILOVER_SECONDS;
   }
 
   @Override
@@ -178,6 +180,7 @@ public final class AdaptiveController implements Controller {
   @Override
   public byte[] exportState(long nowNanos) {
     return new ControllerState(
+            latest == null ? formerLeader : latest.observation().leader(),
             estimator.exportState(),
             failures.exportState(),
             overload.exportState(),
@@ -246,7 +249,9 @@ public final class AdaptiveController implements Controller {
         overload.isOverloaded() ? OVERLOAD_EVIDENCE_FACTOR * elapsedSeconds : elapsedSeconds;
     boolean newDemand = history.isNewDemand(evaluation.demand().describeRegions(regions));
     timers.advanceTimers(present, search, evaluation.demand().arrivalCount(), newDemand, step);
-    String reason = timers.findDueReason(present, best, region, failoverSeconds > 0);
+    String reason =
+        timers.findDueReason(
+            present, best, region, ReplicaSets.contains(getFailoverReplicas(), best.leader()));
     if (reason == null
         || best.hasSamePlan(present)
         || !evaluation.costs().getWeights().hasDemand()) {
@@ -328,9 +333,20 @@ public final class AdaptiveController implements Controller {
   }
 
   private int findAvoidedLeaders() {
+    int exempt =
+        getFailoverReplicas()
+            & ~failures.getAvoidedReplicasAtFailover(FAILOVER_SECONDS - failoverSeconds);
+    return failures.getAvoidedReplicas(FailureTracker.RECOVERY_SECONDS) & ~exempt;
+  }
+
+  /**
+   * Returns the set of the former leader's region during a failover. Retries distort the demand
+   * then, so no other move is hastened.
+   */
+  private int getFailoverReplicas() {
     return failoverSeconds > 0
-        ? failures.getAvoidedReplicasAtFailover(FAILOVER_SECONDS - failoverSeconds)
-        : failures.getAvoidedReplicas(FailureTracker.RECOVERY_SECONDS);
+        ? regions.getReplicas(regions.getRegionOf(formerLeader))
+        : ReplicaSets.EMPTY;
   }
 
   private boolean isManualLeader(int replica) {

@@ -9,9 +9,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * What one leader passes to the next. It holds durations, and no clock readings.
  *
+ * @param leader the replica that made the last plan, or {@link Membership#NO_REPLICA}
  * @param manualSeconds the time for which {@code manualLeader} still keeps the leadership
  */
 record ControllerState(
+    int leader,
     DemandEstimator.State demand,
     List<FailureTracker.History> failures,
     OverloadTracker.State overload,
@@ -22,7 +24,7 @@ record ControllerState(
     int quorumReaders,
     List<Announcements.Sale> sales,
     List<Decision> decisions) {
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
   private static final int MAX_ENCODED_BYTES = 64 * 1024;
 
   ControllerState {
@@ -34,6 +36,7 @@ record ControllerState(
 
   static ControllerState createInitial(int replicaCount, int regionCount) {
     return new ControllerState(
+        Membership.NO_REPLICA,
         DemandEstimator.createInitialState(replicaCount),
         FailureTracker.createInitialState(replicaCount),
         OverloadTracker.createInitialState(replicaCount),
@@ -57,6 +60,8 @@ record ControllerState(
     boolean compatible =
         state.demand.gateways().size() == replicaCount
             && state.failures.size() == replicaCount
+            && state.leader >= Membership.NO_REPLICA
+            && state.leader < replicaCount
             && state.overload.baselinesMs().size() == replicaCount * replicaCount
             && state.timers.regions().size() == regionCount
             && state.sales.stream()
@@ -68,6 +73,7 @@ record ControllerState(
   /** Returns the part that stays valid after an election, when this state may be old. */
   ControllerState discardVolatileState() {
     return new ControllerState(
+        leader,
         DemandEstimator.createInitialState(failures.size()),
         failures,
         overload,
@@ -88,6 +94,7 @@ record ControllerState(
     }
     List<Decision> newer = decisions.subList((decisions.size() + 1) / 2, decisions.size());
     return new ControllerState(
+            leader,
             demand,
             failures,
             overload,

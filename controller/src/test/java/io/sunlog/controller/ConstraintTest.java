@@ -6,6 +6,7 @@ import io.sunlog.controller.Simulation.Result;
 import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.core.tuning.TuningPolicy;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Failures, pins and manual moves. All durations are simulated. */
@@ -37,6 +38,16 @@ final class ConstraintTest {
 
     assertThat(runSale(4).getSettleSeconds()).isLessThan(0.6);
     assertThat(simulation.getLeaderId()).isEqualTo("tokyo-2");
+  }
+
+  @Test
+  void ignoresBriefDemandElsewhereAfterElection() {
+    runSale(5);
+    simulation.setRunning("tokyo-1", false);
+    simulation.electLeader("seoul-1");
+
+    assertThat(simulation.runPhase(Phase.createSteady(0.8, 40000, Map.of("london", 1.0))).changes())
+        .isEmpty();
   }
 
   @Test

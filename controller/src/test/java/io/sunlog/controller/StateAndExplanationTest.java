@@ -62,7 +62,7 @@ final class StateAndExplanationTest {
       assertThat(restoreAndExport(corrupt)).isEqualTo(initial);
       assertThat(restoreAndExport(Arrays.copyOf(state, index))).isEqualTo(initial);
     }
-    byte[] otherVersion = RecordCodec.encodeRecord(2, ControllerState.decodeOrCreate(state, 9, 5));
+    byte[] otherVersion = RecordCodec.encodeRecord(99, ControllerState.decodeOrCreate(state, 9, 5));
     assertThat(restoreAndExport(otherVersion)).isEqualTo(initial);
     assertThat(restoreAndExport(ControllerState.createInitial(3, 3).encode())).isEqualTo(initial);
     assertThat(restoreAndExport(RecordCodec.encodeRecord(1, simulation.explainPlan())))
