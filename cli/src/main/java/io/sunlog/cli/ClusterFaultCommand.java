@@ -161,11 +161,13 @@ final class ClusterFaultCommand implements Callable<Integer> {
       case WIPE -> cluster.wipeReplicas(replicaIds);
       case COPY -> cluster.copyReplicaData(replicaIds);
       case ROLLBACK -> cluster.rollBackReplicas(replicaIds);
-      case ISOLATE -> cluster.isolateReplicas(replicaIds, oneWay);
-      case CUT -> cluster.cutLinks(replicaIds, peerIds, oneWay);
+      case ISOLATE -> cluster.getLinks().isolateReplicas(replicaIds, oneWay);
+      case CUT -> cluster.getLinks().cutLinks(replicaIds, peerIds, oneWay);
       case DELAY ->
-          cluster.delayLinks(replicaIds, peerIds, Objects.requireNonNull(extraMs), oneWay);
-      case HEAL -> cluster.healLinks();
+          cluster
+              .getLinks()
+              .delayLinks(replicaIds, peerIds, Objects.requireNonNull(extraMs), oneWay);
+      case HEAL -> cluster.getLinks().healLinks();
     }
   }
 }

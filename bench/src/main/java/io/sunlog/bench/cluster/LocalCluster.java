@@ -1,18 +1,13 @@
 package io.sunlog.bench.cluster;
 
-import io.sunlog.bench.cluster.ClusterState.ProcessState;
-import io.sunlog.bench.relay.Impairment;
 import io.sunlog.bench.relay.RelayClient;
-import io.sunlog.bench.relay.RelayStatistics;
 import io.sunlog.bench.topology.Topology;
 import io.sunlog.client.security.Credentials;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -29,8 +24,6 @@ import org.jspecify.annotations.Nullable;
 public final class LocalCluster {
   public static final String REPLICA_MAIN_CLASS = "io.sunlog.cli.SunlogCommand";
   private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(10);
-  private static final Duration PAUSE_TIMEOUT = Duration.ofSeconds(5);
-  private static final double MAX_EXTRA_MS = 600_000;
 
   private interface ReplicaOperation {
     void run(ProcessControl control, Set<String> replicaIds) throws IOException;
@@ -187,13 +180,13 @@ public final class LocalCluster {
   /** Waits until the replicas answer {@code /livez}, which needs no quorum. Fails if one exits. */
   public void waitUntilLive(Collection<String> replicaIds) throws IOException {
     new ClusterStarter(directory)
-        .waitForReplicas(directory.readState(), validateIds(replicaIds), "/livez");
+        .waitForReplicas(directory.readState(), topology.validateIds(replicaIds), "/livez");
   }
 
   /** Waits until the replicas answer {@code /readyz}. Fails if one exits. */
   public void waitUntilReady(Collection<String> replicaIds) throws IOException {
     new ClusterStarter(directory)
-        .waitForReplicas(directory.readState(), validateIds(replicaIds), "/readyz");
+        .waitForReplicas(directory.readState(), topology.validateIds(replicaIds), "/readyz");
   }
 
   /** Sends SIGSTOP. */
@@ -224,34 +217,8 @@ public final class LocalCluster {
    * which each replica in turn is paused only while its recently changed files are compared.
    */
   public void copyReplicaData(Collection<String> replicaIds) throws IOException {
-    for (String id : validateIds(replicaIds)) {
-      Path copy = directory.getCopyDirectory(id);
-      Path partialCopy = copy.resolveSibling(id + ".partial");
-      DirectoryMirror mirror = new DirectoryMirror(directory.getDataDirectory(id), partialCopy);
-      mirror.copyChanges();
-      mirror.copyChanges(); // Leaves the paused pass only what changed during this short one.
-      directory.updateState(
-          state -> {
-            copyWhilePaused(id, state.getProcess(id), mirror);
-            DirectoryMirror.deleteRecursively(copy);
-            Files.move(partialCopy, copy);
-          });
-    }
-  }
-
-  private static void copyWhilePaused(String id, ProcessState process, DirectoryMirror mirror)
-      throws IOException {
-    ProcessIdentity identity = process.identity();
-    identity.sendSignal(Signal.STOP);
-    try {
-      if (!Polling.waitUntil(() -> !identity.isRunning() || identity.isStopped(), PAUSE_TIMEOUT)) {
-        throw new IOException(id + " did not pause for the copy of its data directory");
-      }
-      mirror.copyChanges();
-    } finally {
-      if (!process.paused()) {
-        identity.sendSignal(Signal.CONT);
-      }
+    for (String id : topology.validateIds(replicaIds)) {
+      new DataCopy(directory, id).takeCopy();
     }
   }
 
@@ -261,55 +228,22 @@ public final class LocalCluster {
         replicaIds,
         (control, ids) -> {
           for (String id : ids) {
-            if (!Files.isDirectory(directory.getCopyDirectory(id))) {
-              throw new IOException(
-                  id + " has no copy of its data to roll back to; take one with the action copy");
-            }
+            new DataCopy(directory, id).requireCopy();
           }
           control.killProcesses(ids);
           for (String id : ids) {
-            DirectoryMirror.deleteRecursively(directory.getDataDirectory(id));
-            Files.move(directory.getCopyDirectory(id), directory.getDataDirectory(id));
+            new DataCopy(directory, id).restoreCopy();
           }
         });
   }
 
-  /** Cuts the replicas from all others. {@code oneWay} stops only what they send. */
-  public LinkFault isolateReplicas(Collection<String> replicaIds, boolean oneWay)
-      throws IOException {
-    return addLinkFault(replicaIds, getOtherIds(replicaIds), oneWay, /* cut= */ true, 0);
-  }
-
-  /** Cuts the replicas from the peers. {@code oneWay} stops only what the replicas send. */
-  public LinkFault cutLinks(
-      Collection<String> replicaIds, Collection<String> peerIds, boolean oneWay)
-      throws IOException {
-    return addLinkFault(replicaIds, peerIds, oneWay, /* cut= */ true, 0);
-  }
-
   /**
-   * Adds {@code extraMs} to the round trips between the replicas and the peers; no peers means all
-   * other replicas. Each direction gets half, or with {@code oneWay}, what the replicas send all.
+   * Do not keep the result: once the relay has exited, its control port may belong to another
+   * cluster.
    */
-  public LinkFault delayLinks(
-      Collection<String> replicaIds, Collection<String> peerIds, double extraMs, boolean oneWay)
-      throws IOException {
-    if (!(extraMs >= 0 && extraMs <= MAX_EXTRA_MS)) {
-      throw new IllegalArgumentException(
-          "extra_ms must be from 0 to " + (long) MAX_EXTRA_MS + ", but is " + extraMs);
-    }
-    Collection<String> peers = peerIds.isEmpty() ? getOtherIds(replicaIds) : peerIds;
-    return addLinkFault(replicaIds, peers, oneWay, /* cut= */ false, extraMs / (oneWay ? 1 : 2));
-  }
-
-  /** Ends one link fault. */
-  public void healFault(LinkFault fault) throws IOException {
-    getRunningRelay().removeFault(fault.id());
-  }
-
-  /** Ends all link faults. */
-  public void healLinks() throws IOException {
-    getRunningRelay().removeAllFaults();
+  public LinkControl getLinks() throws IOException {
+    requireRunning(directory.readState());
+    return new LinkControl(topology, relay);
   }
 
   /**
@@ -325,62 +259,12 @@ public final class LocalCluster {
         replicaIds.stream().mapToLong(id -> sampled.getProcess(id).getTotalCpuNanos()).sum());
   }
 
-  /** Returns the relay's traffic and lateness. */
-  public RelayStatistics getRelayStatistics() throws IOException {
-    return getRunningRelay().getStatistics();
-  }
-
-  /** Starts a new interval for {@link RelayStatistics#sinceReset}. */
-  public void resetRelayStatistics() throws IOException {
-    getRunningRelay().resetStatistics();
-  }
-
   private void updateReplicas(Collection<String> replicaIds, ReplicaOperation operation)
       throws IOException {
-    Set<String> ids = validateIds(replicaIds);
+    Set<String> ids = topology.validateIds(replicaIds);
     directory.updateState(
         state ->
             operation.run(new ProcessControl(directory, requireRunning(state), sessionMode), ids));
-  }
-
-  private LinkFault addLinkFault(
-      Collection<String> replicaIds,
-      Collection<String> peerIds,
-      boolean oneWay,
-      boolean cut,
-      double extraDelayMs)
-      throws IOException {
-    Set<Impairment> impairments = new LinkedHashSet<>();
-    for (String id : validateIds(replicaIds)) {
-      for (String peerId : validateIds(peerIds)) {
-        if (!id.equals(peerId)) {
-          impairments.add(new Impairment(id, peerId, cut, extraDelayMs));
-          if (!oneWay) {
-            impairments.add(new Impairment(peerId, id, cut, extraDelayMs));
-          }
-        }
-      }
-    }
-    if (impairments.isEmpty()) {
-      throw new IllegalArgumentException(
-          "there is no link between the targets " + replicaIds + " and the peers " + peerIds);
-    }
-    return new LinkFault(getRunningRelay().addFault(new ArrayList<>(impairments)));
-  }
-
-  private List<String> getOtherIds(Collection<String> replicaIds) {
-    return topology.getReplicaIds().stream().filter(id -> !replicaIds.contains(id)).toList();
-  }
-
-  private Set<String> validateIds(Collection<String> replicaIds) {
-    replicaIds.forEach(topology::getRegion);
-    return new LinkedHashSet<>(replicaIds);
-  }
-
-  /** Once the relay has exited, its control port may belong to another cluster. */
-  private RelayClient getRunningRelay() throws IOException {
-    requireRunning(directory.readState());
-    return relay;
   }
 
   private ClusterState requireRunning(ClusterState state) throws IOException {

@@ -178,10 +178,13 @@ public final class FaultInjector {
         pausedReplicas.addFault(ids);
         yield () -> cluster.resumeReplicas(pausedReplicas.removeFault(ids));
       }
-      case ISOLATE -> createHeal(cluster.isolateReplicas(ids, fault.oneWay()));
-      case CUT -> createHeal(cluster.cutLinks(ids, targets.peers(), fault.oneWay()));
+      case ISOLATE -> createHeal(cluster.getLinks().isolateReplicas(ids, fault.oneWay()));
+      case CUT -> createHeal(cluster.getLinks().cutLinks(ids, targets.peers(), fault.oneWay()));
       case DELAY ->
-          createHeal(cluster.delayLinks(ids, targets.peers(), fault.extraMillis(), fault.oneWay()));
+          createHeal(
+              cluster
+                  .getLinks()
+                  .delayLinks(ids, targets.peers(), fault.extraMillis(), fault.oneWay()));
     };
   }
 
@@ -204,7 +207,7 @@ public final class FaultInjector {
   }
 
   private Repair createHeal(LinkFault linkFault) {
-    return () -> cluster.healFault(linkFault);
+    return () -> cluster.getLinks().healFault(linkFault);
   }
 
   /** Waits until the clock shows {@code seconds}; returns false if the load ends first. */

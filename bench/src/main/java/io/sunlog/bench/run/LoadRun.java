@@ -214,7 +214,7 @@ final class LoadRun {
     progress.accept(
         "running the load for " + Schedule.toSeconds(load.getSchedule().getEndNanos()) + " s");
     if (local != null) {
-      local.resetRelayStatistics();
+      local.getLinks().resetRelayStatistics();
     }
     Duration initialCpuTime = cpuMeter == null ? Duration.ZERO : cpuMeter.getCpuTime();
     long clockStartNanoTime =
@@ -246,7 +246,7 @@ final class LoadRun {
     }
     load.awaitCompletion();
     Duration cpuTime = cpuMeter == null ? null : cpuMeter.getCpuTime().minus(initialCpuTime);
-    var relayLateness = local == null ? null : local.getRelayStatistics().sinceReset();
+    var relayLateness = local == null ? null : local.getLinks().getRelayStatistics().sinceReset();
     List<String> errors = new ArrayList<>(faults == null ? List.of() : faults.getErrors());
     errors.addAll(announcer.getErrors());
     if (regionalStart != null) {

@@ -5,9 +5,12 @@ import io.sunlog.yaml.YamlValue;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
+import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /**
  * The replicas of a cluster and the network between their regions.
@@ -73,6 +76,12 @@ public record Topology(
     }
     throw new IllegalArgumentException(
         "unknown replica '" + replicaId + "'; the replicas are " + getReplicaIds());
+  }
+
+  /** Returns the distinct {@code replicaIds} in order, or throws if one is unknown. */
+  public Set<String> validateIds(Collection<String> replicaIds) {
+    replicaIds.forEach(this::getRegion);
+    return new LinkedHashSet<>(replicaIds);
   }
 
   /** Returns the round trip between replicas of two regions, or of one region, without jitter. */

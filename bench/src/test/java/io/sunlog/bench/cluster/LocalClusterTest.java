@@ -94,12 +94,12 @@ class LocalClusterTest {
   private void checkClientsKeepTheirLinks(LocalCluster cluster) throws IOException {
     List<Endpoint> endpoints = cluster.getEndpoints("b");
     assertThat(endpoints.getFirst()).isEqualTo(cluster.getDirectEndpoints().getLast());
-    LinkFault fault = cluster.isolateReplicas(FIRST, /* oneWay= */ false);
+    LinkFault fault = cluster.getLinks().isolateReplicas(FIRST, /* oneWay= */ false);
     assertThat(
             Polling.waitUntil(() -> createProbe().checkHealth(endpoints.getLast(), "/"), TIMEOUT))
         .isTrue();
-    assertThat(cluster.getRelayStatistics().byteCount()).isPositive();
-    cluster.healFault(fault);
+    assertThat(cluster.getLinks().getRelayStatistics().byteCount()).isPositive();
+    cluster.getLinks().healFault(fault);
   }
 
   private static void checkRollbackAndWipe(LocalCluster cluster, Path dataFile) throws IOException {
