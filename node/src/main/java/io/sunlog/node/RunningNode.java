@@ -229,7 +229,7 @@ final class RunningNode implements SunlogNode {
         return new Backup(clusterId, Instant.now(), image);
       }
     }
-    throw new CompletionException(new IOException("the replica is not in step with a leader"));
+    throw new CompletionException(new IOException("the replica is not in sync with a leader"));
   }
 
   private void runProtocolThread() {

@@ -77,7 +77,7 @@ public interface SunlogNode extends AutoCloseable {
   /**
    * Captures a state that includes every write acknowledged before the call. The replica continues
    * while the caller writes it. The future fails with an {@link IOException} if the replica is not
-   * in step with a leader, and completes on the protocol thread.
+   * in sync with a leader, and completes on the protocol thread.
    */
   CompletableFuture<Backup> captureBackup();
 

@@ -8,7 +8,7 @@ import io.sunlog.core.tuning.Plan;
 
 /** The current term, and what this replica knows of its leader. */
 public final class TermState {
-  private static final long PRE_VOTE_SILENCE = 600 * Timeouts.MILLISECOND;
+  private static final long PRE_VOTE_TIMEOUT = 600 * Timeouts.MILLISECOND;
 
   private final Metadata metadata;
   private final ReplicaContext.Stopwatch sinceStart;
@@ -83,7 +83,7 @@ public final class TermState {
    * wait for the leases to expire, and its round trip adds nothing to an outage.
    */
   public boolean allowsPreVote() {
-    return sinceLeaderMessage.hasElapsed(PRE_VOTE_SILENCE) && hasRunFor(Timeouts.VOTE_WITHHOLDING);
+    return sinceLeaderMessage.hasElapsed(PRE_VOTE_TIMEOUT) && hasRunFor(Timeouts.VOTE_WITHHOLDING);
   }
 
   private boolean hasRunFor(long timeoutNanos) {

@@ -27,7 +27,7 @@ public final class Router {
   private final Applier applier;
   private final LeaderRole leaderRole;
 
-  // The replica is in step if it applies each sampled commit index within the contact timeout.
+  // The replica is in sync if it applies each sampled commit index within the contact timeout.
   private final ReplicaContext.Stopwatch sinceSample;
   private long sampledCommitIndex;
   private boolean lagging = true;
@@ -48,7 +48,7 @@ public final class Router {
     sinceSample = context.createStopwatch();
   }
 
-  /** Returns whether this replica is a voter that is in contact, and in step, with a leader. */
+  /** Returns whether this replica is a voter that is in contact, and in sync, with a leader. */
   public boolean isServing() {
     int leader = local.terms().getLeader();
     return recovery.isVoter()

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param handoffTarget the target of a handoff that is the last entry of the log
  * @param proxy the peer that executes this replica's requests
- * @param ready whether this replica is a voter that has committed with, and is in step with, a
+ * @param ready whether this replica is a voter that has committed with, and is in sync with, a
  *     leader, and is not draining
  * @param quorumReaders see {@link Plan#quorumReaders}, with a pinned strategy taken into account
  * @param termLease whether this replica holds a lease on its term
@@ -79,7 +79,7 @@ public record ReplicaStatus(
       return connected ? heartbeat : null;
     }
 
-    /** Returns whether it is a connected voter that is in step with a leader and can fsync. */
+    /** Returns whether it is a connected voter that is in sync with a leader and can fsync. */
     public boolean isAvailable() {
       return connected
           && voter

@@ -38,7 +38,7 @@ public final class Grantor {
   private final Replicator replicator;
   private final LeaseHolder ownHolder;
   private final ReplicaContext.Stopwatch sinceScan;
-  private final ReplicaContext.Stopwatch[] sinceInStep;
+  private final ReplicaContext.Stopwatch[] sinceInSync;
 
   /**
    * The grants that are no longer renewed, by index, with the time since then. A predecessor may
@@ -49,8 +49,8 @@ public final class Grantor {
   /** The inactive grants, by index, with the time since this leader first saw them. */
   private final Map<Long, ReplicaContext.Stopwatch> inactiveGrants = new HashMap<>();
 
-  /** The set of replicas that have been in step at any time during this leadership. */
-  private int replicasSeenInStep = ReplicaSets.EMPTY;
+  /** The set of replicas that have been in sync at any time during this leadership. */
+  private int replicasSeenInSync = ReplicaSets.EMPTY;
 
   public Grantor(
       ReplicaContext context,
@@ -64,8 +64,8 @@ public final class Grantor {
     this.replicator = replicator;
     this.ownHolder = ownHolder;
     sinceScan = context.createStopwatch();
-    sinceInStep = new ReplicaContext.Stopwatch[context.getReplicaCount()];
-    Arrays.setAll(sinceInStep, _ -> context.startStopwatch());
+    sinceInSync = new ReplicaContext.Stopwatch[context.getReplicaCount()];
+    Arrays.setAll(sinceInSync, _ -> context.startStopwatch());
   }
 
   /** Returns the ascending indexes of the grants that are renewed at this instant. */
@@ -99,7 +99,7 @@ public final class Grantor {
         .anyMatch(
             grant ->
                 !ownHolder.canReachHolder(grant)
-                    || !ReplicaSets.contains(replicasSeenInStep, grant.getHolder()));
+                    || !ReplicaSets.contains(replicasSeenInSync, grant.getHolder()));
   }
 
   /** Starts the revocations, and appends the grants, of {@code plan} that are possible. */
@@ -131,10 +131,10 @@ public final class Grantor {
     if (!sinceScan.restartIfElapsed(Timeouts.HEARTBEAT_INTERVAL / 2)) {
       return;
     }
-    for (int replica = 0; replica < sinceInStep.length; replica++) {
-      if (isInStep(replica)) {
-        sinceInStep[replica].restart();
-        replicasSeenInStep |= ReplicaSets.of(replica);
+    for (int replica = 0; replica < sinceInSync.length; replica++) {
+      if (isInSync(replica)) {
+        sinceInSync[replica].restart();
+        replicasSeenInSync |= ReplicaSets.of(replica);
       }
     }
     for (Grant grant : List.copyOf(getGrants())) {
@@ -145,7 +145,7 @@ public final class Grantor {
         appendRevocation(grant, ProtocolEvent.GRANT_EXPIRED);
       } else if (!isAllowed()
           || !ownHolder.canReachHolder(grant)
-          || sinceInStep[grant.getHolder()].hasElapsed(HOLDER_LAG_TIMEOUT)) {
+          || sinceInSync[grant.getHolder()].hasElapsed(HOLDER_LAG_TIMEOUT)) {
         startRevocation(grant);
       } else if (sinceRenewal == null) {
         activateIfDue(grant);
@@ -168,7 +168,7 @@ public final class Grantor {
   }
 
   /** Acknowledgements share a connection with intents, so they show that those can arrive too. */
-  private boolean isInStep(int replica) {
+  private boolean isInSync(int replica) {
     return replica == context.getSelf()
         ? !local.drain().isStarted()
         : local.peers().isConnected(replica, Message.Heartbeat::serving)
@@ -180,7 +180,7 @@ public final class Grantor {
     if (!isAllowed()
         || holder < 0
         || holder >= context.getReplicaCount()
-        || !isInStep(holder)
+        || !isInSync(holder)
         || getGrants().size() >= Grant.MAX_OPEN_COUNT) {
       return;
     }

@@ -61,7 +61,7 @@ public final class HealthChecks {
     }
     return new Failure(
         "lagging",
-        "the replica is not in step with its leader; its applied index is "
+        "the replica is not in sync with its leader; its applied index is "
             + status.appliedIndex());
   }
 
