@@ -128,12 +128,12 @@ final class RunningNode implements SunlogNode {
 
   @Override
   public void submit(Request request, Consumer<Outcome> callback) {
-    loop.submitRequest(request, callback);
+    loop.getIntake().submitRequest(request, callback);
   }
 
   @Override
   public RequestSubmitter createSubmitter(Executor eventLoop) {
-    return loop.createSubmitter(eventLoop)::accept;
+    return loop.getIntake().createSubmitter(eventLoop)::accept;
   }
 
   @Override

@@ -11,10 +11,8 @@ import io.sunlog.core.host.Effects;
 import io.sunlog.core.host.Limits;
 import io.sunlog.core.host.ProtocolEvent;
 import io.sunlog.core.host.ReplicaStatus;
-import io.sunlog.core.log.Payload;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.request.Outcome;
-import io.sunlog.core.request.Request;
 import io.sunlog.node.metrics.NodeCounters;
 import io.sunlog.node.transport.Sockets;
 import io.sunlog.node.transport.Transport;
@@ -26,12 +24,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -59,13 +55,12 @@ public final class ProtocolLoop {
   private static final long FIRST_START_NANOS = Duration.ofSeconds(60).toNanos();
 
   private static final int MAX_REQUESTS_PER_ITERATION = 1024;
-  private static final int MAX_REQUEST_BYTES = Payload.ClientCommand.MAX_COMMAND_BYTES;
 
   private final long startNanos = ProtocolClock.readNanos();
   private final BackgroundLogger logger;
   private final NodeCounters counters = new NodeCounters();
   private final Consumer<DiskRequest> diskRequestSink;
-  private final int replicaCount;
+  private final RequestIntake intake;
   private final RequestQueue requests;
   private final PendingRequests pendingRequests = new PendingRequests(this::deliverOutcome);
   private final Queue<DiskEvent> diskEvents = new ConcurrentLinkedQueue<>();
@@ -95,7 +90,11 @@ public final class ProtocolLoop {
     Limits limits = options.replica().limits();
     this.logger = logger;
     this.diskRequestSink = diskRequestSink;
-    this.replicaCount = options.replica().membership().getReplicaCount();
+    this.intake =
+        new RequestIntake(
+            options.replica().membership().getReplicaCount(),
+            this::submitBatch,
+            this::deliverOutcome);
     this.requests =
         new RequestQueue(
             limits.maxPendingRequests(),
@@ -146,32 +145,8 @@ public final class ProtocolLoop {
     closeSockets();
   }
 
-  /** Queues {@code request}. Any thread may call it. */
-  public void submitRequest(Request request, Consumer<Outcome> callback) {
-    if (validateRequest(request, callback)) {
-      RequestBatch batch = new RequestBatch(RequestBatch.DIRECT_EXECUTOR);
-      batch.addRequest(request, callback);
-      submitBatch(batch);
-    }
-  }
-
-  /** Returns a batching {@link #submitRequest} for the thread of {@code clientLoop}. */
-  public BiConsumer<Request, Consumer<Outcome>> createSubmitter(Executor clientLoop) {
-    RequestBatcher batcher = new RequestBatcher(clientLoop, this::submitBatch);
-    return (request, callback) -> {
-      if (validateRequest(request, callback)) {
-        batcher.addRequest(request, callback);
-      }
-    };
-  }
-
-  /** Refuses an invalid request, and returns false then. */
-  private boolean validateRequest(Request request, Consumer<Outcome> callback) {
-    String problem = findProblem(request);
-    if (problem != null) {
-      deliverOutcome(callback, new Outcome.Refused(problem));
-    }
-    return problem == null;
+  public RequestIntake getIntake() {
+    return intake;
   }
 
   private void submitBatch(RequestBatch batch) {
@@ -297,19 +272,6 @@ public final class ProtocolLoop {
     for (int index = 0; index < callbacks.size() && !stopping; index++) {
       replica.submitRequest(batch.getRequest(index), callbacks.get(index), nowNanos);
     }
-  }
-
-  /** Returns why {@code request} could not travel to a peer, or null. */
-  private @Nullable String findProblem(Request request) {
-    int sizeBytes = RequestBatch.getRequestBytes(request);
-    if (sizeBytes > MAX_REQUEST_BYTES) {
-      return "a command or query may have " + MAX_REQUEST_BYTES + " bytes, not " + sizeBytes;
-    }
-    if (request instanceof Request.MoveLeader(int target)
-        && (target < 0 || target >= replicaCount)) {
-      return "target must be from 0 to " + (replicaCount - 1) + ", not " + target;
-    }
-    return null;
   }
 
   private void deliverOutcome(Consumer<Outcome> callback, Outcome outcome) {
