@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.bench.cluster.ClusterFile;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,7 +18,6 @@ import org.junit.jupiter.api.io.TempDir;
 /** Runs the commands against local clusters of real replica processes. */
 @Timeout(240)
 class ClusterCommandsTest {
-  private record Execution(int exitCode, String output, String error) {}
 
   @TempDir Path directory;
 
@@ -130,14 +127,7 @@ class ClusterCommandsTest {
   }
 
   private Execution executeCommand(String commandLine) {
-    StringWriter output = new StringWriter();
-    StringWriter error = new StringWriter();
-    int exitCode =
-        SunlogCommand.createCommandLine()
-            .setOut(new PrintWriter(output))
-            .setErr(new PrintWriter(error))
-            .execute(parseArguments(commandLine).toArray(String[]::new));
-    return new Execution(exitCode, output.toString(), error.toString());
+    return Execution.executeCommand(parseArguments(commandLine).toArray(String[]::new));
   }
 
   private List<String> parseArguments(String commandLine) {

@@ -20,6 +20,7 @@ import io.sunlog.api.v1.ListOrdersRequest;
 import io.sunlog.api.v1.ReadLogRequest;
 import io.sunlog.api.v1.SetPolicyRequest;
 import io.sunlog.api.v1.SunlogGrpc;
+import io.sunlog.cli.Execution;
 import io.sunlog.client.ChangeFeed;
 import io.sunlog.client.Inventory;
 import io.sunlog.client.Result;
@@ -209,8 +210,8 @@ class AccessControlTest {
         .contains("requires TLS and a token");
   }
 
-  private static TestDeployment.Execution executePause(String tokenName) {
-    return TestDeployment.executeCommand(
+  private static Execution executePause(String tokenName) {
+    return Execution.executeCommand(
         "controller",
         "pause",
         "--endpoints",

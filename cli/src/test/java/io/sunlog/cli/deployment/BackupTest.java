@@ -11,7 +11,7 @@ import io.sunlog.api.v1.OrderResult;
 import io.sunlog.api.v1.Response;
 import io.sunlog.api.v1.Seat;
 import io.sunlog.api.v1.Section;
-import io.sunlog.cli.deployment.TestDeployment.Execution;
+import io.sunlog.cli.Execution;
 import io.sunlog.client.ChangeFeed;
 import io.sunlog.client.Result;
 import io.sunlog.client.SunlogClient;
@@ -185,7 +185,7 @@ class BackupTest {
   }
 
   private static Execution executeBackup(TestDeployment deployment, Path file) {
-    return TestDeployment.executeCommand(
+    return Execution.executeCommand(
         "backup",
         file.toString(),
         "--endpoints=" + deployment.getAddress(2, Transport.STREAM),
@@ -194,7 +194,7 @@ class BackupTest {
   }
 
   private static Execution executeRestore(TestDeployment deployment, int replica, Path file) {
-    return TestDeployment.executeCommand(
+    return Execution.executeCommand(
         "restore",
         file.toString(),
         "--config=" + deployment.getReplicaFile(replica, "sunlog.yaml"));

@@ -6,6 +6,7 @@ import io.sunlog.api.v1.Request;
 import io.sunlog.checker.CheckOptions;
 import io.sunlog.checker.CheckResult;
 import io.sunlog.checker.HistoryChecker;
+import io.sunlog.cli.Execution;
 import io.sunlog.client.Inventory;
 import io.sunlog.client.SunlogClient;
 import io.sunlog.client.Transport;
@@ -100,7 +101,7 @@ class CompatibilityTest {
       deployment.writeFiles("");
       String configuration = "--config=" + deployment.getReplicaFile(0, "sunlog.yaml");
       String backup = content.resolve("backup").toString();
-      assertThat(TestDeployment.executeCommand("restore", backup, configuration).error()).isEmpty();
+      assertThat(Execution.executeCommand("restore", backup, configuration).error()).isEmpty();
       deployment.startServer(0);
       assertInventory(deployment.connectAdmin(Transport.STREAM).getInventory());
     }

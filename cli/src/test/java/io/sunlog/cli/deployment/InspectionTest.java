@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.sunlog.cli.deployment.TestDeployment.Execution;
+import io.sunlog.cli.Execution;
 import io.sunlog.node.storage.LocalFileSystem;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -82,7 +82,7 @@ class InspectionTest {
   }
 
   private static Execution inspectDirectory(Path path, String... options) {
-    return TestDeployment.executeCommand(
+    return Execution.executeCommand(
         Stream.concat(Stream.of("log", "--data-directory=" + path), Stream.of(options))
             .toArray(String[]::new));
   }

@@ -2,7 +2,7 @@ package io.sunlog.cli.deployment;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.cli.SunlogCommand;
+import io.sunlog.cli.Execution;
 import io.sunlog.client.ClientOptions;
 import io.sunlog.client.SunlogClient;
 import io.sunlog.client.Transport;
@@ -10,8 +10,6 @@ import io.sunlog.client.security.Credentials;
 import io.sunlog.server.ServerConfiguration;
 import io.sunlog.server.SunlogServer;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -27,7 +25,6 @@ import java.util.stream.IntStream;
 
 /** The files of {@code sunlog init} for replicas a-1, a-2, ... on loopback, and their servers. */
 final class TestDeployment implements AutoCloseable {
-  record Execution(int exitCode, String output, String error) {}
 
   private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(30);
 
@@ -86,23 +83,12 @@ final class TestDeployment implements AutoCloseable {
                 "--topology",
                 directory.resolve("topology.yaml").toString()));
     arguments.addAll(List.of(extraArguments));
-    return executeCommand(arguments.toArray(String[]::new));
+    return Execution.executeCommand(arguments.toArray(String[]::new));
   }
 
   /** Runs init with {@code extraLines} in the deployment file, and requires its success. */
   void writeFiles(String extraLines, String... extraArguments) throws IOException {
     assertThat(executeInit(formatDocument() + extraLines, extraArguments).error()).isEmpty();
-  }
-
-  static Execution executeCommand(String... arguments) {
-    StringWriter output = new StringWriter();
-    StringWriter error = new StringWriter();
-    int exitCode =
-        SunlogCommand.createCommandLine()
-            .setOut(new PrintWriter(output))
-            .setErr(new PrintWriter(error))
-            .execute(arguments);
-    return new Execution(exitCode, output.toString(), error.toString());
   }
 
   Path getReplicaFile(int replica, String name) {

@@ -14,10 +14,8 @@ import io.sunlog.api.v1.Response;
 import io.sunlog.api.v1.ResponseBatch;
 import io.sunlog.api.v1.SunlogGrpc;
 import io.sunlog.cli.CommandProcesses;
-import io.sunlog.cli.SunlogCommand;
+import io.sunlog.cli.Execution;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Collections;
@@ -35,7 +33,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Runs the commands against a scripted gRPC server. Messages are in protobuf text format. */
 @Timeout(60)
 class RemoteCommandsTest {
-  private record Execution(int exitCode, String output, String error) {}
 
   private static final String OK = "outcome: OUTCOME_OK index: 2 ";
   private static final String IDENTITY = "client_id: 'c' sequence: 1 first_unanswered_sequence: 1 ";
@@ -61,14 +58,9 @@ class RemoteCommandsTest {
   }
 
   private static Execution executeArguments(String arguments) {
-    StringWriter output = new StringWriter();
-    StringWriter error = new StringWriter();
-    int exitCode =
-        SunlogCommand.createCommandLine()
-            .setOut(new PrintWriter(output))
-            .setErr(new PrintWriter(error))
-            .execute(arguments.split(" ", -1));
-    return new Execution(exitCode, output.toString().strip(), error.toString().strip());
+    Execution execution = Execution.executeCommand(arguments.split(" ", -1));
+    return new Execution(
+        execution.exitCode(), execution.output().strip(), execution.error().strip());
   }
 
   @ParameterizedTest
