@@ -1,6 +1,5 @@
 package io.sunlog.cli;
 
-
 import java.io.PrintWriter;
 import java.io.StringWriter;
 

@@ -1,6 +1,5 @@
 package io.sunlog.node.loop;
 
-
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
