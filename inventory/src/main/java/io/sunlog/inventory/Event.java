@@ -43,7 +43,7 @@ final class Event {
   private final ReservationTable orders = new ReservationTable(SnapshotPart.ORDER_PAGE);
   private final ExpiredHolds expiredHolds = new ExpiredHolds();
   private boolean onSale;
-  private boolean uncaptured;
+  private long captureCountAtLastChange = -1;
 
   /** The snapshot part with the definition and {@link #onSale}. */
   private Snapshot settingsPart;
@@ -56,16 +56,15 @@ final class Event {
     settingsPart = createSettingsPart(definition, onSale);
   }
 
-  /** Notes a change, and returns whether it is the first since {@link #captureParts}. */
-  boolean markUncaptured() {
-    boolean first = !uncaptured;
-    uncaptured = true;
+  /** Notes a change, and returns whether it is the first after {@code captureCount} captures. */
+  boolean markChangedAfter(long captureCount) {
+    boolean first = captureCountAtLastChange != captureCount;
+    captureCountAtLastChange = captureCount;
     return first;
   }
 
-  /** Returns the event's snapshot parts. An unchanged part is the same object as before. */
+  /** Returns the event's snapshot parts. An unchanged part is the same object as before. Another thread may call this during a query, but not during a change. */
   List<Snapshot> captureParts() {
-    uncaptured = false;
     List<Snapshot> parts = new ArrayList<>();
     parts.add(settingsPart);
     expiredHolds.captureIds(parts);

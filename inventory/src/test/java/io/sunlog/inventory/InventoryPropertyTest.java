@@ -52,6 +52,26 @@ class InventoryPropertyTest {
     }
   }
 
+  @Property(tries = 15, seed = "4")
+  void snapshotsThatAreWrittenLateHoldTheStateAtTheirCapture(@ForAll long seed) {
+    Random random = new Random(seed);
+    RandomOperations operations = new RandomOperations(random, 3000, 1500, 20_000);
+    InventoryDriver writtenAtOnce = new InventoryDriver();
+    InventoryDriver writtenLate = new InventoryDriver();
+    List<byte[]> expected = new ArrayList<>();
+    List<Snapshot> snapshots = new ArrayList<>();
+    for (int step = 0; step < 2000; step++) {
+      Command command = operations.generateCommand(writtenLate.index);
+      writtenAtOnce.applyCommand(command);
+      writtenLate.applyCommand(command);
+      if (random.nextInt(20) == 0) {
+        expected.add(InventoryDriver.writeSnapshot(writtenAtOnce.machine.captureSnapshot()));
+        snapshots.add(writtenLate.machine.captureSnapshot());
+      }
+    }
+    assertThat(snapshots).map(InventoryDriver::writeSnapshot).containsExactlyElementsOf(expected);
+  }
+
   @Property(tries = 25, seed = "3")
   void bestAvailableAndBuyerListsMatchALinearSearch(@ForAll long seed) {
     Random random = new Random(seed);

@@ -7,67 +7,73 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The sessions by slot. Each page of slots is a snapshot part, captured again after a change. */
+/** The sessions by slot, in copy-on-write pages. Each page is a snapshot part. */
 final class SessionSlots {
   private static final int PAGE_SLOTS = 64;
 
-  private final List<@Nullable Session> slots = new ArrayList<>();
-  private final List<Snapshot> pages = new ArrayList<>();
-  private final BitSet changedPages = new BitSet();
+  private final List<@Nullable Session[]> pages = new ArrayList<>();
+  private final List<Snapshot> parts = new ArrayList<>();
+  private final BitSet uncapturedPages = new BitSet();
+  private int slotCount;
 
   int getSlotCount() {
-    return slots.size();
+    return slotCount;
   }
 
   @Nullable Session findSession(int slot) {
-    return slots.get(slot);
+    return pages.get(slot / PAGE_SLOTS)[slot % PAGE_SLOTS];
   }
 
   Stream<Session> streamSessions() {
-    return slots.stream().filter(Objects::nonNull);
+    return IntStream.range(0, slotCount)
+        .<@Nullable Session>mapToObj(this::findSession)
+        .filter(Objects::nonNull);
   }
 
   /** Fills or frees {@code slot}, which exists or is the next one. */
   void setSession(int slot, @Nullable Session session) {
-    if (slot == slots.size()) {
-      slots.add(session);
-    } else {
-      slots.set(slot, session);
+    int pageIndex = slot / PAGE_SLOTS;
+    if (pageIndex == pages.size()) {
+      pages.add(new Session[PAGE_SLOTS]);
+      parts.add(createPart(pageIndex));
     }
-    changedPages.set(slot / PAGE_SLOTS);
+    if (!uncapturedPages.get(pageIndex)) {
+      uncapturedPages.set(pageIndex);
+      pages.set(pageIndex, pages.get(pageIndex).clone());
+      parts.set(pageIndex, createPart(pageIndex));
+    }
+    if (slot == slotCount) {
+      slotCount++;
+      parts.set(pageIndex, createPart(pageIndex));
+    }
+    pages.get(pageIndex)[slot % PAGE_SLOTS] = session;
   }
 
   /** Returns parts that write each slot for {@link #readSlot}. */
   List<Snapshot> capturePages() {
-    changedPages.stream().forEach(this::capturePage);
-    changedPages.clear();
-    return new ArrayList<>(pages);
+    uncapturedPages.clear();
+    return new ArrayList<>(parts);
   }
 
   static @Nullable Session readSlot(DataInputStream input) throws IOException {
     return input.readBoolean() ? Session.readFrom(input) : null;
   }
 
-  private void capturePage(int pageIndex) {
-    int firstSlot = pageIndex * PAGE_SLOTS;
-    List<@Nullable Session> captured =
-        new ArrayList<>(slots.subList(firstSlot, Math.min(firstSlot + PAGE_SLOTS, slots.size())));
-    Snapshot page =
-        output -> {
-          for (Session session : captured) {
-            output.writeBoolean(session != null);
-            if (session != null) {
-              session.writeTo(output);
-            }
-          }
-        };
-    if (pageIndex == pages.size()) {
-      pages.add(page);
-    } else {
-      pages.set(pageIndex, page);
-    }
+  private Snapshot createPart(int pageIndex) {
+    @Nullable Session[] page = pages.get(pageIndex);
+    int pageSlotCount = Math.min(PAGE_SLOTS, slotCount - pageIndex * PAGE_SLOTS);
+    return output -> {
+      for (int offset = 0; offset < pageSlotCount; offset++) {
+        Session session = page[offset];
+        output.writeBoolean(session != null);
+        if (session != null) {
+          session.writeTo(output);
+        }
+      }
+    };
   }
 }
