@@ -32,3 +32,16 @@ The cost: snapshot errors are now caught at one boundary, so that target finds o
 **A wrong lead.** The message target first showed 2 findings. Both came from Jazzer's `UnsafeSanitizer`, which throws `NullPointerException` in Netty's static initializer. That sanitizer is off.
 
 The file targets run a few thousand inputs a second, since each input recovers a directory twice. One minute is a shallow search for them.
+
+## Incremental snapshots, leases and backups
+The seeds gained a grant in the snapshot, the grant entries and the lease messages, and backups got a target. Each ran for 60 s on two busy cores.
+
+| Target | Inputs | Edges covered | Findings |
+|---|---|---|---|
+| message | 6,177,167 | 864 | 0 |
+| snapshot | 223,265 | 2,019 | 0 |
+| snapshot-data | 206,179 | 1,984 | 0 |
+| backup | 33,983 | 546 | 2 |
+
+Both needed a valid digest. A header that ran past the file gave an exception without a message, and now names the file.
+A sold seat beyond its event threw an unchecked exception from the inventory's restore, which storage hid by wrapping it; it is now an `IOException`.

@@ -17,8 +17,9 @@ notice its exit by a late round. It was not built, as the target was met without
 |---|---|---|---|---|
 | 1 | 60 s | 0 of 3,838,424 | 434 ms | 721 ms |
 | 2, with the proxy change below | 66 s | 0 of 3,394,852 | 401 ms | 1,098 ms |
+| 3, with the opening phase | 57 s | 0 of 3,194,690 | 438 ms | 295 ms |
 
-Both runs are void as latency measurements: the generator's p99 lateness was 3.4 and 4.0 ms. The
+All three are void as latency measurements: the generator's p99 lateness was 3.4, 4.0 and 2.6 ms. The
 last column is the sale's opening, before the leader had moved to Tokyo. The workload now has a phase for it. While
 tokyo-1, tokyo-2 or seoul-1 is down, commits need Virginia, so Europe's writes take about 395 ms: that is most of the figure.
 

@@ -28,3 +28,22 @@ the client or the node from outside this repository.
   late, as its predicted gain is only 10 ms. The other moves take 2 to 3 s.
 
 The unit has not run under systemd, and the image has not been built.
+
+## The deployment guide on nine machines
+
+`docs/deployment.md` was followed twice from the tarball, on nine fresh 2-core machines. They had neither
+systemd nor `ssh`, so each remote command ran directly on its machine, step 5 ran on one of them, and step 4 was the
+unit's `ExecStart` as the user `sunlog`, without capabilities. `systemd-analyze verify` accepted the installed
+unit on each. The descriptor limit could not be raised above 20,000; the replicas logged their lower connection limit.
+
+| Check | Result |
+|---|---|
+| Steps 1 to 5 | Nine healthy voters; seat 7 sold, and read as sold at another replica |
+| No token; another cluster's token | 401 |
+| An order with the `read` token; `controller pause` with the `write` token | `forbidden`, and the seat stayed free |
+| Another cluster's `ca.crt` | `untrusted_certificate`; curl refuses too |
+| A replica with another authority's certificate for the same ids, which trusts this cluster | Refused in both directions, and never ready. With its own files it rejoined |
+| `init` and `copy_files` with one token replaced | All nine reloaded within 3 s: 401 for the old token, 200 for the new |
+
+No command was wrong. The guide lacked the memory that a machine needs, a check of the refusals, and three log
+messages that look like errors. A start took 6 to 13 s; `restart-time.md` has the cause.

@@ -16,3 +16,28 @@ index, after vouching and an election.
 Both went in together, so their separate gains are unknown. `independent-check.md` has the result.
 The replay then still grew with the state, as the interval did. `incremental-snapshots.md`
 ended that.
+
+## The start of one replica
+With 20 million seats sold, a restart took 10.1 and 10.3 s against a target of 10 s. Timing the recovery alone gave
+1.3 s before `main`, 0.5 s to verify the files, 1.3 s for the sessions, 1.7 s for the inventory and 0.5 s to locate the parts.
+The rest was class loading, with no large item. On 2-core virtual machines even an empty replica took 6 to 13 s.
+
+Times are from the exec to the listeners, in three alternating runs on busy cores, unless the row says otherwise.
+
+| Change | Empty, before and after (s) | 20 million seats (s) | Decision |
+|---|---|---|---|
+| Load only the named subcommand; initialize Protocol Buffers and Jackson during the recovery; index the events in parallel | 3.3 to 4.2; 2.7 to 3.0 | 6.9 to 8.2; 5.4 to 7.0 | Done. Measured together; the empty state shows the first two |
+| `-Xms32m`, and the heap's pages allocated in the background | 4.6 to 5.2; 4.1 to 4.7 | 11.5 to 13.8; 7.5, 8.7 and 15.2 | Done. The cores were overloaded |
+| Below 4 cores, allocate those pages after the start | From `main`, on nine 2-core machines: 5.1 to 6.8; 3.8 to 5.3 | | Done. The runs differed in `ActiveProcessorCount`, 4 against 3 |
+| A CDS archive from a class list | 1.8 to 2.5; 1.2 to 1.3 | | Not built. It is the next gain, but each build needs a training run and 6 s more, and an archive is tied to the order and times of its jars |
+| An AOT cache | 1.8 to 2.5; 1.1 to 1.7 | | The same |
+| `io.netty.jfr.enabled=false` | 1.8 to 2.5; 1.9 to 2.1 | | No gain |
+
+In the 9-replica cluster, after a kill that follows load, the first row gave 8.7 and 9.2 s and the second 5.9 and 5.1 s. The machine was less busy in the later run.
+
+Wrong guess: that the background thread which touches the heap caused the slow starts on 2 cores. Deferring it saved under 2 s.
+Most of the time, 2 to 7 s, passed before `main`: ZGC commits the initial heap with `fallocate`, and these machines' memory is slow at its first use.
+Collapsing it into huge pages then used as much fresh memory again. The thread now maps the heap's file itself, so each page is allocated once, as a huge page, before ZGC asks for it.
+It also follows the soft limit; before, a heap that had grown with its state had small pages beyond the first 1.5 GiB.
+
+Left: with TLS, Netty loads Bouncy Castle because `init` needs it on the class path. Verifying that signed jar and its provider take 0.6 of 4.7 s on 2 cores.

@@ -28,7 +28,8 @@ without `--secure`; one pair at each rate. Builds kept the machine's other 12 co
 
 TLS costs 7 to 8% more CPU in both pairs. It cannot make anything faster, so the latency differences
 are noise, and that noise exceeds 2 ms: the target is not contradicted, and not yet shown at the full
-rate. It needs a quiet machine.
+rate. It needs a quiet machine. A later pair on `one-sale.yaml` was void too, with a generator lateness of 11 and
+14 ms; it took 219 CPU seconds per million in plaintext and 223 with TLS.
 
 ## What failed
 - A change feed whose token was revoked returned empty pages for ever: it waited for a reachable
