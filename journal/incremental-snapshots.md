@@ -36,3 +36,20 @@ Wrong guess: that the inventory would be most of a snapshot's writes. The sessio
 
 A restore of those 445 MB takes 3 to 5 s of user time on a cold JVM, nearly half of it for the million sessions, and as much again in page faults.
 Indexing the events in parallel was tried once, on overloaded cores: 8.4 s against 7.6 s. That shows no gain, so it was dropped.
+A second attempt did gain; `restart-time.md` has it. With it, 240 million seats restart in 24 s instead of 31 s. Their rebuild is unchanged, at 97 s from the transfer's start.
+
+## The pause of a capture
+Timing each capture with 20 million seats sold showed a pause of the protocol thread every 25 s. It visited each changed event
+and page of sessions, of about 2,000 and 470 that the load uses.
+
+| Part | Change | Before, 8 captures (ms) | After, 9 captures (ms) |
+|---|---|---|---|
+| Inventory | The snapshot's thread collects an event's parts, unless a write to that event comes first and does it | 6.6 to 18.7 | 0.1 to 0.4 |
+| Sessions | A page is copied at its first change after a capture, not at the capture | 1.9 to 4.6 | 0.4 to 0.8 |
+
+Rejected on paper: collecting the least recently changed events continuously. It needs no lock, but copies a page for nearly every write to the catalog.
+
+Before the change, two valid runs on a busy machine had a settled sale write p99 of 46.1 and 46.7 ms, and up to 75 ms in the second of the leader's snapshot.
+After it, that second does not stand out (54 to 56 ms, among 44 to 62), but both runs were void, at 52.9 and 50.3 ms.
+
+Wrong guess: that the first snapshots caused the spike 20 s into each run. It stayed at 20 s when they moved, and ended with a change to the load generator's statistics.

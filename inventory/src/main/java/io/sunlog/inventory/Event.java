@@ -63,7 +63,10 @@ final class Event {
     return first;
   }
 
-  /** Returns the event's snapshot parts. An unchanged part is the same object as before. Another thread may call this during a query, but not during a change. */
+  /**
+   * Returns the event's snapshot parts. An unchanged part is the same object as before. Another
+   * thread may call this during a query, but not during a change.
+   */
   List<Snapshot> captureParts() {
     List<Snapshot> parts = new ArrayList<>();
     parts.add(settingsPart);
