@@ -23,7 +23,10 @@ public final class HeapManager {
   /** The soft limit leaves this share of the maximum heap for a burst of allocation. */
   private static final double RESERVE_SHARE = 0.25;
 
-  private static final long MIN_LIMIT_BYTES = 1536L << 20;
+  private static final long MIN_RESIDENT_BYTES = 1536L << 20;
+
+  /** The resident heap above the soft limit, which the collector exceeds during some cycles. */
+  private static final long OVERSHOOT_BYTES = 192L << 20;
 
   /** With fewer cores, populating the heap during the start delays the start by seconds. */
   private static final int MIN_CORES_TO_POPULATE_EARLY = 4;
@@ -41,7 +44,8 @@ public final class HeapManager {
 
   /** Returns the size below which the collector should keep a heap with {@code liveBytes}. */
   static long computeSoftLimit(long liveBytes, long initialBytes, long maxBytes) {
-    long limitBytes = Math.max(Math.max(MIN_LIMIT_BYTES, initialBytes), 3 * liveBytes);
+    long limitBytes =
+        Math.max(Math.max(MIN_RESIDENT_BYTES, initialBytes) - OVERSHOOT_BYTES, 3 * liveBytes);
     // A limit near the live size would make the collector run without a break.
     return Math.min(limitBytes, maxBytes - (long) ((maxBytes - liveBytes) * RESERVE_SHARE));
   }
@@ -76,7 +80,7 @@ public final class HeapManager {
     }
   }
 
-  /** Keeps the heap resident up to {@code softLimit}, ahead of the collector's use of it. */
+  /** Keeps the heap resident beyond {@code softLimit}, ahead of the collector's use of it. */
   private static void populateHeap(CompletableFuture<?> serverStarted, AtomicLong softLimit) {
     if (Runtime.getRuntime().availableProcessors() < MIN_CORES_TO_POPULATE_EARLY) {
       serverStarted.join();
@@ -87,7 +91,9 @@ public final class HeapManager {
         MemoryUsage heap = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage();
         pages.populatePages(
             Math.clamp(
-                Math.max(MIN_LIMIT_BYTES, softLimit.get()), heap.getCommitted(), heap.getMax()));
+                Math.max(MIN_RESIDENT_BYTES, softLimit.get() + OVERSHOOT_BYTES),
+                heap.getCommitted(),
+                heap.getMax()));
         Thread.sleep(UPDATE_INTERVAL);
       }
     } catch (IOException | InterruptedException e) {

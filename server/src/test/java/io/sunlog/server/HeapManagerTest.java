@@ -19,9 +19,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 class HeapManagerTest {
   @ParameterizedTest
   @CsvSource({
-    "100, 8, 8000, 1536",
+    "100, 8, 8000, 1344",
     "100, 8, 500, 400",
-    "100, 2000, 8000, 2000",
+    "100, 2000, 8000, 1808",
     "1000, 1000, 8000, 3000",
     "200, 1600, 1600, 1250",
     "4000, 1000, 8000, 7000"
