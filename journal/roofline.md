@@ -75,6 +75,7 @@ At 280,000 a second on a busy machine, a hot gateway's protocol thread was 80% b
 applied writes, 19% answered reads and 17% moved requests and outcomes between threads. The work is
 mostly cache misses. The next step is to execute queries off that thread, which needs a state machine
 API with concurrent readers. `SessionIndex` and batched queue counters came after this profile.
+[Capacity](capacity.md) has the later changes.
 
 ## Interfaces
 40,000 a second for 30 s on a busy machine, one run each, with linearizable histories and no unknown outcome.

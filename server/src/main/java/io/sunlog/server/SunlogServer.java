@@ -48,6 +48,7 @@ public final class SunlogServer implements AutoCloseable {
    * @throws IOException if the data directory or an address cannot be used
    */
   public static SunlogServer start(ServerConfiguration configuration) throws IOException {
+    ExpiryWarmUp.expireOneHold();
     CompletableFuture<Void> libraries =
         CompletableFuture.runAsync(
             SunlogServer::loadLibraries,
