@@ -68,8 +68,12 @@ expires one hold at the start. At 150,000 a second, that second's write p99 fell
 | 200,000 | 2.2 | 43.6 / 127.6 | 2.2, 2.2 (void) | 0 |
 | 300,000 | 6.7 | 77.8 / 153.0 | 4.7, 4.2 (void) | 0 |
 | 400,000 | 5.0 | Overloaded; not checked | | Many |
+| 250,000, with `ExpiryWarmUp` | 0 | 38.8 / 54.0 | 0.9, 0.8 | 0 |
+| 400,000, with `ExpiryWarmUp`, beside 3 cores of builds | 0 | 54.0 / 182.7 | 1.9, 1.4 | 0 |
 
-Neither target is shown. At 40,000 a second, one run before and one after used 194 and 192 CPU seconds for
+The highest rate within the limit of 58 ms is 250,000. At 400,000 the leader's protocol thread is 91% busy.
+
+The CPU target is missed too. At 40,000 a second, one run before and one after used 194 and 192 CPU seconds for
 each million operations, with 2.7 and 2.2 cores stolen; the later one also has striped peer links and a
 third client loop. Half of the leader's protocol thread is then system calls and wake-ups, which only
 longer batches reduce. The two hot gateways alone use 2.3 of the 2.6 cores that the target allows.
