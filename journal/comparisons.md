@@ -203,3 +203,39 @@ Figures are medians, for Tokyo, Frankfurt and Virginia.
 | Announced | 321.5 / 323.6 | 75.3 / 183.4 | 127.8 / 136.0 |
 | Two sales | 503.8 / 524.3 | 176.8 / 249.6 | 193.8 / 196.7 |
 | Two sales, SOFAJRaft | 387.1 / 389.1 | No handoff | 188.7 / 203.2 |
+
+## Other topologies, interfaces and operations
+Commit `350fbe8`, in three rounds on 32 otherwise idle cores, whose waits for the host were at most 36 s in
+each group of runs. **All 21 runs were linearizable, with no unknown or failed operation. None was void.**
+A cell lists the runs in order. Times are in ms.
+
+### spread.yaml and triples.yaml
+follow-the-sun.yaml at `--time-scale 0.1`, so a sale has only 8 settled seconds. The controller chose `w` = 3 and a leader with the lowest floor each time.
+
+| Topology, sale | Leader | Floor | Majority's floor | Settled write p50 | Settled write p99 | Whole write p99 | Settled read p99 | Others' write p99 |
+|---|---|---|---|---|---|---|---|---|
+| spread, Tokyo | Tokyo | 70 | 98 | 73.1, 73.1, 73.0 | 76.7, 77.2, 76.5 | 230, 229, 229 | 5.4, 5.6, 5.1 | 320, 321, 321 |
+| spread, Frankfurt | Frankfurt | 93 | 143 | 96.0, 95.9, 95.9 | 98.4, 98.7, 98.5 | 311, 312, 310 | 4.5, 4.8, 4.4 | 343, 342, 344 |
+| spread, Virginia | Virginia | 66 | 93 | 68.7, 68.7, 68.7 | 71.4, 71.9, 71.0 | 193, 193, 193 | 4.5, 4.9, 4.2 | 337, 337, 337 |
+| triples, Tokyo | Tokyo | 2 | 149 | 4.3, 4.3, 4.4 | 7.2, 8.3, 8.2 | 164, 163, 164 | 4.1, 4.8, 5.0 | 260, 260, 258 |
+| triples, Frankfurt | Virginia | 93 | 93 | 98.9, 98.9, 98.7 | 102.5, 102.3, 102.5 | 242, 241, 241 | 97.3, 97.5, 97.4 | 275, 276, 276 |
+| triples, Virginia | Virginia | 2 | 93 | 4.2, 4.6, 4.3 | 6.9, 8.1, 7.3 | 7.0, 8.0, 7.8 | 3.7, 4.5, 4.0 | 265, 264, 263 |
+
+- **Every median misses the floor plus 5 ms**: five by 0.3 to 1.7 ms, and Frankfurt on triples by 4.5. The cause was not profiled.
+- Small quorums gain nothing for Frankfurt on triples, where a majority has the same floor. With the leader in Virginia its reads have a p50 of 22 ms. On spread they lower the floor by only 29 to 35%.
+- `settle_s` was at most 1.7. The worst second's p99 was 346, 344 and 358 on spread, and 264, 264 and 257 on triples. CPU seconds per million were 152, 148 and 146, and 162, 165 and 166.
+
+### Interfaces and TLS
+one-sale.yaml with `--set leader=tokyo --warm-up 12 --time-scale 0.7`. Time ran out before the third runs of unary gRPC and HTTP.
+
+| Option | Settled write p50 | Settled write p99 | Settled read p50 | Settled read p99 | CPU s per million |
+|---|---|---|---|---|---|
+| None: the stream | 35.5, 35.5, 35.7 | 39.2, 39.4, 41.3 | 2.4, 2.4, 2.5 | 5.3, 5.6, 6.6 | 118, 116, 128 |
+| `--secure` | 35.9, 35.7, 35.8 | 41.4, 40.8, 40.5 | 2.6, 2.5, 2.6 | 6.8, 5.9, 6.3 | 142, 131, 140 |
+| `--connections 30000` | 35.6, 35.6, 35.6 | 40.3, 39.2, 42.1 | 2.5, 2.4, 2.5 | 5.3, 4.7, 6.2 | 195, 195, 196 |
+| `--api grpc` | 35.6, 35.7 | 40.5, 40.8 | 2.5, 2.5 | 5.9, 5.9 | 177, 185 |
+| `--api http` | 36.1, 35.8 | 43.1, 41.6 | 2.7, 2.5 | 7.1, 5.8 | 222, 213 |
+
+### One run each
+- rolling-restart.yaml at `--time-scale 0.7`: the restarts ended at 42.9 s. The worst second's p99 was 387 ms, the write outage 0.1 s, and the sale's settled write p99 152 ms.
+- `tools/large_state.py` with 20 million seats sold, on 36 s of one-sale.yaml: settled write p99 38.5 ms, read p99 4.1 ms, 120 CPU s per million and 15 snapshots. `london-1` was then ready 5.0 s after a restart.
