@@ -27,7 +27,7 @@ the client or the node from outside this repository.
 - When the demo's sales repeat every 45 s, the move from Frankfurt to Virginia comes up to about 8 s
   late, as its predicted gain is only 10 ms. The other moves take 2 to 3 s.
 
-The unit has not run under systemd, and the image has not been built.
+The image has not been built.
 
 ## The deployment guide on nine machines
 
@@ -47,3 +47,10 @@ unit on each. The descriptor limit could not be raised above 20,000; the replica
 
 No command was wrong. The guide lacked the memory that a machine needs, a check of the refusals, and three log
 messages that look like errors. A start took 6 to 13 s; `restart-time.md` has the cause.
+
+## The guide under systemd
+
+The guide's blocks of steps 1 to 5 were then extracted and run unchanged, over `ssh` and `sudo`, on nine Debian 12
+`systemd-nspawn` containers with the guide's addresses, and a tenth as the workstation. The cluster had nine healthy
+voters, sold seat 7, and gave both refusals. After SIGKILL, systemd restarted a replica and it voted again.
+`systemctl stop` drained it in 1.5 s, with exit code 0.
