@@ -15,7 +15,6 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -69,30 +68,18 @@ final class SunlogNodeTest {
     int gateway = (leader + 2) % 3;
     cluster.addToCounter(target, 1);
     cluster.waitUntil(() -> cluster.getNode(leader).getStatus().toleratedFailures() == 1);
+    cluster.waitUntil(() -> cluster.getNode(leader).getStatus().peers().get(target).isAvailable());
     long term = cluster.getNode(leader).getStatus().term();
 
-    List<CompletableFuture<Outcome>> writes = new ArrayList<>();
-    // A move is refused while its target lags, which a burst can cause on a slow machine.
-    cluster.waitUntil(
-        () -> {
-          IntStream.range(0, 500)
-              .mapToObj(_ -> cluster.createWrite(gateway, CounterMachine.encodeValue(1)))
-              .forEach(write -> writes.add(submitRequest(cluster.getNode(gateway), write)));
-          Outcome move =
-              submitRequest(cluster.getNode(gateway), new Request.MoveLeader(target)).join();
-          assertThat(writes)
-              .map(CompletableFuture::join)
-              .hasOnlyElementsOfType(Outcome.Written.class);
-          if (move instanceof Outcome.Completed) {
-            return true;
-          }
-          assertThat(move)
-              .isEqualTo(
-                  new Outcome.Refused("replica-" + target + " has not caught up with the leader"));
-          return false;
-        });
+    List<CompletableFuture<Outcome>> writes =
+        IntStream.range(0, 500)
+            .mapToObj(_ -> cluster.createWrite(gateway, CounterMachine.encodeValue(1)))
+            .map(write -> submitRequest(cluster.getNode(gateway), write))
+            .toList();
+    cluster.executeRequest(gateway, new Request.MoveLeader(target), Outcome.Completed.class);
 
-    assertThat(cluster.readCounter(leader)).isEqualTo(1 + writes.size());
+    assertThat(writes).map(CompletableFuture::join).hasOnlyElementsOfType(Outcome.Written.class);
+    assertThat(cluster.readCounter(leader)).isEqualTo(501);
     assertThat(cluster.waitForLeader()).isEqualTo(target);
     assertThat(cluster.getNode(target).getStatus().term()).isEqualTo(term);
   }
