@@ -4,6 +4,7 @@ The project's own client and checker could share a mistake with the replicas. `t
 
 **Result.** No wrong answer and no lost write within the fault model, in any pass. At 0754d8e (pass H) two promises failed: one of 55 planned leader moves failed requests, and a restart of all replicas with a large state stopped writes for 27 s. At 9ca3d6f (pass J) a move failed requests again. Pass K confirmed the fixes for both, and found a pause in the session table that lifted two moves' p99 above 2 s. Pass L, with its fix at 145f842, found no violation.
 Pass M, on a new topology with packet loss, found none in the audit's records. Its background load exceeded the 2 s bound once, which was traced to the load process's heap.
+Pass N, a soak of 32.5 minutes at aef3594, found no violation in either load.
 
 ## Set-up
 Nine 4-core virtual machines in five sites with the round trips of `topologies/paired.yaml`, each with one `sunlog serve` (ZGC, 1.5 GiB heap). Their processors may differ by a factor of 2, and their network tunnels use their cores; median CPU use was 58 to 77%.
@@ -25,6 +26,7 @@ The cluster carried that rate. The generator ran late (p99 58 to 124 ms where no
 | K | 9166c5d | 543,916 | 888,350 | 26,287 | 63,608,622 | passed |
 | L | 145f842 | 415,233 | 688,748 | 19,443 | 40,801,262 | passed; one record was completed afterwards |
 | M | 645abaf | 353,222 | 575,769 | 17,082 | 37,006,299 | passed |
+| N | aef3594 | 731,107 | 1,188,064 | 35,792 | 77,998,829 | passed |
 
 In A to G without D, 13,151 audit writes had an attempt with an unknown outcome, and 61,265 were answered more than once, always identically. No expiry was seen sooner than 32 ms after first send plus ttl.
 
@@ -247,6 +249,57 @@ It had been given `-Xms8g -Xmx14g` in place of the launcher's fixed heap. The fi
 
 **A replica reported a corrupt `identity` after a power loss,** and rejoined. It ran on the rollback's copy, which had been made without fsync.
 
+## Pass N
+A further model that wrote none of the product repeated M's set-up for 1,950 s, with new seeds (580917 for the bench). The load process had a fixed heap, and the rollback's copy was fsynced.
+M's first fault schedule ran three times and then its second twice, instead of alternating, so that two replicas ran for 23 minutes of load. All five records were complete, and every trigger fired.
+
+The 45 faults were 6 kills, 8 pauses, 12 partitions, 11 power losses (4 on all nine), 5 wipes and 3 rollbacks. They caused 67 restarts and 15 disk losses. There were 261 handoffs, 25 elections after the first, and 3,963 grants. 77,985 of the audit's reads were `regional`.
+
+- **85 planned moves and 30 quorum changes failed no request** of either load. The worst second's p99 was 1.01 s for the audit and 0.97 s for the bench, whose slowest of 15 million operations took 1.19 s.
+- **The longest write gap was 6.8 s,** after a power loss on all nine with two disks wiped (about 15 s from the power loss). It was at the last replica to start, which proxied while it caught up on 200,000 entries. The other three such losses gave 2.9 to 4.4 s, and any other fault at most 3.8 s.
+- **Neither of M's anomalies recurred.** No replica reported damage. Each flagged disk was a wipe or a rollback.
+
+### Lazily captured snapshots
+Replicas saved 677 snapshots and installed 9 from a peer. Each restarted process answered at least 791 checked reads while it was ready, and each rebuilt one at least 2,927, not counting `regional` reads, which another replica may execute. The exceptions are the two that were killed during their snapshot transfer.
+
+After the load, `quorum` reads at all nine gave the same states for all 20,401,800 seats of 2,622 events, and the same 2,592 sampled orders.
+The last write of each of the 905 audit clients was then resent to all nine, and each returned its first result. For 28 clients of the oldest record the eight further resends were `session_expired`, as the session table's 64 MiB limit allows. A repeat gave that answer for 28 clients at each replica.
+
+### The bench's unknown outcomes
+2,679,383 operations (3.4%) were unknown: 2,530,792 `overloaded` and 148,591 `timeout`. The bench's clients know only their region's gateways. Every episode came with a fault that excused all of that region's gateways, or the cluster. None came from a planned change, or from a fault that left the region a gateway.
+
+347,433 of them, all `overloaded`, were sent after those gateways were required again:
+
+| After | Operations | The last was sent after, s |
+|---|---|---|
+| A partition's heal | 169,761 | 0.7 to 2.4; once 5.8 |
+| A restart of all nine | 165,840 | 8.4 at most, the election included |
+| A restart of both Madrid replicas, once in three | 11,832 | 2.9 |
+
+No promise excludes that: those gateways answered other writes within the gaps above. Their clients do not get full service as soon as the write gap suggests.
+
+### A burst of duplicates
+Seven seconds after both Mumbai replicas restarted in minute 29, the leader was in São Paulo, and was then moved to Madrid and frozen. Replicas that had no fault lagged too, and the gateways changed their routes 45 times in 9 s.
+In 9.7 s of log time the log took 89,545 writes and **350,095 duplicates, up to 34 of one write.** The bench's p99 stayed above 2 s until 16 s after the restart. The 3.8 s gap fell in this period, and no bench operation sent in it was unknown.
+The inferred cause is that a gateway resends every pending request at each change of route, which adds to the lag that changes the route. The burst ended without intervention. It is not fixed.
+
+### Disk and memory
+In MiB. paris-1 is the bench's first endpoint. Both replicas restarted twice in minute 24 or 25, and twice in minute 32.
+
+| Minute of load | Disk used, dubai-1 | Resident, dubai-1 | Resident, paris-1 | Old generation after a collection, paris-1 |
+|---|---|---|---|---|
+| 1 | 169 | 1,582 | 1,602 | 94 |
+| 5 | 459 | 1,639 | 1,710 | 296 |
+| 10 | 815 | 1,711 | 2,100 | 426 |
+| 15 | 1,126 | 1,823 | 2,415 | 454 |
+| 19 | 1,408 | 1,979 | 2,902 | 454 |
+| 23 | 1,675 | 2,004 | 2,914 | 456 |
+| 31 | 2,258 | 2,011 | 2,622 | 516 |
+
+- The feed reached the default 2 GiB only in minute 31, and was then trimmed to it. At the end the logs had 38 to 72 MiB and the snapshot files 84 to 161. So the bound took effect, but the run showed only a minute at it.
+- The old generation, descriptors and direct buffers were about level from minute 10.
+- **Resident memory was not shown to level off.** It rose slowly on dubai-1, and on paris-1 in three steps of 290 to 490 MiB, one in each fault schedule. The heap is never uncommitted.
+
 ## Review of changed tests
 **8f9dc04, the planned window: less strict, and rightly so.** Only attempts in flight when a fault's window begins are affected; their latency up to then still counts. They are charged to no window, so a run must leave a client timeout (6 s) between its last planned change and the next fault. Pass G left 30 s.
 
@@ -283,6 +336,11 @@ The excuse still does not ask whether the rolled-back replica was in the quorum 
 
 **efd3fa8, one more excused case: wider, and rightly so.** Seed 22762 fails with the old monitor and is excused with the new one, with the same trace digest. The deposed leader and the rolled-back replica see exactly what a crash with the third replica dead would show them.
 Only an acknowledgement in a term below the lost one counts, although it need not lead to a commit. On 145f842, seeds 1 to 4,000: unchanged 0 / 2; damage is not flagged 237 / 1; peers forget their marks 958 / 2.
+
+**e5ddcc8, `handsOffWithinTheTermWhileWritesArePending`: less strict, and its stated cause was wrong.** It repeated a refused move, on the guess that the burst of writes made the target lag.
+The old test failed 8 of 80 runs. In every refusal the target's last heartbeat, just after the cluster's start, said that it was not yet serving; its log never lagged.
+A planted bug that refuses a move while any entry is uncommitted failed the old test in 2 of 8 runs, and the new one in none. Nine scenario tests fail with that bug.
+**9d756f6 is as strict as the original.** It restores the single move, and first waits for that heartbeat. That version passed 80 of 80 runs.
 
 ## A mistake in the check
 The first version charged a planned window with requests that were in flight when the next window's fault struck, and so reported two failures in A. It now counts such a request only up to the fault. A was checked again from the same record, and its 2.04 s violation remained.
