@@ -239,3 +239,80 @@ one-sale.yaml with `--set leader=tokyo --warm-up 12 --time-scale 0.7`. Time ran 
 ### One run each
 - rolling-restart.yaml at `--time-scale 0.7`: the restarts ended at 42.9 s. The worst second's p99 was 387 ms, the write outage 0.1 s, and the sale's settled write p99 152 ms.
 - `tools/large_state.py` with 20 million seats sold, on 36 s of one-sale.yaml: settled write p99 38.5 ms, read p99 4.1 ms, 120 CPU s per million and 15 snapshots. `london-1` was then ready 5.0 s after a restart.
+
+## Headline runs
+Commit `164f430` and the baseline `d3b192b`, in three rounds on 32 otherwise idle cores (AMD EPYC).
+**All 12 runs exited with 0 and were linearizable, with no unknown or failed operation. None was void.**
+Each round ran `./sunlog bench --workload workloads/follow-the-sun.yaml --out DIR` in this order:
+
+| Configuration | Commit | Options | Operations in a run |
+|---|---|---|---|
+| Baseline | `d3b192b` | `--time-scale 0.15` | 3,258,906 |
+| Defaults | `164f430` | `--time-scale 0.15` | 3,260,113 |
+| SOFAJRaft | `164f430` | `--time-scale 0.15 --target jraft --set leader=sale` | 3,260,113 |
+| Full length | `164f430` | None | 21,721,811 |
+
+The cores waited for the host for 18, 27 and 637 s during each round's three short runs together,
+and for 12, 56 and 341 s during the full-length runs. **The host was busy in round 3**, which has all the
+worst settled p99s of Defaults and Full length. No run is left out.
+
+Times are in ms. Writes are the home region's sale writes, and reads are the home region's. The mean covers
+all operations. "Others" is the highest whole-phase write p99 of the other regions.
+
+### Each sale, runs in order
+| Sale | Configuration | Settled write p50 | Settled write p99 | Whole write p99 | Settled read p99 | Settled mean | Others' write p99 | `settle_s` |
+|---|---|---|---|---|---|---|---|---|
+| Tokyo | Baseline | 35.4, 35.6, 36.5 | 61.4, 44.9, 46.0 | 247.8, 245.5, 251.3 | 59.7, 43.0, 42.4 | 60.6, 60.3, 61.1 | 276.0, 278.5, 278.3 | 1.5, 1.5, 1.6 |
+| Tokyo | Defaults | 35.6, 35.5, 36.3 | 40.1, 39.3, 44.9 | 244.1, 244.6, 249.6 | 5.7, 5.5, 9.3 | 27.1, 27.3, 27.8 | 292.6, 292.4, 294.4 | 1.5, 1.6, 1.5 |
+| Tokyo | SOFAJRaft | 153.6, 153.9, 155.1 | 161.2, 158.5, 163.6 | 161.0, 159.6, 171.8 | 6.4, 3.5, 5.8 | 63.4, 63.2, 63.9 | 390.9, 388.9, 403.5 | 0.0, 0.0, 0.0 |
+| Tokyo | Full length | 35.5, 35.5, 35.6 | 38.0, 38.0, 45.5 | 42.3, 41.0, 58.2 | 4.0, 4.0, 8.8 | 26.4, 26.4, 26.7 | 291.8, 292.1, 291.8 | 0.6, 0.7, 0.7 |
+| Frankfurt | Baseline | 23.2, 23.2, 24.7 | 32.4, 35.3, 34.0 | 265.2, 266.0, 269.3 | 30.1, 33.4, 30.8 | 48.0, 48.1, 49.4 | 275.2, 275.5, 278.5 | 1.5, 1.5, 1.6 |
+| Frankfurt | Defaults | 23.2, 23.2, 24.5 | 25.3, 25.5, 35.8 | 270.3, 269.8, 271.4 | 3.9, 4.3, 11.7 | 23.4, 23.3, 24.8 | 293.1, 290.3, 295.4 | 1.5, 1.5, 1.5 |
+| Frankfurt | SOFAJRaft | 97.3, 96.0, 96.8 | 106.8, 98.3, 110.9 | 399.9, 340.2, 371.5 | 10.5, 2.3, 9.6 | 50.9, 49.5, 50.4 | 991.7, 938.5, 980.5 | 0.6, 0.6, 0.6 |
+| Frankfurt | Full length | 23.1, 23.2, 23.3 | 24.9, 25.0, 30.0 | 30.1, 27.7, 35.7 | 3.5, 3.5, 7.5 | 22.7, 22.7, 23.1 | 286.7, 287.5, 287.5 | 0.7, 0.6, 0.7 |
+| Virginia | Baseline | 79.8, 79.9, 82.6 | 89.5, 93.8, 92.6 | 117.8, 119.4, 125.9 | 87.8, 92.2, 87.7 | 91.3, 91.6, 93.4 | 336.6, 337.7, 342.8 | 1.5, 1.6, 1.5 |
+| Virginia | Defaults | 79.7, 79.7, 80.3 | 82.2, 82.4, 84.5 | 120.1, 120.0, 121.5 | 4.2, 4.5, 6.0 | 32.2, 32.2, 32.7 | 343.8, 343.6, 344.1 | 1.5, 1.4, 1.6 |
+| Virginia | SOFAJRaft | 97.6, 96.0, 96.5 | 107.7, 103.5, 100.4 | 140.2, 117.9, 170.0 | 11.6, 8.2, 3.7 | 46.4, 44.9, 45.0 | 560.1, 512.8, 524.3 | 0.3, 0.2, 0.3 |
+| Virginia | Full length | 79.8, 79.9, 79.9 | 81.9, 83.3, 85.3 | 117.1, 117.2, 118.7 | 3.6, 4.9, 6.5 | 32.0, 32.1, 32.2 | 341.8, 343.0, 342.5 | 1.2, 1.2, 1.3 |
+
+### Each whole run
+| Configuration | Run | Worst second's p99 | CPU s per million | Leader moves | Generator lateness p99 | Relay lateness p99 | Hot region and its write gap at each handoff |
+|---|---|---|---|---|---|---|---|
+| Baseline | 1 | 319.5 | 240.9 | 4 | 0.31 | 0.42 | Not reported |
+| Baseline | 2 | 331.8 | 244.4 | 4 | 0.33 | 0.45 | Not reported |
+| Baseline | 3 | 368.6 | 228.5 | 4 | 1.18 | 1.35 | Not reported |
+| Defaults | 1 | 286.7 | 133.9 | 3 | 0.36 | 0.48 | Tokyo 42.0, Frankfurt 18.5, Virginia 67.7 |
+| Defaults | 2 | 303.1 | 129.1 | 3 | 0.33 | 0.52 | Tokyo 44.8, Frankfurt 31.5, Virginia 80.4 |
+| Defaults | 3 | 311.3 | 155.7 | 4 | 0.88 | 1.02 | Tokyo 224.1 (to London), Tokyo 52.7, Frankfurt 19.3, Virginia 73.9 |
+| SOFAJRaft | 1 | 1114.1 | 181.6 | 3 | 0.37 | 0.50 | Tokyo 610.2, Frankfurt 460.1, Virginia 336.7 |
+| SOFAJRaft | 2 | 1019.9 | 187.3 | 3 | 0.37 | 0.45 | Tokyo 598.9, Frankfurt 420.9, Virginia 311.1 |
+| SOFAJRaft | 3 | 1040.4 | 198.3 | 3 | 1.62 | 1.45 | Tokyo 655.1, Frankfurt 440.3, Virginia 322.7 |
+| Full length | 1 | 282.6 | 115.7 | 3 | 0.28 | 0.32 | Tokyo 28.3, Frankfurt 21.4, Virginia 75.0 |
+| Full length | 2 | 286.7 | 115.1 | 3 | 0.31 | 0.36 | Tokyo 38.0, Frankfurt 11.9, Virginia 84.9 |
+| Full length | 3 | 294.9 | 117.6 | 4 | 0.56 | 0.62 | Virginia 188.0 (to London), Tokyo 40.5, Frankfurt 26.3, Virginia 75.4 |
+
+In round 3, Defaults and Full length each made an extra move to London at 1.3 s, before the first sale.
+These two moves have sunlog's longest hot write gaps. Their cause was not investigated.
+
+### Median / worst
+| Sale | Configuration | Settled write p50 | Settled write p99 | Whole write p99 | Settled read p99 | Settled mean | Others' write p99 | `settle_s` |
+|---|---|---|---|---|---|---|---|---|
+| Tokyo | Baseline | 35.6 / 36.5 | 46.0 / 61.4 | 247.8 / 251.3 | 43.0 / 59.7 | 60.6 / 61.1 | 278.3 / 278.5 | 1.5 / 1.6 |
+| Tokyo | Defaults | 35.6 / 36.3 | 40.1 / 44.9 | 244.6 / 249.6 | 5.7 / 9.3 | 27.3 / 27.8 | 292.6 / 294.4 | 1.5 / 1.6 |
+| Tokyo | SOFAJRaft | 153.9 / 155.1 | 161.2 / 163.6 | 161.0 / 171.8 | 5.8 / 6.4 | 63.4 / 63.9 | 390.9 / 403.5 | 0.0 / 0.0 |
+| Tokyo | Full length | 35.5 / 35.6 | 38.0 / 45.5 | 42.3 / 58.2 | 4.0 / 8.8 | 26.4 / 26.7 | 291.8 / 292.1 | 0.7 / 0.7 |
+| Frankfurt | Baseline | 23.2 / 24.7 | 34.0 / 35.3 | 266.0 / 269.3 | 30.8 / 33.4 | 48.1 / 49.4 | 275.5 / 278.5 | 1.5 / 1.6 |
+| Frankfurt | Defaults | 23.2 / 24.5 | 25.5 / 35.8 | 270.3 / 271.4 | 4.3 / 11.7 | 23.4 / 24.8 | 293.1 / 295.4 | 1.5 / 1.5 |
+| Frankfurt | SOFAJRaft | 96.8 / 97.3 | 106.8 / 110.9 | 371.5 / 399.9 | 9.6 / 10.5 | 50.4 / 50.9 | 980.5 / 991.7 | 0.6 / 0.6 |
+| Frankfurt | Full length | 23.2 / 23.3 | 25.0 / 30.0 | 30.1 / 35.7 | 3.5 / 7.5 | 22.7 / 23.1 | 287.5 / 287.5 | 0.7 / 0.7 |
+| Virginia | Baseline | 79.9 / 82.6 | 92.6 / 93.8 | 119.4 / 125.9 | 87.8 / 92.2 | 91.6 / 93.4 | 337.7 / 342.8 | 1.5 / 1.6 |
+| Virginia | Defaults | 79.7 / 80.3 | 82.4 / 84.5 | 120.1 / 121.5 | 4.5 / 6.0 | 32.2 / 32.7 | 343.8 / 344.1 | 1.5 / 1.6 |
+| Virginia | SOFAJRaft | 96.5 / 97.6 | 103.5 / 107.7 | 140.2 / 170.0 | 8.2 / 11.6 | 45.0 / 46.4 | 524.3 / 560.1 | 0.3 / 0.3 |
+| Virginia | Full length | 79.9 / 79.9 | 83.3 / 85.3 | 117.2 / 118.7 | 4.9 / 6.5 | 32.1 / 32.2 | 342.5 / 343.0 | 1.2 / 1.3 |
+
+| Configuration | Worst second's p99 | CPU s per million |
+|---|---|---|
+| Baseline | 331.8 / 368.6 | 240.9 / 244.4 |
+| Defaults | 303.1 / 311.3 | 133.9 / 155.7 |
+| SOFAJRaft | 1040.4 / 1114.1 | 187.3 / 198.3 |
+| Full length | 286.7 / 294.9 | 115.7 / 117.6 |
