@@ -80,3 +80,15 @@ longer batches reduce. The two hot gateways alone use 2.3 of the 2.6 cores that 
 
 A backlog feeds itself: its objects survive collections and leave the caches, in the generator too. The next
 steps would be queries and socket writes on other threads, a quarter and a tenth of the protocol thread.
+
+## Later runs on an idle machine
+One run each of aef3594, all linearizable.
+
+| Run | Result |
+|---|---|
+| 250,000 a second | Write p50 / p99 39.0 / 49.2 ms |
+| 300,000 | 51.7 / 75.9 ms; void, with 154 s of steal time |
+| 400,000 | 52.0 / 116.2 ms; valid, no unknown outcome |
+| `overload.yaml` on 4 cores | No election, normal 4 s after the drop. It answered 32,200 a second, **down from 39,300 to 47,700** at efd3fa8; the cause was not sought |
+| `leader-kills.yaml` | Outages of 1.49 to 1.64 s; the survivors' floor after 1.9 to 2.9 s, and the original p99 after 5.9 to 6.9 s |
+| follow-the-sun at 0.15 | Write p99 38.0, 25.2 and 81.7 ms; 174 CPU s per million |
