@@ -112,3 +112,10 @@ Each election chose another region, so a transfer back to Tokyo followed, with a
 
 ## Not tried
 SOFAJRaft's election priorities, which could save that transfer; its segment log; `gateway=nearest`; other collectors; kills at the default election timeout under full load; SOFAJRaft on two-sales.yaml.
+
+## A heap that was unfair to SOFAJRaft
+d772d36 raised a local replica's maximum heap above its touched part. sunlog sets its own soft limit, and SOFAJRaft
+had none. Its settled write p99 was then 161, 107 and 104 ms in the headline series, and 293, 146 and 431 in one run
+on an idle machine. With `SoftMaxHeapSize` inside the touched part, one run there gave 164, 103 and 107 ms, at 246 CPU s
+per million. That is still worse than the 158, 98 and 98 ms at 196 s of 6f42b82, for a reason not found, so the manual
+quotes those.

@@ -48,6 +48,8 @@ record JvmOptions(int coreCount, long memoryMib, boolean hugePages) {
     if (heapMib == MAX_HEAP_MIB && coreCount >= replicaCount && coreCount >= 8) {
       options.addAll(List.of("-XX:+UseZGC", "-XX:-ZProactive", "-XX:-ZUncommit"));
       options.add("-Xmx" + Math.min(availableMib, MAX_ZGC_HEAP_MIB) + "m");
+      // A sunlog replica adjusts this itself. Other targets would grow into untouched memory.
+      options.add("-XX:SoftMaxHeapSize=" + heapMib * 7 / 8 + "m");
       // Without uncommon traps, a branch's first use causes no recompilation.
       options.addAll(List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0"));
       // Code that runs once for each batch would otherwise stay unoptimized for minutes.
