@@ -74,6 +74,10 @@
         <directory>../topologies</directory>
         <targetPath>topologies</targetPath>
       </resource>
+      <resource>
+        <directory>../distribution/jvm</directory>
+        <targetPath>io/sunlog/bench/cluster</targetPath>
+      </resource>
     </resources>
   </build>
 </project>

@@ -35,6 +35,15 @@
 
   <fileSets>
     <fileSet>
+      <directory>jvm</directory>
+      <outputDirectory>lib/jvm</outputDirectory>
+      <excludes>
+        <exclude>baseline.options</exclude>
+      </excludes>
+      <fileMode>0644</fileMode>
+      <directoryMode>0755</directoryMode>
+    </fileSet>
+    <fileSet>
       <directory>target/runtime</directory>
       <outputDirectory>runtime</outputDirectory>
       <includes>

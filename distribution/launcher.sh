@@ -2,15 +2,11 @@
 # The JVM options of every command. The checkout's sunlog and the tarball's bin/sunlog source this.
 # SUNLOG_JAVA_OPTIONS adds to them.
 
-required_java_options=(
-  --enable-native-access=ALL-UNNAMED
-  --sun-misc-unsafe-memory-access=allow
-  --add-exports=java.base/jdk.internal.misc=ALL-UNNAMED
-)
+option_files=$(dirname "${BASH_SOURCE[0]}")/jvm
 
 # Usage: launch_sunlog JAVA_HOME JAR_DIRECTORY MAIN_CLASS [ARGUMENT]...
 launch_sunlog() {
-  local java_home=$1 jars=$2 main_class=$3 java_options=("${required_java_options[@]}")
+  local java_home=$1 jars=$2 main_class=$3 java_options=("@$option_files/common.options")
   shift 3
   huge_page_mode=$(cat /sys/kernel/mm/transparent_hugepage/enabled 2> /dev/null || true)
   if [[ $huge_page_mode == *'[madvise]'* || $huge_page_mode == *'[always]'* ]]; then
@@ -24,19 +20,18 @@ launch_sunlog() {
   bench_heap=("-Xms${heap_mib}m" "-Xmx${heap_mib}m")
   # The percentage follows a container's memory limit. The JVM commits the initial heap before it
   # runs any code, which can take seconds for each GiB.
-  replica_heap=(-XX:MaxRAMPercentage=40 -Xms32m -XX:+UseCompactObjectHeaders)
-  # Without uncommon traps, a branch's first use causes no recompilation.
-  replica_compiler=(-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0)
-  # Code that runs once for each batch would otherwise stay unoptimized for minutes.
-  replica_compiler+=(-XX:Tier4InvocationThreshold=1000 -XX:Tier4MinInvocationThreshold=200 -XX:Tier4CompileThreshold=3000)
-  # The compiled code gets huge pages, even where the JVM warns that ZGC's heap does not.
-  replica_compiler+=("$huge_pages")
+  replica_heap=(-XX:MaxRAMPercentage=40 -Xms32m)
+  replica_options=replica.options
+  if [[ $main_class == io.sunlog.baselines.* ]]; then
+    replica_options=baseline.options
+  fi
   case ${1:-} in
     # ZGC gets no huge page option: its heap is shared memory, where they are usually disabled.
     # A heap that grows under load stalls on page faults, so it is fixed, and touched at the start.
     bench) java_options+=(-XX:+UseZGC -XX:+AlwaysPreTouch "${bench_heap[@]}") ;;
     # A replica touches its heap in the background, and grows it only with its live data.
-    serve) java_options+=(-XX:+ExitOnOutOfMemoryError -XX:+UseZGC -XX:-ZUncommit -XX:-ZProactive "${replica_heap[@]}" "${replica_compiler[@]}") ;;
+    # Its compiled code gets huge pages, even where the JVM warns that ZGC's heap does not.
+    serve) java_options+=("@$option_files/$replica_options" -XX:+ExitOnOutOfMemoryError "${replica_heap[@]}" "$huge_pages") ;;
     # The demo's load is light, and on a small machine the C2 compiler would compete with the replicas.
     demo) java_options+=(-XX:+UseZGC -XX:TieredStopAtLevel=1) ;;
     bench-merge | check | simulate) java_options+=(-XX:+UseParallelGC -XX:MaxRAMPercentage=50 "$huge_pages") ;;
@@ -45,8 +40,6 @@ launch_sunlog() {
   # The JVM logs to standard output by default, which would corrupt --json. ZGC's warning about
   # vm.max_map_count concerns only the maximum heap of a large machine, which no command reaches.
   java_options+=(-Xlog:disable '-Xlog:all=warning,gc=error,pagesize=error:stderr')
-  # Netty's leak detector records stack traces, which takes 2% of an HTTP event loop's time.
-  java_options+=(-Dio.netty.leakDetection.level=disabled)
   # The demo prints commands as the user would type them.
   java_options+=("-Dsunlog.command=$0")
   read -r -a extra_options <<< "${SUNLOG_JAVA_OPTIONS:-}"

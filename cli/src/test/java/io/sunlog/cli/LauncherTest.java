@@ -3,37 +3,62 @@ package io.sunlog.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Runs {@code distribution/launcher.sh} on a program that prints its argument. */
+/** Runs {@code distribution/launcher.sh} on a program that prints its arguments or JVM options. */
 @Timeout(120)
 class LauncherTest {
   @ParameterizedTest
   @ValueSource(strings = {"C", "not_INSTALLED.UTF-8"})
   void passesUtf8ArgumentsInAnAsciiLocale(String locale, @TempDir Path directory) throws Exception {
+    ProcessBuilder launcher = createLauncher(directory, "arguments[0]", "$'Zo\\xc3\\xab'");
+    launcher.environment().put("LC_ALL", locale);
+
+    assertThat(readOutput(launcher)).isEqualTo("Zoë");
+  }
+
+  @Test
+  void startsAReplicaWithTheOptionsThatTheLocalClusterReads(@TempDir Path directory)
+      throws Exception {
+    String expression =
+        "java.lang.management.ManagementFactory.getRuntimeMXBean().getInputArguments()";
+    List<String> expected =
+        Files.readAllLines(Path.of("../distribution/jvm/replica.options")).stream()
+            .filter(line -> line.startsWith("-"))
+            .toList();
+
+    assertThat(readOutput(createLauncher(directory, expression, "serve"))).contains(expected);
+  }
+
+  /** Prepares a program that prints {@code expression}. The shell expands {@code argument}. */
+  private static ProcessBuilder createLauncher(Path directory, String expression, String argument)
+      throws IOException {
     Path program =
         Files.writeString(
             directory.resolve("Echo.java"),
-            "void main(String[] arguments) { IO.print(arguments[0]); }");
-    ProcessBuilder builder =
-        new ProcessBuilder(
-            "bash",
-            "-c",
-            "source ../distribution/launcher.sh; launch_sunlog \"$@\" $'Zo\\xc3\\xab'",
-            "sunlog",
-            System.getProperty("java.home"),
-            directory.toString(),
-            program.toString());
-    builder.environment().put("LC_ALL", locale);
+            "void main(String[] arguments) { IO.print(" + expression + "); }");
+    return new ProcessBuilder(
+        "bash",
+        "-c",
+        "source ../distribution/launcher.sh; launch_sunlog \"$@\" " + argument,
+        "sunlog",
+        System.getProperty("java.home"),
+        directory.toString(),
+        program.toString());
+  }
 
-    Process process = builder.start();
-
-    assertThat(new String(process.getInputStream().readAllBytes(), UTF_8)).isEqualTo("Zoë");
+  private static String readOutput(ProcessBuilder launcher) throws Exception {
+    Process process = launcher.start();
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
     assertThat(process.waitFor()).isZero();
+    return output;
   }
 }

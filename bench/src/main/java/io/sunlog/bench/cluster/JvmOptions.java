@@ -1,10 +1,15 @@
 package io.sunlog.bench.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.sun.management.OperatingSystemMXBean;
+import java.io.IOException;
+import java.io.InputStream;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Sizes the JVMs of a cluster to the machine. journal/delay-relay.md has the measurements.
@@ -12,21 +17,11 @@ import java.util.List;
  * @param hugePages whether the kernel offers transparent huge pages
  */
 record JvmOptions(int coreCount, long memoryMib, boolean hugePages) {
-  private static final long MAX_HEAP_MIB = 1536;
+  private static final long HEAP_MIB = 1536;
   private static final long MIN_HEAP_MIB = 128;
 
   /** Without this reserve above its usual heap, ZGC collects continuously at a high rate. */
   private static final long MAX_ZGC_HEAP_MIB = 5120;
-
-  /** Netty's epoll, protobuf and Agrona fail or print warnings without these. */
-  static final List<String> REQUIRED_OPTIONS =
-      List.of(
-          "--enable-native-access=ALL-UNNAMED",
-          "--sun-misc-unsafe-memory-access=allow",
-          "--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED",
-          "-XX:+ExitOnOutOfMemoryError",
-          "-XX:+PerfDisableSharedMem",
-          "-Dio.netty.leakDetection.level=disabled");
 
   static JvmOptions detectMachine() {
     long memoryBytes =
@@ -38,40 +33,64 @@ record JvmOptions(int coreCount, long memoryMib, boolean hugePages) {
     return new JvmOptions(Runtime.getRuntime().availableProcessors(), memoryBytes >> 20, hugePages);
   }
 
-  /** {@code preTouch} trades seconds of start-up time for a heap that causes no page faults. */
-  List<String> getReplicaOptions(int replicaCount, boolean preTouch) {
+  static List<String> getCommonOptions() throws IOException {
+    List<String> options = new ArrayList<>(readOptionFile("common.options"));
+    options.addAll(List.of("-XX:+ExitOnOutOfMemoryError", "-XX:+PerfDisableSharedMem"));
+    return options;
+  }
+
+  /**
+   * Returns the options of the replica that {@code mainClass} runs: sunlog's or another system's.
+   *
+   * @param preTouch trades seconds of start-up time for a heap that causes no page faults
+   */
+  List<String> getReplicaOptions(String mainClass, int replicaCount, boolean preTouch)
+      throws IOException {
     // All heaps together take at most 40% of the memory.
     long availableMib = memoryMib * 2 / 5 / replicaCount;
-    long heapMib = Math.clamp(availableMib, MIN_HEAP_MIB, MAX_HEAP_MIB);
     List<String> options = new ArrayList<>();
     options.add("-XX:ActiveProcessorCount=" + Math.min(coreCount, 4));
-    if (heapMib == MAX_HEAP_MIB && coreCount >= replicaCount && coreCount >= 8) {
-      options.addAll(List.of("-XX:+UseZGC", "-XX:-ZProactive", "-XX:-ZUncommit"));
-      options.add("-Xmx" + Math.min(availableMib, MAX_ZGC_HEAP_MIB) + "m");
-      // A sunlog replica adjusts this itself. Other targets would grow into untouched memory.
-      options.add("-XX:SoftMaxHeapSize=" + heapMib * 7 / 8 + "m");
-      // Without uncommon traps, a branch's first use causes no recompilation.
-      options.addAll(List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0"));
-      // Code that runs once for each batch would otherwise stay unoptimized for minutes.
-      options.addAll(
-          List.of(
-              "-XX:Tier4InvocationThreshold=1000",
-              "-XX:Tier4MinInvocationThreshold=200",
-              "-XX:Tier4CompileThreshold=3000"));
-      options.add("-XX:+UseCompactObjectHeaders");
-      options.addAll(
-          preTouch ? List.of("-Xms" + heapMib + "m", "-XX:+AlwaysPreTouch") : List.of("-Xms32m"));
-      if (hugePages) {
-        // The compiled code gets them, even where the JVM warns that the heap does not.
-        options.addAll(List.of("-XX:+UseTransparentHugePages", "-Xlog:pagesize=error"));
-      }
+    if (availableMib < HEAP_MIB || coreCount < replicaCount || coreCount < 8) {
+      options.addAll(getSmallMachineOptions(availableMib));
+    } else if (mainClass.equals(LocalCluster.REPLICA_MAIN_CLASS)) {
+      options.addAll(getSunlogOptions(availableMib, preTouch));
     } else {
-      options.addAll(List.of("-XX:+UseSerialGC", "-Xmn48m", "-Xms" + MIN_HEAP_MIB + "m"));
-      options.add("-Xmx" + heapMib + "m");
-      if (coreCount < 4) {
-        // One optimizing compiler for each replica would take these cores for minutes.
-        options.add("-XX:TieredStopAtLevel=1");
-      }
+      options.addAll(getBaselineOptions(preTouch));
+    }
+    return options;
+  }
+
+  private List<String> getSunlogOptions(long availableMib, boolean preTouch) throws IOException {
+    List<String> options = new ArrayList<>(readOptionFile("replica.options"));
+    options.add("-Xmx" + Math.min(availableMib, MAX_ZGC_HEAP_MIB) + "m");
+    // This is the initial limit, inside the touched heap. The replica adjusts it.
+    options.add("-XX:SoftMaxHeapSize=" + HEAP_MIB * 7 / 8 + "m");
+    options.addAll(
+        preTouch ? List.of("-Xms" + HEAP_MIB + "m", "-XX:+AlwaysPreTouch") : List.of("-Xms32m"));
+    if (hugePages) {
+      // The compiled code gets them, even where the JVM warns that the heap does not.
+      options.addAll(List.of("-XX:+UseTransparentHugePages", "-Xlog:pagesize=error"));
+    }
+    return options;
+  }
+
+  /** Another system does not manage its heap as sunlog does, so its heap is fixed. */
+  private static List<String> getBaselineOptions(boolean preTouch) throws IOException {
+    List<String> options = new ArrayList<>(readOptionFile("baseline.options"));
+    options.addAll(List.of("-Xms" + HEAP_MIB + "m", "-Xmx" + HEAP_MIB + "m"));
+    if (preTouch) {
+      options.add("-XX:+AlwaysPreTouch");
+    }
+    return options;
+  }
+
+  private List<String> getSmallMachineOptions(long availableMib) {
+    List<String> options = new ArrayList<>();
+    options.addAll(List.of("-XX:+UseSerialGC", "-Xmn48m", "-Xms" + MIN_HEAP_MIB + "m"));
+    options.add("-Xmx" + Math.clamp(availableMib, MIN_HEAP_MIB, HEAP_MIB) + "m");
+    if (coreCount < 4) {
+      // One optimizing compiler for each replica would take these cores for minutes.
+      options.add("-XX:TieredStopAtLevel=1");
     }
     return options;
   }
@@ -86,5 +105,13 @@ record JvmOptions(int coreCount, long memoryMib, boolean hugePages) {
       options.addAll(List.of("-Xms256m", "-XX:+AlwaysPreTouch"));
     }
     return options;
+  }
+
+  /** Reads an argument file of distribution/jvm, which the launcher passes to the JVM too. */
+  private static List<String> readOptionFile(String name) throws IOException {
+    try (InputStream input = JvmOptions.class.getResourceAsStream(name)) {
+      byte[] content = Objects.requireNonNull(input, name).readAllBytes();
+      return new String(content, UTF_8).lines().filter(line -> line.startsWith("-")).toList();
+    }
   }
 }

@@ -46,7 +46,9 @@ final class ProcessControl {
   void startReplicas(Collection<String> replicaIds, boolean preTouch) throws IOException {
     int replicaCount = state.topology().replicas().size();
     List<String> arguments =
-        new ArrayList<>(JvmOptions.detectMachine().getReplicaOptions(replicaCount, preTouch));
+        new ArrayList<>(
+            JvmOptions.detectMachine()
+                .getReplicaOptions(state.replicaMainClass(), replicaCount, preTouch));
     arguments.addAll(readExtraOptions(REPLICA_OPTIONS_VARIABLE));
     arguments.addAll(List.of(state.replicaMainClass(), "serve", "--config"));
     for (String replicaId : replicaIds) {
@@ -63,7 +65,7 @@ final class ProcessControl {
             : List.of("sh", "-c", "trap '' HUP INT; exec \"$@\"", "sh"));
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(List.of("-cp", getAbsoluteClassPath()));
-    command.addAll(JvmOptions.REQUIRED_OPTIONS);
+    command.addAll(JvmOptions.getCommonOptions());
     command.addAll(arguments);
     command.add(directory.getConfigurationFile(name).toString());
     Process process =

@@ -1,0 +1,36 @@
+package io.sunlog.bench.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class JvmOptionsTest {
+  private static final JvmOptions LARGE_MACHINE = new JvmOptions(32, 128 << 10, true);
+
+  @Test
+  void givesSunlogTheOptionsOfTheLauncher() throws IOException {
+    assertThat(LARGE_MACHINE.getReplicaOptions(LocalCluster.REPLICA_MAIN_CLASS, 9, true))
+        .containsAll(readOptions("replica.options"));
+  }
+
+  @Test
+  void givesAnotherSystemOnlyItsOwnOptionsAndAFixedHeap() throws IOException {
+    List<String> expected = new ArrayList<>(readOptions("baseline.options"));
+    expected.addAll(
+        List.of("-XX:ActiveProcessorCount=4", "-Xms1536m", "-Xmx1536m", "-XX:+AlwaysPreTouch"));
+
+    assertThat(LARGE_MACHINE.getReplicaOptions(FakeReplica.class.getName(), 9, true))
+        .containsExactlyInAnyOrderElementsOf(expected);
+  }
+
+  private static List<String> readOptions(String name) throws IOException {
+    return Files.readAllLines(Path.of("../distribution/jvm", name)).stream()
+        .filter(line -> !line.isBlank() && !line.startsWith("#"))
+        .toList();
+  }
+}
