@@ -32,6 +32,15 @@ final class AdmissionControl {
   /** How long the smoothed answer rate needs to recover from an outage. */
   private static final long RATE_RECOVERY = 1000 * Timeouts.MILLISECOND;
 
+  /**
+   * How long no limit applies after a long outage or a start. The rate before it shows the demand,
+   * and only the backlog shows the capacity.
+   */
+  private static final long CAPACITY_PROBE = 2000 * Timeouts.MILLISECOND;
+
+  /** Longer than the silence of a leader that is only overloaded, as an election would end it. */
+  private static final long LONG_OUTAGE = 3000 * Timeouts.MILLISECOND;
+
   private static final int MIN_PENDING_LIMIT = 1024;
 
   /** The weight of the latest interval in the smoothed answer rate. */
@@ -45,6 +54,8 @@ final class AdmissionControl {
   private final ReplicaContext.Stopwatch sinceCongestion;
   private final ReplicaContext.Stopwatch sinceLeaderChange;
   private final ReplicaContext.Stopwatch sinceOutage;
+  private final ReplicaContext.Stopwatch sinceLeaderReachable;
+  private final ReplicaContext.Stopwatch sinceLongOutage;
   private int pendingCount;
   private long pendingBytes;
   private int pendingLimit;
@@ -60,6 +71,8 @@ final class AdmissionControl {
     sinceCongestion = context.createStopwatch();
     sinceLeaderChange = context.createStopwatch();
     sinceOutage = context.createStopwatch();
+    sinceLeaderReachable = context.createStopwatch();
+    sinceLongOutage = context.createStopwatch();
     pendingLimit = context.getLimits().maxPendingRequests();
     intervalStartNanos = context.getNowNanos();
   }
@@ -108,14 +121,15 @@ final class AdmissionControl {
     intervalStartNanos = nowNanos;
     latencyTargetNanos =
         QUEUEING_ALLOWANCE + 2 * peers.getLongestRoundTripNanos(context.getPeerSet());
+    observeOutage(leaderReachable);
+    pendingLimit = context.getLimits().maxPendingRequests();
+    if (!sinceLongOutage.hasElapsed(CAPACITY_PROBE)) {
+      return;
+    }
     if (oldestRequestAgeNanos > latencyTargetNanos
         && ((leaderReachable && isCongested())
             || isQueueTooLong(ownPendingCount, leaderReachable))) {
       sinceCongestion.restart();
-    }
-    pendingLimit = context.getLimits().maxPendingRequests();
-    if (!leaderReachable) {
-      sinceOutage.restart();
     }
     double expectedRate =
         sinceOutage.hasElapsed(RATE_RECOVERY) ? answersPerNano : peakAnswersPerNano;
@@ -125,6 +139,17 @@ final class AdmissionControl {
           Math.min(
               pendingLimit, Math.max(MIN_PENDING_LIMIT, (int) (expectedRate * latencyTargetNanos)));
     }
+  }
+
+  private void observeOutage(boolean leaderReachable) {
+    if (!leaderReachable) {
+      sinceOutage.restart();
+      return;
+    }
+    if (sinceLeaderReachable.hasElapsed(LONG_OUTAGE)) {
+      sinceLongOutage.restart();
+    }
+    sinceLeaderReachable.restart();
   }
 
   private boolean isCongested() {

@@ -35,16 +35,15 @@ public final class Gateway {
   private final DisasterRecovery disasterRecovery;
   private final LoadMeter loadMeter;
   private final AdmissionControl admission;
+  private final ResendPolicy resends;
   private final BiConsumer<PendingRequest, Outcome> onCompletion = this::finishRequest;
   private final ReplicaContext.Stopwatch sinceScan;
-  private final ReplicaContext.Stopwatch sinceWriteProgress;
 
   private final RequestTable pendingRequests = new RequestTable();
   private final Map<PendingRequest.Origin, PendingRequest> proxiedRequests = new HashMap<>();
 
   private int observedLeader = Membership.NO_REPLICA;
   private long lastRequestId;
-  private long highestWrittenRequestId;
   private Router.Route route;
 
   /** The parts of a replica that execute requests. */
@@ -71,7 +70,7 @@ public final class Gateway {
     reads = executors.reads();
     administrator = executors.administrator();
     disasterRecovery = executors.disasterRecovery();
-    sinceWriteProgress = context.createStopwatch();
+    resends = new ResendPolicy(context, router);
     sinceScan = context.startStopwatch();
     route = router.getRoute();
   }
@@ -97,7 +96,8 @@ public final class Gateway {
               context.sendMessage(
                   sender, new Message.ProxyReply(senderBootId, message.requestId(), outcome)),
           origin);
-    } else if (earlier.request instanceof Request.Administration) {
+    } else if (earlier.request instanceof Request.Administration
+        || (earlier.request instanceof Request.Write && router.isServing())) {
       attemptRequest(earlier);
     }
   }
@@ -117,15 +117,16 @@ public final class Gateway {
     writes.handleAppliedCommand(command, execution);
   }
 
-  /**
-   * Repeats every pending request, as its entry may be hidden in a snapshot or lost with a term.
-   */
+  /** Repeats the requests that this replica executes, as a snapshot may hide their entries. */
   public void resendAllRequests() {
-    pendingRequests.selectRequests(_ -> true).forEach(this::repeatRequest);
+    pendingRequests
+        .selectRequests(pending -> chooseExecutor(pending) == context.getSelf())
+        .forEach(this::repeatRequest);
   }
 
   public void advanceTime() {
     router.advanceTime();
+    resends.advanceTime();
     observeLeaderChange();
     if (sinceScan.restartIfElapsed(Timeouts.HEARTBEAT_INTERVAL)) {
       pendingRequests.selectRequests(this::isOverdue).forEach(this::handleOverdueRequest);
@@ -141,11 +142,17 @@ public final class Gateway {
   public void flush() {
     Router.Route newRoute = router.getRoute();
     if (!newRoute.equals(route)) {
-      boolean rerouted = newRoute.executor() != route.executor();
+      boolean repeatsOthers =
+          newRoute.executor() != route.executor()
+              || (newRoute.leaderReachable() && newRoute.executor() == context.getSelf());
       route = newRoute;
-      if (rerouted || (newRoute.leaderKnown() && newRoute.executor() == context.getSelf())) {
-        resendAllRequests();
-      }
+      pendingRequests
+          .selectRequests(
+              pending ->
+                  pending.request instanceof Request.Write
+                      ? needsRerouting(pending)
+                      : repeatsOthers)
+          .forEach(this::repeatRequest);
     }
     writes.proposeHeldWrites();
   }
@@ -202,12 +209,9 @@ public final class Gateway {
   }
 
   private void attemptRequest(PendingRequest pending) {
-    pending.attemptNanos = context.getNowNanos();
     pending.attemptLeader = terms.getLeader();
-    int executor =
-        pending.origin == null
-            ? chooseExecutor(pending.request)
-            : chooseExecutorAsProxy(pending.request, pending.origin.sender());
+    int executor = chooseExecutor(pending);
+    resends.recordAttempt(pending, executor, route.term());
     if (executor == context.getSelf()) {
       executeLocally(pending);
     } else if (executor != Membership.NO_REPLICA) {
@@ -219,7 +223,20 @@ public final class Gateway {
     }
   }
 
-  private int chooseExecutor(Request request) {
+  /** A write that cannot reach the leader stays unsent, so that it leaves as soon as it can. */
+  private int chooseExecutor(PendingRequest pending) {
+    int executor =
+        pending.origin == null
+            ? chooseExecutorForClient(pending.request)
+            : chooseExecutorAsProxy(pending.request, pending.origin.sender());
+    return executor == context.getSelf()
+            && pending.request instanceof Request.Write
+            && !route.leaderReachable()
+        ? Membership.NO_REPLICA
+        : executor;
+  }
+
+  private int chooseExecutorForClient(Request request) {
     return switch (request) {
       case Request.Administration _ when route.executor() == context.getSelf() -> terms.getLeader();
       case Request.Recover _ -> disasterRecovery.findBestSurvivor();
@@ -264,23 +281,16 @@ public final class Gateway {
   }
 
   private boolean isOverdue(PendingRequest pending) {
-    long nowNanos = context.getNowNanos();
-    return nowNanos - pending.arrivalNanos >= Timeouts.REQUEST
-        || (nowNanos - pending.attemptNanos >= admission.getResendIntervalNanos()
-            && !isQueuedWrite(pending))
+    return context.getNowNanos() - pending.arrivalNanos >= Timeouts.REQUEST
+        || (pending.request instanceof Request.Write && needsRerouting(pending))
+        || resends.isDueAfterInterval(pending, admission.getResendIntervalNanos())
         || (pending.request instanceof Request.Administration
             && pending.attemptLeader != terms.getLeader())
         || (pending.request instanceof Request.IssueClientId && router.isServing());
   }
 
-  /**
-   * Writes commit in order, so one is not lost while only earlier ones are being answered. Sending
-   * it again would add a duplicate entry to the queue that delays it.
-   */
-  private boolean isQueuedWrite(PendingRequest pending) {
-    return pending.request instanceof Request.Write
-        && pending.id > highestWrittenRequestId
-        && !sinceWriteProgress.hasElapsed(admission.getResendIntervalNanos());
+  private boolean needsRerouting(PendingRequest write) {
+    return resends.needsRerouting(write, chooseExecutor(write), route.term());
   }
 
   private void handleOverdueRequest(PendingRequest pending) {
@@ -300,10 +310,7 @@ public final class Gateway {
   private void finishRequest(PendingRequest pending, Outcome outcome) {
     pendingRequests.removeRequest(pending);
     admission.recordCompletion(pending.request, outcome);
-    if (outcome instanceof Outcome.Written && pending.id > highestWrittenRequestId) {
-      highestWrittenRequestId = pending.id;
-      sinceWriteProgress.restart();
-    }
+    resends.recordCompletion(pending, outcome);
     if (pending.registered && pending.request instanceof Request.Write write) {
       writes.forgetWrite(pending, write.command());
     }

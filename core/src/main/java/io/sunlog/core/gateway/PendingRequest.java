@@ -23,7 +23,12 @@ final class PendingRequest implements PendingRead {
   /** Null for a request from this replica's own client. */
   final @Nullable Origin origin;
 
+  // Maintained by ResendPolicy.
   long attemptNanos;
+  long attemptNumber;
+  long attemptTerm;
+  int attemptExecutor = Membership.NO_REPLICA;
+  int sendCount;
 
   /** Maintained by {@link RequestTable}. */
   int tableSlot;

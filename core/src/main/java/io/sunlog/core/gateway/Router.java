@@ -11,15 +11,18 @@ import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.recovery.Recovery;
 import io.sunlog.core.request.Request;
 import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.tuning.Observation;
 
 /** Decides whether a gateway executes requests itself, or proxies them to a peer that can. */
 public final class Router {
   /**
-   * Where requests go. Pending requests are sent again whenever it changes.
+   * Where requests go.
    *
    * @param executor this replica, a proxy, or {@link Membership#NO_REPLICA} for a lone learner
+   * @param leaderReachable whether a proposal from this replica may reach the leader of {@code
+   *     term}
    */
-  record Route(int executor, long term, boolean leaderKnown) {}
+  record Route(int executor, long term, boolean leaderReachable) {}
 
   private final ReplicaContext context;
   private final LocalState local;
@@ -64,8 +67,29 @@ public final class Router {
 
   Route getRoute() {
     int executor = proxy == Membership.NO_REPLICA && recovery.isVoter() ? context.getSelf() : proxy;
-    return new Route(
-        executor, local.terms().getTerm(), local.terms().getLeader() != Membership.NO_REPLICA);
+    int leader = local.terms().getLeader();
+    boolean leaderReachable =
+        leader != Membership.NO_REPLICA
+            && (leader == context.getSelf()
+                || local.terms().hasRecentLeaderMessage()
+                || local.peers().isConnected(leader));
+    return new Route(executor, local.terms().getTerm(), leaderReachable);
+  }
+
+  /** Returns whether {@code executor} is connected to the leader, and this replica to it. */
+  boolean isPathToLeaderIntact(int executor) {
+    int leader = local.terms().getLeader();
+    if (executor == context.getSelf()) {
+      return leader == executor
+          || (leader != Membership.NO_REPLICA && local.peers().isConnected(leader));
+    }
+    return canProxy(executor)
+        || (leader != Membership.NO_REPLICA
+            && local
+                .peers()
+                .isConnected(
+                    executor,
+                    heartbeat -> heartbeat.roundTripMicros()[leader] != Observation.UNREACHABLE));
   }
 
   /** Subtracts from an announcement's delay its age on arrival at {@code executor}. */
