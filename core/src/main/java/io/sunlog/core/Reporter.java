@@ -58,6 +58,7 @@ record Reporter(
         local.disk().isStalled(),
         candidate.isElectable(),
         isOfferingService(),
+        candidate.getCandidacy().leaderDistanceMillis(),
         local.peers().findBestCandidacy(Message.Heartbeat::electable),
         local.peers().getAllRoundTripsMicros(),
         local.disk().getSyncMicros(),

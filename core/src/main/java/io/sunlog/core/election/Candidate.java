@@ -58,6 +58,7 @@ public final class Candidate {
   private @Nullable Ballot preVote;
   private @Nullable Ballot vote;
   private long jitterNanos;
+  private int leaderDistanceMillis = Candidacy.UNKNOWN_DISTANCE;
 
   /** {@code startLeadership} gets the payload of the winner's first entry. */
   public Candidate(
@@ -89,12 +90,17 @@ public final class Candidate {
         && 1 + peers.countPeers(peers::isHealthy) >= context.getMembership().getElectionQuorum();
   }
 
+  public Candidacy getCandidacy() {
+    return new Candidacy(context.getSelf(), local.log().getLastPosition(), leaderDistanceMillis);
+  }
+
   /** Lets this replica ask all replicas to elect it although data may be lost. */
   public void consentToRecovery() {
     sinceRecoveryConsent.restart();
   }
 
   public void advanceTime() {
+    updateLeaderDistance();
     voter.observeElectionStart();
     dropObsoleteBallots();
     Message.VoteRequest request = createDuePreVote();
@@ -122,6 +128,16 @@ public final class Candidate {
         && ballot.request.term() == reply.term()
         && reply.candidateBootId() == context.getBootId()) {
       recordGrant(ballot, sender);
+    }
+  }
+
+  /** The distance is constant while the leader is silent, so that all agree on the ranks. */
+  private void updateLeaderDistance() {
+    int leader = terms.getLeader();
+    if (leader != Membership.NO_REPLICA
+        && terms.getLeaderSilenceNanos() < Timeouts.HEARTBEAT_INTERVAL
+        && peers.isConnected(leader)) {
+      leaderDistanceMillis = peers.getRoundTripMicros(leader) / 1000;
     }
   }
 
@@ -169,15 +185,14 @@ public final class Candidate {
    * peer, and would otherwise both start first and split every vote.
    */
   private int countBetterCandidates(boolean unanimous) {
-    Candidacy own = new Candidacy(context.getSelf(), local.log().getLastPosition());
+    Candidacy own = getCandidacy();
     int better = ReplicaSets.EMPTY;
     for (int peer = 0; peer < context.getReplicaCount(); peer++) {
       Message.Heartbeat heartbeat = peers.getLastHeartbeat(peer);
       if (heartbeat == null || !peers.isConnected(peer)) {
         continue;
       }
-      if ((unanimous || heartbeat.electable())
-          && new Candidacy(peer, heartbeat.lastPosition()).isBetterThan(own)) {
+      if ((unanimous || heartbeat.electable()) && heartbeat.getCandidacy(peer).isBetterThan(own)) {
         better |= ReplicaSets.of(peer);
       }
       if (heartbeat.bestPeer().isBetterThan(own)) {

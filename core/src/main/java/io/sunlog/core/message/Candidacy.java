@@ -3,14 +3,26 @@ package io.sunlog.core.message;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.quorum.Membership;
 
-/** A possible leader. The more up-to-date log is better, and of equal ones the lower index. */
-public record Candidacy(int replica, LogPosition lastPosition) {
+/**
+ * A possible leader. The more up-to-date log is better; of equal ones that nearer to the last
+ * leader, which was placed for the demand, and then the lower index.
+ *
+ * @param leaderDistanceMillis the round trip to the last leader, as {@code replica} itself reports
+ *     it
+ */
+public record Candidacy(int replica, LogPosition lastPosition, int leaderDistanceMillis) {
+  /** The distance of a replica that has heard no leader since its start. */
+  public static final int UNKNOWN_DISTANCE = Integer.MAX_VALUE;
+
   /** Worse than any replica's candidacy. */
   public static final Candidacy NONE =
-      new Candidacy(Membership.MAX_REPLICA_COUNT, LogPosition.ORIGIN);
+      new Candidacy(Membership.MAX_REPLICA_COUNT, LogPosition.ORIGIN, UNKNOWN_DISTANCE);
 
   public boolean isBetterThan(Candidacy other) {
     int order = lastPosition.compareTo(other.lastPosition);
+    if (order == 0) {
+      order = Integer.compare(other.leaderDistanceMillis, leaderDistanceMillis);
+    }
     return order > 0 || (order == 0 && replica < other.replica);
   }
 }

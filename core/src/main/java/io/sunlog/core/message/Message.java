@@ -31,6 +31,7 @@ public sealed interface Message {
    * @param generation the term of the last election by all replicas
    * @param electable whether the sender could win an election, its log aside
    * @param serving whether the sender executes requests itself, and so can be a proxy
+   * @param leaderDistanceMillis see {@link Candidacy}
    * @param bestPeer the best of the electable peers that the sender is connected to
    * @param roundTripMicros the sender's round trip to each replica, or {@link
    *     io.sunlog.core.tuning.Observation#UNREACHABLE}
@@ -49,13 +50,18 @@ public sealed interface Message {
       boolean diskStalled,
       boolean electable,
       boolean serving,
+      int leaderDistanceMillis,
       Candidacy bestPeer,
       int[] roundTripMicros,
       int syncMicros,
       GatewayLoad load,
       boolean termLease,
       long[] strategyReadCounts)
-      implements Message {}
+      implements Message {
+    public Candidacy getCandidacy(int sender) {
+      return new Candidacy(sender, lastPosition, leaderDistanceMillis);
+    }
+  }
 
   /**
    * Echoes a heartbeat.

@@ -143,7 +143,7 @@ public final class PeerTable {
     for (int peer : peersByDistance) {
       Message.Heartbeat heartbeat = peers[peer].heartbeat;
       if (heartbeat != null && isConnected(peer, condition)) {
-        Candidacy candidacy = new Candidacy(peer, heartbeat.lastPosition());
+        Candidacy candidacy = heartbeat.getCandidacy(peer);
         best = candidacy.isBetterThan(best) ? candidacy : best;
       }
     }

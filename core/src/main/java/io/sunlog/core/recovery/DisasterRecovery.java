@@ -32,7 +32,7 @@ public final class DisasterRecovery {
 
   /** Returns the replica that must lead a recovery: the one with the most up-to-date log. */
   public int findBestSurvivor() {
-    Candidacy own = new Candidacy(context.getSelf(), local.log().getLastPosition());
+    Candidacy own = candidate.getCandidacy();
     Candidacy bestPeer = local.peers().findBestCandidacy(_ -> true);
     return bestPeer.isBetterThan(own) ? bestPeer.replica() : own.replica();
   }

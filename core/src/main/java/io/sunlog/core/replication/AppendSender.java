@@ -9,6 +9,7 @@ import io.sunlog.core.host.Timeouts;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.ReplicatedLog;
 import io.sunlog.core.message.Message;
+import io.sunlog.core.peer.PeerTable;
 import io.sunlog.core.support.ReplicaSets;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -37,6 +38,9 @@ final class AppendSender {
 
   private boolean lastReadSlow;
 
+  /** The last entry that the present flush may send. */
+  private long sendableIndex;
+
   AppendSender(
       ReplicaContext context,
       LocalState local,
@@ -61,12 +65,13 @@ final class AppendSender {
       }
       progress.entriesDue = areEntriesDue(progress);
     }
+    sendableIndex = findSendableIndex();
     for (FollowerProgress progress : followers) {
       while (needsCachedEntries(progress)) {
         sendAppend(
             findFollowersAt(progress.nextIndex, this::needsCachedEntries),
             progress.nextIndex,
-            log.getEntries(progress.nextIndex, context.getLimits().maxBatchBytes()));
+            getSendableEntries(progress.nextIndex));
       }
       readEntriesIfNeeded(progress);
     }
@@ -109,7 +114,31 @@ final class AppendSender {
   private boolean needsCachedEntries(FollowerProgress progress) {
     return progress.entriesDue
         && needsEntries(progress)
-        && progress.nextIndex >= log.getFirstCachedIndex();
+        && progress.nextIndex >= log.getFirstCachedIndex()
+        && progress.nextIndex <= sendableIndex;
+  }
+
+  /**
+   * Returns the last entry that pacing does not hold back from all of the nearest quorum. A distant
+   * follower with a later one would win the election if this leader failed.
+   */
+  private long findSendableIndex() {
+    PeerTable peers = local.peers();
+    int nearest =
+        peers.findNearestPeers(log.getQuorums().replicationQuorum() - 1, peers::isHealthy);
+    long index = 0;
+    for (FollowerProgress progress : followers) {
+      if (ReplicaSets.contains(nearest, progress.follower)) {
+        boolean held = !progress.entriesDue && isHeldOnlyByPacing(progress);
+        index = Math.max(index, held ? progress.nextIndex - 1 : log.getLastIndex());
+      }
+    }
+    return nearest == ReplicaSets.EMPTY ? log.getLastIndex() : index;
+  }
+
+  private List<LogEntry> getSendableEntries(long firstIndex) {
+    List<LogEntry> entries = log.getEntries(firstIndex, context.getLimits().maxBatchBytes());
+    return entries.subList(0, (int) Math.min(entries.size(), sendableIndex - firstIndex + 1));
   }
 
   private boolean needsEmptyAppend(FollowerProgress progress) {
@@ -193,7 +222,7 @@ final class AppendSender {
         progress.sinceAppend.restart();
         if (!entries.isEmpty()) {
           progress.recordBatch(entries, context.getNowNanos());
-          progress.lastBatchEndedLog = progress.nextIndex > log.getLastIndex();
+          progress.lastBatchEndedLog = progress.nextIndex > sendableIndex;
         }
         progress.announcedCommitIndex = Math.min(log.getCommitIndex(), progress.nextIndex - 1);
       }

@@ -40,7 +40,7 @@ final class FollowerProgress {
   /** Whether the present flush sends the unsent entries, or {@link Pacing} holds them back. */
   boolean entriesDue;
 
-  /** Whether the last batch reached the end of the leader's log at that time. */
+  /** Whether the last batch had every entry that could be sent at that time. */
   boolean lastBatchEndedLog;
 
   boolean readingDisk;

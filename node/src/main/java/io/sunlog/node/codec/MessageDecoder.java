@@ -114,12 +114,20 @@ final class MessageDecoder {
         reader.readBoolean("diskStalled"),
         reader.readBoolean("electable"),
         reader.readBoolean("serving"),
-        new Candidacy(reader.readInt("bestPeer", 0, Candidacy.NONE.replica()), readPosition()),
+        readLeaderDistance(),
+        new Candidacy(
+            reader.readInt("bestPeer", 0, Candidacy.NONE.replica()),
+            readPosition(),
+            readLeaderDistance()),
         readRoundTrips(),
         reader.readSignedInt("syncMicros"),
         readLoad(),
         reader.readBoolean("termLease"),
         readStrategyCounts());
+  }
+
+  private int readLeaderDistance() {
+    return reader.readInt("leaderDistanceMillis", 0, Candidacy.UNKNOWN_DISTANCE);
   }
 
   private long[] readStrategyCounts() {

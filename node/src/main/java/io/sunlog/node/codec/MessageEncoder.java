@@ -111,8 +111,10 @@ final class MessageEncoder {
     writer.writeBoolean(heartbeat.diskStalled());
     writer.writeBoolean(heartbeat.electable());
     writer.writeBoolean(heartbeat.serving());
+    writer.writeVarLong(heartbeat.leaderDistanceMillis());
     writer.writeVarLong(heartbeat.bestPeer().replica());
     writePosition(heartbeat.bestPeer().lastPosition());
+    writer.writeVarLong(heartbeat.bestPeer().leaderDistanceMillis());
     writer.writeVarLong(heartbeat.roundTripMicros().length);
     for (int micros : heartbeat.roundTripMicros()) {
       writer.writeSigned(micros);

@@ -136,9 +136,10 @@ final class MessageGenerator {
         random.nextBoolean(),
         random.nextBoolean(),
         random.nextBoolean(),
+        random.nextInt(1000),
         random.nextBoolean()
             ? Candidacy.NONE
-            : new Candidacy(random.nextInt(replicaCount), nextPosition()),
+            : new Candidacy(random.nextInt(replicaCount), nextPosition(), random.nextInt(1000)),
         IntStream.generate(() -> nextSmallCount() - 1).limit(replicaCount).toArray(),
         nextSmallCount(),
         new GatewayLoad(

@@ -62,6 +62,7 @@ class TrafficTotalsTest {
         false,
         true,
         true,
+        Candidacy.UNKNOWN_DISTANCE,
         Candidacy.NONE,
         new int[1],
         0,

@@ -51,7 +51,7 @@ class DisasterRecoveryTest extends Scenario {
     awaitOk(cluster.submitRequest(TOKYO_1, new Recover(true)));
 
     assertWritesResume(getAllReplicas());
-    assertThat(getReporters(ELECTION_WON)).containsExactly(FRANKFURT_1);
+    assertThat(getReporters(ELECTION_WON)).singleElement().isIn(VIRGINIA_1, VIRGINIA_2);
     assertThat(readSeat(TOKYO_1, SEAT)).isEqualTo(SEAT_STATE_SOLD);
     healAndCheckHistory();
   }

@@ -23,6 +23,8 @@ import io.sunlog.simulator.cluster.Envelope;
 import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import java.util.List;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
 
 class ElectionTest extends Scenario {
@@ -103,6 +105,33 @@ class ElectionTest extends Scenario {
     long voteNanos = cluster.awaitEvent(ELECTION_STARTED).timeNanos();
 
     assertThat(ofNanos(voteNanos - killNanos)).isBetween(ofMillis(1000), ofMillis(1100));
+    healAndCheckHistory();
+  }
+
+  @Test
+  void nearestOfEqualLogsSucceedsKilledLeader() {
+    startCluster();
+    moveLeader(VIRGINIA_1);
+    cluster.runFor(ofSeconds(1));
+
+    getReplica(VIRGINIA_1).killProcess();
+
+    assertThat(awaitElection()).isEqualTo(VIRGINIA_2);
+    assertThat(getReporters(ELECTION_STARTED)).containsExactly(VIRGINIA_2);
+    healAndCheckHistory();
+  }
+
+  /** The kills cover one interval between the batches of a distant follower. */
+  @RepeatedTest(16)
+  void nearFollowerSucceedsLeaderThatIsKilledUnderLoad(RepetitionInfo repetition) {
+    startCluster();
+    startRecordLoad(TOKYO_1, ofNanos(100_000), 1);
+    cluster.runFor(ofMillis(50).plusNanos(500_000L * repetition.getCurrentRepetition()));
+
+    stopLoad();
+    getReplica(TOKYO_1).killProcess();
+
+    assertThat(awaitElection()).isIn(TOKYO_2, SEOUL);
     healAndCheckHistory();
   }
 

@@ -1,6 +1,8 @@
 package io.sunlog.simulator.scenario;
 
 import static io.sunlog.core.host.ProtocolEvent.ELECTION_WON;
+import static io.sunlog.simulator.scenario.Messages.hasType;
+import static io.sunlog.simulator.scenario.Messages.isFrom;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofNanos;
 import static java.time.Duration.ofSeconds;
@@ -8,6 +10,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.core.host.Limits;
 import io.sunlog.core.host.ReplicaStatus;
+import io.sunlog.core.message.Message.VoteRequest;
+import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import org.junit.jupiter.api.Test;
 
@@ -28,6 +32,10 @@ class ReplayTest extends Scenario {
     applyToReplicas(SimulatedReplica::losePower, getAllReplicas());
     applyToReplicas(SimulatedReplica::startProcess, getAllReplicas());
     getReplica(TOKYO_1).slowDisk(ofMillis(500));
+    // A peer would win if the slow disk delayed tokyo-1's promotion to voter by more than 1 s.
+    Rule otherCampaigns =
+        network.dropMessages(hasType(VoteRequest.class).and(isFrom(getReplicasExcept(TOKYO_1))));
+    cluster.runOnNextEvent(ELECTION_WON, _ -> otherCampaigns.releaseMessages());
 
     assertWritesResume(getAllReplicas());
 
