@@ -7,9 +7,16 @@ import java.util.regex.Pattern;
 public record Endpoint(String host, int port) {
   private static final Pattern ADDRESS =
       Pattern.compile("(?:https?://)?(?:\\[([0-9a-fA-F:.]+)]|([A-Za-z0-9.-]+)):([0-9]{1,5})/?");
+  private static final Pattern HOST = Pattern.compile("[A-Za-z0-9._:%-]+");
 
-  /** Checks the port's range. */
+  /** Checks the port's range, and the host's characters, which enter HTTP headers unescaped. */
   public Endpoint {
+    if (!HOST.matcher(host).matches()) {
+      throw new IllegalArgumentException(
+          "endpoint host \""
+              + host.replaceAll("\\p{Cntrl}", "?")
+              + "\" must be a host name or an IP address");
+    }
     if (port < 1 || port > 65_535) {
       throw new IllegalArgumentException("endpoint port " + port + " must be from 1 to 65535");
     }

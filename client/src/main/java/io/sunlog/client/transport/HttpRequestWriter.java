@@ -29,7 +29,10 @@ final class HttpRequestWriter {
 
   private HttpRequestWriter() {}
 
-  /** Returns the bytes to send. Netty's header objects and encoder would double the cost. */
+  /**
+   * Returns the bytes to send. Netty's header objects and encoder would double the cost. Endpoint
+   * and Credentials have validated the host and the token; all other text is escaped here.
+   */
   static ByteBuf encodeRequest(
       Request request,
       String authority,
