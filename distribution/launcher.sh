@@ -34,7 +34,7 @@ launch_sunlog() {
     serve) java_options+=("@$option_files/$replica_options" -XX:+ExitOnOutOfMemoryError "${replica_heap[@]}" "$huge_pages") ;;
     # The demo's load is light, and on a small machine the C2 compiler would compete with the replicas.
     demo) java_options+=(-XX:+UseZGC -XX:TieredStopAtLevel=1) ;;
-    bench-merge | check | simulate) java_options+=(-XX:+UseParallelGC -XX:MaxRAMPercentage=50 "$huge_pages") ;;
+    bench-merge | check | restore | simulate) java_options+=(-XX:+UseParallelGC -XX:MaxRAMPercentage=50 "$huge_pages") ;;
     *) java_options+=(-XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:-UsePerfData) ;;
   esac
   # The JVM logs to standard output by default, which would corrupt --json. ZGC's warning about

@@ -5,6 +5,7 @@ import io.sunlog.bench.cluster.ClusterOptions;
 import io.sunlog.bench.cluster.LocalCluster;
 import io.sunlog.bench.topology.Topology;
 import io.sunlog.cli.deployment.CredentialsDirectory;
+import io.sunlog.inventory.InventoryFactory;
 import io.sunlog.node.backup.Backup;
 import io.sunlog.node.backup.Restorer;
 import io.sunlog.server.ServerConfiguration;
@@ -75,7 +76,7 @@ final class ClusterUpCommand implements Callable<Integer> {
     }
     ClusterSettings.validateSettings(settings, LocalCluster.selectTopology(options));
     if (backupFile != null) {
-      Backup backup = Backup.readFile(backupFile);
+      Backup backup = Backup.readFile(backupFile, new InventoryFactory());
       options = options.withDataInitializer(file -> restoreBackup(backup, file));
     }
     try (ShutdownGuard _ = new ShutdownGuard()) {

@@ -1,6 +1,7 @@
 package io.sunlog.cli.operations;
 
 import io.sunlog.cli.remote.TextTable;
+import io.sunlog.inventory.InventoryFactory;
 import io.sunlog.node.NodeConfiguration;
 import io.sunlog.node.backup.Backup;
 import io.sunlog.node.backup.Restorer;
@@ -39,7 +40,7 @@ public final class RestoreCommand implements Callable<Integer> {
     // Nothing listens, so the addresses need no security section.
     NodeConfiguration node =
         ServerConfiguration.load(configurationFile, /* insecure= */ true).node();
-    Backup backup = Backup.readFile(file);
+    Backup backup = Backup.readFile(file, new InventoryFactory());
     long startIndex = Restorer.restoreBackup(backup, node, Instant.now());
     PrintWriter output = spec.commandLine().getOut();
     output.println(

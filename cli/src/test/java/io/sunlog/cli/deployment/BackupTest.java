@@ -16,9 +16,12 @@ import io.sunlog.client.ChangeFeed;
 import io.sunlog.client.Result;
 import io.sunlog.client.SunlogClient;
 import io.sunlog.client.Transport;
+import io.sunlog.core.apply.StateImage;
 import io.sunlog.node.NodeConfiguration;
 import io.sunlog.node.backup.Backup;
 import io.sunlog.node.backup.Restorer;
+import io.sunlog.statemachine.Snapshot;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -132,6 +135,24 @@ class BackupTest {
       }
       assertRefused(target, new byte[0], "is not a sunlog backup");
       assertRefused(target, flipBit(valid, 7), "has format version 3; expected version 1");
+    }
+  }
+
+  @Test
+  void malformedInventoryWithAValidDigestIsRefused() throws IOException {
+    Snapshot valid = Backup.readFile(backupFile).image().stateMachine();
+    Snapshot withTrailingByte =
+        output -> {
+          valid.writeTo(output);
+          output.writeByte(0);
+        };
+    try (TestDeployment target = createDeployment("second", 1)) {
+      for (Snapshot state :
+          List.<Snapshot>of(_ -> {}, output -> output.writeLong(-1), withTrailingByte)) {
+        ByteArrayOutputStream content = new ByteArrayOutputStream();
+        new Backup("test", Instant.EPOCH, new StateImage(1, 0, state)).writeTo(content);
+        assertRefused(target, content.toByteArray(), "has a state that cannot be restored");
+      }
     }
   }
 

@@ -1,6 +1,8 @@
 package io.sunlog.node.backup;
 
 import io.sunlog.core.apply.StateImage;
+import io.sunlog.statemachine.StateMachineFactory;
+import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -18,6 +20,7 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.Instant;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state machine of the cluster {@code clusterId} at one log index. docs/storage.md describes
@@ -52,6 +55,12 @@ public record Backup(String clusterId, Instant creationTime, StateImage image) {
    * @throws IOException also if the file is no backup, has another version, or is damaged
    */
   public static Backup readFile(Path file) throws IOException {
+    return readFile(file, null);
+  }
+
+  /** Like {@link #readFile(Path)}, but also refuses a state that {@code factory} cannot restore. */
+  public static Backup readFile(Path file, @Nullable StateMachineFactory factory)
+      throws IOException {
     if (Files.exists(file) && !Files.isRegularFile(file)) {
       throw new IOException(file + " is not a regular file");
     }
@@ -71,12 +80,29 @@ public record Backup(String clusterId, Instant creationTime, StateImage image) {
       long index = input.readLong();
       long logTimeMillis = input.readLong();
       long stateOffset = channel.position();
+      if (factory != null) {
+        validateState(
+            file, new DataInputStream(new BufferedInputStream(input, BUFFER_BYTES)), factory);
+      }
       return new Backup(
           clusterId,
           creationTime,
           new StateImage(index, logTimeMillis, output -> copyContent(file, stateOffset, output)));
     } catch (EOFException | UTFDataFormatException e) {
       throw new IOException(file + " has a malformed header", e);
+    }
+  }
+
+  private static void validateState(Path file, DataInputStream input, StateMachineFactory factory)
+      throws IOException {
+    try {
+      var _ = factory.restoreSnapshot(input);
+      if (input.readNBytes(DIGEST_BYTES + 1).length != DIGEST_BYTES) {
+        throw new IOException("it does not end at the digest");
+      }
+    } catch (IOException e) {
+      String cause = e instanceof EOFException ? "it is incomplete" : e.getMessage();
+      throw new IOException(file + " has a state that cannot be restored: " + cause, e);
     }
   }
 
