@@ -118,7 +118,9 @@ public final class SunlogServer implements AutoCloseable {
   }
 
   private synchronized void startListeners(ServerConfiguration configuration) throws IOException {
-    int maxConnections = ConnectionLimiter.computeMaxConnections();
+    int maxConnections =
+        ConnectionLimiter.computeMaxConnections(
+            configuration.node().membership().getReplicaCount());
     ClientNetwork network = new ClientNetwork(maxConnections);
     stopActions.push(network::close);
     FeedService feed = new FeedService(node, configuration.node());

@@ -71,6 +71,13 @@ public final class Transport implements AutoCloseable {
     this.inboundConnections = new InboundConnections(context, this::handlePeerContact);
   }
 
+  /** Returns the most sockets that one of {@code replicaCount} replicas has open to its peers. */
+  public static int computeMaxSocketCount(int replicaCount) {
+    int linkCount = 2 * Lane.values().length * (replicaCount - 1);
+    return linkCount * ConnectionGroup.MAX_CONNECTION_COUNT
+        + InboundConnections.MAX_UNIDENTIFIED_COUNT;
+  }
+
   /** Binds the listen address. It runs the event loop until that is done. */
   public void listen() throws IOException {
     ChannelFuture binding =

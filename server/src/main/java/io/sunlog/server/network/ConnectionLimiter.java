@@ -5,6 +5,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler.Sharable;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.sunlog.node.transport.Transport;
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
@@ -19,7 +20,10 @@ import org.slf4j.LoggerFactory;
 public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
   private static final Logger LOGGER = LoggerFactory.getLogger(ConnectionLimiter.class);
   private static final int MAX_CONNECTIONS = 65_536;
-  private static final int RESERVED_DESCRIPTORS = 2048;
+  private static final int MIN_RESERVED_DESCRIPTORS = 2048;
+
+  /** For jars, storage files and event loops. */
+  private static final int FILE_DESCRIPTORS = 384;
 
   private final int maxConnections;
   private final Semaphore permits;
@@ -31,13 +35,21 @@ public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
   }
 
   /** Returns the cap for this process's descriptor limit. */
-  public static int computeMaxConnections() {
+  public static int computeMaxConnections(int replicaCount) {
     if (ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
         && system.getMaxFileDescriptorCount() > 0) {
-      long limit = system.getMaxFileDescriptorCount();
-      return (int) Math.min(MAX_CONNECTIONS, Math.max(limit / 2, limit - RESERVED_DESCRIPTORS));
+      return computeMaxConnections(system.getMaxFileDescriptorCount(), replicaCount);
     }
     return MAX_CONNECTIONS;
+  }
+
+  static int computeMaxConnections(long descriptorLimit, int replicaCount) {
+    int reservedCount =
+        Math.max(
+            MIN_RESERVED_DESCRIPTORS,
+            FILE_DESCRIPTORS + Transport.computeMaxSocketCount(replicaCount));
+    return (int)
+        Math.min(MAX_CONNECTIONS, Math.max(descriptorLimit / 2, descriptorLimit - reservedCount));
   }
 
   int getConnectionCount() {
