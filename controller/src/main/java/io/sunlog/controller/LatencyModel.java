@@ -25,7 +25,7 @@ final class LatencyModel {
   private static final double MAX_CONFLICTING_SHARE = 0.5;
 
   private final Membership membership;
-  private final boolean leaseReadsAllowed;
+  private final ReadStrategy leaderReadStrategy;
   private final double[][] roundTrips;
 
   /** For each replica, the ascending times at which replies to its probe arrive. */
@@ -36,7 +36,7 @@ final class LatencyModel {
 
   LatencyModel(Membership membership, Observation observation) {
     this.membership = membership;
-    leaseReadsAllowed = observation.policy().allowsStrategy(ReadStrategy.LEASE);
+    leaderReadStrategy = observation.policy().getLeaderReadStrategy(membership);
     int count = membership.getReplicaCount();
     List<ReplicaObservation> replicas = observation.replicas();
     roundTrips = new double[count][count];
@@ -72,13 +72,13 @@ final class LatencyModel {
 
   /** Returns the faster of the permitted strategies that ask the leader. */
   ReadStrategy getLeaderReadStrategy() {
-    return leaseReadsAllowed ? ReadStrategy.LEASE : ReadStrategy.LEADER;
+    return leaderReadStrategy;
   }
 
   /** Returns the latency of a read by {@link #getLeaderReadStrategy}. */
   double predictLeaderRead(int gateway, int leader) {
     int confirmationCount =
-        leaseReadsAllowed
+        leaderReadStrategy == ReadStrategy.LEASE
             ? membership.getLeaseConfirmationQuorum()
             : membership.getTermConfirmationQuorum();
     return Math.max(roundTrips[gateway][leader], replyTimes[gateway][confirmationCount - 1]);

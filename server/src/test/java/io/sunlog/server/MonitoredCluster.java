@@ -108,7 +108,7 @@ final class MonitoredCluster implements AutoCloseable {
         "{'client_id':'" + clientId + "','sequence':" + sequence + "," + fields + "}");
   }
 
-  private JsonNode sendPost(int replica, String path, String body) throws Exception {
+  JsonNode sendPost(int replica, String path, String body) throws Exception {
     HttpResponse<String> response =
         http.send(
             createRequest(replica, path)

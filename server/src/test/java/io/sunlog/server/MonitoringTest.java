@@ -69,6 +69,15 @@ class MonitoringTest {
   }
 
   @Test
+  void statusNamesTheStrategyThatAnswersReads() throws Exception {
+    cluster.startCluster();
+    assertReadStrategy("leader");
+
+    cluster.sendPost(0, "/v1/admin/policy", "{'read_strategy':'lease'}");
+    waitUntil(() -> assertReadStrategy("lease"));
+  }
+
+  @Test
   void metricsCountRequestsAndCoverTheRulesAndTheDocumentation() throws Exception {
     cluster.startCluster();
     for (int count = 0; count < 5; count++) {
@@ -215,5 +224,11 @@ class MonitoringTest {
     }
     String report = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
     assertThat(process.waitFor()).as(report).isZero();
+  }
+
+  private void assertReadStrategy(String expected) throws Exception {
+    assertThat(cluster.getJson(0, "/v1/events").path("read_strategy").asText()).isEqualTo(expected);
+    assertThat(cluster.getJson(0, "/v1/status").at("/read_strategies/region-0").asText())
+        .isEqualTo(expected);
   }
 }

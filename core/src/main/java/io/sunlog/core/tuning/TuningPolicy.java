@@ -99,6 +99,19 @@ public record TuningPolicy(
         };
   }
 
+  /**
+   * Returns the strategy of reads that ask the leader. Where a lease saves no confirmation, as with
+   * 3 replicas, the leader rule completes the round first.
+   */
+  public ReadStrategy getLeaderReadStrategy(Membership membership) {
+    boolean leaseSavesConfirmations =
+        membership.getLeaseConfirmationQuorum() < membership.getTermConfirmationQuorum();
+    return allowsStrategy(ReadStrategy.LEASE)
+            && (leaseSavesConfirmations || !allowsStrategy(ReadStrategy.LEADER))
+        ? ReadStrategy.LEASE
+        : ReadStrategy.LEADER;
+  }
+
   public int getValue(Setting setting) {
     return switch (setting) {
       case CONTROLLER_ENABLED -> controllerEnabled ? 1 : 0;

@@ -57,11 +57,7 @@ public final class StatusTranslator {
         message.putReadStrategies(region, Responses.formatName(ReadStrategy.QUORUM));
       } else if (!message.containsReadStrategies(region)) {
         message.putReadStrategies(
-            region,
-            Responses.formatName(
-                status.policy().allowsStrategy(ReadStrategy.LEASE)
-                    ? ReadStrategy.LEASE
-                    : ReadStrategy.LEADER));
+            region, Responses.formatName(status.policy().getLeaderReadStrategy(membership)));
       }
       if (status.countGrants(replica) > 0) {
         message
