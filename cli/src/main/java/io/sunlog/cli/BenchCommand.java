@@ -1,5 +1,6 @@
 package io.sunlog.cli;
 
+import io.sunlog.bench.cluster.ClusterFile;
 import io.sunlog.bench.cluster.LocalCluster;
 import io.sunlog.bench.report.Report;
 import io.sunlog.bench.run.Baseline;
@@ -169,6 +170,7 @@ public final class BenchCommand implements Callable<Integer> {
 
   private Report runBenchmark(Workload workload) throws IOException, InterruptedException {
     if (clusterDirectory != null) {
+      var _ = ClusterFile.readRunningCluster(clusterDirectory);
       LocalCluster cluster = LocalCluster.open(clusterDirectory);
       return createRunner(workload, clusterDirectory.toString())
           .runOnExistingCluster(TargetCluster.createLocal(cluster, false, transport));

@@ -19,6 +19,17 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(240)
 class ClusterCommandsTest {
 
+  private static final String WORKLOAD =
+      """
+      seed: 1
+      clients: 1
+      events: [{name: gala, region: a, count: 1, seats: 100}]
+      catalog: {events_per_region: 1, seats: 100}
+      phases:
+        - {name: only, duration_s: 1, ramp_s: 0, rate: 1, read_fraction: 1, regions: {a: 1},
+           reads: {seat: 1}, writes: {hold: 1}}
+      """;
+
   @TempDir Path directory;
 
   @BeforeEach
@@ -60,6 +71,14 @@ class ClusterCommandsTest {
     assertThat(requireSuccess("event list --dir DIR/second").output()).doesNotContain("gala");
     assertThat(write.exitCode()).isEqualTo(1);
     assertThat(write.error()).contains("is not running", "cluster up");
+
+    Files.writeString(directory.resolve("workload.yaml"), WORKLOAD);
+    Execution bench =
+        executeCommand(
+            "bench --dir DIR/first --workload DIR/workload.yaml --warm-up 0 --out DIR/out");
+
+    assertThat(requireSuccess("event list --dir DIR/second").output()).doesNotContain("gala");
+    assertThat(bench.error()).contains("is not running", "cluster up");
   }
 
   @Test
