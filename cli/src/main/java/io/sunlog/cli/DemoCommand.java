@@ -91,7 +91,7 @@ public final class DemoCommand implements Callable<Integer> {
   private void runSales(DemoSales sales, OutputDirectory output, String url)
       throws IOException, InterruptedException {
     Report report = sales.runFirstSales(this::printLine);
-    printLine("\n" + Summary.formatText(report));
+    printLine("\n" + Summary.formatDemoText(report));
     ReportOutput.requireNoErrors(report.errors());
     if (exitAtEnd) {
       return;

@@ -179,6 +179,26 @@ class DashboardTest {
   }
 
   @Test
+  void commitIndexOfARestoredClusterFitsOneLineOfTheNarrowestTile() throws Exception {
+    openSingleReplica();
+
+    assertThat(
+            browser.executeAsyncScript(
+                """
+                Promise.all([import('/assets/dom.js'), import('/assets/panels.js')]).then(([dom, panels]) => {
+                  const tiles = document.getElementById('tiles');
+                  tiles.style.width = '165px';
+                  const status = {commit_index: 8888888888888888};
+                  dom.updateChildren(tiles, panels.renderTiles({status, replicas: [], traffic: []}));
+                  const text = new Range();
+                  text.selectNodeContents(tiles.querySelector('.card:last-child b'));
+                  arguments[0](`${text}: ${text.getClientRects().length} line`);
+                }).catch((error) => arguments[0](error.message));
+                """))
+        .isEqualTo("8,888,888,888,888,888: 1 line");
+  }
+
+  @Test
   void layoutKeepsNeighboursTogetherAndRegionsApart() throws Exception {
     openSingleReplica();
     List<Point> pairs =

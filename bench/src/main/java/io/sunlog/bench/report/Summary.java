@@ -21,6 +21,19 @@ public final class Summary {
 
   /** Returns the summary for a terminal. */
   public static String formatText(Report report) {
+    return formatTables(report, createVerdict(report));
+  }
+
+  /** Like {@link #formatText}, for a run that is not a measurement, and so is not called void. */
+  public static String formatDemoText(Report report) {
+    List<String> timingLines =
+        report.voided()
+            ? List.of("this machine was busy, so the latencies include waits for its processors")
+            : List.of();
+    return formatTables(report, createVerdict(report, timingLines));
+  }
+
+  private static String formatTables(Report report, List<String> verdict) {
     StringBuilder text = new StringBuilder();
     for (Table table :
         List.of(
@@ -33,9 +46,7 @@ public final class Summary {
       }
     }
     return text
-        + createVerdict(report).stream()
-            .map(Markup::removeControlCharacters)
-            .collect(Collectors.joining("\n"));
+        + verdict.stream().map(Markup::removeControlCharacters).collect(Collectors.joining("\n"));
   }
 
   /** Formats a latency with one decimal, or a dash for null. */
@@ -51,6 +62,10 @@ public final class Summary {
   }
 
   static List<String> createVerdict(Report report) {
+    return createVerdict(report, describeTiming(report));
+  }
+
+  private static List<String> createVerdict(Report report, List<String> timingLines) {
     List<String> lines = new ArrayList<>();
     lines.add(
         String.format(
@@ -66,6 +81,13 @@ public final class Summary {
                 report.leaderMoves(),
                 report.quorumChanges(),
                 formatNumber(report.serverCpuSecondsPerMillionOps())));
+    lines.addAll(timingLines);
+    report.errors().forEach(error -> lines.add("ERROR: " + error));
+    return lines;
+  }
+
+  private static List<String> describeTiming(Report report) {
+    List<String> lines = new ArrayList<>();
     RelayStatistics.Lateness relay = report.relayLateness();
     lines.add(
         String.format(
@@ -83,7 +105,6 @@ public final class Summary {
               + " ms");
     }
     report.voidReasons().forEach(reason -> lines.add("VOID as a latency measurement: " + reason));
-    report.errors().forEach(error -> lines.add("ERROR: " + error));
     return lines;
   }
 

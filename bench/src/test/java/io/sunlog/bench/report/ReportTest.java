@@ -172,6 +172,15 @@ class ReportTest {
   }
 
   @Test
+  void demoExplainsLatenessThatVoidsAMeasurement() throws IOException {
+    assertThat(Summary.formatText(buildReport(2.1))).contains("VOID");
+    assertThat(Summary.formatDemoText(buildReport(2.1)))
+        .contains("was busy")
+        .doesNotContainIgnoringCase("void");
+    assertThat(Summary.formatDemoText(buildReport(1.9))).doesNotContain("was busy");
+  }
+
+  @Test
   void writesDocumentedNamesAndEscapesText(@TempDir Path directory) throws IOException {
     recordOperation(OperationClass.SALE_WRITE, 40, 33, Completion.OK);
     ReportFiles.writeFiles(buildReport(0.1), directory);

@@ -14,6 +14,9 @@ import { findBusiest, sumValues } from './model.js';
 /** An older explanation is marked as out of date. */
 const MAX_EXPLANATION_AGE_SECONDS = 5;
 
+// A restored cluster's log indexes have 16 digits.
+const LONG_NUMBER = /^[\d,]{12,}$/;
+
 const READ_STRATEGIES = {
   regional: "the event's lease holder answers",
   lease: 'asks the leader, under a term lease',
@@ -142,7 +145,7 @@ export function renderTiles(model) {
       createNode(
         'dd',
         {},
-        createNode('b', { class: isBad ? 'bad' : null }, value),
+        createNode('b', { class: isBad ? 'bad' : LONG_NUMBER.test(value) ? 'long' : null }, value),
         createNode('small', {}, note),
       ),
     ),
