@@ -105,8 +105,8 @@ final class DemoSales implements AutoCloseable {
 
   private Report runWorkload(Workload selected, boolean fresh, Consumer<String> progress)
       throws IOException, InterruptedException {
-    double affordableRate = RATE_PER_CORE * Runtime.getRuntime().availableProcessors();
-    double rateScale = Math.min(1, affordableRate / selected.phases().getLast().rate());
+    double maxRate = RATE_PER_CORE * Runtime.getRuntime().availableProcessors();
+    double rateScale = Math.min(1, maxRate / selected.phases().getLast().rate());
     var options =
         new BenchOptions(
             "demo",

@@ -1,5 +1,6 @@
 package io.sunlog.cli;
 
+import io.sunlog.cli.remote.ShutdownHook;
 import io.sunlog.server.HeapManager;
 import io.sunlog.server.ServerConfiguration;
 import io.sunlog.server.SunlogServer;
@@ -35,12 +36,8 @@ final class ServeCommand implements Callable<Integer> {
     try (SunlogServer server =
         SunlogServer.start(ServerConfiguration.load(configurationFile, insecure))) {
       serverStarted.complete(null);
-      Thread hook = new Thread(() -> stopServer(server), "shutdown");
-      Runtime.getRuntime().addShutdownHook(hook);
-      try {
+      try (ShutdownHook _ = new ShutdownHook(() -> stopServer(server))) {
         server.awaitTermination();
-      } finally {
-        removeShutdownHook(hook);
       }
     }
     return 0;
@@ -55,14 +52,6 @@ final class ServeCommand implements Callable<Integer> {
     } catch (IOException | InterruptedException failure) {
       // The replica has logged the failure.
       Runtime.getRuntime().halt(1);
-    }
-  }
-
-  private static void removeShutdownHook(Thread hook) {
-    try {
-      Runtime.getRuntime().removeShutdownHook(hook);
-    } catch (IllegalStateException _) {
-      // The hook is running, and sets the exit code.
     }
   }
 }

@@ -11,7 +11,7 @@ public final class CommandProcesses {
   public static ProcessBuilder createProcessBuilder(List<String> arguments) {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(List.of("-cp", System.getProperty("java.class.path")));
+    command.addAll(List.of("-Xmx256m", "-cp", System.getProperty("java.class.path")));
     command.add(SunlogCommand.class.getName());
     command.addAll(arguments);
     return new ProcessBuilder(command);

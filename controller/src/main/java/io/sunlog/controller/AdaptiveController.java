@@ -27,9 +27,6 @@ public final class AdaptiveController implements Controller {
   /** Under overload, only a move into a dominant region is considered, and this much slower. */
   private static final double OVERLOAD_EVIDENCE_FACTOR = 0.1;
 
-  /** How long after an election the leadership may return to its former region without delay. */
-  private static final double FAILOVER_SECONDS = 5;
-
   private final Membership membership;
   private final DecisionRule rule;
   private final Regions regions;
@@ -40,13 +37,12 @@ public final class AdaptiveController implements Controller {
   private DecisionTimers timers;
   private DecisionHistory history;
   private Announcements announcements;
+  private Failover failover;
   private int saleRegion;
   private @Nullable Transition transition;
   private @Nullable Evaluation latest;
   private int manualLeader;
   private double manualSeconds;
-  private double failoverSeconds;
-  private int formerLeader;
   private int quorumReaders;
   private long previousNanos;
 
@@ -59,6 +55,7 @@ public final class AdaptiveController implements Controller {
     this.membership = membership;
     regions = new Regions(membership);
     grants = new GrantPlanner(membership.getReplicaCount(), regions);
+    failover = new Failover(regions, Membership.NO_REPLICA, /* handoff= */ false);
     restoreState(
         ControllerState.createInitial(membership.getReplicaCount(), regions.getCount()), 0);
   }
@@ -70,8 +67,7 @@ public final class AdaptiveController implements Controller {
         ControllerState.decodeOrCreate(
             inheritedState, membership.getReplicaCount(), regions.getCount());
     restoreState(handoff ? state : state.discardVolatileState(), nowNanos - stateAgeNanos);
-    formerLeader = state.leader();
-    failoverSeconds = handoff || formerLeader == Membership.NO_REPLICA ? 0 : FAILOVER_SECONDS;
+    failover = new Failover(regions, state.leader(), handoff);
   }
 
   @Override
@@ -79,7 +75,7 @@ public final class AdaptiveController implements Controller {
     double elapsed = latest == null ? 0 : Math.max(0, observation.nowNanos() - previousNanos) / 1e9;
     previousNanos = observation.nowNanos();
     manualSeconds = Math.max(0, manualSeconds - elapsed);
-    failoverSeconds = Math.max(0, failoverSeconds - elapsed);
+    failover.advanceTime(elapsed);
     double evidenceSeconds = Math.min(elapsed, MAX_EVIDENCE_STEP_SECONDS);
     var latencies = new LatencyModel(membership, observation);
     overload.recordLoad(observation, latencies, evidenceSeconds);
@@ -110,7 +106,7 @@ public final class AdaptiveController implements Controller {
             membership,
             observation,
             failures,
-            findAvoidedLeaders(),
+            failover.findAvoidedLeaders(failures),
             isManualLeader(leader),
             saleReplicas);
     var search = new PlanSearch(costs, regions, constraints, leader);
@@ -180,7 +176,7 @@ public final class AdaptiveController implements Controller {
   @Override
   public byte[] exportState(long nowNanos) {
     return new ControllerState(
-            latest == null ? formerLeader : latest.observation().leader(),
+            latest == null ? failover.getFormerLeader() : latest.observation().leader(),
             estimator.exportState(),
             failures.exportState(),
             overload.exportState(),
@@ -250,8 +246,7 @@ public final class AdaptiveController implements Controller {
     boolean newDemand = history.isNewDemand(evaluation.demand().describeRegions(regions));
     timers.advanceTimers(present, search, evaluation.demand().arrivalCount(), newDemand, step);
     String reason =
-        timers.findDueReason(
-            present, best, region, ReplicaSets.contains(getFailoverReplicas(), best.leader()));
+        timers.findDueReason(present, best, region, failover.allowsImmediateMove(best.leader()));
     if (reason == null
         || best.hasSamePlan(present)
         || !evaluation.costs().getWeights().hasDemand()) {
@@ -330,23 +325,6 @@ public final class AdaptiveController implements Controller {
       return "demand";
     }
     return timers.describeWait(present, best, regions.getRegionOf(best.leader()));
-  }
-
-  private int findAvoidedLeaders() {
-    int exempt =
-        getFailoverReplicas()
-            & ~failures.getAvoidedReplicasAtFailover(FAILOVER_SECONDS - failoverSeconds);
-    return failures.getAvoidedReplicas(FailureTracker.RECOVERY_SECONDS) & ~exempt;
-  }
-
-  /**
-   * Returns the set of the former leader's region during a failover. Retries distort the demand
-   * then, so no other move is hastened.
-   */
-  private int getFailoverReplicas() {
-    return failoverSeconds > 0
-        ? regions.getReplicas(regions.getRegionOf(formerLeader))
-        : ReplicaSets.EMPTY;
   }
 
   private boolean isManualLeader(int replica) {

@@ -36,7 +36,7 @@ public enum DecisionRule {
    * Returns the seconds of evidence that one second of {@code candidate}'s gain is worth.
    *
    * @param newDemand whether the demand differs clearly from that of the last decision
-   * @param oscillating whether changes to the candidate's region have been reversed lately
+   * @param oscillating whether changes to the candidate's region have been reversed recently
    */
   double computeSpeed(
       Candidate present, Candidate candidate, boolean newDemand, boolean oscillating) {
@@ -45,13 +45,13 @@ public enum DecisionRule {
     }
     double gainMs = present.costMs() - candidate.costMs();
     double largeShare = this == GRADED && !newDemand ? REPEATED_LARGE_GAIN_SHARE : LARGE_GAIN_SHARE;
-    double size = candidate.measureGain(present, largeShare, LARGE_GAIN_MS);
+    double gainRatio = candidate.measureGain(present, largeShare, LARGE_GAIN_MS);
     boolean fasterSale =
         present.dominantWriteMs() - candidate.dominantWriteMs()
             >= Math.max(DOMINANT_WRITE_GAIN_SHARE * present.dominantWriteMs(), LARGE_GAIN_MS);
-    boolean large = size >= 1 || (fasterSale && !oscillating);
+    boolean large = gainRatio >= 1 || (fasterSale && !oscillating);
     return switch (this) {
-      case GRADED -> large ? 1 : newDemand ? size * size : 0;
+      case GRADED -> large ? 1 : newDemand ? gainRatio * gainRatio : 0;
       case THRESHOLD -> large ? 1 : 0;
       case ACCUMULATED_GAIN -> gainMs / present.costMs() / REFERENCE_GAIN_SHARE;
     };

@@ -19,7 +19,7 @@ final class DemandWeights {
   private final double totalWeight;
   private final int dominantRegion;
   private final double dominance;
-  private final double share;
+  private final double busiestShare;
 
   DemandWeights(Regions regions, Demand demand) {
     this.regions = regions;
@@ -36,9 +36,10 @@ final class DemandWeights {
     for (int region = 1; region < regionWeights.length; region++) {
       busiest = regionWeights[region] > regionWeights[busiest] ? region : busiest;
     }
-    share = hasDemand() ? regionWeights[busiest] / total : 0;
+    busiestShare = hasDemand() ? regionWeights[busiest] / total : 0;
     dominance =
-        Math.clamp((share - MIN_DOMINANT_SHARE) / (FULL_DOMINANT_SHARE - MIN_DOMINANT_SHARE), 0, 1);
+        Math.clamp(
+            (busiestShare - MIN_DOMINANT_SHARE) / (FULL_DOMINANT_SHARE - MIN_DOMINANT_SHARE), 0, 1);
     dominantRegion = dominance > 0 ? busiest : Regions.NO_REGION;
   }
 
@@ -51,7 +52,7 @@ final class DemandWeights {
   }
 
   boolean hasSale() {
-    return share >= MIN_SALE_SHARE;
+    return busiestShare >= MIN_SALE_SHARE;
   }
 
   boolean hasDominantRegion() {

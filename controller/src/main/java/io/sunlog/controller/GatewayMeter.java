@@ -60,7 +60,7 @@ final class GatewayMeter {
     return rates;
   }
 
-  /** Returns the rate that this gateway had before it recently fell silent, or 0. */
+  /** Returns the rate that this gateway had before its reports recently stopped, or 0. */
   double getLostRate() {
     return reportAgeSeconds < CLIENT_RETURN_SECONDS ? lostRate : 0;
   }

@@ -35,7 +35,7 @@ final class AnnouncementTest {
   }
 
   @Test
-  void wrongAnnouncementGivesWayToMeasurement() {
+  void measuredDemandOverridesAWrongAnnouncement() {
     simulation.runPhase(TOKYO_SALE.withDuration(10));
     simulation.announceSale("virginia", 1);
     Result result = simulation.runPhase(TOKYO_SALE.withDuration(30));

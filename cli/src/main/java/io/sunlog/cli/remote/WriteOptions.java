@@ -57,13 +57,10 @@ public final class WriteOptions {
         clientId != null && sequence != null
             ? new WriteIdentity(clientId, sequence, 0)
             : new WriteIdentity(acquireClientId(remote, session), 1, 0);
-    Thread hook =
-        new Thread(() -> System.err.println("sunlog: interrupted; " + describeResend(identity)));
-    Runtime.getRuntime().addShutdownHook(hook);
-    try {
+    try (ShutdownHook _ =
+        new ShutdownHook(
+            () -> System.err.println("sunlog: interrupted; " + describeResend(identity)))) {
       return session.executeRequest(request).join();
-    } finally {
-      Runtime.getRuntime().removeShutdownHook(hook);
     }
   }
 

@@ -3,7 +3,7 @@ package io.sunlog.cli.deployment;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.sunlog.cli.SunlogCommand;
+import io.sunlog.cli.CommandProcesses;
 import io.sunlog.client.ReplicaView;
 import io.sunlog.client.SunlogClient;
 import io.sunlog.client.Transport;
@@ -60,15 +60,8 @@ class RollingRestartTest {
       deployment.writeFiles("");
       Path log = directory.resolve("replica.log");
       Process process =
-          new ProcessBuilder(
-                  Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                  "-Xmx256m",
-                  "-cp",
-                  System.getProperty("java.class.path"),
-                  SunlogCommand.class.getName(),
-                  "serve",
-                  "--config",
-                  deployment.getReplicaFile(0, "sunlog.yaml").toString())
+          CommandProcesses.createProcessBuilder(
+                  List.of("serve", "--config=" + deployment.getReplicaFile(0, "sunlog.yaml")))
               .redirectErrorStream(true)
               .redirectOutput(log.toFile())
               .start();

@@ -1,0 +1,50 @@
+package io.sunlog.controller;
+
+import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.support.ReplicaSets;
+
+/**
+ * The period after an election in which the leadership may return to its former region without
+ * delay. Retries distort the demand then, so every other move keeps its usual delay.
+ */
+final class Failover {
+  private static final double DURATION_SECONDS = 5;
+
+  private final Regions regions;
+  private final int formerLeader;
+  private double remainingSeconds;
+
+  /** The period is empty after a handoff, and if no former leader is known. */
+  Failover(Regions regions, int formerLeader, boolean handoff) {
+    this.regions = regions;
+    this.formerLeader = formerLeader;
+    remainingSeconds = handoff || formerLeader == Membership.NO_REPLICA ? 0 : DURATION_SECONDS;
+  }
+
+  void advanceTime(double elapsedSeconds) {
+    remainingSeconds = Math.max(0, remainingSeconds - elapsedSeconds);
+  }
+
+  int getFormerLeader() {
+    return formerLeader;
+  }
+
+  boolean allowsImmediateMove(int target) {
+    return ReplicaSets.contains(getFormerRegionReplicas(), target);
+  }
+
+  /** Returns the set of replicas that have failed too recently to lead. */
+  int findAvoidedLeaders(FailureTracker failures) {
+    int exemptReplicas =
+        getFormerRegionReplicas()
+            & ~failures.getAvoidedReplicasAtFailover(DURATION_SECONDS - remainingSeconds);
+    return failures.getAvoidedReplicas(FailureTracker.RECOVERY_SECONDS) & ~exemptReplicas;
+  }
+
+  /** The set is empty once the period has ended. */
+  private int getFormerRegionReplicas() {
+    return remainingSeconds > 0
+        ? regions.getReplicas(regions.getRegionOf(formerLeader))
+        : ReplicaSets.EMPTY;
+  }
+}
