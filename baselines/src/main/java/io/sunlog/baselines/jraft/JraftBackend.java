@@ -209,7 +209,7 @@ final class JraftBackend implements Backend {
   private void expireHoldsAndWrites() {
     if (leader.equals(replicaId)) {
       state
-          .getDueCommands(System.currentTimeMillis())
+          .getDueCommands(replica.readLogTimeMillis())
           .forEach(command -> writes.addItem(CommandBatch.wrapExpiry(command)));
     }
     long nowNanos = System.nanoTime();

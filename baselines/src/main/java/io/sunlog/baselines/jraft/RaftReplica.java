@@ -36,6 +36,7 @@ final class RaftReplica {
   private static final int FORWARD_TIMEOUT_MILLIS = 5_000;
 
   private final String replicaId;
+  private final LogClock clock = new LogClock(System::currentTimeMillis, System::nanoTime);
   private final Node node;
   private final RpcClient forwardingClient;
   private volatile long term;
@@ -131,8 +132,12 @@ final class RaftReplica {
     }
   }
 
+  long readLogTimeMillis() {
+    return clock.readMillis();
+  }
+
   private void appendEntry(byte[] entry) {
-    node.apply(new Task(CommandBatch.setTime(entry, System.currentTimeMillis()), _ -> {}));
+    node.apply(new Task(CommandBatch.setTime(entry, clock.readMillis()), _ -> {}));
   }
 
   private final class ForwardedEntryProcessor implements RpcProcessor<byte[]> {
