@@ -2,7 +2,7 @@
 # The JVM options of every command. The checkout's sunlog and the tarball's bin/sunlog source this.
 # SUNLOG_JAVA_OPTIONS adds to them.
 
-option_files=$(dirname "${BASH_SOURCE[0]}")/jvm
+option_files=${BASH_SOURCE[0]%/*}/jvm
 
 # Usage: launch_sunlog JAVA_HOME JAR_DIRECTORY MAIN_CLASS [ARGUMENT]...
 launch_sunlog() {
