@@ -70,3 +70,32 @@ each phase, which on a shared connection is spread over thousands of requests.
 - More generator event loops for 30,000 connections, where each is 52% busy. Its only run was the one
   whose child exited.
 - Netty's object recycler off. It has about 7% of unary gRPC's event loop time.
+
+## Each operation through each interface
+The full table of the run that docs/interfaces.md summarizes, in median microseconds.
+
+| Stream / unary / HTTP | 100, empty | 100, fragmented | 100, nearly sold out | 1,000,000, empty | 1,000,000, fragmented | 1,000,000, nearly sold out |
+|---|---|---|---|---|---|---|
+| `CreateHold`, named | 2281 / 2814 / 2546 | 2515 / 2820 / 2734 | 2441 / 2906 / 2781 | 2222 / 2814 / 2824 | 2251 / 2652 / 3103 | 2363 / 3009 / 2750 |
+| `CreateHold`, taken | 1529 / 1968 / 1861 | 1602 / 2010 / 1998 | 1789 / 2200 / 2055 | 1724 / 1845 / 2257 | 1866 / 1894 / 2333 | 1655 / 2243 / 1927 |
+| `ExtendHold` | 1630 / 1743 / 2111 | 2026 / 2045 / 2335 | 1637 / 1995 / 2148 | 1712 / 2005 / 2324 | 1733 / 2120 / 2322 | 1663 / 1898 / 1975 |
+| `GetHold` | 859 / 1126 / 1148 | 905 / 1095 / 1026 | 910 / 1124 / 1171 | 782 / 956 / 1418 | 888 / 1060 / 1108 | 867 / 1104 / 1047 |
+| `ListHolds` | 757 / 920 / 932 | 823 / 1086 / 1141 | 775 / 1016 / 1225 | 800 / 887 / 1273 | 854 / 947 / 1048 | 799 / 879 / 1047 |
+| `PurchaseHold` | 1718 / 1952 / 2044 | 1764 / 2163 / 2009 | 1765 / 2050 / 2048 | 1704 / 2047 / 2269 | 1838 / 2042 / 2329 | 1703 / 1811 / 2179 |
+| `GetOrder` | 761 / 1085 / 996 | 992 / 1153 / 971 | 788 / 1150 / 1145 | 760 / 1126 / 1134 | 855 / 954 / 1060 | 861 / 1037 / 1063 |
+| `ListOrders` | 834 / 967 / 970 | 820 / 1094 / 997 | 799 / 1021 / 1095 | 820 / 960 / 1219 | 781 / 905 / 1164 | 838 / 884 / 1103 |
+| `RefundOrder` | 2120 / 2109 / 1963 | 1845 / 2183 / 2074 | 1691 / 1986 / 2185 | 1667 / 2092 / 2398 | 1881 / 1846 / 2146 | 1715 / 1805 / 1877 |
+| `CreateOrder`, named | 1384 / 1851 / 1841 | 1402 / 1937 / 2012 | 1484 / 2007 / 2103 | 1432 / 1853 / 2138 | 1558 / 1806 / 2099 | 1667 / 1753 / 2052 |
+| `CreateHold`, best 1 in a section | 1508 / 1783 / 1854 | 1626 / 1804 / 1971 | 1658 / 1995 / 1707 | 1758 / 1909 / 1800 | 1651 / 1875 / 1924 | 1437 / 1688 / 1996 |
+| `ReleaseHold` | 1517 / 1577 / 1795 | 1671 / 2013 / 1926 | 1624 / 1740 / 1712 | 1460 / 1913 / 1751 | 1403 / 2394 / 1799 | 1457 / 1520 / 1921 |
+| `CreateHold`, best 4 adjacent anywhere | 1498 / 1634 / 1894 | 1561 / 1911 / 1776 | 1607 / 1762 / 1498 | 1620 / 1930 / 2014 | 1478 / 1998 / 2063 | 1339 / 1553 / 1675 |
+| `GetSeat` | 810 / 1071 / 982 | 820 / 1052 / 1071 | 937 / 1043 / 989 | 721 / 1080 / 1237 | 840 / 1207 / 1092 | 735 / 864 / 1071 |
+| `GetSeatRange`, 100 | 702 / 813 / 884 | 711 / 960 / 894 | 845 / 875 / 885 | 730 / 920 / 1035 | 803 / 941 / 1023 | 798 / 759 / 983 |
+| `GetSeatRange`, 100,000 | 594 / 731 / 693 | 662 / 795 / 727 | 796 / 745 / 696 | 1283 / 1229 / 1825 | 1234 / 1396 / 1910 | 1151 / 1230 / 1971 |
+| `GetEvent` | 693 / 820 / 937 | 764 / 938 / 1037 | 850 / 916 / 1018 | 1312 / 1343 / 2597 | 1305 / 1544 / 2570 | 1212 / 1399 / 2685 |
+| `ListEvents` | 766 / 878 / 938 | 796 / 942 / 1026 | 825 / 863 / 888 | 840 / 999 / 1138 | 846 / 1045 / 1237 | 817 / 913 / 1338 |
+| `CloseEvent` | 1751 / 2144 / 2169 | 1893 / 2423 / 2421 | 2014 / 1996 / 2051 | 1926 / 2396 / 2177 | 2039 / 2249 / 2486 | 1852 / 2024 / 2329 |
+| `OpenEvent` | 1547 / 1696 / 2232 | 1825 / 2187 / 1939 | 1673 / 1740 / 1722 | 1650 / 1963 / 1802 | 1635 / 1947 / 2138 | 1729 / 1688 / 2036 |
+| `AppendRecord`, 100 bytes | 1411 / 1821 / 1807 | 1457 / 2093 / 2007 | 1796 / 1673 / 1848 | 1525 / 1902 / 1933 | 1645 / 2054 / 2034 | 1674 / 1628 / 1794 |
+| `CreateEvent` | 1537 / 1746 / 1974 | 1687 / 2263 / 2140 | 1757 / 2085 / 1991 | 2642 / 2955 / 3932 | 2560 / 2904 / 4159 | 2710 / 2578 / 4157 |
+| `DeleteEvent` | 1443 / 1631 / 2126 | 1404 / 2051 / 1933 | 1802 / 1821 / 1746 | 1642 / 2126 / 1979 | 1629 / 2056 / 2304 | 1705 / 1874 / 1992 |

@@ -60,3 +60,42 @@ The indexes use no state, so `apply` cannot make them stale. Examining each seat
 | Failing best available, anywhere | 4.6 µs | A bound on the free runs of each section, in one array | 2.1 µs |
 
 `CreateEvent` (180 µs for 1,000 sections) is rare, and was left.
+
+## The time of each operation
+The full table of the run that docs/interfaces.md summarizes, in median microseconds.
+
+| Operation | 100 seats: empty | fragmented | nearly sold out | 1,000,000 seats: empty | fragmented | nearly sold out |
+|---|---|---|---|---|---|---|
+| `CreateHold`, named | 0.4 | 0.7 | 0.6 | 2.4 | 5.5 | 5.2 |
+| `CreateHold`, taken | 0.3 | 0.5 | 0.5 | 0.6 | 0.7 | 0.7 |
+| `ExtendHold` | 0.3 | 0.5 | 0.4 | 0.5 | 0.6 | 0.6 |
+| `GetHold` | 0.2 | 0.3 | 0.3 | 0.3 | 0.3 | 0.3 |
+| `ListHolds` | 0.3 | 0.5 | 0.5 | 0.5 | 0.5 | 0.5 |
+| `PurchaseHold` | 0.4 | 0.7 | 0.7 | 0.8 | 1.4 | 1.3 |
+| `PurchaseHold`, unknown hold | 1.1 | 1.8 | 1.7 | 1.9 | 1.9 | 2.0 |
+| `GetOrder` | 0.1 | 0.4 | 0.4 | 0.2 | 2.3 | 2.2 |
+| `ListOrders` | 0.3 | 0.5 | 0.5 | 0.5 | 0.8 | 0.8 |
+| `RefundOrder` | 0.2 | 0.5 | 0.5 | 0.6 | 1.1 | 1.1 |
+| `CreateOrder`, named | 0.5 | 0.7 | 0.6 | 0.8 | 1.0 | 1.0 |
+| `ReleaseHold` | 0.3 | 0.4 | 0.4 | 0.5 | 0.5 | 0.5 |
+| `CreateHold`, best 1 in a section | 0.4 | 0.7 | 0.6 | 2.9 | 3.3 | 3.0 |
+| `CreateHold`, best 4 adjacent in a section | 0.5 | 0.8 | 0.4 | 0.8 | 4.0 | 0.8 |
+| `CreateHold`, best 4 adjacent anywhere | 0.4 | 0.4 | 0.3 | 0.7 | 8.6 | 2.1 |
+| `CreateHold`, best 2 anywhere | 0.4 | 0.7 | 0.6 | 0.7 | 0.8 | 0.8 |
+| Find and expire a hold | 0.5 | 0.9 | 0.8 | 1.0 | 1.1 | 1.0 |
+| `OpenEvent`, `CloseEvent` | 0.1 | 0.2 | 0.2 | 0.2 | 0.2 | 0.2 |
+| `AppendRecord`, 100 bytes | 0.1 | 0.1 | 0.1 | 0.1 | 0.1 | 0.1 |
+| `GetSeat` | 0.1 | 0.2 | 0.2 | 0.7 | 0.8 | 0.6 |
+| `GetSeatRange`, 100 | 0.2 | 0.3 | 0.3 | 0.7 | 0.7 | 0.7 |
+| `GetEvent` | 0.1 | 0.2 | 0.2 | 5.6 | 7.3 | 7.5 |
+| `ListEvents` | 0.1 | 0.2 | 0.2 | 0.3 | 0.3 | 0.3 |
+| `GetSeatRange`, 100,000 | 0.3 | 0.6 | 0.5 | 57 | 61 | 63 |
+| `CreateEvent` | 2.8 | 8.1 | 7.0 | 166 | 178 | 180 |
+| `DeleteEvent` | 1.3 | 3.8 | 2.0 | 2.8 | 3.4 | 3.2 |
+| Conflict test: `GetOrder` | 0.1 | 0.2 | 0.2 | 0.3 | 0.2 | 0.2 |
+| Conflict test: `ListOrders` | 2.2 | 4.0 | 3.8 | 4.2 | 4.5 | 4.3 |
+| Conflict test: `GetSeat` | 1.8 | 0.3 | 0.2 | 0.5 | 0.5 | 0.4 |
+| Conflict test: `GetSeatRange`, 100 | 0.7 | 1.8 | 1.3 | 1.9 | 2.2 | 2.0 |
+| Conflict test: `GetEvent` | 0.2 | 0.4 | 0.3 | 0.5 | 0.7 | 0.5 |
+| Conflict test: `GetSeatRange`, 100,000 | 1.2 | 1.4 | 1.4 | 1.9 | 2.7 | 2.5 |
+| Add and remove a pending command | 0.5 | 0.9 | 0.7 | 0.8 | 1.1 | 0.9 |
