@@ -54,7 +54,6 @@ A digest cannot show that a monitor still fires, so five planted bugs ran on 100
 | What | Why |
 |---|---|
 | `Replica`, 388 lines | It constructs the parts and routes each input. A split would put the index of the protocol into two files |
-| `AdaptiveController`, about 350 lines | It was being changed. Its failover state (`failoverSeconds`, `formerLeader`) should become a class |
 | `Router.adjustDelay` in the gateway | It is about announcements, not routes; too small for a class |
 | The command size check in both `RequestIntake` and `Gateway` | The first precedes the queue, and the second covers every host of the core |
 | The list of writes in both `Role` and `WriteIdentity` | A new operation must need the admin role until someone lists it |
@@ -63,3 +62,21 @@ A digest cannot show that a monitor still fires, so five planted bugs ran on 100
 | "Vouch" | It is in an event name, and so in metrics and logs. The protocol page defines it |
 | `setEventLoopGroup`, `setListenAddress`, `setFeedRetention` | Documented public API, but no test calls them |
 | The manual's length | Its pages are mostly reference tables. Only repetitions were cut |
+
+## A second review
+
+Another model read the last 150 commits' changes to `bench`, `cli`, `controller` and all tests.
+
+| Finding | Result |
+|---|---|
+| `bench --dir` of a stopped cluster created its events on another cluster with the same ports | Refused, as by the other commands |
+| The HTTP request head is written without Netty's validation | Tokens were validated and users' text escaped already. `Endpoint`'s constructor now validates the host too |
+| Sections are encoded without reflection, so a new field could be omitted | Not a fault: with a field added to both messages, both writers' tests failed. The reader falls back to reflection |
+| A replica's JVM options were listed twice | Argument files in `distribution/jvm` |
+| Two copies of the shutdown hook, of which one could throw during a shutdown | `ShutdownHook` |
+| `AdaptiveController`'s failover state | `Failover`. The scores of 30 test bed scenarios are identical |
+| The manual | Timing tables became ranges, and repeated lists became links. Three statements were outdated: the cost of TLS, a leader's restart, and the strategies that can be pinned |
+
+Left: `PhaseStatistics` queues samples without a bound; `BenchOptions` has 11 positional components; `bench-merge` does not compare
+the parts' `--connections`, `--warm-up` or `--set`; `RegionalRunTest` needs its set-up to end within 10 s; and two test benchmarks define
+the same occupancies.

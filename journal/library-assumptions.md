@@ -20,6 +20,7 @@ reading found no mismatch, not that a test proves it. Sources:
 | A unary call is sent at once | `StreamBufferingEncoder` | Above 4,096 calls, gRPC buffered without bound, sent abandoned requests and held the liveness probe | `UnaryConnectionTest` |
 | `shutdownNow` releases a channel's buffers | `NettyClientHandler.forcefulClose`, `AbstractClientStream` | It skips a stream that has ended. Unread feed or backup pages leaked direct memory | `StreamingPageSourceTest` |
 | `Bootstrap.connect(host, port)` does not block | `Bootstrap`; the bytecode of `DefaultNameResolver` | One slow lookup stopped an HTTP client's event loop | Reproduced with a FIFO as `jdk.net.hosts.file`. `HostResolverTest` covers the new resolver |
+| 2,048 descriptors cover the peers | `ConnectionGroup` | With every link at 32 connections, 12 replicas need 2,112. The reserve now grows with the cluster | None: `ConnectionLimiterTest` covers the new formula |
 | A flushed response survives `close` | RFC 9112, section 9.6, as other projects quote it | A client with `Connection: close` that was still sending got a reset in place of 413 | `AdapterTest` |
 
 ## Other assumptions
@@ -54,4 +55,3 @@ reports came from a test's own gRPC channel, and led to the finding about `shutd
 ## Left in the striped link
 - Any one connection's idle timeout resets the link, even if it carries only keepalives. Under heavy loss, 16
   connections should therefore reset more often than one. This was not measured.
-- The reserve of 2,048 descriptors covers 9 replicas with every link at 32 connections (1,536), but not 12.

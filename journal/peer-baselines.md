@@ -119,3 +119,23 @@ had none. Its settled write p99 was then 161, 107 and 104 ms in the headline ser
 on an idle machine. With `SoftMaxHeapSize` inside the touched part, one run there gave 164, 103 and 107 ms, at 246 CPU s
 per million. That is still worse than the 158, 98 and 98 ms at 196 s of 6f42b82, for a reason not found, so the manual
 quotes those.
+
+## Options of its own
+SOFAJRaft also inherited options chosen for sunlog: earlier C2 compilation, compact object headers and huge pages for code.
+It now has those of 6f42b82 again, in `distribution/jvm/baseline.options`, with a fixed heap.
+These runs of follow-the-sun.yaml at `--time-scale 0.15` with `leader=sale` took place within 25 minutes, on 26 cores beside builds.
+
+| Order | Code | Settled sale write p99, ms | CPU s per million | Generator's p99 lateness, ms |
+|---|---|---|---|---|
+| 1 | Own options | 158.7, 100.8, 99.5 | 250 | 0.65 |
+| 2 | 6f42b82 | 156.3, 97.1, 287.7 | 145 | 0.18 |
+| 3 | The same build as 1 | 257.7, 111.9, 96.1 | 135 | 0.27 |
+| 4 | Own options and a monotonic log time | 155.9, 96.4, 97.7 | 110 | 0.17 |
+
+The latency is back at its earlier level. The guess that the options explained 246 against 196 CPU s is not supported:
+one build took 250 and 135, so the host's state outweighs them. Their own effect was not isolated, and no other
+collector was tried. CPU figures compare only between alternating runs.
+
+Runs 2 and 3 each had a stall, and failed the check with holds that expired up to 8 and 2 s early. The adapter took log time from
+the wall clock, and this machine's steps forward: it later gained 0.46 s on the monotonic clock in a few minutes. `LogClock` now reads it
+only at the start. No step occurred during run 4.

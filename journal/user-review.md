@@ -33,6 +33,11 @@ Each row has a test that failed before the change.
 | `"buyer": 42` gave `must be a Unicode string, but is "42"` | All values were quoted | The message names the JSON type |
 | `resume` of a killed replica printed only success | A signal to an exited process is ignored | A warning names `restart` |
 | `stauts` and `--dri` got no suggestion | | The nearest name is suggested |
+| `status` showed the strategy `lease` while reads answered `leader` | With 3 replicas both rules need 2 confirmations, and the leader rule is tested first | The status and the cost model name `lease` only where it saves one. That also corrects the predicted read with 2 replicas |
+| After a restore, the 16-digit commit index wrapped on the dashboard | A fixed font size | It shrinks to its tile |
+| `restore` accepted a malformed inventory with a valid digest, and the first start failed | It only copied the state | It parses the state first |
+
+On a busy machine the demo ended with "VOID as a latency measurement". It now says that the machine was busy; `bench` is unchanged.
 
 The docs lacked the letters of `states`, a sample feed entry, how to cache a seat map, the origin of
 log time, the effect of a large step in `sequence`, and the Java client's artifact and packages.
@@ -44,7 +49,5 @@ log time, the effect of a large step in `sequence`, and the Java client's artifa
 | Releases, refunds and expiries name no seats in the feed, so a cache that starts late must read the seat map again for each older id | The feed stores results, so this changes a stored format and the size of sessions. The API page gives the procedure |
 | A feed index beyond the log waits silently, and so does the Java feed without a reachable replica | Both can be legitimate waits. Documented |
 | A hold that is read back has no usable remaining time | No read depends on time. Documented |
-| On a busy machine the demo ends with two lines of "VOID as a latency measurement" | They are true |
-| `status` showed the strategy `lease` while reads in the leader's region answered `leader` | Not investigated |
-| After a restore, the 16-digit commit index wraps on the dashboard. An unreachable region's predicted read shows as 2,000 ms | Cosmetic |
+| An unreachable region's predicted read shows as 2,000 ms on the dashboard | Cosmetic |
 | `refundOrder` and `releaseHold` take three strings, and swapping two gives only a rejection such as `order_not_found` | It would change the public interface |
