@@ -281,7 +281,7 @@ No promise excludes that: those gateways answered other writes within the gaps a
 ### A burst of duplicates
 Seven seconds after both Mumbai replicas restarted in minute 29, the leader was in São Paulo, and was then moved to Madrid and frozen. Replicas that had no fault lagged too, and the gateways changed their routes 45 times in 9 s.
 In 9.7 s of log time the log took 89,545 writes and **350,095 duplicates, up to 34 of one write.** The bench's p99 stayed above 2 s until 16 s after the restart. The 3.8 s gap fell in this period, and no bench operation sent in it was unknown.
-The inferred cause is that a gateway resends every pending request at each change of route, which adds to the lag that changes the route. The burst ended without intervention. It is not fixed.
+The inferred cause is that a gateway resends every pending request at each change of route, which adds to the lag that changes the route. The burst ended without intervention. [resending.md](resending.md) has the causes and the later fix.
 
 ### Disk and memory
 In MiB. paris-1 is the bench's first endpoint. Both replicas restarted twice in minute 24 or 25, and twice in minute 32.

@@ -133,3 +133,41 @@ half of those in the first second after the election. The limit restarted from 1
 It now starts from the earlier peak rate. In `OverloadTest`, refusals later than 0.3 s after the leader's return fell
 from 68 to 0; on real processes, in one run, shedding ended with the second of the election. Holding every request of the outage was not built: the hot
 region's 235,000 for each gateway exceed the bound of 131,072.
+
+## The backlog after an outage
+In a soak, gateways shed load for up to 5.8 s after a heal and 8.4 s after a restart of all nine. The simulator reproduced that with
+8,000 operations a second at a far gateway, a model of the client's retries, and links of 500 KB/s, three times the load.
+The table gives the end of the refusals, rounded up to 0.5 s, and the operations that failed although they began after the fault.
+
+| Code | Restart of all nine, the election included | A region isolated for 12 s | No quorum for 12 s |
+|---|---|---|---|
+| Before | 8.5 s; 36,352 | 2 s; 9,196 | 1.5 s; 7,920 |
+| [Fewer resends](resending.md) | 4 s; 0 | 1 s; 6,360 | 1 s; 6,480 |
+| And no limit for 2 s after a start or an outage of 3 s (chosen) | 2 s; 0 | 0.5 s; 1,160 | 0.5 s; 2,040 |
+
+The main cause was 23,878 duplicates: the backlog delayed appends, the gateway proxied, and it sent the backlog again. The other
+was a limit that rested on the earlier demand, or on nothing after a restart, and not on capacity. The remaining failures precede the
+first contact with the leader. Admitting the retries has a price: after the heals, latency was normal after 2 to 2.5 s instead of 1 s.
+The client's backoff was left alone, as 2 s without a refusal also restart its retries.
+
+One run on real processes at 40,000 a second, void because the generator was 6 ms late:
+
+| Fault | Writes resumed after its end | Then, until p99 was normal | Unknown afterwards |
+|---|---|---|---|
+| No quorum for 12 s | 0.8 to 1.3 s | Under 1 s | Under 1% of any second |
+| All nine killed | 4.1 to 4.6 s | 2.3 s | Under 1% of any second, the outage included |
+
+## The fall to 32,000 a second
+It was not a loss of capacity: the same 4 cores carry over 160,000 a second. Every earlier figure on this page for `overload.yaml` is
+therefore probably a congestion collapse of varying depth. The commits between efd3fa8 and the figure of 32,200 were not bisected.
+One run each, beside builds on other cores, with a shortened middle phase:
+
+| Code | Offered a second | Answered a second | Changes of route | p99 normal after the drop |
+|---|---|---|---|---|
+| 4651520 | 160,000 for 35 s | 52,200 | About 240 | Not within 10 s |
+| 5fc7b8c, with fewer resends | 160,000 for 35 s | 159,800 | 85 | At once |
+| d839ed1 | 400,000 for 20 s | 176,700 | 39 | 1 s |
+
+None had an election. The first run's leader had been in London for much of the warm-up, and its optimizing compilers took 0.9 to 1.5
+of the 4 cores for 24 s, against 0.3 to 0.7 in the others. That was not separated from the resends. The second run was still behind for
+its first 20 s. Reads are still copied at each change of route.

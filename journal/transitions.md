@@ -82,3 +82,23 @@ real elections. The first is the 1.9 s and the second figure of each row.
 In the simulator the target takes over 50 to 150 ms before the opening. The leader counted the delay from its own
 receipt, up to 120 ms after the gateway's, and now gets it less that time. The benchmark also dates a move by when it
 sees the commit, up to 0.1 s late. Not measured again on real processes.
+
+## Who succeeds a killed leader
+A distant follower won for two reasons. Equal logs were ranked by replica index, which only happens to favour Tokyo's neighbours.
+Under load, a distant follower's batch could also hold entries that pacing had not yet sent to the deciding follower.
+
+Distant winners in 30 simulated kills, and the mean write outage in ms:
+
+| Leader, writes a second | Before | Equal logs ranked by distance to the last leader | And no batch ahead of the nearest quorum |
+|---|---|---|---|
+| Frankfurt, 20 | 30; 1,703 | 0; 1,253 | 0; 1,253 |
+| Virginia, 20 | 30; 1,560 | 0; 1,224 | 0; 1,224 |
+| Tokyo, 10,000 | 8; 1,519 | 8; 1,515 | 0; 1,484 |
+| Frankfurt, 10,000 | 6; 1,361 | 4; 1,330 | 0; 1,281 |
+| Virginia, 10,000 | 10; 1,422 | 9; 1,409 | 0; 1,376 |
+
+Each replica reports its own distance in its heartbeats. Deriving it from the leader's last heartbeat needs no field, but replicas
+could then disagree on who starts first. The second change shortens a batch and adds none, unlike the option rejected above.
+
+Two tests had relied on the winner. `DisasterRecoveryTest` now expects Virginia, the nearest survivor. In `ReplayTest` the slow replica
+won only on most seeds (the earlier code fails with seed 18), so the test now drops other campaigns until it has won.

@@ -1,5 +1,5 @@
-# A minute far past capacity, between two spells of normal load. The middle phase offers three times
-# what nine replicas carry on 4 cores in all; use --rate-scale for other hardware.
+# A minute at eight times the normal load before and after it. That is about what nine replicas carry
+# on 4 cores in all once their code is compiled; use --rate-scale to go further past capacity.
 seed: 7
 clients: 30000
 events:
