@@ -55,7 +55,10 @@ public final class ControllerCommand {
           Optional<String> leader,
       @Option(names = "--replication-quorum", paramLabel = "W", description = "The quorum size.")
           Optional<Integer> replicationQuorum,
-      @Option(names = "--read-strategy", paramLabel = "NAME", description = "leader, lease or quorum.")
+      @Option(
+              names = "--read-strategy",
+              paramLabel = "NAME",
+              description = "leader, lease or quorum.")
           Optional<String> readStrategy,
       @Mixin RemoteOptions remote)
       throws IOException {
