@@ -1,5 +1,7 @@
 package io.sunlog.core;
 
+import io.sunlog.statemachine.StateMachine;
+import io.sunlog.core.host.BatchExecutor;
 import io.sunlog.core.apply.AppliedState;
 import io.sunlog.core.apply.Applier;
 import io.sunlog.core.apply.StateImage;
@@ -77,7 +79,7 @@ public final class Replica {
   private final Administrator administrator;
   private final Gateway gateway;
   private final Reporter reporter;
-  private final Applier.Listener appliedEntryListener = this::handleAppliedEntry;
+  
   private final ReplicaContext.Stopwatch sinceHeartbeat;
 
   /** {@code loader} is the reader to which storage passed the snapshot of {@code recovered}. */
@@ -87,10 +89,10 @@ public final class Replica {
       StateLoader loader,
       Controller controller,
       RandomGenerator random,
-      Effects effects,
-      long nowNanos) {
+      Effects effects, BatchExecutor batchExecutor, long nowNanos) {
     context = new ReplicaContext(options, random, effects, nowNanos);
-    SnapshotDescriptor snapshot = recovered.snapshot();
+    StateMachine scopeMachine = loader.createEmptyStateMachine();
+ SnapshotDescriptor snapshot = recovered.snapshot();
     AppliedState state =
         snapshot == null
             ? loader.createEmptyState(options.membership())
@@ -99,7 +101,7 @@ public final class Replica {
     terms = local.terms();
     recovery = new Recovery(context, local, recovered.damage());
     local.log().addListener(recovery);
-    applier = new Applier(context, local, state);
+    applier = new Applier(context, local, state, scopeMachine, batchExecutor, this::handleAppliedEntry);
     snapshotter = new Snapshotter(context, local, applier, snapshot);
     snapshotSender = new SnapshotSender(context);
     snapshotReceiver = new SnapshotReceiver(context, local.log(), loader);
@@ -216,16 +218,18 @@ public final class Replica {
   public long flush(long nowNanos) {
     context.setNowNanos(nowNanos);
     context.clearFlushRequest();
+    applier.pollBackgroundBatch();
     leaderRole.takeOverIfAddressed();
     gateway.flush();
     leaderRole.flush();
     flushDisk();
-    applier.applyCommitted(appliedEntryListener);
+    applier.applyCommitted();
     follower.sendAcknowledgements();
     holder.flush();
     reads.flush();
     administrator.completeAppliedChanges();
     snapshotter.saveSnapshotIfDue();
+    applier.executeQueuedWork();
     recovery.promoteIfEligible();
     flushDisk();
     local.log().evictThrough(Math.min(applier.getAppliedIndex(), local.disk().getDurableIndex()));
@@ -246,9 +250,9 @@ public final class Replica {
     }
   }
 
-  /** Captures the applied state machine, for another thread to write. */
+  /** Captures the applied state machine, for another thread to write.  */
   public StateImage captureStateMachine() {
-    return applier.getState().captureStateMachine();
+    return applier.captureStateMachine();
   }
 
   private void flushDisk() {

@@ -1,5 +1,6 @@
 package io.sunlog.node;
 
+import io.sunlog.core.host.BatchExecutor;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.sunlog.controller.AdaptiveController;
@@ -132,7 +133,7 @@ final class LeaderWarmUp {
         new StateLoader(new EmptyStateMachine(), options.limits()),
         new AdaptiveController(membership),
         new SplittableRandom(self),
-        new QueuedEffects(options),
+        new QueuedEffects(options), BatchExecutor.NONE,
         nowNanos);
   }
 

@@ -29,6 +29,7 @@ public final class AppliedState {
   private static final byte[] NO_RESULT = {};
 
   private final StateMachine stateMachine;
+  
   private final SessionTable sessions;
   private final GrantTable grants;
   private final Map<TuningPolicy.Setting, Payload.PolicyChange> policyChanges =
@@ -46,6 +47,7 @@ public final class AppliedState {
     this.grants = new GrantTable(term, prefix.grants());
     this.sessions = sessions;
     this.stateMachine = stateMachine;
+ 
   }
 
   public long getIndex() {
@@ -64,7 +66,7 @@ public final class AppliedState {
     return grants;
   }
 
-  public StateMachine getStateMachine() {
+  StateMachine getStateMachine() {
     return stateMachine;
   }
 
@@ -84,7 +86,25 @@ public final class AppliedState {
     sessions.prefetchSessions(payloads);
   }
 
-  SessionTable.Execution applyEntry(LogEntry entry, Payload payload) {
+  /** Applies {@code entry} to the sessions and the state machine, and uses no other field. */
+  SessionTable.Execution executeEntry(LogEntry entry, Payload payload) {
+    if (payload instanceof Payload.ClientCommand client) {
+      return sessions.applyCommand(entry.getIndex(), client, () -> executeCommand(entry, client.command()));
+    }
+    return payload instanceof Payload.ScheduledCommand(byte[] command)
+        ? new SessionTable.Execution(
+            AppliedEntry.Disposition.EXECUTED,
+            entry.getIndex(),
+            executeCommand(entry, command))
+        : new SessionTable.Execution(AppliedEntry.Disposition.PROTOCOL, entry.getIndex(), NO_RESULT);
+  }
+
+  private byte[] executeCommand(LogEntry entry, byte[] command) {
+    return stateMachine.apply(entry.getIndex(), entry.getLogTimeMillis(), command);
+  }
+
+  /** Applies {@code entry} to the protocol's state, after {@link #executeEntry}. */
+  void observeEntry(LogEntry entry, Payload payload) {
     checkInvariant(
         entry.getIndex() == index + 1, "entry %d is applied after %d", entry.getIndex(), index);
     checkInvariant(
@@ -97,16 +117,9 @@ public final class AppliedState {
     logTimeMillis = entry.getLogTimeMillis();
     grants.observeEntry(entry);
     switch (payload) {
-      case Payload.ClientCommand client -> {
-        return sessions.applyCommand(index, client, () -> executeCommand(client.command()));
-      }
-      case Payload.ScheduledCommand(byte[] command) -> {
-        return new SessionTable.Execution(
-            AppliedEntry.Disposition.EXECUTED, index, executeCommand(command));
-      }
       case Payload.Configuration configuration -> quorums = configuration.quorums();
       case Payload.PolicyChange change -> policyChanges.put(change.setting(), change);
-      case Payload.NoOp _,
+      case Payload.Command _, Payload.NoOp _,
           Payload.Handoff _,
           Payload.Rejoin _,
           Payload.RejoinAll _,
@@ -114,10 +127,10 @@ public final class AppliedState {
           Payload.ActivateGrant _,
           Payload.RevokeGrant _ -> {}
     }
-    return new SessionTable.Execution(AppliedEntry.Disposition.PROTOCOL, index, NO_RESULT);
+    
   }
 
-  public Snapshot captureSnapshot() {
+  Snapshot captureSnapshot() {
     return concatenateSnapshots(
         List.of(
             captureProtocolState(getPrefix(), List.copyOf(policyChanges.values())),
@@ -125,9 +138,9 @@ public final class AppliedState {
             stateMachine.captureSnapshot()));
   }
 
-  public StateImage captureStateMachine() {
-    return new StateImage(index, logTimeMillis, stateMachine.captureSnapshot());
-  }
+  long getLogTimeMillis() {
+ return logTimeMillis;
+}
 
   /**
    * Returns the snapshot from which a restored cluster starts. It has term 0, in which no leader
@@ -198,7 +211,5 @@ public final class AppliedState {
     return state;
   }
 
-  private byte[] executeCommand(byte[] command) {
-    return stateMachine.apply(index, logTimeMillis, command);
-  }
+  
 }

@@ -1,27 +1,37 @@
 package io.sunlog.core.apply;
 
+import static io.sunlog.core.support.Invariants.checkInvariant;
+
 import io.sunlog.core.disk.FeedWriter;
+import io.sunlog.core.host.BatchExecutor;
 import io.sunlog.core.host.LocalState;
 import io.sunlog.core.host.ReplicaContext;
-import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.host.Timeouts;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.log.ReplicatedLog;
-import io.sunlog.core.request.Outcome;
+import io.sunlog.core.request.PendingRead;
 import io.sunlog.core.session.SessionTable;
 import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.core.tuning.TuningPolicy;
+import io.sunlog.statemachine.Snapshot;
+import io.sunlog.statemachine.StateMachine;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Applies committed entries in order, and adds them to the change feed. */
+/**
+ * Applies committed entries in order, adds them to the change feed, and answers reads.
+ *
+ * <p>It works in batches. A busy replica runs them on the host's {@link BatchExecutor}. While one
+ * runs there, nothing else may use the state machine, and the applied index, grants and policy stay
+ * those from before the batch.
+ */
 public final class Applier {
   /** Bounds the time for which a backlog keeps the protocol thread from its messages. */
-  private static final int MAX_ENTRIES_PER_CALL = 4096;
+  private static final int MAX_BATCH_ENTRY_COUNT = 4096;
 
-  private static final int PREFETCH_COUNT = 64;
-  private static final byte[] NO_RESULT = {};
+  private static final long RATE_INTERVAL = 100 * Timeouts.MILLISECOND;
 
   /** Observes each entry after it has been applied. */
   @FunctionalInterface
@@ -29,19 +39,46 @@ public final class Applier {
     void onApplied(LogEntry entry, Payload payload, SessionTable.Execution execution);
   }
 
+  /** What the protocol thread keeps of a batch, to publish its results. */
+  private record PreparedBatch(ExecutionBatch execution, ReadBatch reads, long logTimeMillis) {}
+
+  private record BackgroundBatch(PreparedBatch prepared, BatchExecutor.RunningBatch running) {}
+
   private final ReplicaContext context;
   private final ReplicatedLog log;
   private final FeedWriter feed;
+  private final BatchExecutor executor;
+  private final Listener listener;
+  private final ReplicaContext.Stopwatch sinceRateSample;
+  private final ReplicaContext.Stopwatch sinceBatchStart;
+
+  /** An empty instance, which can compute scopes while a batch uses the real one. */
+  private final StateMachine scopeMachine;
+
   private AppliedState state;
   private TuningPolicy policy;
-
+  private ReadBatch queuedReads = new ReadBatch();
+  private @Nullable BackgroundBatch backgroundBatch;
+  private boolean usesExecutor;
+  private long sampledOperationCount;
   private long appliedBytes;
 
-  public Applier(ReplicaContext context, LocalState local, AppliedState state) {
+  public Applier(
+      ReplicaContext context,
+      LocalState local,
+      AppliedState state,
+      StateMachine scopeMachine,
+      BatchExecutor executor,
+      Listener listener) {
     this.context = context;
     this.log = local.log();
     this.feed = local.disk().getFeed();
     this.state = state;
+    this.scopeMachine = scopeMachine;
+    this.executor = executor;
+    this.listener = listener;
+    sinceRateSample = context.startStopwatch();
+    sinceBatchStart = context.createStopwatch();
     policy = state.overridePolicy(context.getConfiguredPolicy());
   }
 
@@ -63,64 +100,166 @@ public final class Applier {
     return appliedBytes;
   }
 
-  /** Answers {@code query} from the applied state. Null stands for a barrier, without a result. */
-  public Outcome answerQuery(byte @Nullable [] query, ReadStrategy strategy) {
-    byte[] result = query == null ? NO_RESULT : state.getStateMachine().executeQuery(query);
-    return new Outcome.Answered(state.getIndex(), strategy, log.getLogTimeMillis(), result);
+  public long getCommandScope(byte[] command) {
+    return scopeMachine.getCommandScope(command);
   }
 
-  /** Returns whether {@link #applyCommitted} would apply anything. */
+  public long getQueryScope(byte[] query) {
+    return scopeMachine.getQueryScope(query);
+  }
+
+  /** Returns whether the state machine may be used: no batch runs in the background. */
+  public boolean isIdle() {
+    return backgroundBatch == null;
+  }
+
+  public StateMachine getStateMachine() {
+    return getIdleState().getStateMachine();
+  }
+
+  public Snapshot captureSnapshot() {
+    return getIdleState().captureSnapshot();
+  }
+
+  /** Captures the state machine after the background batch, whose results it does not publish. */
+  public StateImage captureStateMachine() {
+    LogEntry last = null;
+    if (backgroundBatch != null) {
+      backgroundBatch.running().awaitCompletion();
+      List<LogEntry> entries = backgroundBatch.prepared().execution().getEntries();
+      last = entries.isEmpty() ? null : entries.getLast();
+    }
+    Snapshot snapshot = state.getStateMachine().captureSnapshot();
+    return last == null
+        ? new StateImage(state.getIndex(), state.getLogTimeMillis(), snapshot)
+        : new StateImage(last.getIndex(), last.getLogTimeMillis(), snapshot);
+  }
+
+  /** Answers {@code read} from exactly the present state, with the next batch. */
+  public void queueRead(PendingRead read, ReadStrategy strategy) {
+    checkInvariant(isIdle(), "a read is queued while a batch changes the state");
+    queuedReads.addRead(read, strategy);
+  }
+
+  /** Returns whether another flush would apply anything. */
   public boolean hasWork() {
-    return state.getIndex() < log.getCommitIndex() && !feed.isBacklogFull();
+    return isIdle() && state.getIndex() < log.getCommitIndex() && !feed.isBacklogFull();
   }
 
-  /**
-   * Returns whether the committed entries that await {@link #applyCommitted} are at their bound.
-   */
+  /** Returns whether the committed entries that have yet to be applied are at their bound. */
   public boolean isBacklogFull() {
     return log.getBytesAfter(state.getIndex()) - log.getBytesAfter(log.getCommitIndex())
         >= 2L * context.getLimits().maxBacklogBytes();
   }
 
-  public void applyCommitted(Listener listener) {
-    if (!hasWork()) {
-      return;
+  /**
+   * Publishes the background batch if it is done. It waits for a late one, so that a state machine
+   * that hangs stops the heartbeats, and the replica's duties fail over.
+   */
+  public void pollBackgroundBatch() {
+    if (backgroundBatch != null
+        && (backgroundBatch.running().isDone() || sinceBatchStart.hasElapsed(Timeouts.CONTACT))) {
+      awaitBackgroundBatch();
     }
-    long lastIndex = Math.min(log.getCommitIndex(), state.getIndex() + MAX_ENTRIES_PER_CALL);
-    List<AppliedEntry> records = new ArrayList<>((int) (lastIndex - state.getIndex()));
-    long sizeBytes = 0;
-    while (state.getIndex() < lastIndex) {
-      for (Payload payload : prepareNextPayloads(lastIndex)) {
-        LogEntry entry = log.getEntry(state.getIndex() + 1);
-        SessionTable.Execution execution = state.applyEntry(entry, payload);
-        if (payload instanceof Payload.PolicyChange) {
-          policy = state.overridePolicy(context.getConfiguredPolicy());
-        }
-        records.add(new AppliedEntry(entry, execution.disposition(), execution.result()));
-        sizeBytes += entry.getEncoded().length;
-        listener.onApplied(entry, payload, execution);
-      }
-    }
-    appliedBytes += sizeBytes;
-    feed.appendRecords(records, sizeBytes);
   }
 
-  /** Decodes some of the unapplied entries up to {@code lastIndex}, and prefetches their state. */
-  private Payload[] prepareNextPayloads(long lastIndex) {
-    Payload[] payloads = new Payload[(int) Math.min(PREFETCH_COUNT, lastIndex - state.getIndex())];
-    for (int offset = 0; offset < payloads.length; offset++) {
-      payloads[offset] = log.getEntry(state.getIndex() + 1 + offset).decodePayload();
+  /** Applies committed entries on this thread, unless {@link #executeQueuedWork} will hand them over. */
+  public void applyCommitted() {
+    long elapsedNanos = sinceRateSample.getElapsedNanos();
+    if (sinceRateSample.restartIfElapsed(RATE_INTERVAL)) {
+      usesExecutor = executor.acceptsBatches((long) (sampledOperationCount * 1e9 / elapsedNanos));
+      sampledOperationCount = 0;
     }
-    state.prefetchState(payloads);
-    return payloads;
+    if (!usesExecutor && hasWork()) {
+      executeInline(takeCommittedEntries());
+    }
+  }
+
+  /** Answers the queued reads, or starts a background batch. It ends a flush's use of the state. */
+  public void executeQueuedWork() {
+    if (!usesExecutor) {
+      answerQueuedReads();
+    } else if (hasWork() || !queuedReads.getQueries().isEmpty()) {
+      PreparedBatch prepared = prepareBatch(hasWork() ? takeCommittedEntries() : List.of());
+      backgroundBatch = new BackgroundBatch(prepared, executor.startBatch(prepared.execution()));
+      sinceBatchStart.restart();
+    }
   }
 
   /** Replaces the state with that of a snapshot, unless that would move it backwards. */
   public void installState(AppliedState installed) {
+    awaitBackgroundBatch();
+    answerQueuedReads();
     if (installed.getIndex() > state.getIndex()) {
       log.acceptSnapshot(installed.getPrefix());
       state = installed;
       policy = state.overridePolicy(context.getConfiguredPolicy());
     }
+  }
+
+  private AppliedState getIdleState() {
+    checkInvariant(isIdle(), "the state machine is used while a batch changes it");
+    return state;
+  }
+
+  private List<LogEntry> takeCommittedEntries() {
+    int count = (int) Math.min(log.getCommitIndex() - state.getIndex(), MAX_BATCH_ENTRY_COUNT);
+    List<LogEntry> entries = new ArrayList<>(count);
+    for (int offset = 1; offset <= count; offset++) {
+      entries.add(log.getEntry(state.getIndex() + offset));
+    }
+    return entries;
+  }
+
+  private PreparedBatch prepareBatch(List<LogEntry> entries) {
+    ReadBatch reads = queuedReads;
+    queuedReads = new ReadBatch();
+    sampledOperationCount += reads.getQueries().size() + entries.size();
+    return new PreparedBatch(
+        new ExecutionBatch(getIdleState(), reads.getQueries(), entries), reads, log.getLogTimeMillis());
+  }
+
+  private void answerQueuedReads() {
+    if (!queuedReads.getQueries().isEmpty()) {
+      executeInline(List.of());
+    }
+  }
+
+  private void executeInline(List<LogEntry> entries) {
+    PreparedBatch prepared = prepareBatch(entries);
+    prepared.execution().run();
+    publishResults(prepared);
+  }
+
+  private void awaitBackgroundBatch() {
+    if (backgroundBatch != null) {
+      PreparedBatch prepared = backgroundBatch.prepared();
+      backgroundBatch.running().awaitCompletion();
+      backgroundBatch = null;
+      prepared.execution().prefetchResults();
+      publishResults(prepared);
+    }
+  }
+
+  private void publishResults(PreparedBatch prepared) {
+    ExecutionBatch batch = prepared.execution();
+    prepared.reads().completeReads(batch, state.getIndex(), prepared.logTimeMillis());
+    List<LogEntry> entries = batch.getEntries();
+    if (entries.isEmpty()) {
+      return;
+    }
+    long sizeBytes = 0;
+    for (int offset = 0; offset < entries.size(); offset++) {
+      LogEntry entry = entries.get(offset);
+      Payload payload = batch.getPayload(offset);
+      state.observeEntry(entry, payload);
+      if (payload instanceof Payload.PolicyChange) {
+        policy = state.overridePolicy(context.getConfiguredPolicy());
+      }
+      sizeBytes += entry.getEncoded().length;
+      listener.onApplied(entry, payload, batch.getExecution(offset));
+    }
+    appliedBytes += sizeBytes;
+    feed.appendRecords(batch.getFeedRecords(), sizeBytes);
   }
 }

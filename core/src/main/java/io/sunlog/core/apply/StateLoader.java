@@ -1,5 +1,6 @@
 package io.sunlog.core.apply;
 
+import io.sunlog.statemachine.StateMachine;
 import static io.sunlog.core.support.Invariants.checkInvariant;
 
 import io.sunlog.core.disk.SnapshotDescriptor;
@@ -50,10 +51,13 @@ public final class StateLoader implements SnapshotReader {
     return state;
   }
 
+  public StateMachine createEmptyStateMachine() {
+ return factory.createEmpty();
+ }
+
   public AppliedState createEmptyState(Membership membership) {
     return new AppliedState(
         new LogPrefix(LogPosition.ORIGIN, 0, membership.getInitialConfiguration(), List.of()),
-        new SessionTable(limits),
-        factory.createEmpty());
+        new SessionTable(limits), createEmptyStateMachine());
   }
 }

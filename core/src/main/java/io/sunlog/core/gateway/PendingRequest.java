@@ -40,6 +40,7 @@ final class PendingRequest implements PendingRead {
   boolean registered;
 
   private final BiConsumer<PendingRequest, Outcome> onCompletion;
+  private final byte @Nullable [] query;
   private boolean completed;
 
   PendingRequest(
@@ -51,7 +52,8 @@ final class PendingRequest implements PendingRead {
       BiConsumer<PendingRequest, Outcome> onCompletion) {
     this.id = id;
     this.request = request;
-    this.callback = callback;
+    this.query = request instanceof Request.Read read ? read.query() : null;
+ this.callback = callback;
     this.arrivalNanos = arrivalNanos;
     this.origin = origin;
     this.onCompletion = onCompletion;
@@ -68,7 +70,7 @@ final class PendingRequest implements PendingRead {
 
   @Override
   public byte @Nullable [] getQuery() {
-    return request instanceof Request.Read(byte[] query) ? query : null;
+    return query;
   }
 
   @Override

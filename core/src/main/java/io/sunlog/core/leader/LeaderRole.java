@@ -201,6 +201,7 @@ public final class LeaderRole {
     if (active != null) {
       terms.recordLeaderMessage();
       active.getQuorumChanger().appendNextStep();
+      active.proposeDueCommands(proposals.getIncoming());
       proposals.appendProposals(active);
     }
     if (replicator != null) {
@@ -243,7 +244,7 @@ public final class LeaderRole {
         handOff(replicator, target, "the leader is still replaying its log");
       }
     } else if (replicator.isEstablished()) {
-      active.appendDueEntries(proposals.getIncoming());
+      active.appendDueEntries();
       active.getGrantor().advanceTime();
       if (!local.drain().isStarted() || !handOffForDrain(active, isEligible)) {
         followPlan(active, isEligible);

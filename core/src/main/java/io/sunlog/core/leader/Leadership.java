@@ -46,6 +46,7 @@ final class Leadership {
   private final Map<Long, ReplicaContext.Stopwatch> scheduledScopes = new HashMap<>();
 
   private boolean clusterFormed;
+  private boolean schedulingDue;
   private long observedCommitIndex;
   private long observedQuorumIndex;
   private long lastScheduledIndex;
@@ -107,7 +108,7 @@ final class Leadership {
     if (command instanceof Payload.ScheduledCommand) {
       lastScheduledIndex = index;
       scheduledScopes.remove(
-          applier.getState().getStateMachine().getCommandScope(command.command()));
+          applier.getCommandScope(command.command()));
     }
   }
 
@@ -163,15 +164,14 @@ final class Leadership {
     return sinceApplied.hasElapsed(Timeouts.CONTACT);
   }
 
-  /** Appends, or adds to {@code proposals}, the entries that the leader itself originates. */
-  void appendDueEntries(ProposalQueue proposals) {
+  /** Appends or schedules the entries that the leader itself originates. */
+  void appendDueEntries() {
     if (isBacklogFull()) {
       return;
     }
-    if (applier.getAppliedIndex() >= lastScheduledIndex
-        && sinceScheduling.restartIfElapsed(Timeouts.HEARTBEAT_INTERVAL)) {
-      proposeDueCommands(proposals);
-    }
+    schedulingDue |=
+        applier.getAppliedIndex() >= lastScheduledIndex
+            && sinceScheduling.restartIfElapsed(Timeouts.HEARTBEAT_INTERVAL);
     for (int peer = 0; peer < context.getReplicaCount(); peer++) {
       if (needsRejoin(peer) && sinceRejoin[peer].restartIfElapsed(REJOIN_REPEAT_INTERVAL)) {
         appendEntry(new Payload.Rejoin(peer, local.peers().getBootId(peer)));
@@ -180,8 +180,12 @@ final class Leadership {
   }
 
   /** A scheduled command passes through its scope's lease holder, like any other. */
-  private void proposeDueCommands(ProposalQueue proposals) {
-    StateMachine stateMachine = applier.getState().getStateMachine();
+  void proposeDueCommands(ProposalQueue proposals) {
+    if (!schedulingDue || !applier.isIdle()) {
+      return;
+    }
+    schedulingDue = false;
+    StateMachine stateMachine = applier.getStateMachine();
     scheduledScopes
         .values()
         .removeIf(sinceProposal -> sinceProposal.hasElapsed(Timeouts.RESEND_INTERVAL));

@@ -144,7 +144,7 @@ final class ProposalRouter {
     return grants.getGrants(term).isEmpty()
         ? null
         : grants.findByScope(
-            term, applier.getState().getStateMachine().getCommandScope(command.command()));
+            term, applier.getCommandScope(command.command()));
   }
 
   /** The intent joins the queue behind any earlier one, as the leader needs them in order. */

@@ -1,5 +1,7 @@
 package io.sunlog.core.lease;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 import io.sunlog.core.apply.Applier;
 import io.sunlog.core.host.ReplicaContext;
 import io.sunlog.core.host.Timeouts;
@@ -31,8 +33,12 @@ final class HeldGrant {
   private final PriorityQueue<WaitingRead> waitingReads =
       new PriorityQueue<>(Comparator.comparingLong(WaitingRead::conflictNumber));
   private final ReplicaContext.Stopwatch sinceProgress;
-  private StateMachine stateMachine;
-  private PendingCommands pendingCommands;
+  
+  /** The intents that have yet to enter {@link #pendingCommands}, which needs an idle applier. */
+  private final ArrayDeque<Intent> newIntents = new ArrayDeque<>();
+
+  private @Nullable StateMachine stateMachine;
+  private @Nullable PendingCommands pendingCommands;
   private long lastNumber;
   private long lastAppendedNumber;
   private long sizeBytes;
@@ -43,8 +49,7 @@ final class HeldGrant {
     this.applier = applier;
     this.position = position;
     sinceProgress = context.startStopwatch();
-    stateMachine = applier.getState().getStateMachine();
-    pendingCommands = stateMachine.createPendingCommands();
+    
   }
 
   LogPosition getPosition() {
@@ -75,7 +80,7 @@ final class HeldGrant {
     Intent intent = new Intent(++lastNumber, command);
     intents.addLast(intent);
     sizeBytes += Proposal.getSizeBytes(command);
-    pendingCommands.addCommand(intent.number(), command.command());
+    newIntents.addLast(intent);
     return createProposal(intent);
   }
 
@@ -109,7 +114,11 @@ final class HeldGrant {
     while (!intents.isEmpty() && intents.getFirst().number() <= applied.getLastIntentNumber()) {
       Intent intent = intents.removeFirst();
       sizeBytes -= Proposal.getSizeBytes(intent.command());
-      pendingCommands.removeCommand(intent.number());
+      if (newIntents.size() > intents.size()) {
+        newIntents.removeFirst();
+      } else {
+        Objects.requireNonNull(pendingCommands).removeCommand(intent.number());
+      }
     }
     while (!waitingReads.isEmpty()
         && waitingReads.element().conflictNumber() <= applied.getLastIntentNumber()) {
@@ -127,25 +136,28 @@ final class HeldGrant {
     if (read.isCompleted()) {
       return false;
     }
-    followInstalledState();
-    long conflictNumber = pendingCommands.findConflict(query, throughNumber);
+    long conflictNumber = updatePendingCommands().findConflict(query, throughNumber);
     if (conflictNumber == PendingCommands.NO_CONFLICT) {
-      read.complete(applier.answerQuery(query, ReadStrategy.REGIONAL));
+      applier.queueRead(read, ReadStrategy.REGIONAL);
       return false;
     }
     waitingReads.add(new WaitingRead(read, query, throughNumber, conflictNumber));
     return true;
   }
 
-  /** A pending set belongs to one state machine, which a snapshot replaces. */
-  private void followInstalledState() {
-    StateMachine current = applier.getState().getStateMachine();
-    if (!current.equals(stateMachine)) {
+  /** Returns all intents as a pending set. That belongs to one state machine, which a snapshot replaces. */
+  private PendingCommands updatePendingCommands() {
+    StateMachine current = applier.getStateMachine();
+    if (pendingCommands == null || !current.equals(stateMachine)) {
       stateMachine = current;
       pendingCommands = current.createPendingCommands();
-      intents.forEach(
-          intent -> pendingCommands.addCommand(intent.number(), intent.command().command()));
+      newIntents.clear();
+      newIntents.addAll(intents);
     }
+    for (Intent intent = newIntents.poll(); intent != null; intent = newIntents.poll()) {
+      pendingCommands.addCommand(intent.number(), intent.command().command());
+    }
+    return pendingCommands;
   }
 
   private Proposal createProposal(Intent intent) {

@@ -1,5 +1,6 @@
 package io.sunlog.core.lease;
 
+import java.util.ArrayDeque;
 import io.sunlog.core.apply.Applier;
 import io.sunlog.core.host.LocalState;
 import io.sunlog.core.host.ReplicaContext;
@@ -27,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * committed.
  */
 public final class LeaseHolder {
+  private record DeferredRead(PendingRead read, byte[] query, LogPosition grant) {}
+
   private final ReplicaContext context;
   private final LocalState local;
   private final Applier applier;
@@ -36,6 +39,9 @@ public final class LeaseHolder {
 
   /** Entries are made on demand, and removed once the grant has ended permanently. */
   private final Map<LogPosition, HeldGrant> heldGrants = new LinkedHashMap<>();
+
+  /** The reads that arrived while the state machine was in use. */
+  private final ArrayDeque<DeferredRead> deferredReads = new ArrayDeque<>();
 
   private int observedLeader = Membership.NO_REPLICA;
   private long observedAppliedIndex;
@@ -84,6 +90,12 @@ public final class LeaseHolder {
    * another strategy. Another replica has confirmed the grant since the read arrived.
    */
   public void executeRead(PendingRead read, byte[] query, LogPosition grant) {
+    if (!applier.isIdle()) {
+      if (deferredReads.size() < context.getLimits().maxPendingRequests()) {
+        deferredReads.addLast(new DeferredRead(read, query, grant));
+      }
+      return;
+    }
     HeldGrant held = findHeldGrant(grant);
     if (held != null
         && !held.isReleased()
@@ -144,10 +156,16 @@ public final class LeaseHolder {
 
   /** Drops the applied intents, and answers the reads that waited for them. */
   public void flush() {
+    if (!applier.isIdle()) {
+ return;
+ }
     if (observedAppliedIndex != applier.getAppliedIndex() && intentBytes > 0) {
       observedAppliedIndex = applier.getAppliedIndex();
       heldGrants.values().forEach(HeldGrant::dropAppliedIntents);
       updateTotals();
+    }
+    for (DeferredRead next = deferredReads.poll(); next != null; next = deferredReads.poll()) {
+      executeRead(next.read(), next.query(), next.grant());
     }
   }
 

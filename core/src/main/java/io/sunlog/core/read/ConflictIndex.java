@@ -38,7 +38,7 @@ final class ConflictIndex implements LogListener {
   ConflictIndex(ReplicatedLog log, Applier applier) {
     this.log = log;
     this.applier = applier;
-    stateMachine = applier.getState().getStateMachine();
+    stateMachine = applier.getStateMachine();
     commands = stateMachine.createPendingCommands();
   }
 
@@ -74,7 +74,7 @@ final class ConflictIndex implements LogListener {
   }
 
   private void clearCommands() {
-    stateMachine = applier.getState().getStateMachine();
+    stateMachine = applier.getStateMachine();
     commands = stateMachine.createPendingCommands();
     lastRemoved = 0;
     lastAdded = 0;
@@ -82,7 +82,7 @@ final class ConflictIndex implements LogListener {
 
   @SuppressWarnings("ReferenceEquality") // A pending set belongs to one instance.
   private void removeAppliedCommands() {
-    if (stateMachine != applier.getState().getStateMachine()) {
+    if (stateMachine != applier.getStateMachine()) {
       clearCommands();
     }
     long appliedIndex = applier.getAppliedIndex();

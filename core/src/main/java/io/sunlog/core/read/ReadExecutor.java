@@ -71,6 +71,9 @@ final class ReadExecutor {
   }
 
   void answerReadyReads() {
+    if (!applier.isIdle()) {
+ return;
+}
     conflicts.renewBudget();
     AppliedState state = applier.getState();
     if (state.getTerm() != observedTerm) {
@@ -121,7 +124,7 @@ final class ReadExecutor {
         loadMeter.recordConflictTest(conflictIndex != ConflictIndex.NO_CONFLICT);
       }
       if (conflictIndex == ConflictIndex.NO_CONFLICT) {
-        answerRead(read, ReadStrategy.QUORUM);
+        applier.queueRead(read, ReadStrategy.QUORUM);
       } else {
         applyWaits.add(new ApplyWait(List.of(read), conflictIndex, ReadStrategy.QUORUM, position));
       }
@@ -134,7 +137,7 @@ final class ReadExecutor {
     if (position == null) {
       for (PendingRead read : wait.reads()) {
         if (!read.isCompleted()) {
-          answerRead(read, wait.strategy());
+          applier.queueRead(read, wait.strategy());
         }
       }
       return;
@@ -146,7 +149,5 @@ final class ReadExecutor {
     }
   }
 
-  private void answerRead(PendingRead read, ReadStrategy strategy) {
-    read.complete(applier.answerQuery(read.getQuery(), strategy));
-  }
+  
 }

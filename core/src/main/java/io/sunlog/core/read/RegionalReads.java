@@ -92,7 +92,7 @@ final class RegionalReads {
       return;
     }
     Grant grant =
-        grants.findByScope(term, applier.getState().getStateMachine().getQueryScope(query));
+        grants.findByScope(term, applier.getQueryScope(query));
     if (grant == null || !holder.canReachHolder(grant)) {
       return;
     }

@@ -64,10 +64,10 @@ public final class Snapshotter {
 
   /** Captures or saves a snapshot if one is due. The caller has just applied entries. */
   public void saveSnapshotIfDue() {
-    if (captured == null && !saving && isSnapshotDue()) {
-      AppliedState state = applier.getState();
+    if (captured == null && !saving && applier.isIdle() && isSnapshotDue()) {
+      
       captured =
-          new DiskRequest.SaveSnapshot(state.getPrefix().position(), state.captureSnapshot());
+          new DiskRequest.SaveSnapshot(applier.getState().getPrefix().position(), applier.captureSnapshot());
       capturedAppliedBytes = applier.getAppliedBytes();
     }
     if (captured != null && local.disk().getFeed().isWrittenThrough(captured.position().index())) {

@@ -29,11 +29,11 @@ public final class ScopeMeter {
     if (!applier.getPolicy().allowsStrategy(ReadStrategy.REGIONAL)) {
       return;
     }
-    StateMachine stateMachine = applier.getState().getStateMachine();
+    
     long scope =
         switch (request) {
-          case Request.Read read -> stateMachine.getQueryScope(read.query());
-          case Request.Write write -> stateMachine.getCommandScope(write.command().command());
+          case Request.Read read -> applier.getQueryScope(read.query());
+          case Request.Write write -> applier.getCommandScope(write.command().command());
           default -> StateMachine.GLOBAL_SCOPE;
         };
     if (scope == StateMachine.GLOBAL_SCOPE) {

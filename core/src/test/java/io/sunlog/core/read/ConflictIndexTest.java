@@ -1,5 +1,6 @@
 package io.sunlog.core.read;
 
+import io.sunlog.core.host.BatchExecutor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.core.apply.AppliedState;
@@ -113,7 +114,7 @@ class ConflictIndexTest {
     for (int count = 0; count < BACKLOG_ENTRY_COUNT; count++) {
       local.log().appendNew(1, new Payload.ScheduledCommand(new byte[1]));
     }
-    ConflictIndex conflicts = new ConflictIndex(local.log(), new Applier(context, local, state));
+    ConflictIndex conflicts = new ConflictIndex(local.log(), new Applier(context, local, state, stateMachine, BatchExecutor.NONE, (_, _, _) -> {}));
 
     conflicts.renewBudget();
     assertThat(conflicts.findLastConflict(QUERY, BACKLOG_ENTRY_COUNT))

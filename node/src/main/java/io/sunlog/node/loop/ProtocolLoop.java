@@ -1,5 +1,6 @@
 package io.sunlog.node.loop;
 
+import io.sunlog.core.host.BatchExecutor;
 import static io.sunlog.core.support.Invariants.checkInvariant;
 
 import io.netty.channel.ManualIoEventLoop;
@@ -29,7 +30,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.event.Level;
 
@@ -56,6 +57,12 @@ public final class ProtocolLoop {
 
   private static final int MAX_REQUESTS_PER_ITERATION = 1024;
 
+  /**
+   * From this many commands and queries a second on, they run on the {@link ExecutionThread}. Below
+   * it, that thread's wake-ups would cost more than they save.
+   */
+  private static final long MIN_BACKGROUND_OPERATIONS_PER_SECOND = 100_000;
+
   private final long startNanos = ProtocolClock.readNanos();
   private final BackgroundLogger logger;
   private final NodeCounters counters = new NodeCounters();
@@ -66,12 +73,14 @@ public final class ProtocolLoop {
   private final Queue<DiskEvent> diskEvents = new ConcurrentLinkedQueue<>();
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
   private final AtomicBoolean callbackFailureLogged = new AtomicBoolean();
+  private final ExecutionThread executionThread = new ExecutionThread(MIN_BACKGROUND_OPERATIONS_PER_SECOND, this::requestFlush);
   private final ManualIoEventLoop eventLoop;
   private final Transport transport;
   private final Replica replica;
   private volatile ReplicaStatus status;
   private volatile boolean stopping;
   private volatile boolean drainRequested;
+  private volatile boolean flushRequested;
 
   private long lastFlushNanos = ProtocolClock.readNanos();
   private long nextTickNanos = lastFlushNanos;
@@ -84,7 +93,7 @@ public final class ProtocolLoop {
    */
   public ProtocolLoop(
       TransportOptions options,
-      Function<Effects, Replica> replicaFactory,
+      BiFunction<Effects, BatchExecutor, Replica> replicaFactory,
       Consumer<DiskRequest> diskRequestSink,
       BackgroundLogger logger) {
     Limits limits = options.replica().limits();
@@ -106,13 +115,13 @@ public final class ProtocolLoop {
           // Netty asks this after it has announced its sleep, so no wake-up is lost.
           @Override
           protected boolean canBlock() {
-            return !stopping && diskEvents.isEmpty() && requests.isEmpty();
+            return !stopping && !flushRequested && diskEvents.isEmpty() && requests.isEmpty();
           }
         };
     Ports ports = new Ports();
     this.transport = new Transport(options, eventLoop, ports, lastFlushNanos);
     try {
-      this.replica = replicaFactory.apply(ports);
+      this.replica = replicaFactory.apply(ports, executionThread);
     } catch (RuntimeException e) {
       eventLoop.setOwningThread(Thread.currentThread());
       closeSockets();
@@ -142,7 +151,8 @@ public final class ProtocolLoop {
     stopping = true;
     requests.close();
     pendingRequests.close();
-    closeSockets();
+ closeSockets();
+ executionThread.close();
   }
 
   public RequestIntake getIntake() {
@@ -201,6 +211,11 @@ public final class ProtocolLoop {
     return failure.get();
   }
 
+  private void requestFlush() {
+    flushRequested = true;
+    eventLoop.wakeup();
+  }
+
   private void closeSockets() {
     transport.close();
     Future<?> termination = eventLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
@@ -235,8 +250,8 @@ public final class ProtocolLoop {
       replica.advanceTime(nowNanos);
       statusDue = true;
     }
-    nextFlushNanos =
-        nowNanos + Math.min(replica.flush(nowNanos), nextTickNanos + TICK_SLACK_NANOS - nowNanos);
+    flushRequested = false;
+    nextFlushNanos = nowNanos + Math.min(replica.flush(nowNanos), nextTickNanos + TICK_SLACK_NANOS - nowNanos);
     lastFlushNanos = nowNanos;
     transport.writeQueuedMessages();
     if (statusDue || pendingRequests.needsCurrentStatus()) {

@@ -21,6 +21,7 @@ public final class ClusterBuilder {
   long tickNanos = 10 * Timeouts.MILLISECOND;
   long diskLatencyNanos = Timeouts.MILLISECOND;
   long maxFlushDelayNanos;
+  long maxBatchNanos;
   int segmentBytes = 4096;
   boolean encodesMessages = true;
   @Nullable Consumer<String> trace;
@@ -67,6 +68,12 @@ public final class ClusterBuilder {
   /** Lets inputs accumulate for up to {@code delay} before {@link Replica#flush}. */
   public ClusterBuilder setMaxFlushDelay(Duration delay) {
     maxFlushDelayNanos = delay.toNanos();
+    return this;
+  }
+
+  /** Runs most batches of the state machine in the background, each for up to {@code duration}. */
+  public ClusterBuilder setMaxBatchDuration(Duration duration) {
+    maxBatchNanos = duration.toNanos();
     return this;
   }
 

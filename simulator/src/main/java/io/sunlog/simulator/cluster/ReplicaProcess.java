@@ -1,5 +1,6 @@
 package io.sunlog.simulator.cluster;
 
+import io.sunlog.core.host.BatchExecutor;
 import io.sunlog.core.Replica;
 import io.sunlog.core.apply.StateLoader;
 import io.sunlog.core.disk.DiskEvent;
@@ -80,8 +81,7 @@ final class ReplicaProcess implements Effects {
             loader,
             options.controllerFactory.apply(environment.membership),
             environment.random.split(),
-            this,
-            readClock());
+            this, options.maxBatchNanos == 0 ? BatchExecutor.NONE : new SimulatedBatchExecutor(environment.random.split(), options.maxBatchNanos, this::scheduleAction, this::requestFlush), readClock());
     scheduleAction(environment.random.nextLong(options.tickNanos), this::runTick);
     scheduleAction(MAINTENANCE_INTERVAL, this::runMaintenance);
   }
