@@ -14,5 +14,9 @@
       <groupId>io.sunlog</groupId>
       <artifactId>sunlog-statemachine</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.agrona</groupId>
+      <artifactId>agrona</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -1,7 +1,5 @@
 package io.sunlog.core;
 
-import io.sunlog.statemachine.StateMachine;
-import io.sunlog.core.host.BatchExecutor;
 import io.sunlog.core.apply.AppliedState;
 import io.sunlog.core.apply.Applier;
 import io.sunlog.core.apply.StateImage;
@@ -14,6 +12,7 @@ import io.sunlog.core.election.TermState;
 import io.sunlog.core.election.Voter;
 import io.sunlog.core.gateway.Gateway;
 import io.sunlog.core.gateway.Router;
+import io.sunlog.core.host.BatchExecutor;
 import io.sunlog.core.host.Effects;
 import io.sunlog.core.host.LocalState;
 import io.sunlog.core.host.ReplicaContext;
@@ -46,6 +45,7 @@ import io.sunlog.core.tuning.LoadMeter;
 import io.sunlog.core.tuning.ScopeDemand;
 import io.sunlog.core.tuning.ScopeMeter;
 import io.sunlog.core.tuning.Tuner;
+import io.sunlog.statemachine.StateMachine;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -79,7 +79,7 @@ public final class Replica {
   private final Administrator administrator;
   private final Gateway gateway;
   private final Reporter reporter;
-  
+
   private final ReplicaContext.Stopwatch sinceHeartbeat;
 
   /** {@code loader} is the reader to which storage passed the snapshot of {@code recovered}. */
@@ -89,10 +89,12 @@ public final class Replica {
       StateLoader loader,
       Controller controller,
       RandomGenerator random,
-      Effects effects, BatchExecutor batchExecutor, long nowNanos) {
+      Effects effects,
+      BatchExecutor batchExecutor,
+      long nowNanos) {
     context = new ReplicaContext(options, random, effects, nowNanos);
     StateMachine scopeMachine = loader.createEmptyStateMachine();
- SnapshotDescriptor snapshot = recovered.snapshot();
+    SnapshotDescriptor snapshot = recovered.snapshot();
     AppliedState state =
         snapshot == null
             ? loader.createEmptyState(options.membership())
@@ -101,7 +103,8 @@ public final class Replica {
     terms = local.terms();
     recovery = new Recovery(context, local, recovered.damage());
     local.log().addListener(recovery);
-    applier = new Applier(context, local, state, scopeMachine, batchExecutor, this::handleAppliedEntry);
+    applier =
+        new Applier(context, local, state, scopeMachine, batchExecutor, this::handleAppliedEntry);
     snapshotter = new Snapshotter(context, local, applier, snapshot);
     snapshotSender = new SnapshotSender(context);
     snapshotReceiver = new SnapshotReceiver(context, local.log(), loader);
@@ -250,7 +253,7 @@ public final class Replica {
     }
   }
 
-  /** Captures the applied state machine, for another thread to write.  */
+  /** Captures the applied state machine, for another thread to write. */
   public StateImage captureStateMachine() {
     return applier.captureStateMachine();
   }

@@ -1,6 +1,5 @@
 package io.sunlog.node;
 
-import io.sunlog.core.host.BatchExecutor;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.sunlog.controller.AdaptiveController;
@@ -9,6 +8,7 @@ import io.sunlog.core.apply.StateLoader;
 import io.sunlog.core.disk.DiskEvent;
 import io.sunlog.core.disk.DiskRequest;
 import io.sunlog.core.disk.RecoveredState;
+import io.sunlog.core.host.BatchExecutor;
 import io.sunlog.core.host.Effects;
 import io.sunlog.core.host.Limits;
 import io.sunlog.core.host.ProtocolEvent;
@@ -133,7 +133,8 @@ final class LeaderWarmUp {
         new StateLoader(new EmptyStateMachine(), options.limits()),
         new AdaptiveController(membership),
         new SplittableRandom(self),
-        new QueuedEffects(options), BatchExecutor.NONE,
+        new QueuedEffects(options),
+        BatchExecutor.NONE,
         nowNanos);
   }
 

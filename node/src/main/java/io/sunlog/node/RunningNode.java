@@ -82,13 +82,16 @@ final class RunningNode implements SunlogNode {
                 peerAddresses,
                 configuration.tls(),
                 TransportOptions.DEFAULT_DISTANT_ROUND_TRIP),
-            (effects, batchExecutor) -> new Replica(
+            (effects, batchExecutor) ->
+                new Replica(
                     options,
                     storage.getRecoveredState(),
                     loader,
                     new AdaptiveController(configuration.membership()),
                     random,
-                    effects, batchExecutor, ProtocolClock.readNanos()),
+                    effects,
+                    batchExecutor,
+                    ProtocolClock.readNanos()),
             diskWorkers::submitRequest,
             logger);
     // Netty's allocator keeps its caches only on this kind of thread.

@@ -5,7 +5,8 @@ import java.util.List;
 /**
  * The application state that a log replicates.
  *
- * <p>One thread calls every method. No method may block, read a clock or modify its arguments.
+ * <p>Calls on one instance never overlap, and each sees the effects of the earlier ones, but they
+ * may come from different threads. No method may block, read a clock or modify its arguments.
  * Commands, queries and results are byte strings in the application's own encoding.
  */
 public interface StateMachine {

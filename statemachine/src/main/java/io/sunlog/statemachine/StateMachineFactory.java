@@ -5,7 +5,7 @@ import java.io.IOException;
 
 /** Creates state machines. Any thread may call it. */
 public interface StateMachineFactory {
-  /** Returns the state of an empty log. */
+  /** Returns a new instance with the state of an empty log. A replica keeps one for its scopes. */
   StateMachine createEmpty();
 
   /** Returns the state that {@link Snapshot#writeTo} wrote to {@code input}. */

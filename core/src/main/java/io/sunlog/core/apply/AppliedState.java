@@ -29,7 +29,7 @@ public final class AppliedState {
   private static final byte[] NO_RESULT = {};
 
   private final StateMachine stateMachine;
-  
+
   private final SessionTable sessions;
   private final GrantTable grants;
   private final Map<TuningPolicy.Setting, Payload.PolicyChange> policyChanges =
@@ -47,7 +47,6 @@ public final class AppliedState {
     this.grants = new GrantTable(term, prefix.grants());
     this.sessions = sessions;
     this.stateMachine = stateMachine;
- 
   }
 
   public long getIndex() {
@@ -89,14 +88,14 @@ public final class AppliedState {
   /** Applies {@code entry} to the sessions and the state machine, and uses no other field. */
   SessionTable.Execution executeEntry(LogEntry entry, Payload payload) {
     if (payload instanceof Payload.ClientCommand client) {
-      return sessions.applyCommand(entry.getIndex(), client, () -> executeCommand(entry, client.command()));
+      return sessions.applyCommand(
+          entry.getIndex(), client, () -> executeCommand(entry, client.command()));
     }
     return payload instanceof Payload.ScheduledCommand(byte[] command)
         ? new SessionTable.Execution(
-            AppliedEntry.Disposition.EXECUTED,
-            entry.getIndex(),
-            executeCommand(entry, command))
-        : new SessionTable.Execution(AppliedEntry.Disposition.PROTOCOL, entry.getIndex(), NO_RESULT);
+            AppliedEntry.Disposition.EXECUTED, entry.getIndex(), executeCommand(entry, command))
+        : new SessionTable.Execution(
+            AppliedEntry.Disposition.PROTOCOL, entry.getIndex(), NO_RESULT);
   }
 
   private byte[] executeCommand(LogEntry entry, byte[] command) {
@@ -119,7 +118,8 @@ public final class AppliedState {
     switch (payload) {
       case Payload.Configuration configuration -> quorums = configuration.quorums();
       case Payload.PolicyChange change -> policyChanges.put(change.setting(), change);
-      case Payload.Command _, Payload.NoOp _,
+      case Payload.Command _,
+          Payload.NoOp _,
           Payload.Handoff _,
           Payload.Rejoin _,
           Payload.RejoinAll _,
@@ -127,7 +127,6 @@ public final class AppliedState {
           Payload.ActivateGrant _,
           Payload.RevokeGrant _ -> {}
     }
-    
   }
 
   Snapshot captureSnapshot() {
@@ -139,8 +138,8 @@ public final class AppliedState {
   }
 
   long getLogTimeMillis() {
- return logTimeMillis;
-}
+    return logTimeMillis;
+  }
 
   /**
    * Returns the snapshot from which a restored cluster starts. It has term 0, in which no leader
@@ -210,6 +209,4 @@ public final class AppliedState {
     changes.forEach(change -> state.policyChanges.put(change.setting(), change));
     return state;
   }
-
-  
 }

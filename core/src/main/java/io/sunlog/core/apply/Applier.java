@@ -31,6 +31,9 @@ public final class Applier {
   /** Bounds the time for which a backlog keeps the protocol thread from its messages. */
   private static final int MAX_BATCH_ENTRY_COUNT = 4096;
 
+  /** This many reads take less time than handing them to another thread. */
+  private static final int MAX_INLINE_READ_COUNT = 16;
+
   private static final long RATE_INTERVAL = 100 * Timeouts.MILLISECOND;
 
   /** Observes each entry after it has been applied. */
@@ -57,7 +60,7 @@ public final class Applier {
 
   private AppliedState state;
   private TuningPolicy policy;
-  private ReadBatch queuedReads = new ReadBatch();
+  private ReadBatch queuedReads = new ReadBatch(0);
   private @Nullable BackgroundBatch backgroundBatch;
   private boolean usesExecutor;
   private long sampledOperationCount;
@@ -163,7 +166,10 @@ public final class Applier {
     }
   }
 
-  /** Applies committed entries on this thread, unless {@link #executeQueuedWork} will hand them over. */
+  /**
+   * Applies committed entries on this thread, unless {@link #executeQueuedWork} will hand them
+   * over.
+   */
   public void applyCommitted() {
     long elapsedNanos = sinceRateSample.getElapsedNanos();
     if (sinceRateSample.restartIfElapsed(RATE_INTERVAL)) {
@@ -177,12 +183,12 @@ public final class Applier {
 
   /** Answers the queued reads, or starts a background batch. It ends a flush's use of the state. */
   public void executeQueuedWork() {
-    if (!usesExecutor) {
-      answerQueuedReads();
-    } else if (hasWork() || !queuedReads.getQueries().isEmpty()) {
+    if (usesExecutor && (hasWork() || queuedReads.getQueries().size() > MAX_INLINE_READ_COUNT)) {
       PreparedBatch prepared = prepareBatch(hasWork() ? takeCommittedEntries() : List.of());
       backgroundBatch = new BackgroundBatch(prepared, executor.startBatch(prepared.execution()));
       sinceBatchStart.restart();
+    } else {
+      answerQueuedReads();
     }
   }
 
@@ -213,10 +219,12 @@ public final class Applier {
 
   private PreparedBatch prepareBatch(List<LogEntry> entries) {
     ReadBatch reads = queuedReads;
-    queuedReads = new ReadBatch();
+    queuedReads = new ReadBatch(2 * reads.getQueries().size());
     sampledOperationCount += reads.getQueries().size() + entries.size();
     return new PreparedBatch(
-        new ExecutionBatch(getIdleState(), reads.getQueries(), entries), reads, log.getLogTimeMillis());
+        new ExecutionBatch(getIdleState(), reads.getQueries(), entries),
+        reads,
+        log.getLogTimeMillis());
   }
 
   private void answerQueuedReads() {

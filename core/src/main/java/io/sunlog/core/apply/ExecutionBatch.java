@@ -89,7 +89,8 @@ final class ExecutionBatch implements Runnable {
     prefetchedSum = sum;
     for (int offset = 0; offset < queryResults.length; offset++) {
       byte[] query = queries.get(offset);
-      queryResults[offset] = query == null ? NO_RESULT : state.getStateMachine().executeQuery(query);
+      queryResults[offset] =
+          query == null ? NO_RESULT : state.getStateMachine().executeQuery(query);
     }
   }
 

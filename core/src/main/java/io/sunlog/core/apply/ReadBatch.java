@@ -9,9 +9,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads that one applied state may answer. */
 final class ReadBatch {
-  private final List<PendingRead> reads = new ArrayList<>();
-  private final List<byte @Nullable []> queries = new ArrayList<>();
-  private final List<ReadStrategy> strategies = new ArrayList<>();
+  private final List<PendingRead> reads;
+  private final List<byte @Nullable []> queries;
+  private final List<ReadStrategy> strategies;
+
+  ReadBatch(int expectedCount) {
+    reads = new ArrayList<>(expectedCount);
+    queries = new ArrayList<>(expectedCount);
+    strategies = new ArrayList<>(expectedCount);
+  }
 
   void addRead(PendingRead read, ReadStrategy strategy) {
     reads.add(read);

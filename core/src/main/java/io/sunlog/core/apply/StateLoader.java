@@ -1,6 +1,5 @@
 package io.sunlog.core.apply;
 
-import io.sunlog.statemachine.StateMachine;
 import static io.sunlog.core.support.Invariants.checkInvariant;
 
 import io.sunlog.core.disk.SnapshotDescriptor;
@@ -11,6 +10,7 @@ import io.sunlog.core.log.LogPrefix;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.session.SessionTable;
 import io.sunlog.statemachine.Snapshot;
+import io.sunlog.statemachine.StateMachine;
 import io.sunlog.statemachine.StateMachineFactory;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -52,12 +52,13 @@ public final class StateLoader implements SnapshotReader {
   }
 
   public StateMachine createEmptyStateMachine() {
- return factory.createEmpty();
- }
+    return factory.createEmpty();
+  }
 
   public AppliedState createEmptyState(Membership membership) {
     return new AppliedState(
         new LogPrefix(LogPosition.ORIGIN, 0, membership.getInitialConfiguration(), List.of()),
-        new SessionTable(limits), createEmptyStateMachine());
+        new SessionTable(limits),
+        createEmptyStateMachine());
   }
 }

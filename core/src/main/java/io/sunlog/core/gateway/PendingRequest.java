@@ -53,7 +53,7 @@ final class PendingRequest implements PendingRead {
     this.id = id;
     this.request = request;
     this.query = request instanceof Request.Read read ? read.query() : null;
- this.callback = callback;
+    this.callback = callback;
     this.arrivalNanos = arrivalNanos;
     this.origin = origin;
     this.onCompletion = onCompletion;

@@ -2,31 +2,29 @@ package io.sunlog.core.gateway;
 
 import io.sunlog.core.election.TermState;
 import io.sunlog.core.leader.ProposalQueue;
+import io.sunlog.core.log.ClientId;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.message.Proposal;
 import io.sunlog.core.read.ReadCoordinator;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.PendingRead;
 import io.sunlog.core.session.SessionTable;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Proposes a gateway's writes, and answers each when an entry with its command is applied. */
 final class WriteTracker {
-  /** It holds the client id's fields, so that a comparison follows no reference. */
-  private record WriteKey(long issueIndex, long randomBits, long sequence) {
-    WriteKey(Payload.ClientCommand command) {
-      this(command.clientId().issueIndex(), command.clientId().randomBits(), command.sequence());
-    }
-  }
+  private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
   private record PendingWrite(
       PendingRequest pending, Payload.ClientCommand command, boolean repeated) {}
+
+  /** An immutable list of writes. */
+  private record WriteList(
+      PendingRequest pending, Payload.ClientCommand command, @Nullable WriteList next) {}
 
   /**
    * A barrier that began after {@code write} arrived, and so covers the issue index of any id from
@@ -56,8 +54,10 @@ final class WriteTracker {
   private final TermState terms;
   private final ProposalQueue proposals;
 
-  /** A key has several writes when a client's retry overlaps its earlier attempt. */
-  private final Map<WriteKey, List<PendingWrite>> writesByKey = new HashMap<>();
+  /**
+   * By {@link #hashIdentity}. A list has several writes when a retry overlaps an earlier attempt.
+   */
+  private final Long2ObjectHashMap<WriteList> writesByHash = new Long2ObjectHashMap<>();
 
   /** Writes whose client id names a commit index that this replica has not heard of. */
   private final Map<Long, PendingWrite> heldWrites = new LinkedHashMap<>();
@@ -74,7 +74,7 @@ final class WriteTracker {
     PendingWrite write = new PendingWrite(pending, command, pending.registered);
     if (!pending.registered) {
       pending.registered = true;
-      writesByKey.computeIfAbsent(new WriteKey(command), _ -> new ArrayList<>(1)).add(write);
+      addWrite(hashIdentity(command), pending, command);
     }
     if (!proposeIfIssued(write) && heldWrites.put(pending.id, write) != null) {
       reads.addRead(new IssueCheck(write));
@@ -89,17 +89,19 @@ final class WriteTracker {
   }
 
   void forgetWrite(PendingRequest pending, Payload.ClientCommand command) {
-    heldWrites.remove(pending.id);
-    writesByKey.computeIfPresent(
-        new WriteKey(command),
-        (_, writes) -> {
-          writes.removeIf(write -> write.pending().id == pending.id);
-          return writes.isEmpty() ? null : writes;
-        });
+    if (!heldWrites.isEmpty()) {
+      heldWrites.remove(pending.id);
+    }
+    long hash = hashIdentity(command);
+    for (WriteList write = writesByHash.remove(hash); write != null; write = write.next()) {
+      if (write.pending().id != pending.id) {
+        addWrite(hash, write.pending(), write.command());
+      }
+    }
   }
 
   void handleAppliedCommand(Payload.ClientCommand command, SessionTable.Execution execution) {
-    List<PendingWrite> writes = writesByKey.get(new WriteKey(command));
+    WriteList writes = writesByHash.get(hashIdentity(command));
     if (writes == null) {
       return;
     }
@@ -111,12 +113,24 @@ final class WriteTracker {
           case PROTOCOL ->
               throw new IllegalStateException("a client command was applied as a protocol entry");
         };
-    for (PendingWrite write : List.copyOf(writes)) {
-      // A write with another body under the same key is answered by its own entry.
-      if (Arrays.equals(write.command().command(), command.command())) {
+    for (WriteList write = writes; write != null; write = write.next()) {
+      // A write with another body under the same identity is answered by its own entry.
+      if (write.command().sequence() == command.sequence()
+          && write.command().clientId().equals(command.clientId())
+          && Arrays.equals(write.command().command(), command.command())) {
         write.pending().complete(outcome);
       }
     }
+  }
+
+  private void addWrite(long hash, PendingRequest pending, Payload.ClientCommand command) {
+    writesByHash.put(hash, new WriteList(pending, command, writesByHash.get(hash)));
+  }
+
+  private static long hashIdentity(Payload.ClientCommand command) {
+    ClientId id = command.clientId();
+    return (id.issueIndex() * HASH_MULTIPLIER + id.randomBits()) * HASH_MULTIPLIER
+        + command.sequence();
   }
 
   /** An id from the future would, once evicted, expire every id issued before that future. */

@@ -27,7 +27,9 @@ public interface BatchExecutor {
     void awaitCompletion();
   }
 
-  /** Returns whether a replica that executes this many commands and queries should hand them over. */
+  /**
+   * Returns whether a replica that executes this many commands and queries should hand them over.
+   */
   boolean acceptsBatches(long operationsPerSecond);
 
   /** Starts {@code batch}. The host flushes the replica when it is done. */

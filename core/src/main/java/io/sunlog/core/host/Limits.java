@@ -14,6 +14,8 @@ package io.sunlog.core.host;
  * @param snapshotIntervalBytes the least growth of the log between snapshots, and the part of the
  *     log that is kept before a snapshot
  * @param snapshotChunkBytes the size of one message of a snapshot transfer
+ * @param backgroundOperationsPerSecond the rate of commands and queries from which a node runs them
+ *     on a second thread
  */
 public record Limits(
     int sessionWindow,
@@ -24,9 +26,37 @@ public record Limits(
     int maxBacklogBytes,
     int logCacheBytes,
     long snapshotIntervalBytes,
-    int snapshotChunkBytes) {
+    int snapshotChunkBytes,
+    int backgroundOperationsPerSecond) {
+  /** Below this rate, the second thread's wake-ups cost more than it saves. */
+  private static final int DEFAULT_BACKGROUND_OPERATIONS_PER_SECOND = 100_000;
+
   /** The first three limits shape the replicated state, so all replicas must agree on them. */
   public static final Limits DEFAULT =
       new Limits(
           1024, 1 << 20, 256L << 20, 1 << 17, 256 << 10, 16 << 20, 8 << 20, 16L << 20, 512 << 10);
+
+  /** Uses the default {@code backgroundOperationsPerSecond}. */
+  public Limits(
+      int sessionWindow,
+      int maxSessionCount,
+      long maxSessionBytes,
+      int maxPendingRequests,
+      int maxBatchBytes,
+      int maxBacklogBytes,
+      int logCacheBytes,
+      long snapshotIntervalBytes,
+      int snapshotChunkBytes) {
+    this(
+        sessionWindow,
+        maxSessionCount,
+        maxSessionBytes,
+        maxPendingRequests,
+        maxBatchBytes,
+        maxBacklogBytes,
+        logCacheBytes,
+        snapshotIntervalBytes,
+        snapshotChunkBytes,
+        DEFAULT_BACKGROUND_OPERATIONS_PER_SECOND);
+  }
 }

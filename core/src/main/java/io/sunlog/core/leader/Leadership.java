@@ -107,8 +107,7 @@ final class Leadership {
     long index = log.appendNew(replicator.getTerm(), command, intent);
     if (command instanceof Payload.ScheduledCommand) {
       lastScheduledIndex = index;
-      scheduledScopes.remove(
-          applier.getCommandScope(command.command()));
+      scheduledScopes.remove(applier.getCommandScope(command.command()));
     }
   }
 

@@ -143,8 +143,7 @@ final class ProposalRouter {
     long term = local.terms().getTerm();
     return grants.getGrants(term).isEmpty()
         ? null
-        : grants.findByScope(
-            term, applier.getCommandScope(command.command()));
+        : grants.findByScope(term, applier.getCommandScope(command.command()));
   }
 
   /** The intent joins the queue behind any earlier one, as the leader needs them in order. */

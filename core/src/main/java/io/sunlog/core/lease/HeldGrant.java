@@ -1,7 +1,5 @@
 package io.sunlog.core.lease;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.sunlog.core.apply.Applier;
 import io.sunlog.core.host.ReplicaContext;
 import io.sunlog.core.host.Timeouts;
@@ -16,8 +14,10 @@ import io.sunlog.statemachine.PendingCommands;
 import io.sunlog.statemachine.StateMachine;
 import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One grant of this replica, with its pending intents and the reads that wait for them. */
 final class HeldGrant {
@@ -33,7 +33,7 @@ final class HeldGrant {
   private final PriorityQueue<WaitingRead> waitingReads =
       new PriorityQueue<>(Comparator.comparingLong(WaitingRead::conflictNumber));
   private final ReplicaContext.Stopwatch sinceProgress;
-  
+
   /** The intents that have yet to enter {@link #pendingCommands}, which needs an idle applier. */
   private final ArrayDeque<Intent> newIntents = new ArrayDeque<>();
 
@@ -49,7 +49,6 @@ final class HeldGrant {
     this.applier = applier;
     this.position = position;
     sinceProgress = context.startStopwatch();
-    
   }
 
   LogPosition getPosition() {
@@ -145,7 +144,10 @@ final class HeldGrant {
     return true;
   }
 
-  /** Returns all intents as a pending set. That belongs to one state machine, which a snapshot replaces. */
+  /**
+   * Returns all intents as a pending set. That belongs to one state machine, which a snapshot
+   * replaces.
+   */
   private PendingCommands updatePendingCommands() {
     StateMachine current = applier.getStateMachine();
     if (pendingCommands == null || !current.equals(stateMachine)) {

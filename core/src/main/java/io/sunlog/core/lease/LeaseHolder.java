@@ -1,6 +1,5 @@
 package io.sunlog.core.lease;
 
-import java.util.ArrayDeque;
 import io.sunlog.core.apply.Applier;
 import io.sunlog.core.host.LocalState;
 import io.sunlog.core.host.ReplicaContext;
@@ -13,6 +12,7 @@ import io.sunlog.core.message.Proposal;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.request.PendingRead;
 import io.sunlog.core.tuning.LoadMeter;
+import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -157,8 +157,8 @@ public final class LeaseHolder {
   /** Drops the applied intents, and answers the reads that waited for them. */
   public void flush() {
     if (!applier.isIdle()) {
- return;
- }
+      return;
+    }
     if (observedAppliedIndex != applier.getAppliedIndex() && intentBytes > 0) {
       observedAppliedIndex = applier.getAppliedIndex();
       heldGrants.values().forEach(HeldGrant::dropAppliedIntents);

@@ -7,11 +7,11 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +23,7 @@ public final class GrantTable {
   private final Map<Long, Grant> grantsByIndex = new LinkedHashMap<>();
 
   /** Built at the first look-up, which a table that only feeds snapshots never makes. */
-  private @Nullable Map<Long, Grant> grantsByScope;
+  private @Nullable Long2ObjectHashMap<Grant> grantsByScope;
 
   private @Nullable List<Grant.Summary> summary;
   private long term;
@@ -70,7 +70,7 @@ public final class GrantTable {
   /** Returns the open grant of {@code currentTerm} that has {@code scope}, or null. */
   public @Nullable Grant findByScope(long currentTerm, long scope) {
     if (grantsByScope == null) {
-      grantsByScope = new HashMap<>();
+      grantsByScope = new Long2ObjectHashMap<>();
       grantsByIndex.values().forEach(this::indexScopes);
     }
     return term == currentTerm ? grantsByScope.get(scope) : null;

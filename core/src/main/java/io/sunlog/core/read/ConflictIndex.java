@@ -35,6 +35,9 @@ final class ConflictIndex implements LogListener {
   private long lastAdded;
   private int remainingTests;
 
+  /** Whether the log has lost entries. The set is cleared later, when the applier is idle. */
+  private boolean outdated;
+
   ConflictIndex(ReplicatedLog log, Applier applier) {
     this.log = log;
     this.applier = applier;
@@ -65,12 +68,12 @@ final class ConflictIndex implements LogListener {
 
   @Override
   public void onTruncated(long fromIndex) {
-    clearCommands();
+    outdated = true;
   }
 
   @Override
   public void onReset(LogPosition base) {
-    clearCommands();
+    outdated = true;
   }
 
   private void clearCommands() {
@@ -78,11 +81,12 @@ final class ConflictIndex implements LogListener {
     commands = stateMachine.createPendingCommands();
     lastRemoved = 0;
     lastAdded = 0;
+    outdated = false;
   }
 
   @SuppressWarnings("ReferenceEquality") // A pending set belongs to one instance.
   private void removeAppliedCommands() {
-    if (stateMachine != applier.getStateMachine()) {
+    if (outdated || stateMachine != applier.getStateMachine()) {
       clearCommands();
     }
     long appliedIndex = applier.getAppliedIndex();

@@ -72,8 +72,8 @@ final class ReadExecutor {
 
   void answerReadyReads() {
     if (!applier.isIdle()) {
- return;
-}
+      return;
+    }
     conflicts.renewBudget();
     AppliedState state = applier.getState();
     if (state.getTerm() != observedTerm) {
@@ -148,6 +148,4 @@ final class ReadExecutor {
       logWaits.addLast(retest);
     }
   }
-
-  
 }

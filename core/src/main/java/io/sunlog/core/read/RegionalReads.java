@@ -91,8 +91,7 @@ final class RegionalReads {
         || !applier.getPolicy().allowsStrategy(ReadStrategy.REGIONAL)) {
       return;
     }
-    Grant grant =
-        grants.findByScope(term, applier.getQueryScope(query));
+    Grant grant = grants.findByScope(term, applier.getQueryScope(query));
     if (grant == null || !holder.canReachHolder(grant)) {
       return;
     }

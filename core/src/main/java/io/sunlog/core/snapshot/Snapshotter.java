@@ -1,6 +1,5 @@
 package io.sunlog.core.snapshot;
 
-import io.sunlog.core.apply.AppliedState;
 import io.sunlog.core.apply.Applier;
 import io.sunlog.core.disk.DiskEvent;
 import io.sunlog.core.disk.DiskRequest;
@@ -65,9 +64,10 @@ public final class Snapshotter {
   /** Captures or saves a snapshot if one is due. The caller has just applied entries. */
   public void saveSnapshotIfDue() {
     if (captured == null && !saving && applier.isIdle() && isSnapshotDue()) {
-      
+
       captured =
-          new DiskRequest.SaveSnapshot(applier.getState().getPrefix().position(), applier.captureSnapshot());
+          new DiskRequest.SaveSnapshot(
+              applier.getState().getPrefix().position(), applier.captureSnapshot());
       capturedAppliedBytes = applier.getAppliedBytes();
     }
     if (captured != null && local.disk().getFeed().isWrittenThrough(captured.position().index())) {

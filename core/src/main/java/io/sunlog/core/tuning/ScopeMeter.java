@@ -4,20 +4,21 @@ import io.sunlog.core.apply.Applier;
 import io.sunlog.core.host.ReplicaContext;
 import io.sunlog.core.request.Request;
 import io.sunlog.statemachine.StateMachine;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import org.agrona.collections.IntArrayList;
+import org.agrona.collections.Long2LongHashMap;
+import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** Counts a gateway's arrivals for each scope, and reports them to the leader. */
 public final class ScopeMeter {
-  private static final class Counts {
-    int readCount;
-    int writeCount;
-  }
+  private static final long NO_SLOT = -1;
 
   private final Applier applier;
   private final ReplicaContext.Stopwatch sinceReport;
-  private final Map<Long, Counts> countsByScope = new LinkedHashMap<>();
+  private final Long2LongHashMap slotsByScope = new Long2LongHashMap(NO_SLOT);
+  private final LongArrayList scopes = new LongArrayList();
+  private final IntArrayList readCounts = new IntArrayList();
+  private final IntArrayList writeCounts = new IntArrayList();
 
   public ScopeMeter(ReplicaContext context, Applier applier) {
 
@@ -29,7 +30,7 @@ public final class ScopeMeter {
     if (!applier.getPolicy().allowsStrategy(ReadStrategy.REGIONAL)) {
       return;
     }
-    
+
     long scope =
         switch (request) {
           case Request.Read read -> applier.getQueryScope(read.query());
@@ -39,31 +40,32 @@ public final class ScopeMeter {
     if (scope == StateMachine.GLOBAL_SCOPE) {
       return;
     }
-    Counts counts =
-        countsByScope.size() < ScopeDemand.MAX_SCOPE_COUNT
-            ? countsByScope.computeIfAbsent(scope, _ -> new Counts())
-            : countsByScope.get(scope);
-    if (counts == null) {
-      return;
+    int slot = (int) slotsByScope.get(scope);
+    if (slot == NO_SLOT) {
+      slot = scopes.size();
+      if (slot == ScopeDemand.MAX_SCOPE_COUNT) {
+        return;
+      }
+      slotsByScope.put(scope, slot);
+      scopes.addLong(scope);
+      readCounts.addInt(0);
+      writeCounts.addInt(0);
     }
-    if (request instanceof Request.Read) {
-      counts.readCount++;
-    } else {
-      counts.writeCount++;
-    }
+    IntArrayList counts = request instanceof Request.Read ? readCounts : writeCounts;
+    counts.setInt(slot, counts.getInt(slot) + 1);
   }
 
   /** Returns the arrivals since the last report, or null if there are none or it is too early. */
   public @Nullable ScopeDemand takeDemandIfDue() {
-    if (!sinceReport.restartIfElapsed(ScopeDemand.INTERVAL_NANOS) || countsByScope.isEmpty()) {
+    if (!sinceReport.restartIfElapsed(ScopeDemand.INTERVAL_NANOS) || scopes.isEmpty()) {
       return null;
     }
     ScopeDemand demand =
-        new ScopeDemand(
-            countsByScope.keySet().stream().mapToLong(Long::longValue).toArray(),
-            countsByScope.values().stream().mapToInt(counts -> counts.readCount).toArray(),
-            countsByScope.values().stream().mapToInt(counts -> counts.writeCount).toArray());
-    countsByScope.clear();
+        new ScopeDemand(scopes.toLongArray(), readCounts.toIntArray(), writeCounts.toIntArray());
+    slotsByScope.clear();
+    scopes.clear();
+    readCounts.clear();
+    writeCounts.clear();
     return demand;
   }
 }

@@ -1,6 +1,5 @@
 package io.sunlog.core.read;
 
-import io.sunlog.core.host.BatchExecutor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.core.apply.AppliedState;
@@ -8,6 +7,7 @@ import io.sunlog.core.apply.Applier;
 import io.sunlog.core.apply.StateLoader;
 import io.sunlog.core.disk.DiskRequest;
 import io.sunlog.core.disk.RecoveredState;
+import io.sunlog.core.host.BatchExecutor;
 import io.sunlog.core.host.Effects;
 import io.sunlog.core.host.Limits;
 import io.sunlog.core.host.LocalState;
@@ -114,7 +114,10 @@ class ConflictIndexTest {
     for (int count = 0; count < BACKLOG_ENTRY_COUNT; count++) {
       local.log().appendNew(1, new Payload.ScheduledCommand(new byte[1]));
     }
-    ConflictIndex conflicts = new ConflictIndex(local.log(), new Applier(context, local, state, stateMachine, BatchExecutor.NONE, (_, _, _) -> {}));
+    ConflictIndex conflicts =
+        new ConflictIndex(
+            local.log(),
+            new Applier(context, local, state, stateMachine, BatchExecutor.NONE, (_, _, _) -> {}));
 
     conflicts.renewBudget();
     assertThat(conflicts.findLastConflict(QUERY, BACKLOG_ENTRY_COUNT))

@@ -1,6 +1,5 @@
 package io.sunlog.node.loop;
 
-import io.sunlog.core.host.BatchExecutor;
 import static io.sunlog.core.support.Invariants.checkInvariant;
 
 import io.netty.channel.ManualIoEventLoop;
@@ -8,6 +7,7 @@ import io.sunlog.core.Replica;
 import io.sunlog.core.apply.StateImage;
 import io.sunlog.core.disk.DiskEvent;
 import io.sunlog.core.disk.DiskRequest;
+import io.sunlog.core.host.BatchExecutor;
 import io.sunlog.core.host.Effects;
 import io.sunlog.core.host.Limits;
 import io.sunlog.core.host.ProtocolEvent;
@@ -29,8 +29,8 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Consumer;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.event.Level;
 
@@ -57,12 +57,6 @@ public final class ProtocolLoop {
 
   private static final int MAX_REQUESTS_PER_ITERATION = 1024;
 
-  /**
-   * From this many commands and queries a second on, they run on the {@link ExecutionThread}. Below
-   * it, that thread's wake-ups would cost more than they save.
-   */
-  private static final long MIN_BACKGROUND_OPERATIONS_PER_SECOND = 100_000;
-
   private final long startNanos = ProtocolClock.readNanos();
   private final BackgroundLogger logger;
   private final NodeCounters counters = new NodeCounters();
@@ -73,7 +67,7 @@ public final class ProtocolLoop {
   private final Queue<DiskEvent> diskEvents = new ConcurrentLinkedQueue<>();
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
   private final AtomicBoolean callbackFailureLogged = new AtomicBoolean();
-  private final ExecutionThread executionThread = new ExecutionThread(MIN_BACKGROUND_OPERATIONS_PER_SECOND, this::requestFlush);
+  private final ExecutionThread executionThread;
   private final ManualIoEventLoop eventLoop;
   private final Transport transport;
   private final Replica replica;
@@ -118,6 +112,8 @@ public final class ProtocolLoop {
             return !stopping && !flushRequested && diskEvents.isEmpty() && requests.isEmpty();
           }
         };
+    this.executionThread =
+        new ExecutionThread(limits.backgroundOperationsPerSecond(), this::requestFlush);
     Ports ports = new Ports();
     this.transport = new Transport(options, eventLoop, ports, lastFlushNanos);
     try {
@@ -151,8 +147,8 @@ public final class ProtocolLoop {
     stopping = true;
     requests.close();
     pendingRequests.close();
- closeSockets();
- executionThread.close();
+    closeSockets();
+    executionThread.close();
   }
 
   public RequestIntake getIntake() {
@@ -251,7 +247,8 @@ public final class ProtocolLoop {
       statusDue = true;
     }
     flushRequested = false;
-    nextFlushNanos = nowNanos + Math.min(replica.flush(nowNanos), nextTickNanos + TICK_SLACK_NANOS - nowNanos);
+    nextFlushNanos =
+        nowNanos + Math.min(replica.flush(nowNanos), nextTickNanos + TICK_SLACK_NANOS - nowNanos);
     lastFlushNanos = nowNanos;
     transport.writeQueuedMessages();
     if (statusDue || pendingRequests.needsCurrentStatus()) {
@@ -279,6 +276,7 @@ public final class ProtocolLoop {
   }
 
   private void passBatchToReplica(RequestBatch batch, long nowNanos) {
+    batch.prefetchRequests();
     // All are tracked first, so that they are answered even if the replica fails on one.
     List<Consumer<Outcome>> callbacks = new ArrayList<>(batch.getRequestCount());
     for (Consumer<Outcome> callback : batch.getCallbacks()) {

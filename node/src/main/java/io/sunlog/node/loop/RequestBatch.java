@@ -17,6 +17,9 @@ final class RequestBatch {
   private final Executor callbackExecutor;
   private long sizeBytes;
 
+  @SuppressWarnings("UnusedVariable") // The store keeps the compiler from removing the loads.
+  private long prefetchedSum;
+
   RequestBatch(Executor callbackExecutor) {
     this.callbackExecutor = callbackExecutor;
   }
@@ -34,6 +37,15 @@ final class RequestBatch {
     requests.add(request);
     callbacks.add(callback);
     sizeBytes += getRequestBytes(request);
+  }
+
+  /** Loads the requests into this processor's cache. In a short loop the cache misses overlap. */
+  void prefetchRequests() {
+    long sum = 0;
+    for (Request request : requests) {
+      sum += getRequestBytes(request);
+    }
+    prefetchedSum = sum;
   }
 
   int getRequestCount() {

@@ -34,8 +34,9 @@ final class RandomClusters {
             .setDiskLatency(choices.drawDuration(1, 30))
             .setMaxFlushDelay(
                 choices.drawBoolean(0.5) ? Duration.ZERO : choices.drawDuration(1, 10))
-            .setMaxBatchDuration(choices.drawBoolean(0.6) ? Duration.ZERO : choices.drawDuration(1, 20))
-.setSegmentBytes(choices.drawLogUniform(1024, 16_384))
+            .setMaxBatchDuration(
+                choices.drawBoolean(0.6) ? Duration.ZERO : choices.drawDuration(1, 20))
+            .setSegmentBytes(choices.drawLogUniform(1024, 16_384))
             .setEncodesMessages(choices.drawBoolean(0.1));
     if (choices.drawBoolean(0.8)) {
       RandomChoices controllerChoices = choices.split();

@@ -1,11 +1,11 @@
 package io.sunlog.simulator.cluster;
 
-import io.sunlog.core.host.BatchExecutor;
 import io.sunlog.core.Replica;
 import io.sunlog.core.apply.StateLoader;
 import io.sunlog.core.disk.DiskEvent;
 import io.sunlog.core.disk.DiskRequest;
 import io.sunlog.core.disk.RecoveredState;
+import io.sunlog.core.host.BatchExecutor;
 import io.sunlog.core.host.Effects;
 import io.sunlog.core.host.ProtocolEvent;
 import io.sunlog.core.host.ReplicaOptions;
@@ -81,7 +81,15 @@ final class ReplicaProcess implements Effects {
             loader,
             options.controllerFactory.apply(environment.membership),
             environment.random.split(),
-            this, options.maxBatchNanos == 0 ? BatchExecutor.NONE : new SimulatedBatchExecutor(environment.random.split(), options.maxBatchNanos, this::scheduleAction, this::requestFlush), readClock());
+            this,
+            options.maxBatchNanos == 0
+                ? BatchExecutor.NONE
+                : new SimulatedBatchExecutor(
+                    environment.random.split(),
+                    options.maxBatchNanos,
+                    this::scheduleAction,
+                    this::requestFlush),
+            readClock());
     scheduleAction(environment.random.nextLong(options.tickNanos), this::runTick);
     scheduleAction(MAINTENANCE_INTERVAL, this::runMaintenance);
   }

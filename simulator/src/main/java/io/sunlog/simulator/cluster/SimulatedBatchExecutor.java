@@ -4,7 +4,9 @@ import io.sunlog.core.host.BatchExecutor;
 import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 
-/** The execution thread. It is used at random whatever the rate, and a batch takes a random time. */
+/**
+ * The execution thread. It is used at random whatever the rate, and a batch takes a random time.
+ */
 record SimulatedBatchExecutor(
     RandomGenerator random,
     long maxBatchNanos,

@@ -1,0 +1,76 @@
+package io.sunlog.node;
+
+import static io.sunlog.node.InProcessCluster.submitRequest;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sunlog.core.apply.StateImage;
+import io.sunlog.core.host.Limits;
+import io.sunlog.core.request.Outcome;
+import io.sunlog.node.backup.Backup;
+import java.io.ByteArrayOutputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Nodes that run every batch of commands on the execution thread. */
+final class ExecutionThreadTest {
+  private static final Limits LIMITS =
+      new Limits(1024, 1024, 1 << 20, 4096, 4096, 1 << 20, 1024, 8192, 512, 0);
+
+  @TempDir private Path directory;
+  private InProcessCluster cluster;
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void backupsUnderLoadHoldExactlyTheWritesUpToTheirIndex() throws IOException {
+    SunlogNode node = startCluster();
+    List<CompletableFuture<Outcome>> writes = new ArrayList<>();
+    List<CompletableFuture<Backup>> backups = new ArrayList<>();
+
+    for (int count = 0; count < 1000; count++) {
+      writes.add(submitRequest(node, cluster.createWrite(0, CounterMachine.encodeValue(1))));
+      backups.add(node.captureBackup());
+      writes.get(Math.max(0, count - 20)).join();
+    }
+
+    List<Long> writeIndexes =
+        writes.stream().map(write -> ((Outcome.Written) write.join()).index()).toList();
+    for (CompletableFuture<Backup> backup : backups) {
+      StateImage image = backup.join().image();
+      ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+      image.stateMachine().writeTo(new DataOutputStream(bytes));
+      assertThat(CounterMachine.decodeValue(bytes.toByteArray()))
+          .isEqualTo(writeIndexes.stream().filter(index -> index <= image.index()).count());
+    }
+    assertThat(cluster.readCounter(1)).isEqualTo(1000);
+  }
+
+  @Test
+  void failureOfTheStateMachineStopsTheReplica() throws IOException {
+    SunlogNode node = startCluster();
+
+    Outcome outcome = submitRequest(node, cluster.createWrite(0, new byte[3])).join();
+
+    assertThat(outcome).isInstanceOf(Outcome.Unknown.class);
+    cluster.waitUntil(node.getTerminationFuture()::isDone);
+    assertThat(node.getTerminationFuture().exceptionNow())
+        .hasStackTraceContaining("a counter value cannot have 3 bytes")
+        .hasStackTraceContaining("ThreadPoolExecutor");
+  }
+
+  private SunlogNode startCluster() throws IOException {
+    cluster = new InProcessCluster(directory, 3, LIMITS);
+    cluster.startAllNodes();
+    return cluster.getNode(cluster.waitForLeader());
+  }
+}
