@@ -53,6 +53,10 @@ final class GatewayHealth {
     return status != null && status.getReady();
   }
 
+  boolean isReadyLeader() {
+    return status != null && status.getReady() && status.getRole().equals("leader");
+  }
+
   /** Returns whether the readiness is old enough for the other replicas' to have been probed. */
   boolean hasStableReadiness(long nowNanos) {
     return nowNanos - readinessChangeNanos >= STABLE_READINESS_NANOS;

@@ -20,6 +20,7 @@ final class Router {
           .thenComparingLong(gateway -> gateway.health.getRoundTripNanos());
 
   private final List<Gateway> gateways;
+  private final LeaderAffinity leaderAffinity = new LeaderAffinity();
 
   /** The ready gateways, or the reachable ones if none is ready; nearest first. */
   private List<Gateway> candidates = List.of();
@@ -82,6 +83,7 @@ final class Router {
             .toList();
     nearestAtFullWeight =
         nearest.stream().filter(gateway -> gateway.health.getSlowStartWeight() >= 1).toList();
+    leaderAffinity.updateLeader(nearestAtFullWeight);
   }
 
   /** Distant gateways are probed rarely, so they still seem ready at the start of an election. */
@@ -131,6 +133,9 @@ final class Router {
         && hashToFraction(routingKey) >= selected.health.getSlowStartWeight()) {
       return nearestAtFullWeight.get(
           Math.floorMod(routingKey / nearest.size(), nearestAtFullWeight.size()));
+    }
+    if (call.lastGateway == null) {
+      return leaderAffinity.redirectCall(call, selected);
     }
     if (!selected.equals(call.lastGateway)) {
       return selected;
