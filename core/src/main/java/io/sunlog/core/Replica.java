@@ -151,6 +151,9 @@ public final class Replica {
     context.setNowNanos(nowNanos);
     scopeMeter.recordArrival(request);
     gateway.submitRequest(request, callback);
+    if (request instanceof Request.Write) {
+      recordProposals(context.getSelf());
+    }
   }
 
   public void receiveMessage(int sender, long senderBootId, Message message, long nowNanos) {
@@ -205,7 +208,9 @@ public final class Replica {
     reads.advanceTime();
     gateway.advanceTime();
     if (sinceHeartbeat.restartIfElapsed(Timeouts.HEARTBEAT_INTERVAL)) {
-      context.multicastMessage(context.getPeerSet(), reporter.createHeartbeat());
+      Message.Heartbeat heartbeat = reporter.createHeartbeat();
+      context.multicastMessage(context.getPeerSet(), heartbeat);
+      local.peers().getRequestRates().recordLoad(context.getSelf(), heartbeat.load());
       leases.recordRenewal(terms.getTerm(), nowNanos, leaderRole.getRenewedGrants());
     }
     ScopeDemand demand = scopeMeter.takeDemandIfDue();
@@ -344,10 +349,7 @@ public final class Replica {
       case Message.DemandReport report -> tuner.receiveScopeDemand(sender, report.demand());
       case Message.Propose propose -> {
         propose.proposals().forEach(leaderRole.getProposals()::addProposal);
-        Replicator replicator = leaderRole.getReplicator();
-        if (replicator != null) {
-          replicator.recordProposals(sender);
-        }
+        recordProposals(sender);
       }
       case Message.ReadMessage read -> reads.handleMessage(sender, senderBootId, read);
       case Message.ReleaseRequest request -> holder.handleReleaseRequest(request);
@@ -362,6 +364,13 @@ public final class Replica {
       case Message.ProxyReply reply -> gateway.handleProxyReply(reply);
       case Message.SnapshotChunkRequest request -> snapshotSender.handleRequest(sender, request);
       case Message.SnapshotChunk chunk -> snapshotReceiver.handleChunk(sender, chunk);
+    }
+  }
+
+  private void recordProposals(int sender) {
+    Replicator replicator = leaderRole.getReplicator();
+    if (replicator != null) {
+      replicator.recordProposals(sender);
     }
   }
 

@@ -11,6 +11,7 @@ import io.sunlog.core.log.IntentId;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.message.Proposal;
 import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.replication.Pacing;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * the leader. Only the leader's view of the grants matters for safety.
  */
 final class ProposalRouter {
-
+  private final ReplicaContext context;
   private final LocalState local;
   private final Applier applier;
   private final LeaseHolder holder;
@@ -34,7 +35,7 @@ final class ProposalRouter {
   private long observedChangeCount;
 
   ProposalRouter(ReplicaContext context, LocalState local, Applier applier, LeaseHolder holder) {
-
+    this.context = context;
     this.local = local;
     this.applier = applier;
     this.holder = holder;
@@ -71,7 +72,7 @@ final class ProposalRouter {
     for (int peer = 0; peer < outgoing.length; peer++) {
       if (!outgoing[peer].isEmpty()
           && sinceSend[peer].hasElapsedOrRequestFlush(
-              Timeouts.getBatchInterval(local.peers().getRoundTripMicros(peer) * 1000L))) {
+              Pacing.computeProposalIntervalNanos(context, local.peers(), peer))) {
         sinceSend[peer].restart();
         outgoing[peer].sendTo(peer);
       }

@@ -37,6 +37,7 @@ public final class PeerTable {
   private final ReplicaContext context;
   private final Peer[] peers;
   private final int[] peersByDistance;
+  private final RequestRates requestRates;
 
   public PeerTable(ReplicaContext context) {
     this.context = context;
@@ -44,6 +45,12 @@ public final class PeerTable {
     Arrays.setAll(peers, _ -> new Peer(context.createStopwatch()));
     peersByDistance =
         IntStream.range(0, peers.length).filter(peer -> peer != context.getSelf()).toArray();
+    requestRates =
+        new RequestRates(peers.length, gateway -> gateway == context.getSelf() || isConnected(gateway));
+  }
+
+  public RequestRates getRequestRates() {
+    return requestRates;
   }
 
   public void recordHeartbeat(int sender, long bootId, Message.Heartbeat heartbeat) {
@@ -53,6 +60,7 @@ public final class PeerTable {
         || heartbeat.sentNanos() - peer.heartbeat.sentNanos() >= 0) {
       peer.bootId = bootId;
       peer.heartbeat = heartbeat;
+      requestRates.recordLoad(sender, heartbeat.load());
     }
   }
 

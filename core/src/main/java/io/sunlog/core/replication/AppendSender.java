@@ -154,7 +154,7 @@ final class AppendSender {
     if (!needsEntries(progress)) {
       return false;
     }
-    long intervalNanos = pacing.getEntryIntervalNanos(progress.follower);
+    long intervalNanos = pacing.getEntryIntervalNanos(progress.follower, progress.nextIndex);
     boolean commitWaiting = progress.announcedCommitIndex < log.getCommitIndex();
     return progress.heartbeatDue
         || !leading.getAsBoolean()

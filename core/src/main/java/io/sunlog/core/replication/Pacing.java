@@ -7,9 +7,7 @@ import io.sunlog.core.message.Message;
 import io.sunlog.core.peer.PeerTable;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.support.ReplicaSets;
-import io.sunlog.core.tuning.GatewayLoad;
 import io.sunlog.core.tuning.Observation;
-import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /**
@@ -18,7 +16,7 @@ import java.util.stream.IntStream;
  * receiver's clients allows. Nothing waits if the previous batch is older than the interval. See
  * journal/pacing.md.
  */
-final class Pacing {
+public final class Pacing {
   private static final long MAX_INTERVAL = 8 * Timeouts.MILLISECOND;
 
   /** The longest interval for the followers whose acknowledgements complete the quorum. */
@@ -33,8 +31,11 @@ final class Pacing {
   /** A commit index is held for no longer than this many requests take to reach the gateway. */
   private static final int REQUESTS_PER_COMMIT_INTERVAL = 8;
 
-  /** A gateway whose requests are closer together forwards writes in nearly every read batch. */
-  private static final long BUSY_REQUEST_INTERVAL = Timeouts.MILLISECOND / 8;
+  /** A gateway with more writes a second has some in most of its read batches. */
+  private static final int BUSY_WRITE_RATE = 1600;
+
+  /** The longest interval between the proposals of a gateway that gets all writes. */
+  private static final long FULL_SHARE_PROPOSAL_INTERVAL = 3 * Timeouts.MILLISECOND / 10;
 
   /** Longer than the interval between a busy gateway's batches. */
   private static final long MAX_WAIT_FOR_BUSY_GATEWAY = 3 * Timeouts.MILLISECOND / 2;
@@ -45,20 +46,18 @@ final class Pacing {
   private final LocalState local;
   private final long[] entryIntervals;
   private final long[] commitIntervals;
-  private final long[] requestIntervals;
-  private final GatewayLoad[] loads;
   private int busiestGateway = Membership.NO_REPLICA;
   private long decidingInterval;
   private boolean busiestGatewayProposed;
+
+  /** The end of the log after the last flush with proposals from {@link #busiestGateway}. */
+  private long busiestGatewayIndex;
 
   Pacing(ReplicaContext context, LocalState local) {
     this.context = context;
     this.local = local;
     entryIntervals = new long[context.getReplicaCount()];
     commitIntervals = new long[context.getReplicaCount()];
-    requestIntervals = new long[context.getReplicaCount()];
-    loads = new GatewayLoad[context.getReplicaCount()];
-    Arrays.fill(loads, GatewayLoad.NONE);
     updateIntervals();
   }
 
@@ -95,25 +94,45 @@ final class Pacing {
   }
 
   /**
+   * Returns the interval between a gateway's proposals to {@code peer}. It is inversely proportional
+   * to the gateway's share of the writes, so the batches go where most writes gain from them.
+   */
+  public static long computeProposalIntervalNanos(ReplicaContext context, PeerTable peers, int peer) {
+    double share = peers.getRequestRates().computeShare(context.getSelf());
+    return Math.min(
+        Timeouts.getBatchInterval(peers.getRoundTripMicros(peer) * 1000L),
+        (long) (FULL_SHARE_PROPOSAL_INTERVAL / share));
+  }
+
+  /**
    * Notes proposals from {@code gateway}. A busy gateway's writes have already waited for its read
-   * batch and crossed a link, so each of its batches causes an append, which all other writes join.
+   * batch, so appends leave as its batches arrive, and all other writes join them.
    */
   void recordProposals(int gateway) {
     busiestGatewayProposed |= gateway == busiestGateway;
   }
 
   void finishFlush() {
+    if (busiestGatewayProposed) {
+      busiestGatewayIndex = local.log().getLastIndex();
+    }
     busiestGatewayProposed = false;
   }
 
-  /** Returns the interval between batches of entries; for the leader itself, between fsyncs. */
-  long getEntryIntervalNanos(int replica) {
+  /**
+   * Returns the interval from the last batch for {@code replica} to the one that starts at {@code
+   * nextIndex}. The leader's own batches are its fsyncs.
+   */
+  long getEntryIntervalNanos(int replica, long nextIndex) {
     long intervalNanos = entryIntervals[replica];
     if (busiestGateway == Membership.NO_REPLICA || intervalNanos != decidingInterval) {
       return intervalNanos;
     }
-    return busiestGatewayProposed
-        ? intervalNanos / 2
+    if (busiestGatewayProposed) {
+      return intervalNanos / 2;
+    }
+    return nextIndex <= busiestGatewayIndex
+        ? intervalNanos
         : Math.min(3 * intervalNanos, MAX_WAIT_FOR_BUSY_GATEWAY);
   }
 
@@ -130,7 +149,7 @@ final class Pacing {
                 local.log().getQuorums().replicationQuorum() - 1, peers::isHealthy));
     decidingInterval = Math.min(decidingNanos / ROUND_TRIP_DIVISOR, MAX_DECIDING_INTERVAL);
     busiestGateway = Membership.NO_REPLICA;
-    long shortestRequestInterval = BUSY_REQUEST_INTERVAL;
+    double highestWriteRate = BUSY_WRITE_RATE;
     for (int replica = 0; replica < context.getReplicaCount(); replica++) {
       // A disconnected peer counts as being at distance 0.
       long roundTripNanos = peers.getLongestRoundTripNanos(ReplicaSets.of(replica));
@@ -141,32 +160,15 @@ final class Pacing {
               : Math.abs(decidingNanos - roundTripNanos);
       entryIntervals[replica] =
           Math.clamp(slackNanos / SLACK_DIVISOR, decidingInterval, MAX_INTERVAL);
-      updateRequestInterval(replica);
-      if (peers.isConnected(replica) && requestIntervals[replica] < shortestRequestInterval) {
-        shortestRequestInterval = requestIntervals[replica];
+      double writeRate = peers.getRequestRates().getWritesPerSecond(replica);
+      if (writeRate > highestWriteRate) {
+        highestWriteRate = writeRate;
         busiestGateway = replica;
       }
       commitIntervals[replica] =
           Math.min(
               roundTripNanos / ROUND_TRIP_DIVISOR,
-              Math.min(requestIntervals[replica] * REQUESTS_PER_COMMIT_INTERVAL, MAX_INTERVAL));
+              Math.min(peers.getRequestRates().estimateArrivalNanos(replica, REQUESTS_PER_COMMIT_INTERVAL), MAX_INTERVAL));
     }
-  }
-
-  /** Estimates the time between a gateway's requests from its last two heartbeats. */
-  private void updateRequestInterval(int replica) {
-    Message.Heartbeat heartbeat = local.peers().getLastHeartbeat(replica);
-    GatewayLoad earlier = loads[replica];
-    if (heartbeat == null || heartbeat.load().sampleNanos() == earlier.sampleNanos()) {
-      return;
-    }
-    GatewayLoad load = heartbeat.load();
-    long requestCount =
-        load.readCount() + load.writeCount() - earlier.readCount() - earlier.writeCount();
-    long elapsedNanos = load.sampleNanos() - earlier.sampleNanos();
-    // The first sample, and the first of a new start, are arbitrary values within the bounds.
-    requestIntervals[replica] =
-        Math.clamp(elapsedNanos / Math.max(requestCount, 1), 0, MAX_INTERVAL);
-    loads[replica] = load;
   }
 }

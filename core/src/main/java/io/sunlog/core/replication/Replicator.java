@@ -144,10 +144,10 @@ public final class Replicator {
 
   /** Returns the minimum interval between this replica's own writes of entries. */
   public long getWriteIntervalNanos() {
-    return isLeading() ? pacing.getEntryIntervalNanos(context.getSelf()) : 0;
+    return isLeading() ? pacing.getEntryIntervalNanos(context.getSelf(), local.disk().getDurableIndex() + 1) : 0;
   }
 
-  /** Notes that {@code gateway} has forwarded writes. */
+  /** Notes writes from {@code gateway}, which may be this replica. */
   public void recordProposals(int gateway) {
     pacing.recordProposals(gateway);
   }
