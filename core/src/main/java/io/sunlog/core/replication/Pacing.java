@@ -5,6 +5,7 @@ import io.sunlog.core.host.ReplicaContext;
 import io.sunlog.core.host.Timeouts;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.peer.PeerTable;
+import io.sunlog.core.peer.RequestRates;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.tuning.Observation;
@@ -22,7 +23,10 @@ public final class Pacing {
   /** The longest interval for the followers whose acknowledgements complete the quorum. */
   private static final long MAX_DECIDING_INTERVAL = Timeouts.MILLISECOND;
 
-  /** A delay that a client sees is at most the round trip that it adds to, divided by this. */
+  /** Nor is it longer than the round trip to them, divided by this. */
+  private static final int DECIDING_DIVISOR = 16;
+
+  /** A commit index is held for at most the round trip to its receiver, divided by this. */
   private static final int ROUND_TRIP_DIVISOR = 32;
 
   /** A replica's interval is its distance from the deciding round trip, divided by this. */
@@ -147,9 +151,8 @@ public final class Pacing {
         peers.getLongestRoundTripNanos(
             peers.findNearestPeers(
                 local.log().getQuorums().replicationQuorum() - 1, peers::isHealthy));
-    decidingInterval = Math.min(decidingNanos / ROUND_TRIP_DIVISOR, MAX_DECIDING_INTERVAL);
-    busiestGateway = Membership.NO_REPLICA;
-    double highestWriteRate = BUSY_WRITE_RATE;
+    decidingInterval = Math.min(decidingNanos / DECIDING_DIVISOR, MAX_DECIDING_INTERVAL);
+    busiestGateway = findBusiestGateway();
     for (int replica = 0; replica < context.getReplicaCount(); replica++) {
       // A disconnected peer counts as being at distance 0.
       long roundTripNanos = peers.getLongestRoundTripNanos(ReplicaSets.of(replica));
@@ -160,15 +163,25 @@ public final class Pacing {
               : Math.abs(decidingNanos - roundTripNanos);
       entryIntervals[replica] =
           Math.clamp(slackNanos / SLACK_DIVISOR, decidingInterval, MAX_INTERVAL);
-      double writeRate = peers.getRequestRates().getWritesPerSecond(replica);
-      if (writeRate > highestWriteRate) {
-        highestWriteRate = writeRate;
-        busiestGateway = replica;
-      }
       commitIntervals[replica] =
           Math.min(
               roundTripNanos / ROUND_TRIP_DIVISOR,
               Math.min(peers.getRequestRates().estimateArrivalNanos(replica, REQUESTS_PER_COMMIT_INTERVAL), MAX_INTERVAL));
     }
+  }
+
+  /** A busy follower precedes the leader's own gateway, because its writes also cross a link. */
+  private int findBusiestGateway() {
+    RequestRates rates = local.peers().getRequestRates();
+    int self = context.getSelf();
+    int busiest = rates.getWritesPerSecond(self) > BUSY_WRITE_RATE ? self : Membership.NO_REPLICA;
+    double highestRate = BUSY_WRITE_RATE;
+    for (int replica = 0; replica < context.getReplicaCount(); replica++) {
+      if (replica != self && rates.getWritesPerSecond(replica) > highestRate) {
+        highestRate = rates.getWritesPerSecond(replica);
+        busiest = replica;
+      }
+    }
+    return busiest;
   }
 }

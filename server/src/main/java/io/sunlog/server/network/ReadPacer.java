@@ -25,7 +25,9 @@ public final class ReadPacer {
   private static final long FULL_LOAD_INTERVAL_NANOS = 1_000_000;
 
   /** By Little's law, the interval is then at most the requests' mean latency divided by this. */
-  private static final int IN_FLIGHT_DIVISOR = 8;
+  private static final int IN_FLIGHT_DIVISOR = 4;
+
+  private static final int MIN_IN_FLIGHT_COUNT = 16;
 
   private final LongAdder startedCount = new LongAdder();
   private final LongAdder finishedCount = new LongAdder();
@@ -75,7 +77,7 @@ public final class ReadPacer {
 
   private static long computeIntervalNanos(long requestIntervalNanos, long inFlightCount) {
     long maxBatchSize = inFlightCount / IN_FLIGHT_DIVISOR;
-    if (maxBatchSize < 2 || requestIntervalNanos >= MAX_INTERVAL_NANOS) {
+    if (inFlightCount < MIN_IN_FLIGHT_COUNT || requestIntervalNanos >= MAX_INTERVAL_NANOS) {
       return 0;
     }
     long loadIntervalNanos =

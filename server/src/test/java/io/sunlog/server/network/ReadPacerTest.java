@@ -13,11 +13,12 @@ class ReadPacerTest {
     "a sequential client, 5000, 1, 0",
     "few requests, 100, 50, 0",
     "a busy gateway, 16000, 500, 375",
-    "a busy gateway with a latency of 2 ms, 16000, 32, 250",
+    "a busy gateway with a latency of 2 ms, 16000, 32, 375",
+    "a busy gateway with a latency of 1 ms, 16000, 16, 250",
     "a distant gateway, 1000, 200, 6000",
     "a distant gateway with few requests, 500, 100, 6000",
     "a gateway near its capacity, 200000, 2000, 1000",
-    "fast clients with few requests in flight, 200000, 320, 200",
+    "fast clients with few requests in flight, 200000, 320, 400",
   })
   void choosesTheInterval(String name, int requestRate, int inFlightCount, long expectedMicros) {
     ReadPacer pacer = new ReadPacer(0);
