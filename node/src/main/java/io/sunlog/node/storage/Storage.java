@@ -21,9 +21,6 @@ import org.jspecify.annotations.Nullable;
  * either method has thrown, both refuse all further work.
  */
 public final class Storage implements Closeable {
-  /** Writing the feed in steps of this size leaves little for the fsync before a snapshot. */
-  private static final int FEED_SYNC_INTERVAL_BYTES = 1 << 20;
-
   private final FileSystem fileSystem;
   private final Closeable lock;
   private final DirectoryRecords directoryRecords;
@@ -106,7 +103,8 @@ public final class Storage implements Closeable {
           do {
             logWriter.prepareWrites();
           } while (logWriter.deleteObsoleteSegment() || feed.deleteObsoleteSegment());
-          feed.syncSegments(FEED_SYNC_INTERVAL_BYTES);
+          // This also leaves little for the fsync before a snapshot.
+          feed.syncSegments(TemporaryFile.SYNC_INTERVAL_BYTES);
         });
   }
 
