@@ -37,6 +37,9 @@ final class GrantPlanner {
   /** Another holder counts with this share of its gain, so that near-ties move nothing. */
   private static final double ALTERNATIVE_GAIN_SHARE = 0.75;
 
+  /** A region with this share of a decisive scope's reads gets the scope for any gain. */
+  private static final double DOMINANT_READ_SHARE = 0.75;
+
   /** With fewer operations, one distant write would look like a loss. */
   private static final double MIN_EVALUATED_OPERATION_COUNT = 8;
 
@@ -242,16 +245,24 @@ final class GrantPlanner {
       return;
     }
     double gainMs = costs.computeGain(scope, grant.holder);
-    double alternativeMs = costs.findBestOffer(scope, regions.getRegionOf(grant.holder)).gainMs();
+    Offer alternative = costs.findBestOffer(scope, regions.getRegionOf(grant.holder));
     double lossMs =
         scope.getOperationCount() < MIN_EVALUATED_OPERATION_COUNT
             ? 0
-            : Math.max(0, ALTERNATIVE_GAIN_SHARE * alternativeMs - gainMs);
+            : Math.max(0, ALTERNATIVE_GAIN_SHARE * alternative.gainMs() - gainMs);
     grant.recordUse(Math.max(0, gainMs) * operationCount, lossMs * operationCount);
     grant.ending |=
-        gainMs < 0
+        (gainMs < 0 || (alternative.gainMs() > gainMs && isDominantReader(scope, alternative.region())))
             && scope.getOperationCount() >= MIN_DECISIVE_OPERATION_COUNT
             && scope.getWriteRate() >= MIN_DECISIVE_WRITE_RATE;
+  }
+
+  private boolean isDominantReader(ScopeRecord scope, int region) {
+    double readCount = 0;
+    for (int gateway = 0; gateway < replicaCount; gateway++) {
+      readCount += scope.getReadCount(gateway);
+    }
+    return regions.countReads(scope, region) > DOMINANT_READ_SHARE * readCount;
   }
 
   private @Nullable ScopeRecord findRecord(long scope, long nowNanos) {

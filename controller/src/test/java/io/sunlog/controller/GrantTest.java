@@ -64,6 +64,20 @@ final class GrantTest {
     assertThat(scopes.listSaleHolders("tokyo")).isEmpty();
   }
 
+  @Test
+  void movesSaleFromNeighboringHolderToItsHomeRegion() {
+    var triples = new Simulation(Network.loadTopology("triples"), 6, 1);
+    triples.policy = TuningPolicy.AUTOMATIC.withValue(TuningPolicy.Setting.PINNED_LEADERS, 1 << 6);
+    SimulatedScopes saleScopes = triples.addScopes(400);
+    saleScopes.openSales("frankfurt");
+    triples.runPhase(Phase.createSteady(20, 4000, Map.of("london", 1.0)));
+    assertThat(saleScopes.listSaleHolders("frankfurt")).hasSize(24).containsOnly("london");
+
+    triples.runPhase(Phase.createSteady(8, 40000, SALES.get(2).shares()));
+
+    assertThat(saleScopes.listSaleHolders("frankfurt")).hasSize(24).containsOnly("frankfurt");
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"CONTROLLER_ENABLED", "LEASES_ENABLED", "REGIONAL_LEASES_ENABLED"})
   void revokesAllGrantsWhenTheyAreTurnedOff(TuningPolicy.Setting setting) {
