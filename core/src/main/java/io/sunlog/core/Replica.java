@@ -325,9 +325,8 @@ public final class Replica {
       }
       case Message.AppendAccepted reply -> {
         local.metadata().raisePeerMark(sender, reply.mark());
-        Replicator replicator = findReplicator(reply.term());
-        if (replicator != null) {
-          replicator.handleAccepted(sender, senderBootId, reply);
+        if (enterTerm(reply.term())) {
+          leaderRole.handleAccepted(sender, senderBootId, reply);
         }
       }
       case Message.AppendRejected reply -> {

@@ -49,6 +49,9 @@ public final class LeaderRole {
   /** Outlives a handoff, for as long as this replica retransmits its tail. */
   private @Nullable Leadership leadership;
 
+  /** After a successor has taken over: commits the entries that are still in flight. */
+  private @Nullable Replicator formerReplicator;
+
   public LeaderRole(
       ReplicaContext context,
       LocalState local,
@@ -150,7 +153,16 @@ public final class LeaderRole {
         append.term(),
         append.takeoverIndex());
     leadership = null;
+    formerReplicator = replicator;
     return true;
+  }
+
+  /** Handles an acknowledgement of the current term. */
+  public void handleAccepted(int sender, long senderBootId, Message.AppendAccepted reply) {
+    Replicator replicator = leadership == null ? formerReplicator : leadership.getReplicator();
+    if (replicator != null && replicator.getTerm() == reply.term()) {
+      replicator.handleAccepted(sender, senderBootId, reply);
+    }
   }
 
   /** Appends {@code payload} as the leader, and returns its position. */
@@ -193,6 +205,9 @@ public final class LeaderRole {
 
   /** Commits, appends or forwards the queued proposals, and sends the appends that are due. */
   public void flush() {
+    if (formerReplicator != null && !formerReplicator.commitForSuccessor()) {
+      formerReplicator = null;
+    }
     Replicator replicator = getReplicator();
     if (replicator != null) {
       replicator.advanceCommitIndex();

@@ -86,6 +86,10 @@ final class AppendSender {
     pacing.finishFlush();
   }
 
+  void announceCommitIndex(int follower) {
+    sendAppend(ReplicaSets.of(follower), log.getCommitIndex() + 1, List.of());
+  }
+
   void completeRead(FollowerProgress progress, DiskEvent.EntriesRead event) {
     lastReadSlow =
         progress.readingDisk && context.getNowNanos() - progress.readStartNanos >= SLOW_READ;

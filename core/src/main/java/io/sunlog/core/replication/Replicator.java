@@ -7,6 +7,7 @@ import io.sunlog.core.host.ReplicaContext;
 import io.sunlog.core.host.Timeouts;
 import io.sunlog.core.log.ReplicatedLog;
 import io.sunlog.core.message.Message;
+import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.recovery.Recovery;
 import io.sunlog.core.snapshot.Snapshotter;
 import io.sunlog.core.support.ReplicaSets;
@@ -174,6 +175,23 @@ public final class Replicator {
     if (isEstablished()) {
       local.terms().observeCommitIndex(log.getCommitIndex());
     }
+  }
+
+  /**
+   * Commits entries before the handoff entry, and announces that to the present leader, whose own
+   * first commit takes a full round trip. Returns false once no such entry is left to commit.
+   */
+  public boolean commitForSuccessor() {
+    long earlierIndex = log.getCommitIndex();
+    int successor = local.terms().getLeader();
+    if (local.terms().getTerm() != term || earlierIndex >= handoffIndex - 1 || successor == Membership.NO_REPLICA || successor == context.getSelf()) {
+      return false;
+    }
+    advanceCommitIndex();
+    if (log.getCommitIndex() > earlierIndex) {
+      appendSender.announceCommitIndex(successor);
+    }
+    return true;
   }
 
   /** Returns the highest index that {@code voterCount} voters, this one included, hold durably. */
