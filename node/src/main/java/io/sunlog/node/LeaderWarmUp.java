@@ -53,6 +53,11 @@ final class LeaderWarmUp {
   private static final int READER = 1;
   private static final int WRITER = 2;
   private static final int NEIGHBORS = ReplicaSets.of(0) | ReplicaSets.of(READER);
+
+  /** Unlike an operator's move, a pin puts a transition into the state that the target decodes. */
+  private static final TuningPolicy POLICY =
+      TuningPolicy.AUTOMATIC.withValue(TuningPolicy.Setting.PINNED_LEADERS, ReplicaSets.of(WRITER));
+
   private static final AtomicBoolean STARTED = new AtomicBoolean();
 
   private final Membership membership =
@@ -95,8 +100,6 @@ final class LeaderWarmUp {
         for (int count = 0; count < REQUESTS_PER_STEP; count++) {
           submitRequests();
         }
-      } else if (step % 10 == 0) {
-        replicas.get(WRITER).submitRequest(new Request.MoveLeader(WRITER), _ -> {}, nowNanos);
       }
       for (Replica replica : replicas) {
         replica.advanceTime(nowNanos);
@@ -126,7 +129,7 @@ final class LeaderWarmUp {
 
   private Replica createReplica(int self) {
     var options =
-        new ReplicaOptions(membership, self, self + 1L, TuningPolicy.AUTOMATIC, Limits.DEFAULT);
+        new ReplicaOptions(membership, self, self + 1L, POLICY, Limits.DEFAULT);
     return new Replica(
         options,
         RecoveredState.EMPTY,
