@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.api.v1.ReplicaStatus;
+import io.sunlog.api.v1.Request;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -69,6 +71,64 @@ class RouterTest {
     assertThat(measurePercentage(first)).isEqualTo(100);
   }
 
+  @Test
+  void sendsWritesToNearLeaderAndAsManyReadsToItsNeighbor() {
+    recordLeader(second);
+
+    List<Gateway> writeGateways = new ArrayList<>();
+    List<Gateway> readGateways = new ArrayList<>();
+    for (int routingKey = 0; routingKey < 1000; routingKey++) {
+      if (routingKey % 5 == 0) {
+        writeGateways.add(router.selectGateway(createWrite(), routingKey));
+      } else {
+        readGateways.add(router.selectGateway(createRead(), routingKey));
+      }
+    }
+
+    assertThat(writeGateways).containsOnly(second);
+    assertThat(readGateways).filteredOn(first::equals).hasSize(500);
+  }
+
+  @Test
+  void spreadsWritesIfNoReadsBalanceThem() {
+    recordLeader(second);
+
+    assertThat(IntStream.range(0, 1000).mapToObj(routingKey -> router.selectGateway(createWrite(), routingKey)))
+        .filteredOn(second::equals)
+        .hasSize(500 + LeaderAffinity.MAX_IMBALANCE);
+  }
+
+  @Test
+  void doesNotSendWritesToDistantLeader() {
+    recordLeader(far);
+
+    assertThat(router.selectGateway(createWrite(), 0)).isEqualTo(first);
+  }
+
+  @Test
+  void retriesWriteAtTheLeadersNeighbor() {
+    recordLeader(second);
+    Call write = createWrite();
+    write.lastGateway = second;
+
+    assertThat(router.selectGateway(write, 0)).isEqualTo(first);
+    assertThat(router.selectGateway(write, 1)).isEqualTo(first);
+  }
+
+  private static Call createRead() {
+    return new Call(Gateway.GET_STATUS, (request, response) -> {});
+  }
+
+  private static Call createWrite() {
+    Request.Builder write = Request.newBuilder();
+    write.getCreateOrderBuilder().setEventId("show");
+    return new Call(write.build(), (request, response) -> {});
+  }
+
+  private void recordLeader(Gateway gateway) {
+    recordStatus(60_100, ReplicaStatus.newBuilder().setReady(true).setRole("leader").build(), gateway);
+  }
+
   private static Gateway createGateway(String host) {
     return new Gateway(
         null,
@@ -82,6 +142,10 @@ class RouterTest {
             .setReady(notReadyReason.equals(READY))
             .setNotReadyReason(notReadyReason)
             .build();
+    recordStatus(startMillis, status, gateways);
+  }
+
+  private void recordStatus(long startMillis, ReplicaStatus status, Gateway... gateways) {
     for (Gateway gateway : gateways) {
       gateway.health.recordProbeStart(MILLISECONDS.toNanos(startMillis));
       gateway.health.recordProbeResponse(
@@ -91,7 +155,7 @@ class RouterTest {
   }
 
   private long measurePercentage(Gateway gateway) {
-    Call call = new Call(Gateway.GET_STATUS, (request, response) -> {});
+    Call call = createRead();
     return IntStream.range(0, 100)
         .filter(routingKey -> gateway.equals(router.selectGateway(call, routingKey)))
         .count();

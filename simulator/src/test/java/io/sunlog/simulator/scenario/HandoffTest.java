@@ -20,12 +20,50 @@ import io.sunlog.core.message.Message.Append;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.request.Request.MoveLeader;
 import io.sunlog.simulator.cluster.Call;
+import io.sunlog.simulator.cluster.InventoryRequests;
 import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
 import io.sunlog.simulator.invariant.RareState;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class HandoffTest extends Scenario {
+  /** The margin of 12 ms covers one paced batch, the interval between writes, and jitter. */
+  @ParameterizedTest
+  @CsvSource({
+    VIRGINIA_1 + "," + VIRGINIA_2 + ", 0",
+    TOKYO_2 + "," + TOKYO_1 + ", 0",
+    TOKYO_2 + "," + FRANKFURT_1 + ", 0",
+    LONDON_1 + "," + TOKYO_1 + ", 12",
+    FRANKFURT_1 + "," + VIRGINIA_1 + ", 56",
+  })
+  void writeGapAtTargetIsTheRiseInCommitTime(int leader, int target, int riseMillis) {
+    startCluster();
+    moveLeader(leader);
+    List<Long> completionTimes = new ArrayList<>();
+    repeatAction(
+        ofMillis(1),
+        () ->
+            submitWrite(target, InventoryRequests.appendRecord(8))
+                .setCallback(() -> completionTimes.add(cluster.getNowNanos())));
+    cluster.runFor(ofSeconds(1));
+
+    moveLeader(target);
+    cluster.runFor(ofMillis(500));
+
+    long longestGapNanos =
+        IntStream.range(1, completionTimes.size())
+            .mapToLong(index -> completionTimes.get(index) - completionTimes.get(index - 1))
+            .max()
+            .orElseThrow();
+    assertThat(Duration.ofNanos(longestGapNanos)).isLessThan(ofMillis(riseMillis + 12L));
+    healAndCheckHistory();
+  }
+
   @Test
   void handoffDeliveredAfterElectionHasNoEffect() {
     startCluster();

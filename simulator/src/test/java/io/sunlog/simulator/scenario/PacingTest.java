@@ -1,15 +1,18 @@
 package io.sunlog.simulator.scenario;
 
 import static io.sunlog.simulator.scenario.Messages.hasType;
+import static io.sunlog.simulator.scenario.Messages.isFrom;
 import static io.sunlog.simulator.scenario.Messages.isTo;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofNanos;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.core.message.Message.Append;
+import io.sunlog.core.message.Message.Propose;
 import io.sunlog.core.request.Request.MoveLeader;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.Envelope;
+import io.sunlog.simulator.cluster.InventoryRequests;
 import io.sunlog.simulator.cluster.SimulatedTopology;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -77,6 +80,41 @@ class PacingTest extends Scenario {
     awaitOk(cluster.submitRequest(TOKYO_1, new MoveLeader(FRANKFURT_1)));
 
     assertThat(cluster.awaitReady()).isEqualTo(FRANKFURT_1);
+  }
+
+  @Test
+  void distantGatewayWithMostWritesProposesMoreOftenThanOneWithFew() {
+    startCluster();
+    startRecordLoad(FRANKFURT_2, ofMillis(4), 8);
+    List<Envelope> batches = recordMessages(hasType(Propose.class));
+    startRecordLoad(LONDON_1, WRITE_INTERVAL, 8);
+    cluster.runFor(ofMillis(500));
+    batches.clear();
+
+    cluster.runFor(ofMillis(200));
+
+    assertThat(batches.stream().filter(isFrom(LONDON_1)).count()).isBetween(400L, 700L);
+    assertThat(batches.stream().filter(isFrom(FRANKFURT_2)).count()).isLessThan(40);
+  }
+
+  @Test
+  void appendsLeaveWithTheBatchesOfTheLeadersOwnGateway() {
+    startCluster();
+    int distantRecordBytes = 200;
+    startRecordLoad(VIRGINIA_1, ofMillis(1), distantRecordBytes);
+    startRecordLoad(TOKYO_1, ofNanos(400_000), 8);
+    cluster.runFor(ofMillis(300));
+    List<Envelope> batches =
+        recordMessages(isTo(SEOUL).and(hasType(Append.class, append -> !append.entries().isEmpty())));
+    List<Envelope> batchesEndingWithDistantWrite =
+        recordMessages(
+            isTo(SEOUL)
+                .and(hasType(Append.class, append -> !append.entries().isEmpty() && append.entries().getLast().getEncoded().length > distantRecordBytes)));
+
+    cluster.runFor(ofMillis(200));
+
+    assertThat(batches.size()).isBetween(200, 280);
+    assertThat(batchesEndingWithDistantWrite.size()).isLessThan(10);
   }
 
   private List<Call> submitWrites(int gateway) {
