@@ -20,7 +20,11 @@ final class LeaderAffinity {
 
   /** Finds the leader among {@code gateways}, which are equally near. */
   void updateLeader(List<Gateway> gateways) {
-    leader = gateways.stream().filter(gateway -> gateway.health.isReadyLeader()).findFirst().orElse(null);
+    leader =
+        gateways.stream()
+            .filter(gateway -> gateway.health.isReadyLeader())
+            .findFirst()
+            .orElse(null);
     bypassedGateways.clear();
   }
 

@@ -93,7 +93,9 @@ class RouterTest {
   void spreadsWritesIfNoReadsBalanceThem() {
     recordLeader(second);
 
-    assertThat(IntStream.range(0, 1000).mapToObj(routingKey -> router.selectGateway(createWrite(), routingKey)))
+    assertThat(
+            IntStream.range(0, 1000)
+                .mapToObj(routingKey -> router.selectGateway(createWrite(), routingKey)))
         .filteredOn(second::equals)
         .hasSize(500 + LeaderAffinity.MAX_IMBALANCE);
   }
@@ -126,7 +128,8 @@ class RouterTest {
   }
 
   private void recordLeader(Gateway gateway) {
-    recordStatus(60_100, ReplicaStatus.newBuilder().setReady(true).setRole("leader").build(), gateway);
+    recordStatus(
+        60_100, ReplicaStatus.newBuilder().setReady(true).setRole("leader").build(), gateway);
   }
 
   private static Gateway createGateway(String host) {

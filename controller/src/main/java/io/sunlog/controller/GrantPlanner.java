@@ -252,7 +252,8 @@ final class GrantPlanner {
             : Math.max(0, ALTERNATIVE_GAIN_SHARE * alternative.gainMs() - gainMs);
     grant.recordUse(Math.max(0, gainMs) * operationCount, lossMs * operationCount);
     grant.ending |=
-        (gainMs < 0 || (alternative.gainMs() > gainMs && isDominantReader(scope, alternative.region())))
+        (gainMs < 0
+                || (alternative.gainMs() > gainMs && isDominantReader(scope, alternative.region())))
             && scope.getOperationCount() >= MIN_DECISIVE_OPERATION_COUNT
             && scope.getWriteRate() >= MIN_DECISIVE_WRITE_RATE;
   }

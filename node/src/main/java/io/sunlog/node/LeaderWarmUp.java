@@ -128,8 +128,7 @@ final class LeaderWarmUp {
   }
 
   private Replica createReplica(int self) {
-    var options =
-        new ReplicaOptions(membership, self, self + 1L, POLICY, Limits.DEFAULT);
+    var options = new ReplicaOptions(membership, self, self + 1L, POLICY, Limits.DEFAULT);
     return new Replica(
         options,
         RecoveredState.EMPTY,

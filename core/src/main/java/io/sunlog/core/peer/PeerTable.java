@@ -46,7 +46,8 @@ public final class PeerTable {
     peersByDistance =
         IntStream.range(0, peers.length).filter(peer -> peer != context.getSelf()).toArray();
     requestRates =
-        new RequestRates(peers.length, gateway -> gateway == context.getSelf() || isConnected(gateway));
+        new RequestRates(
+            peers.length, gateway -> gateway == context.getSelf() || isConnected(gateway));
   }
 
   public RequestRates getRequestRates() {

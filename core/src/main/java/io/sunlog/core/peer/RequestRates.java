@@ -28,7 +28,8 @@ public final class RequestRates {
     long elapsedNanos = load.sampleNanos() - earlier.sampleNanos();
     if (elapsedNanos != 0) {
       readsPerSecond[gateway] = computeRate(load.readCount() - earlier.readCount(), elapsedNanos);
-      writesPerSecond[gateway] = computeRate(load.writeCount() - earlier.writeCount(), elapsedNanos);
+      writesPerSecond[gateway] =
+          computeRate(load.writeCount() - earlier.writeCount(), elapsedNanos);
       loads[gateway] = load;
     }
   }
@@ -51,7 +52,8 @@ public final class RequestRates {
    * Long#MAX_VALUE} if it reported none.
    */
   public long estimateArrivalNanos(int gateway, int requestCount) {
-    return (long) (requestCount * NANOS_PER_SECOND / (readsPerSecond[gateway] + writesPerSecond[gateway]));
+    return (long)
+        (requestCount * NANOS_PER_SECOND / (readsPerSecond[gateway] + writesPerSecond[gateway]));
   }
 
   private static double computeRate(long count, long elapsedNanos) {

@@ -98,10 +98,12 @@ public final class Pacing {
   }
 
   /**
-   * Returns the interval between a gateway's proposals to {@code peer}. It is inversely proportional
-   * to the gateway's share of the writes, so the batches go where most writes gain from them.
+   * Returns the interval between a gateway's proposals to {@code peer}. It is inversely
+   * proportional to the gateway's share of the writes, so the batches go where most writes gain
+   * from them.
    */
-  public static long computeProposalIntervalNanos(ReplicaContext context, PeerTable peers, int peer) {
+  public static long computeProposalIntervalNanos(
+      ReplicaContext context, PeerTable peers, int peer) {
     double share = peers.getRequestRates().computeShare(context.getSelf());
     return Math.min(
         Timeouts.getBatchInterval(peers.getRoundTripMicros(peer) * 1000L),
@@ -166,7 +168,11 @@ public final class Pacing {
       commitIntervals[replica] =
           Math.min(
               roundTripNanos / ROUND_TRIP_DIVISOR,
-              Math.min(peers.getRequestRates().estimateArrivalNanos(replica, REQUESTS_PER_COMMIT_INTERVAL), MAX_INTERVAL));
+              Math.min(
+                  peers
+                      .getRequestRates()
+                      .estimateArrivalNanos(replica, REQUESTS_PER_COMMIT_INTERVAL),
+                  MAX_INTERVAL));
     }
   }
 

@@ -145,7 +145,9 @@ public final class Replicator {
 
   /** Returns the minimum interval between this replica's own writes of entries. */
   public long getWriteIntervalNanos() {
-    return isLeading() ? pacing.getEntryIntervalNanos(context.getSelf(), local.disk().getDurableIndex() + 1) : 0;
+    return isLeading()
+        ? pacing.getEntryIntervalNanos(context.getSelf(), local.disk().getDurableIndex() + 1)
+        : 0;
   }
 
   /** Notes writes from {@code gateway}, which may be this replica. */
@@ -184,7 +186,10 @@ public final class Replicator {
   public boolean commitForSuccessor() {
     long earlierIndex = log.getCommitIndex();
     int successor = local.terms().getLeader();
-    if (local.terms().getTerm() != term || earlierIndex >= handoffIndex - 1 || successor == Membership.NO_REPLICA || successor == context.getSelf()) {
+    if (local.terms().getTerm() != term
+        || earlierIndex >= handoffIndex - 1
+        || successor == Membership.NO_REPLICA
+        || successor == context.getSelf()) {
       return false;
     }
     advanceCommitIndex();

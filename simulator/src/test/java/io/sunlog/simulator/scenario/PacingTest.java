@@ -12,7 +12,6 @@ import io.sunlog.core.message.Message.Propose;
 import io.sunlog.core.request.Request.MoveLeader;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.Envelope;
-import io.sunlog.simulator.cluster.InventoryRequests;
 import io.sunlog.simulator.cluster.SimulatedTopology;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -105,11 +104,18 @@ class PacingTest extends Scenario {
     startRecordLoad(TOKYO_1, ofNanos(400_000), 8);
     cluster.runFor(ofMillis(300));
     List<Envelope> batches =
-        recordMessages(isTo(SEOUL).and(hasType(Append.class, append -> !append.entries().isEmpty())));
+        recordMessages(
+            isTo(SEOUL).and(hasType(Append.class, append -> !append.entries().isEmpty())));
     List<Envelope> batchesEndingWithDistantWrite =
         recordMessages(
             isTo(SEOUL)
-                .and(hasType(Append.class, append -> !append.entries().isEmpty() && append.entries().getLast().getEncoded().length > distantRecordBytes)));
+                .and(
+                    hasType(
+                        Append.class,
+                        append ->
+                            !append.entries().isEmpty()
+                                && append.entries().getLast().getEncoded().length
+                                    > distantRecordBytes)));
 
     cluster.runFor(ofMillis(200));
 
