@@ -1,5 +1,7 @@
 package io.sunlog.simulator.scenario;
 
+import static io.sunlog.api.v1.SeatState.SEAT_STATE_FREE;
+import static io.sunlog.api.v1.SeatState.SEAT_STATE_SOLD;
 import static io.sunlog.core.host.ProtocolEvent.SNAPSHOT_SAVED;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
@@ -7,8 +9,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.core.host.Limits;
 import io.sunlog.core.tuning.ReadStrategy;
+import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.SimulatedReplica;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -16,6 +20,10 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** The state machine runs in slow background batches. */
 class BackgroundExecutionTest extends Scenario {
   private static final int FIRST_SEAT = 1000;
+
+  private record SeatRead(Call sale, Call read) {}
+
+  private final List<SeatRead> seatReads = new ArrayList<>();
 
   @ParameterizedTest
   @EnumSource(names = {"LEASE", "QUORUM"})
@@ -26,12 +34,18 @@ class BackgroundExecutionTest extends Scenario {
     cluster.runFor(ofSeconds(2));
 
     assertLoadSucceeded(ofSeconds(1));
+    for (SeatRead pair : seatReads) {
+      boolean sold = pair.sale().getResponse().getIndex() <= pair.read().getResponse().getIndex();
+      assertThat(awaitSeatState(pair.read())).isEqualTo(sold ? SEAT_STATE_SOLD : SEAT_STATE_FREE);
+    }
     healAndCheckHistory();
   }
 
   @Test
   void restartsFromSnapshotsTakenUnderLoad() {
-    builder.setLimits(new Limits(1024, 64, 1 << 20, 4096, 4096, 1 << 20, 8192, 8192, 4096));
+    builder.setLimits(new Limits(1024, 64, 1 << 20, 4096, 4096, 1 << 20, 8192, 1024, 4096));
+    // The next snapshot is due as soon as one is saved, which often happens during a batch.
+    builder.setDiskLatency(ofMillis(80));
     startSale();
     cluster.runFor(ofSeconds(3));
     assertLoadSucceeded(ofSeconds(1));
@@ -47,13 +61,16 @@ class BackgroundExecutionTest extends Scenario {
     useShortLinks();
     builder.setMaxBatchDuration(ofMillis(20));
     startCluster();
-    AtomicInteger lastSeat = new AtomicInteger(FIRST_SEAT);
+    List<Call> sales = new ArrayList<>();
     repeatAction(
         ofMillis(5),
         () -> {
-          loadCalls.add(submitOrder(TOKYO_1, lastSeat.incrementAndGet()));
-          for (int age = 0; age < 4; age++) {
-            loadCalls.add(submitRead(age % 2 == 0 ? TOKYO_1 : LONDON_1, lastSeat.get() - age));
+          sales.add(submitOrder(TOKYO_1, FIRST_SEAT + sales.size()));
+          loadCalls.add(sales.getLast());
+          for (int index = Math.max(0, sales.size() - 4); index < sales.size(); index++) {
+            Call read = submitRead(index % 2 == 0 ? TOKYO_1 : LONDON_1, FIRST_SEAT + index);
+            seatReads.add(new SeatRead(sales.get(index), read));
+            loadCalls.add(read);
           }
         });
   }
