@@ -36,6 +36,9 @@ public final class ReportBuilder {
 
   private static final long HANDOFF_WINDOW_NANOS = 2 * Schedule.NANOS_PER_SECOND;
 
+  /** A handoff is dated when its commit is seen, which is less than this after the commit. */
+  private static final long HANDOFF_TIME_TOLERANCE_NANOS = Schedule.toNanos(0.5);
+
   /** A leader can move ahead of the load, so the region that is hot this much later counts. */
   private static final long HANDOFF_LEAD_NANOS = 5 * Schedule.NANOS_PER_SECOND;
 
@@ -153,10 +156,7 @@ public final class ReportBuilder {
     long timeNanos = handoff.timeNanos();
     Map<String, Double> gapMillis = new LinkedHashMap<>();
     for (RegionStatistics region : measurements.regions()) {
-      long gapNanos =
-          region
-              .writeGaps()
-              .getLongestNanos(timeNanos - HANDOFF_WINDOW_NANOS, timeNanos + HANDOFF_WINDOW_NANOS);
+      long gapNanos = findHandoffGapNanos(region.writeGaps(), timeNanos);
       gapMillis.put(region.region(), Math.round(gapNanos / 1e5) / 10.0);
     }
     String hotRegion = findHotRegion(timeNanos + HANDOFF_LEAD_NANOS);
@@ -166,6 +166,15 @@ public final class ReportBuilder {
         hotRegion,
         gapMillis.getOrDefault(hotRegion, 0.0),
         gapMillis);
+  }
+
+  /** The wait for a run's first acknowledgement is left out if it ended before the handoff. */
+  private static long findHandoffGapNanos(WriteGaps gaps, long handoffNanos) {
+    long fromNanos = handoffNanos - HANDOFF_WINDOW_NANOS;
+    if (gaps.getFirstAcknowledgementNanos() < handoffNanos - HANDOFF_TIME_TOLERANCE_NANOS) {
+      fromNanos = Math.max(fromNanos, gaps.getFirstAcknowledgementNanos());
+    }
+    return gaps.getLongestNanos(fromNanos, handoffNanos + HANDOFF_WINDOW_NANOS);
   }
 
   /** Returns the region with the largest share in the phase that runs, or ran last, at a time. */

@@ -22,6 +22,7 @@ public final class WriteGaps {
   private final AtomicInteger pendingCount = new AtomicInteger();
   private long gapStartNanos = NO_GAP;
   private long lastCompletionNanos;
+  private long firstAcknowledgementNanos = Long.MAX_VALUE;
 
   /** Takes no lock while writes are pending, so that a preempted thread delays no generator. */
   public void recordSend(long nowNanos) {
@@ -44,6 +45,7 @@ public final class WriteGaps {
     if (!acknowledged) {
       return;
     }
+    firstAcknowledgementNanos = Math.min(firstAcknowledgementNanos, nowNanos);
     if (lastCompletionNanos - gapStartNanos >= MIN_GAP_NANOS) {
       gaps.add(new Gap(gapStartNanos, lastCompletionNanos));
     }
@@ -53,6 +55,7 @@ public final class WriteGaps {
   synchronized void writeTo(DataOutput output) throws IOException {
     output.writeLong(gapStartNanos);
     output.writeLong(lastCompletionNanos);
+    output.writeLong(firstAcknowledgementNanos);
     output.writeInt(gaps.size());
     for (Gap gap : gaps) {
       output.writeLong(gap.startNanos());
@@ -63,9 +66,15 @@ public final class WriteGaps {
   synchronized void readFrom(DataInput input) throws IOException {
     gapStartNanos = input.readLong();
     lastCompletionNanos = input.readLong();
+    firstAcknowledgementNanos = input.readLong();
     for (int remaining = input.readInt(); remaining > 0; remaining--) {
       gaps.add(new Gap(input.readLong(), input.readLong()));
     }
+  }
+
+  /** Returns {@link Long#MAX_VALUE} if no write was acknowledged. */
+  public synchronized long getFirstAcknowledgementNanos() {
+    return firstAcknowledgementNanos;
   }
 
   /** Returns the longest part of any gap that lies between the two times. */

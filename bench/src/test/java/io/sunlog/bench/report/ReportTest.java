@@ -126,6 +126,23 @@ class ReportTest {
   }
 
   @Test
+  void doesNotChargeFirstWritesLatencyToLaterHandoff() throws IOException {
+    timeline.recordEntries(
+        List.of(
+            createEntry(2).setHandoff(HandoffEntry.newBuilder().setTarget("seoul-1")).build(),
+            createEntry(3).setNoOp(NoOpEntry.newBuilder().setLeader("seoul-1")).build()),
+        toNanos(1.3));
+    for (double[] gap : new double[][] {{0, 0.24}, {1.2, 1.23}}) {
+      regions.getFirst().writeGaps().recordSend(toNanos(gap[0]));
+      regions.getFirst().writeGaps().recordCompletion(toNanos(gap[1]), true);
+    }
+
+    Report.HandoffReport handoff = buildReport(0.1).handoffs().getFirst();
+
+    assertThat(handoff.writeGapMsByRegion()).containsEntry("tokyo", 30.0);
+  }
+
+  @Test
   void recoveryEndsAtFirstOfThreeNormalSeconds() throws IOException {
     tokyoSale = regions.getFirst().phases().getFirst();
     for (int second = 0; second < 20; second++) {
