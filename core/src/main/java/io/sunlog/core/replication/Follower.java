@@ -36,6 +36,9 @@ public final class Follower {
   private boolean acknowledgedAsVoter;
   private int repliesOwed = ReplicaSets.EMPTY;
 
+  /** The latest leader of {@link #matchedTerm} from which an append has arrived. */
+  private int followedLeader = Membership.NO_REPLICA;
+
   /** The leader and the replication quorum for which {@link #writeIntervalNanos} was computed. */
   private int pacedLeader;
 
@@ -60,6 +63,9 @@ public final class Follower {
       terms.setQuorumReaders(append.quorumReaders());
     }
     terms.observeCommitIndex(append.commitIndex());
+    if (sender == terms.getLeader()) {
+      followedLeader = sender;
+    }
     if (matchedTerm != append.term()) {
       matchedTerm = append.term();
       matchedIndex = 0;
@@ -107,9 +113,9 @@ public final class Follower {
       return;
     }
     long durableIndex = Math.min(matchedIndex, disk.getDurableIndex());
-    int leader = terms.getLeader();
+    // After a takeover, the predecessor needs this replica to commit its entries in flight.
+    int leader = terms.getLeader() == context.getSelf() ? followedLeader : terms.getLeader();
     if (leader != Membership.NO_REPLICA
-        && leader != context.getSelf()
         && (durableIndex > acknowledgedIndex || recovery.isVoter() != acknowledgedAsVoter)) {
       repliesOwed |= ReplicaSets.of(leader);
       acknowledgedIndex = durableIndex;
