@@ -50,12 +50,17 @@ final class ResendPolicy {
     pending.attemptTerm = term;
   }
 
-  /** A repeated or proxied write may be answered by another copy, which shows no order. */
+  /**
+   * A repeated or proxied write may be answered by another copy, which shows no order. Proxied
+   * writes are no progress either, or they would postpone the repeat of a lost write indefinitely.
+   */
   void recordCompletion(PendingRequest pending, Outcome outcome) {
     int executor = pending.attemptExecutor;
-    if (outcome instanceof Outcome.Written && executor != Membership.NO_REPLICA) {
+    if (outcome instanceof Outcome.Written
+        && executor != Membership.NO_REPLICA
+        && pending.origin == null) {
       sinceWriteProgress[executor].restart();
-      if (pending.sendCount == 1 && pending.origin == null) {
+      if (pending.sendCount == 1) {
         highestWrittenAttemptNumbers[executor] =
             Math.max(highestWrittenAttemptNumbers[executor], pending.attemptNumber);
       }

@@ -111,6 +111,21 @@ class ResendTest extends Scenario {
     healAndCheckHistory();
   }
 
+  @Test
+  void lostWriteOfProxyIsRepeatedWhileOnlyProxiedWritesAreAnswered() {
+    network.cutLink(LONDON_1, TOKYO_1);
+    pollUntil("london-1 to proxy", () -> cluster.getStatus(LONDON_1).proxy() == LONDON_2);
+    Rule loss = network.dropMessages(hasType(Propose.class));
+    Call order = submitOrder(LONDON_2, SEAT);
+    pollUntil("the proposal's loss", () -> loss.getMatchCount() == 1);
+    loss.releaseMessages();
+
+    startRecordLoad(LONDON_1, ofMillis(100), RECORD_BYTES);
+
+    assertThat(awaitOk(order).getLatency()).isLessThan(ofSeconds(2));
+    healAndCheckHistory();
+  }
+
   private long countDuplicates() {
     return cluster.getAppliedEntries().stream()
         .filter(entry -> entry.disposition() == AppliedEntry.Disposition.DUPLICATE)
