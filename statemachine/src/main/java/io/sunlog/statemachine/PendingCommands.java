@@ -5,7 +5,7 @@ package io.sunlog.statemachine;
  * whether a query can be answered without waiting for them.
  *
  * <p>A set may hold commands of one scope or of many. It belongs to the {@link StateMachine} that
- * created it, and is called from the same thread. {@link StateMachine#apply} may run between any
+ * created it, and calls on the two never overlap. {@link StateMachine#apply} may run between any
  * two calls, for commands that are in the set or not.
  */
 public interface PendingCommands {

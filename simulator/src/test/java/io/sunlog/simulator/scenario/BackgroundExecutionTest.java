@@ -44,7 +44,6 @@ class BackgroundExecutionTest extends Scenario {
   @Test
   void restartsFromSnapshotsTakenUnderLoad() {
     builder.setLimits(new Limits(1024, 64, 1 << 20, 4096, 4096, 1 << 20, 8192, 1024, 4096));
-    // The next snapshot is due as soon as one is saved, which often happens during a batch.
     builder.setDiskLatency(ofMillis(80));
     startSale();
     cluster.runFor(ofSeconds(3));
