@@ -62,6 +62,10 @@ public final class Applier {
   private TuningPolicy policy;
   private ReadBatch queuedReads = new ReadBatch(0);
   private @Nullable BackgroundBatch backgroundBatch;
+
+  /** Stays true if the state machine throws. Callbacks still run while the replica stops. */
+  private boolean inlineBatchUnfinished;
+
   private boolean usesExecutor;
   private long sampledOperationCount;
   private long appliedBytes;
@@ -126,6 +130,7 @@ public final class Applier {
 
   /** Captures the state machine after the background batch, whose results it does not publish. */
   public StateImage captureStateMachine() {
+    checkInvariant(!inlineBatchUnfinished, "the state machine holds a part of a failed batch");
     LogEntry last = null;
     if (backgroundBatch != null) {
       backgroundBatch.running().awaitCompletion();
@@ -235,7 +240,9 @@ public final class Applier {
 
   private void executeInline(List<LogEntry> entries) {
     PreparedBatch prepared = prepareBatch(entries);
+    inlineBatchUnfinished = true;
     prepared.execution().run();
+    inlineBatchUnfinished = false;
     publishResults(prepared);
   }
 

@@ -2,29 +2,10 @@ package io.sunlog.core.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.apply.AppliedState;
-import io.sunlog.core.apply.Applier;
-import io.sunlog.core.apply.StateLoader;
-import io.sunlog.core.disk.DiskRequest;
-import io.sunlog.core.disk.RecoveredState;
-import io.sunlog.core.host.BatchExecutor;
-import io.sunlog.core.host.Effects;
-import io.sunlog.core.host.Limits;
-import io.sunlog.core.host.LocalState;
-import io.sunlog.core.host.ProtocolEvent;
-import io.sunlog.core.host.ReplicaContext;
-import io.sunlog.core.host.ReplicaOptions;
+import io.sunlog.core.apply.ApplierFixture;
+import io.sunlog.core.apply.EchoStateMachine;
 import io.sunlog.core.log.Payload;
-import io.sunlog.core.message.Message;
-import io.sunlog.core.quorum.Membership;
-import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.statemachine.PendingCommands;
-import io.sunlog.statemachine.Snapshot;
-import io.sunlog.statemachine.StateMachine;
-import io.sunlog.statemachine.StateMachineFactory;
-import java.io.DataInputStream;
-import java.util.List;
-import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class ConflictIndexTest {
@@ -32,9 +13,9 @@ class ConflictIndexTest {
   private static final int READ_COUNT = 100_000;
   private static final byte[] QUERY = {};
 
-  /** Puts everything into one scope, and counts its conflict tests, which all find none. */
-  private static final class CountingStateMachine
-      implements StateMachine, StateMachineFactory, PendingCommands {
+  /** Counts its conflict tests, which all find none. */
+  private static final class CountingStateMachine extends EchoStateMachine
+      implements PendingCommands {
     int testCount;
 
     @Override
@@ -53,71 +34,16 @@ class ConflictIndexTest {
       testCount++;
       return NO_CONFLICT;
     }
-
-    @Override
-    public long getCommandScope(byte[] command) {
-      return 1;
-    }
-
-    @Override
-    public long getQueryScope(byte[] query) {
-      return 1;
-    }
-
-    @Override
-    public byte[] apply(long index, long logTimeMillis, byte[] command) {
-      return command;
-    }
-
-    @Override
-    public byte[] executeQuery(byte[] query) {
-      return query;
-    }
-
-    @Override
-    public Snapshot captureSnapshot() {
-      return _ -> {};
-    }
-
-    @Override
-    public StateMachine createEmpty() {
-      return this;
-    }
-
-    @Override
-    public StateMachine restoreSnapshot(DataInputStream input) {
-      return this;
-    }
-  }
-
-  private static final class IgnoredEffects implements Effects {
-    @Override
-    public void sendMessage(int recipients, Message message) {}
-
-    @Override
-    public void submitDiskRequest(DiskRequest request) {}
-
-    @Override
-    public void reportEvent(ProtocolEvent event, String detail) {}
   }
 
   @Test
   void manyReadsOfALongBacklogTakeBoundedWorkAndAreTreatedAsConflicting() {
-    Membership membership = new Membership(List.of(new Membership.Member("only-1", "only")));
-    ReplicaOptions options =
-        new ReplicaOptions(membership, 0, 1, TuningPolicy.AUTOMATIC, Limits.DEFAULT);
-    ReplicaContext context =
-        new ReplicaContext(options, new SplittableRandom(1), new IgnoredEffects(), 0);
     CountingStateMachine stateMachine = new CountingStateMachine();
-    AppliedState state = new StateLoader(stateMachine, Limits.DEFAULT).createEmptyState(membership);
-    LocalState local = LocalState.recover(context, RecoveredState.EMPTY, state.getPrefix());
+    ApplierFixture fixture = ApplierFixture.createFixture(stateMachine);
     for (int count = 0; count < BACKLOG_ENTRY_COUNT; count++) {
-      local.log().appendNew(1, new Payload.ScheduledCommand(new byte[1]));
+      fixture.log().appendNew(1, new Payload.ScheduledCommand(new byte[1]));
     }
-    ConflictIndex conflicts =
-        new ConflictIndex(
-            local.log(),
-            new Applier(context, local, state, stateMachine, BatchExecutor.NONE, (_, _, _) -> {}));
+    ConflictIndex conflicts = new ConflictIndex(fixture.log(), fixture.applier());
 
     conflicts.renewBudget();
     assertThat(conflicts.findLastConflict(QUERY, BACKLOG_ENTRY_COUNT))

@@ -1,0 +1,44 @@
+package io.sunlog.core.apply;
+
+import io.sunlog.core.disk.DiskRequest;
+import io.sunlog.core.disk.RecoveredState;
+import io.sunlog.core.host.BatchExecutor;
+import io.sunlog.core.host.Effects;
+import io.sunlog.core.host.Limits;
+import io.sunlog.core.host.LocalState;
+import io.sunlog.core.host.ProtocolEvent;
+import io.sunlog.core.host.ReplicaContext;
+import io.sunlog.core.host.ReplicaOptions;
+import io.sunlog.core.log.ReplicatedLog;
+import io.sunlog.core.message.Message;
+import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.tuning.TuningPolicy;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/** The empty log and the applier of a replica that has no peers and no disk. */
+public record ApplierFixture(ReplicatedLog log, Applier applier) {
+  public static ApplierFixture createFixture(EchoStateMachine stateMachine) {
+    Membership membership = new Membership(List.of(new Membership.Member("only-1", "only")));
+    ReplicaOptions options =
+        new ReplicaOptions(membership, 0, 1, TuningPolicy.AUTOMATIC, Limits.DEFAULT);
+    ReplicaContext context =
+        new ReplicaContext(options, new SplittableRandom(1), new IgnoredEffects(), 0);
+    AppliedState state = new StateLoader(stateMachine, Limits.DEFAULT).createEmptyState(membership);
+    LocalState local = LocalState.recover(context, RecoveredState.EMPTY, state.getPrefix());
+    return new ApplierFixture(
+        local.log(),
+        new Applier(context, local, state, stateMachine, BatchExecutor.NONE, (_, _, _) -> {}));
+  }
+
+  private static final class IgnoredEffects implements Effects {
+    @Override
+    public void sendMessage(int recipients, Message message) {}
+
+    @Override
+    public void submitDiskRequest(DiskRequest request) {}
+
+    @Override
+    public void reportEvent(ProtocolEvent event, String detail) {}
+  }
+}
