@@ -32,3 +32,8 @@ A term can have several leaders, so appends carry a takeover index, and the entr
 target's boot id. Without the boot id, a target that took over, crashed and lost its no-op would
 take over again and write other entries under the same `(term, index)`. The Spin model and a planted
 bug both show this.
+
+## A handoff between neighbours
+`HandoffTest` showed a gap of 17 ms in a move from tokyo-2 to tokyo-1, whose commit times are equal. The old leader needs the target's
+acknowledgements to commit its last entries, and the target stopped sending them when it took over. It now acknowledges those
+entries to its predecessor, and the gap is under the test's 12 ms.

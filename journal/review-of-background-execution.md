@@ -16,7 +16,7 @@ snapshot becomes due only when a batch is published, and the same flush captures
 save schedules the next one a full interval later. So the removed `isIdle()` test never decides. The bug now also swaps those
 two steps of the flush, and `restartsFromSnapshotsTakenUnderLoad` catches it: an entry is `EXECUTED`, and `DUPLICATE` at its replay.
 
-**A backup can be captured from a replica that is stopping on an exception (not fixed, not reproduced).** A barrier must be
+**A backup could be captured from a replica that is stopping on an exception (fixed in 63a5edc, with `ApplierTest`).** A barrier must be
 answered, and then the state machine must throw in an inline batch of the same iteration. That needs a proxy's reply, or the
 flush in which the replica stops using the execution thread. The backup then holds a part of that batch.
 
