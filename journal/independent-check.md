@@ -5,6 +5,7 @@ The project's own client and checker could share a mistake with the replicas. `t
 **Result.** No wrong answer and no lost write within the fault model, in any pass. At 0754d8e (pass H) two promises failed: one of 55 planned leader moves failed requests, and a restart of all replicas with a large state stopped writes for 27 s. At 9ca3d6f (pass J) a move failed requests again. Pass K confirmed the fixes for both, and found a pause in the session table that lifted two moves' p99 above 2 s. Pass L, with its fix at 145f842, found no violation.
 Pass M, on a new topology with packet loss, found none in the audit's records. Its background load exceeded the 2 s bound once, which was traced to the load process's heap.
 Pass N, a soak of 32.5 minutes at aef3594, found no violation in either load.
+Pass O, a soak of 31.7 minutes at 63a5edc, found none at 40,000 operations a second. At 130,000, planned changes failed requests at one overloaded gateway, which also sheds under the same placement without any change.
 
 ## Set-up
 Nine 4-core virtual machines in five sites with the round trips of `topologies/paired.yaml`, each with one `sunlog serve` (ZGC, 1.5 GiB heap). Their processors may differ by a factor of 2, and their network tunnels use their cores; median CPU use was 58 to 77%.
@@ -27,6 +28,9 @@ The cluster carried that rate. The generator ran late (p99 58 to 124 ms where no
 | L | 145f842 | 415,233 | 688,748 | 19,443 | 40,801,262 | passed; one record was completed afterwards |
 | M | 645abaf | 353,222 | 575,769 | 17,082 | 37,006,299 | passed |
 | N | aef3594 | 731,107 | 1,188,064 | 35,792 | 77,998,829 | passed |
+| O, first short run | f492047 | 192,492 | 325,410 | 9,562 | 46,822,921 | passed |
+| O, second short run | c5d3ee0 | 313,848 | 509,964 | 15,625 | 32,004,645 | passed |
+| O, soak | 63a5edc | 752,371 | 1,239,719 | 37,172 | 102,841,636 | passed |
 
 In A to G without D, 13,151 audit writes had an attempt with an unknown outcome, and 61,265 were answered more than once, always identically. No expiry was seen sooner than 32 ms after first send plus ttl.
 
@@ -299,6 +303,67 @@ In MiB. paris-1 is the bench's first endpoint. Both replicas restarted twice in 
 - The feed reached the default 2 GiB only in minute 31, and was then trimmed to it. At the end the logs had 38 to 72 MiB and the snapshot files 84 to 161. So the bound took effect, but the run showed only a minute at it.
 - The old generation, descriptors and direct buffers were about level from minute 10.
 - **Resident memory was not shown to level off.** It rose slowly on dubai-1, and on paris-1 in three steps of 290 to 490 MiB, one in each fault schedule. The heap is never uncommitted.
+
+## Pass O
+A further model that wrote none of the product used Sydney (2), Auckland, Oregon (2), California, Stockholm (2) and Warsaw, 18 to 290 ms apart. The replicas had default settings, BBR, an MTU of 9,000 bytes and 0.1% loss between regions.
+The soak (seed 824467) ran for 1,600 s at 40,000 operations a second, and then for 300 s at 130,000, with 92% of them at one gateway so that its execution thread ran. Two short runs of 500 and 800 s on earlier commits found no violation. The figures below are the soak's.
+
+The 53 faults were 12 kills, 8 pauses, 13 partitions, 10 power losses (3 on all nine), 3 wipes, 2 rollbacks, 2 SIGTERMs and 3 periods of connection resets. They caused 60 restarts and 9 disk losses. There were 218 handoffs, 34 elections after the first, 3,927 grants and 773 snapshots.
+All five records were complete, and every trigger fired. No replica crashed, reported damage or had an allocation stall. 89,661 of the audit's reads were `regional`.
+
+| Fault | Longest write gap, s |
+|---|---|
+| Old leader, during its handoff: killed at `w` = 7; wiped, and killed again during its snapshot transfer | 0.8; 0.5 |
+| Old leader and its nearest follower, during a handoff: rolled back by 10 s; without power | 0.7; 1.1 |
+| Handoff target paused at its takeover; with the old leader, at `w` = 7 | 2.2; 3.1 |
+| During a quorum change: leader killed and its nearest follower paused; both without power | 2.6; 1.8 |
+| Leader killed; killed after it appended a grant; without power during a snapshot; stopped with SIGTERM | 2.0; 1.9; 2.0; 0.4 |
+| Leader and its nearest follower paused; leader isolated for 1 s | 1.8; 2.2 |
+| Leader's region isolated during handoffs; cannot send; cannot receive | 1.8; 2.0; 2.3 |
+| The second sale's region isolated; heal of a 4 to 5 split | 1.2; 4.3 |
+| Connections between random peers reset, during continuous changes | 3.3 |
+| Power loss on all nine; again, with the leader and its nearest follower wiped | 3.1; 4.0. From the power loss, at most about 13 |
+| At 130,000 a second: the busy gateway, as leader, paused; isolated; without power in a handoff; wiped in a handoff | 1.6; 1.5; 2.4; 2.7 |
+| At 130,000 a second: its leader killed; with the nearest follower; power loss on all nine | 1.7; 3.3; 4.5 |
+
+**At 40,000 a second, 60 planned moves and 34 quorum changes failed no request** of either load, with five wall clocks stepped by an hour in one window. The worst second's p99 was 0.96 s for the audit and 0.91 s for the bench, whose slowest of 10.7 million operations took 1.28 s.
+
+### Planned changes at an overloaded gateway
+**At 130,000 a second, 4 moves and 4 quorum changes failed 554 audit attempts** with `unknown: overloaded`, all at california-1, which had 120,000 of them. The bench's p99 exceeded 2 s in 23 of the window's 30 seconds.
+Shedding began 2 s after a move to Auckland at `w` = 7, and lasted until the leader returned to California. That gateway had also shed for 10 s when the rate stepped up, before the window. The first short run had passed the same window with other changes and a smaller state.
+
+The first guess was that a move's backlog starts the shedding, and that retries sustain it. Two further runs on the soak's data showed that no change is needed:
+
+| Load | Changes | Audit attempts that failed | Bench, worst second's p99 |
+|---|---|---|---|
+| Rising to 130,000, 92% at one gateway | 11 moves, 8 quorum changes | 786 | Timeout |
+| The same | **None:** the leader pinned 168 ms away, at `w` = 7 | 597 | Timeout |
+| 80,000, 92% at one gateway | 15 moves, 7 quorum changes | 0 | 0.89 s |
+| 130,000, 92% at two gateways | 16 moves, 5 quorum changes | 0 | 0.58 s |
+
+So a gateway's capacity depends on the placement. This one carried 120,000 a second beside the leader, and began to shed at about 90,000 under the distant pin. A planned change can therefore overload it, and the promise states no such limit.
+While it shed, single seconds had as few as 18,000 answers in the whole cluster. Its machine was 64 to 78% busy, and in the soak its protocol thread used 50 to 90% of a core, with collections back to back. Which resource sets the limit was not found.
+Both runs passed the safety checks of both checkers, with 61 million bench operations.
+
+### The changes since pass N
+- **The execution thread ran** for 26 and 23 s of CPU time on the two busy gateways, and was running just before each of the 9 faults at 130,000 a second. On the other seven it ran for 4 to 7 s, in short bursts.
+  After the load, `quorum` reads at all nine gave the same states for all 23,281,800 seats of 2,838 events. 325,000 sampled feed entries, with their results, were equal on the 5 to 9 replicas that had them.
+- **Resending is bounded.** The last 16.7 million log entries had 574,030 duplicates, the clients' own retries included. One write had at most 7, where pass N had 34. The worst 5 s had 64,583.
+- **The nearest follower does not always win.** Of the 9 kills of a leader alone in the three runs, the other replica of its region won 4 elections, and the second nearest, 18 to 26 ms away, won 5. The rule ranks logs before distance, which is the inferred cause.
+- **A connection reset can turn a handoff into an election.** Once, the link to the target was reset 10 ms before the handoff. The target took over 0.96 s later, just after a third replica had begun to campaign, and a second election followed. That was the 3.3 s gap.
+- A former leader's commits, the client's preference for the leader and the pacing were exercised by the faults above, but not measured separately.
+
+### The bench's unknown outcomes
+At 40,000 a second, 1,199,706 operations (1.9%) were unknown. Each episode came with a fault that took all of a region's gateways, or the cluster. The last were sent about 4 s after a partition's heal, and about 8 s after all nine had restarted.
+At 130,000 a second, 6,894,139 (18%) were unknown: the busy region had one gateway, which was the target of most faults, or overloaded.
+
+### Memory
+Resident memory was 1.7 GB in the first minutes, at most 2.2 GB at 40,000 a second, and at most 2.7 GB at 130,000. At most 2.4 GB of disk was in use, with the feed at its limit.
+The power losses on all nine let no process run for more than 14 minutes, so this pass does not show that memory levels off.
+
+### Two mistakes in the set-up
+A `leader` pin waits for a replica that failed recently, as documented, so three faults of the second short run found the leader elsewhere. The soak also moved it manually.
+The first further run began 134 s late for its schedule. Its rows above are named for the load that its changes met, and the outages that the checker reported for the time before the record began are void.
 
 ## Review of changed tests
 **8f9dc04, the planned window: less strict, and rightly so.** Only attempts in flight when a fault's window begins are affected; their latency up to then still counts. They are charged to no window, so a run must leave a client timeout (6 s) between its last planned change and the next fault. Pass G left 30 s.
