@@ -316,3 +316,77 @@ These two moves have sunlog's longest hot write gaps. Their cause was not invest
 | Defaults | 303.1 / 311.3 | 133.9 / 155.7 |
 | SOFAJRaft | 1040.4 / 1114.1 | 187.3 / 198.3 |
 | Full length | 286.7 / 294.9 | 115.7 / 117.6 |
+
+## Headline runs after leader affinity
+Commit `63a5edc` and the baseline `d3b192b`, with the commands, operation counts and definitions of the
+previous section, in three rounds on 32 otherwise idle cores (AMD EPYC).
+**All 12 runs exited with 0 and were linearizable, with no error and no unknown or failed operation. None was void.**
+The cores waited for the host for 56, 116 and 10 s during each round's Baseline and Defaults, and for 20, 26 and 20 s
+during its Full length and SOFAJRaft, which ran in that order. No run is left out.
+
+- At full length, every run meets the targets for the settled write p99 (38, 26 and 82 ms) and for the hot read p99 (5 ms).
+  In the short runs Tokyo misses both, with 38.4 to 39.4 and 5.7 to 6.0 ms.
+- **The handoff gap misses its target of 50 ms** at every move to Virginia, with 67 to 78 ms, of which 56 are the rise in commit time.
+  It also misses it at the move to London in the first 1.3 s, before any sale, with 62 to 246 ms. Five of sunlog's six runs
+  made that move, against two of six in the previous section. The cause was not investigated.
+- Frankfurt's whole-sale write p99 was 55.7 ms in the first full-length run, and under 27 in the others. The leader arrived
+  0.1 to 0.2 s later in that run.
+- Defaults used 144 to 145 CPU s per million, against 129 to 156 in the previous section and 130 to 134 at `f492047`
+  ([pacing](pacing.md)). Those series ran on other virtual machines, and the baseline and SOFAJRaft are also 3 and 7% above their previous medians.
+  Full length is unchanged. A regression in the short runs is neither shown nor excluded.
+- SOFAJRaft's hot reads remain faster, and its whole-sale write p99 is lower in Tokyo's short sale.
+
+### Each sale, runs in order
+| Sale | Configuration | Settled write p50 | Settled write p99 | Whole write p99 | Settled read p99 | Settled mean | Others' write p99 | `settle_s` |
+|---|---|---|---|---|---|---|---|---|
+| Tokyo | Baseline | 36.1, 36.4, 35.6 | 53.9, 44.6, 60.7 | 245.9, 246.9, 249.3 | 50.5, 41.3, 57.6 | 61.0, 60.8, 60.8 | 279.8, 282.4, 280.6 | 1.5, 1.6, 1.5 |
+| Tokyo | Defaults | 34.6, 34.7, 34.6 | 38.7, 39.4, 38.4 | 240.3, 240.8, 241.0 | 6.0, 6.0, 5.7 | 27.0, 27.5, 27.3 | 292.1, 292.4, 291.1 | 1.5, 1.5, 1.5 |
+| Tokyo | SOFAJRaft | 153.5, 153.3, 153.2 | 157.8, 157.8, 157.1 | 160.4, 160.4, 159.5 | 2.5, 2.2, 2.1 | 63.0, 62.9, 62.8 | 389.9, 389.9, 388.4 | 0.0, 0.0, 0.0 |
+| Tokyo | Full length | 34.5, 34.4, 34.5 | 36.6, 36.6, 36.7 | 39.1, 39.0, 39.2 | 3.9, 3.8, 3.9 | 26.3, 26.2, 26.3 | 291.6, 291.3, 291.3 | 0.6, 0.6, 0.6 |
+| Frankfurt | Baseline | 23.7, 23.9, 23.4 | 38.5, 33.3, 37.1 | 267.3, 266.5, 265.7 | 36.4, 30.7, 35.3 | 48.6, 48.6, 48.3 | 275.7, 276.0, 275.5 | 1.6, 1.5, 1.5 |
+| Frankfurt | Defaults | 22.3, 22.2, 22.3 | 23.9, 24.1, 24.4 | 266.5, 266.8, 266.0 | 4.2, 4.9, 4.7 | 23.3, 23.3, 23.4 | 291.1, 289.3, 290.0 | 1.4, 1.5, 1.5 |
+| Frankfurt | SOFAJRaft | 95.9, 95.9, 95.9 | 97.9, 97.7, 97.9 | 374.0, 355.3, 341.0 | 1.8, 1.7, 1.7 | 49.3, 49.3, 49.2 | 956.9, 958.5, 924.7 | 0.6, 0.6, 0.5 |
+| Frankfurt | Full length | 22.2, 22.2, 22.2 | 23.6, 23.5, 23.3 | 55.7, 26.5, 26.9 | 3.7, 3.5, 3.4 | 22.7, 22.7, 22.6 | 286.7, 286.5, 286.7 | 0.8, 0.6, 0.7 |
+| Virginia | Baseline | 80.7, 80.8, 80.1 | 92.2, 89.8, 94.5 | 122.9, 118.8, 121.4 | 89.8, 87.5, 92.8 | 92.1, 92.1, 91.7 | 338.4, 337.2, 336.9 | 1.5, 1.5, 1.5 |
+| Virginia | Defaults | 78.8, 78.7, 78.7 | 80.3, 80.5, 80.5 | 118.5, 118.3, 118.6 | 4.0, 4.1, 3.7 | 32.1, 32.0, 32.0 | 342.8, 342.8, 342.8 | 1.4, 1.5, 1.5 |
+| Virginia | SOFAJRaft | 95.8, 95.9, 95.9 | 97.5, 97.7, 97.5 | 176.8, 172.3, 117.6 | 1.5, 1.9, 1.7 | 44.6, 44.6, 44.6 | 522.0, 525.8, 499.5 | 0.4, 0.3, 0.3 |
+| Virginia | Full length | 78.7, 78.7, 78.7 | 80.1, 80.1, 80.1 | 116.4, 116.1, 116.2 | 3.4, 3.6, 3.6 | 31.8, 31.8, 31.8 | 341.8, 342.5, 342.5 | 1.2, 1.3, 1.2 |
+
+### Each whole run
+| Configuration | Run | Worst second's p99 | CPU s per million | Leader moves | Generator lateness p99 | Relay lateness p99 | Hot region and its write gap at each handoff |
+|---|---|---|---|---|---|---|---|
+| Baseline | 1 | 337.9 | 257.4 | 4 | 0.55 | 0.76 | Not reported |
+| Baseline | 2 | 327.7 | 242.9 | 4 | 0.69 | 0.91 | Not reported |
+| Baseline | 3 | 333.8 | 248.9 | 4 | 0.34 | 0.42 | Not reported |
+| Defaults | 1 | 288.8 | 144.2 | 4 | 0.32 | 0.55 | Tokyo 225.7 (to London), Tokyo 27.7, Frankfurt 23.8, Virginia 70.6 |
+| Defaults | 2 | 282.6 | 144.6 | 3 | 0.35 | 0.54 | Tokyo 27.2, Frankfurt 22.4, Virginia 66.6 |
+| Defaults | 3 | 280.6 | 144.9 | 4 | 0.33 | 0.52 | Tokyo 246.4 (to London), Tokyo 39.5, Frankfurt 16.9, Virginia 75.3 |
+| SOFAJRaft | 1 | 1007.6 | 200.9 | 3 | 0.35 | 0.43 | Tokyo 623.7, Frankfurt 438.8, Virginia 335.5 |
+| SOFAJRaft | 2 | 991.2 | 203.6 | 3 | 0.32 | 0.40 | Tokyo 615.2, Frankfurt 437.6, Virginia 335.2 |
+| SOFAJRaft | 3 | 987.1 | 193.0 | 3 | 0.30 | 0.40 | Tokyo 649.3, Frankfurt 434.0, Virginia 317.3 |
+| Full length | 1 | 290.8 | 117.6 | 4 | 0.28 | 0.34 | Virginia 74.1 (to London), Tokyo 25.0, Frankfurt 31.9, Virginia 72.7 |
+| Full length | 2 | 290.8 | 116.0 | 4 | 0.28 | 0.34 | Virginia 200.7 (to London), Tokyo 20.6, Frankfurt 27.0, Virginia 67.6 |
+| Full length | 3 | 284.7 | 116.1 | 4 | 0.29 | 0.33 | Virginia 61.7 (to London), Tokyo 29.8, Frankfurt 26.0, Virginia 78.1 |
+
+### Median / worst
+| Sale | Configuration | Settled write p50 | Settled write p99 | Whole write p99 | Settled read p99 | Settled mean | Others' write p99 | `settle_s` |
+|---|---|---|---|---|---|---|---|---|
+| Tokyo | Baseline | 36.1 / 36.4 | 53.9 / 60.7 | 246.9 / 249.3 | 50.5 / 57.6 | 60.8 / 61.0 | 280.6 / 282.4 | 1.5 / 1.6 |
+| Tokyo | Defaults | 34.6 / 34.7 | 38.7 / 39.4 | 240.8 / 241.0 | 6.0 / 6.0 | 27.3 / 27.5 | 292.1 / 292.4 | 1.5 / 1.5 |
+| Tokyo | SOFAJRaft | 153.3 / 153.5 | 157.8 / 157.8 | 160.4 / 160.4 | 2.2 / 2.5 | 62.9 / 63.0 | 389.9 / 389.9 | 0.0 / 0.0 |
+| Tokyo | Full length | 34.5 / 34.5 | 36.6 / 36.7 | 39.1 / 39.2 | 3.9 / 3.9 | 26.3 / 26.3 | 291.3 / 291.6 | 0.6 / 0.6 |
+| Frankfurt | Baseline | 23.7 / 23.9 | 37.1 / 38.5 | 266.5 / 267.3 | 35.3 / 36.4 | 48.6 / 48.6 | 275.7 / 276.0 | 1.5 / 1.6 |
+| Frankfurt | Defaults | 22.3 / 22.3 | 24.1 / 24.4 | 266.5 / 266.8 | 4.7 / 4.9 | 23.3 / 23.4 | 290.0 / 291.1 | 1.5 / 1.5 |
+| Frankfurt | SOFAJRaft | 95.9 / 95.9 | 97.9 / 97.9 | 355.3 / 374.0 | 1.7 / 1.8 | 49.3 / 49.3 | 956.9 / 958.5 | 0.6 / 0.6 |
+| Frankfurt | Full length | 22.2 / 22.2 | 23.5 / 23.6 | 26.9 / 55.7 | 3.5 / 3.7 | 22.7 / 22.7 | 286.7 / 286.7 | 0.7 / 0.8 |
+| Virginia | Baseline | 80.7 / 80.8 | 92.2 / 94.5 | 121.4 / 122.9 | 89.8 / 92.8 | 92.1 / 92.1 | 337.2 / 338.4 | 1.5 / 1.5 |
+| Virginia | Defaults | 78.7 / 78.8 | 80.5 / 80.5 | 118.5 / 118.6 | 4.0 / 4.1 | 32.0 / 32.1 | 342.8 / 342.8 | 1.5 / 1.5 |
+| Virginia | SOFAJRaft | 95.9 / 95.9 | 97.5 / 97.7 | 172.3 / 176.8 | 1.7 / 1.9 | 44.6 / 44.6 | 522.0 / 525.8 | 0.3 / 0.4 |
+| Virginia | Full length | 78.7 / 78.7 | 80.1 / 80.1 | 116.2 / 116.4 | 3.6 / 3.6 | 31.8 / 31.8 | 342.5 / 342.5 | 1.2 / 1.3 |
+
+| Configuration | Worst second's p99 | CPU s per million |
+|---|---|---|
+| Baseline | 333.8 / 337.9 | 248.9 / 257.4 |
+| Defaults | 282.6 / 288.8 | 144.6 / 144.9 |
+| SOFAJRaft | 991.2 / 1007.6 | 200.9 / 203.6 |
+| Full length | 290.8 / 290.8 | 116.1 / 117.6 |
