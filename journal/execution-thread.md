@@ -41,3 +41,37 @@ runs were not checked, so they are not quoted as results.
 - The simulator found that a truncation during a batch cleared the `ConflictIndex`, which uses the state machine.
 - The planted bug `snapshot-during-batch` first survived. The guess was that sessions hide the replay; in fact its edit changed nothing.
 - A backup could capture a part of a batch whose state machine had thrown. `ApplierTest` covers the fix. Both are in the [review](review-of-background-execution.md).
+
+## Checked runs
+`./sunlog bench --workload workloads/capacity.yaml --rate-scale X` on 32 cores (AMD EPYC) that ran only the cluster, the relay and the generator.
+"Before" is `3ffdde7` and "after" is `63a5edc`. **Twenty commits lie between them, among them [leader affinity](pacing.md), so this does not isolate the thread.**
+SOFAJRaft ran at `63a5edc` with `--target jraft`, `leader=sale` and the [earlier search's](peer-baselines.md) `write_delay_ms=2`, `read_delay_ms=1` and `event_loops=4`.
+
+Each of three rounds ran the four rows below in order. SOFAJRaft's rate was bisected over the rounds. The last run of a round was at 600,000 a second
+if 400,000 had passed, and at 300,000 otherwise. A run passes with no unknown outcome and a settled write p99 within 25 ms of its own floor:
+58 ms for sunlog and 174 for SOFAJRaft. Rates are those after the ramp, and times are in ms.
+
+All 12 runs exited with 0 and were linearizable, with no error or failed operation. **Seven are void**, because the generator's lateness p99 exceeded 2 ms.
+A void run can pass, since lateness only adds latency; a void failure does not show that the servers were the limit.
+The cores waited for the host for 97, 50, 95, 114, 115 and 166 s during the six pairs of runs.
+
+| Round | System | Operations a second | Write p50 | Write p99 | Hot read p99 | Unknown | Generator, relay lateness p99 | CPU s per million | Result |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | Before | 400,000 | 491 | 15,000 | 15,000 | 1,025,418 | 4.38, 3.19 | 57.0 | Failed, void |
+| 1 | SOFAJRaft | 160,000 | 156.0 | 163.7 | 9.5 | 0 | 1.03, 0.79 | 72.2 | Passed |
+| 1 | After | 400,000 | 38.7 | 46.8 | 11.6 | 0 | 1.57, 1.04 | 45.6 | Passed |
+| 1 | After | 600,000 | 788 | 15,000 | 15,000 | 3,327,003 | 5.00, 4.49 | 47.5 | Failed, void |
+| 2 | Before | 400,000 | 41.2 | 55.7 | 19.5 | 0 | 1.34, 0.97 | 44.1 | Passed |
+| 2 | SOFAJRaft | 240,000 | 158.6 | 176.8 | 23.9 | 0 | 2.003, 1.46 | 55.1 | Failed, void |
+| 2 | After | 400,000 | 42.4 | 61.9 | 24.2 | 0 | 2.38, 1.87 | 45.5 | Failed, void |
+| 2 | After | 300,000 | 37.0 | 43.8 | 8.6 | 0 | 0.93, 0.79 | 51.4 | Passed |
+| 3 | Before | 400,000 | 49.9 | 109.5 | 62.1 | 0 | 2.15, 1.66 | 45.0 | Failed, void |
+| 3 | SOFAJRaft | 200,000 | 155.4 | 161.9 | 7.1 | 0 | 0.92, 1.01 | 58.5 | Passed |
+| 3 | After | 400,000 | 41.2 | 52.1 | 15.3 | 0 | 2.06, 1.49 | 45.0 | Passed, void |
+| 3 | After | 600,000 | 1,173 | 15,000 | 15,000 | 3,283,238 | 6.04, 4.52 | 44.6 | Failed, void |
+
+- At 400,000 a second, two of three runs pass after and one of three before. The median p99 is 52 ms against 110, and the worst is 62 ms against an overload.
+  The ranges overlap, and in round 2 the old code was faster. CPU time is unchanged.
+- 600,000 a second overloaded the cluster in both runs. It answered about 447,000 a second of the 558,000 that the phase offers on average, with its ramp.
+  The unchecked runs at 700,000 and 1,000,000 above were not reproduced.
+- SOFAJRaft passed at 200,000 a second, and missed by 2.8 ms at 240,000 in a void run. Each rate ran once, so its limit may be higher.
