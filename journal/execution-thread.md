@@ -75,3 +75,7 @@ The cores waited for the host for 97, 50, 95, 114, 115 and 166 s during the six 
 - 600,000 a second overloaded the cluster in both runs. It answered about 447,000 a second of the 558,000 that the phase offers on average, with its ramp.
   The unchecked runs at 700,000 and 1,000,000 above were not reproduced.
 - SOFAJRaft passed at 200,000 a second, and missed by 2.8 ms at 240,000 in a void run. Each rate ran once, so its limit may be higher.
+
+## On a busy host
+Two checked runs at 400,000 a second, of cf204e1 and c5d3ee0, had a settled write p99 of 75.4 and 77.1 ms, with 30 and 153 s of steal time. Both were void.
+In the second, the replicas, generator and relay used 19 of the 32 cores, and no protocol thread over 68% of one. 700,000 and 1,000,000 a second overloaded that host.
