@@ -390,3 +390,6 @@ during its Full length and SOFAJRaft, which ran in that order. No run is left ou
 | Defaults | 282.6 / 288.8 | 144.6 / 144.9 |
 | SOFAJRaft | 991.2 / 1007.6 | 200.9 / 203.6 |
 | Full length | 290.8 / 290.8 | 116.1 / 117.6 |
+
+The plot in docs/performance.md is a further run of 63a5edc at 0.15, on a host with 139 s of steal time. It was valid and linearizable,
+with settled write p99s of 42.7, 29.4 and 81.7 ms, and read p99s of 9.1, 9.0 and 5.1.
