@@ -99,3 +99,14 @@ The full table of the run that docs/interfaces.md summarizes, in median microsec
 | `AppendRecord`, 100 bytes | 1411 / 1821 / 1807 | 1457 / 2093 / 2007 | 1796 / 1673 / 1848 | 1525 / 1902 / 1933 | 1645 / 2054 / 2034 | 1674 / 1628 / 1794 |
 | `CreateEvent` | 1537 / 1746 / 1974 | 1687 / 2263 / 2140 | 1757 / 2085 / 1991 | 2642 / 2955 / 3932 | 2560 / 2904 / 4159 | 2710 / 2578 / 4157 |
 | `DeleteEvent` | 1443 / 1631 / 2126 | 1404 / 2051 / 1933 | 1802 / 1821 / 1746 | 1642 / 2126 / 1979 | 1629 / 2056 / 2304 | 1705 / 1874 / 1992 |
+
+## After leader affinity
+One run each of 63a5edc, with the command of docs/performance.md, on a host with busy tenants. All were valid and linearizable, with no
+unknown or failed operation. The steal time differs too much to rank the interfaces, so the manual keeps the series from an idle host.
+
+| Interface | Settled write p99, ms | Read p99, ms | CPU s per million | Steal time, s |
+|---|---|---|---|---|
+| Stream | 41.6 | 8.1 | 172 | 151 |
+| Unary gRPC | 43.4 | 10.4 | 242 | 98 |
+| HTTP | 44.4 | 9.8 | 281 | 72 |
+| 30,000 connections | 38.3 | 6.1 | 263 | 24 |
