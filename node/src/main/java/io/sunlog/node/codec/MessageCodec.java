@@ -9,7 +9,7 @@ public final class MessageCodec {
    * The version of the handshake, the frames, the messages and the log entries inside them. A
    * connection states it once, in its handshake.
    */
-  public static final int WIRE_VERSION = 1;
+  public static final int WIRE_VERSION = 2;
 
   private final int replicaCount;
 

@@ -341,7 +341,7 @@ final class TransportTest {
     fixture.connectRawSocket(A).sendBytes(encodeHandshakeOfB(200, Lane.DATA, 1).setShort(4, 99));
 
     fixture.waitUntil(() -> endpointA.hasWarning("not a sunlog replica"));
-    fixture.waitUntil(() -> endpointA.hasWarning("the wire version is 99, expected 1"));
+    fixture.waitUntil(() -> endpointA.hasWarning("the wire version is 99, expected 2"));
     assertThat(endpointA.deliveries).isEmpty();
   }
 
