@@ -13,6 +13,7 @@ import io.sunlog.cli.operations.QuorumCommand;
 import io.sunlog.cli.operations.RecoverCommand;
 import io.sunlog.cli.operations.RestoreCommand;
 import io.sunlog.cli.operations.StatusCommand;
+import io.sunlog.node.transport.HostNameCache;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
@@ -76,6 +77,7 @@ public final class SunlogCommand {
   private SunlogCommand() {}
 
   public static void main(String[] arguments) {
+    HostNameCache.limitTimeToLive();
     System.exit(createCommandLine(arguments).execute(arguments));
   }
 

@@ -8,10 +8,11 @@ import java.util.List;
 public final class CommandProcesses {
   private CommandProcesses() {}
 
-  public static ProcessBuilder createProcessBuilder(List<String> arguments) {
+  public static ProcessBuilder createProcessBuilder(List<String> arguments, String... jvmOptions) {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(List.of("-Xmx256m", "-cp", System.getProperty("java.class.path")));
+    command.addAll(List.of(jvmOptions));
     command.add(SunlogCommand.class.getName());
     command.addAll(arguments);
     return new ProcessBuilder(command);

@@ -5,6 +5,7 @@ import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.node.storage.StorageOptions;
 import io.sunlog.node.tls.ReplicaTls;
+import io.sunlog.node.transport.HostNameCache;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -28,6 +29,7 @@ public final class NodeBuilder {
 
   /** Starts the configuration of the replica {@code replicaId}. */
   public NodeBuilder(String clusterId, String replicaId, Path dataDirectory) {
+    HostNameCache.limitTimeToLive();
     this.clusterId = clusterId;
     this.replicaId = replicaId;
     this.dataDirectory = dataDirectory;

@@ -8,7 +8,7 @@ import io.sunlog.node.SunlogNode;
 import io.sunlog.server.grpc.GrpcServer;
 import io.sunlog.server.http.HttpServer;
 import io.sunlog.server.network.ClientNetwork;
-import io.sunlog.server.network.ConnectionLimiter;
+import io.sunlog.server.network.DescriptorBudget;
 import io.sunlog.server.security.ClientSecurity;
 import io.sunlog.server.service.FeedService;
 import io.sunlog.server.service.RequestService;
@@ -45,9 +45,12 @@ public final class SunlogServer implements AutoCloseable {
   /**
    * Recovers the data directory and listens. It does not wait for the other replicas.
    *
-   * @throws IOException if the data directory or an address cannot be used
+   * @throws IOException if the data directory or an address cannot be used, or the descriptor limit
+   *     is too low
    */
   public static SunlogServer start(ServerConfiguration configuration) throws IOException {
+    int maxConnections =
+        DescriptorBudget.computeMaxConnections(configuration.node().membership().getReplicaCount());
     ExpiryWarmUp.expireOneHold();
     CompletableFuture<Void> libraries =
         CompletableFuture.runAsync(
@@ -60,7 +63,7 @@ public final class SunlogServer implements AutoCloseable {
             SunlogNode.start(configuration.node(), factory), configuration.node().getReplicaId());
     try {
       libraries.join();
-      server.startListeners(configuration);
+      server.startListeners(configuration, maxConnections);
     } catch (IOException | RuntimeException e) {
       server.close();
       throw e;
@@ -117,10 +120,8 @@ public final class SunlogServer implements AutoCloseable {
     var _ = JsonMapper.builder().build().valueToTree(Map.of());
   }
 
-  private synchronized void startListeners(ServerConfiguration configuration) throws IOException {
-    int maxConnections =
-        ConnectionLimiter.computeMaxConnections(
-            configuration.node().membership().getReplicaCount());
+  private synchronized void startListeners(ServerConfiguration configuration, int maxConnections)
+      throws IOException {
     ClientNetwork network = new ClientNetwork(maxConnections);
     stopActions.push(network::close);
     FeedService feed = new FeedService(node, configuration.node());

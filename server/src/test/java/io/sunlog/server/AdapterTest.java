@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.grpc.ManagedChannel;
+import io.grpc.health.v1.HealthCheckRequest;
+import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
+import io.grpc.health.v1.HealthGrpc;
 import io.grpc.netty.NettyChannelBuilder;
 import io.sunlog.api.v1.RequestBatch;
 import io.sunlog.api.v1.Response;
@@ -23,6 +26,7 @@ import io.sunlog.server.service.FeedService;
 import io.sunlog.server.service.RequestService;
 import io.sunlog.server.translation.ClientIdCodec;
 import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -213,13 +217,42 @@ class AdapterTest {
 
   @Test
   void connectionsBeyondTheCapAreClosed() throws IOException {
+    openConnectionsUpToTheCap();
+    Socket grpcSocket = registerResource(new Socket());
+    grpcSocket.connect(configuration.grpcAddress());
+    grpcSocket.setSoTimeout(60_000);
+    assertThat(connectHttp().isAtEndOfInput()).isTrue();
+    // Only the HTTP/2 preface and GOAWAY precede the end of the stream.
+    assertThat(grpcSocket.getInputStream().readAllBytes()).hasSizeLessThan(256);
+    assertThat(http.sendGet("/livez").status()).isEqualTo(200);
+  }
+
+  @Test
+  void connectionsBeyondTheCapGetOnlyHealthChecks() throws IOException {
+    openConnectionsUpToTheCap();
+    for (int i = 0; i < 200; i++) {
+      // The client leaves these open, so they are more than the server keeps.
+      Answer refusal = connectHttp().sendGet("/v1/events/e/seats/0");
+      assertThat(refusal.status()).isEqualTo(503);
+      assertThat(refusal.getText("message")).contains("cap of " + MAX_CONNECTIONS);
+    }
+
+    assertThat(connectHttp().sendGet("/livez").status()).isEqualTo(200);
+    assertThat(connectHttp().sendGet("/readyz").status())
+        .isEqualTo(http.sendGet("/readyz").status());
+    ManagedChannel channel =
+        NettyChannelBuilder.forAddress(configuration.grpcAddress()).usePlaintext().build();
+    resources.push(channel::shutdownNow);
+    var health = HealthGrpc.newBlockingStub(channel).check(HealthCheckRequest.getDefaultInstance());
+    assertThat(health.getStatus()).isIn(ServingStatus.SERVING, ServingStatus.NOT_SERVING);
+    assertThatThrownBy(() -> SunlogGrpc.newBlockingV2Stub(channel).execute().read())
+        .hasMessageContainingAll("UNAVAILABLE", "cap of " + MAX_CONNECTIONS);
+  }
+
+  private void openConnectionsUpToTheCap() throws IOException {
     for (int i = 1; i < MAX_CONNECTIONS; i++) {
       assertThat(connectHttp().sendGet("/livez").status()).isEqualTo(200);
     }
-    assertThat(connectHttp().isAtEndOfInput()).isTrue();
-    assertThat(registerResource(new RawHttpClient(configuration.grpcAddress())).isAtEndOfInput())
-        .isTrue();
-    assertThat(http.sendGet("/livez").status()).isEqualTo(200);
   }
 
   @Test

@@ -31,6 +31,8 @@ import picocli.CommandLine.Spec;
     })
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
 public final class InitCommand implements Callable<Integer> {
+  private static final String HOSTS_FILE = "hosts";
+
   private record Summary(
       String clusterId,
       String directory,
@@ -79,6 +81,7 @@ public final class InitCommand implements Callable<Integer> {
     if (!credentials.getAuthorities().hasAuthority()) {
       requireFirstRun();
     }
+    requireUnchangedReplicaSet(deployment);
     if (rotationStep != null) {
       credentials.getAuthorities().rotateAuthority(rotationStep, deployment.clusterId());
     }
@@ -100,7 +103,7 @@ public final class InitCommand implements Callable<Integer> {
           ReplicaFile.formatConfiguration(deployment, replica));
     }
     PrivateFiles.writeFile(
-        outputDirectory.resolve("hosts"),
+        outputDirectory.resolve(HOSTS_FILE),
         deployment.replicas().stream()
             .map(replica -> replica.id() + " " + replica.host() + "\n")
             .collect(Collectors.joining()));
@@ -120,6 +123,28 @@ public final class InitCommand implements Callable<Integer> {
         String.join(",", summary.endpoints()) + "\n");
     json.printResult(spec.commandLine().getOut(), summary, formatSummary(summary));
     return 0;
+  }
+
+  /** Replicas refuse a peer whose list of replicas differs from theirs, also in its order. */
+  private void requireUnchangedReplicaSet(Deployment deployment) throws IOException {
+    Path hostsFile = outputDirectory.resolve(HOSTS_FILE);
+    if (!Files.exists(hostsFile)) {
+      return;
+    }
+    // An id names its region, so equal ids imply equal regions.
+    List<String> formerIds =
+        Files.readAllLines(hostsFile).stream()
+            .filter(line -> !line.isBlank())
+            .map(line -> line.split(" ", 2)[0])
+            .toList();
+    List<String> ids = deployment.replicas().stream().map(Deployment.Replica::id).toList();
+    if (!ids.equals(formerIds)) {
+      throw new IOException(
+          ("the topology has the replicas %s, but %s was written for %s; a cluster's replicas and"
+                  + " their order cannot change, so pass the former --topology, or restore a backup"
+                  + " into a new cluster in another directory")
+              .formatted(ids, outputDirectory, formerIds));
+    }
   }
 
   private void requireFirstRun() throws IOException {

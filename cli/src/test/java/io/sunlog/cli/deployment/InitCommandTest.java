@@ -85,6 +85,24 @@ class InitCommandTest {
   }
 
   @Test
+  void aLaterRunRefusesAChangedOrReorderedReplicaSet() throws IOException {
+    String document = "cluster_id: test\naddresses: {a-1: 'a:7000', b-1: 'b:7000'}";
+    Path topologyFile = deployment.output.resolveSibling("topology.yaml");
+    String roundTrips = "\nrtt_ms: {a: {b: 10}}";
+    Files.writeString(topologyFile, "regions: {a: 1, b: 1}" + roundTrips);
+    assertThat(deployment.executeInit(document).error()).isEmpty();
+    String key = Files.readString(deployment.getReplicaFile(0, "replica.key"));
+
+    Files.writeString(topologyFile, "regions: {b: 1, a: 1}" + roundTrips);
+    assertThat(deployment.executeInit(document).error())
+        .contains("has the replicas [b-1, a-1]", "written for [a-1, b-1]");
+    Files.writeString(topologyFile, "regions: {a: 1}");
+    assertThat(deployment.executeInit(document.replace(", b-1: 'b:7000'", "")).error())
+        .contains("has the replicas [a-1]", "written for [a-1, b-1]");
+    assertThat(deployment.getReplicaFile(0, "replica.key")).hasContent(key);
+  }
+
+  @Test
   void errorsNameTheFileTheLineAndTheKey() throws IOException {
     assertRefused("client_names", "client_name", "deployment.yaml:5: client_name: unknown key");
     assertRefused("a-2", "a-3", "deployment.yaml:4: addresses.a-3: unknown key");

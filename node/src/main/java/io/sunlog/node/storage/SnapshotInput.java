@@ -10,6 +10,9 @@ import java.util.zip.CRC32C;
 
 /** Reads and verifies a range of a snapshot's content from its data files. */
 final class SnapshotInput extends InputStream {
+  /** A snapshot has up to 513 files, more than the descriptors that are reserved for storage. */
+  private static final int MAX_OPEN_FILES = 16;
+
   private final FileSystem fileSystem;
   private final SnapshotManifest manifest;
   private final long endOffset;
@@ -56,9 +59,14 @@ final class SnapshotInput extends InputStream {
 
   @Override
   public void close() throws IOException {
+    closeFiles();
+  }
+
+  private void closeFiles() throws IOException {
     for (FileSystem.File file : openFiles.values()) {
       file.close();
     }
+    openFiles.clear();
   }
 
   /** Returns false at the end of the range. */
@@ -79,6 +87,9 @@ final class SnapshotInput extends InputStream {
     String name = data.getName();
     FileSystem.File file = openFiles.get(data.number());
     if (file == null) {
+      if (openFiles.size() == MAX_OPEN_FILES) {
+        closeFiles();
+      }
       file = fileSystem.openFile(name);
       openFiles.put(data.number(), file);
     }

@@ -68,6 +68,7 @@ public final class GrpcServer implements AutoCloseable {
             .permitKeepAliveTime(1, TimeUnit.SECONDS)
             .permitKeepAliveWithoutCalls(true)
             .intercept(new AuthenticationInterceptor(security))
+            .intercept(new ConnectionCapInterceptor(network.getConnectionLimiter()))
             .addService(sunlogService)
             .addService(health.getHealthService());
     SslContext sslContext = security.createSslContext(GrpcSslContexts::configure);

@@ -21,6 +21,7 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.sunlog.api.v1.Response;
 import io.sunlog.inventory.Limits;
+import io.sunlog.server.network.ConnectionLimiter;
 import io.sunlog.server.security.Caller;
 import io.sunlog.server.service.ReplyQueue;
 import io.sunlog.server.service.RequestService;
@@ -54,6 +55,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private final HttpAccessControl accessControl;
   private final Channel channel;
   private final BooleanSupplier draining;
+
+  /** Why API requests are refused, on a connection beyond the cap. */
+  private final @Nullable String capRefusal;
+
   private final ReplyQueue replies;
 
   /** The unanswered requests, oldest first. The first {@code startedCount} have been started. */
@@ -103,9 +108,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       RequestService service,
       Map<String, HttpResource> resources,
       HttpAccessControl accessControl,
+      ConnectionLimiter limiter,
       Channel channel,
       BooleanSupplier draining) {
     this.draining = draining;
+    capRefusal =
+        limiter.isExcessConnection(channel.localAddress(), channel.remoteAddress())
+            ? limiter.describeRefusal()
+            : null;
     this.accessControl = accessControl;
     this.service = service;
     this.resources = resources;
@@ -221,7 +231,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   private void enqueueExchange(Exchange exchange) {
     incoming = null;
-    exchange.keepAlive &= !draining.getAsBoolean();
+    exchange.keepAlive &= !draining.getAsBoolean() && capRefusal == null;
     inputEnded = !exchange.keepAlive;
     exchanges.add(exchange);
     advanceExchanges();
@@ -288,6 +298,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     try {
       if (exchange.resource != null) {
         startResource(exchange, exchange.resource, exchange.url);
+      } else if (capRefusal != null) {
+        exchange.response = Responses.createUnknown(Responses.OVERLOADED, capRefusal).build();
       } else {
         Objects.requireNonNull(exchange.caller)
             .restrictExecutor(service::executeRequest)

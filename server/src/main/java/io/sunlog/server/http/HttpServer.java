@@ -56,7 +56,12 @@ public final class HttpServer implements AutoCloseable {
                             new HttpRequestDecoder(),
                             new HttpResponseEncoder(),
                             new HttpConnection(
-                                service, resources, accessControl, channel, () -> draining));
+                                service,
+                                resources,
+                                accessControl,
+                                network.getConnectionLimiter(),
+                                channel,
+                                () -> draining));
                   }
                 })
             .bind(address)

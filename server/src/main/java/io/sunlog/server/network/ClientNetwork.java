@@ -44,6 +44,10 @@ public final class ClientNetwork implements AutoCloseable {
     return readPacer;
   }
 
+  public ConnectionLimiter getConnectionLimiter() {
+    return limiter;
+  }
+
   public int getConnectionCount() {
     return limiter.getConnectionCount();
   }

@@ -1,55 +1,62 @@
 package io.sunlog.server.network;
 
-import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler.Sharable;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.sunlog.node.transport.Transport;
-import java.lang.management.ManagementFactory;
+import java.net.SocketAddress;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Closes accepted connections beyond a cap, so that clients cannot use up the descriptors that the
- * log and the peers need. It belongs in the pipeline of listening channels.
+ * Caps the client connections, so that they cannot use up the descriptors that the log and the
+ * peers need. A connection beyond the cap is an excess connection: it may ask only for health
+ * checks and metrics, and is closed after a timeout or to make room for later ones.
+ *
+ * <p>This handler belongs in the pipeline of listening channels.
  */
 @Sharable
+@SuppressWarnings("FutureReturnValueIgnored") // Listeners of closeFuture release the resources.
 public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
-  private static final Logger LOGGER = LoggerFactory.getLogger(ConnectionLimiter.class);
-  private static final int MAX_CONNECTIONS = 65_536;
-  private static final int MIN_RESERVED_DESCRIPTORS = 2048;
+  /** Includes the excess connections that are being closed. */
+  static final int MAX_EXCESS_CONNECTIONS = 64;
 
-  /** For jars, storage files and event loops. */
-  private static final int FILE_DESCRIPTORS = 384;
+  private static final Logger LOGGER = LoggerFactory.getLogger(ConnectionLimiter.class);
+  private static final int MAX_OPEN_EXCESS_CONNECTIONS = 48;
+  private static final int EXCESS_TIMEOUT_SECONDS = 3;
+
+  /** Identifies a connection where gRPC does not expose its channel. */
+  private record Endpoints(@Nullable SocketAddress local, @Nullable SocketAddress remote) {}
 
   private final int maxConnections;
   private final Semaphore permits;
-  private final AtomicLong refusalCount = new AtomicLong();
+  private final SequencedMap<Endpoints, Channel> excessChannels = new LinkedHashMap<>();
+  private volatile boolean hasExcessChannels;
+  private long refusalCount;
 
-  public ConnectionLimiter(int maxConnections) {
+  ConnectionLimiter(int maxConnections) {
     this.maxConnections = maxConnections;
     permits = new Semaphore(maxConnections);
   }
 
-  /** Returns the cap for this process's descriptor limit. */
-  public static int computeMaxConnections(int replicaCount) {
-    if (ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
-        && system.getMaxFileDescriptorCount() > 0) {
-      return computeMaxConnections(system.getMaxFileDescriptorCount(), replicaCount);
+  /** Returns whether the connection from {@code remote} to {@code local} is beyond the cap. */
+  public boolean isExcessConnection(@Nullable SocketAddress local, @Nullable SocketAddress remote) {
+    if (!hasExcessChannels) {
+      return false;
     }
-    return MAX_CONNECTIONS;
+    synchronized (this) {
+      return excessChannels.containsKey(new Endpoints(local, remote));
+    }
   }
 
-  static int computeMaxConnections(long descriptorLimit, int replicaCount) {
-    int reservedCount =
-        Math.max(
-            MIN_RESERVED_DESCRIPTORS,
-            FILE_DESCRIPTORS + Transport.computeMaxSocketCount(replicaCount));
-    return (int)
-        Math.min(MAX_CONNECTIONS, Math.max(descriptorLimit / 2, descriptorLimit - reservedCount));
+  /** Returns the message for a request that is refused on an excess connection. */
+  public String describeRefusal() {
+    return "the replica is at its cap of " + maxConnections + " client connections";
   }
 
   int getConnectionCount() {
@@ -57,19 +64,55 @@ public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
   }
 
   @Override
-  @SuppressWarnings("FutureReturnValueIgnored") // addListener returns its receiver.
   public void channelRead(ChannelHandlerContext context, Object message) {
     Channel accepted = (Channel) message;
     if (permits.tryAcquire()) {
       accepted.closeFuture().addListener(_ -> permits.release());
       context.fireChannelRead(accepted);
+    } else {
+      acceptExcessConnection(context, accepted);
+    }
+  }
+
+  private synchronized void acceptExcessConnection(
+      ChannelHandlerContext context, Channel accepted) {
+    if (Long.bitCount(++refusalCount) == 1) {
+      LOGGER.warn(
+          "{} client connections have exceeded the cap of {}", refusalCount, maxConnections);
+    }
+    if (excessChannels.size() == MAX_EXCESS_CONNECTIONS) {
+      // The channel has no event loop yet, which an ordinary close needs.
+      accepted.unsafe().closeForcibly();
       return;
     }
-    // The channel has no event loop yet, which an ordinary close needs.
-    accepted.unsafe().closeForcibly();
-    long count = refusalCount.incrementAndGet();
-    if (Long.bitCount(count) == 1) {
-      LOGGER.warn("Refused {} client connections at the cap of {}", count, maxConnections);
-    }
+    Endpoints endpoints = new Endpoints(accepted.localAddress(), accepted.remoteAddress());
+    excessChannels.putLast(endpoints, accepted);
+    hasExcessChannels = true;
+    var timeout =
+        context
+            .executor()
+            .schedule(
+                () -> {
+                  accepted.close();
+                },
+                EXCESS_TIMEOUT_SECONDS,
+                TimeUnit.SECONDS);
+    accepted
+        .closeFuture()
+        .addListener(
+            _ -> {
+              timeout.cancel(false);
+              removeExcessConnection(endpoints, accepted);
+            });
+    context.fireChannelRead(accepted);
+    excessChannels.values().stream()
+        .limit(Math.max(0, excessChannels.size() - MAX_OPEN_EXCESS_CONNECTIONS))
+        .toList()
+        .forEach(Channel::close);
+  }
+
+  private synchronized void removeExcessConnection(Endpoints endpoints, Channel channel) {
+    excessChannels.remove(endpoints, channel);
+    hasExcessChannels = !excessChannels.isEmpty();
   }
 }
