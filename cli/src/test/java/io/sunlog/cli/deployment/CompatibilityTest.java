@@ -41,7 +41,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Opens the files that earlier versions wrote. An archive is never changed or removed. */
 @Timeout(120)
 @ParameterizedClass
-@ValueSource(strings = "format-1.zip")
+@ValueSource(strings = {"format-1.zip", "released-cffc894.zip"})
 class CompatibilityTest {
   private static final Membership MEMBERSHIP =
       new Membership(

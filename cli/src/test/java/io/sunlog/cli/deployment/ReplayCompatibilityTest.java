@@ -1,0 +1,91 @@
+package io.sunlog.cli.deployment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.sunlog.cli.Execution;
+import io.sunlog.client.Inventory;
+import io.sunlog.client.Transport;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Compares this version with what a release answered on the same data. The log has every kind of
+ * write, deletions of events with orders among them, both before and after the snapshot.
+ */
+@Timeout(120)
+class ReplayCompatibilityTest {
+  private static final ObjectMapper MAPPER = new ObjectMapper();
+
+  @TempDir Path directory;
+  private Path content;
+
+  @BeforeEach
+  void extractArchive() throws Exception {
+    content = Fixture.extractArchive("released-cffc894-sales.zip", directory.resolve("content"));
+  }
+
+  @Test
+  void everyEntryReplaysToItsReleasedResult() throws Exception {
+    try (TestDeployment deployment = Fixture.startCluster(content, directory.resolve("cluster"))) {
+      assertReleasedSeats(deployment);
+      Execution log =
+          Execution.executeCommand(
+              "log",
+              "--json",
+              "--endpoints=" + deployment.getAddress(0, Transport.STREAM),
+              "--ca-file=" + deployment.getCaFile(),
+              "--token-file=" + deployment.getTokenFile("admin"));
+
+      List<String> expectedLines = Files.readAllLines(content.resolve("feed.jsonl"));
+      List<String> lines = log.output().lines().toList();
+      assertThat(log.error()).isEmpty();
+      assertThat(lines.size()).isGreaterThanOrEqualTo(expectedLines.size());
+      for (int i = 0; i < expectedLines.size(); i++) {
+        assertFields(
+            "entry " + (i + 1),
+            MAPPER.readTree(lines.get(i)),
+            MAPPER.readTree(expectedLines.get(i)));
+      }
+    }
+  }
+
+  @Test
+  void backupRestoresEverySeat() throws Exception {
+    try (TestDeployment deployment = new TestDeployment(directory.resolve("restored"), 1)) {
+      deployment.writeFiles("");
+      String configuration = "--config=" + deployment.getReplicaFile(0, "sunlog.yaml");
+      String backup = content.resolve("backup").toString();
+      assertThat(Execution.executeCommand("restore", backup, configuration).error()).isEmpty();
+      deployment.startServer(0);
+      assertReleasedSeats(deployment);
+    }
+  }
+
+  private void assertReleasedSeats(TestDeployment deployment) throws IOException {
+    Inventory inventory = deployment.connectAdmin(Transport.STREAM).getInventory();
+    JsonNode expectedStates = MAPPER.readTree(content.resolve("seats.json").toFile());
+    for (String eventId : List.of("early", "late")) {
+      assertThat(inventory.getSeatRange(eventId, 0, 100).getValueOrThrow().getStates())
+          .isEqualTo(expectedStates.get(eventId).asText());
+    }
+  }
+
+  /** Requires every field of {@code expected}. Later versions may add fields. */
+  private static void assertFields(String path, JsonNode actual, JsonNode expected) {
+    if (expected.isObject()) {
+      for (var field : expected.properties()) {
+        assertFields(path + "." + field.getKey(), actual.path(field.getKey()), field.getValue());
+      }
+    } else {
+      assertThat((Object) actual).as(path).isEqualTo(expected);
+    }
+  }
+}
