@@ -66,6 +66,7 @@ class OverloadTest {
             0,
             replica == 4 ? refusedCount : 0,
             0,
+            0,
             0);
     return new Observation.ReplicaObservation(1, true, true, roundTripMicros, 500, load);
   }

@@ -69,7 +69,8 @@ final class SimulatedGateway {
             conflictingReads,
             0,
             0,
-            0);
+            0,
+            reads);
     inTransit.add(new Heartbeat(seconds + delaySeconds, bootId, load));
   }
 

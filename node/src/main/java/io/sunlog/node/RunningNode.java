@@ -5,6 +5,7 @@ import io.sunlog.controller.AdaptiveController;
 import io.sunlog.core.Replica;
 import io.sunlog.core.apply.StateImage;
 import io.sunlog.core.apply.StateLoader;
+import io.sunlog.core.clock.ClockToken;
 import io.sunlog.core.disk.DiskEvent;
 import io.sunlog.core.host.ReplicaOptions;
 import io.sunlog.core.host.ReplicaStatus;
@@ -40,6 +41,7 @@ import java.util.function.LongConsumer;
 /** Assembles a replica from its parts, and starts and stops them in order. */
 final class RunningNode implements SunlogNode {
   private final String clusterId;
+  private final long bootId;
   private final Storage storage;
   private final BackgroundLogger logger;
   private final DiskWorkers diskWorkers;
@@ -69,6 +71,7 @@ final class RunningNode implements SunlogNode {
             configuration.policy(),
             configuration.limits());
     this.clusterId = configuration.clusterId();
+    this.bootId = options.bootId();
     this.storage = storage;
     this.peerAddresses = new CopyOnWriteArrayList<>(configuration.peerAddresses());
     this.logger = logger;
@@ -140,6 +143,11 @@ final class RunningNode implements SunlogNode {
   @Override
   public ReplicaStatus getStatus() {
     return loop.getStatus();
+  }
+
+  @Override
+  public ClockToken issueClockToken() {
+    return new ClockToken(bootId, ProtocolClock.readNanos());
   }
 
   @Override

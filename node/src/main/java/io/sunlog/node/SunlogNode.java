@@ -1,5 +1,6 @@
 package io.sunlog.node;
 
+import io.sunlog.core.clock.ClockToken;
 import io.sunlog.core.host.ReplicaStatus;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
@@ -46,6 +47,13 @@ public interface SunlogNode extends AutoCloseable {
    * least as new as its outcome.
    */
   ReplicaStatus getStatus();
+
+  /**
+   * Reads the clock, without blocking, and returns a token for the requests that have already
+   * arrived. Never give it to a request that arrives later. The time between a request's arrival
+   * and this call shortens the leases of the reads that return the token.
+   */
+  ClockToken issueClockToken();
 
   /** Returns the live counters of protocol events and unknown outcomes. */
   NodeCounters getCounters();

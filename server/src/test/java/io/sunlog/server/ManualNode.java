@@ -1,5 +1,6 @@
 package io.sunlog.server;
 
+import io.sunlog.core.clock.ClockToken;
 import io.sunlog.core.host.Drain;
 import io.sunlog.core.host.ReplicaStatus;
 import io.sunlog.core.message.Standing;
@@ -66,6 +67,11 @@ final class ManualNode implements SunlogNode {
         ProtocolClock.readNanos(),
         Measurements.NONE,
         List.of(new ReplicaStatus.PeerStatus(true, false, 0, 0, null)));
+  }
+
+  @Override
+  public ClockToken issueClockToken() {
+    return new ClockToken(1, ProtocolClock.readNanos());
   }
 
   @Override

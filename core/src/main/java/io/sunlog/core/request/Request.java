@@ -1,8 +1,10 @@
 package io.sunlog.core.request;
 
+import io.sunlog.core.clock.CallerTime;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.tuning.Controller;
 import io.sunlog.core.tuning.TuningPolicy;
+import org.jspecify.annotations.Nullable;
 
 /** A request to any replica. Each gets exactly one {@link Outcome}. */
 public sealed interface Request {
@@ -15,14 +17,28 @@ public sealed interface Request {
    */
   record Write(Payload.ClientCommand command) implements Request {}
 
+  /** A request that a read strategy answers. */
+  sealed interface ReadRequest extends Request {
+    /** Returns the time that lets the gateway use a lease, or null. A proxy does not receive it. */
+    @Nullable CallerTime callerTime();
+  }
+
   /** Executes a linearizable query. Gives {@link Outcome.Answered}. */
-  record Read(byte[] query) implements Request {}
+  record Read(byte[] query, @Nullable CallerTime callerTime) implements ReadRequest {
+    public Read(byte[] query) {
+      this(query, null);
+    }
+  }
 
   /**
    * Gives {@link Outcome.Answered} with an empty result and an index that covers every write
    * acknowledged before this request. A proxying replica may not have applied that index yet.
    */
-  record ReadBarrier() implements Request {}
+  record ReadBarrier(@Nullable CallerTime callerTime) implements ReadRequest {
+    public ReadBarrier() {
+      this(null);
+    }
+  }
 
   /** Gives {@link Outcome.ClientIdIssued}. */
   record IssueClientId() implements Request {}

@@ -16,6 +16,8 @@ package io.sunlog.core.tuning;
  * @param refusedCount the requests that it refused as overloaded
  * @param regionalReadCount the reads that it executed as a lease holder
  * @param waitingRegionalReadCount those of them that conflicted with a pending intent
+ * @param tokenReadCount those of {@code readCount} that had an unexpired clock token of this
+ *     gateway
  */
 public record GatewayLoad(
     long sampleNanos,
@@ -30,6 +32,7 @@ public record GatewayLoad(
     long conflictingReadCount,
     long refusedCount,
     long regionalReadCount,
-    long waitingRegionalReadCount) {
-  public static final GatewayLoad NONE = new GatewayLoad(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+    long waitingRegionalReadCount,
+    long tokenReadCount) {
+  public static final GatewayLoad NONE = new GatewayLoad(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
 }

@@ -1,5 +1,6 @@
 package io.sunlog.core.tuning;
 
+import io.sunlog.core.clock.CallerTime;
 import io.sunlog.core.host.ReplicaContext;
 import io.sunlog.core.host.Timeouts;
 import io.sunlog.core.log.Payload;
@@ -31,6 +32,7 @@ public final class LoadMeter {
   private long refusedCount;
   private long regionalReadCount;
   private long waitingRegionalReadCount;
+  private long tokenReadCount;
 
   public LoadMeter(ReplicaContext context) {
     this.context = context;
@@ -38,8 +40,10 @@ public final class LoadMeter {
   }
 
   public void recordArrival(Request request) {
-    if (request instanceof Request.Read) {
+    if (request instanceof Request.Read read) {
       readCount++;
+      CallerTime callerTime = read.callerTime();
+      tokenReadCount += callerTime != null && callerTime.isUsableBy(context.getBootId()) ? 1 : 0;
     } else if (request instanceof Request.Write(Payload.ClientCommand command)) {
       writeCount++;
       clientBitmap.set((int) command.clientId().randomBits() & (CLIENT_BITMAP_BITS - 1));
@@ -97,6 +101,7 @@ public final class LoadMeter {
         conflictingReadCount,
         refusedCount,
         regionalReadCount,
-        waitingRegionalReadCount);
+        waitingRegionalReadCount,
+        tokenReadCount);
   }
 }

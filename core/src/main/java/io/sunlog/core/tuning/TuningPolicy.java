@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param pinnedLeaders the set of replicas that should lead, or empty; never blocks a failover
  * @param pinnedReplicationQuorum the required {@code w}, or {@link #UNPINNED}
  * @param pinnedReadStrategy the only rule that may complete a read, or null
- * @param leasesEnabled whether the read strategies that use clocks are allowed
+ * @param leaseMode which reads may use the strategies that depend on clocks
  * @param regionalLeasesEnabled whether the controller may grant scopes to holders
  */
 public record TuningPolicy(
@@ -19,13 +19,35 @@ public record TuningPolicy(
     int pinnedLeaders,
     int pinnedReplicationQuorum,
     @Nullable ReadStrategy pinnedReadStrategy,
-    boolean leasesEnabled,
+    LeaseMode leaseMode,
     boolean regionalLeasesEnabled) {
   /** The value of a setting that pins nothing. */
   public static final int UNPINNED = 0;
 
   public static final TuningPolicy AUTOMATIC =
       new TuningPolicy(true, UNPINNED, UNPINNED, null, true, true);
+
+  /** Creates a policy whose leases need clock tokens if {@code leasesEnabled}, or are off. */
+  public TuningPolicy(
+      boolean controllerEnabled,
+      int pinnedLeaders,
+      int pinnedReplicationQuorum,
+      @Nullable ReadStrategy pinnedReadStrategy,
+      boolean leasesEnabled,
+      boolean regionalLeasesEnabled) {
+    this(
+        controllerEnabled,
+        pinnedLeaders,
+        pinnedReplicationQuorum,
+        pinnedReadStrategy,
+        leasesEnabled ? LeaseMode.WITH_CLOCK_TOKEN : LeaseMode.NEVER,
+        regionalLeasesEnabled);
+  }
+
+  /** Returns whether any read may use a lease. */
+  public boolean leasesEnabled() {
+    return leaseMode != LeaseMode.NEVER;
+  }
 
   /** One component of the policy, whose value is exchanged as an {@code int}. */
   public enum Setting {
@@ -36,7 +58,7 @@ public record TuningPolicy(
     PINNED_REPLICATION_QUORUM(3),
     /** A result of {@link #encodeReadStrategy}. */
     PINNED_READ_STRATEGY(4),
-    /** 1 or 0. */
+    /** A result of {@link LeaseMode#getCode}. */
     LEASES_ENABLED(5),
     /** 1 or 0. */
     REGIONAL_LEASES_ENABLED(6);
@@ -88,14 +110,14 @@ public record TuningPolicy(
   public boolean allowsStrategy(ReadStrategy strategy) {
     // The log can hold a pin from before the configuration file turned leases off.
     ReadStrategy pinned =
-        pinnedReadStrategy == ReadStrategy.LEASE && !leasesEnabled
+        pinnedReadStrategy == ReadStrategy.LEASE && !leasesEnabled()
             ? ReadStrategy.LEADER
             : pinnedReadStrategy;
     return (pinned == null || pinned == strategy)
         && switch (strategy) {
           case LEADER, QUORUM -> true;
-          case LEASE -> leasesEnabled;
-          case REGIONAL -> leasesEnabled && regionalLeasesEnabled;
+          case LEASE -> leasesEnabled();
+          case REGIONAL -> leasesEnabled() && regionalLeasesEnabled;
         };
   }
 
@@ -118,7 +140,7 @@ public record TuningPolicy(
       case PINNED_LEADERS -> pinnedLeaders;
       case PINNED_REPLICATION_QUORUM -> pinnedReplicationQuorum;
       case PINNED_READ_STRATEGY -> encodeReadStrategy(pinnedReadStrategy);
-      case LEASES_ENABLED -> leasesEnabled ? 1 : 0;
+      case LEASES_ENABLED -> leaseMode.getCode();
       case REGIONAL_LEASES_ENABLED -> regionalLeasesEnabled ? 1 : 0;
     };
   }
@@ -129,7 +151,7 @@ public record TuningPolicy(
         setting == Setting.PINNED_LEADERS ? value : pinnedLeaders,
         setting == Setting.PINNED_REPLICATION_QUORUM ? value : pinnedReplicationQuorum,
         setting == Setting.PINNED_READ_STRATEGY ? decodeReadStrategy(value) : pinnedReadStrategy,
-        setting == Setting.LEASES_ENABLED ? value != 0 : leasesEnabled,
+        setting == Setting.LEASES_ENABLED ? LeaseMode.fromCode(value) : leaseMode,
         setting == Setting.REGIONAL_LEASES_ENABLED ? value != 0 : regionalLeasesEnabled);
   }
 
@@ -147,7 +169,7 @@ public record TuningPolicy(
               + ", not "
               + pinnedReplicationQuorum);
     }
-    if (pinnedReadStrategy == ReadStrategy.LEASE && !leasesEnabled) {
+    if (pinnedReadStrategy == ReadStrategy.LEASE && !leasesEnabled()) {
       throw new IllegalArgumentException("read_strategy cannot be lease while leases is false");
     }
     if ((pinnedLeaders & ~ReplicaSets.ofAll(membership.getReplicaCount())) != 0) {

@@ -161,7 +161,8 @@ final class MessageDecoder {
         reader.readNonNegativeLong("conflictingReadCount"),
         reader.readNonNegativeLong("refusedCount"),
         reader.readNonNegativeLong("regionalReadCount"),
-        reader.readNonNegativeLong("waitingRegionalReadCount"));
+        reader.readNonNegativeLong("waitingRegionalReadCount"),
+        reader.readNonNegativeLong("tokenReadCount"));
   }
 
   private Message readVoteRequest() {

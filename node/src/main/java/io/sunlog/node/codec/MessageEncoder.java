@@ -141,6 +141,7 @@ final class MessageEncoder {
     writer.writeVarLong(load.refusedCount());
     writer.writeVarLong(load.regionalReadCount());
     writer.writeVarLong(load.waitingRegionalReadCount());
+    writer.writeVarLong(load.tokenReadCount());
   }
 
   private void writeHeartbeatReply(Message.HeartbeatReply reply) {

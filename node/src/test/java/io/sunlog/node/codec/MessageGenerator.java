@@ -155,6 +155,7 @@ final class MessageGenerator {
             nextCount(),
             nextCount(),
             nextCount(),
+            nextCount(),
             nextCount()),
         random.nextBoolean(),
         LongStream.generate(this::nextCount).limit(ReadStrategy.values().length).toArray());

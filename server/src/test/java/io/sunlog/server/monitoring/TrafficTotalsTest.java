@@ -50,6 +50,7 @@ class TrafficTotalsTest {
             0,
             0,
             0,
+            0,
             0);
     return new Message.Heartbeat(
         0,

@@ -146,8 +146,8 @@ final class ReplicaProcess implements Effects {
    */
   void submitRequest(Request request, Consumer<Outcome> callback) {
     Consumer<Outcome> checkAnswer =
-        request instanceof Request.Read(byte[] query)
-            ? environment.logs.getReads().createCheck(query)
+        request instanceof Request.Read read
+            ? environment.logs.getReads().createCheck(read.query())
             : _ -> {};
     Consumer<Outcome> deliverOutcome =
         outcome -> {

@@ -100,7 +100,8 @@ final class ModelGateway {
         conflictingReadCount,
         0,
         0,
-        0);
+        0,
+        readCount);
   }
 
   /** Returns the arrivals since the last call. A scope's number is its index plus 1. */
