@@ -65,8 +65,9 @@ public final class JsonResponseWriter {
             || response.getOutcome() == Outcome.OUTCOME_REJECTED) {
           json.writeNumberField(field.getName(), response.getIndex());
         }
-      } else if (field.getContainingOneof() == null
-          && field.getNumber() != Response.REQUEST_ID_FIELD_NUMBER) {
+      } else if (field.getRealContainingOneof() == null
+          && field.getNumber() != Response.REQUEST_ID_FIELD_NUMBER
+          && (!field.hasPresence() || response.hasField(field))) {
         writeField(json, response, field);
       }
     }
