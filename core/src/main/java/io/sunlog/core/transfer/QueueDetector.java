@@ -1,0 +1,76 @@
+package io.sunlog.core.transfer;
+
+import io.sunlog.core.host.Timeouts;
+
+/** Detects a standing queue on a transfer's path from the response times of its requests. */
+final class QueueDetector {
+  enum Verdict {
+    NO_QUEUE,
+    /** The response was late, but jitter, a pause or a draining queue may be the cause. */
+    UNDECIDED,
+    STANDING_QUEUE
+  }
+
+  private static final long MIN_QUEUE_DELAY = 2 * Timeouts.MILLISECOND;
+
+  /** A delay of up to this part of the base response time counts as jitter. */
+  private static final int JITTER_DIVISOR = 20;
+
+  /** A standing queue delays all requests of this period, and {@link #MIN_LATE_COUNT} or more. */
+  private static final long MIN_LATE_PERIOD = 12 * Timeouts.MILLISECOND;
+
+  private static final int MIN_LATE_COUNT = 4;
+
+  /** A queue is draining if its delay falls by this part of the elapsed time. */
+  private static final int DRAIN_DIVISOR = 16;
+
+  /** The base response time is the minimum of the last one to two such periods. */
+  private static final long BASE_PERIOD = 5000 * Timeouts.MILLISECOND;
+
+  private long periodStartNanos;
+  private long currentMinimumNanos = Long.MAX_VALUE;
+  private long previousMinimumNanos = Long.MAX_VALUE;
+
+  // The present run of late responses.
+  private int lateCount;
+  private long firstLateSentNanos;
+  private long firstLateResponseNanos;
+
+  /** Returns the response time without a queue, or 0 before the first response. */
+  long getBaseNanos() {
+    return currentMinimumNanos == Long.MAX_VALUE
+        ? 0
+        : Math.min(currentMinimumNanos, previousMinimumNanos);
+  }
+
+  /** Classifies a response that took {@code responseNanos} from {@code sentNanos}. */
+  Verdict classifyResponse(long sentNanos, long responseNanos) {
+    updateBase(sentNanos, responseNanos);
+    long baseNanos = getBaseNanos();
+    if (responseNanos - baseNanos <= MIN_QUEUE_DELAY + baseNanos / JITTER_DIVISOR) {
+      lateCount = 0;
+      return Verdict.NO_QUEUE;
+    }
+    if (lateCount++ == 0) {
+      firstLateSentNanos = sentNanos;
+      firstLateResponseNanos = responseNanos;
+    }
+    long periodNanos = sentNanos - firstLateSentNanos;
+    if (lateCount < MIN_LATE_COUNT || periodNanos < MIN_LATE_PERIOD) {
+      return Verdict.UNDECIDED;
+    }
+    lateCount = 0;
+    return responseNanos < firstLateResponseNanos - periodNanos / DRAIN_DIVISOR
+        ? Verdict.UNDECIDED
+        : Verdict.STANDING_QUEUE;
+  }
+
+  private void updateBase(long sentNanos, long responseNanos) {
+    if (currentMinimumNanos == Long.MAX_VALUE || sentNanos - periodStartNanos >= BASE_PERIOD) {
+      periodStartNanos = sentNanos;
+      previousMinimumNanos = currentMinimumNanos;
+      currentMinimumNanos = responseNanos;
+    }
+    currentMinimumNanos = Math.min(currentMinimumNanos, responseNanos);
+  }
+}

@@ -1,0 +1,173 @@
+package io.sunlog.core.transfer;
+
+import io.sunlog.core.host.ReplicaContext;
+import io.sunlog.core.host.Timeouts;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Paces the requests of one background transfer from one source, so that the responses take only
+ * the bandwidth that other traffic leaves (journal/background-transfers.md).
+ *
+ * <p>The rate grows exponentially until response times show a standing queue, and then falls by a
+ * quarter. A queue anywhere on the path counts: at either replica's interface, between them, or at
+ * the source's disk. A request asks for a millisecond's bytes, so no response is a long burst, and
+ * the caller must pipeline its requests.
+ */
+public final class TransferPacer {
+  /** The most requests that await a response. A source must accept that many from each peer. */
+  public static final int MAX_PENDING_REQUESTS = 512;
+
+  /** The most bytes that those requests ask for. */
+  public static final int MAX_PENDING_BYTES = 8 << 20;
+
+  private static final double NANOS_PER_SECOND = 1e9;
+  private static final double MIN_BYTES_PER_SECOND = 64 << 10;
+  private static final double INITIAL_BYTES_PER_SECOND = 1 << 20;
+  private static final double MAX_BYTES_PER_SECOND = 1 << 30;
+  private static final double DECREASE_FACTOR = 0.75;
+  private static final int MIN_REQUEST_BYTES = 4 << 10;
+  private static final long REQUEST_INTERVAL = Timeouts.MILLISECOND;
+
+  /** Pending requests cover the base response time and at most this much more. */
+  private static final long WINDOW_MARGIN = 50 * Timeouts.MILLISECOND;
+
+  /** The rate grows by a factor of e in this time plus {@link #GROWTH_ROUND_TRIPS}. */
+  private static final long MIN_GROWTH_TIME = 150 * Timeouts.MILLISECOND;
+
+  private static final int GROWTH_ROUND_TRIPS = 4;
+
+  /** Growth is this many times slower near the rate that last caused a queue. */
+  private static final int PROBING_SLOWDOWN = 4;
+
+  private static final int MIN_URGENT_WINDOW_REQUESTS = 2;
+  private static final int MAX_URGENT_WINDOW_REQUESTS = 16;
+
+  /** {@code paced} is whether the request had to wait, and so tests the present rate. */
+  private record PendingRequest(long sentNanos, int sizeBytes, boolean paced) {}
+
+  private final ReplicaContext context;
+  private final QueueDetector detector = new QueueDetector();
+  private final Map<Long, PendingRequest> pendingRequests = new HashMap<>();
+  private long pendingBytes;
+  private double bytesPerSecond = INITIAL_BYTES_PER_SECOND;
+  private double congestedBytesPerSecond;
+  private long nextRequestNanos;
+  private long lastDecreaseNanos;
+  private boolean waiting;
+  private boolean urgent;
+  private int urgentWindowRequests = MIN_URGENT_WINDOW_REQUESTS;
+
+  public TransferPacer(ReplicaContext context) {
+    this.context = context;
+    nextRequestNanos = context.getNowNanos();
+    lastDecreaseNanos = context.getNowNanos();
+  }
+
+  /** An urgent transfer, for which commits wait, is limited only by a window of requests. */
+  public void setUrgent(boolean urgent) {
+    this.urgent = urgent;
+  }
+
+  /**
+   * Returns the number of bytes for which a request may ask now, or 0 if it must wait. Call it
+   * during each flush while there is something to request: it schedules the next flush.
+   */
+  public int getRequestBytes() {
+    int maxBytes = context.getLimits().snapshotChunkBytes();
+    int sizeBytes =
+        urgent
+            ? maxBytes
+            : (int) Math.min(Math.max(computeBytes(REQUEST_INTERVAL), MIN_REQUEST_BYTES), maxBytes);
+    if (!isWindowOpen() || pendingBytes + sizeBytes > MAX_PENDING_BYTES) {
+      return 0;
+    }
+    if (!urgent && nextRequestNanos - context.getNowNanos() > 0) {
+      waiting = true;
+      context.requestFlushBy(nextRequestNanos);
+      return 0;
+    }
+    return sizeBytes;
+  }
+
+  /** Records a request for about {@code sizeBytes}, which {@code key} identifies. */
+  public void recordRequest(long key, int sizeBytes) {
+    long nowNanos = context.getNowNanos();
+    PendingRequest replaced =
+        pendingRequests.put(key, new PendingRequest(nowNanos, sizeBytes, waiting));
+    pendingBytes += sizeBytes - (replaced == null ? 0 : replaced.sizeBytes());
+    // A late flush makes up for at most one interval.
+    if (nowNanos - nextRequestNanos > REQUEST_INTERVAL) {
+      nextRequestNanos = nowNanos - REQUEST_INTERVAL;
+      waiting = false;
+    }
+    chargeBytes(sizeBytes);
+  }
+
+  /** Records the response to the request {@code key}, unless that is no longer pending. */
+  public void recordResponse(long key, int sizeBytes) {
+    PendingRequest request = pendingRequests.remove(key);
+    if (request == null) {
+      return;
+    }
+    pendingBytes -= request.sizeBytes();
+    if (urgent) {
+      urgentWindowRequests = Math.min(urgentWindowRequests + 1, MAX_URGENT_WINDOW_REQUESTS);
+      return;
+    }
+    chargeBytes(Math.max(0, sizeBytes - request.sizeBytes()));
+    long sentNanos = request.sentNanos();
+    QueueDetector.Verdict verdict =
+        detector.classifyResponse(sentNanos, context.getNowNanos() - sentNanos);
+    if (sentNanos - lastDecreaseNanos < 0) {
+      return;
+    }
+    if (verdict == QueueDetector.Verdict.STANDING_QUEUE) {
+      decreaseRate();
+    } else if (verdict == QueueDetector.Verdict.NO_QUEUE && request.paced()) {
+      increaseRate(Math.min(sizeBytes, request.sizeBytes()));
+    }
+  }
+
+  /** Forgets the pending requests after a timeout, and lowers the rate. */
+  public void cancelRequests() {
+    pendingRequests.clear();
+    pendingBytes = 0;
+    urgentWindowRequests = 1;
+    decreaseRate();
+  }
+
+  private boolean isWindowOpen() {
+    double windowBytes =
+        urgent
+            ? (double) urgentWindowRequests * context.getLimits().snapshotChunkBytes()
+            : computeBytes(detector.getBaseNanos() + WINDOW_MARGIN);
+    return pendingRequests.size() < MAX_PENDING_REQUESTS && pendingBytes < windowBytes;
+  }
+
+  private double computeBytes(long durationNanos) {
+    return bytesPerSecond * durationNanos / NANOS_PER_SECOND;
+  }
+
+  private void chargeBytes(int sizeBytes) {
+    if (!urgent) {
+      nextRequestNanos += (long) (sizeBytes * NANOS_PER_SECOND / bytesPerSecond);
+    }
+  }
+
+  private void increaseRate(int receivedBytes) {
+    long growthNanos = MIN_GROWTH_TIME + GROWTH_ROUND_TRIPS * detector.getBaseNanos();
+    if (bytesPerSecond * DECREASE_FACTOR < congestedBytesPerSecond) {
+      growthNanos *= PROBING_SLOWDOWN;
+    }
+    bytesPerSecond =
+        Math.min(
+            bytesPerSecond + receivedBytes * NANOS_PER_SECOND / growthNanos, MAX_BYTES_PER_SECOND);
+  }
+
+  private void decreaseRate() {
+    lastDecreaseNanos = context.getNowNanos();
+    congestedBytesPerSecond = bytesPerSecond;
+    bytesPerSecond = Math.max(bytesPerSecond * DECREASE_FACTOR, MIN_BYTES_PER_SECOND);
+  }
+}
