@@ -15,7 +15,11 @@ enum FileKind {
   SNAPSHOT_DATA("snapshot-data-", 0x534c5344, 3),
   FEED("feed-", 0x534c4644, 4);
 
-  static final int FORMAT_VERSION = 1;
+  /** The version of every file that is written. */
+  static final int FORMAT_VERSION = 2;
+
+  /** Files are read from this version on. One directory can hold files of several versions. */
+  static final int MIN_FORMAT_VERSION = 1;
 
   /** The size of a header without its fields. */
   static final int HEADER_BYTES = Records.HEADER_BYTES + 2 * Integer.BYTES;
@@ -41,9 +45,14 @@ enum FileKind {
     private static final long serialVersionUID = 1;
 
     VersionException(String path, int version) {
-      super(path + " has format version " + version + "; expected version " + FORMAT_VERSION);
+      super(
+          "%s has format version %d; expected version %d to %d"
+              .formatted(path, version, MIN_FORMAT_VERSION, FORMAT_VERSION));
     }
   }
+
+  /** An intact header. */
+  record Header(int version, ByteBuffer fields) {}
 
   /** Returns the name of a kind's only file. */
   String getName() {
@@ -89,15 +98,21 @@ enum FileKind {
 
   /** Returns the fields of the header of {@code file}, or null if the header is corrupt. */
   @Nullable ByteBuffer readHeader(FileSystem.File file, String path) throws IOException {
+    Header header = readVersionedHeader(file, path);
+    return header == null ? null : header.fields();
+  }
+
+  /** Returns the header of {@code file}, or null if it is corrupt. */
+  @Nullable Header readVersionedHeader(FileSystem.File file, String path) throws IOException {
     int length = (int) Math.min(file.getSize(), MAX_HEADER_BYTES);
     ByteBuffer body = Records.readRecord(Records.readRange(file, 0, length));
     if (body == null || body.remaining() < 2 * Integer.BYTES || body.getInt() != magic) {
       return null;
     }
     int version = body.getInt();
-    if (version != FORMAT_VERSION) {
+    if (version < MIN_FORMAT_VERSION || version > FORMAT_VERSION) {
       throw new VersionException(path, version);
     }
-    return body.remaining() >= longFieldCount * Long.BYTES ? body : null;
+    return body.remaining() >= longFieldCount * Long.BYTES ? new Header(version, body) : null;
   }
 }
