@@ -1,5 +1,7 @@
 package io.sunlog.checker;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.sunlog.api.v1.Hold;
 import io.sunlog.api.v1.Order;
 import java.util.ArrayList;
@@ -29,6 +31,11 @@ record Booking(
     } catch (NumberFormatException e) {
       return 0;
     }
+  }
+
+  int getModelledBytes() {
+    int referenceBytes = deadlineMillis == 0 ? paymentReference.getBytes(UTF_8).length : 256;
+    return 40 + 3 * seats.length + buyer.getBytes(UTF_8).length + referenceBytes;
   }
 
   List<Integer> listSeats() {

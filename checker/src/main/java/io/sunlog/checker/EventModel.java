@@ -37,6 +37,8 @@ final class EventModel {
   private final SequencedSet<Long> expiredHolds = new LinkedHashSet<>();
   private final Map<String, Integer> seatCountByBuyer = new HashMap<>();
   private final IntConsumer seatChangeListener;
+  private final int sectionCount;
+  private long bookingBytes;
 
   private record SeatSelection(List<Integer> seats, int count, String section, boolean adjacent) {}
 
@@ -44,12 +46,22 @@ final class EventModel {
     id = request.getEventId();
     maxSeatsPerBuyer = request.getMaxSeatsPerBuyer();
     onSale = request.getOnSale();
+    sectionCount = request.getSectionsCount();
     seatMap = new SeatMap(request.getSectionsList());
     this.seatChangeListener = seatChangeListener;
   }
 
+  long getModelledBytes() {
+    return 2560
+        + 512L * sectionCount
+        + seatMap.getSeatCount() / 3
+        + 8L * seatMap.getUsedBlockSeatCount()
+        + bookingBytes
+        + 16L * expiredHolds.size();
+  }
+
   /** Executes the normalized {@code write}, which neither creates nor deletes the event. */
-  Response applyWrite(long index, long logTimeMillis, Request write) {
+  Response applyWrite(long index, long logTimeMillis, Request write, boolean budgetReached) {
     long deadlineMillis = logTimeMillis + 1000L * Requests.getTtlSeconds(write);
     return switch (write.getOperationCase()) {
       case OPEN_EVENT, CLOSE_EVENT -> {
@@ -62,6 +74,7 @@ final class EventModel {
             hold.getBuyer(),
             new SeatSelection(
                 hold.getSeatsList(), hold.getCount(), hold.getSection(), hold.getAdjacent()),
+            budgetReached,
             seats ->
                 addHold(
                     new Booking(index, hold.getBuyer(), seats, deadlineMillis, ""), logTimeMillis));
@@ -72,6 +85,7 @@ final class EventModel {
             order.getBuyer(),
             new SeatSelection(
                 order.getSeatsList(), order.getCount(), order.getSection(), order.getAdjacent()),
+            budgetReached,
             seats ->
                 addOrder(
                     new Booking(index, order.getBuyer(), seats, 0, order.getPaymentReference())));
@@ -117,7 +131,10 @@ final class EventModel {
   }
 
   private Response takeSeats(
-      String buyer, SeatSelection selection, Function<int[], Response> action) {
+      String buyer,
+      SeatSelection selection,
+      boolean budgetReached,
+      Function<int[], Response> action) {
     if (!onSale) {
       return createRejection("event_closed");
     }
@@ -151,6 +168,9 @@ final class EventModel {
             : seatMap.findBestAvailable(section, count, selection.adjacent());
     if (seats == null || !allFree) {
       return createRejection("seat_unavailable");
+    }
+    if (budgetReached) {
+      return createRejection(InventoryModel.BUDGET_REASON);
     }
     Arrays.sort(seats);
     return action.apply(seats);
@@ -192,12 +212,14 @@ final class EventModel {
   private Response addHold(Booking hold, long logTimeMillis) {
     holds.put(hold.index(), hold);
     setSeatStates(hold, SeatMap.HELD);
+    bookingBytes += hold.getModelledBytes();
     return createHoldResult(hold, logTimeMillis);
   }
 
   private Response addOrder(Booking order) {
     orders.put(order.index(), order);
     setSeatStates(order, SeatMap.SOLD);
+    bookingBytes += order.getModelledBytes();
     return createOk()
         .setOrderResult(
             OrderResult.newBuilder()
@@ -208,6 +230,7 @@ final class EventModel {
 
   private void removeBooking(Map<Long, Booking> bookings, Booking booking) {
     bookings.remove(booking.index());
+    bookingBytes -= booking.getModelledBytes();
     setSeatStates(booking, SeatMap.FREE);
   }
 

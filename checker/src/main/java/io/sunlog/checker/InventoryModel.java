@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * only {@code outcome}, {@code reason} and the result; compare it with {@link #hasSameResult}.
  */
 public final class InventoryModel {
+  static final String BUDGET_REASON = "memory_budget_exceeded";
+
   private static final int MAX_EVENTS = 100_000;
   private static final long MAX_TOTAL_SEATS = 500_000_000;
   private static final long MAX_SEATS_PER_EVENT = 10_000_000;
@@ -29,6 +31,8 @@ public final class InventoryModel {
   private final Map<String, EventModel> events = new HashMap<>();
   private final IntConsumer seatChangeListener;
   private long totalSeatCount;
+  private long modelledBytes;
+  private long budgetBytes = Long.MAX_VALUE;
 
   public InventoryModel() {
     this(seat -> {});
@@ -49,15 +53,30 @@ public final class InventoryModel {
     return applyNormalizedWrite(index, logTimeMillis, Requests.normalizeWrite(write));
   }
 
+  /** Executes a {@code memory_budget} entry. */
+  public void setMemoryBudget(long budgetBytes) {
+    this.budgetBytes = budgetBytes;
+  }
+
+  /** Returns the size that the memory budget limits. */
+  public long getModelledBytes() {
+    return modelledBytes;
+  }
+
   /** Executes an expiry and returns those of {@code holdIds} that expired, in order. */
   public List<String> applyExpiry(long logTimeMillis, String eventId, List<String> holdIds) {
     EventModel event = events.get(eventId);
     List<String> expiredIds = new ArrayList<>();
+    if (event == null) {
+      return expiredIds;
+    }
+    long previousBytes = event.getModelledBytes();
     for (String holdId : holdIds) {
-      if (event != null && event.expireHold(holdId, logTimeMillis)) {
+      if (event.expireHold(holdId, logTimeMillis)) {
         expiredIds.add(holdId);
       }
     }
+    modelledBytes += event.getModelledBytes() - previousBytes;
     return expiredIds;
   }
 
@@ -89,11 +108,18 @@ public final class InventoryModel {
       return createRejection("event_not_found");
     }
     if (write.hasDeleteEvent()) {
+      if (!write.getDeleteEvent().getForce() && event.holds.size() + event.orders.size() > 0) {
+        return createRejection("event_not_empty");
+      }
+      modelledBytes -= event.getModelledBytes();
       events.remove(event.id);
       totalSeatCount -= event.seatMap.getSeatCount();
       return createOk().build();
     }
-    return event.applyWrite(index, logTimeMillis, write);
+    long previousBytes = event.getModelledBytes();
+    Response response = event.applyWrite(index, logTimeMillis, write, modelledBytes >= budgetBytes);
+    modelledBytes += event.getModelledBytes() - previousBytes;
+    return response;
   }
 
   private Response createEvent(CreateEventRequest request) {
@@ -115,7 +141,12 @@ public final class InventoryModel {
     if (events.size() == MAX_EVENTS || totalSeatCount + seatCount > MAX_TOTAL_SEATS) {
       return createRejection("capacity_exceeded");
     }
-    events.put(request.getEventId(), new EventModel(request, seatChangeListener));
+    if (modelledBytes >= budgetBytes) {
+      return createRejection(BUDGET_REASON);
+    }
+    EventModel event = new EventModel(request, seatChangeListener);
+    events.put(event.id, event);
+    modelledBytes += event.getModelledBytes();
     totalSeatCount += seatCount;
     return createOk().build();
   }

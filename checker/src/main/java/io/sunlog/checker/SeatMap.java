@@ -6,7 +6,9 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +18,7 @@ final class SeatMap {
   static final byte HELD = 'h';
   static final byte SOLD = 's';
   static final int ANY_SECTION = -1;
+  private static final int BLOCK_SEAT_COUNT = 1024;
 
   private final List<Section> sections;
 
@@ -30,6 +33,11 @@ final class SeatMap {
   private final @Nullable SectionSummary[] cachedSummaries;
   private int heldCount;
   private int soldCount;
+
+  /** The number of taken seats in each block that has any, by the block's first seat. */
+  private final Map<Integer, Integer> takenCountsByBlock = new HashMap<>();
+
+  private int usedBlockSeatCount;
 
   SeatMap(List<Section> sections) {
     this.sections = sections;
@@ -80,10 +88,27 @@ final class SeatMap {
     int section = searchResult >= 0 ? searchResult : -searchResult - 2;
     addToCounts(section, states[seat], -1);
     addToCounts(section, state, 1);
+    if ((state == FREE) != (states[seat] == FREE)) {
+      addToBlock(section, seat, state == FREE ? -1 : 1);
+    }
     states[seat] = state;
     bookingIndexes[seat] = bookingIndex;
     takenSeats.set(seat, state != FREE);
     cachedSummaries[section] = null;
+  }
+
+  /** Returns the size of the blocks that have a held or sold seat. */
+  int getUsedBlockSeatCount() {
+    return usedBlockSeatCount;
+  }
+
+  private void addToBlock(int section, int seat, int delta) {
+    int blockStart = seat - (seat - firstSeats[section]) % BLOCK_SEAT_COUNT;
+    int takenCount = takenCountsByBlock.merge(blockStart, delta, Integer::sum);
+    if (takenCount == 0 || takenCount == delta) {
+      usedBlockSeatCount +=
+          delta * Math.min(BLOCK_SEAT_COUNT, firstSeats[section + 1] - blockStart);
+    }
   }
 
   private void addToCounts(int section, byte state, int delta) {

@@ -134,7 +134,7 @@ final class DemoSales implements AutoCloseable {
     client.getInventory().listEvents(request).getValueOrThrow().getEventsList().stream()
         .map(EventListing::getEventId)
         .filter(eventId -> eventId.startsWith(prefix))
-        .map(client.getAsyncInventory()::deleteEvent)
+        .map(client.getAsyncInventory()::forceDeleteEvent)
         .toList()
         .forEach(deletion -> deletion.join().getValueOrThrow());
   }

@@ -88,7 +88,13 @@ public final class AsyncInventory {
     return execute(Request.newBuilder().setCloseEvent(request), AsyncInventory::readNoValue);
   }
 
-  /** Deletes an event. */
+  /** Deletes an event with its holds and orders. It needs the admin role. */
+  public CompletableFuture<Result<Empty>> forceDeleteEvent(String eventId) {
+    var request = DeleteEventRequest.newBuilder().setEventId(eventId).setForce(true);
+    return execute(Request.newBuilder().setDeleteEvent(request), AsyncInventory::readNoValue);
+  }
+
+  /** Deletes an event, unless it has holds or orders: that is {@code event_not_empty}. */
   public CompletableFuture<Result<Empty>> deleteEvent(String eventId) {
     var request = DeleteEventRequest.newBuilder().setEventId(eventId);
     return execute(Request.newBuilder().setDeleteEvent(request), AsyncInventory::readNoValue);

@@ -54,7 +54,12 @@ public final class Inventory {
     return client.waitForResult(() -> operations.closeEvent(eventId));
   }
 
-  /** Deletes an event. */
+  /** Deletes an event with its holds and orders. It needs the admin role. */
+  public Result<Empty> forceDeleteEvent(String eventId) {
+    return client.waitForResult(() -> operations.forceDeleteEvent(eventId));
+  }
+
+  /** Deletes an event, unless it has holds or orders: that is {@code event_not_empty}. */
   public Result<Empty> deleteEvent(String eventId) {
     return client.waitForResult(() -> operations.deleteEvent(eventId));
   }

@@ -109,7 +109,7 @@ final class BuyerIndex {
     page.movePairs(nextSlot, -1);
     if (page.count == 0) {
       pages.remove(pageIndex);
-    } else if (4 * page.count < page.ids.length) {
+    } else if (page.ids.length > page.count + 4 + page.count / 2) {
       page.resizeArrays();
     }
   }

@@ -22,6 +22,10 @@ final class ByteSlice {
     return this;
   }
 
+  int getLength() {
+    return end - start;
+  }
+
   boolean isEmpty() {
     return start == end;
   }

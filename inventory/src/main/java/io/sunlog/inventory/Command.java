@@ -52,8 +52,10 @@ public sealed interface Command {
     }
   }
 
-  /** Removes an event with its holds and orders. */
-  record DeleteEvent(String eventId) implements EventCommand {
+  /**
+   * Removes an event. One that has holds or orders is removed, with them, only by {@code force}.
+   */
+  record DeleteEvent(String eventId, boolean force) implements EventCommand {
     public DeleteEvent {
       Limits.checkEventId(eventId);
     }

@@ -22,7 +22,7 @@ import io.sunlog.inventory.SeatSelection.Named;
 public final class CommandCodec {
   private static final int CREATE_EVENT = 1;
   private static final int SET_ON_SALE = 2;
-  private static final int DELETE_EVENT = 3;
+  private static final int FORCE_DELETE_EVENT = 3;
   private static final int CREATE_HOLD = 4;
   private static final int CREATE_ORDER = 5;
   private static final int PURCHASE_HOLD = 6;
@@ -31,6 +31,7 @@ public final class CommandCodec {
   private static final int REFUND_ORDER = 9;
   private static final int EXPIRE_HOLDS = 10;
   private static final int APPEND_RECORD = 11;
+  private static final int DELETE_EMPTY_EVENT = 12;
 
   private CommandCodec() {}
 
@@ -46,7 +47,8 @@ public final class CommandCodec {
                 .writeBoolean(create.onSale());
           }
           case SetOnSale set -> startCommand(SET_ON_SALE, set).writeBoolean(set.onSale());
-          case DeleteEvent delete -> startCommand(DELETE_EVENT, delete);
+          case DeleteEvent delete ->
+              startCommand(delete.force() ? FORCE_DELETE_EVENT : DELETE_EMPTY_EVENT, delete);
           case CreateHold hold ->
               writeSelection(
                       startCommand(CREATE_HOLD, hold).writeText(hold.buyer()), hold.selection())
@@ -94,7 +96,8 @@ public final class CommandCodec {
                   reader.readInt(),
                   reader.readBoolean());
           case SET_ON_SALE -> new SetOnSale(eventId, reader.readBoolean());
-          case DELETE_EVENT -> new DeleteEvent(eventId);
+          case FORCE_DELETE_EVENT -> new DeleteEvent(eventId, true);
+          case DELETE_EMPTY_EVENT -> new DeleteEvent(eventId, false);
           case CREATE_HOLD ->
               new CreateHold(eventId, reader.readText(), readSelection(reader), reader.readInt());
           case CREATE_ORDER ->

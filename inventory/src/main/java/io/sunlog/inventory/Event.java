@@ -37,10 +37,11 @@ import java.util.function.Function;
 /** The state and the rules of one event. */
 final class Event {
   private final CreateEvent definition;
+  private final long definitionBytes;
   private final ExpirySchedule schedule;
   private final SeatMap seats;
-  private final ReservationTable holds = new ReservationTable(SnapshotPart.HOLD_PAGE);
-  private final ReservationTable orders = new ReservationTable(SnapshotPart.ORDER_PAGE);
+  private final ReservationTable holds = new ReservationTable(ReservationKind.HOLD);
+  private final ReservationTable orders = new ReservationTable(ReservationKind.ORDER);
   private final ExpiredHolds expiredHolds = new ExpiredHolds();
   private boolean onSale;
   private long captureCountAtLastChange = -1;
@@ -51,6 +52,7 @@ final class Event {
   Event(CreateEvent definition, ExpirySchedule schedule) {
     this.definition = definition;
     this.schedule = schedule;
+    definitionBytes = MemoryModel.computeEventBytes(definition);
     seats = new SeatMap(definition.sections());
     onSale = definition.onSale();
     settingsPart = createSettingsPart(definition, onSale);
@@ -123,6 +125,18 @@ final class Event {
     return kind == ReservationKind.HOLD ? holds : orders;
   }
 
+  boolean hasReservations() {
+    return !holds.isEmpty() || !orders.isEmpty();
+  }
+
+  long getModelledBytes() {
+    return definitionBytes
+        + (long) MemoryModel.SEAT_OWNER_BYTES * seats.getOwnerSlotCount()
+        + holds.getModelledBytes()
+        + orders.getModelledBytes()
+        + (long) MemoryModel.EXPIRED_HOLD_BYTES * expiredHolds.getCount();
+  }
+
   Result setOnSale(boolean newOnSale) {
     onSale = newOnSale;
     settingsPart = createSettingsPart(definition, onSale);
@@ -134,10 +148,11 @@ final class Event {
     holds.forEachReservation(schedule::removeHold);
   }
 
-  Result createHold(long index, long timeMillis, CreateHold command) {
+  Result createHold(long index, long timeMillis, CreateHold command, boolean mayGrow) {
     return takeSeats(
         command.buyer(),
         command.selection(),
+        mayGrow,
         selected -> {
           long deadlineMillis = timeMillis + 1000L * command.ttlSeconds();
           Reservation hold = new Reservation(index, command.buyer(), selected, deadlineMillis, "");
@@ -148,10 +163,11 @@ final class Event {
         });
   }
 
-  Result createOrder(long index, CreateOrder command) {
+  Result createOrder(long index, CreateOrder command, boolean mayGrow) {
     return takeSeats(
         command.buyer(),
         command.selection(),
+        mayGrow,
         selected -> addOrder(index, command.buyer(), selected, command.paymentReference()));
   }
 
@@ -189,7 +205,7 @@ final class Event {
           holds.replaceReservation(extended);
           schedule.removeHold(hold);
           schedule.addHold(getId(), extended);
-          return new Held(hold.id(), hold.seats(), (int) ((deadlineMillis - timeMillis) / 1000));
+          return new Held(hold.id(), hold.seats(), extended.getRemainingSeconds(timeMillis));
         });
   }
 
@@ -231,7 +247,8 @@ final class Event {
     };
   }
 
-  private Result takeSeats(String buyer, SeatSelection selection, Function<int[], Result> action) {
+  private Result takeSeats(
+      String buyer, SeatSelection selection, boolean mayGrow, Function<int[], Result> action) {
     if (!onSale) {
       return new Rejected(Rejection.EVENT_CLOSED);
     }
@@ -257,7 +274,10 @@ final class Event {
             > limit) {
       return new Rejected(Rejection.BUYER_LIMIT);
     }
-    return selected == null ? new Rejected(Rejection.SEAT_UNAVAILABLE) : action.apply(selected);
+    if (selected == null) {
+      return new Rejected(Rejection.SEAT_UNAVAILABLE);
+    }
+    return mayGrow ? action.apply(selected) : new Rejected(Rejection.MEMORY_BUDGET_EXCEEDED);
   }
 
   private Result modifyHold(long holdId, String buyer, Function<Reservation, Result> action) {

@@ -26,8 +26,12 @@ final class ExpiredHolds {
     ids[slot] = id;
   }
 
+  int getCount() {
+    return (int) Math.min(totalCount, CAPACITY);
+  }
+
   boolean containsId(long id) {
-    int count = (int) Math.min(totalCount, CAPACITY);
+    int count = getCount();
     for (int slot = 0; slot < count; slot++) {
       if (ids[slot] == id) {
         return true;

@@ -47,6 +47,8 @@ public final class Inventory implements StateMachine {
   private final ByteSlice scopeText = new ByteSlice();
   private long totalSeatCount;
   private long appliedIndex;
+  private long modelledBytes;
+  private long budgetBytes = Long.MAX_VALUE;
 
   @Override
   public byte[] apply(long index, long logTimeMillis, byte[] command) {
@@ -65,6 +67,29 @@ public final class Inventory implements StateMachine {
           case AppendRecord _ -> new Done();
           case EventCommand eventCommand -> applyToEvent(index, logTimeMillis, eventCommand);
         });
+  }
+
+  /** A repeated hold or extension reports the hold's remaining time, which is 0 if it is gone. */
+  @Override
+  public byte[] refreshResult(long logTimeMillis, byte[] command, byte[] firstResult) {
+    if (!(ResultCodec.decodeResult(firstResult) instanceof Result.Held held)) {
+      return firstResult;
+    }
+    Event event = events.get(((EventCommand) CommandCodec.decodeCommand(command)).eventId());
+    Reservation hold =
+        event == null ? null : event.getTable(ReservationKind.HOLD).findReservation(held.holdId());
+    int remainingSeconds = hold == null ? 0 : hold.getRemainingSeconds(logTimeMillis);
+    return ResultCodec.encodeResult(new Result.Held(held.holdId(), held.seats(), remainingSeconds));
+  }
+
+  @Override
+  public void setMemoryBudget(long budgetBytes) {
+    this.budgetBytes = budgetBytes;
+  }
+
+  @Override
+  public long getModelledBytes() {
+    return modelledBytes;
   }
 
   @Override
@@ -160,6 +185,8 @@ public final class Inventory implements StateMachine {
           inventory.sortedEvents.values().stream()
               .<Runnable>map(event -> event::indexRestoredParts)
               .toList());
+      inventory.modelledBytes =
+          inventory.events.values().stream().mapToLong(Event::getModelledBytes).sum();
     } catch (IllegalArgumentException | IndexOutOfBoundsException malformed) {
       throw new IOException(
           "the inventory snapshot is malformed: " + malformed.getMessage(), malformed);
@@ -177,12 +204,19 @@ public final class Inventory implements StateMachine {
       };
     }
     images.markChanged(event);
+    long previousBytes = event.getModelledBytes();
+    Result result = changeEvent(index, timeMillis, event, command);
+    modelledBytes += event.getModelledBytes() - previousBytes;
+    return result;
+  }
+
+  private Result changeEvent(long index, long timeMillis, Event event, EventCommand command) {
     return switch (command) {
       case CreateEvent _ -> new Rejected(Rejection.EVENT_EXISTS);
       case SetOnSale set -> event.setOnSale(set.onSale());
-      case DeleteEvent _ -> deleteEvent(event);
-      case CreateHold hold -> event.createHold(index, timeMillis, hold);
-      case CreateOrder order -> event.createOrder(index, order);
+      case DeleteEvent delete -> deleteEvent(event, delete.force());
+      case CreateHold hold -> event.createHold(index, timeMillis, hold, isBelowBudget());
+      case CreateOrder order -> event.createOrder(index, order, isBelowBudget());
       case PurchaseHold purchase -> event.purchaseHold(index, purchase);
       case ReleaseHold release -> event.releaseHold(release);
       case ExtendHold extend -> event.extendHold(timeMillis, extend);
@@ -191,12 +225,20 @@ public final class Inventory implements StateMachine {
     };
   }
 
+  private boolean isBelowBudget() {
+    return modelledBytes < budgetBytes;
+  }
+
   private Result createEvent(CreateEvent command) {
     if (events.size() >= Limits.MAX_EVENTS
         || totalSeatCount + CreateEvent.countSeats(command.sections()) > Limits.MAX_TOTAL_SEATS) {
       return new Rejected(Rejection.CAPACITY_EXCEEDED);
     }
+    if (!isBelowBudget()) {
+      return new Rejected(Rejection.MEMORY_BUDGET_EXCEEDED);
+    }
     Event event = new Event(command, schedule);
+    modelledBytes += event.getModelledBytes();
     events.put(event.getId(), event);
     sortedEvents.put(event.getId(), event);
     images.markChanged(event);
@@ -204,7 +246,11 @@ public final class Inventory implements StateMachine {
     return new Done();
   }
 
-  private Result deleteEvent(Event event) {
+  private Result deleteEvent(Event event, boolean force) {
+    if (!force && event.hasReservations()) {
+      return new Rejected(Rejection.EVENT_NOT_EMPTY);
+    }
+    modelledBytes -= event.getModelledBytes();
     event.cancelExpiries();
     events.remove(event.getId());
     sortedEvents.remove(event.getId());

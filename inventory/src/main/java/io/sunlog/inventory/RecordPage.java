@@ -16,6 +16,9 @@ final class RecordPage implements Snapshot {
   /** With one more record of the largest size, a page's offsets still fit in a char. */
   private static final int TARGET_BYTES = 8192;
 
+  /** Adjacent pages with at most this many records together are merged. */
+  private static final int MAX_MERGED_RECORDS = 16;
+
   private final SnapshotPart kind;
 
   /** No id of this page is lower, and every id of the previous page is. */
@@ -149,6 +152,33 @@ final class RecordPage implements Snapshot {
     System.arraycopy(offsets, slot + 1, offsets, slot, count - slot + 1);
     if (4 * count < idOffsets.length) {
       reallocateArrays(count, getByteCount());
+    }
+  }
+
+  /** Frees the unused capacity of a page that takes no more records, if it exceeds a quarter. */
+  void trimCapacity() {
+    if (4 * idOffsets.length > 5 * count || 4 * data.length > 5 * getByteCount()) {
+      reallocateArrays(count, getByteCount());
+    }
+  }
+
+  /** Returns whether this page and the following one, {@code next}, are sparse enough to merge. */
+  boolean canMerge(RecordPage next) {
+    return count + next.count <= MAX_MERGED_RECORDS
+        && getByteCount() + next.getByteCount() < TARGET_BYTES
+        && canAppend(next.getId(next.count - 1));
+  }
+
+  boolean isSparse() {
+    return count < MAX_MERGED_RECORDS;
+  }
+
+  void appendPage(RecordPage next) {
+    reallocateArrays(count + next.count, getByteCount() + next.getByteCount());
+    for (int slot = 0; slot < next.count; slot++) {
+      appendRecord(
+          next.getId(slot),
+          Arrays.copyOfRange(next.data, next.offsets[slot], next.offsets[slot + 1]));
     }
   }
 

@@ -71,6 +71,9 @@ final class RecordTable {
     } else {
       RecordPage page = getWritablePage(pageIndex);
       page.removeRecord(page.findSlot(id));
+      if (pageIndex < pages.size() - 1) {
+        compactPage(pageIndex);
+      }
     }
     recordCount--;
   }
@@ -113,6 +116,26 @@ final class RecordTable {
 
   long getLastId() {
     return lastId;
+  }
+
+  /**
+   * Keeps a page's heap close to its records' {@link MemoryModel modelled} size after a removal.
+   */
+  private void compactPage(int pageIndex) {
+    RecordPage page = pages.get(pageIndex);
+    page.trimCapacity();
+    if (page.isSparse()) {
+      mergeWithNextPage(pageIndex);
+      if (pageIndex > 0) {
+        mergeWithNextPage(pageIndex - 1);
+      }
+    }
+  }
+
+  private void mergeWithNextPage(int pageIndex) {
+    if (pages.get(pageIndex).canMerge(pages.get(pageIndex + 1))) {
+      getWritablePage(pageIndex).appendPage(pages.remove(pageIndex + 1));
+    }
   }
 
   private int findPageIndex(long id) {

@@ -16,7 +16,9 @@ public enum Rejection {
   HOLD_EXPIRED(9),
   HOLD_NOT_FOUND(10),
   ORDER_NOT_FOUND(11),
-  WRONG_BUYER(12);
+  WRONG_BUYER(12),
+  EVENT_NOT_EMPTY(13),
+  MEMORY_BUDGET_EXCEEDED(14);
 
   private static final Rejection[] VALUES = values();
 

@@ -10,6 +10,11 @@ package io.sunlog.inventory;
  */
 public record Reservation(
     long id, String buyer, int[] seats, long deadlineMillis, String paymentReference) {
+  /** Returns the whole seconds from {@code logTimeMillis} to a hold's deadline, or 0 after it. */
+  public int getRemainingSeconds(long logTimeMillis) {
+    return Math.clamp((deadlineMillis - logTimeMillis) / 1000, 0, Integer.MAX_VALUE);
+  }
+
   /** Writes everything but the id, the seats first, so that they can be scanned in place. */
   void writeBodyTo(ByteWriter writer) {
     writer

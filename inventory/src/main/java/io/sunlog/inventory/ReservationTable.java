@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class ReservationTable {
   private static final int MAX_UNINDEXED_COUNT = 512;
 
+  private final ReservationKind kind;
   private final RecordTable records;
   private final BuyerIndex buyerIndex = new BuyerIndex();
 
@@ -25,13 +26,26 @@ final class ReservationTable {
   private long lastIndexedId;
 
   private int unindexedCount;
+  private long modelledBytes;
 
-  ReservationTable(SnapshotPart pageKind) {
-    records = new RecordTable(pageKind);
+  ReservationTable(ReservationKind kind) {
+    this.kind = kind;
+    records =
+        new RecordTable(
+            kind == ReservationKind.HOLD ? SnapshotPart.HOLD_PAGE : SnapshotPart.ORDER_PAGE);
+  }
+
+  boolean isEmpty() {
+    return records.getRecordCount() == 0;
+  }
+
+  long getModelledBytes() {
+    return modelledBytes;
   }
 
   void addReservation(Reservation reservation) {
     records.appendRecord(reservation.id(), encodeBody(reservation));
+    modelledBytes += MemoryModel.computeReservationBytes(kind, reservation);
     if (++unindexedCount >= MAX_UNINDEXED_COUNT) {
       updateBuyerIndex();
     }
@@ -44,6 +58,7 @@ final class ReservationTable {
 
   void removeReservation(Reservation reservation) {
     records.removeRecord(reservation.id());
+    modelledBytes -= MemoryModel.computeReservationBytes(kind, reservation);
     if (reservation.id() > lastIndexedId) {
       unindexedCount--;
     } else {
@@ -111,9 +126,14 @@ final class ReservationTable {
     ByteSlice buyer = new ByteSlice();
     records.visitRecords(
         (id, reader) -> {
-          listener.accept(reader.readSeats(), id);
+          int[] seats = reader.readSeats();
+          listener.accept(seats, id);
           hashes.put(reader.readSlice(buyer).hashCode());
           ids.put(id);
+          reader.readNumber(); // The deadline precedes the payment reference.
+          modelledBytes +=
+              MemoryModel.computeReservationBytes(
+                  kind, seats.length, buyer.getLength(), reader.readLength());
         });
     buyerIndex.loadPairs(hashes.array(), ids.array());
     lastIndexedId = records.getLastId();

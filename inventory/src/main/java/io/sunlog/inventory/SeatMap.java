@@ -21,6 +21,8 @@ final class SeatMap {
    */
   private final int[] runBounds;
 
+  private int ownerSlotCount;
+
   SeatMap(List<Section> layout) {
     sections = new SectionSeats[layout.size()];
     firstSeats = new int[layout.size()];
@@ -41,6 +43,11 @@ final class SeatMap {
 
   int getSeatCount() {
     return seatCount;
+  }
+
+  /** Returns the number of seats in the blocks that have a held or sold seat. */
+  int getOwnerSlotCount() {
+    return ownerSlotCount;
   }
 
   /** Returns the section {@code name}, or nothing. */
@@ -68,7 +75,10 @@ final class SeatMap {
       if (index < 0 || seat >= sections[index].getEndSeat()) {
         index = findSectionIndex(seat);
       }
-      int previous = sections[index].replaceOwner(seat, owner);
+      SectionSeats section = sections[index];
+      ownerSlotCount -= section.getOwnerSlotCount();
+      int previous = section.replaceOwner(seat, owner);
+      ownerSlotCount += section.getOwnerSlotCount();
       summaries.addCounts(
           index,
           (owner > 0 ? 1 : 0) - (previous > 0 ? 1 : 0),

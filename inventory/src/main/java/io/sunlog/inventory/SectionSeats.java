@@ -34,7 +34,9 @@ final class SectionSeats {
   /** One bit for each seat, set if it is sold. */
   private final long[] soldBits;
 
-  /** By block, allocated on first use: 0 if free, the hold id, or the negated order id. */
+  /**
+   * By block, allocated while it has a taken seat: 0 if free, the hold id, or the negated order id.
+   */
   private final long[] @Nullable [] owners;
 
   /**
@@ -44,6 +46,9 @@ final class SectionSeats {
   private final int[] runBounds;
 
   private int freeCount;
+
+  /** The total length of the blocks in {@link #owners}. */
+  private int ownerSlotCount;
 
   SectionSeats(Section section, int firstSeat) {
     this.section = section;
@@ -95,6 +100,7 @@ final class SectionSeats {
     if (block == null) {
       block = new long[Math.min(BLOCK_SEATS, section.seatCount() - blockIndex * BLOCK_SEATS)];
       owners[blockIndex] = block;
+      ownerSlotCount += block.length;
     }
     int previous = getOwnerSign(seat);
     block[offset % BLOCK_SEATS] = owner;
@@ -110,8 +116,16 @@ final class SectionSeats {
       takenBits[offset / Long.SIZE] &= ~(1L << offset);
       runBounds[blockIndex] = rowLength;
       runBounds[Math.max(0, blockIndex - 1)] = rowLength;
+      if (takenBits[offset / Long.SIZE] == 0 && isBlockFree(blockIndex, block.length)) {
+        owners[blockIndex] = null;
+        ownerSlotCount -= block.length;
+      }
     }
     return previous;
+  }
+
+  int getOwnerSlotCount() {
+    return ownerSlotCount;
   }
 
   /** Writes this section's letters into {@code states}, which starts at the seat {@code from}. */
@@ -160,6 +174,11 @@ final class SectionSeats {
       }
     }
     return NOT_FOUND;
+  }
+
+  private boolean isBlockFree(int blockIndex, int seatCount) {
+    int start = blockIndex * BLOCK_SEATS;
+    return findOffset(true, start, start + seatCount) == start + seatCount;
   }
 
   /** Searches the runs that start in [{@code start}, {@code end}). */

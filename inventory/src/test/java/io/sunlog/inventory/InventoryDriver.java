@@ -16,6 +16,12 @@ final class InventoryDriver {
   StateMachine machine = new InventoryFactory().createEmpty();
   long index;
   long timeMillis;
+  private long budgetBytes = Long.MAX_VALUE;
+
+  void setMemoryBudget(long newBudgetBytes) {
+    budgetBytes = newBudgetBytes;
+    machine.setMemoryBudget(budgetBytes);
+  }
 
   Result applyCommand(Command command) {
     return ResultCodec.decodeResult(
@@ -50,6 +56,7 @@ final class InventoryDriver {
   InventoryDriver copyThroughSnapshot() {
     InventoryDriver copy = new InventoryDriver();
     copy.machine = restoreSnapshot(writeSnapshot(machine.captureSnapshot()));
+    copy.setMemoryBudget(budgetBytes);
     copy.index = index;
     copy.timeMillis = timeMillis;
     return copy;

@@ -79,7 +79,7 @@ class InventoryTest {
     assertRejected(createHold("ana", 15), Rejection.EVENT_CLOSED);
     assertThat(driver.applyCommand(new PurchaseHold("e", "ana", 2, ""))).isInstanceOf(Sold.class);
     assertThat(getStates()).isEqualTo("ssssssfffffffff");
-    driver.applyCommand(new DeleteEvent("e"));
+    driver.applyCommand(new DeleteEvent("e", true));
     assertRejected(createHold("ana", 15), Rejection.EVENT_NOT_FOUND);
   }
 
@@ -115,7 +115,7 @@ class InventoryTest {
   @Test
   void deletingAnEventCancelsItsExpiries() {
     holdSeats("ana", 0);
-    driver.applyCommand(new DeleteEvent("e"));
+    driver.applyCommand(new DeleteEvent("e", true));
     assertThat(driver.machine.getDueCommands(Long.MAX_VALUE)).isEmpty();
   }
 
@@ -184,7 +184,7 @@ class InventoryTest {
     assertThatThrownBy(() -> createHold("ana", 4, 4)).hasMessage("seats names seat 4 twice");
     assertThatThrownBy(() -> createHold("é".repeat(129), 4))
         .hasMessageContainingAll("buyer", "258");
-    assertThatThrownBy(() -> new DeleteEvent("a/b\n"))
+    assertThatThrownBy(() -> new DeleteEvent("a/b\n", true))
         .hasMessageContainingAll("event_id", "\"a/b?\"");
     assertThatThrownBy(() -> new ExtendHold("e", "ana", 1, 0))
         .hasMessageContainingAll("ttl_s", "is 0");

@@ -120,6 +120,11 @@ class PendingWritesPropertyTest {
       }
       long throughId = id - (random.nextInt(4) == 0 ? random.nextInt(3) : 0);
       NavigableMap<Long, Command> considered = pending.headMap(throughId, true);
+      // A verdict at the budget must survive a budget entry, or another event's refund.
+      boolean atBudget = id % 3 == 0;
+      if (atBudget) {
+        driver.setMemoryBudget(driver.machine.getModelledBytes() + id % 2);
+      }
       Map<Query, byte[]> answers = new LinkedHashMap<>();
       for (Query query : queries.apply(driver.index)) {
         byte[] bytes = QueryCodec.encodeQuery(query);
@@ -132,6 +137,10 @@ class PendingWritesPropertyTest {
       }
       Statistics.collect(answers.size() >= 10 && considered.size() == MAX_PENDING_COUNT);
       checkEveryOrder(driver, List.copyOf(considered.values()), answers, considered);
+      if (atBudget) {
+        driver.setMemoryBudget(Long.MAX_VALUE);
+        checkEveryOrder(driver, List.copyOf(considered.values()), answers, considered);
+      }
     }
     Statistics.coverage(coverage -> coverage.check(true).percentage(percent -> percent > 10));
   }

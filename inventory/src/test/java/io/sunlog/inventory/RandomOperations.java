@@ -42,7 +42,7 @@ final class RandomOperations {
   Command generateCommand(long lastIndex) {
     String event = pickEvent();
     if (random.nextInt(commandsPerDeletion) == 0) {
-      return new DeleteEvent(event);
+      return new DeleteEvent(event, random.nextBoolean());
     }
     return switch (random.nextInt(20)) {
       case 0, 1 -> generateEvent(event);

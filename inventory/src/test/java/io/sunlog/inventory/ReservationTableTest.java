@@ -11,7 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class ReservationTableTest {
-  private final ReservationTable table = new ReservationTable(SnapshotPart.ORDER_PAGE);
+  private final ReservationTable table = new ReservationTable(ReservationKind.ORDER);
 
   @ParameterizedTest
   @ValueSource(ints = {7, 300, 2500})

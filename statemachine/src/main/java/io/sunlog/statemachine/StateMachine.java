@@ -23,6 +23,33 @@ public interface StateMachine {
    */
   byte[] apply(long index, long logTimeMillis, byte[] command);
 
+  /**
+   * Returns the answer to a resend of {@code command}, whose execution returned {@code
+   * firstResult}, without changing the state. Override it to update a part of a result that ages,
+   * such as a remaining time.
+   *
+   * @param logTimeMillis the log time of the resend's entry
+   */
+  default byte[] refreshResult(long logTimeMillis, byte[] command, byte[] firstResult) {
+    return firstResult;
+  }
+
+  /**
+   * Sets the {@link #getModelledBytes modelled size} from which {@link #apply} should refuse
+   * commands that add to it. The budget comes from a log entry, so results may depend on it. There
+   * is none before the first call. A snapshot need not store it: the call is repeated after a
+   * restore.
+   */
+  default void setMemoryBudget(long budgetBytes) {}
+
+  /**
+   * Returns an estimate of the state's heap, in constant time. It must depend only on the applied
+   * commands, also after a restore.
+   */
+  default long getModelledBytes() {
+    return 0;
+  }
+
   /** Answers {@code query} from the applied state, without changing it. */
   byte[] executeQuery(byte[] query);
 

@@ -45,7 +45,7 @@ public final class InterfaceBenchmark {
       runRounds(columns, duration);
       printTable(columns);
       for (Column column : columns) {
-        stream.getInventory().deleteEvent(column.event().id()).getValueOrThrow();
+        stream.getInventory().forceDeleteEvent(column.event().id()).getValueOrThrow();
       }
     }
   }

@@ -79,13 +79,17 @@ public final class EventCommand {
         remote, Request.newBuilder().setCloseEvent(request), InventoryText::formatAcknowledgement);
   }
 
-  @Command(name = "delete", description = "Delete an event.")
+  @Command(name = "delete", description = "Delete an event that has no holds or orders.")
   void deleteEvent(
       @Parameters(index = "0", paramLabel = "EVENT", description = "The event id.") String eventId,
+      @Option(
+              names = "--force",
+              description = "Also delete its holds and orders. It needs the admin role.")
+          boolean force,
       @Mixin RemoteOptions remote,
       @Mixin WriteOptions write)
       throws IOException {
-    var request = DeleteEventRequest.newBuilder().setEventId(eventId);
+    var request = DeleteEventRequest.newBuilder().setEventId(eventId).setForce(force);
     write.runWrite(
         remote, Request.newBuilder().setDeleteEvent(request), InventoryText::formatAcknowledgement);
   }

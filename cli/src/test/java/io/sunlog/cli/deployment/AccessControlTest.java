@@ -13,11 +13,14 @@ import io.grpc.netty.NettyChannelBuilder;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import io.sunlog.api.v1.CreateEventRequest;
+import io.sunlog.api.v1.CreateOrderRequest;
 import io.sunlog.api.v1.GetStatusRequest;
 import io.sunlog.api.v1.ListEventsRequest;
 import io.sunlog.api.v1.ListHoldsRequest;
 import io.sunlog.api.v1.ListOrdersRequest;
 import io.sunlog.api.v1.ReadLogRequest;
+import io.sunlog.api.v1.Section;
 import io.sunlog.api.v1.SetPolicyRequest;
 import io.sunlog.api.v1.SunlogGrpc;
 import io.sunlog.cli.Execution;
@@ -64,6 +67,7 @@ class AccessControlTest {
         """
         tokens:
           read: {role: read}
+          feed: {role: feed}
           write: {role: write}
           admin: {role: admin}
           limited: {role: read, requests_per_second: 1}
@@ -98,7 +102,7 @@ class AccessControlTest {
     try (ChangeFeed feed = client.openChangeFeed(1)) {
       assertThatThrownBy(() -> feed.pollEntries(Duration.ofSeconds(30)))
           .hasMessageContaining(
-              "read_log needs the role write, but the token read has the role read");
+              "read_log needs the role feed, but the token read has the role read");
     }
   }
 
@@ -116,6 +120,45 @@ class AccessControlTest {
     assertRefused(writer.getAdmin().recoverCluster(false).join(), "forbidden");
     assertThat(connectAs("admin", transport).getAdmin().setPolicy(PAUSE).join())
         .isInstanceOf(Result.Ok.class);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void theFeedRoleReadsTheFeedAndOrdersButCannotWrite(Transport transport) throws Exception {
+    SunlogClient client = connectAs("feed", transport);
+    Inventory inventory = client.getInventory();
+
+    try (ChangeFeed feed = client.openChangeFeed(1)) {
+      assertThat(feed.pollEntries(Duration.ofSeconds(30))).isNotEmpty();
+    }
+    assertThat(inventory.getOrder("absent", "o1")).isInstanceOf(Result.Rejected.class);
+    assertRefused(inventory.appendRecord(RECORD), "forbidden");
+    assertRefused(inventory.deleteEvent("absent"), "forbidden");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void deletingAnEventWithOrdersNeedsForceAndTheAdminRole(Transport transport) throws IOException {
+    Inventory writer = connectAs("write", transport).getInventory();
+    Inventory admin = connectAs("admin", transport).getInventory();
+    var event =
+        CreateEventRequest.newBuilder()
+            .setEventId("sold-out")
+            .addSections(Section.newBuilder().setName("floor").setSeats(2))
+            .build();
+    var order =
+        CreateOrderRequest.newBuilder().setEventId("sold-out").setBuyer("ann").setCount(2).build();
+    writer.createEvent(event).getValueOrThrow();
+    writer.createOrder(order).getValueOrThrow();
+
+    assertThat(writer.deleteEvent("sold-out").response().getReason()).isEqualTo("event_not_empty");
+    assertThat(admin.deleteEvent("sold-out").response().getReason()).isEqualTo("event_not_empty");
+    assertRefused(writer.forceDeleteEvent("sold-out"), "forbidden");
+    assertThat(writer.getEvent("sold-out").getValueOrThrow().getSold()).isEqualTo(2);
+    assertThat(admin.forceDeleteEvent("sold-out")).isInstanceOf(Result.Ok.class);
+
+    writer.createEvent(event).getValueOrThrow();
+    assertThat(writer.deleteEvent("sold-out")).isInstanceOf(Result.Ok.class);
   }
 
   @Test

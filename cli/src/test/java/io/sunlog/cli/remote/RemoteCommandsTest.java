@@ -73,6 +73,7 @@ class RemoteCommandsTest {
           event open e | open_event {ID event_id: 'e'}
           event close e | close_event {ID event_id: 'e'}
           event delete e | delete_event {ID event_id: 'e'}
+          event delete e --force | delete_event {ID event_id: 'e' force: true}
           event get e | get_event {event_id: 'e'}
           event list --limit 5 --page-token t | list_events {limit: 5 page_token: 't'}
           seat get e 3 | get_seat {event_id: 'e' seat: 3}

@@ -124,7 +124,7 @@ public final class OperationBenchmark {
     if (round % SLOW_CALL_PERIOD == 0) {
       timeQuery("`GetSeatRange`, 100,000", new Query.GetSeatRange(EVENT, seat / 2, 100_000));
       applyCommand("`CreateEvent`", defineEvent("other"));
-      applyCommand("`DeleteEvent`", new Command.DeleteEvent("other"));
+      applyCommand("`DeleteEvent`", new Command.DeleteEvent("other", true));
       timeCall("Capture a snapshot", inventory::captureSnapshot);
     }
     byte[] added = CommandCodec.encodeCommand(drawPendingCommand(round));

@@ -36,7 +36,7 @@ public final class Caller {
   /** Returns an executor that passes to {@code executor} only what this caller may run. */
   public RequestExecutor restrictExecutor(RequestExecutor executor) {
     return (request, callback) -> {
-      Response.Builder refusal = admitOperation(request.getOperationCase());
+      Response.Builder refusal = admitRequest(request);
       if (refusal == null) {
         executor.executeRequest(request, callback);
       } else {
@@ -76,6 +76,14 @@ public final class Caller {
                 role.getName(),
                 grant.name(),
                 grant.role().getName()));
+  }
+
+  private Response.@Nullable Builder admitRequest(Request request) {
+    Response.Builder refusal =
+        request.getDeleteEvent().getForce()
+            ? requireRole(Role.ADMIN, "delete_event with force")
+            : null;
+    return refusal == null ? admitOperation(request.getOperationCase()) : refusal;
   }
 
   TokenGrant getGrant() {

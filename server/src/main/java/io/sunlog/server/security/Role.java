@@ -6,6 +6,7 @@ import java.util.Locale;
 /** What a token may do. Each role includes those before it. */
 public enum Role {
   READ,
+  FEED,
   WRITE,
   ADMIN;
 
@@ -14,7 +15,7 @@ public enum Role {
     return switch (operation) {
       case GET_SEAT, GET_SEAT_RANGE, GET_EVENT, LIST_EVENTS, GET_STATUS, EXPLAIN_CONTROLLER -> READ;
       // These reads show buyers and payment references.
-      case GET_HOLD, GET_ORDER, LIST_HOLDS, LIST_ORDERS, READ_LOG -> WRITE;
+      case GET_HOLD, GET_ORDER, LIST_HOLDS, LIST_ORDERS, READ_LOG -> FEED;
       case CREATE_CLIENT,
           CREATE_EVENT,
           OPEN_EVENT,

@@ -26,7 +26,7 @@ public record TokenGrant(String name, Role role, int requestsPerSecond) {
         Arrays.stream(Role.values())
             .filter(candidate -> candidate.getName().equals(roleValue.asString()))
             .findFirst()
-            .orElseThrow(() -> roleValue.createTypeError("read, write or admin"));
+            .orElseThrow(() -> roleValue.createTypeError("read, feed, write or admin"));
     return new TokenGrant(
         name,
         role,

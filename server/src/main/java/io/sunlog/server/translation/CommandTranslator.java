@@ -33,7 +33,9 @@ final class CommandTranslator {
       case CREATE_EVENT -> parseCreateEvent(request.getCreateEvent());
       case OPEN_EVENT -> new Command.SetOnSale(request.getOpenEvent().getEventId(), true);
       case CLOSE_EVENT -> new Command.SetOnSale(request.getCloseEvent().getEventId(), false);
-      case DELETE_EVENT -> new Command.DeleteEvent(request.getDeleteEvent().getEventId());
+      case DELETE_EVENT ->
+          new Command.DeleteEvent(
+              request.getDeleteEvent().getEventId(), request.getDeleteEvent().getForce());
       case CREATE_HOLD -> {
         CreateHoldRequest hold = request.getCreateHold();
         yield new Command.CreateHold(
@@ -103,7 +105,10 @@ final class CommandTranslator {
               ? request.setOpenEvent(OpenEventRequest.newBuilder().setEventId(set.eventId()))
               : request.setCloseEvent(CloseEventRequest.newBuilder().setEventId(set.eventId()));
       case Command.DeleteEvent delete ->
-          request.setDeleteEvent(DeleteEventRequest.newBuilder().setEventId(delete.eventId()));
+          request.setDeleteEvent(
+              DeleteEventRequest.newBuilder()
+                  .setEventId(delete.eventId())
+                  .setForce(delete.force()));
       case Command.CreateHold hold -> request.setCreateHold(formatCreateHold(hold));
       case Command.CreateOrder order -> request.setCreateOrder(formatCreateOrder(order));
       case Command.PurchaseHold purchase ->

@@ -46,7 +46,8 @@ final class RandomRequests {
               .addSections(Section.newBuilder().setName("balcony").setSeats(SEAT_COUNT / 2));
       case 1, 2, 3 -> request.getOpenEventBuilder().setEventId(eventId);
       case 4 -> request.getCloseEventBuilder().setEventId(eventId);
-      case 5 -> request.getDeleteEventBuilder().setEventId(eventId);
+      case 5 ->
+          request.getDeleteEventBuilder().setEventId(eventId).setForce(choices.drawBoolean(0.7));
       case 6, 7 ->
           request
               .getCreateHoldBuilder()

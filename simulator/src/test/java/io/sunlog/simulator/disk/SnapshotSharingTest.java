@@ -78,7 +78,7 @@ class SnapshotSharingTest implements SnapshotReader {
     assertRefundWritesOnePage(3000);
     SnapshotDescriptor transferred = snapshot;
     byte[] expected = writeState();
-    applyCommand(new Command.DeleteEvent("e0"));
+    applyCommand(new Command.DeleteEvent("e0", true));
     fixture.saveSnapshot(new LogPosition(1, index), inventory.captureSnapshot());
     fixture.execute(new DiskRequest.DeleteSnapshots(index, Set.of(transferred.position().index())));
     StorageFixture source = fixture;
@@ -107,7 +107,7 @@ class SnapshotSharingTest implements SnapshotReader {
       applyCommand(refunds.get(random.nextInt(refunds.size())));
       createOrder("e" + random.nextInt(EVENT_COUNT));
       if (round % 20 == 0) {
-        applyCommand(new Command.DeleteEvent("e" + round / 20));
+        applyCommand(new Command.DeleteEvent("e" + round / 20, true));
       }
       saveSnapshot();
       assertThat(disk.getUsedBytes()).isLessThan(2 * snapshot.sizeBytes() + PAGE_BYTES);

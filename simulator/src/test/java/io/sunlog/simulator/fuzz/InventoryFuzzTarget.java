@@ -41,7 +41,8 @@ final class InventoryFuzzTarget implements FuzzTarget {
         List.of(
             new Command.CreateEvent("f", List.of(new Section("a", 8, 4)), 0, true),
             new Command.SetOnSale("e", false),
-            new Command.DeleteEvent("e"),
+            new Command.DeleteEvent("e", false),
+            new Command.DeleteEvent("e", true),
             new Command.CreateHold("e", "x", new SeatSelection.Named(new int[] {0, 4}), 1),
             new Command.CreateOrder("e", "x", new SeatSelection.BestAvailable(2, "b", true), ""),
             new Command.PurchaseHold("e", "x", 2, "p"),

@@ -52,7 +52,8 @@ final class InventoryComparison {
           .getClient()
           .getClientId();
 
-  private record AppliedCommand(long index, long timeMillis, byte[] command, byte[] result) {}
+  private record AppliedCommand(
+      long index, long timeMillis, long budgetBytes, byte[] command, byte[] result) {}
 
   private final InventoryModel model = new InventoryModel();
   private final InventoryModel feedModel = new InventoryModel();
@@ -61,10 +62,19 @@ final class InventoryComparison {
   private Snapshot capturedSnapshot = inventory.captureSnapshot();
   private long index;
   private long timeMillis;
+  private long budgetBytes = Long.MAX_VALUE;
 
   void advanceLog(long indexCount, long durationMillis) {
     index += indexCount;
     timeMillis += durationMillis;
+  }
+
+  /** Sets the memory budget to the present modelled size plus {@code spareBytes}. */
+  void setSpareBytes(long spareBytes) {
+    budgetBytes = Math.max(0, model.getModelledBytes() + spareBytes);
+    inventory.setMemoryBudget(budgetBytes);
+    model.setMemoryBudget(budgetBytes);
+    feedModel.setMemoryBudget(budgetBytes);
   }
 
   /** Executes a valid write or read, and returns the inventory's response. */
@@ -111,10 +121,12 @@ final class InventoryComparison {
     inventory = new InventoryFactory().restoreSnapshot(input);
     assertThat(input.available()).as("unread snapshot bytes").isZero();
     for (AppliedCommand applied : commandsSinceCapture) {
+      inventory.setMemoryBudget(applied.budgetBytes());
       assertThat(inventory.apply(applied.index(), applied.timeMillis(), applied.command()))
           .as("the replayed result at index %d", applied.index())
           .isEqualTo(applied.result());
     }
+    inventory.setMemoryBudget(budgetBytes);
     commandsSinceCapture.clear();
     capturedSnapshot = inventory.captureSnapshot();
   }
@@ -144,7 +156,7 @@ final class InventoryComparison {
 
   private byte[] applyCommand(byte[] command) {
     byte[] result = inventory.apply(++index, timeMillis, command);
-    commandsSinceCapture.add(new AppliedCommand(index, timeMillis, command, result));
+    commandsSinceCapture.add(new AppliedCommand(index, timeMillis, budgetBytes, command, result));
     return result;
   }
 
@@ -154,6 +166,9 @@ final class InventoryComparison {
   }
 
   private void compareResults(Request request, Response actual, Response expected) {
+    assertThat(inventory.getModelledBytes())
+        .as("the modelled bytes at index %d", index)
+        .isEqualTo(model.getModelledBytes());
     if (!InventoryModel.hasSameResult(actual, expected)) {
       TextFormat.Printer printer = TextFormat.printer().emittingSingleLine(true);
       fail(

@@ -40,9 +40,11 @@ final class InventoryDifferentialTest {
             "buyer_limit",
             "event_closed",
             "event_exists",
+            "event_not_empty",
             "event_not_found",
             "hold_expired",
             "hold_not_found",
+            "memory_budget_exceeded",
             "order_not_found",
             "seat_not_found",
             "seat_unavailable",
@@ -116,6 +118,8 @@ final class InventoryDifferentialTest {
         case 2, 3, 4 -> expireRandomHolds(sequence, generator, random);
         case 5, 6, 7 -> expireAllDueHolds(sequence, generator);
         case 8 -> sequence.advanceLog(0, random.nextInt(700) * 1000L);
+        case 9 -> sequence.setSpareBytes(List.of(-500, 0, 1, 1000).get(random.nextInt(4)));
+        case 10, 11, 12, 13 -> sequence.setSpareBytes(1L << 40);
         default -> {}
       }
     }

@@ -80,7 +80,11 @@ final class RequestGenerator {
 
   private void setEventWrite(Request.Builder request) {
     switch (random.nextInt(24)) {
-      case 0 -> request.getDeleteEventBuilder().setEventId(chooseEventId());
+      case 0 ->
+          request
+              .getDeleteEventBuilder()
+              .setEventId(chooseEventId())
+              .setForce(random.nextBoolean());
       case 1, 2 -> request.getCloseEventBuilder().setEventId(chooseEventId());
       case 3, 4 ->
           request

@@ -1,0 +1,63 @@
+package io.sunlog.inventory;
+
+import io.sunlog.inventory.Command.CreateEvent;
+
+/**
+ * The modelled size of each part of the inventory: an upper estimate of its heap with 8-byte
+ * references. The sizes decide the results of log entries, so they must never change.
+ * docs/inventory.md lists them.
+ */
+final class MemoryModel {
+  /** For each seat of a block that has a held or sold seat. */
+  static final int SEAT_OWNER_BYTES = 8;
+
+  /** For each remembered expiry, in an array that grows by doubling. */
+  static final int EXPIRED_HOLD_BYTES = 16;
+
+  private static final int EVENT_BYTES = 2560;
+  private static final int SECTION_BYTES = 512;
+  private static final int SEATS_PER_BITMAP_BYTE = 3;
+  private static final int RESERVATION_BYTES = 40;
+  private static final int RESERVED_SEAT_BYTES = 3;
+
+  private MemoryModel() {}
+
+  /** Returns the size of an event whose seats are all free. */
+  static long computeEventBytes(CreateEvent event) {
+    return EVENT_BYTES
+        + (long) SECTION_BYTES * event.sections().size()
+        + CreateEvent.countSeats(event.sections()) / SEATS_PER_BITMAP_BYTE;
+  }
+
+  static int computeReservationBytes(ReservationKind kind, Reservation reservation) {
+    return computeReservationBytes(
+        kind,
+        reservation.seats().length,
+        countUtf8Bytes(reservation.buyer()),
+        countUtf8Bytes(reservation.paymentReference()));
+  }
+
+  /**
+   * A hold counts the longest payment reference, which also covers its entry in the expiry
+   * schedule. Its purchase or expiry therefore never adds bytes, and need not be refused.
+   */
+  static int computeReservationBytes(
+      ReservationKind kind, int seatCount, int buyerBytes, int paymentReferenceBytes) {
+    return RESERVATION_BYTES
+        + RESERVED_SEAT_BYTES * seatCount
+        + buyerBytes
+        + (kind == ReservationKind.HOLD ? Limits.MAX_TEXT_BYTES : paymentReferenceBytes);
+  }
+
+  /** {@code text} was decoded from UTF-8, so its surrogates are paired. */
+  private static int countUtf8Bytes(String text) {
+    int byteCount = text.length();
+    for (int index = 0; index < text.length(); index++) {
+      char unit = text.charAt(index);
+      if (unit >= 0x80) {
+        byteCount += unit < 0x800 || Character.isSurrogate(unit) ? 1 : 2;
+      }
+    }
+    return byteCount;
+  }
+}
