@@ -17,18 +17,30 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The committed log in order, from the nearest replica that has it. After a failure it continues at
- * the next index on another replica; it never skips or repeats an entry. Not thread-safe.
+ * the next index on another replica; it never skips or repeats an entry. It throws if no replica
+ * serves it, so that an outage differs from an idle log. Not thread-safe.
  */
 public final class ChangeFeed implements AutoCloseable {
+  /** The reason of the {@link SunlogException} that reports an outage. */
+  public static final String FEED_UNAVAILABLE = "feed_unavailable";
+
   private record Subscription(Endpoint endpoint, PageSource source) {}
 
+  private static final String NO_REACHABLE_REPLICA = "no replica is reachable";
   private static final long HEALTH_CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
-  /** How long a subscription may make no progress while the next index is known to be committed. */
-  private static final long STALL_TIMEOUT_NANOS = MILLISECONDS.toNanos(5_000);
+  /** How long a replica may send no page. A current one sends a page about every second. */
+  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(5);
 
   private final SunlogClient client;
   private final ReadLogRequest request;
+  private final long stallTimeoutNanos;
+
+  /** Expires when the subscription's replica sends no page. */
+  private final OutageTimer stallTimer;
+
+  /** Expires when no replica sends a page. */
+  private final OutageTimer outageTimer;
 
   /** The replicas that failed since the last progress. */
   private final Set<Endpoint> failedEndpoints = new HashSet<>();
@@ -39,11 +51,22 @@ public final class ChangeFeed implements AutoCloseable {
   private @Nullable Response compactedResponse;
   private long firstCompactedNanos;
   private @Nullable Subscription subscription;
-  private long stallStartNanos;
+  private long lastPageNanos;
   private long nextIndex;
+  private boolean caughtUp;
+  private String lastFailure = NO_REACHABLE_REPLICA;
   private boolean closed;
 
   ChangeFeed(SunlogClient client, ReadLogRequest request) {
+    this(client, request, STALL_TIMEOUT);
+  }
+
+  ChangeFeed(SunlogClient client, ReadLogRequest request, Duration stallTimeout) {
+    this.stallTimeoutNanos = stallTimeout.toNanos();
+    this.stallTimer = new OutageTimer(stallTimeoutNanos);
+    // The minimum leaves time for one failover.
+    this.outageTimer =
+        new OutageTimer(Math.max(client.getTimeout().toNanos(), 2 * stallTimeoutNanos));
     this.client = client;
     this.request = request;
     this.nextIndex = request.getFrom();
@@ -55,10 +78,20 @@ public final class ChangeFeed implements AutoCloseable {
   }
 
   /**
+   * Returns whether the last page reached the end of the log, was polled less than 5 s ago, and
+   * came from a replica that has not failed since.
+   */
+  public boolean isCaughtUp() {
+    return caughtUp && System.nanoTime() - lastPageNanos < stallTimeoutNanos;
+  }
+
+  /**
    * Returns the next entries, or an empty list if none arrives within {@code timeout}.
    *
-   * @throws SunlogException with reason {@code log_compacted} if no replica has the next index,
-   *     {@code log_gap} if a replica skipped an entry, or another if the request is invalid
+   * @throws SunlogException with reason {@code feed_unavailable} if no replica has served the feed
+   *     for the client timeout, and at least 10 s (poll again to keep waiting); {@code
+   *     log_compacted} if no replica has the next index; {@code log_gap} if a replica skipped an
+   *     entry; or another if the request is invalid
    */
   public List<LogEntry> pollEntries(Duration timeout) throws InterruptedException {
     client.requireBlockingAllowed();
@@ -72,8 +105,19 @@ public final class ChangeFeed implements AutoCloseable {
       if (!entries.isEmpty()) {
         return entries;
       }
+      requireAvailability();
     } while (deadlineNanos - System.nanoTime() > 0);
     return List.of();
+  }
+
+  private void requireAvailability() {
+    if (outageTimer.advanceTime(System.nanoTime())) {
+      String message =
+          "no replica has served the change feed at index %s for %s ms; last failure: %s"
+              .formatted(
+                  nextIndex, NANOSECONDS.toMillis(outageTimer.getTimeoutNanos()), lastFailure);
+      throw new SunlogException(Responses.createUnknown(FEED_UNAVAILABLE, message));
+    }
   }
 
   private List<LogEntry> pollOnce(long waitNanos) throws InterruptedException {
@@ -85,15 +129,20 @@ public final class ChangeFeed implements AutoCloseable {
       return List.of();
     }
     Response response = current.source().pollResponse(waitNanos);
-    if (response != null && response.getOutcome() != Outcome.OUTCOME_OK) {
-      abandonSubscription();
-      recordRefusal(current.endpoint(), response);
-      return List.of();
-    }
-    if (response != null && acceptPage(current.endpoint(), response.getLogPage())) {
-      return response.getLogPage().getEntriesList();
+    // Queued empty pages must not hide the entries or the failure that follow them.
+    for (; response != null; response = current.source().pollResponse(0)) {
+      if (response.getOutcome() != Outcome.OUTCOME_OK) {
+        abandonSubscription();
+        recordRefusal(current.endpoint(), response);
+        return List.of();
+      }
+      acceptPage(current.endpoint(), response);
+      if (response.getLogPage().getEntriesCount() > 0) {
+        return response.getLogPage().getEntriesList();
+      }
     }
     if (isStalled(current.endpoint())) {
+      lastFailure = current.endpoint() + " sent no page";
       abandonSubscription();
     }
     return List.of();
@@ -110,7 +159,7 @@ public final class ChangeFeed implements AutoCloseable {
       if (!failedEndpoints.contains(endpoint)) {
         ReadLogRequest resumed = request.toBuilder().setFrom(nextIndex).build();
         subscription = new Subscription(endpoint, client.openPageSource(endpoint, resumed));
-        stallStartNanos = System.nanoTime();
+        stallTimer.resetTime();
         return subscription;
       }
     }
@@ -125,6 +174,7 @@ public final class ChangeFeed implements AutoCloseable {
   }
 
   private void recordRefusal(Endpoint endpoint, Response response) {
+    lastFailure = endpoint + ": " + new SunlogException(response).getMessage();
     if (response.getReason().equals("log_compacted")) {
       if (compactedResponse == null) {
         firstCompactedNanos = System.nanoTime();
@@ -136,8 +186,12 @@ public final class ChangeFeed implements AutoCloseable {
     }
   }
 
-  /** Checks that {@code page} continues the feed, and returns whether it advances it. */
-  private boolean acceptPage(Endpoint endpoint, LogPage page) {
+  /**
+   * Checks that {@code response} continues the feed, and resets the timers if it advances the feed
+   * or confirms its end.
+   */
+  private void acceptPage(Endpoint endpoint, Response response) {
+    LogPage page = response.getLogPage();
     boolean filtered = !request.getEvent().isEmpty();
     long expectedIndex = nextIndex;
     for (LogEntry entry : page.getEntriesList()) {
@@ -145,15 +199,18 @@ public final class ChangeFeed implements AutoCloseable {
       expectedIndex = entry.getIndex() + 1;
     }
     requireIndex(endpoint, page.getNextIndex(), expectedIndex, filtered);
-    if (page.getNextIndex() == nextIndex) {
-      return false;
+    caughtUp = page.getNextIndex() > response.getIndex();
+    if (page.getNextIndex() == nextIndex && !caughtUp) {
+      return;
     }
     nextIndex = page.getNextIndex();
-    stallStartNanos = System.nanoTime();
+    lastPageNanos = System.nanoTime();
+    stallTimer.resetTime();
+    outageTimer.resetTime();
+    lastFailure = NO_REACHABLE_REPLICA;
     failedEndpoints.clear();
     compactedEndpoints.clear();
     compactedResponse = null;
-    return true;
   }
 
   private void requireIndex(Endpoint endpoint, long index, long expectedIndex, boolean filtered) {
@@ -167,16 +224,12 @@ public final class ChangeFeed implements AutoCloseable {
 
   private boolean isStalled(Endpoint endpoint) {
     List<ReplicaView> views = client.getReachableReplicas();
-    if (views.stream().noneMatch(view -> view.endpoint().equals(endpoint))) {
-      return !views.isEmpty();
-    }
-    if (views.stream().noneMatch(view -> view.status().getCommitIndex() >= nextIndex)) {
-      stallStartNanos = System.nanoTime();
-    }
-    return System.nanoTime() - stallStartNanos >= STALL_TIMEOUT_NANOS;
+    boolean reachable = views.stream().anyMatch(view -> view.endpoint().equals(endpoint));
+    return (!reachable && !views.isEmpty()) || stallTimer.advanceTime(System.nanoTime());
   }
 
   private void abandonSubscription() {
+    caughtUp = false;
     if (subscription != null) {
       failedEndpoints.add(subscription.endpoint());
       subscription.source().close();

@@ -13,10 +13,14 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ChangeFeedTest extends ClientFixture {
   private static final Response COMPACTED =
       Responses.createInvalid("log_compacted", "the first index kept is 9");
+
+  private static final Duration OUTAGE_TIMEOUT = Duration.ofSeconds(2);
 
   private FakeReplica near;
   private FakeReplica far;
@@ -98,5 +102,63 @@ class ChangeFeedTest extends ClientFixture {
       near.close();
       assertThat(pollIndexes(feed)).containsExactly(20L);
     }
+  }
+
+  @Test
+  void leavesAReplicaThatAnswersProbesButSendsNoPage() throws Exception {
+    try (ChangeFeed feed = openFeed(connectClient(), 1)) {
+      assertThat(pollIndexes(feed)).containsExactly(1L, 2L);
+      near.feedHandler = request -> List.of();
+      assertThat(pollIndexes(feed)).containsExactly(3L);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"no_leader", "silent", "lagging"})
+  void reportsAnOutageAndThenContinues(String fault) throws Exception {
+    var healthyHandler = far.feedHandler;
+    List<Response> responses =
+        switch (fault) {
+          case "silent" -> List.of();
+          case "lagging" -> List.of(createPage(5));
+          default -> List.of(Responses.createUnknown(fault, "resend"));
+        };
+    near.feedHandler = request -> responses;
+    far.feedHandler = near.feedHandler;
+    try (ChangeFeed feed = openFeed(connectClient(createOptions().setTimeout(OUTAGE_TIMEOUT)), 5)) {
+      assertThatThrownBy(() -> pollIndexes(feed))
+          .hasMessageStartingWith("unknown: feed_unavailable")
+          .hasMessageContaining("at index 5");
+      assertThat(feed.isCaughtUp()).isFalse();
+      near.feedHandler = healthyHandler;
+      far.feedHandler = healthyHandler;
+      assertThat(pollIndexes(feed)).containsExactly(5L);
+    }
+  }
+
+  @Test
+  void reportsAnOutageWhenNoReplicaIsReachable() throws Exception {
+    try (ChangeFeed feed = openFeed(connectClient(createOptions().setTimeout(OUTAGE_TIMEOUT)), 5)) {
+      near.close();
+      far.close();
+      assertThatThrownBy(() -> pollIndexes(feed))
+          .hasMessageStartingWith("unknown: feed_unavailable");
+    }
+  }
+
+  @Test
+  void isCaughtUpOnlyBeyondTheIndexOfTheResponse() throws Exception {
+    near.feedHandler = request -> List.of(createPage(7, 6), createPage(8, OK.getIndex()));
+    try (ChangeFeed feed = connectClient().openChangeFeed(6)) {
+      assertThat(pollIndexes(feed)).containsExactly(6L);
+      assertThat(feed.isCaughtUp()).isFalse();
+      assertThat(pollIndexes(feed)).containsExactly(7L);
+      assertThat(feed.isCaughtUp()).isTrue();
+    }
+  }
+
+  private static ChangeFeed openFeed(SunlogClient client, long from) {
+    var request = ReadLogRequest.newBuilder().setFrom(from).build();
+    return new ChangeFeed(client, request, OUTAGE_TIMEOUT.dividedBy(2));
   }
 }

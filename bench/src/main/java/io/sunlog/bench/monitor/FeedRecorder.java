@@ -5,6 +5,7 @@ import io.sunlog.checker.HistoryWriter;
 import io.sunlog.client.ChangeFeed;
 import io.sunlog.client.ClientOptions;
 import io.sunlog.client.SunlogClient;
+import io.sunlog.client.SunlogException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -21,6 +22,7 @@ public final class FeedRecorder implements Closeable {
   private final Thread thread;
   private volatile long nextIndex;
   private volatile boolean closed;
+  private volatile String outageSuffix = "";
   private volatile @Nullable Exception failure;
 
   private FeedRecorder(
@@ -59,7 +61,8 @@ public final class FeedRecorder implements Closeable {
         progressNanoTime = System.nanoTime();
       } else if (System.nanoTime() - progressNanoTime > progressTimeout.toNanos()) {
         throw new IOException(
-            "the change feed stopped before index %d of %d".formatted(seenIndex, index));
+            "the change feed stopped before index %d of %d%s"
+                .formatted(seenIndex, index, outageSuffix));
       }
       Thread.sleep(POLL_INTERVAL);
     }
@@ -80,13 +83,26 @@ public final class FeedRecorder implements Closeable {
     try (SunlogClient client = SunlogClient.connect(options);
         ChangeFeed feed = client.openChangeFeed(nextIndex)) {
       while (!closed) {
-        List<LogEntry> entries = feed.pollEntries(POLL_INTERVAL);
+        List<LogEntry> entries = pollEntries(feed);
         entries.forEach(writer::append);
         timeline.recordEntries(entries, System.nanoTime());
         nextIndex = feed.getNextIndex();
       }
     } catch (InterruptedException | RuntimeException cause) {
       failure = cause;
+    }
+  }
+
+  /** A workload's faults can cause an outage. {@link #awaitIndex} reports one that does not end. */
+  private List<LogEntry> pollEntries(ChangeFeed feed) throws InterruptedException {
+    try {
+      return feed.pollEntries(POLL_INTERVAL);
+    } catch (SunlogException refusal) {
+      if (!refusal.getResponse().getReason().equals(ChangeFeed.FEED_UNAVAILABLE)) {
+        throw refusal;
+      }
+      outageSuffix = "; last outage: " + refusal.getResponse().getMessage();
+      return List.of();
     }
   }
 }

@@ -22,7 +22,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
-import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -47,7 +46,10 @@ public final class LogCommand implements Callable<Integer> {
   @Option(names = "--event", paramLabel = "EVENT", description = "Only this event's entries.")
   private String event = "";
 
-  @Option(names = "--follow", description = "Keep printing entries as they commit.")
+  @Option(
+      names = "--follow",
+      description =
+          "Keep printing entries as they commit. Fails if no replica serves them for --timeout.")
   private boolean follow;
 
   @Option(
@@ -59,7 +61,7 @@ public final class LogCommand implements Callable<Integer> {
   @Mixin private RemoteOptions remote = new RemoteOptions();
 
   @Override
-  public Integer call() throws IOException, InterruptedException, TimeoutException {
+  public Integer call() throws IOException, InterruptedException {
     if (from < 0) {
       throw remote.createUsageError("--from " + from + " must not be negative");
     }
@@ -124,25 +126,16 @@ public final class LogCommand implements Callable<Integer> {
     }
   }
 
-  private void printEntries(ChangeFeed feed, long lastIndex)
-      throws InterruptedException, TimeoutException {
+  private void printEntries(ChangeFeed feed, long lastIndex) throws InterruptedException {
     long remainingCount = limit;
-    long lastProgressNanos = System.nanoTime();
     // checkError flushes, and is true once the reader of a pipe has exited.
     while (!remote.getOutput().checkError()
         && remainingCount > 0
         && feed.getNextIndex() <= lastIndex) {
-      long previousIndex = feed.getNextIndex();
       for (LogEntry entry : feed.pollEntries(POLL_TIMEOUT)) {
         if (entry.getIndex() <= lastIndex && remainingCount-- > 0) {
           remote.getOutput().println(formatEntry(entry));
         }
-      }
-      if (feed.getNextIndex() != previousIndex) {
-        lastProgressNanos = System.nanoTime();
-      } else if (!follow
-          && System.nanoTime() - lastProgressNanos > 2 * remote.getTimeout().toNanos()) {
-        throw new TimeoutException("no replica sent the entry at index " + previousIndex);
       }
     }
   }

@@ -1,0 +1,148 @@
+package io.sunlog.server.service;
+
+import io.sunlog.api.v1.LogEntry;
+import io.sunlog.api.v1.LogPage;
+import io.sunlog.api.v1.Outcome;
+import io.sunlog.api.v1.ReadLogRequest;
+import io.sunlog.api.v1.Response;
+import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.request.Request;
+import io.sunlog.node.FeedPage;
+import io.sunlog.node.NodeConfiguration;
+import io.sunlog.node.SunlogNode;
+import io.sunlog.server.translation.FeedTranslator;
+import io.sunlog.server.translation.RequestTranslator;
+import io.sunlog.server.translation.Responses;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Builds the change feed's pages. Its methods block the calling thread. */
+final class FeedReader implements AutoCloseable {
+  static final int MAX_LIMIT = 10_000;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(FeedReader.class);
+  private static final int MAX_SCANNED_RECORDS = 100_000;
+  private static final int READ_BYTES = 1 << 20;
+  private static final int TARGET_PAGE_BYTES = 2 << 20;
+  private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(5);
+
+  private final SunlogNode node;
+  private final RequestTranslator requests;
+  private final FeedTranslator entries;
+
+  /** Signals that the feed has grown or a barrier has completed. */
+  private final Signal progress = new Signal();
+
+  private final LongConsumer feedListener;
+  private volatile boolean closed;
+
+  FeedReader(SunlogNode node, NodeConfiguration configuration) {
+    this.node = node;
+    requests = new RequestTranslator(configuration.clusterId());
+    entries = new FeedTranslator(configuration.clusterId(), configuration.membership());
+    feedListener = _ -> progress.wakeWaiters();
+    node.addFeedListener(feedListener);
+  }
+
+  /** Starts a read barrier. An OK response's index covers every write acknowledged before now. */
+  CompletableFuture<Response.Builder> submitBarrier() {
+    Request barrier = new Request.ReadBarrier();
+    CompletableFuture<Response.Builder> response = new CompletableFuture<>();
+    node.submit(
+        barrier,
+        outcome -> {
+          response.complete(requests.translateOutcome(barrier, outcome));
+          progress.wakeWaiters();
+        });
+    return response;
+  }
+
+  /** Returns a page whose index covers every write acknowledged before the call. */
+  Response readPage(ReadLogRequest request) {
+    return readAfterBarrier(request, submitBarrier().join()).build();
+  }
+
+  /** Adds a page to the response {@code barrier}, unless that is not OK. */
+  Response.Builder readAfterBarrier(ReadLogRequest request, Response.Builder barrier) {
+    if (barrier.getOutcome() != Outcome.OUTCOME_OK) {
+      return barrier;
+    }
+    long requiredIndex = Math.min(barrier.getIndex(), request.getFrom() + request.getLimit());
+    if (!waitUntil(() -> hasReachedIndex(requiredIndex), CATCH_UP_TIMEOUT)) {
+      return Responses.createUnknown(
+          Responses.TIMEOUT,
+          "this replica's feed has not reached index " + requiredIndex + "; try another replica");
+    }
+    return scanPage(request, barrier);
+  }
+
+  boolean hasReachedIndex(long index) {
+    return node.getLastFeedIndex() >= index;
+  }
+
+  /** Waits for a {@code condition} on the feed's end or a barrier, and returns whether it holds. */
+  boolean waitUntil(BooleanSupplier condition, Duration timeout) {
+    return progress.waitUntil(condition, timeout);
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    node.removeFeedListener(feedListener);
+  }
+
+  /** Adds a page to {@code response}, and raises its index to the feed's last one. */
+  Response.Builder scanPage(ReadLogRequest request, Response.Builder response) {
+    try {
+      return fillPage(request, response);
+    } catch (IOException | RuntimeException e) {
+      if (!closed) {
+        LOGGER.error("Cannot read the change feed from index {}", request.getFrom(), e);
+      }
+      return Responses.createUnknown(
+          Responses.OVERLOADED, "this replica cannot read its feed; try another replica");
+    }
+  }
+
+  private Response.Builder fillPage(ReadLogRequest request, Response.Builder response)
+      throws IOException {
+    long from = request.getFrom() == 0 ? node.getFirstFeedIndex() : request.getFrom();
+    boolean filtered = !request.getEvent().isEmpty();
+    LogPage.Builder page = LogPage.newBuilder().setNextIndex(from);
+    int byteCount = 0;
+    FeedPage batch;
+    do {
+      batch =
+          node.readFeed(
+              page.getNextIndex(),
+              filtered ? MAX_LIMIT : request.getLimit() - page.getEntriesCount(),
+              READ_BYTES);
+      if (page.getNextIndex() < batch.firstIndex()) {
+        return Responses.createInvalid(
+                Responses.LOG_COMPACTED,
+                "from is " + from + ", but the first index kept is " + batch.firstIndex())
+            .setLogPage(LogPage.newBuilder().setNextIndex(batch.firstIndex()));
+      }
+      response.setIndex(Math.max(response.getIndex(), batch.lastIndex()));
+      for (AppliedEntry record : batch.records()) {
+        page.setNextIndex(record.entry().getIndex() + 1);
+        if (!filtered || FeedTranslator.isOnEvent(record, request.getEvent())) {
+          LogEntry entry = entries.translateEntry(record);
+          byteCount += entry.getSerializedSize();
+          if (page.addEntries(entry).getEntriesCount() == request.getLimit()
+              || byteCount >= TARGET_PAGE_BYTES) {
+            return response.setLogPage(page);
+          }
+        }
+      }
+    } while (!batch.records().isEmpty()
+        && page.getNextIndex() <= batch.lastIndex()
+        && page.getNextIndex() - from < MAX_SCANNED_RECORDS);
+    return response.setLogPage(page);
+  }
+}

@@ -1,0 +1,101 @@
+package io.sunlog.server.service;
+
+import io.sunlog.api.v1.Outcome;
+import io.sunlog.api.v1.ReadLogRequest;
+import io.sunlog.api.v1.Response;
+import io.sunlog.server.translation.Responses;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One {@code StreamLog} call. A growing local feed does not prove that the replica is current, so
+ * the stream repeats the read barrier, and ends when that fails. Entries do not wait for a barrier
+ * in flight, but a page without entries is sent only as the result of one.
+ */
+final class FeedStream {
+  private static final Duration BARRIER_INTERVAL = Duration.ofSeconds(1);
+
+  /** How many consecutive barriers an overloaded gateway may refuse before the stream ends. */
+  private static final int MAX_REFUSAL_COUNT = 3;
+
+  private final FeedReader reader;
+  private ReadLogRequest nextRequest;
+  private long committedIndex;
+  private long nextBarrierNanos;
+  private int refusalCount;
+  private @Nullable CompletableFuture<Response.Builder> pendingBarrier;
+
+  FeedStream(FeedReader reader, ReadLogRequest request) {
+    this.reader = reader;
+    this.nextRequest = request;
+  }
+
+  /** Blocks until {@code subscriber} is gone or a response is not OK. */
+  void sendPages(FeedService.Subscriber subscriber) {
+    Response response = advancePosition(reader.readPage(nextRequest));
+    scheduleBarrier();
+    while (subscriber.sendResponse(response) && response.getOutcome() == Outcome.OUTCOME_OK) {
+      response = waitForPage();
+    }
+    subscriber.endStream();
+  }
+
+  private Response waitForPage() {
+    while (true) {
+      Response.Builder barrier = pollBarrier();
+      if (barrier != null) {
+        return advancePosition(reader.readAfterBarrier(nextRequest, barrier).build());
+      }
+      if (reader.hasReachedIndex(nextRequest.getFrom())) {
+        Response.Builder header = Responses.createOk().setIndex(committedIndex);
+        Response page = advancePosition(reader.scanPage(nextRequest, header).build());
+        if (page.getOutcome() != Outcome.OUTCOME_OK || page.getLogPage().getEntriesCount() > 0) {
+          return page;
+        }
+      } else {
+        waitForProgress();
+      }
+    }
+  }
+
+  /** Starts a barrier if one is due, and returns the response of one that has completed. */
+  private Response.@Nullable Builder pollBarrier() {
+    if (pendingBarrier == null && System.nanoTime() - nextBarrierNanos >= 0) {
+      pendingBarrier = reader.submitBarrier();
+    }
+    if (pendingBarrier == null || !pendingBarrier.isDone()) {
+      return null;
+    }
+    Response.Builder barrier = pendingBarrier.join();
+    scheduleBarrier();
+    if (barrier.getOutcome() == Outcome.OUTCOME_OK) {
+      refusalCount = 0;
+      return barrier.setIndex(Math.max(barrier.getIndex(), committedIndex));
+    }
+    boolean refused = barrier.getReason().equals(Responses.OVERLOADED);
+    return refused && ++refusalCount <= MAX_REFUSAL_COUNT ? null : barrier;
+  }
+
+  private void scheduleBarrier() {
+    pendingBarrier = null;
+    nextBarrierNanos = System.nanoTime() + BARRIER_INTERVAL.toNanos();
+  }
+
+  private void waitForProgress() {
+    CompletableFuture<Response.Builder> barrier = pendingBarrier;
+    reader.waitUntil(
+        () ->
+            reader.hasReachedIndex(nextRequest.getFrom()) || (barrier != null && barrier.isDone()),
+        barrier == null
+            ? Duration.ofNanos(nextBarrierNanos - System.nanoTime())
+            : BARRIER_INTERVAL);
+  }
+
+  /** Moves the stream to the end of {@code page}, and returns that. */
+  private Response advancePosition(Response page) {
+    nextRequest = nextRequest.toBuilder().setFrom(page.getLogPage().getNextIndex()).build();
+    committedIndex = page.getIndex();
+    return page;
+  }
+}

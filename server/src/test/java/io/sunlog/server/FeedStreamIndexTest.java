@@ -1,0 +1,166 @@
+package io.sunlog.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sunlog.api.v1.ReadLogRequest;
+import io.sunlog.api.v1.Response;
+import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.log.LogEntry;
+import io.sunlog.core.log.Payload;
+import io.sunlog.core.request.Outcome;
+import io.sunlog.core.tuning.ReadStrategy;
+import io.sunlog.node.FeedPage;
+import io.sunlog.node.SunlogNode;
+import io.sunlog.server.service.FeedService;
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FeedStreamIndexTest {
+  private static final long BARRIER_INDEX = 5000;
+  private static final long LAST_FEED_INDEX = 1500;
+  private static final long DISTANT_INDEX = 1L << 50;
+
+  @TempDir Path directory;
+
+  /** docs/api.md: once next_index exceeds index, every acknowledged write has been seen. */
+  @Test
+  void laggingReplicaDoesNotReportStreamAsCaughtUp() throws Exception {
+    SunlogNode node = createNode(() -> createAnswer(BARRIER_INDEX), () -> LAST_FEED_INDEX);
+
+    Response secondPage = streamUntil(node, "", responses -> responses.size() == 2).getLast();
+
+    assertThat(secondPage.getLogPage().getNextIndex())
+        .as("next_index of a page that ends before the barrier index %d", BARRIER_INDEX)
+        .isLessThanOrEqualTo(secondPage.getIndex());
+  }
+
+  @Test
+  void growingStreamReportsThatItsReplicaHasFallenBehind() throws Exception {
+    AtomicInteger barrierCount = new AtomicInteger();
+    AtomicLong lastFeedIndex = new AtomicLong();
+    SunlogNode node =
+        createNode(
+            () -> createAnswer(barrierCount.getAndIncrement() == 0 ? 1 : DISTANT_INDEX),
+            () -> lastFeedIndex.addAndGet(2000));
+
+    Response lastPage =
+        streamUntil(node, "gala", responses -> responses.getLast().getIndex() == DISTANT_INDEX)
+            .getLast();
+
+    assertThat(lastPage.getIndex()).isEqualTo(DISTANT_INDEX);
+    assertThat(lastPage.getLogPage().getNextIndex()).isBetween(2L, DISTANT_INDEX);
+  }
+
+  @Test
+  void filteredStreamSendsNoEmptyPageWithoutABarrier() throws Exception {
+    AtomicInteger barrierCount = new AtomicInteger();
+    SunlogNode node =
+        createNode(
+            () ->
+                barrierCount.getAndIncrement() == 0
+                    ? createAnswer(1)
+                    : new Outcome.Unknown(Outcome.Reason.NO_LEADER),
+            new AtomicLong()::incrementAndGet);
+
+    assertThat(streamUntil(node, "gala", responses -> responses.size() == 3))
+        .extracting(Response::getReason)
+        .containsExactly("", "no_leader");
+  }
+
+  @Test
+  void streamSurvivesOneOverloadedBarrier() throws Exception {
+    AtomicInteger barrierCount = new AtomicInteger();
+    SunlogNode node =
+        createNode(
+            () ->
+                barrierCount.getAndIncrement() == 1
+                    ? new Outcome.Unknown(Outcome.Reason.OVERLOADED)
+                    : createAnswer(1),
+            () -> 1);
+
+    assertThat(streamUntil(node, "", responses -> responses.size() == 2))
+        .extracting(response -> response.getLogPage().getNextIndex())
+        .containsExactly(2L, 2L);
+    assertThat(barrierCount).hasValue(3);
+  }
+
+  /** Returns the responses of a stream from index 1, until it ends or {@code condition} holds. */
+  private List<Response> streamUntil(
+      SunlogNode node, String eventId, Predicate<List<Response>> condition) throws Exception {
+    ServerConfiguration configuration = TestConfigurations.createCluster(directory, 1).getFirst();
+    List<Response> responses = new CopyOnWriteArrayList<>();
+    CompletableFuture<Void> streamEnd = new CompletableFuture<>();
+    try (FeedService feed = new FeedService(node, configuration.node())) {
+      feed.streamPages(
+          ReadLogRequest.newBuilder().setFrom(1).setEvent(eventId).build(),
+          new FeedService.Subscriber() {
+            @Override
+            public boolean sendResponse(Response response) {
+              responses.add(response);
+              return !streamEnd.isDone() && !condition.test(responses);
+            }
+
+            @Override
+            public void endStream() {
+              streamEnd.complete(null);
+            }
+          });
+      streamEnd.orTimeout(20, TimeUnit.SECONDS).join();
+    }
+    return responses;
+  }
+
+  private static Outcome createAnswer(long index) {
+    return new Outcome.Answered(index, ReadStrategy.LEADER, 0, new byte[0]);
+  }
+
+  /** Returns a replica whose barriers are independent of its feed, as if a proxy answered them. */
+  @SuppressWarnings("unchecked")
+  private static SunlogNode createNode(Supplier<Outcome> barriers, LongSupplier lastFeedIndex) {
+    return (SunlogNode)
+        Proxy.newProxyInstance(
+            SunlogNode.class.getClassLoader(),
+            new Class<?>[] {SunlogNode.class},
+            (_, method, arguments) ->
+                switch (method.getName()) {
+                  case "submit" -> {
+                    ((Consumer<Outcome>) arguments[1]).accept(barriers.get());
+                    yield null;
+                  }
+                  case "getFirstFeedIndex" -> 1L;
+                  case "getLastFeedIndex" -> lastFeedIndex.getAsLong();
+                  case "readFeed" ->
+                      createPage(
+                          (long) arguments[0], (int) arguments[1], lastFeedIndex.getAsLong());
+                  default -> null;
+                });
+  }
+
+  private static FeedPage createPage(long fromIndex, int maxRecordCount, long lastIndex) {
+    return new FeedPage(
+        1,
+        lastIndex,
+        LongStream.rangeClosed(fromIndex, lastIndex)
+            .limit(maxRecordCount)
+            .mapToObj(
+                index ->
+                    new AppliedEntry(
+                        LogEntry.create(index, 1, 0, new Payload.NoOp(0), null),
+                        AppliedEntry.Disposition.PROTOCOL,
+                        new byte[0]))
+            .toList());
+  }
+}
