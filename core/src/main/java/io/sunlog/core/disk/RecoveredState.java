@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param damage what is wrong with the disk, other than a torn tail, or null. The other components
  *     then hold the usable part. Storage reports damage at every start until metadata has been
  *     written after it.
+ * @param copyEvidence what shows that the files were copied, or null. It is reported for as long as
+ *     damage is.
  * @param metadata the last {@link DiskRequest.Write#metadata}, or null if there is none
  * @param snapshot the newest snapshot, whose content storage has passed to the reader, or null
  * @param logBase the position before the first stored entry; not after the snapshot's position
@@ -20,11 +22,12 @@ import org.jspecify.annotations.Nullable;
  */
 public record RecoveredState(
     @Nullable String damage,
+    @Nullable String copyEvidence,
     byte @Nullable [] metadata,
     @Nullable SnapshotDescriptor snapshot,
     LogPosition logBase,
     List<LogPosition> termStarts,
     List<LogEntry> entries) {
   public static final RecoveredState EMPTY =
-      new RecoveredState(null, null, null, LogPosition.ORIGIN, List.of(), List.of());
+      new RecoveredState(null, null, null, null, LogPosition.ORIGIN, List.of(), List.of());
 }

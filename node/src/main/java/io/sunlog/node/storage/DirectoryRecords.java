@@ -51,6 +51,16 @@ final class DirectoryRecords {
                 identity.replicaId()));
   }
 
+  /** Returns the format version of the existing identity file, or 0 if the file is corrupt. */
+  int readIdentityVersion() throws IOException {
+    String name = FileKind.IDENTITY.getName();
+    try (FileSystem.File file = fileSystem.openFile(name)) {
+      FileKind.Header header =
+          FileKind.IDENTITY.readVersionedHeader(file, fileSystem.getPath(name));
+      return header == null ? 0 : header.version();
+    }
+  }
+
   void writeIdentity() throws IOException {
     writeText(FileKind.IDENTITY, encodeIdentity());
   }

@@ -3,6 +3,7 @@ package io.sunlog.node.storage;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Instant;
 import java.util.List;
 
 /**
@@ -28,6 +29,28 @@ public interface FileSystem {
     void sync() throws IOException;
   }
 
+  /**
+   * What distinguishes a file from its copies. Writes and renames do not change it.
+   *
+   * @param birthTimeNanos since 1970, or {@link #UNKNOWN_BIRTH_TIME}
+   */
+  record FileId(long inode, long birthTimeNanos) {
+    public static final long UNKNOWN_BIRTH_TIME = 0;
+
+    /** Returns whether both can be ids of one file. */
+    public boolean matches(FileId other) {
+      return inode == other.inode
+          && (birthTimeNanos == other.birthTimeNanos
+              || birthTimeNanos == UNKNOWN_BIRTH_TIME
+              || other.birthTimeNanos == UNKNOWN_BIRTH_TIME);
+    }
+
+    @Override
+    public String toString() {
+      return "inode " + inode + " and birth time " + Instant.EPOCH.plusNanos(birthTimeNanos);
+    }
+  }
+
   /** Returns the path of the file {@code name}, for messages. The empty name is the directory. */
   String getPath(String name);
 
@@ -42,6 +65,9 @@ public interface FileSystem {
 
   /** Opens a file, or throws {@link java.nio.file.NoSuchFileException}. */
   File openFile(String name) throws IOException;
+
+  /** Returns the id of a file, or throws {@link java.nio.file.NoSuchFileException}. */
+  FileId getFileId(String name) throws IOException;
 
   /** Renames a file atomically, and replaces {@code target} if it exists. */
   void renameFile(String source, String target) throws IOException;

@@ -12,20 +12,28 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A directory of the operating system. Interrupting a thread that uses a file closes the file. */
 public final class LocalFileSystem implements FileSystem {
   public static final String LOCK_FILE = "lock";
+
+  private static final String BIRTH_TIME_PROBE_FILE = "birth-time" + FileKind.TEMPORARY_SUFFIX;
 
   /** Closing any descriptor of a file drops the process's POSIX lock, so none is opened twice. */
   private static final Set<Path> LOCKED_DIRECTORIES = ConcurrentHashMap.newKeySet();
 
   private final Path directory;
   private final boolean readOnly;
+
+  /** Null until the first {@link #getFileId}. */
+  private @Nullable Boolean hasBirthTimes;
 
   private LocalFileSystem(Path directory, boolean readOnly) {
     this.directory = directory;
@@ -82,6 +90,7 @@ public final class LocalFileSystem implements FileSystem {
         channel.close();
         throw new IOException("data directory " + directory + " is in use by another process");
       }
+
       return () -> {
         try {
           channel.close();
@@ -93,6 +102,38 @@ public final class LocalFileSystem implements FileSystem {
       LOCKED_DIRECTORIES.remove(directory);
       throw e;
     }
+  }
+
+  /**
+   * Returns whether the file system has birth times. Without them, Java reports the modification
+   * time as the creation time. The probe is a file of its own, because setting a file's time opens
+   * and closes it, which would drop the lock.
+   */
+  private boolean probeBirthTimes() throws IOException {
+    Path probe = directory.resolve(BIRTH_TIME_PROBE_FILE);
+    Files.deleteIfExists(probe);
+    Files.createFile(probe);
+    try {
+      Object creationTime = Files.getAttribute(probe, "creationTime");
+      Files.setLastModifiedTime(
+          probe, FileTime.from(Files.getLastModifiedTime(probe).toInstant().plusSeconds(60)));
+      return creationTime.equals(Files.getAttribute(probe, "creationTime"));
+    } finally {
+      Files.delete(probe);
+    }
+  }
+
+  @Override
+  public synchronized FileId getFileId(String name) throws IOException {
+    if (hasBirthTimes == null) {
+      hasBirthTimes = probeBirthTimes();
+    }
+    Path file = directory.resolve(name);
+    return new FileId(
+        (Long) Files.getAttribute(file, "unix:ino"),
+        hasBirthTimes
+            ? ((FileTime) Files.getAttribute(file, "creationTime")).to(TimeUnit.NANOSECONDS)
+            : FileId.UNKNOWN_BIRTH_TIME);
   }
 
   @Override

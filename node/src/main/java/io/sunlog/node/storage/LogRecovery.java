@@ -73,6 +73,11 @@ final class LogRecovery {
     return entries;
   }
 
+  /** Returns the end of the usable prefix. */
+  LogWriter.Tail getTail() {
+    return new LogWriter.Tail(tailSegment, tailOffset);
+  }
+
   /** Returns whether the log has a usable first frame. */
   boolean hasCheckpoint() {
     return index.getFirstSegment() != 0;
@@ -242,9 +247,7 @@ final class LogRecovery {
             new SegmentAllocator(fileSystem, segmentBytes, fingerprint, lastKeptSegment),
             index,
             restarts ? 1 : segments.getFirst(),
-            restarts
-                ? new LogWriter.Tail(1, LogFormat.FIRST_FRAME_OFFSET)
-                : new LogWriter.Tail(tailSegment, tailOffset),
+            restarts ? new LogWriter.Tail(1, LogFormat.FIRST_FRAME_OFFSET) : getTail(),
             metadata);
     try {
       writeRepairFrame(writer, restarts);

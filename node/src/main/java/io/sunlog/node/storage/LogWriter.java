@@ -53,6 +53,10 @@ final class LogWriter implements Closeable {
     this.capacityBytes = file.getSize();
   }
 
+  Tail getTail() {
+    return tail;
+  }
+
   /** Makes {@code writes} durable as one frame. */
   void writeBatch(List<DiskRequest.Write> writes) throws IOException {
     int frameBytes = computeMaxFrameBytes(writes);

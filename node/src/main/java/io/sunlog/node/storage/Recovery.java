@@ -13,7 +13,12 @@ import org.jspecify.annotations.Nullable;
 /** Recovers a data directory in three steps: inspect it, record any damage durably, repair it. */
 final class Recovery {
   /** The recovered parts of a directory. */
-  record Result(RecoveredState state, LogWriter logWriter, LogIndex logIndex, Feed feed) {}
+  record Result(
+      RecoveredState state,
+      CopyDetector copyDetector,
+      LogWriter logWriter,
+      LogIndex logIndex,
+      Feed feed) {}
 
   private final FileSystem fileSystem;
   private final DirectoryRecords records;
@@ -37,6 +42,9 @@ final class Recovery {
         new LogRecovery(
             fileSystem, records.computeFingerprint(), FileKind.LOG.findNumbers(names), position);
     findings.addAll(findLogDamage(fileSystem, log, identityValid, snapshot != null));
+    int version = identityValid ? records.readIdentityVersion() : 0;
+    CopyDetector copyDetector =
+        new CopyDetector(fileSystem, version >= CopyDetector.FIRST_FORMAT_VERSION, log.getTail());
 
     // A killed process may have left renames and deletions that are not durable.
     fileSystem.syncDirectory();
@@ -51,20 +59,26 @@ final class Recovery {
     }
     LogWriter writer = log.repairLog(options.logSegmentBytes());
     try {
-      if (!identityValid) {
+      copyDetector.recordFiles(writer.getTail());
+      if (version != FileKind.FORMAT_VERSION) {
         records.writeIdentity();
       }
       LogIndex index = log.getIndex();
       RecoveredState state =
           new RecoveredState(
               damage,
+              copyDetector.getEvidence(),
               log.getMetadata(),
               snapshot,
               index.getBase(),
               index.getTermStarts(),
               log.getEntries());
       return new Result(
-          state, writer, index, new Feed(fileSystem, options, feedSegments, position.index()));
+          state,
+          copyDetector,
+          writer,
+          index,
+          new Feed(fileSystem, options, feedSegments, position.index()));
     } catch (IOException e) {
       writer.close();
       throw e;

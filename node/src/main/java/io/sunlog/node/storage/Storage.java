@@ -24,6 +24,7 @@ public final class Storage implements Closeable {
   private final FileSystem fileSystem;
   private final Closeable lock;
   private final DirectoryRecords directoryRecords;
+  private final CopyDetector copyDetector;
   private final SnapshotStore snapshots;
   private final LogWriter logWriter;
   private final LogReader logReader;
@@ -42,6 +43,7 @@ public final class Storage implements Closeable {
     this.lock = lock;
     this.directoryRecords = directoryRecords;
     this.snapshots = snapshots;
+    this.copyDetector = recovered.copyDetector();
     this.logWriter = recovered.logWriter();
     this.logReader = new LogReader(fileSystem, recovered.logIndex());
     this.feed = recovered.feed();
@@ -103,6 +105,7 @@ public final class Storage implements Closeable {
           do {
             logWriter.prepareWrites();
           } while (logWriter.deleteObsoleteSegment() || feed.deleteObsoleteSegment());
+          copyDetector.recordFilesIfDue(logWriter.getTail());
           // This also leaves little for the fsync before a snapshot.
           feed.syncSegments(TemporaryFile.SYNC_INTERVAL_BYTES);
         });
@@ -180,7 +183,12 @@ public final class Storage implements Closeable {
 
   private void writeLog(List<DiskRequest.Write> writes) throws IOException {
     logWriter.writeBatch(writes);
-    if (hasDamageFile && writes.stream().anyMatch(write -> write.metadata() != null)) {
+    if ((!hasDamageFile && copyDetector.getEvidence() == null)
+        || writes.stream().allMatch(write -> write.metadata() == null)) {
+      return;
+    }
+    copyDetector.acknowledgeCopy(logWriter.getTail());
+    if (hasDamageFile) {
       directoryRecords.deleteDamage();
       hasDamageFile = false;
     }

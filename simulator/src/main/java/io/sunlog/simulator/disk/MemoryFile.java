@@ -1,5 +1,6 @@
 package io.sunlog.simulator.disk;
 
+import io.sunlog.node.storage.FileSystem.FileId;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,12 +13,18 @@ final class MemoryFile {
   private record Change(int offset, byte[] bytes) {}
 
   private final int blockBytes;
+  private final FileId id;
   private final List<Change> unsyncedChanges = new ArrayList<>();
   private Content cached = new Content();
   private Content durable = new Content();
 
-  MemoryFile(int blockBytes) {
+  MemoryFile(int blockBytes, FileId id) {
     this.blockBytes = blockBytes;
+    this.id = id;
+  }
+
+  FileId getId() {
+    return id;
   }
 
   int getSize() {
@@ -88,9 +95,9 @@ final class MemoryFile {
     durable.applyChange(new Change(offset, new byte[] {cached.bytes[offset]}));
   }
 
-  /** Returns a durable file with this file's cached content. */
-  MemoryFile copy() {
-    MemoryFile copy = new MemoryFile(blockBytes);
+  /** Returns a durable file with {@code copyId} and this file's cached content. */
+  MemoryFile copy(FileId copyId) {
+    MemoryFile copy = new MemoryFile(blockBytes, copyId);
     copy.cached = cached.copy();
     copy.durable = cached.copy();
     return copy;

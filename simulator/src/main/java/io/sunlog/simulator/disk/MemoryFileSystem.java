@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +50,7 @@ public final class MemoryFileSystem implements FileSystem {
   }
 
   private final SplittableRandom random;
+  private final SplittableRandom fileIdRandom;
   private final Map<String, MemoryFile> files = new TreeMap<>();
   private final Map<String, MemoryFile> durableFiles = new TreeMap<>();
   private final List<DirectoryChange> unsyncedChanges = new ArrayList<>();
@@ -62,6 +64,7 @@ public final class MemoryFileSystem implements FileSystem {
 
   public MemoryFileSystem(long seed) {
     this.random = new SplittableRandom(seed);
+    this.fileIdRandom = new SplittableRandom(~seed);
   }
 
   /** Ends the process. Unsynced data stays in the page cache, and stays unsynced. */
@@ -96,10 +99,25 @@ public final class MemoryFileSystem implements FileSystem {
     unsyncedChanges.clear();
   }
 
-  /** Returns an independent, durable copy of the visible files, as for a later rollback. */
+  /**
+   * Returns a durable copy of the visible files that keeps their ids, as a volume snapshot does.
+   */
   public MemoryFileSystem copy() {
+    return copyWithIds(MemoryFile::getId);
+  }
+
+  /** Returns a durable copy of the visible files with new ids, as {@code cp} makes. */
+  public MemoryFileSystem copyFiles() {
+    return copyWithIds(_ -> drawFileId());
+  }
+
+  private FileId drawFileId() {
+    return new FileId(fileIdRandom.nextLong(Long.MAX_VALUE), FileId.UNKNOWN_BIRTH_TIME);
+  }
+
+  private MemoryFileSystem copyWithIds(Function<MemoryFile, FileId> chooseId) {
     MemoryFileSystem copy = new MemoryFileSystem(random.nextLong());
-    files.forEach((name, file) -> copy.files.put(name, file.copy()));
+    files.forEach((name, file) -> copy.files.put(name, file.copy(chooseId.apply(file))));
     copy.durableFiles.putAll(copy.files);
     return copy;
   }
@@ -176,7 +194,7 @@ public final class MemoryFileSystem implements FileSystem {
     if (files.containsKey(name)) {
       throw new FileAlreadyExistsException(getPath(name));
     }
-    changeDirectory(new DirectoryChange(null, name, new MemoryFile(BLOCK_BYTES)));
+    changeDirectory(new DirectoryChange(null, name, new MemoryFile(BLOCK_BYTES, drawFileId())));
     return openFile(name);
   }
 
@@ -184,6 +202,12 @@ public final class MemoryFileSystem implements FileSystem {
   public File openFile(String name) throws IOException {
     checkRunning();
     return new Descriptor(findFile(name));
+  }
+
+  @Override
+  public FileId getFileId(String name) throws IOException {
+    checkRunning();
+    return findFile(name).getId();
   }
 
   @Override
