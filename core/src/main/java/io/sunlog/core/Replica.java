@@ -4,6 +4,8 @@ import io.sunlog.core.apply.AppliedState;
 import io.sunlog.core.apply.Applier;
 import io.sunlog.core.apply.StateImage;
 import io.sunlog.core.apply.StateLoader;
+import io.sunlog.core.clock.ClockReading;
+import io.sunlog.core.clock.ReplicaTime;
 import io.sunlog.core.disk.DiskEvent;
 import io.sunlog.core.disk.RecoveredState;
 import io.sunlog.core.disk.SnapshotDescriptor;
@@ -54,9 +56,9 @@ import org.jspecify.annotations.Nullable;
  * One replica's protocol state. Messages, requests, disk completions and time go in; {@link
  * Effects} come out. The same inputs always give the same outputs.
  *
- * <p>One thread makes all calls, and passes its monotonic clock to each. After any batch of inputs
- * it calls {@link #flush}, which turns all of them into one write and one message for each peer. An
- * exception means that the replica must stop.
+ * <p>One thread makes all calls, and passes a reading of its clocks to each. After any batch of
+ * inputs it calls {@link #flush}, which turns all of them into one write and one message for each
+ * peer. An exception means that the replica must stop.
  */
 public final class Replica {
   private final ReplicaContext context;
@@ -91,8 +93,8 @@ public final class Replica {
       RandomGenerator random,
       Effects effects,
       BatchExecutor batchExecutor,
-      long nowNanos) {
-    context = new ReplicaContext(options, random, effects, nowNanos);
+      ClockReading now) {
+    context = new ReplicaContext(options, random, effects, now);
     StateMachine scopeMachine = loader.createEmptyStateMachine();
     SnapshotDescriptor snapshot = recovered.snapshot();
     AppliedState state =
@@ -147,8 +149,8 @@ public final class Replica {
   }
 
   /** Takes a request. {@code callback} is called once, on this thread, and must not call back. */
-  public void submitRequest(Request request, Consumer<Outcome> callback, long nowNanos) {
-    context.setNowNanos(nowNanos);
+  public void submitRequest(Request request, Consumer<Outcome> callback, ClockReading now) {
+    context.advanceClocks(now);
     scopeMeter.recordArrival(request);
     gateway.submitRequest(request, callback);
     if (request instanceof Request.Write) {
@@ -156,8 +158,8 @@ public final class Replica {
     }
   }
 
-  public void receiveMessage(int sender, long senderBootId, Message message, long nowNanos) {
-    context.setNowNanos(nowNanos);
+  public void receiveMessage(int sender, long senderBootId, Message message, ClockReading now) {
+    context.advanceClocks(now);
     if (message instanceof Message.Heartbeat heartbeat) {
       handleHeartbeat(sender, senderBootId, heartbeat);
     } else if (senderBootId == local.peers().getBootId(sender)) {
@@ -166,8 +168,8 @@ public final class Replica {
     }
   }
 
-  public void completeDiskRequest(DiskEvent event, long nowNanos) {
-    context.setNowNanos(nowNanos);
+  public void completeDiskRequest(DiskEvent event, ClockReading now) {
+    context.advanceClocks(now);
     Replicator replicator = leaderRole.getReplicator();
     switch (event) {
       case DiskEvent.Written(long sequence) -> local.disk().completeWrites(sequence);
@@ -187,14 +189,14 @@ public final class Replica {
   }
 
   /** Prepares a planned stop. {@link ReplicaStatus#drainPhase} tells when that is complete. */
-  public void startDrain(long nowNanos) {
-    context.setNowNanos(nowNanos);
+  public void startDrain(ClockReading now) {
+    context.advanceClocks(now);
     local.drain().startDrain();
   }
 
   /** Handles timeouts. The host calls this about every 10 ms. */
-  public void advanceTime(long nowNanos) {
-    context.setNowNanos(nowNanos);
+  public void advanceTime(ClockReading now) {
+    context.advanceClocks(now);
     recovery.advanceTime();
     if (local.drain().isStarted()) {
       advanceDrain();
@@ -211,7 +213,7 @@ public final class Replica {
       Message.Heartbeat heartbeat = reporter.createHeartbeat();
       context.multicastMessage(context.getPeerSet(), heartbeat);
       local.peers().getRequestRates().recordLoad(context.getSelf(), heartbeat.load());
-      leases.recordRenewal(terms.getTerm(), nowNanos, leaderRole.getRenewedGrants());
+      leases.recordHeartbeat(leaderRole.getRenewedGrants());
     }
     ScopeDemand demand = scopeMeter.takeDemandIfDue();
     if (demand != null) {
@@ -223,8 +225,8 @@ public final class Replica {
    * Acts on the inputs since the last call. Returns the time after which it must be called again
    * even without an input, or {@link Long#MAX_VALUE} if it need not be.
    */
-  public long flush(long nowNanos) {
-    context.setNowNanos(nowNanos);
+  public long flush(ClockReading now) {
+    context.advanceClocks(now);
     context.clearFlushRequest();
     applier.pollBackgroundBatch();
     leaderRole.takeOverIfAddressed();
@@ -242,6 +244,11 @@ public final class Replica {
     flushDisk();
     local.log().evictThrough(Math.min(applier.getAppliedIndex(), local.disk().getDurableIndex()));
     return applier.hasWork() ? 0 : context.getFlushDelayNanos();
+  }
+
+  /** Returns the time of the last call, from which any thread can create clock tokens. */
+  public ReplicaTime getTime() {
+    return context.getTime();
   }
 
   public ReplicaStatus getStatus() {

@@ -5,6 +5,9 @@ import io.netty.buffer.Unpooled;
 import io.sunlog.controller.AdaptiveController;
 import io.sunlog.core.Replica;
 import io.sunlog.core.apply.StateLoader;
+import io.sunlog.core.clock.CallerTime;
+import io.sunlog.core.clock.ClockReading;
+import io.sunlog.core.clock.ClockToken;
 import io.sunlog.core.disk.DiskEvent;
 import io.sunlog.core.disk.DiskRequest;
 import io.sunlog.core.disk.RecoveredState;
@@ -44,6 +47,7 @@ final class LeaderWarmUp {
   /** The time that a disk request, or a message but those between neighbors, takes. */
   private static final long STEP_NANOS = 50 * Timeouts.MILLISECOND;
 
+  private static final long TOKEN_AGE_NANOS = 500 * Timeouts.MILLISECOND;
   private static final int MAX_STEP_COUNT = 400;
   private static final int REQUESTS_PER_STEP = 16;
 
@@ -102,8 +106,8 @@ final class LeaderWarmUp {
         }
       }
       for (Replica replica : replicas) {
-        replica.advanceTime(nowNanos);
-        replica.flush(nowNanos);
+        replica.advanceTime(readClocks());
+        replica.flush(readClocks());
         replica.getStatus();
       }
       while (!immediateDeliveries.isEmpty()) {
@@ -122,13 +126,24 @@ final class LeaderWarmUp {
   private void submitRequests() {
     byte[] query = {1};
     byte[] command = events.contains(ProtocolEvent.GRANT_APPENDED) ? query : new byte[] {2};
-    replicas.get(READER).submitRequest(new Request.Read(query), _ -> {}, nowNanos);
+    CallerTime callerTime =
+        new CallerTime(
+            new ClockToken(getBootId(READER), nowNanos - TOKEN_AGE_NANOS), TOKEN_AGE_NANOS);
+    replicas.get(READER).submitRequest(new Request.Read(query, callerTime), _ -> {}, readClocks());
     var write = new Payload.ClientCommand(new ClientId(1, 1), ++lastSequence, 0, command);
-    replicas.get(WRITER).submitRequest(new Request.Write(write), _ -> {}, nowNanos);
+    replicas.get(WRITER).submitRequest(new Request.Write(write), _ -> {}, readClocks());
+  }
+
+  private ClockReading readClocks() {
+    return new ClockReading(nowNanos, nowNanos);
+  }
+
+  private static long getBootId(int replica) {
+    return replica + 1L;
   }
 
   private Replica createReplica(int self) {
-    var options = new ReplicaOptions(membership, self, self + 1L, POLICY, Limits.DEFAULT);
+    var options = new ReplicaOptions(membership, self, getBootId(self), POLICY, Limits.DEFAULT);
     return new Replica(
         options,
         RecoveredState.EMPTY,
@@ -137,7 +152,7 @@ final class LeaderWarmUp {
         new SplittableRandom(self),
         new QueuedEffects(options),
         BatchExecutor.NONE,
-        nowNanos);
+        readClocks());
   }
 
   private final class QueuedEffects implements Effects {
@@ -159,7 +174,7 @@ final class LeaderWarmUp {
               .addLast(
                   () ->
                       recipient.receiveMessage(
-                          options.self(), options.bootId(), decoded, nowNanos));
+                          options.self(), options.bootId(), decoded, readClocks()));
         }
       }
     }
@@ -173,7 +188,8 @@ final class LeaderWarmUp {
                 new DiskEvent.FeedAppended(feed.records().getLast().entry().getIndex());
             default -> throw new IllegalStateException("the warm-up has no disk for " + request);
           };
-      deliveries.addLast(() -> replicas.get(options.self()).completeDiskRequest(event, nowNanos));
+      deliveries.addLast(
+          () -> replicas.get(options.self()).completeDiskRequest(event, readClocks()));
     }
 
     @Override

@@ -41,7 +41,6 @@ import java.util.function.LongConsumer;
 /** Assembles a replica from its parts, and starts and stops them in order. */
 final class RunningNode implements SunlogNode {
   private final String clusterId;
-  private final long bootId;
   private final Storage storage;
   private final BackgroundLogger logger;
   private final DiskWorkers diskWorkers;
@@ -71,7 +70,6 @@ final class RunningNode implements SunlogNode {
             configuration.policy(),
             configuration.limits());
     this.clusterId = configuration.clusterId();
-    this.bootId = options.bootId();
     this.storage = storage;
     this.peerAddresses = new CopyOnWriteArrayList<>(configuration.peerAddresses());
     this.logger = logger;
@@ -94,7 +92,7 @@ final class RunningNode implements SunlogNode {
                     random,
                     effects,
                     batchExecutor,
-                    ProtocolClock.readNanos()),
+                    ProtocolClock.readClocks()),
             diskWorkers::submitRequest,
             logger);
     // Netty's allocator keeps its caches only on this kind of thread.
@@ -147,7 +145,7 @@ final class RunningNode implements SunlogNode {
 
   @Override
   public ClockToken issueClockToken() {
-    return new ClockToken(bootId, ProtocolClock.readNanos());
+    return loop.issueClockToken();
   }
 
   @Override

@@ -232,7 +232,7 @@ public final class Candidate {
     }
     if (!ballot.request.preVote()) {
       winElection(ballot.request);
-    } else if (terms.isLeaderSilentFor(Timeouts.VOTE_WITHHOLDING)) {
+    } else if (terms.allowsVote()) {
       startVote(ballot.request);
     }
   }

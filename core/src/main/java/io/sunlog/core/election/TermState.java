@@ -13,6 +13,8 @@ public final class TermState {
   private final Metadata metadata;
   private final ReplicaContext.Stopwatch sinceStart;
   private final ReplicaContext.Stopwatch sinceLeaderMessage;
+  private final ReplicaContext.MinimumWait withholdingAfterStart;
+  private final ReplicaContext.MinimumWait withholdingAfterLeaderMessage;
   private int leader = Membership.NO_REPLICA;
   private long leaderTakeoverIndex;
   private long heardCommitIndex;
@@ -22,6 +24,8 @@ public final class TermState {
     this.metadata = metadata;
     sinceStart = context.startStopwatch();
     sinceLeaderMessage = context.createStopwatch();
+    withholdingAfterStart = context.startMinimumWait(Timeouts.VOTE_WITHHOLDING);
+    withholdingAfterLeaderMessage = context.startMinimumWait(0);
   }
 
   public long getTerm() {
@@ -62,6 +66,7 @@ public final class TermState {
   /** Records that a message was sent in the leader role, by or to this replica. */
   public void recordLeaderMessage() {
     sinceLeaderMessage.restart();
+    withholdingAfterLeaderMessage.restart(Timeouts.VOTE_WITHHOLDING);
   }
 
   /** Returns the time since a leader's message, or {@link Long#MAX_VALUE} if there was none. */
@@ -90,9 +95,14 @@ public final class TermState {
     return sinceStart.hasElapsed(timeoutNanos);
   }
 
+  /** Returns whether the promises of this start of the replica, and of earlier ones, have ended. */
+  public boolean allowsVote() {
+    return withholdingAfterLeaderMessage.hasEnded() && withholdingAfterStart.hasEnded();
+  }
+
   /** Returns how much longer a leader's last message makes this replica withhold its vote. */
   public long getWithholdingNanos() {
-    return Math.max(0, Timeouts.VOTE_WITHHOLDING - sinceLeaderMessage.getElapsedNanos());
+    return withholdingAfterLeaderMessage.getRemainingNanos();
   }
 
   /** Returns the highest commit index that a leader has announced; the log may end before it. */

@@ -105,9 +105,7 @@ public final class Voter {
   }
 
   private boolean isAcceptable(Message.VoteRequest request) {
-    return (request.preVote()
-            ? terms.allowsPreVote()
-            : terms.isLeaderSilentFor(Timeouts.VOTE_WITHHOLDING))
+    return (request.preVote() ? terms.allowsPreVote() : terms.allowsVote())
         && !disk.isStalled()
         && !log.getLastPosition().isAfter(request.lastPosition())
         && (request.bootIds().isEmpty()

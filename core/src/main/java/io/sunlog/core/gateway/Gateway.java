@@ -256,7 +256,7 @@ public final class Gateway {
   private void executeLocally(PendingRequest pending) {
     switch (pending.request) {
       case Request.Write write -> writes.proposeWrite(pending, write.command());
-      case Request.Read _, Request.ReadBarrier _ -> {
+      case Request.ReadRequest _ -> {
         if (!pending.registered && recovery.isVoter()) {
           pending.registered = true;
           reads.addRequest(pending.id, pending);

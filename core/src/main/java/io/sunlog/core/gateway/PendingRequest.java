@@ -1,5 +1,6 @@
 package io.sunlog.core.gateway;
 
+import io.sunlog.core.clock.CallerTime;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.PendingRead;
@@ -71,6 +72,11 @@ final class PendingRequest implements PendingRead {
   @Override
   public byte @Nullable [] getQuery() {
     return query;
+  }
+
+  @Override
+  public @Nullable CallerTime getCallerTime() {
+    return request instanceof Request.ReadRequest read ? read.callerTime() : null;
   }
 
   @Override

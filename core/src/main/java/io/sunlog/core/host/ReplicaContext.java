@@ -2,6 +2,8 @@ package io.sunlog.core.host;
 
 import static io.sunlog.core.support.Invariants.checkInvariant;
 
+import io.sunlog.core.clock.ClockReading;
+import io.sunlog.core.clock.ReplicaTime;
 import io.sunlog.core.disk.DiskRequest;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.quorum.Membership;
@@ -14,16 +16,16 @@ public final class ReplicaContext {
   private final ReplicaOptions options;
   private final RandomGenerator random;
   private final Effects effects;
-  private long nowNanos;
+  private ReplicaTime time;
   private boolean flushRequested;
   private long flushDeadlineNanos;
 
   public ReplicaContext(
-      ReplicaOptions options, RandomGenerator random, Effects effects, long nowNanos) {
+      ReplicaOptions options, RandomGenerator random, Effects effects, ClockReading now) {
     this.options = options;
     this.random = random;
     this.effects = effects;
-    this.nowNanos = nowNanos;
+    time = ReplicaTime.startAt(now);
   }
 
   /** Measures the time since an event. */
@@ -35,12 +37,12 @@ public final class ReplicaContext {
 
     public void restart() {
       started = true;
-      startNanos = nowNanos;
+      startNanos = getNowNanos();
     }
 
     /** Returns the time since the last restart, or {@link Long#MAX_VALUE} if there was none. */
     public long getElapsedNanos() {
-      return started ? nowNanos - startNanos : Long.MAX_VALUE;
+      return started ? getNowNanos() - startNanos : Long.MAX_VALUE;
     }
 
     public boolean hasElapsed(long timeoutNanos) {
@@ -81,12 +83,43 @@ public final class ReplicaContext {
     return stopwatch;
   }
 
-  public void setNowNanos(long nowNanos) {
-    this.nowNanos = nowNanos;
+  /** A wait on the capped clock, which a clock that steps or is slewed cannot shorten. */
+  public final class MinimumWait {
+    private long endNanos;
+
+    private MinimumWait() {}
+
+    public void restart(long durationNanos) {
+      endNanos = time.cappedNanos() + durationNanos;
+    }
+
+    public long getRemainingNanos() {
+      return Math.max(0, endNanos - time.cappedNanos());
+    }
+
+    public boolean hasEnded() {
+      return getRemainingNanos() == 0;
+    }
   }
 
+  /** Starts a wait on whose length safety depends. A pause of the process does not count. */
+  public MinimumWait startMinimumWait(long durationNanos) {
+    MinimumWait wait = new MinimumWait();
+    wait.restart(durationNanos);
+    return wait;
+  }
+
+  public void advanceClocks(ClockReading now) {
+    time = time.advanceTo(now);
+  }
+
+  public ReplicaTime getTime() {
+    return time;
+  }
+
+  /** Returns the boot clock, which times intervals and timeouts. */
   public long getNowNanos() {
-    return nowNanos;
+    return time.bootNanos();
   }
 
   /**
@@ -106,7 +139,7 @@ public final class ReplicaContext {
 
   /** Returns the time until the earliest requested flush, or {@link Long#MAX_VALUE} for none. */
   public long getFlushDelayNanos() {
-    return flushRequested ? Math.max(0, flushDeadlineNanos - nowNanos) : Long.MAX_VALUE;
+    return flushRequested ? Math.max(0, flushDeadlineNanos - getNowNanos()) : Long.MAX_VALUE;
   }
 
   public Membership getMembership() {

@@ -1,6 +1,7 @@
 package io.sunlog.core.lease;
 
 import io.sunlog.core.apply.Applier;
+import io.sunlog.core.clock.ReplicaTime;
 import io.sunlog.core.host.LocalState;
 import io.sunlog.core.host.ProtocolEvent;
 import io.sunlog.core.host.ReplicaContext;
@@ -32,6 +33,10 @@ public final class Grantor {
   /** Beyond the holder's round trip, the time for which the grant and a proposal may be paced. */
   private static final long ACTIVATION_SLACK = 20 * Timeouts.MILLISECOND;
 
+  /** A revocation rests on one clock, so it also allows for a step that the capped clock counts. */
+  private static final long REVOCATION_WAIT =
+      Timeouts.VOTE_WITHHOLDING + ReplicaTime.MAX_STEP_NANOS;
+
   private final ReplicaContext context;
   private final LocalState local;
   private final Applier applier;
@@ -41,10 +46,10 @@ public final class Grantor {
   private final ReplicaContext.Stopwatch[] sinceInSync;
 
   /**
-   * The grants that are no longer renewed, by index, with the time since then. A predecessor may
-   * have renewed any grant until its handoff, so its revocations start again.
+   * The grants that are no longer renewed, by index, with the wait for their expiry. A predecessor
+   * may have renewed any grant until its handoff, so its revocations start again.
    */
-  private final Map<Long, ReplicaContext.Stopwatch> revocations = new HashMap<>();
+  private final Map<Long, ReplicaContext.MinimumWait> revocations = new HashMap<>();
 
   /** The inactive grants, by index, with the time since this leader first saw them. */
   private final Map<Long, ReplicaContext.Stopwatch> inactiveGrants = new HashMap<>();
@@ -138,16 +143,16 @@ public final class Grantor {
       }
     }
     for (Grant grant : List.copyOf(getGrants())) {
-      ReplicaContext.Stopwatch sinceRenewal = revocations.get(grant.getIndex());
+      ReplicaContext.MinimumWait revocation = revocations.get(grant.getIndex());
       if (ownHolder.hasReleased(grant)) {
         appendRevocation(grant, ProtocolEvent.GRANT_RELEASED);
-      } else if (sinceRenewal != null && sinceRenewal.hasElapsed(Timeouts.VOTE_WITHHOLDING)) {
+      } else if (revocation != null && revocation.hasEnded()) {
         appendRevocation(grant, ProtocolEvent.GRANT_EXPIRED);
       } else if (!isAllowed()
           || !ownHolder.canReachHolder(grant)
           || sinceInSync[grant.getHolder()].hasElapsed(HOLDER_LAG_TIMEOUT)) {
         startRevocation(grant);
-      } else if (sinceRenewal == null) {
+      } else if (revocation == null) {
         activateIfDue(grant);
       }
     }
@@ -222,7 +227,7 @@ public final class Grantor {
   }
 
   private void startRevocation(Grant grant) {
-    revocations.computeIfAbsent(grant.getIndex(), _ -> context.startStopwatch());
+    revocations.computeIfAbsent(grant.getIndex(), _ -> context.startMinimumWait(REVOCATION_WAIT));
     ownHolder.releaseGrant(grant.getPosition());
   }
 

@@ -56,8 +56,13 @@ public final class Leases {
     recordRenewal(reply.term(), reply.sentNanos(), reply.renewedGrants());
   }
 
+  /** Records that a heartbeat is sent now, and that this replica renews {@code ownRenewals}. */
+  public void recordHeartbeat(long[] ownRenewals) {
+    recordRenewal(terms.getTerm(), context.getNowNanos(), ownRenewals);
+  }
+
   /** Records that the leader renewed the ascending {@code grants} after {@code requestNanos}. */
-  public void recordRenewal(long term, long requestNanos, long[] grants) {
+  private void recordRenewal(long term, long requestNanos, long[] grants) {
     Promise promise = createPromise(term, requestNanos, Timeouts.VOTE_WITHHOLDING);
     if (grants.length > 0 && promise.supersedes(renewal)) {
       renewal = promise;

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * unapplied or not yet durable, and a bounded part of those before.
  */
 public final class ReplicatedLog {
+  /** Allows for an oscillator that is 0.1% fast, as NTP does not correct the capped clock. */
+  private static final long NANOS_PER_LOG_MILLISECOND = Timeouts.MILLISECOND * 1001 / 1000;
+
   private record ConfigurationEntry(long index, QuorumConfiguration quorums) {}
 
   private final ReplicaContext context;
@@ -175,11 +178,12 @@ public final class ReplicatedLog {
   }
 
   /**
-   * Returns the present log time. It continues from the last entry received, at the rate of the
-   * local monotonic clock, and so never runs ahead of real time.
+   * Returns the present log time. It continues from the last entry received, slightly slower than
+   * the capped clock, and so never runs ahead of real time.
    */
   public long getLogTimeMillis() {
-    return anchorMillis + (context.getNowNanos() - anchorNanos) / Timeouts.MILLISECOND;
+    return anchorMillis
+        + (context.getTime().cappedNanos() - anchorNanos) / NANOS_PER_LOG_MILLISECOND;
   }
 
   /** Appends a new entry as the leader of {@code term}, and returns its index. */
@@ -277,7 +281,7 @@ public final class ReplicatedLog {
 
   private void setLogTime(long logTimeMillis) {
     anchorMillis = logTimeMillis;
-    anchorNanos = context.getNowNanos();
+    anchorNanos = context.getTime().cappedNanos();
   }
 
   private void appendEntry(LogEntry entry) {

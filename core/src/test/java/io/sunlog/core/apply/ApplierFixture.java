@@ -1,5 +1,6 @@
 package io.sunlog.core.apply;
 
+import io.sunlog.core.clock.ClockReading;
 import io.sunlog.core.disk.DiskRequest;
 import io.sunlog.core.disk.RecoveredState;
 import io.sunlog.core.host.BatchExecutor;
@@ -23,7 +24,8 @@ public record ApplierFixture(ReplicatedLog log, Applier applier) {
     ReplicaOptions options =
         new ReplicaOptions(membership, 0, 1, TuningPolicy.AUTOMATIC, Limits.DEFAULT);
     ReplicaContext context =
-        new ReplicaContext(options, new SplittableRandom(1), new IgnoredEffects(), 0);
+        new ReplicaContext(
+            options, new SplittableRandom(1), new IgnoredEffects(), new ClockReading(0, 0));
     AppliedState state = new StateLoader(stateMachine, Limits.DEFAULT).createEmptyState(membership);
     LocalState local = LocalState.recover(context, RecoveredState.EMPTY, state.getPrefix());
     return new ApplierFixture(

@@ -1,5 +1,6 @@
 package io.sunlog.node.loop;
 
+import io.sunlog.core.clock.ClockReading;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
@@ -8,31 +9,45 @@ import java.lang.invoke.MethodHandle;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The replica's monotonic clock. On 64-bit Linux it is {@code CLOCK_BOOTTIME}, which counts the
- * time that the machine is suspended, so a lease expires during a suspend. Elsewhere it is {@link
- * System#nanoTime}, which may not count that time.
+ * The replica's monotonic clocks. On 64-bit Linux they are {@code CLOCK_BOOTTIME}, which counts the
+ * time that the machine is suspended, and {@code CLOCK_MONOTONIC_RAW}, which NTP does not slew.
+ * Elsewhere both are {@link System#nanoTime}. Any thread may read them.
  */
 public final class ProtocolClock {
+  private static final int CLOCK_MONOTONIC_RAW = 4;
   private static final int CLOCK_BOOTTIME = 7;
   private static final long NANOS_PER_SECOND = 1_000_000_000;
   private static final @Nullable MethodHandle CLOCK_GETTIME = linkClockGettime();
 
   private ProtocolClock() {}
 
-  /** Returns the time since an arbitrary origin. Any thread may call it. */
+  public static ClockReading readClocks() {
+    return new ClockReading(readNanos(), readRawNanos());
+  }
+
+  /** Returns {@link ClockReading#bootNanos}. */
   public static long readNanos() {
+    return readClock(CLOCK_BOOTTIME);
+  }
+
+  /** Returns {@link ClockReading#rawNanos}. */
+  static long readRawNanos() {
+    return readClock(CLOCK_MONOTONIC_RAW);
+  }
+
+  private static long readClock(int clockId) {
     if (CLOCK_GETTIME == null) {
       return System.nanoTime();
     }
     long[] timespec = new long[2];
     int result;
     try {
-      result = (int) CLOCK_GETTIME.invokeExact(CLOCK_BOOTTIME, MemorySegment.ofArray(timespec));
+      result = (int) CLOCK_GETTIME.invokeExact(clockId, MemorySegment.ofArray(timespec));
     } catch (Throwable e) {
       throw new IllegalStateException("cannot call clock_gettime", e);
     }
     if (result != 0) {
-      throw new IllegalStateException("clock_gettime(CLOCK_BOOTTIME) returned " + result);
+      throw new IllegalStateException("clock_gettime(" + clockId + ") returned " + result);
     }
     return timespec[0] * NANOS_PER_SECOND + timespec[1];
   }

@@ -5,6 +5,9 @@ import static io.sunlog.core.support.Invariants.checkInvariant;
 import io.netty.channel.ManualIoEventLoop;
 import io.sunlog.core.Replica;
 import io.sunlog.core.apply.StateImage;
+import io.sunlog.core.clock.ClockReading;
+import io.sunlog.core.clock.ClockToken;
+import io.sunlog.core.clock.ReplicaTime;
 import io.sunlog.core.disk.DiskEvent;
 import io.sunlog.core.disk.DiskRequest;
 import io.sunlog.core.host.BatchExecutor;
@@ -71,7 +74,9 @@ public final class ProtocolLoop {
   private final ManualIoEventLoop eventLoop;
   private final Transport transport;
   private final Replica replica;
+  private final long bootId;
   private volatile ReplicaStatus status;
+  private volatile ReplicaTime replicaTime;
   private volatile boolean stopping;
   private volatile boolean drainRequested;
   private volatile boolean flushRequested;
@@ -123,7 +128,9 @@ public final class ProtocolLoop {
       closeSockets();
       throw e;
     }
+    this.bootId = options.replica().bootId();
     this.status = replica.getStatus();
+    this.replicaTime = replica.getTime();
   }
 
   public void listen() throws IOException {
@@ -173,6 +180,11 @@ public final class ProtocolLoop {
   /** Returns the status after the last tick or protocol event. Any thread may call it. */
   public ReplicaStatus getStatus() {
     return status;
+  }
+
+  /** Returns a token with the present time. Any thread may call it. */
+  public ClockToken issueClockToken() {
+    return replicaTime.createToken(bootId, ProtocolClock.readRawNanos());
   }
 
   /** Captures the state machine. Only a request's callback on the protocol thread may call it. */
@@ -237,18 +249,20 @@ public final class ProtocolLoop {
     if (stopping) {
       return;
     }
+    ClockReading now = new ClockReading(nowNanos, ProtocolClock.readRawNanos());
     if (nowNanos - nextTickNanos >= -TICK_SLACK_NANOS) {
       nextTickNanos = nowNanos + TICK_NANOS;
       transport.advanceTime(nowNanos);
       if (drainRequested) {
-        replica.startDrain(nowNanos);
+        replica.startDrain(now);
       }
-      replica.advanceTime(nowNanos);
+      replica.advanceTime(now);
+      replicaTime = replica.getTime();
       statusDue = true;
     }
     flushRequested = false;
     nextFlushNanos =
-        nowNanos + Math.min(replica.flush(nowNanos), nextTickNanos + TICK_SLACK_NANOS - nowNanos);
+        nowNanos + Math.min(replica.flush(now), nextTickNanos + TICK_SLACK_NANOS - nowNanos);
     lastFlushNanos = nowNanos;
     transport.writeQueuedMessages();
     if (statusDue || pendingRequests.needsCurrentStatus()) {
@@ -271,11 +285,12 @@ public final class ProtocolLoop {
 
   private void drainDiskEvents() {
     for (DiskEvent next = diskEvents.poll(); next != null && !stopping; next = diskEvents.poll()) {
-      replica.completeDiskRequest(next, ProtocolClock.readNanos());
+      replica.completeDiskRequest(next, ProtocolClock.readClocks());
     }
   }
 
   private void passBatchToReplica(RequestBatch batch, long nowNanos) {
+    ClockReading now = new ClockReading(nowNanos, ProtocolClock.readRawNanos());
     batch.prefetchRequests();
     // All are tracked first, so that they are answered even if the replica fails on one.
     List<Consumer<Outcome>> callbacks = new ArrayList<>(batch.getRequestCount());
@@ -283,7 +298,7 @@ public final class ProtocolLoop {
       callbacks.add(pendingRequests.trackRequest(callback, batch.getCallbackExecutor()));
     }
     for (int index = 0; index < callbacks.size() && !stopping; index++) {
-      replica.submitRequest(batch.getRequest(index), callbacks.get(index), nowNanos);
+      replica.submitRequest(batch.getRequest(index), callbacks.get(index), now);
     }
   }
 
@@ -323,7 +338,7 @@ public final class ProtocolLoop {
         return;
       }
       try {
-        replica.receiveMessage(sender, senderBootId, message, ProtocolClock.readNanos());
+        replica.receiveMessage(sender, senderBootId, message, ProtocolClock.readClocks());
       } catch (RuntimeException | Error e) {
         // Netty would only close the connection, and keep a broken replica running.
         reportFailure(e);

@@ -2,6 +2,8 @@ package io.sunlog.simulator.cluster;
 
 import io.sunlog.core.Replica;
 import io.sunlog.core.apply.StateLoader;
+import io.sunlog.core.clock.ClockReading;
+import io.sunlog.core.clock.ClockToken;
 import io.sunlog.core.disk.DiskEvent;
 import io.sunlog.core.disk.DiskRequest;
 import io.sunlog.core.disk.RecoveredState;
@@ -45,7 +47,7 @@ final class ReplicaProcess implements Effects {
   private final Replica replica;
   private final int self;
   private final long bootId;
-  private final long clockOriginNanos;
+  private final ClockReading clockOrigin;
   private final Map<DiskRequest.Queue, DiskQueue> diskQueues =
       new EnumMap<>(DiskRequest.Queue.class);
 
@@ -69,7 +71,8 @@ final class ReplicaProcess implements Effects {
     this.storage = storage;
     self = host.getIndex();
     bootId = environment.random.nextLong() | 1;
-    clockOriginNanos = environment.random.nextLong();
+    long originNanos = environment.random.nextLong();
+    clockOrigin = new ClockReading(originNanos, Long.reverse(originNanos));
     RecoveredState recovered = storage.getRecoveredState();
     monitor = new ProcessMonitor(environment.logs, host.getDiskMonitor(), self, bootId, recovered);
     ClusterBuilder options = environment.options;
@@ -89,7 +92,7 @@ final class ReplicaProcess implements Effects {
                     options.maxBatchNanos,
                     this::scheduleAction,
                     this::requestFlush),
-            readClock());
+            readClocks());
     scheduleAction(environment.random.nextLong(options.tickNanos), this::runTick);
     scheduleAction(MAINTENANCE_INTERVAL, this::runMaintenance);
   }
@@ -99,7 +102,13 @@ final class ReplicaProcess implements Effects {
   }
 
   void startDrain() {
-    runAction(() -> replica.startDrain(readClock()));
+    runAction(() -> replica.startDrain(readClocks()));
+  }
+
+  /** Passes a token to {@code receiver} as soon as the process is not paused. */
+  void issueClockToken(Consumer<ClockToken> receiver) {
+    runAction(
+        () -> receiver.accept(replica.getTime().createToken(bootId, readClocks().rawNanos())));
   }
 
   boolean isPaused() {
@@ -136,7 +145,7 @@ final class ReplicaProcess implements Effects {
                     + formatValue(message));
           }
           monitor.observeReceivedMessage(envelope.sender(), envelope.senderBootId(), message);
-          replica.receiveMessage(envelope.sender(), envelope.senderBootId(), message, readClock());
+          replica.receiveMessage(envelope.sender(), envelope.senderBootId(), message, readClocks());
           requestFlush();
         });
   }
@@ -164,7 +173,7 @@ final class ReplicaProcess implements Effects {
               request,
               outcome ->
                   environment.scheduler.scheduleAction(0, () -> deliverOutcome.accept(outcome)),
-              readClock());
+              readClocks());
           requestFlush();
         });
   }
@@ -195,8 +204,8 @@ final class ReplicaProcess implements Effects {
     return value.toString().replaceAll("\\[[BIJ]@\\p{XDigit}+", "bytes");
   }
 
-  private long readClock() {
-    return clockOriginNanos + host.getClockNanos();
+  private ClockReading readClocks() {
+    return host.getClock().readClocks(clockOrigin);
   }
 
   private void scheduleAction(long delayNanos, Runnable action) {
@@ -219,7 +228,7 @@ final class ReplicaProcess implements Effects {
   }
 
   private void runTick() {
-    replica.advanceTime(readClock());
+    replica.advanceTime(readClocks());
     requestFlush();
     scheduleAction(environment.options.tickNanos, this::runTick);
   }
@@ -239,7 +248,7 @@ final class ReplicaProcess implements Effects {
 
   private void flushReplica() {
     monitor.observeFlushStart();
-    long delayNanos = replica.flush(readClock());
+    long delayNanos = replica.flush(readClocks());
     flushScheduled = delayNanos == 0;
     if (flushScheduled) {
       scheduleAction(0, this::flushReplica);
@@ -290,7 +299,7 @@ final class ReplicaProcess implements Effects {
     scheduleAction(
         environment.random.nextLong(MAX_COMPLETION_DELAY),
         () -> {
-          events.forEach(event -> replica.completeDiskRequest(event, readClock()));
+          events.forEach(event -> replica.completeDiskRequest(event, readClocks()));
           queue.busy = false;
           startBatch(queue);
           requestFlush();

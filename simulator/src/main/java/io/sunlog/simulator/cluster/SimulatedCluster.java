@@ -13,6 +13,7 @@ import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.message.Standing;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.request.Request;
+import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.server.translation.FeedTranslator;
 import io.sunlog.server.translation.RequestTranslator;
 import io.sunlog.simulator.invariant.Coverage;
@@ -36,11 +37,13 @@ import java.util.stream.Collectors;
  */
 public final class SimulatedCluster {
   private static final Duration AWAIT_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration TOKEN_POLL_INTERVAL = Duration.ofMillis(100);
 
   private record RecordedCall(io.sunlog.api.v1.Request request, Call call) {}
 
   private final Environment environment;
   private final SimulatedNetwork network;
+  private final SimulatedCaller defaultCaller = new SimulatedCaller(this::getNowNanos);
   private final List<SimulatedReplica> replicas = new ArrayList<>();
   private final RequestTranslator translator = new RequestTranslator(Environment.CLUSTER_ID);
   private final List<RecordedCall> history = new ArrayList<>();
@@ -54,6 +57,17 @@ public final class SimulatedCluster {
       replicas.add(new SimulatedReplica(environment, network, index));
     }
     replicas.forEach(SimulatedReplica::startProcess);
+    pollClockTokens();
+  }
+
+  /** Returns the caller of the requests that name none. It polls every gateway for clock tokens. */
+  public SimulatedCaller getDefaultCaller() {
+    return defaultCaller;
+  }
+
+  /** Returns the settings of every replica's configuration file. */
+  public TuningPolicy getConfiguredPolicy() {
+    return environment.options.policy;
   }
 
   public Membership getMembership() {
@@ -227,18 +241,28 @@ public final class SimulatedCluster {
 
   /** Submits an inventory request, and records it in the history. */
   public Call submitRequest(int gateway, io.sunlog.api.v1.Request request) {
-    Call call = submitRequest(gateway, translator.translateRequest(request));
+    return submitRequest(defaultCaller, gateway, request);
+  }
+
+  /** Submits an inventory request of {@code caller}, and records it in the history. */
+  public Call submitRequest(SimulatedCaller caller, int gateway, io.sunlog.api.v1.Request request) {
+    Call call = sendRequest(caller, gateway, translator.translateRequest(request));
     history.add(new RecordedCall(request, call));
     return call;
   }
 
   /** Submits a request outside the history, such as {@link Request.MoveLeader}. */
   public Call submitRequest(int gateway, Request request) {
+    return sendRequest(defaultCaller, gateway, request);
+  }
+
+  private Call sendRequest(SimulatedCaller caller, int gateway, Request request) {
     Call call = new Call(getNowNanos());
     ReplicaProcess process = replicas.get(gateway).getProcess();
     if (process != null) {
+      process.issueClockToken(caller.createTokenReceiver(gateway));
       process.submitRequest(
-          request,
+          caller.addCallerTime(gateway, request),
           outcome -> {
             Response response = translator.translateOutcome(request, outcome).build();
             environment.addToDigest(response.getIndex());
@@ -296,6 +320,16 @@ public final class SimulatedCluster {
             status.lastIndex(),
             status.appliedIndex(),
             status.quorums().replicationQuorum());
+  }
+
+  private void pollClockTokens() {
+    for (SimulatedReplica replica : replicas) {
+      ReplicaProcess process = replica.getProcess();
+      if (process != null && !process.isPaused()) {
+        process.issueClockToken(defaultCaller.createTokenReceiver(replica.getIndex()));
+      }
+    }
+    scheduleAction(TOKEN_POLL_INTERVAL, this::pollClockTokens);
   }
 
   private void deliverMessage(Envelope envelope) {

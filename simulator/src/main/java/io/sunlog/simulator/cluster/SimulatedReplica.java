@@ -23,10 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One replica's machine: its clock, its disk, and its process if one runs. */
 public final class SimulatedReplica {
-  /**
-   * Clocks run slow, at first by at most 0.1%, so that a hold never expires early on the clients'
-   * clock.
-   */
+  /** How much slower than true time a clock runs until its rate is set. */
   private static final double MAX_CLOCK_DRIFT = 0.001;
 
   private final Environment environment;
@@ -131,7 +128,7 @@ public final class SimulatedReplica {
    */
   public void killProcess() {
     traceFault("kill");
-    clock.setFrozen(false);
+    clock.setState(MachineClock.State.RUNNING);
     if (process != null) {
       process.stopProcess();
       process = null;
@@ -165,12 +162,21 @@ public final class SimulatedReplica {
     setPaused(true);
   }
 
-  /** Suspends the machine until {@link #resumeProcess}. Its clock does not count the pause. */
+  /** Suspends the machine until {@link #resumeProcess}. Only its boot clock counts the pause. */
+  public void suspendMachine() {
+    if (process != null) {
+      traceFault("suspend");
+      clock.setState(MachineClock.State.SUSPENDED);
+      setPaused(true);
+    }
+  }
+
+  /** Pauses the machine until {@link #resumeProcess}. None of its clocks counts the pause. */
   public void freezeMachine() {
     if (process != null) {
       traceFault("freeze");
       environment.logs.getGrants().countIfHolder(index, RareState.HOLDER_FROZEN);
-      clock.setFrozen(true);
+      clock.setState(MachineClock.State.FROZEN);
       setPaused(true);
     }
   }
@@ -180,14 +186,26 @@ public final class SimulatedReplica {
     return clock.isReliable();
   }
 
-  /** Sets the clock's rate relative to true time, from {@link MachineClock#MIN_RATE} to 1. */
+  /** See {@link MachineClock#setRate}. */
   public void setClockRate(double rate) {
     traceFault("clock rate " + rate);
     clock.setRate(rate);
   }
 
+  /** See {@link MachineClock#setSlewFactor}. */
+  public void slewBootClock(double slewFactor) {
+    traceFault("clock slew " + slewFactor);
+    clock.setSlewFactor(slewFactor);
+  }
+
+  /** Makes the boot clock and the raw clock jump. */
+  public void stepClocks(Duration bootStep, Duration rawStep) {
+    traceFault("clock steps " + bootStep + " and " + rawStep);
+    clock.stepClocks(bootStep.toNanos(), rawStep.toNanos());
+  }
+
   public void resumeProcess() {
-    clock.setFrozen(false);
+    clock.setState(MachineClock.State.RUNNING);
     setPaused(false);
   }
 
@@ -288,8 +306,8 @@ public final class SimulatedReplica {
     return diskMonitor;
   }
 
-  long getClockNanos() {
-    return clock.getNanos();
+  MachineClock getClock() {
+    return clock;
   }
 
   boolean isQueueHung(DiskRequest.Queue queue) {

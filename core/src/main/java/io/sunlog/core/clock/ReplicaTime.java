@@ -1,0 +1,40 @@
+package io.sunlog.core.clock;
+
+/**
+ * An instant on the clocks of a {@link ClockReading}, and on the replica's capped clock.
+ *
+ * @param cappedNanos the sum of the raw clock's steps of at most {@link #MAX_STEP_NANOS} since the
+ *     replica's start. It may fall behind real time, and times the waits that must be long enough
+ */
+public record ReplicaTime(long bootNanos, long rawNanos, long cappedNanos) {
+  /**
+   * A longer step between two readings adds nothing to the capped clock, since a pause cannot be
+   * distinguished from a jump of the raw clock.
+   */
+  public static final long MAX_STEP_NANOS = 100_000_000;
+
+  /** The least rate of a running clock, as a percentage of the rate of any other. */
+  public static final int MIN_RATE_PERCENT = 90;
+
+  public static ReplicaTime startAt(ClockReading reading) {
+    return new ReplicaTime(reading.bootNanos(), reading.rawNanos(), 0);
+  }
+
+  public ReplicaTime advanceTo(ClockReading reading) {
+    long stepNanos = reading.rawNanos() - rawNanos;
+    if (stepNanos == 0 && reading.bootNanos() == bootNanos) {
+      return this;
+    }
+    boolean counted = stepNanos >= 0 && stepNanos <= MAX_STEP_NANOS;
+    return new ReplicaTime(
+        reading.bootNanos(), reading.rawNanos(), cappedNanos + (counted ? stepNanos : 0));
+  }
+
+  /**
+   * Returns the token of the start {@code bootId} for {@code presentRawNanos}, which was read after
+   * this instant. Its time is an upper bound on the capped clock, however old this instant is.
+   */
+  public ClockToken createToken(long bootId, long presentRawNanos) {
+    return new ClockToken(bootId, cappedNanos + Math.max(0, presentRawNanos - rawNanos));
+  }
+}
