@@ -1,3 +1,5 @@
+import { hasSessionEnded } from './client.js';
+
 const HOLD_SEQUENCE = 1;
 const PURCHASE_SEQUENCE = 2;
 const RELEASE_SEQUENCE = 3;
@@ -5,14 +7,18 @@ const FAILED = 'failed: ';
 
 /**
  * Holds seats, charges a card and purchases the hold. After a crash or an exception, run it again
- * with the same cart: the buyer ends with one order and one charge, or with neither.
+ * with the same cart: the buyer ends with one order and one charge, or with neither. After a
+ * restore or a `sunlog recover`, which can lose an order, run a completed checkout again too.
  *
  * The client id is saved before the first write, and each write has a fixed sequence, so a
  * repeated write returns its first result. Returns the order id, or "failed: " and a reason.
  */
-export function completeCheckout({ client, store, payments, cart, reportStep }) {
+export async function completeCheckout({ client, store, payments, cart, reportStep }) {
   const { eventId, buyer } = cart;
-  return executeOnce('result', buySeats);
+  // A saved result does not skip buySeats, because the cluster may have lost its order since.
+  const result = await buySeats();
+  await executeOnce('result', () => result);
+  return result;
 
   async function buySeats() {
     const clientId = await executeOnce('client', createClientId);
@@ -26,13 +32,24 @@ export function completeCheckout({ client, store, payments, cart, reportStep }) 
       await client.callMethod('ReleaseHold', request).catch(() => {});
       return `${FAILED}card_declined`;
     }
-    const orderId = await purchaseHold(clientId, holdId);
+    const orderId = store.findValue(`${cart.id}.failure`) ?? (await purchaseHold(clientId, holdId));
     await reportStep(`purchase ${orderId}`);
-    if (orderId.startsWith(FAILED)) {
-      await payments.refundCharge(cart.id);
-      await reportStep('refund completed');
+    return orderId.startsWith(FAILED) ? cancelPurchase(orderId) : orderId;
+  }
+
+  async function cancelPurchase(failure) {
+    // Saved before the refund, so that no later run purchases seats for a refunded charge.
+    const savedFailure = await executeOnce('failure', () => failure);
+    await payments.refundCharge(cart.id);
+    await reportStep('refund completed');
+    // A second restore, from a newer backup, can contain the order that the first one lost.
+    const order = await findOrder();
+    if (order) {
+      const identity = { clientId: await createClientId(), sequence: 1 };
+      const response = await client.callMethod('RefundOrder', { ...identity, eventId, buyer, orderId: order.orderId });
+      if (response.outcome !== 'OUTCOME_OK') throw new Error(`RefundOrder: ${response.reason}`);
     }
-    return orderId;
+    return savedFailure;
   }
 
   async function createClientId() {
@@ -42,7 +59,7 @@ export function completeCheckout({ client, store, payments, cart, reportStep }) 
   async function holdSeats(clientId) {
     const request = { clientId, sequence: HOLD_SEQUENCE, eventId, buyer, count: cart.seatCount };
     const response = await client.callMethod('CreateHold', request);
-    // After session_expired a hold may exist, but no card was charged for it, and it expires.
+    // If the session has ended, a hold may exist, but no card was charged for it, and it expires.
     return response.holdResult?.holdId ?? FAILED + response.reason;
   }
 
@@ -50,8 +67,8 @@ export function completeCheckout({ client, store, payments, cart, reportStep }) 
     const request = { clientId, sequence: PURCHASE_SEQUENCE, eventId, buyer, holdId };
     // An unknown outcome throws. A refund would be wrong: the purchase may still commit.
     const response = await client.callMethod('PurchaseHold', { ...request, paymentReference: cart.id });
-    // After session_expired the purchase will never run again, so a look-up is conclusive.
-    const order = response.reason === 'session_expired' ? await findOrder() : response.orderResult;
+    // If the session has ended, the purchase will never run again, so a look-up is conclusive.
+    const order = hasSessionEnded(response) ? await findOrder() : response.orderResult;
     return order?.orderId ?? FAILED + response.reason;
   }
 
@@ -59,6 +76,7 @@ export function completeCheckout({ client, store, payments, cart, reportStep }) 
     let pageToken = '';
     do {
       const response = await client.callMethod('ListOrders', { eventId, buyer, pageToken });
+      if (response.reason === 'event_not_found') break;
       const page = response.orderPage;
       if (!page) throw new Error(`ListOrders: ${response.reason}`);
       const order = page.orders.find((candidate) => candidate.paymentReference === cart.id);

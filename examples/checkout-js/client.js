@@ -5,6 +5,7 @@ import { fileURLToPath } from 'node:url';
 import { promisify } from 'node:util';
 import grpc from '@grpc/grpc-js';
 import protoLoader from '@grpc/proto-loader';
+import { ClockTokens, readClocks } from './clock-tokens.js';
 
 const ATTEMPT_TIMEOUT_MS = 8_000;
 const TIMEOUT_MS = 15_000;
@@ -19,8 +20,14 @@ const { Sunlog } = grpc.loadPackageDefinition(
   }),
 ).sunlog.v1;
 
+/** An eviction or a `sunlog recover` expires a client id, and a restore invalidates it. */
+export function hasSessionEnded(response) {
+  return ['session_expired', 'invalid_client_id'].includes(response.reason);
+}
+
 export class Client {
   #stubs;
+  #clockTokens;
   #stubIndex = 0;
   #metadata = new grpc.Metadata();
 
@@ -32,10 +39,11 @@ export class Client {
       this.#metadata.set('authorization', `Bearer ${readFileSync(tokenFile, 'utf8').trim()}`);
     }
     this.#stubs = endpoints.map((endpoint) => new Sunlog(endpoint, credentials));
+    this.#clockTokens = endpoints.map(() => new ClockTokens());
   }
 
   /**
-   * Returns a response that is ok, rejected or session_expired, and throws on any other. While the
+   * Returns a response that is ok, rejected or ends the session, and throws on any other. While the
    * outcome is unknown it resends `request` unchanged, each time to the next replica.
    */
   async callMethod(method, request) {
@@ -43,7 +51,7 @@ export class Client {
     for (let delayMs = 20; ; delayMs = Math.min(2 * delayMs, 1_000)) {
       const response = await this.#executeAttempt(method, request);
       const { outcome, reason } = response;
-      if (['OUTCOME_OK', 'OUTCOME_REJECTED'].includes(outcome) || reason === 'session_expired') {
+      if (['OUTCOME_OK', 'OUTCOME_REJECTED'].includes(outcome) || hasSessionEnded(response)) {
         return response;
       }
       if (outcome === 'OUTCOME_INVALID' || performance.now() > deadline) {
@@ -57,8 +65,14 @@ export class Client {
   async #executeAttempt(method, request) {
     const stub = this.#stubs[this.#stubIndex];
     const options = { deadline: Date.now() + ATTEMPT_TIMEOUT_MS };
+    const clockTokens = this.#clockTokens[this.#stubIndex];
+    const sendTime = readClocks();
+    // The serializer drops the clock fields from a request that is no inventory read.
+    const message = { ...request, ...clockTokens.selectFields(sendTime) };
     try {
-      return await promisify(stub[method]).call(stub, request, this.#metadata, options);
+      const response = await promisify(stub[method]).call(stub, message, this.#metadata, options);
+      clockTokens.recordResponse(response, sendTime);
+      return response;
     } catch (error) {
       const refused = error.code === grpc.status.UNAUTHENTICATED;
       const outcome = refused ? 'OUTCOME_INVALID' : 'OUTCOME_UNKNOWN';

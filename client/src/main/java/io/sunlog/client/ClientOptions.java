@@ -21,6 +21,7 @@ public final class ClientOptions {
   private int connectionsPerReplica;
   private @Nullable EventLoopGroup eventLoopGroup;
   private @Nullable Credentials credentials;
+  private boolean clockTokensEnabled = true;
 
   /** Creates the default options for the replicas at {@code endpoints}, each {@code HOST:PORT}. */
   public ClientOptions(List<String> endpoints) {
@@ -84,6 +85,19 @@ public final class ClientOptions {
   public ClientOptions setCredentials(@Nullable Credentials credentials) {
     this.credentials = credentials;
     return this;
+  }
+
+  /**
+   * Sets whether reads return clock tokens, which let them use leases. Default: true. Turn it off
+   * if one pause can stop this machine's clocks together with those of two replicas.
+   */
+  public ClientOptions setClockTokensEnabled(boolean clockTokensEnabled) {
+    this.clockTokensEnabled = clockTokensEnabled;
+    return this;
+  }
+
+  boolean areClockTokensEnabled() {
+    return clockTokensEnabled;
   }
 
   @Nullable Credentials getCredentials() {

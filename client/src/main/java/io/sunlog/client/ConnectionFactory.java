@@ -16,7 +16,8 @@ record ConnectionFactory(
     ToIntFunction<Endpoint> connectionLimits,
     EventLoopGroup group,
     EventLoop loop,
-    @Nullable Credentials credentials) {
+    @Nullable Credentials credentials,
+    boolean clockTokensEnabled) {
 
   /** Returns the number of links to a replica. An HTTP link is a whole pool. */
   int getLinkCount(Endpoint endpoint) {

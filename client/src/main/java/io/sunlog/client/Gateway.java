@@ -22,6 +22,9 @@ final class Gateway {
   final Endpoint endpoint;
   final GatewayHealth health = new GatewayHealth();
 
+  /** Null if the client returns no clock tokens. */
+  final @Nullable ClockTokens clockTokens;
+
   /** The number of attempts on all links. */
   int attemptCount;
 
@@ -37,6 +40,7 @@ final class Gateway {
     this.connectionFactory = connectionFactory;
     this.endpoint = endpoint;
     this.links = new Link[connectionFactory.getLinkCount(endpoint)];
+    clockTokens = connectionFactory.clockTokensEnabled() ? new ClockTokens() : null;
   }
 
   /** Returns why the replica is unreachable; null if it is not, or not known to be. */

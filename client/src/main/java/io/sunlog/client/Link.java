@@ -1,7 +1,9 @@
 package io.sunlog.client;
 
+import io.sunlog.api.ClockFields;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Response;
+import io.sunlog.client.ClockTokens.Timestamp;
 import io.sunlog.client.transport.Connection;
 import io.sunlog.client.transport.Responses;
 import java.util.ArrayList;
@@ -23,6 +25,7 @@ final class Link implements Connection.Listener {
   /** The request id of the outstanding probe, or -1. */
   private long probeRequestId = -1;
 
+  private Timestamp probeTime = Timestamp.readClocks();
   private boolean flushScheduled;
   private boolean closed;
 
@@ -43,6 +46,7 @@ final class Link implements Connection.Listener {
   }
 
   void sendProbe() {
+    probeTime = Timestamp.readClocks();
     probeRequestId = sendRequest(Gateway.GET_STATUS);
   }
 
@@ -113,13 +117,30 @@ final class Link implements Connection.Listener {
     gateway.health.recordResponse();
     if (requestId == probeRequestId) {
       probeRequestId = -1;
+      if (gateway.clockTokens != null) {
+        gateway.clockTokens.recordResponse(response, probeTime, Timestamp.readClocks());
+      }
       gateway.recordProbeResponse(response);
       return;
     }
     Call call = attempts.get(requestId);
     if (call != null) {
-      dispatcher.finishAttempt(call, response);
+      dispatcher.finishAttempt(call, removeClockToken(response));
     }
+  }
+
+  /** A token differs in each response, and is no part of the result. */
+  private static Response removeClockToken(Response response) {
+    return response.hasClockMinAgeMs()
+        ? response.toBuilder().clearClockToken().clearClockMinAgeMs().build()
+        : response;
+  }
+
+  @Override
+  public @Nullable ClockFields selectClockFields() {
+    return gateway.clockTokens == null
+        ? null
+        : gateway.clockTokens.selectFields(Timestamp.readClocks());
   }
 
   @Override

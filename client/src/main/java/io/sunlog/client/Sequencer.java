@@ -62,7 +62,9 @@ final class Sequencer {
   void recordCompletion(Call call, Response response) {
     WriteIdentity identity = call.identity;
     if (identity != null && window != null && window.hasClientId(identity.clientId())) {
-      if (response.getReason().equals("session_expired")) {
+      // A restore makes every client id invalid.
+      if (response.getReason().equals("session_expired")
+          || response.getReason().equals("invalid_client_id")) {
         window = null;
         state = null;
       } else {

@@ -54,7 +54,13 @@ public final class SunlogClient implements AutoCloseable {
     timeout = options.getTimeout();
     credentials = options.getCredentials();
     var factory =
-        new ConnectionFactory(transport, options.getConnectionLimits(), group, loop, credentials);
+        new ConnectionFactory(
+            transport,
+            options.getConnectionLimits(),
+            group,
+            loop,
+            credentials,
+            options.areClockTokensEnabled());
     dispatcher = new Dispatcher(options, factory);
     defaultSession = createSession();
     loop.execute(dispatcher::startTicks);

@@ -7,6 +7,7 @@ import io.grpc.ServerServiceDefinition;
 import io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
+import io.sunlog.api.ClockFields;
 import io.sunlog.api.v1.ClientResult;
 import io.sunlog.api.v1.Outcome;
 import io.sunlog.api.v1.ReadLogRequest;
@@ -39,6 +40,7 @@ final class FakeReplica implements AutoCloseable {
     }
   }
 
+  static final int CLOCK_MIN_AGE_MILLIS = 200;
   static final Response OK =
       Response.newBuilder().setOutcome(Outcome.OUTCOME_OK).setIndex(7).build();
 
@@ -53,6 +55,9 @@ final class FakeReplica implements AutoCloseable {
 
   volatile Function<ReadLogRequest, List<Response>> feedHandler = request -> List.of();
   volatile boolean ready = true;
+
+  /** Whether a status has a clock token: the id, a slash, and its {@link System#nanoTime}. */
+  volatile boolean issuesClockTokens;
 
   private final String id;
   private final long statusDelayMillis;
@@ -124,9 +129,11 @@ final class FakeReplica implements AutoCloseable {
     return new StreamObserver<>() {
       @Override
       public void onNext(RequestBatch batch) {
+        ClockFields clock = ClockFields.readFrom(batch);
         for (Request request : batch.getRequestsList()) {
           receiveRequest(
-              request.toBuilder().clearRequestId().build(),
+              (clock == null ? request : clock.applyTo(request))
+                  .toBuilder().clearRequestId().build(),
               response -> {
                 var matched = response.toBuilder().setRequestId(request.getRequestId());
                 synchronized (lock) {
@@ -152,8 +159,12 @@ final class FakeReplica implements AutoCloseable {
     if (request.hasGetStatus()) {
       probeCount.incrementAndGet();
       var status = ReplicaStatus.newBuilder().setId(id).setReady(ready);
+      Response.Builder response = OK.toBuilder().setStatus(status);
+      if (issuesClockTokens) {
+        response.setClockToken(id + "/" + System.nanoTime()).setClockMinAgeMs(CLOCK_MIN_AGE_MILLIS);
+      }
       CompletableFuture.delayedExecutor(statusDelayMillis, TimeUnit.MILLISECONDS, Runnable::run)
-          .execute(() -> responder.accept(OK.toBuilder().setStatus(status).build()));
+          .execute(() -> responder.accept(response.build()));
     } else if (request.hasCreateClient()) {
       var client =
           ClientResult.newBuilder().setClientId(id + "-" + issuedClientIdCount.incrementAndGet());

@@ -159,6 +159,15 @@ class SessionTest extends ClientFixture {
   }
 
   @Test
+  void takesANewIdAfterARestoreInvalidatedItsId() throws Exception {
+    AsyncInventory inventory = connectClient().getAsyncInventory();
+    Response invalidId = Responses.createInvalid("invalid_client_id", "");
+
+    assertThat(runWrite(inventory, invalidId).getReason()).isEqualTo("invalid_client_id");
+    assertThat(runWrite(inventory, OK).getWriteIdentity()).contains(new WriteIdentity("r-2", 1, 1));
+  }
+
+  @Test
   void holdsWritesBeyondTheWindowUntilTheOldestIsAnswered() throws Exception {
     AsyncInventory inventory = connectClient().getAsyncInventory();
     var results =

@@ -12,8 +12,11 @@ import io.grpc.netty.NettyChannelBuilder;
 import io.sunlog.api.v1.RequestBatch;
 import io.sunlog.api.v1.Response;
 import io.sunlog.api.v1.SunlogGrpc;
+import io.sunlog.core.clock.CallerTime;
+import io.sunlog.core.clock.ClockToken;
 import io.sunlog.core.log.ClientId;
 import io.sunlog.core.request.Outcome;
+import io.sunlog.core.request.Request;
 import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.inventory.Result;
 import io.sunlog.inventory.ResultCodec;
@@ -25,6 +28,7 @@ import io.sunlog.server.security.ClientSecurity;
 import io.sunlog.server.service.FeedService;
 import io.sunlog.server.service.RequestService;
 import io.sunlog.server.translation.ClientIdCodec;
+import io.sunlog.server.translation.ClockTokenCodec;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Path;
@@ -317,6 +321,78 @@ class AdapterTest {
 
     assertThat(call.read().getResponses(0).getRequestId()).isEqualTo(4);
     assertThatThrownBy(call::read).hasMessage("UNAVAILABLE: the replica is draining");
+  }
+
+  @Test
+  void aReadReturnsATokenFromItsArrivalAndPassesOneToTheReplica() throws Exception {
+    ClockToken before = node.issueClockToken();
+    http.sendText(RawHttpClient.formatRequest("GET", "/v1/events/e/seats/5", ""));
+    ManualNode.Submission first = node.submissions.take();
+    ClockToken after = node.issueClockToken();
+    assertThat(getCallerTime(first)).isNull();
+    first.callback().accept(createAnswer(7, new Result.Seat(5, 0)));
+    Answer answer = http.readAnswer();
+    assertThat(answer.body().get("clock_min_age_ms").asInt()).isBetween(200, 3000);
+
+    String url = "/v1/events?clock_token=" + answer.getText("clock_token") + "&clock_elapsed_ms=";
+    http.sendText(RawHttpClient.formatRequest("GET", url + 700, ""));
+    CallerTime time = getCallerTime(node.submissions.take());
+    assertThat(time.elapsedNanos()).isEqualTo(700_000_000);
+    assertThat(time.token().issueNanos()).isBetween(before.issueNanos(), after.issueNanos());
+    assertThat(time.isUsableBy(before.bootId())).isTrue();
+    http.sendText(RawHttpClient.formatRequest("GET", url + Long.MAX_VALUE, ""));
+    assertThat(getCallerTime(node.submissions.take()).isUsableBy(before.bootId())).isFalse();
+  }
+
+  @Test
+  void malformedClockFieldsAreInvalid() throws Exception {
+    String token = http.sendGet("/v1/status").getText("clock_token");
+    String altered =
+        token.substring(0, 20) + (token.charAt(20) == 'A' ? 'B' : 'A') + token.substring(21);
+    for (String text : List.of("!", "abcd", altered)) {
+      assertInvalid(
+          http.sendGet("/v1/events?clock_elapsed_ms=1&clock_token=" + text),
+          400,
+          "clock_token",
+          text);
+    }
+    String url = "/v1/events?clock_token=" + token;
+    assertInvalid(http.sendGet(url), 400, "clock_elapsed_ms is required");
+    assertInvalid(http.sendGet(url + "&clock_elapsed_ms=-1"), 400, "clock_elapsed_ms", "-1");
+    assertInvalid(http.sendGet("/v1/events?clock_elapsed_ms=1"), 400, "clock_token is required");
+    assertThat(node.submissions).isEmpty();
+  }
+
+  @Test
+  void aBatchSharesOneClockTokenAndAMalformedOneFailsOnlyItsReads() throws Exception {
+    ManagedChannel channel =
+        NettyChannelBuilder.forAddress(configuration.grpcAddress()).usePlaintext().build();
+    resources.push(channel::shutdownNow);
+    var call = SunlogGrpc.newBlockingV2Stub(channel).execute();
+    var foreignToken = new ClockToken(99, -5);
+    RequestBatch.Builder batch =
+        RequestBatch.newBuilder()
+            .setClockToken(ClockTokenCodec.formatToken(foreignToken))
+            .setClockElapsedMs(700);
+    batch.addRequestsBuilder().getGetSeatBuilder().setEventId("e");
+    batch.addRequestsBuilder().getGetSeatBuilder().setEventId("e");
+    call.write(batch.build());
+    List<Boolean> tokenPresence = new ArrayList<>();
+    for (ManualNode.Submission submission : takeSubmissions(2)) {
+      assertThat(getCallerTime(submission)).isEqualTo(new CallerTime(foreignToken, 700_000_000));
+      submission.callback().accept(createAnswer(7, new Result.Seat(5, 0)));
+      tokenPresence.add(!call.read().getResponses(0).getClockToken().isEmpty());
+    }
+    assertThat(tokenPresence).containsExactly(true, false);
+
+    batch.setClockToken("malformed").getRequestsBuilder(1).getCreateClientBuilder();
+    call.write(batch.build());
+    assertThat(call.read().getResponses(0).getMessage()).contains("clock_token", "malformed");
+    assertThat(node.submissions.take().request()).isInstanceOf(Request.IssueClientId.class);
+  }
+
+  private static CallerTime getCallerTime(ManualNode.Submission submission) {
+    return ((Request.Read) submission.request()).callerTime();
   }
 
   private static String formatSession(String clusterId) {

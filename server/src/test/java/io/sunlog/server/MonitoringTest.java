@@ -227,8 +227,15 @@ class MonitoringTest {
   }
 
   private void assertReadStrategy(String expected) throws Exception {
-    assertThat(cluster.getJson(0, "/v1/events").path("read_strategy").asText()).isEqualTo(expected);
-    assertThat(cluster.getJson(0, "/v1/status").at("/read_strategies/region-0").asText())
-        .isEqualTo(expected);
+    long requestNanos = System.nanoTime();
+    JsonNode status = cluster.getJson(0, "/v1/status");
+    assertThat(status.at("/read_strategies/region-0").asText()).isEqualTo(expected);
+    Thread.sleep(status.path("clock_min_age_ms").asLong());
+    String url =
+        "/v1/events?clock_token=%s&clock_elapsed_ms=%d"
+            .formatted(
+                status.path("clock_token").asText(),
+                Math.ceilDiv(System.nanoTime() - requestNanos, 1_000_000));
+    assertThat(cluster.getJson(0, url).path("read_strategy").asText()).isEqualTo(expected);
   }
 }

@@ -1,7 +1,9 @@
 package io.sunlog.client.transport;
 
+import io.sunlog.api.ClockFields;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Response;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Carries requests to one replica, without retries or timeouts. One event loop makes every call and
@@ -26,6 +28,17 @@ public interface Connection {
   interface Listener {
     /** Returns whether the response to {@code requestId} is still awaited. */
     boolean isPending(long requestId);
+
+    /** Returns the clock fields for reads that are sent now, or null if there is no token. */
+    default @Nullable ClockFields selectClockFields() {
+      return null;
+    }
+
+    /** Returns {@code request} as it is sent now, outside a batch. */
+    default Request addClockFields(Request request) {
+      ClockFields fields = selectClockFields();
+      return fields == null ? request : fields.applyTo(request);
+    }
 
     /** Delivers the response to {@code requestId}. */
     void onResponse(long requestId, Response response);

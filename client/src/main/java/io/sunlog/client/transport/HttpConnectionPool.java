@@ -92,7 +92,7 @@ public final class HttpConnectionPool implements Connection {
         if (socket == null) {
           openSocket(request);
         } else {
-          socket.sendRequest(request);
+          socket.sendRequest(listener.addClockFields(request));
         }
       }
       unsentRequests.remove();
@@ -155,7 +155,7 @@ public final class HttpConnectionPool implements Connection {
     channel.pipeline().addLast(new HttpObjectAggregator(Sockets.MAX_RESPONSE_BYTES), socket);
     var unused =
         channel.closeFuture().addListener(future -> runOnLoop(() -> removeSocket(channel, socket)));
-    socket.sendRequest(request);
+    socket.sendRequest(listener.addClockFields(request));
     flushRequests();
   }
 

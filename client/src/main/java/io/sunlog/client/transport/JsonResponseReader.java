@@ -54,7 +54,7 @@ final class JsonResponseReader {
     for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
       FieldDescriptor field = findField(response, name);
       readField(
-          field != null && field.getContainingOneof() == null ? response : result, name, json);
+          field != null && field.getRealContainingOneof() == null ? response : result, name, json);
     }
     Message built = result.build();
     if (resultField != null

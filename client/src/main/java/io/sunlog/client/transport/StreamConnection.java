@@ -6,6 +6,7 @@ import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import io.netty.channel.EventLoop;
+import io.sunlog.api.ClockFields;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.RequestBatch;
 import io.sunlog.api.v1.Response;
@@ -65,6 +66,10 @@ public final class StreamConnection implements Connection {
       }
       batch.addRequests(next);
       unsentRequests.removeRequest();
+    }
+    ClockFields clockFields = listener.selectClockFields();
+    if (clockFields != null) {
+      clockFields.applyTo(batch);
     }
     return batch.build();
   }

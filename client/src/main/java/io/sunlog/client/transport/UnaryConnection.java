@@ -78,7 +78,7 @@ public final class UnaryConnection implements Connection {
     ClientCall<Object, Response> call = channel.newCall(operation.method(), CallOptions.DEFAULT);
     call.start(new CallListener(request.getRequestId()), new Metadata());
     call.request(1);
-    call.sendMessage(request.getField(operation.field()));
+    call.sendMessage(listener.addClockFields(request).getField(operation.field()));
     call.halfClose();
   }
 

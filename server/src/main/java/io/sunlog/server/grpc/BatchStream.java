@@ -11,6 +11,7 @@ import io.sunlog.server.service.ReplyQueue;
 import io.sunlog.server.service.RequestExecutor;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 
 /**
  * One {@code Execute} call. It sends whatever responses have queued as one batch, and stops reading
@@ -20,7 +21,7 @@ final class BatchStream implements StreamObserver<RequestBatch> {
   private static final int MAX_IN_FLIGHT = 32_768;
   private static final int TARGET_BATCH_BYTES = 256 << 10;
 
-  private final RequestExecutor service;
+  private final Function<RequestBatch, RequestExecutor> executorFactory;
   private final ServerCallStreamObserver<ResponseBatch> call;
   private final ReplyQueue replies;
   private final Executor eventLoop;
@@ -33,13 +34,13 @@ final class BatchStream implements StreamObserver<RequestBatch> {
 
   /** The stream is in the thread-safe set {@code openStreams} until it has ended. */
   BatchStream(
-      RequestExecutor service,
+      Function<RequestBatch, RequestExecutor> executorFactory,
       ServerCallStreamObserver<ResponseBatch> call,
       Executor eventLoop,
       Set<BatchStream> openStreams) {
     this.eventLoop = eventLoop;
     this.openStreams = openStreams;
-    this.service = service;
+    this.executorFactory = executorFactory;
     this.call = call;
     replies = new ReplyQueue(eventLoop, this::sendResponses);
     call.disableAutoRequest();
@@ -67,9 +68,10 @@ final class BatchStream implements StreamObserver<RequestBatch> {
     }
     batchRequested = false;
     inFlightCount += batch.getRequestsCount();
+    RequestExecutor executor = executorFactory.apply(batch);
     for (Request request : batch.getRequestsList()) {
       long requestId = request.getRequestId();
-      service.executeRequest(request, reply -> replies.addReply(requestId, reply));
+      executor.executeRequest(request, reply -> replies.addReply(requestId, reply));
     }
     requestBatch();
   }

@@ -10,10 +10,12 @@ import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
 import io.sunlog.api.v1.ReadLogRequest;
 import io.sunlog.api.v1.Request;
+import io.sunlog.api.v1.RequestBatch;
 import io.sunlog.api.v1.Response;
 import io.sunlog.api.v1.ResponseBatch;
 import io.sunlog.api.v1.SunlogGrpc;
 import io.sunlog.server.network.ClientNetwork;
+import io.sunlog.server.security.Caller;
 import io.sunlog.server.security.Role;
 import io.sunlog.server.service.FeedService;
 import io.sunlog.server.service.RequestExecutor;
@@ -23,6 +25,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the {@code Sunlog} service. Each unary method runs as the matching {@link Request}. */
@@ -47,7 +50,7 @@ final class SunlogService implements BindableService {
         ServerCalls.asyncBidiStreamingCall(
             call ->
                 new BatchStream(
-                    createExecutor(),
+                    createExecutorFactory(),
                     (ServerCallStreamObserver<ResponseBatch>) call,
                     network.getCurrentEventLoop(),
                     openStreams)));
@@ -70,6 +73,11 @@ final class SunlogService implements BindableService {
 
   private RequestExecutor createExecutor() {
     return AuthenticationInterceptor.getCaller().restrictExecutor(service::executeRequest);
+  }
+
+  private Function<RequestBatch, RequestExecutor> createExecutorFactory() {
+    Caller caller = AuthenticationInterceptor.getCaller();
+    return batch -> caller.restrictExecutor(service.createBatchExecutor(batch));
   }
 
   private void streamLog(ReadLogRequest request, StreamObserver<Response> call) {

@@ -134,6 +134,11 @@ final class ReplicaMetrics {
             "Reads and writes of this replica's own clients that reached the protocol.");
     arrivals.addSeries(load.readCount(), "operation", "read");
     arrivals.addSeries(load.writeCount(), "operation", "write");
+    var tokenReads =
+        metrics.createCounter(
+            "reads", "Reads of this replica's own clients, by whether a clock token was usable.");
+    tokenReads.addSeries(load.tokenReadCount(), "clock_token", "usable");
+    tokenReads.addSeries(load.readCount() - load.tokenReadCount(), "clock_token", "none");
     var unknown =
         metrics.createCounter("unknown_outcomes", "Requests answered with the outcome unknown.");
     for (Outcome.Reason reason : Outcome.Reason.values()) {

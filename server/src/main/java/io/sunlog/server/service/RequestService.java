@@ -1,6 +1,7 @@
 package io.sunlog.server.service;
 
 import io.sunlog.api.v1.RecoveryReport;
+import io.sunlog.api.v1.RequestBatch;
 import io.sunlog.api.v1.Response;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.request.Outcome;
@@ -66,10 +67,23 @@ public final class RequestService {
 
   /** Calls {@code callback} exactly once, on any thread. It must not block. */
   public void executeRequest(io.sunlog.api.v1.Request request, Consumer<Reply> callback) {
+    executeRequest(request, new BatchClock(node, RequestBatch.getDefaultInstance()), callback);
+  }
+
+  /** Returns the executor of the requests of {@code batch}, which has arrived, for one thread. */
+  public RequestExecutor createBatchExecutor(RequestBatch batch) {
+    BatchClock clock = new BatchClock(node, batch);
+    return (request, callback) -> executeRequest(request, clock, callback);
+  }
+
+  private void executeRequest(
+      io.sunlog.api.v1.Request request, BatchClock clock, Consumer<Reply> callback) {
     try {
       switch (request.getOperationCase()) {
         case GET_STATUS ->
-            callback.accept(Reply.wrapResponse(statuses.translateStatus(node.getStatus())));
+            clock
+                .attachToken(callback)
+                .accept(Reply.wrapResponse(statuses.translateStatus(node.getStatus())));
         case READ_LOG -> feed.readPage(request.getReadLog(), callback);
         case MOVE_LEADER ->
             submitRequest(
@@ -82,7 +96,16 @@ public final class RequestService {
         case EXPLAIN_CONTROLLER -> submitRequest(new Request.ExplainPlan(), callback);
         case RECOVER ->
             submitRequest(new Request.Recover(request.getRecover().getConfirm()), callback);
-        default -> submitRequest(requests.translateRequest(request), callback);
+        default -> {
+          Request translated = requests.translateRequest(request);
+          if (translated instanceof Request.Read read) {
+            submitRequest(
+                new Request.Read(read.query(), clock.parseCallerTime(request)),
+                clock.attachTokenOnce(callback));
+          } else {
+            submitRequest(translated, callback);
+          }
+        }
       }
     } catch (IllegalArgumentException invalid) {
       callback.accept(Reply.wrapResponse(Responses.createInvalid(invalid)));

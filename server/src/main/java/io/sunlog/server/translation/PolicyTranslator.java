@@ -5,6 +5,7 @@ import io.sunlog.api.v1.Policy;
 import io.sunlog.api.v1.SetPolicyRequest;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.request.Request;
+import io.sunlog.core.tuning.LeaseMode;
 import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.core.tuning.TuningPolicy.Setting;
@@ -134,7 +135,13 @@ public final class PolicyTranslator {
     Map<String, Integer> values = new LinkedHashMap<>();
     values.put(AUTO, TuningPolicy.UNPINNED);
     switch (setting) {
-      case CONTROLLER_ENABLED, LEASES_ENABLED, REGIONAL_LEASES_ENABLED -> {
+      case LEASES_ENABLED -> {
+        values.remove(AUTO);
+        values.put("true", LeaseMode.WITH_CLOCK_TOKEN.getCode());
+        values.put("false", LeaseMode.NEVER.getCode());
+        values.put("always", LeaseMode.ALWAYS.getCode());
+      }
+      case CONTROLLER_ENABLED, REGIONAL_LEASES_ENABLED -> {
         values.remove(AUTO);
         values.put("true", 1);
         values.put("false", 0);

@@ -11,11 +11,13 @@ import io.sunlog.client.Result;
 import io.sunlog.client.SunlogClient;
 import java.io.IOException;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
  * Holds seats, charges a card and purchases the hold. After a crash or an exception, run it again
- * with the same cart: the buyer ends with one order and one charge, or with neither.
+ * with the same cart: the buyer ends with one order and one charge, or with neither. After a
+ * restore or a {@code sunlog recover}, which can lose an order, run a completed checkout again too.
  *
  * <p>The client id is saved before the first write, and each write has a fixed sequence, so a
  * repeated write returns its first result.
@@ -42,7 +44,10 @@ record Checkout(
 
   /** Returns the order id, or "failed: " and a reason. */
   String completeCheckout() throws IOException {
-    return executeOnce("result", this::buySeats);
+    // A saved result does not skip buySeats, because the cluster may have lost its order since.
+    String result = buySeats();
+    executeOnce("result", () -> result);
+    return result;
   }
 
   private String buySeats() throws IOException {
@@ -61,13 +66,26 @@ record Checkout(
           .releaseHold(cart.eventId(), holdId, cart.buyer());
       return FAILED + "card_declined";
     }
-    String orderId = purchaseHold(clientId, holdId);
+    String orderId =
+        store.findValue(cart.id() + ".failure").orElseGet(() -> purchaseHold(clientId, holdId));
     stepListener.accept("purchase " + orderId);
-    if (orderId.startsWith(FAILED)) {
-      payments.refundCharge(cart.id());
-      stepListener.accept("refund completed");
+    return orderId.startsWith(FAILED) ? cancelPurchase(orderId) : orderId;
+  }
+
+  private String cancelPurchase(String failure) throws IOException {
+    // Saved before the refund, so that no later run purchases seats for a refunded charge.
+    String savedFailure = executeOnce("failure", () -> failure);
+    payments.refundCharge(cart.id());
+    stepListener.accept("refund completed");
+    // A second restore, from a newer backup, can contain the order that the first one lost.
+    Optional<String> orderId = findOrderId();
+    if (orderId.isPresent()) {
+      client
+          .getInventory()
+          .refundOrder(cart.eventId(), orderId.get(), cart.buyer())
+          .getValueOrThrow();
     }
-    return orderId;
+    return savedFailure;
   }
 
   private String holdSeats(String clientId) {
@@ -78,8 +96,8 @@ record Checkout(
             .setCount(cart.seatCount());
     Result<HoldResult> hold =
         client.getInventory().withIdentity(clientId, HOLD_SEQUENCE).createHold(request.build());
-    // After session_expired a hold may exist, but no card was charged for it, and it expires.
-    if (hold instanceof Result.Rejected || isSessionExpired(hold)) {
+    // If the session has ended, a hold may exist, but no card was charged for it, and it expires.
+    if (hold instanceof Result.Rejected || hasSessionEnded(hold)) {
       return FAILED + hold.getReason();
     }
     return hold.getValueOrThrow().getHoldId();
@@ -97,7 +115,7 @@ record Checkout(
             .getInventory()
             .withIdentity(clientId, PURCHASE_SEQUENCE)
             .purchaseHold(request.build());
-    if (isSessionExpired(order)) {
+    if (hasSessionEnded(order)) {
       // The purchase will never run again, so a look-up is conclusive.
       return findOrderId().orElse(FAILED + order.getReason());
     }
@@ -111,7 +129,11 @@ record Checkout(
   private Optional<String> findOrderId() {
     var request = ListOrdersRequest.newBuilder().setEventId(cart.eventId()).setBuyer(cart.buyer());
     do {
-      OrderPage page = client.getInventory().listOrders(request.build()).getValueOrThrow();
+      Result<OrderPage> result = client.getInventory().listOrders(request.build());
+      if (result.getReason().equals("event_not_found")) {
+        break;
+      }
+      OrderPage page = result.getValueOrThrow();
       for (Order order : page.getOrdersList()) {
         if (order.getPaymentReference().equals(cart.id())) {
           return Optional.of(order.getOrderId());
@@ -122,8 +144,9 @@ record Checkout(
     return Optional.empty();
   }
 
-  private static boolean isSessionExpired(Result<?> result) {
-    return result.getReason().equals("session_expired");
+  /** An eviction or a {@code sunlog recover} expires a client id, and a restore invalidates it. */
+  private static boolean hasSessionEnded(Result<?> result) {
+    return Set.of("session_expired", "invalid_client_id").contains(result.getReason());
   }
 
   /** Returns the saved value of {@code step}, after executing and saving it if there is none. */

@@ -10,14 +10,19 @@ import io.sunlog.api.v1.Section;
 import io.sunlog.client.Inventory;
 import io.sunlog.client.SunlogClient;
 import io.sunlog.node.NodeBuilder;
+import io.sunlog.node.NodeConfiguration;
+import io.sunlog.node.backup.Backup;
+import io.sunlog.node.backup.Restorer;
 import io.sunlog.server.ServerConfiguration;
 import io.sunlog.server.SunlogServer;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
@@ -38,6 +43,7 @@ abstract class CheckoutContract {
   private static SunlogClient client;
   private static Inventory inventory;
   private static String endpoint;
+  private static int clusterCount;
 
   /** The id of both the test's event and its checkout. */
   private String id;
@@ -47,18 +53,25 @@ abstract class CheckoutContract {
   abstract List<String> getCommand();
 
   @BeforeAll
-  static void startServer() throws IOException {
+  static void startFirstServer() throws IOException {
+    startServer(createConfiguration());
+  }
+
+  /** Returns the only replica of a new cluster. */
+  private static NodeConfiguration createConfiguration() {
+    String clusterId = "test-" + ++clusterCount;
+    return new NodeBuilder(clusterId, "only", directory.resolve(clusterId))
+        .addReplica("only", "local", "127.0.0.1", 0)
+        .buildConfiguration();
+  }
+
+  private static void startServer(NodeConfiguration configuration) throws IOException {
     InetSocketAddress grpcAddress;
     try (var socket = new ServerSocket(0, 1, InetAddress.getByAddress(new byte[] {127, 0, 0, 1}))) {
       grpcAddress = (InetSocketAddress) socket.getLocalSocketAddress();
     }
-    var builder =
-        new NodeBuilder("test", "only", directory.resolve("data"))
-            .addReplica("only", "local", "127.0.0.1", 0);
     var httpAddress = new InetSocketAddress(grpcAddress.getAddress(), 0);
-    server =
-        SunlogServer.start(
-            new ServerConfiguration(builder.buildConfiguration(), grpcAddress, httpAddress));
+    server = SunlogServer.start(new ServerConfiguration(configuration, grpcAddress, httpAddress));
     endpoint = "127.0.0.1:" + grpcAddress.getPort();
     client = SunlogClient.connect(endpoint);
     inventory = client.getInventory();
@@ -71,8 +84,12 @@ abstract class CheckoutContract {
   }
 
   @BeforeEach
-  void createEvent(TestInfo test) {
+  void prepareEvent(TestInfo test) {
     id = test.getTestMethod().orElseThrow().getName();
+    createEvent();
+  }
+
+  private void createEvent() {
     var section = Section.newBuilder().setName("floor").setSeats(100);
     inventory
         .createEvent(CreateEventRequest.newBuilder().setEventId(id).addSections(section).build())
@@ -136,6 +153,89 @@ abstract class CheckoutContract {
     assertSeatCounts(0, 0);
   }
 
+  @Test
+  void chargesNothingAfterARestoreBeforeTheHold() throws Exception {
+    killAfterStep("saved client");
+    restoreBackup(takeBackup());
+
+    assertThat(killAfterStep("done")).isEqualTo("failed: invalid_client_id");
+    assertSeatCounts(0, 0);
+    assertThat(getPaymentFile("charge")).doesNotExist();
+  }
+
+  @Test
+  void refundsAfterARestoreBetweenTheChargeAndThePurchase() throws Exception {
+    killAfterStep("charge");
+    restoreBackup(takeBackup());
+    killAfterStep("saved failure");
+
+    assertThat(killAfterStep("done")).isEqualTo("failed: invalid_client_id");
+    assertSeatCounts(2, 0);
+    assertThat(getPaymentFile("refund")).exists();
+  }
+
+  @Test
+  void findsItsOrderAfterARestore() throws Exception {
+    String orderId = killAfterStep("purchase");
+    restoreBackup(takeBackup());
+
+    assertThat(killAfterStep("done")).isEqualTo(orderId);
+    assertPaidOrder(orderId);
+  }
+
+  @Test
+  void refundsALostOrderAndCancelsItIfALaterRestoreContainsIt() throws Exception {
+    Backup withoutOrder = takeBackup();
+    assertPaidOrder(killAfterStep("done"));
+    Backup withOrder = takeBackup();
+
+    for (Backup backup : List.of(withoutOrder, withOrder)) {
+      restoreBackup(backup);
+      assertThat(killAfterStep("done")).isEqualTo("failed: invalid_client_id");
+      assertSeatCounts(0, 0);
+      assertThat(getPaymentFile("refund")).exists();
+    }
+  }
+
+  @Test
+  void refundsWhenARestoreLostTheEvent() throws Exception {
+    inventory.deleteEvent(id).getValueOrThrow();
+    Backup withoutEvent = takeBackup();
+    createEvent();
+    killAfterStep("purchase");
+    restoreBackup(withoutEvent);
+
+    assertThat(killAfterStep("done")).isEqualTo("failed: invalid_client_id");
+    assertThat(getPaymentFile("refund")).exists();
+  }
+
+  /** The state after a {@code sunlog recover} that discards the purchase. */
+  @Test
+  void refundsACompletedCheckoutWhoseOrderAndSessionAreGone() throws Exception {
+    inventory.refundOrder(id, killAfterStep("done"), BUYER).getValueOrThrow();
+    expireResults();
+
+    assertThat(killAfterStep("done")).isEqualTo("failed: session_expired");
+    assertSeatCounts(0, 0);
+    assertThat(getPaymentFile("refund")).exists();
+  }
+
+  private static Backup takeBackup() throws IOException, InterruptedException {
+    Path file = Files.createTempFile(directory, null, ".backup");
+    try (OutputStream output = Files.newOutputStream(file)) {
+      client.getAdmin().writeBackup(output);
+    }
+    return Backup.readFile(file);
+  }
+
+  /** Replaces the cluster with one that starts from {@code backup}. */
+  private static void restoreBackup(Backup backup) throws IOException {
+    stopServer();
+    NodeConfiguration configuration = createConfiguration();
+    Restorer.restoreBackup(backup, configuration, Instant.now());
+    startServer(configuration);
+  }
+
   /** Runs the checkout until it prints {@code step}, and returns the rest of that line. */
   private String killAfterStep(String step) throws IOException, InterruptedException {
     List<String> command = new ArrayList<>(getCommand());
@@ -148,7 +248,7 @@ abstract class CheckoutContract {
           return line.substring(step.length()).trim();
         }
         lines.add(line);
-        if (line.matches("(client|hold|charge|purchase|refund|result|saved) .*")) {
+        if (line.matches("(client|hold|charge|purchase|refund|result|failure|saved) .*")) {
           process.outputWriter(UTF_8).append('\n').flush();
         }
       }

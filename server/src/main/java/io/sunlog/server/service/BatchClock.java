@@ -1,0 +1,83 @@
+package io.sunlog.server.service;
+
+import io.sunlog.api.ClockFields;
+import io.sunlog.api.v1.Request;
+import io.sunlog.api.v1.RequestBatch;
+import io.sunlog.core.clock.CallerTime;
+import io.sunlog.core.clock.ClockToken;
+import io.sunlog.core.host.ReplicaStatus;
+import io.sunlog.core.host.Timeouts;
+import io.sunlog.node.SunlogNode;
+import io.sunlog.server.translation.ClockTokenCodec;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Parses the clock token that a batch returns, and issues a new one, each at most once for the
+ * batch. A unary or HTTP request is a batch of its own. One thread uses it.
+ */
+final class BatchClock {
+  /** A lease needs promises that are newer than the token: two intervals, and two for delays. */
+  private static final long HEARTBEAT_MARGIN = 4 * Timeouts.HEARTBEAT_INTERVAL;
+
+  private static final long LONGEST_MIN_AGE = CallerTime.MAX_ELAPSED_NANOS * 3 / 5;
+
+  private final SunlogNode node;
+  private final RequestBatch batch;
+  private @Nullable CallerTime batchTime;
+  private boolean tokenIssued;
+
+  BatchClock(SunlogNode node, RequestBatch batch) {
+    this.node = node;
+    this.batch = batch;
+  }
+
+  /**
+   * Returns the caller's time for the read {@code request}, or null if it has no token.
+   *
+   * @throws IllegalArgumentException if a clock field is malformed
+   */
+  @Nullable CallerTime parseCallerTime(Request request) {
+    if (batchTime == null) {
+      batchTime = ClockTokenCodec.parseFields(ClockFields.readFrom(batch));
+    }
+    return batchTime == null
+        ? ClockTokenCodec.parseFields(ClockFields.readFrom(request))
+        : batchTime;
+  }
+
+  /** Like {@link #attachToken}, unless another reply of this batch gets a token. */
+  Consumer<Reply> attachTokenOnce(Consumer<Reply> callback) {
+    return tokenIssued ? callback : attachToken(callback);
+  }
+
+  /**
+   * Returns a callback that adds a token to its reply. The token has the time of this call: a later
+   * one would deduct the request's latency from the leases of the reads that return it.
+   */
+  Consumer<Reply> attachToken(Consumer<Reply> callback) {
+    tokenIssued = true;
+    ClockToken token = node.issueClockToken();
+    return reply ->
+        callback.accept(
+            new Reply(
+                reply.byteCount(),
+                () ->
+                    reply
+                        .builder()
+                        .get()
+                        .setClockToken(ClockTokenCodec.formatToken(token))
+                        .setClockMinAgeMs(computeMinAgeMillis(node.getStatus()))));
+  }
+
+  private static int computeMinAgeMillis(ReplicaStatus status) {
+    long longestRoundTripNanos = 0;
+    for (ReplicaStatus.PeerStatus peer : status.peers()) {
+      if (peer.connected()) {
+        longestRoundTripNanos = Math.max(longestRoundTripNanos, peer.roundTripMicros() * 1000L);
+      }
+    }
+    long minAgeNanos = Math.min(longestRoundTripNanos + HEARTBEAT_MARGIN, LONGEST_MIN_AGE);
+    return (int) Math.ceilDiv(minAgeNanos, Timeouts.MILLISECOND);
+  }
+}
