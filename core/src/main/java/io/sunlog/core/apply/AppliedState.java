@@ -120,6 +120,8 @@ public final class AppliedState {
       case Payload.PolicyChange change -> policyChanges.put(change.setting(), change);
       case Payload.Command _,
           Payload.NoOp _,
+          Payload.OperatorAction _,
+          Payload.Recovery _,
           Payload.Handoff _,
           Payload.Rejoin _,
           Payload.RejoinAll _,
@@ -201,7 +203,10 @@ public final class AppliedState {
     for (int remaining = input.readByte(); remaining > 0; remaining--) {
       changes.add(
           new Payload.PolicyChange(
-              TuningPolicy.Setting.fromCode(input.readByte()), input.readInt(), input.readInt()));
+              TuningPolicy.Setting.fromCode(input.readByte()),
+              input.readInt(),
+              input.readInt(),
+              null));
     }
     AppliedState state =
         new AppliedState(

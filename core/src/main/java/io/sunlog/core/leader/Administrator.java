@@ -137,7 +137,7 @@ public final class Administrator {
     }
     Payload entry =
         new Payload.PolicyChange(
-            change.setting(), change.value(), configured.getValue(change.setting()));
+            change.setting(), change.value(), configured.getValue(change.setting()), null);
     pendingChanges.addLast(new PendingChange(leaderRole.appendEntry(entry), callback));
   }
 }

@@ -78,6 +78,13 @@ public final class LogEntry {
     return (long) LONGS.get(encoded, 0);
   }
 
+  /** Returns the index of the preceding entry. Only a recovery skips indexes. */
+  public long getPreviousIndex() {
+    return encoded[getPayloadOffset(encoded)] == PayloadCodec.RECOVERY
+        ? ((Payload.Recovery) decodePayload()).lastKeptIndex()
+        : getIndex() - 1;
+  }
+
   public long getTerm() {
     return (long) LONGS.get(encoded, TERM_OFFSET);
   }

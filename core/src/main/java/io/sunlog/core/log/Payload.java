@@ -3,6 +3,7 @@ package io.sunlog.core.log;
 import io.sunlog.core.quorum.QuorumConfiguration;
 import io.sunlog.core.tuning.TuningPolicy;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What a log entry says. */
 public sealed interface Payload {
@@ -40,9 +41,31 @@ public sealed interface Payload {
   /**
    * An operator's change to the {@link TuningPolicy}. It holds on replicas whose configuration file
    * gives {@code configuredValue} for the setting, so a later edit of the file takes precedence.
+   *
+   * @param ticket null in an entry of data directory version 1, and in a snapshot's policy
    */
-  record PolicyChange(TuningPolicy.Setting setting, int value, int configuredValue)
+  record PolicyChange(
+      TuningPolicy.Setting setting, int value, int configuredValue, @Nullable Ticket ticket)
       implements Payload {}
+
+  /**
+   * Records an operator's request whose effect is outside the applied state. {@code replica} is the
+   * target of a move, or the first replica of a sale's region.
+   */
+  record OperatorAction(Kind kind, int replica, Ticket ticket) implements Payload {
+    /** The ordinals are stored. */
+    public enum Kind {
+      MOVE_LEADER,
+      ANNOUNCE_SALE,
+      CANCEL_ANNOUNCEMENTS
+    }
+  }
+
+  /**
+   * The first entry of a new index range, after a disaster recovery. No entry has an index between
+   * {@code lastKeptIndex} and its own. It is in the change feed, and never in the replicated log.
+   */
+  record Recovery(long lastKeptIndex) implements Payload {}
 
   /** Gives {@code scopes} to one start of {@code holder}, until a revocation or the term's end. */
   record GrantScopes(int holder, long holderBootId, long[] scopes) implements Payload {}

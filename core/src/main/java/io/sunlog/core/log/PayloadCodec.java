@@ -21,6 +21,11 @@ final class PayloadCodec {
   private static final byte GRANT_SCOPES = 9;
   private static final byte REVOKE_GRANT = 10;
   private static final byte ACTIVATE_GRANT = 11;
+  private static final byte OPERATOR_ACTION = 12;
+  static final byte RECOVERY = 13;
+  private static final int TICKET_BYTES = 3 * Long.BYTES;
+  private static final List<Payload.OperatorAction.Kind> ACTION_KINDS =
+      List.of(Payload.OperatorAction.Kind.values());
   private static final int CLIENT_HEADER_BYTES = 4 * Long.BYTES;
 
   private PayloadCodec() {}
@@ -34,7 +39,10 @@ final class PayloadCodec {
           case Payload.Configuration _ -> 2;
           case Payload.Handoff _, Payload.Rejoin _ -> 1 + Long.BYTES;
           case Payload.RejoinAll all -> 1 + Long.BYTES * all.bootIds().size();
-          case Payload.PolicyChange _ -> 1 + 2 * Integer.BYTES;
+          case Payload.PolicyChange change ->
+              1 + 2 * Integer.BYTES + (change.ticket() == null ? 0 : TICKET_BYTES);
+          case Payload.OperatorAction _ -> 2 + TICKET_BYTES;
+          case Payload.Recovery _ -> Long.BYTES;
           case Payload.GrantScopes grant -> 1 + Long.BYTES * (1 + grant.scopes().length);
           case Payload.ActivateGrant _, Payload.RevokeGrant _ -> Long.BYTES;
         };
@@ -65,12 +73,24 @@ final class PayloadCodec {
         output.put(REJOIN_ALL).put((byte) leader);
         bootIds.forEach(output::putLong);
       }
-      case Payload.PolicyChange change ->
-          output
-              .put(POLICY_CHANGE)
-              .put(change.setting().getCode())
-              .putInt(change.value())
-              .putInt(change.configuredValue());
+      case Payload.PolicyChange change -> {
+        output
+            .put(POLICY_CHANGE)
+            .put(change.setting().getCode())
+            .putInt(change.value())
+            .putInt(change.configuredValue());
+        if (change.ticket() != null) {
+          writeTicket(change.ticket(), output);
+        }
+      }
+      case Payload.OperatorAction action -> {
+        output
+            .put(OPERATOR_ACTION)
+            .put((byte) ACTION_KINDS.indexOf(action.kind()))
+            .put((byte) action.replica());
+        writeTicket(action.ticket(), output);
+      }
+      case Payload.Recovery(long lastKeptIndex) -> output.put(RECOVERY).putLong(lastKeptIndex);
       case Payload.GrantScopes(int holder, long bootId, long[] scopes) -> {
         output.put(GRANT_SCOPES).put((byte) holder).putLong(bootId);
         Arrays.stream(scopes).forEach(output::putLong);
@@ -119,7 +139,13 @@ final class PayloadCodec {
       case REJOIN_ALL -> new Payload.RejoinAll(input.get(), readRemainingLongs(input));
       case POLICY_CHANGE ->
           new Payload.PolicyChange(
-              TuningPolicy.Setting.fromCode(input.get()), input.getInt(), input.getInt());
+              TuningPolicy.Setting.fromCode(input.get()),
+              input.getInt(),
+              input.getInt(),
+              input.hasRemaining() ? readTicket(input) : null);
+      case OPERATOR_ACTION ->
+          new Payload.OperatorAction(readActionKind(input), input.get(), readTicket(input));
+      case RECOVERY -> new Payload.Recovery(input.getLong());
       case GRANT_SCOPES ->
           new Payload.GrantScopes(
               input.get(),
@@ -129,6 +155,22 @@ final class PayloadCodec {
       case REVOKE_GRANT -> new Payload.RevokeGrant(input.getLong());
       default -> throw new IllegalArgumentException("unknown entry kind " + kind);
     };
+  }
+
+  private static void writeTicket(Ticket ticket, ByteBuffer output) {
+    output.putLong(ticket.term()).putLong(ticket.logTimeMillis()).putLong(ticket.randomBits());
+  }
+
+  private static Ticket readTicket(ByteBuffer input) {
+    return new Ticket(input.getLong(), input.getLong(), input.getLong());
+  }
+
+  private static Payload.OperatorAction.Kind readActionKind(ByteBuffer input) {
+    byte code = input.get();
+    if (code < 0 || code >= ACTION_KINDS.size()) {
+      throw new IllegalArgumentException("unknown operator action " + code);
+    }
+    return ACTION_KINDS.get(code);
   }
 
   private static byte[] readRemainingBytes(ByteBuffer input) {

@@ -248,8 +248,10 @@ final class MessageDecoder {
         checkRange("holder", grant.holder(), 0, lastReplica);
         checkRange("scopes.length", grant.scopes().length, 1, Grant.MAX_SCOPE_COUNT);
       }
+      case Payload.OperatorAction action -> checkRange("replica", action.replica(), 0, lastReplica);
       case Payload.Command _,
           Payload.PolicyChange _,
+          Payload.Recovery _,
           Payload.ActivateGrant _,
           Payload.RevokeGrant _ -> {}
     }

@@ -7,6 +7,7 @@ import io.sunlog.core.log.IntentId;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.Payload;
+import io.sunlog.core.log.Ticket;
 import io.sunlog.core.message.Candidacy;
 import io.sunlog.core.message.DiskMark;
 import io.sunlog.core.message.Message;
@@ -207,7 +208,11 @@ final class MessageGenerator {
           new Payload.Handoff(nextReplica(), random.nextLong()),
           new Payload.Rejoin(nextReplica(), random.nextLong()),
           new Payload.RejoinAll(nextReplica(), nextBootIds()),
-          new Payload.PolicyChange(TuningPolicy.Setting.CONTROLLER_ENABLED, 0, 1),
+          new Payload.PolicyChange(TuningPolicy.Setting.CONTROLLER_ENABLED, 0, 1, null),
+          new Payload.PolicyChange(TuningPolicy.Setting.CONTROLLER_ENABLED, 0, 1, nextTicket()),
+          new Payload.OperatorAction(
+              nextElement(Payload.OperatorAction.Kind.values()), nextReplica(), nextTicket()),
+          new Payload.Recovery(nextCount()),
           new Payload.GrantScopes(nextReplica(), random.nextLong(), random.longs(2).toArray()),
           new Payload.ActivateGrant(nextCount()),
           new Payload.RevokeGrant(nextCount())
@@ -259,5 +264,9 @@ final class MessageGenerator {
 
   private <T> T nextElement(T[] values) {
     return values[random.nextInt(values.length)];
+  }
+
+  private Ticket nextTicket() {
+    return new Ticket(nextCount(), random.nextLong(), random.nextLong());
   }
 }

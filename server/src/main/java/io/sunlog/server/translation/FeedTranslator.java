@@ -7,7 +7,9 @@ import io.sunlog.api.v1.GrantEntry;
 import io.sunlog.api.v1.HandoffEntry;
 import io.sunlog.api.v1.LogEntry;
 import io.sunlog.api.v1.NoOpEntry;
+import io.sunlog.api.v1.OperatorActionEntry;
 import io.sunlog.api.v1.PolicyEntry;
+import io.sunlog.api.v1.RecoveryEntry;
 import io.sunlog.api.v1.RejoinEntry;
 import io.sunlog.api.v1.RevokeEntry;
 import io.sunlog.api.v1.SkippedWriteEntry;
@@ -98,6 +100,16 @@ public final class FeedTranslator {
           entry.setActivate(ActivateEntry.newBuilder().setGrantIndex(activate.grantIndex()));
       case Payload.RevokeGrant revoke ->
           entry.setRevoke(RevokeEntry.newBuilder().setGrantIndex(revoke.grantIndex()));
+      case Payload.OperatorAction action ->
+          entry.setOperatorAction(
+              OperatorActionEntry.newBuilder()
+                  .setAction(Responses.formatName(action.kind()))
+                  .setTarget(
+                      action.kind() == Payload.OperatorAction.Kind.MOVE_LEADER
+                          ? membership.getId(action.replica())
+                          : membership.getRegion(action.replica())));
+      case Payload.Recovery(long lastKeptIndex) ->
+          entry.setRecovery(RecoveryEntry.newBuilder().setLastKeptIndex(lastKeptIndex));
       case Payload.PolicyChange change ->
           entry.setPolicy(
               PolicyEntry.newBuilder()

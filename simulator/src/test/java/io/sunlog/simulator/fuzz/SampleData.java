@@ -45,7 +45,7 @@ public final class SampleData {
             new Payload.Handoff(1, 2),
             new Payload.NoOp(1),
             new Payload.Rejoin(2, 4),
-            new Payload.PolicyChange(TuningPolicy.Setting.CONTROLLER_ENABLED, 1, 0),
+            new Payload.PolicyChange(TuningPolicy.Setting.CONTROLLER_ENABLED, 1, 0, null),
             GRANT,
             new Payload.ActivateGrant(9),
             new Payload.RevokeGrant(9));
