@@ -89,15 +89,20 @@ def apply_edit(source, file, old, new, replaces_all):
     return edited
 
 
-def edit_sources(build, table, bug):
+def find_source(root, file):
+    """Returns the one production source whose path ends with `file`."""
+    paths = list(root.glob(f"*/src/main/java/**/{file}"))
+    if len(paths) != 1:
+        raise ToolError(f"no longer applies: {len(paths)} paths end with {file}")
+    return paths[0]
+
+
+def edit_sources(root, table, bug):
     """Returns the edited text of each file that `bug` or the common edits change."""
     sources = {}
     for edits, replaces_all in ((table["common_edits"], True), (bug["edits"], False)):
         for file, old, new in edits:
-            path = build.directory / table["source_directory"] / file
-            if not path.is_file():
-                raise ToolError(f"no longer applies: {file} does not exist")
-            source = sources.get(file) or path.read_text()
+            source = sources.get(file) or find_source(root, file).read_text()
             sources[file] = apply_edit(source, file, old, new, replaces_all)
     return sources
 
@@ -105,7 +110,7 @@ def edit_sources(build, table, bug):
 def plant_bug(build, table, bug):
     """Returns a directory with the edited classes, which precedes the build on the class path."""
     directory = build.directory / "planted" / bug["name"]
-    sources = edit_sources(build, table, bug)
+    sources = edit_sources(build.directory, table, bug)
     for file, source in sources.items():
         (directory / file).parent.mkdir(parents=True, exist_ok=True)
         (directory / file).write_text(source)
@@ -197,6 +202,18 @@ def check_baseline(build, table, name, suite):
             f"{get_test_name(case)} fails without a planted bug: {get_message(case)[:2000]}")
 
 
+def check_edits(table, bugs):
+    """Prints the bugs whose edits do not match the sources, and returns their number."""
+    error_count = 0
+    for bug in bugs:
+        try:
+            edit_sources(ROOT_DIRECTORY, table, bug)
+        except ToolError as error:
+            error_count += 1
+            print(f"ERROR    {bug['name']}: {error}")
+    return error_count
+
+
 def main():
     table = tomllib.loads((TOOL_DIRECTORY / "bugs.toml").read_text())
     parser = argparse.ArgumentParser(description=__doc__)
@@ -204,12 +221,17 @@ def main():
     parser.add_argument("--jobs", type=int, default=2, help="bugs to test at once (default: 2)")
     parser.add_argument("--both-suites", action="store_true",
                         help="run the simulator's seeds also for bugs that a scenario catches")
+    parser.add_argument("--check-edits", action="store_true",
+                        help="only check that the edits match the sources")
     arguments = parser.parse_args()
     if unknown := set(arguments.names) - {bug["name"] for bug in table["bugs"]}:
         parser.error(f"bugs.toml has no bug named {', '.join(sorted(unknown))}")
     if arguments.jobs < 1:
         parser.error(f"--jobs must be at least 1, not {arguments.jobs}")
     bugs = [bug for bug in table["bugs"] if not arguments.names or bug["name"] in arguments.names]
+
+    if arguments.check_edits:
+        return 1 if check_edits(table, bugs) else 0
 
     caught_count = 0
     with tempfile.TemporaryDirectory(prefix="sunlog-planted-bugs-") as temporary_directory:
