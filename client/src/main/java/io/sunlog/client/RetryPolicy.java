@@ -30,14 +30,15 @@ final class RetryPolicy {
 
   /**
    * Returns the response to report for {@code call}. If an earlier attempt may take effect, a
-   * refusal that did not come from the log says nothing about the write, which stays unknown.
+   * refusal that did not come from the log says nothing about the write, which stays unknown. It
+   * keeps the reason {@code invalid_client_id}: after a restore, no resend can run the write.
    */
   static Response getFinalResponse(Call call, Response response) {
     if (call.uncertain
         && response.getOutcome() == Outcome.OUTCOME_INVALID
         && !response.getReason().equals("sequence_reused")) {
       return Responses.createUnknown(
-          "unconfirmed",
+          response.getReason().equals("invalid_client_id") ? response.getReason() : "unconfirmed",
           "an earlier attempt may take effect; the last was "
               + new SunlogException(response).getMessage());
     }

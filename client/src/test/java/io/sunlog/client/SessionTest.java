@@ -168,6 +168,16 @@ class SessionTest extends ClientFixture {
   }
 
   @Test
+  void aResendAfterARestoreStaysUnknownAndNamesTheInvalidId() throws Exception {
+    AsyncInventory resend = connectClient().getAsyncInventory().withIdentity("old", 1);
+
+    var result = runWrite(resend, Responses.createInvalid("invalid_client_id", ""));
+
+    assertThat(result).isInstanceOf(Result.Unknown.class);
+    assertThat(result.getReason()).isEqualTo("invalid_client_id");
+  }
+
+  @Test
   void holdsWritesBeyondTheWindowUntilTheOldestIsAnswered() throws Exception {
     AsyncInventory inventory = connectClient().getAsyncInventory();
     var results =

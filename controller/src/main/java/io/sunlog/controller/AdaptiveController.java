@@ -9,6 +9,7 @@ import io.sunlog.core.tuning.Plan;
 import io.sunlog.core.tuning.ScopeDemand;
 import io.sunlog.core.tuning.TuningPolicy;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,7 @@ public final class AdaptiveController implements Controller {
   private final Regions regions;
   private final GrantPlanner grants;
   private DemandEstimator estimator;
+  private List<LeaseShareMeter> leaseShareMeters;
   private FailureTracker failures;
   private OverloadTracker overload;
   private DecisionTimers timers;
@@ -77,7 +79,7 @@ public final class AdaptiveController implements Controller {
     manualSeconds = Math.max(0, manualSeconds - elapsed);
     failover.advanceTime(elapsed);
     double evidenceSeconds = Math.min(elapsed, MAX_EVIDENCE_STEP_SECONDS);
-    var latencies = new LatencyModel(membership, observation);
+    var latencies = new LatencyModel(membership, observation, measureLeaseShares(observation));
     overload.recordLoad(observation, latencies, evidenceSeconds);
     failures.recordHealth(observation, evidenceSeconds, overload.isOverloaded());
     Demand demand = estimator.estimateDemand(observation, elapsed, overload.isOverloaded());
@@ -202,10 +204,23 @@ public final class AdaptiveController implements Controller {
         .encode();
   }
 
+  private double[] measureLeaseShares(Observation observation) {
+    double[] shares = new double[leaseShareMeters.size()];
+    for (int gateway = 0; gateway < shares.length; gateway++) {
+      shares[gateway] =
+          leaseShareMeters
+              .get(gateway)
+              .measureShare(observation.replicas().get(gateway), observation.policy().leaseMode());
+    }
+    return shares;
+  }
+
   private void restoreState(ControllerState state, long exportNanos) {
     announcements = new Announcements(state.sales(), exportNanos);
     saleRegion = Regions.NO_REGION;
     estimator = new DemandEstimator(state.demand());
+    leaseShareMeters =
+        Stream.generate(LeaseShareMeter::new).limit(membership.getReplicaCount()).toList();
     failures = new FailureTracker(state.failures());
     overload = new OverloadTracker(state.overload());
     timers = new DecisionTimers(rule, state.timers());

@@ -31,6 +31,11 @@ final class CostModel {
   /** Each gateway's mean latencies. */
   private record Latencies(double[] readMs, double[] writeMs) {}
 
+  /**
+   * Each gateway's read latency without grants: of all reads, and of those that may use a lease.
+   */
+  private record UngrantedReads(double[] meanMs, double[] leasedMs) {}
+
   private final Membership membership;
   private final Regions regions;
   private final LatencyModel latencies;
@@ -146,7 +151,7 @@ final class CostModel {
       return null;
     }
     int count = membership.getReplicaCount();
-    double[] ungrantedReadMs = predictUngrantedReads(leader, quorum);
+    double[] leasedReadMs = predictUngrantedReads(leader, quorum).leasedMs();
     double[][] readSavings = new double[count][count];
     double[][] writeDetours = new double[count][count];
     double[] intentLifetimes = new double[count];
@@ -155,7 +160,7 @@ final class CostModel {
       for (int gateway = 0; gateway < count; gateway++) {
         readSavings[holder][gateway] =
             demand.scales()[gateway]
-                * latencies.predictReadSaving(gateway, holder, ungrantedReadMs[gateway]);
+                * latencies.predictReadSaving(gateway, holder, leasedReadMs[gateway]);
         writeDetours[holder][gateway] =
             demand.scales()[gateway]
                 * Demand.WRITE_WEIGHT
@@ -184,7 +189,7 @@ final class CostModel {
       ReadStrategy strategy =
           ReplicaSets.contains(readers, gateway)
               ? ReadStrategy.QUORUM
-              : latencies.getLeaderReadStrategy();
+              : latencies.getLeaderReadStrategy(gateway);
       predictions.add(
           new RegionLatency(
               regions.getName(region),
@@ -217,8 +222,8 @@ final class CostModel {
   /** Predicts the latencies with every class of scopes granted that gains by it. */
   private Latencies predictLatencies(int leader, int quorum) {
     int count = membership.getReplicaCount();
-    double[] ungrantedReadMs = predictUngrantedReads(leader, quorum);
-    var predicted = new Latencies(ungrantedReadMs.clone(), new double[count]);
+    UngrantedReads ungranted = predictUngrantedReads(leader, quorum);
+    var predicted = new Latencies(ungranted.meanMs(), new double[count]);
     for (int gateway = 0; gateway < count; gateway++) {
       predicted.writeMs()[gateway] = latencies.predictWrite(gateway, leader, quorum);
     }
@@ -236,8 +241,9 @@ final class CostModel {
       for (int gateway = 0; gateway < count; gateway++) {
         savings[gateway] =
             localShare
+                * latencies.getLeaseShare(gateway)
                 * scopes.readShares()[gateway]
-                * latencies.predictReadSaving(gateway, holder, ungrantedReadMs[gateway]);
+                * latencies.predictReadSaving(gateway, holder, ungranted.leasedMs()[gateway]);
         detours[gateway] =
             scopes.writeShares()[gateway] * latencies.predictDetour(gateway, holder, leader);
         gain +=
@@ -253,18 +259,22 @@ final class CostModel {
     return predicted;
   }
 
-  private double[] predictUngrantedReads(int leader, int quorum) {
+  private UngrantedReads predictUngrantedReads(int leader, int quorum) {
     double conflictWait = predictConflictWait(leader, quorum);
-    double[] readMs = new double[membership.getReplicaCount()];
-    for (int gateway = 0; gateway < readMs.length; gateway++) {
-      readMs[gateway] =
-          Math.min(
-              leaderReadsAllowed ? latencies.predictLeaderRead(gateway, leader) : Double.MAX_VALUE,
-              quorumReadsAllowed
-                  ? latencies.predictQuorumRound(gateway, quorum) + conflictWait
-                  : Double.MAX_VALUE);
+    int count = membership.getReplicaCount();
+    var reads = new UngrantedReads(new double[count], new double[count]);
+    for (int gateway = 0; gateway < count; gateway++) {
+      double leaderMs =
+          leaderReadsAllowed ? latencies.predictLeaderRead(gateway, leader) : Double.MAX_VALUE;
+      double quorumMs =
+          quorumReadsAllowed
+              ? latencies.predictQuorumRound(gateway, quorum) + conflictWait
+              : Double.MAX_VALUE;
+      reads.meanMs()[gateway] = Math.min(leaderMs, quorumMs);
+      reads.leasedMs()[gateway] =
+          quorumMs < leaderMs ? quorumMs : latencies.predictLeasedRead(gateway, leader);
     }
-    return readMs;
+    return reads;
   }
 
   /**

@@ -34,7 +34,11 @@ final class LatencyModel {
   /** For each replica, the ascending times at which its entry would be acknowledged. */
   private final double[][] acknowledgementTimes;
 
-  LatencyModel(Membership membership, Observation observation) {
+  /** For each gateway, the share of its reads that may use a lease. */
+  private final double[] leaseShares;
+
+  LatencyModel(Membership membership, Observation observation, double[] leaseShares) {
+    this.leaseShares = leaseShares;
     this.membership = membership;
     leaderReadStrategy = observation.policy().getLeaderReadStrategy(membership);
     int count = membership.getReplicaCount();
@@ -70,15 +74,30 @@ final class LatencyModel {
     return roundTrips[gateway][leader] + predictCommit(leader, replicationQuorum);
   }
 
-  /** Returns the faster of the permitted strategies that ask the leader. */
-  ReadStrategy getLeaderReadStrategy() {
-    return leaderReadStrategy;
+  /** Returns the share of the reads of {@code gateway} that may use a lease. */
+  double getLeaseShare(int gateway) {
+    return leaseShares[gateway];
   }
 
-  /** Returns the latency of a read by {@link #getLeaderReadStrategy}. */
+  /** Returns the strategy of most of the reads for which {@code gateway} asks the leader. */
+  ReadStrategy getLeaderReadStrategy(int gateway) {
+    return leaseShares[gateway] >= 0.5 ? leaderReadStrategy : ReadStrategy.LEADER;
+  }
+
+  /** Returns the mean latency of the reads for which {@code gateway} asks the leader. */
   double predictLeaderRead(int gateway, int leader) {
+    return leaseShares[gateway] * predictLeasedRead(gateway, leader)
+        + (1 - leaseShares[gateway]) * predictConfirmedRead(gateway, leader, ReadStrategy.LEADER);
+  }
+
+  /** The same as {@link #predictLeaderRead}, for the reads that may use a lease. */
+  double predictLeasedRead(int gateway, int leader) {
+    return predictConfirmedRead(gateway, leader, leaderReadStrategy);
+  }
+
+  private double predictConfirmedRead(int gateway, int leader, ReadStrategy strategy) {
     int confirmationCount =
-        leaderReadStrategy == ReadStrategy.LEASE
+        strategy == ReadStrategy.LEASE
             ? membership.getLeaseConfirmationQuorum()
             : membership.getTermConfirmationQuorum();
     return Math.max(roundTrips[gateway][leader], replyTimes[gateway][confirmationCount - 1]);

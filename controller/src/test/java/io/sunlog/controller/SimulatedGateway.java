@@ -14,6 +14,7 @@ final class SimulatedGateway {
   private long bootId;
   private long clockOrigin;
   private long reads;
+  private double tokenReads;
   private long writes;
   private long readMicros;
   private long writeMicros;
@@ -31,6 +32,7 @@ final class SimulatedGateway {
     bootId = random.nextLong(1, Long.MAX_VALUE);
     clockOrigin = random.nextLong();
     reads = writes = readMicros = writeMicros = testedReads = conflictingReads = 0;
+    tokenReads = 0;
     running = true;
   }
 
@@ -38,9 +40,15 @@ final class SimulatedGateway {
     return clockOrigin + (long) (seconds * 1e9);
   }
 
-  void recordReads(double expectedCount, double latencyMs, boolean tested, double conflictShare) {
+  void recordReads(
+      double expectedCount,
+      double latencyMs,
+      boolean tested,
+      double conflictShare,
+      double tokenShare) {
     long count = drawPoisson(expectedCount);
     reads += count;
+    tokenReads += count * tokenShare;
     readMicros += (long) (count * latencyMs * 1000);
     testedReads += tested ? count : 0;
     conflictingReads += tested ? drawPoisson(count * conflictShare) : 0;
@@ -70,7 +78,7 @@ final class SimulatedGateway {
             0,
             0,
             0,
-            reads);
+            (long) tokenReads);
     inTransit.add(new Heartbeat(seconds + delaySeconds, bootId, load));
   }
 

@@ -45,6 +45,9 @@ final class Simulation {
   /** The write rate at which 10% of quorum reads conflict. */
   double tenPercentConflictWriteRate = 300;
 
+  /** The share of the reads that have a clock token. */
+  double tokenShare = 1;
+
   /** Added to the latency of every operation. */
   double queueingMs;
 
@@ -242,7 +245,8 @@ final class Simulation {
       activeClients = 3000 * -Math.expm1(-rate * (1 - reads) / 3000);
     }
     SimulatedGateway gateway = gateways.get(replica);
-    gateway.recordReads(rate * reads * STEP_SECONDS, readMs + queueingMs, tested, conflicts);
+    gateway.recordReads(
+        rate * reads * STEP_SECONDS, readMs + queueingMs, tested, conflicts, tokenShare);
     gateway.recordWrites(rate * (1 - reads) * STEP_SECONDS, writeMs + queueingMs, activeClients);
     if (scopes != null && (step + replica) % STEPS_PER_SCOPE_REPORT == 0) {
       int count = (int) (rate * STEPS_PER_SCOPE_REPORT * STEP_SECONDS);
