@@ -1,30 +1,33 @@
 package io.sunlog.core.lease;
 
+import io.sunlog.core.clock.CallerTime;
+import io.sunlog.core.clock.ReplicaTime;
 import io.sunlog.core.election.TermState;
 import io.sunlog.core.host.ReplicaContext;
 import io.sunlog.core.host.Timeouts;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.recovery.Recovery;
+import io.sunlog.core.tuning.LeaseMode;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Tells whether this replica can confirm its term, or a grant, from its heartbeats' replies.
  *
  * <p>A promise is timed from when its heartbeat was sent, and so ends here before it does at the
- * replier. A clock that stops can still outlast it, which is why a read needs two confirmations.
+ * replier. Clocks that stop can still outlast it, which is why a read needs two confirmations, and
+ * its gateway checks the caller's clock too.
  */
 public final class Leases {
-  /** The percentage of a promise that is used. The rest allows for clock drift. */
-  private static final int USED_PERCENT = 90;
-
-  /** What a peer has promised for {@code term}, until a time on this replica's clock. */
-  private record Promise(long term, long expiryNanos) {
+  private record Promise(long term, Lease lease) {
     boolean supersedes(@Nullable Promise other) {
       return other == null
           || term > other.term
-          || (term == other.term && expiryNanos - other.expiryNanos > 0);
+          || (term == other.term && lease.compareExpiry(other.lease) > 0);
     }
   }
 
@@ -32,6 +35,14 @@ public final class Leases {
   private final TermState terms;
   private final Recovery recovery;
   private final @Nullable Promise[] withheldVotes;
+
+  /** When the heartbeats of the last lease duration were sent, newest first. */
+  private final ArrayDeque<ReplicaTime> heartbeatTimes = new ArrayDeque<>();
+
+  /** Element i is the lease of the i + 1 peers that withhold longest in {@link #rankedTerm}. */
+  private final List<Lease> rankedLeases = new ArrayList<>();
+
+  private long rankedTerm;
   private @Nullable Promise renewal;
   private long[] renewedGrants = {};
 
@@ -47,53 +58,127 @@ public final class Leases {
     return recovery.isVoter() ? terms.getWithholdingNanos() : 0;
   }
 
-  /** Records a reply to a heartbeat of this start of the replica. */
-  public void handleReply(int sender, Message.HeartbeatReply reply) {
-    Promise promise = createPromise(reply.term(), reply.sentNanos(), reply.withholdingNanos());
-    if (promise.supersedes(withheldVotes[sender])) {
-      withheldVotes[sender] = promise;
-    }
-    recordRenewal(reply.term(), reply.sentNanos(), reply.renewedGrants());
-  }
-
   /** Records that a heartbeat is sent now, and that this replica renews {@code ownRenewals}. */
   public void recordHeartbeat(long[] ownRenewals) {
-    recordRenewal(terms.getTerm(), context.getNowNanos(), ownRenewals);
+    ReplicaTime now = context.getTime();
+    heartbeatTimes.addFirst(now);
+    while (now.bootNanos() - heartbeatTimes.getLast().bootNanos() > Timeouts.VOTE_WITHHOLDING) {
+      heartbeatTimes.removeLast();
+    }
+    recordRenewal(terms.getTerm(), now, ownRenewals);
   }
 
-  /** Records that the leader renewed the ascending {@code grants} after {@code requestNanos}. */
-  private void recordRenewal(long term, long requestNanos, long[] grants) {
-    Promise promise = createPromise(term, requestNanos, Timeouts.VOTE_WITHHOLDING);
+  /** Records a reply to a heartbeat of this start of the replica. */
+  public void handleReply(int sender, Message.HeartbeatReply reply) {
+    ReplicaTime requestTime = findHeartbeatTime(reply.sentNanos());
+    if (requestTime == null) {
+      return;
+    }
+    Promise promise =
+        new Promise(reply.term(), Lease.fromPromise(requestTime, reply.withholdingNanos()));
+    if (promise.supersedes(withheldVotes[sender])) {
+      withheldVotes[sender] = promise;
+      rankPromises();
+    }
+    recordRenewal(reply.term(), requestTime, reply.renewedGrants());
+  }
+
+  /** Returns whether a majority of voters in this replica's term still withhold their votes. */
+  public boolean holdsTermLease() {
+    return holdsNow(findTermLease());
+  }
+
+  /** Returns whether neither a revocation nor a later leader can have ended {@code grant}. */
+  public boolean confirmsGrant(LogPosition grant) {
+    return holdsNow(findRenewal(grant)) && holdsTermLease();
+  }
+
+  /** As {@link #holdsTermLease}, for the gateway of a read that has {@code callerTime}. */
+  public boolean confirmsTermAsGateway(@Nullable CallerTime callerTime, LeaseMode mode) {
+    return holdsForRead(findTermLease(), callerTime, mode);
+  }
+
+  /** As {@link #confirmsGrant}, for the gateway of a read that has {@code callerTime}. */
+  public boolean confirmsGrantAsGateway(
+      LogPosition grant, @Nullable CallerTime callerTime, LeaseMode mode) {
+    return holdsForRead(findRenewal(grant), callerTime, mode)
+        && confirmsTermAsGateway(callerTime, mode);
+  }
+
+  private boolean holdsNow(@Nullable Lease lease) {
+    return lease != null && lease.holdsAt(context.getTime());
+  }
+
+  private boolean holdsForRead(
+      @Nullable Lease lease, @Nullable CallerTime callerTime, LeaseMode mode) {
+    if (lease == null || !holdsNow(lease)) {
+      return false;
+    }
+    return mode == LeaseMode.ALWAYS
+        || (callerTime != null
+            && callerTime.isUsableBy(context.getBootId())
+            && lease.holdsAt(callerTime));
+  }
+
+  private @Nullable Lease findTermLease() {
+    if (!recovery.isVoter()) {
+      return null;
+    }
+    if (rankedTerm != terms.getTerm()) {
+      rankPromises();
+    }
+    long ownWithholdingNanos = getWithholdingNanos();
+    int requiredPeerCount = context.getReplicaCount() / 2 + (ownWithholdingNanos > 0 ? 0 : 1);
+    if (requiredPeerCount <= 0) {
+      return Lease.fromPromise(context.getTime(), ownWithholdingNanos);
+    }
+    return requiredPeerCount <= rankedLeases.size()
+        ? rankedLeases.get(requiredPeerCount - 1)
+        : null;
+  }
+
+  private @Nullable Lease findRenewal(LogPosition grant) {
+    return renewal != null
+            && renewal.term() == terms.getTerm()
+            && grant.term() == terms.getTerm()
+            && Arrays.binarySearch(renewedGrants, grant.index()) >= 0
+        ? renewal.lease()
+        : null;
+  }
+
+  private void rankPromises() {
+    rankedTerm = terms.getTerm();
+    rankedLeases.clear();
+    for (Promise promise : withheldVotes) {
+      if (promise != null && promise.term() == rankedTerm) {
+        rankedLeases.add(promise.lease());
+      }
+    }
+    rankedLeases.sort((first, second) -> second.compareExpiry(first));
+    for (int rank = 1; rank < rankedLeases.size(); rank++) {
+      rankedLeases.set(rank, rankedLeases.get(rank).intersectWith(rankedLeases.get(rank - 1)));
+    }
+  }
+
+  /** Records that the leader renewed the ascending {@code grants} after {@code requestTime}. */
+  private void recordRenewal(long term, ReplicaTime requestTime, long[] grants) {
+    Promise promise = new Promise(term, Lease.fromPromise(requestTime, Timeouts.VOTE_WITHHOLDING));
     if (grants.length > 0 && promise.supersedes(renewal)) {
       renewal = promise;
       renewedGrants = grants;
     }
   }
 
-  /** Returns whether a majority of voters in this replica's term still withhold their votes. */
-  public boolean holdsTermLease() {
-    int withholdingCount = getWithholdingNanos() > 0 ? 1 : 0;
-    for (Promise promise : withheldVotes) {
-      withholdingCount += isValid(promise) ? 1 : 0;
+  /**
+   * Returns the time of the last recorded heartbeat up to {@code sentNanos} on the boot clock, or
+   * null if its promises have expired.
+   */
+  private @Nullable ReplicaTime findHeartbeatTime(long sentNanos) {
+    for (ReplicaTime time : heartbeatTimes) {
+      if (sentNanos - time.bootNanos() >= 0) {
+        return time;
+      }
     }
-    return recovery.isVoter() && withholdingCount > context.getReplicaCount() / 2;
-  }
-
-  /** Returns whether neither a revocation nor a later leader can have ended {@code grant}. */
-  public boolean confirmsGrant(LogPosition grant) {
-    return grant.term() == terms.getTerm()
-        && isValid(renewal)
-        && Arrays.binarySearch(renewedGrants, grant.index()) >= 0
-        && holdsTermLease();
-  }
-
-  private boolean isValid(@Nullable Promise promise) {
-    return promise != null
-        && promise.term() == terms.getTerm()
-        && promise.expiryNanos() - context.getNowNanos() > 0;
-  }
-
-  private static Promise createPromise(long term, long requestNanos, long durationNanos) {
-    return new Promise(term, requestNanos + durationNanos * USED_PERCENT / 100);
+    return null;
   }
 }

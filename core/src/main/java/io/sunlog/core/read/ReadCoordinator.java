@@ -9,16 +9,13 @@ import io.sunlog.core.lease.LeaseHolder;
 import io.sunlog.core.lease.Leases;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.message.Message;
-import io.sunlog.core.peer.PeerTable;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.recovery.Recovery;
 import io.sunlog.core.request.PendingRead;
-import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.tuning.LoadMeter;
 import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.core.tuning.TuningPolicy;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Collection;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -30,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Rounds are pipelined. A round serves every read that arrived before it began, so its
  * completion also serves the reads of earlier rounds, and a late round needs no retry of its own: a
  * new round that asks all replicas covers it.
+ *
+ * <p>The lease rule serves only the reads for which the gateway confirmed its lease. A round with
+ * other reads also asks the replicas that a rule without clocks needs.
  */
 public final class ReadCoordinator {
   private static final long LATENESS_SLACK = 25 * Timeouts.MILLISECOND;
@@ -40,6 +40,7 @@ public final class ReadCoordinator {
   private final Applier applier;
   private final ReadExecutor executor;
   private final ProbeResponder responder;
+  private final ProbeTargets targets;
   private final Leases leases;
   private final RegionalReads regionalReads;
   private final ReplicaContext.Stopwatch sinceRound;
@@ -48,16 +49,22 @@ public final class ReadCoordinator {
   /** The rounds whose reads the leader rule could still serve. */
   private final NavigableMap<Long, ReadRound> rounds = new TreeMap<>();
 
-  private List<PendingRead> newReads = new ArrayList<>();
+  private RoundReads newReads = new RoundReads();
   private long lastRound;
 
   /** The reads of the rounds up to this one have been served by the quorum rule. */
   private long lastQuorumRound;
 
+  /** The leased reads of the rounds up to this one have been served by the lease rule. */
+  private long lastLeaseRound;
+
   private boolean wideRoundDue;
 
-  /** The time that a round to the usual replicas takes. */
-  private long usualRoundNanos;
+  /** The time that a round with only leased reads usually takes. */
+  private long leasedRoundNanos;
+
+  /** The time that any other round usually takes. */
+  private long clockFreeRoundNanos;
 
   public ReadCoordinator(
       ReplicaContext context,
@@ -72,6 +79,7 @@ public final class ReadCoordinator {
     this.local = local;
     this.applier = applier;
     this.leases = leases;
+    targets = new ProbeTargets(context, local, applier);
     regionalReads = new RegionalReads(context, local, applier, leases, holder);
     executor = new ReadExecutor(local.log(), applier, loadMeter);
     responder =
@@ -87,13 +95,19 @@ public final class ReadCoordinator {
   }
 
   public void addRead(PendingRead read) {
-    newReads.add(read);
+    TuningPolicy policy = applier.getPolicy();
+    if (policy.getLeaderReadStrategy(context.getMembership()) == ReadStrategy.LEASE
+        && leases.confirmsTermAsGateway(read.getCallerTime(), policy.leaseMode())) {
+      newReads.leased().add(read);
+    } else {
+      newReads.clockFree().add(read);
+    }
   }
 
   /** Adds the gateway's request {@code requestId}, which a lease holder may answer sooner. */
   public void addRequest(long requestId, PendingRead read) {
     addRead(read);
-    regionalReads.offerRead(requestId, read, usualRoundNanos);
+    regionalReads.offerRead(requestId, read, leasedRoundNanos);
   }
 
   public void handleMessage(int sender, long senderBootId, Message.ReadMessage message) {
@@ -113,43 +127,79 @@ public final class ReadCoordinator {
       return;
     }
     round.addReply(sender, reply);
-    TuningPolicy policy = applier.getPolicy();
     Membership membership = context.getMembership();
-    if (serveAtLeaderIndex(
-            round.getConfirmedLeaderReply(membership.getTermConfirmationQuorum()),
-            ReadStrategy.LEADER)
-        || serveAtLeaderIndex(
-            round.getLeasedLeaderReply(membership.getLeaseConfirmationQuorum()),
-            ReadStrategy.LEASE)) {
+    serveByLeaseRule(
+        round.getLeasedLeaderReply(context.getSelf(), membership.getLeaseConfirmationQuorum()));
+    serveByLeaderRule(round.getConfirmedLeaderReply(membership.getTermConfirmationQuorum()));
+    serveByQuorumRule(reply.round(), round.getQuorumPosition());
+  }
+
+  /** Serves the leased reads of the round of {@code leaderReply}, and of all earlier ones. */
+  private void serveByLeaseRule(Message.@Nullable ProbeReply leaderReply) {
+    if (leaderReply == null
+        || leaderReply.round() <= lastLeaseRound
+        || !applier.getPolicy().allowsStrategy(ReadStrategy.LEASE)) {
       return;
     }
-    LogPosition position = round.getQuorumPosition();
-    if (position != null
-        && policy.allowsStrategy(ReadStrategy.QUORUM)
-        && reply.round() > lastQuorumRound) {
-      Map<Long, ReadRound> served = rounds.subMap(lastQuorumRound, false, reply.round(), true);
-      served.values().forEach(earlier -> executor.executeAfterConflicts(earlier.reads, position));
-      lastQuorumRound = reply.round();
-      if (policy.pinnedReadStrategy() == ReadStrategy.QUORUM) {
-        served.clear();
-      }
+    Collection<ReadRound> served =
+        rounds.subMap(lastLeaseRound, false, leaderReply.round(), true).values();
+    for (ReadRound round : served) {
+      executor.executeAtIndex(
+          round.reads.leased(), leaderReply.leaderCommitIndex(), ReadStrategy.LEASE);
+    }
+    lastLeaseRound = leaderReply.round();
+    // A wide round is still needed while an earlier round has clock-free reads.
+    served.removeIf(
+        round ->
+            round.reads.areAllLeased()
+                && (!round.wide || round.equals(rounds.firstEntry().getValue())));
+  }
+
+  /** Serves the round of {@code leaderReply}, and all earlier ones. */
+  private void serveByLeaderRule(Message.@Nullable ProbeReply leaderReply) {
+    if (leaderReply == null || !allowsClockFreeRule(ReadStrategy.LEADER)) {
+      return;
+    }
+    long index = leaderReply.leaderCommitIndex();
+    Map<Long, ReadRound> served = rounds.headMap(leaderReply.round(), true);
+    served.forEach(
+        (number, round) -> {
+          executor.executeAtIndex(round.reads.clockFree(), index, ReadStrategy.LEADER);
+          if (number > lastLeaseRound) {
+            executor.executeAtIndex(round.reads.leased(), index, ReadStrategy.LEADER);
+          }
+        });
+    served.clear();
+  }
+
+  /**
+   * Serves the rounds up to {@code roundNumber}, if its read quorum has given a {@code position}.
+   */
+  private void serveByQuorumRule(long roundNumber, @Nullable LogPosition position) {
+    if (position == null
+        || roundNumber <= lastQuorumRound
+        || !allowsClockFreeRule(ReadStrategy.QUORUM)) {
+      return;
+    }
+    TuningPolicy policy = applier.getPolicy();
+    Map<Long, ReadRound> served = rounds.subMap(lastQuorumRound, false, roundNumber, true);
+    served.forEach(
+        (number, round) -> {
+          executor.executeAfterConflicts(round.reads.clockFree(), position);
+          if (number > lastLeaseRound && policy.allowsStrategy(ReadStrategy.QUORUM)) {
+            executor.executeAfterConflicts(round.reads.leased(), position);
+          }
+        });
+    lastQuorumRound = roundNumber;
+    if (policy.pinnedReadStrategy() == ReadStrategy.QUORUM) {
+      served.clear();
     }
   }
 
-  /** Serves the round of {@code leaderReply} and all earlier ones, if {@code strategy} may. */
-  private boolean serveAtLeaderIndex(
-      Message.@Nullable ProbeReply leaderReply, ReadStrategy strategy) {
-    if (leaderReply == null || !applier.getPolicy().allowsStrategy(strategy)) {
-      return false;
-    }
-    Map<Long, ReadRound> served = rounds.headMap(leaderReply.round(), true);
-    served
-        .values()
-        .forEach(
-            round ->
-                executor.executeAtIndex(round.reads, leaderReply.leaderCommitIndex(), strategy));
-    served.clear();
-    return true;
+  /** A pin of the lease rule cannot exclude the others, as some reads may not use a lease. */
+  private boolean allowsClockFreeRule(ReadStrategy strategy) {
+    TuningPolicy policy = applier.getPolicy();
+    return policy.allowsStrategy(strategy) || policy.pinnedReadStrategy() == ReadStrategy.LEASE;
   }
 
   public void advanceTime() {
@@ -157,29 +207,23 @@ public final class ReadCoordinator {
     while (!rounds.isEmpty() && isObsolete(rounds.firstEntry().getValue())) {
       rounds.pollFirstEntry();
     }
-    Map.Entry<Long, ReadRound> oldestUnserved = rounds.higherEntry(lastQuorumRound);
+    Map.Entry<Long, ReadRound> oldestUnserved =
+        applier.getPolicy().allowsStrategy(ReadStrategy.QUORUM)
+            ? rounds.higherEntry(lastQuorumRound)
+            : rounds.firstEntry();
     if (oldestUnserved != null && nowNanos - oldestUnserved.getValue().lateNanos >= 0) {
       wideRoundDue |= sinceWideRound.restartIfElapsed(WIDE_ROUND_INTERVAL);
     }
     executor.dropCompletedReads();
     regionalReads.advanceTime();
-    int leaderSet = getLeaderSet();
-    int usualPeers = choosePeers(leaderSet);
-    usualRoundNanos =
-        local
-                    .peers()
-                    .countPeers(
-                        peer ->
-                            ReplicaSets.contains(usualPeers, peer)
-                                && !local.peers().isConnected(peer))
-                > 0
-            ? Timeouts.REQUEST
-            : local.peers().getLongestRoundTripNanos(usualPeers);
+    leasedRoundNanos = targets.estimateRoundNanos(targets.choosePeers(true));
+    clockFreeRoundNanos = targets.estimateRoundNanos(targets.choosePeers(false));
   }
 
   /** Starts a round for the reads that have arrived, and answers the reads that are ready. */
   public void flush() {
     responder.answerDeferredProbes();
+    long usualRoundNanos = newReads.areAllLeased() ? leasedRoundNanos : clockFreeRoundNanos;
     if (wideRoundDue
         || (!newReads.isEmpty()
             && sinceRound.hasElapsedOrRequestFlush(Timeouts.getBatchInterval(usualRoundNanos)))) {
@@ -192,30 +236,17 @@ public final class ReadCoordinator {
 
   /** Returns the set of gateways that ask a read quorum first. */
   public int getQuorumReaders() {
-    return switch (applier.getPolicy().pinnedReadStrategy()) {
-      case null -> local.terms().getQuorumReaders();
-      case LEADER, LEASE, REGIONAL -> ReplicaSets.EMPTY;
-      case QUORUM -> ReplicaSets.ofAll(context.getReplicaCount());
-    };
+    return targets.getQuorumReaders();
   }
 
   private boolean isObsolete(ReadRound round) {
     return context.getNowNanos() - round.startNanos >= Timeouts.REQUEST;
   }
 
-  /** Returns the set of the leader, or none if that is this replica or need not be asked. */
-  private int getLeaderSet() {
-    int leader = local.terms().getLeader();
-    return leader == Membership.NO_REPLICA
-            || applier.getPolicy().pinnedReadStrategy() == ReadStrategy.QUORUM
-        ? ReplicaSets.EMPTY
-        : ReplicaSets.of(leader) & context.getPeerSet();
-  }
-
   private void startRound() {
-    int leaderSet = getLeaderSet();
-    int recipients = wideRoundDue ? context.getPeerSet() : choosePeers(leaderSet);
-    wideRoundDue = false;
+    int leaderSet = targets.getLeaderSet();
+    int recipients =
+        wideRoundDue ? context.getPeerSet() : targets.choosePeers(newReads.areAllLeased());
     long nowNanos = context.getNowNanos();
     long expectedNanos = local.peers().getLongestRoundTripNanos(recipients);
     lastRound++;
@@ -223,10 +254,12 @@ public final class ReadCoordinator {
         lastRound,
         new ReadRound(
             newReads,
+            wideRoundDue,
             context.getReplicaCount(),
             nowNanos,
             nowNanos + expectedNanos * 5 / 4 + LATENESS_SLACK));
-    newReads = new ArrayList<>();
+    newReads = new RoundReads();
+    wideRoundDue = false;
     Message.ReadProbe probe =
         new Message.ReadProbe(context.getSelf(), context.getBootId(), lastRound, false, 0);
     context.multicastMessage(recipients & ~leaderSet, probe);
@@ -234,23 +267,5 @@ public final class ReadCoordinator {
         leaderSet,
         new Message.ReadProbe(context.getSelf(), context.getBootId(), lastRound, true, 0));
     responder.handleProbe(probe);
-  }
-
-  /** The gateway's own view of the configuration chooses whom to ask, and nothing more. */
-  private int choosePeers(int leaderSet) {
-    PeerTable peers = local.peers();
-    if (ReplicaSets.contains(getQuorumReaders(), context.getSelf())) {
-      return peers.findNearestPeers(
-          local.log().getQuorums().readQuorum() - 1, peers::isConnectedVoter);
-    }
-    int confirmationQuorum =
-        applier.getPolicy().allowsStrategy(ReadStrategy.LEASE) && leases.holdsTermLease()
-            ? context.getMembership().getLeaseConfirmationQuorum()
-            : context.getMembership().getTermConfirmationQuorum();
-    int missingCount = confirmationQuorum - 1 - ReplicaSets.countMembers(leaderSet);
-    return leaderSet
-        | peers.findNearestPeers(
-            missingCount,
-            peer -> !ReplicaSets.contains(leaderSet, peer) && peers.isConnectedVoter(peer));
   }
 }

@@ -60,14 +60,18 @@ final class ReadExecutor {
 
   /** Answers {@code reads} once the committed {@code index} is applied. */
   void executeAtIndex(List<PendingRead> reads, long index, ReadStrategy strategy) {
-    applyWaits.add(new ApplyWait(reads, index, strategy, null));
+    if (!reads.isEmpty()) {
+      applyWaits.add(new ApplyWait(reads, index, strategy, null));
+    }
   }
 
   /**
    * Answers each read once the entries up to {@code position} that conflict with it are applied.
    */
   void executeAfterConflicts(List<PendingRead> reads, LogPosition position) {
-    logWaits.addLast(new LogWait(reads, position, false));
+    if (!reads.isEmpty()) {
+      logWaits.addLast(new LogWait(reads, position, false));
+    }
   }
 
   void answerReadyReads() {

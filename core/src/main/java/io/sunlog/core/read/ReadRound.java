@@ -2,17 +2,19 @@ package io.sunlog.core.read;
 
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.message.Message;
-import io.sunlog.core.request.PendingRead;
 import io.sunlog.core.support.ReplicaSets;
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One round's replies, and the rules that complete it. Each replica counts once. */
 final class ReadRound {
   private static final long NO_TERM = -1;
 
-  final List<PendingRead> reads;
+  final RoundReads reads;
+
+  /** Whether all replicas were asked, to cover earlier rounds that are late. */
+  final boolean wide;
+
   final long startNanos;
 
   /** The time by which the replicas that were asked should have replied. */
@@ -28,8 +30,9 @@ final class ReadRound {
   private Message.@Nullable ProbeReply leaderReply;
   private Message.@Nullable ProbeReply mostUpToDateReply;
 
-  ReadRound(List<PendingRead> reads, int replicaCount, long startNanos, long lateNanos) {
+  ReadRound(RoundReads reads, boolean wide, int replicaCount, long startNanos, long lateNanos) {
     this.reads = reads;
+    this.wide = wide;
     this.startNanos = startNanos;
     this.lateNanos = lateNanos;
     confirmedTerms = new long[replicaCount];
@@ -62,11 +65,12 @@ final class ReadRound {
   }
 
   /**
-   * The lease rule: returns the leader's reply once {@code confirmationQuorum} replicas have
-   * confirmed a lease on its term, and null before.
+   * The lease rule: returns the leader's reply once {@code confirmationQuorum} replicas, {@code
+   * gateway} among them, have confirmed a lease on its term, and null before.
    */
-  Message.@Nullable ProbeReply getLeasedLeaderReply(int confirmationQuorum) {
-    return getLeaderReplyIfConfirmed(leasedTerms, confirmationQuorum);
+  Message.@Nullable ProbeReply getLeasedLeaderReply(int gateway, int confirmationQuorum) {
+    Message.ProbeReply reply = getLeaderReplyIfConfirmed(leasedTerms, confirmationQuorum);
+    return reply != null && leasedTerms[gateway] == reply.term() ? reply : null;
   }
 
   private Message.@Nullable ProbeReply getLeaderReplyIfConfirmed(

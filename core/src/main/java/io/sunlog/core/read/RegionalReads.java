@@ -23,7 +23,8 @@ import java.util.List;
  * Offers reads of granted scopes to their holders, where that is faster than a round.
  *
  * <p>Two replicas confirm the grant: the holder, and either the gateway that sends it the read or,
- * for its own clients, its nearest peer. The same reads also join a round, so nothing here retries.
+ * for its own clients, its nearest peer. The gateway also checks the caller's clock. The same reads
+ * also join a round, so nothing here retries.
  */
 final class RegionalReads {
   /** A regional read must be expected to take at most this percentage of a round's time. */
@@ -92,7 +93,10 @@ final class RegionalReads {
       return;
     }
     Grant grant = grants.findByScope(term, applier.getQueryScope(query));
-    if (grant == null || !holder.canReachHolder(grant)) {
+    if (grant == null
+        || !holder.canReachHolder(grant)
+        || !leases.confirmsGrantAsGateway(
+            grant.getPosition(), read.getCallerTime(), applier.getPolicy().leaseMode())) {
       return;
     }
     boolean own = holder.isOwnGrant(grant);
@@ -104,7 +108,7 @@ final class RegionalReads {
     }
     if (own) {
       newReads.add(new OwnRead(read, query, grant.getPosition()));
-    } else if (leases.confirmsGrant(grant.getPosition())) {
+    } else {
       outgoingReads.add(
           new OutgoingRead(
               partner, new Message.RegionalRead(requestId, grant.getPosition(), query)));

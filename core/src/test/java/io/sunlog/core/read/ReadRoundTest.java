@@ -4,13 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.message.Message;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ReadRoundTest {
   private static final long NOT_LEADER = Message.ProbeReply.NOT_LEADER;
 
-  private final ReadRound round = new ReadRound(List.of(), 9, 0, 0);
+  private final ReadRound round = new ReadRound(new RoundReads(), false, 9, 0, 0);
 
   private void addReply(
       int sender, long term, long leaderCommitIndex, long lastIndex, int readQuorum) {

@@ -31,6 +31,7 @@ final class FaultInjector {
   private final FaultScheduler scheduler;
   private final NetworkFaults network;
   private final MachineFaults machines;
+  private final ClockFaults clocks;
 
   FaultInjector(SimulatedCluster cluster, RandomChoices choices) {
     this.cluster = cluster;
@@ -39,7 +40,8 @@ final class FaultInjector {
     meanGapMillis = choices.drawLogUniform(400, 3000);
     scheduler = new FaultScheduler(cluster, choices);
     network = new NetworkFaults(cluster, choices, scheduler);
-    machines = new MachineFaults(cluster, choices, scheduler, network);
+    machines = new MachineFaults(cluster, choices, scheduler);
+    clocks = new ClockFaults(cluster, choices, scheduler, network);
     List<IntConsumer> allFaults = listFaults();
     double share = choices.drawInteger(2, 10) / 10.0;
     allFaults.stream().filter(_ -> choices.drawBoolean(share)).forEach(faults::add);
@@ -58,7 +60,7 @@ final class FaultInjector {
 
   void startFaults() {
     if (choices.drawBoolean(0.4)) {
-      IntStream.range(0, replicaCount).forEach(machines::changeClockRate);
+      IntStream.range(0, replicaCount).forEach(clocks::changeClockRate);
     }
     cluster.addEventListener(this::handleEvent);
     scheduleNextFault();
@@ -107,9 +109,11 @@ final class FaultInjector {
         network::blockMessages,
         _ -> network.addNoise(),
         this::sendOperatorRequest,
-        machines::changeClockRate,
-        machines::suspendReplica,
-        machines::suspendAtLeaseMessage);
+        clocks::changeClockRate,
+        clocks::stepClocks,
+        clocks::suspendReplica,
+        clocks::suspendRegion,
+        clocks::suspendAtLeaseMessage);
   }
 
   private void scheduleNextFault() {

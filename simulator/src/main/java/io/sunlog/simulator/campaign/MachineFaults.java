@@ -1,11 +1,9 @@
 package io.sunlog.simulator.campaign;
 
-import io.sunlog.core.message.Message;
 import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.simulator.cluster.SimulatedCluster;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import io.sunlog.simulator.disk.MemoryFileSystem;
-import io.sunlog.simulator.invariant.MachineClock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,36 +14,18 @@ import org.jspecify.annotations.Nullable;
 final class MachineFaults {
   private static final Duration SUPERVISION_INTERVAL = Duration.ofMillis(100);
 
-  /** A pause between such a message and the next step tests when a lease's clock is read. */
-  private static final List<Class<? extends Message>> LEASE_MESSAGE_TYPES =
-      List.of(
-          Message.Heartbeat.class,
-          Message.HeartbeatReply.class,
-          Message.ProbeReply.class,
-          Message.GrantProbe.class,
-          Message.GrantConfirmation.class,
-          Message.RegionalRead.class,
-          Message.ReleaseRequest.class,
-          Message.Propose.class);
-
   private final SimulatedCluster cluster;
   private final RandomChoices choices;
   private final FaultScheduler scheduler;
-  private final NetworkFaults networkFaults;
   private final int replicaCount;
   private final @Nullable MemoryFileSystem[] backups;
   private final long[] restartNanos;
   private final List<SimulatedReplica> drainingReplicas = new ArrayList<>();
 
-  MachineFaults(
-      SimulatedCluster cluster,
-      RandomChoices choices,
-      FaultScheduler scheduler,
-      NetworkFaults networkFaults) {
+  MachineFaults(SimulatedCluster cluster, RandomChoices choices, FaultScheduler scheduler) {
     this.cluster = cluster;
     this.choices = choices;
     this.scheduler = scheduler;
-    this.networkFaults = networkFaults;
     replicaCount = cluster.getReplicas().size();
     backups = new MemoryFileSystem[replicaCount];
     restartNanos = new long[replicaCount];
@@ -97,50 +77,6 @@ final class MachineFaults {
     fault.accept(cluster.getReplica(target));
     scheduler.scheduleAction(
         scheduler.drawFaultDuration(), () -> repair.accept(cluster.getReplica(target)));
-  }
-
-  void changeClockRate(int target) {
-    double drift = choices.drawBoolean(0.7) ? choices.drawIndex(2) : choices.random().nextDouble();
-    cluster
-        .getReplica(target)
-        .setClockRate(Math.max(MachineClock.MIN_RATE, 1 - drift * (1 - MachineClock.MIN_RATE)));
-  }
-
-  /**
-   * Freezes {@code target}, or only pauses it if another clock is unreliable. It often resumes in a
-   * minority that cannot tell it what it has missed.
-   */
-  void suspendReplica(int target) {
-    boolean mayFreeze =
-        cluster.getReplicas().stream()
-            .allMatch(replica -> replica.getIndex() == target || replica.isClockReliable());
-    applyTemporarily(
-        target,
-        mayFreeze && choices.drawBoolean(0.8)
-            ? SimulatedReplica::freezeMachine
-            : SimulatedReplica::pauseProcess,
-        SimulatedReplica::resumeProcess);
-    if (choices.drawBoolean(0.6)) {
-      networkFaults.partitionNetwork(
-          ReplicaSets.of(target)
-              | (choices.drawBoolean(0.7)
-                  ? ReplicaSets.of(choices.drawIndex(replicaCount))
-                  : ReplicaSets.EMPTY));
-    }
-  }
-
-  /** Suspends {@code target} just before it handles the next message of a random type. */
-  void suspendAtLeaseMessage(int target) {
-    Class<? extends Message> type = choices.drawElement(LEASE_MESSAGE_TYPES);
-    cluster
-        .getNetwork()
-        .runBeforeNextMessage(
-            envelope -> envelope.recipient() == target && type.isInstance(envelope.message()),
-            () -> {
-              if (!scheduler.isStopped()) {
-                suspendReplica(target);
-              }
-            });
   }
 
   void losePowerTogether(int target) {

@@ -3,6 +3,7 @@ package io.sunlog.simulator.campaign;
 import io.sunlog.core.host.Limits;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.tuning.LeaseMode;
 import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.simulator.cluster.ClusterBuilder;
@@ -91,7 +92,12 @@ final class RandomClusters {
   }
 
   private static TuningPolicy drawPolicy(RandomChoices choices, Membership membership) {
-    TuningPolicy policy = TuningPolicy.AUTOMATIC;
+    // No operator's request sets this mode, as it limits the faults of the whole run.
+    TuningPolicy policy =
+        choices.drawBoolean(0.15)
+            ? TuningPolicy.AUTOMATIC.withValue(
+                TuningPolicy.Setting.LEASES_ENABLED, LeaseMode.ALWAYS.getCode())
+            : TuningPolicy.AUTOMATIC;
     if (choices.drawBoolean(0.3)) {
       return policy; // Most pins rule out regional reads.
     }

@@ -6,6 +6,7 @@ import io.sunlog.core.host.ProtocolEvent;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.ClientSession;
+import io.sunlog.simulator.cluster.SimulatedCaller;
 import io.sunlog.simulator.cluster.SimulatedCluster;
 import java.time.Duration;
 import java.util.List;
@@ -22,6 +23,7 @@ final class Workload {
   private final RandomChoices choices;
   private final RandomRequests requests;
   private final @Nullable ClientSession[] sessions;
+  private final List<SimulatedCaller> callers;
   private final int meanGapMicros;
   private List<Integer> holders = List.of();
   private boolean stopped;
@@ -32,6 +34,21 @@ final class Workload {
     requests = new RandomRequests(choices);
     sessions = new ClientSession[choices.drawInteger(2, 8)];
     meanGapMicros = choices.drawLogUniform(15_000, 80_000);
+    // Unlike the default caller, these get tokens only from their own reads.
+    callers =
+        List.of(
+            new SimulatedCaller(cluster::getNowNanos), new SimulatedCaller(cluster::getNowNanos));
+    callers.getLast().setSendsTokens(false);
+    configureClock(callers.getFirst());
+    configureClock(cluster.getDefaultCaller());
+  }
+
+  private void configureClock(SimulatedCaller caller) {
+    caller.getClock().setRate(ClockFaults.drawClockRate(choices));
+    caller.setMinTokenAge(
+        choices.drawBoolean(0.6)
+            ? choices.drawDuration(500, 1000)
+            : choices.drawDuration(10, 6000));
   }
 
   void startClients() {
@@ -88,7 +105,9 @@ final class Workload {
         holders.isEmpty() || choices.drawBoolean(0.6)
             ? drawGateway()
             : choices.drawElement(holders);
-    Call call = cluster.submitRequest(gateway, read);
+    SimulatedCaller caller =
+        choices.drawBoolean(0.7) ? cluster.getDefaultCaller() : choices.drawElement(callers);
+    Call call = cluster.submitRequest(caller, gateway, read);
     call.setCallback(
         () -> {
           if (!stopped && call.isOk() && choices.drawBoolean(0.2)) {

@@ -40,6 +40,10 @@ public final class SimulatedCaller {
     this.sendsTokens = sendsTokens;
   }
 
+  public ClockToken getNewestToken(int gateway) {
+    return getTokens(gateway).getLast().token();
+  }
+
   /** Returns the receiver of the token for a request that is sent to {@code gateway} now. */
   Consumer<ClockToken> createTokenReceiver(int gateway) {
     long requestNanos = clock.getNanos();

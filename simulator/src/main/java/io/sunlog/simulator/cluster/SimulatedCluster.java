@@ -12,7 +12,9 @@ import io.sunlog.core.log.Grant;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.message.Standing;
 import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
+import io.sunlog.core.tuning.LeaseMode;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.server.translation.FeedTranslator;
 import io.sunlog.server.translation.RequestTranslator;
@@ -261,9 +263,12 @@ public final class SimulatedCluster {
     ReplicaProcess process = replicas.get(gateway).getProcess();
     if (process != null) {
       process.issueClockToken(caller.createTokenReceiver(gateway));
+      Request timedRequest = caller.addCallerTime(gateway, request);
+      Consumer<Outcome> checkLease = createLeaseCheck(caller, gateway, timedRequest);
       process.submitRequest(
-          caller.addCallerTime(gateway, request),
+          timedRequest,
           outcome -> {
+            checkLease.accept(outcome);
             Response response = translator.translateOutcome(request, outcome).build();
             environment.addToDigest(response.getIndex());
             call.complete(outcome, response, getNowNanos());
@@ -320,6 +325,14 @@ public final class SimulatedCluster {
             status.lastIndex(),
             status.appliedIndex(),
             status.quorums().replicationQuorum());
+  }
+
+  private Consumer<Outcome> createLeaseCheck(SimulatedCaller caller, int gateway, Request request) {
+    return request instanceof Request.ReadRequest read
+            && caller.getClock().isReliable()
+            && getConfiguredPolicy().leaseMode() != LeaseMode.ALWAYS
+        ? environment.logs.getTermLeases().createReadCheck(gateway, read.callerTime() != null)
+        : _ -> {};
   }
 
   private void pollClockTokens() {

@@ -108,7 +108,7 @@ public final class GrantMonitor {
     }
   }
 
-  /** A renewal is valid for at most the lease duration in true time, as no clock runs fast. */
+  /** A renewal lasts for the lease duration on the fastest clock. */
   void observeRenewals(long term, long[] indexes) {
     for (long index : indexes) {
       GrantState grant = getTerm(term).grantsByIndex.get(index);
@@ -117,7 +117,8 @@ public final class GrantMonitor {
             Kind.EARLY_REVOCATION, "grant " + index + " was renewed after its revocation");
       }
       renewalEndNanos.put(
-          new LogPosition(term, index), trueClock.getAsLong() + Timeouts.VOTE_WITHHOLDING);
+          new LogPosition(term, index),
+          trueClock.getAsLong() + (long) (Timeouts.VOTE_WITHHOLDING / MachineClock.MAX_RATE));
     }
   }
 

@@ -36,6 +36,10 @@ public final class InvariantViolation extends RuntimeException {
     EARLY_VOTE,
     /** A replica with a reliable clock confirmed a term lease or a grant that had expired. */
     EXPIRED_LEASE_CONFIRMED,
+    /**
+     * A read used a lease without a clock token, or one that had ended before the read was sent.
+     */
+    INVALID_LEASE_READ,
     /** A command on a granted scope was not a registered intent, or came out of order. */
     INVALID_INTENT,
     /** A scope was granted while another grant of it was open. */

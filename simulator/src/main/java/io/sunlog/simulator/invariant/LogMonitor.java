@@ -97,7 +97,7 @@ public final class LogMonitor {
     return membership;
   }
 
-  TermLeaseMonitor getTermLeases() {
+  public TermLeaseMonitor getTermLeases() {
     return termLeases;
   }
 

@@ -57,8 +57,9 @@ public enum RareState {
   HOLDER_RESTARTED,
 
   HOLDER_FROZEN,
-  /** Only the second confirmation stood between this confirmation and an outdated read. */
   EXPIRED_LEASE_CONFIRMED_AFTER_FREEZE,
+  /** Only a caller's clock could prevent an outdated read. */
+  EXPIRED_LEASE_CONFIRMED_BY_TWO_REPLICAS,
   CONFLICTING_QUORUM_READ,
   /** A probe reply with a more up-to-date log had a larger read quorum than the gateway's log. */
   QUORUM_READ_WITH_STALE_CONFIGURATION,

@@ -34,6 +34,7 @@ class ControllerTest extends Scenario {
   void flappingControllerFailsNoRequestAndCausesNoElection(long seed) {
     startCluster();
     startLoad(getAllReplicas());
+    repeatAction(ofMillis(50), () -> submitReadWithoutToken(LONDON_1));
 
     startFlapping(seed);
     cluster.runFor(ofSeconds(20));
@@ -43,6 +44,7 @@ class ControllerTest extends Scenario {
     assertThat(getEvents(QUORUM_CHANGE_APPENDED)).hasSizeGreaterThan(15);
     assertThat(getCount(RareState.QUORUM_READ)).isPositive();
     assertThat(getCount(RareState.LEADER_READ)).isPositive();
+    assertThat(getCount(RareState.LEASE_READ)).isPositive();
     assertThat(getEvents(ELECTION_STARTED)).isEmpty();
     healAndCheckHistory();
   }

@@ -24,7 +24,12 @@ abstract class GrantScenario extends Scenario {
   void startClusterWithGrant() {
     startCluster();
     grantEvent(HOLDER);
-    assertThat(getStrategy(awaitOk(submitRead(HOLDER, SEAT)))).isEqualTo(ReadStrategy.REGIONAL);
+    assertThat(findReadStrategy(HOLDER)).isEqualTo(ReadStrategy.REGIONAL);
+  }
+
+  /** Reads {@link #SEAT} at {@code gateway}, and returns the strategy that answered. */
+  ReadStrategy findReadStrategy(int gateway) {
+    return getStrategy(awaitOk(submitRead(gateway, SEAT)));
   }
 
   /** Runs until the grant is applied and renewed everywhere. */

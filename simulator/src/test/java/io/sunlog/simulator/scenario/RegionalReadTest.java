@@ -226,10 +226,13 @@ class RegionalReadTest extends GrantScenario {
   @Test
   void frozenHolderGetsNoSecondConfirmationOfItsRevokedGrant() {
     startClusterWithGrant();
+    // The caller runs on the same machine, so its clock does not reveal the pause.
+    cluster.getDefaultCaller().getClock().setState(MachineClock.State.FROZEN);
     getReplica(HOLDER).freezeMachine();
     network.isolateReplicas(HOLDER, NEIGHBOR);
     sellSeat(TOKYO_1, SEAT);
 
+    cluster.getDefaultCaller().getClock().setState(MachineClock.State.RUNNING);
     getReplica(HOLDER).resumeProcess();
 
     assertThat(cluster.getStatus(HOLDER).termLease()).isTrue();

@@ -21,6 +21,7 @@ import io.sunlog.simulator.cluster.ClusterBuilder;
 import io.sunlog.simulator.cluster.Envelope;
 import io.sunlog.simulator.cluster.InventoryRequests;
 import io.sunlog.simulator.cluster.ObservedEvent;
+import io.sunlog.simulator.cluster.SimulatedCaller;
 import io.sunlog.simulator.cluster.SimulatedCluster;
 import io.sunlog.simulator.cluster.SimulatedNetwork;
 import io.sunlog.simulator.cluster.SimulatedReplica;
@@ -235,6 +236,14 @@ abstract class Scenario {
 
   Call submitRead(int gateway, int seat) {
     return cluster.submitRequest(gateway, InventoryRequests.getSeat(EVENT_ID, seat));
+  }
+
+  /** Reads {@link #SEAT} as a new caller, which has no clock token. */
+  Call submitReadWithoutToken(int gateway) {
+    return cluster.submitRequest(
+        new SimulatedCaller(cluster::getNowNanos),
+        gateway,
+        InventoryRequests.getSeat(EVENT_ID, SEAT));
   }
 
   Call awaitOk(Call call) {

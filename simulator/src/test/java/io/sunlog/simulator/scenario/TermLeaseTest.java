@@ -81,6 +81,7 @@ class TermLeaseTest extends Scenario {
     startCluster();
     applyToReplicas(replica -> replica.setClockRate(1), getAllReplicas());
     applyToReplicas(replica -> replica.setClockRate(MachineClock.MIN_RATE), TOKYO);
+    cluster.getDefaultCaller().getClock().setRate(MachineClock.MIN_RATE);
     startLoad(TOKYO_1);
     cluster.runFor(ofSeconds(1));
     stopLoad();
@@ -137,10 +138,13 @@ class TermLeaseTest extends Scenario {
   @Test
   void frozenLeaderGetsNoSecondConfirmationOfItsExpiredLease() {
     startCluster();
+    // The caller runs on the same machine, so its clock does not reveal the pause.
+    cluster.getDefaultCaller().getClock().setState(MachineClock.State.FROZEN);
     getReplica(TOKYO_1).freezeMachine();
     network.isolateReplicas(TOKYO);
     sellSeat(VIRGINIA_1, SEAT);
 
+    cluster.getDefaultCaller().getClock().setState(MachineClock.State.RUNNING);
     getReplica(TOKYO_1).resumeProcess();
 
     assertThat(cluster.getStatus(TOKYO_1).termLease()).isTrue();
@@ -174,7 +178,7 @@ class TermLeaseTest extends Scenario {
     sellSeat(TOKYO_1, SEAT);
 
     assertThat(countTermLeases()).isZero();
-    assertNoReadIsAnswered(TOKYO);
+    assertOnlyLeaderRuleAnswers();
     healAndCheckHistory();
   }
 
@@ -193,7 +197,7 @@ class TermLeaseTest extends Scenario {
     assertThat(cluster.getStatus(VIRGINIA_2).role()).isEqualTo(Role.LEARNER);
     assertThat(cluster.getStatus(VIRGINIA_2).leader()).isEqualTo(TOKYO_1);
     assertThat(countTermLeases()).isZero();
-    assertNoReadIsAnswered(TOKYO);
+    assertOnlyLeaderRuleAnswers();
     healAndCheckHistory();
   }
 
@@ -267,6 +271,12 @@ class TermLeaseTest extends Scenario {
         Arrays.stream(getAllReplicas())
             .filter(replica -> cluster.getStatus(replica).termLease())
             .count();
+  }
+
+  private void assertOnlyLeaderRuleAnswers() {
+    for (int gateway : TOKYO) {
+      assertThat(getStrategy(awaitOk(submitRead(gateway, SEAT)))).isEqualTo(ReadStrategy.LEADER);
+    }
   }
 
   private void assertDeposedLeaderAnswersNoRead() {

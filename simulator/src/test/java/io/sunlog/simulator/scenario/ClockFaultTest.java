@@ -1,0 +1,194 @@
+package io.sunlog.simulator.scenario;
+
+import static io.sunlog.api.v1.SeatState.SEAT_STATE_FREE;
+import static io.sunlog.api.v1.SeatState.SEAT_STATE_HELD;
+import static io.sunlog.api.v1.SeatState.SEAT_STATE_SOLD;
+import static io.sunlog.core.host.ProtocolEvent.ELECTION_STARTED;
+import static io.sunlog.core.host.ProtocolEvent.GRANT_EXPIRED;
+import static io.sunlog.simulator.scenario.Messages.hasType;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sunlog.core.message.Message.ReleaseRequest;
+import io.sunlog.core.tuning.ReadStrategy;
+import io.sunlog.simulator.cluster.Call;
+import io.sunlog.simulator.cluster.InventoryRequests;
+import io.sunlog.simulator.cluster.SimulatedReplica;
+import io.sunlog.simulator.invariant.MachineClock;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Clock faults under the default policy: no read strategy is pinned. */
+class ClockFaultTest extends GrantScenario {
+  /** A suspended virtual machine receives no packets. The network is intact at its resumption. */
+  @ParameterizedTest
+  @CsvSource({"false, 0", "false, 5", "true, 0", "true, 5"})
+  void suspendedRegionAnswersNoStaleReadAfterItResumes(boolean sendsTokens, int readDelayMillis) {
+    startCluster();
+    assertThat(findReadStrategy(TOKYO_1)).isEqualTo(ReadStrategy.LEASE);
+    cluster.getDefaultCaller().setSendsTokens(sendsTokens);
+    applyToReplicas(SimulatedReplica::freezeMachine, TOKYO_1, TOKYO_2);
+    network.isolateReplicas(TOKYO_1, TOKYO_2);
+    sellSeat(VIRGINIA_1, SEAT);
+
+    network.healAllLinks();
+    applyToReplicas(SimulatedReplica::resumeProcess, TOKYO_1, TOKYO_2);
+    cluster.runFor(ofMillis(readDelayMillis));
+
+    assertThat(readSeat(TOKYO_1, SEAT)).isEqualTo(SEAT_STATE_SOLD);
+    healAndCheckHistory();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 3", "false, 4", "true, 3", "true, 4"})
+  void suspendedRegionAnswersNoStaleReadUnderRevokedGrant(boolean sendsTokens, int gateway) {
+    startClusterWithGrant();
+    assertThat(findReadStrategy(gateway)).isEqualTo(ReadStrategy.REGIONAL);
+    cluster.getDefaultCaller().setSendsTokens(sendsTokens);
+    applyToReplicas(SimulatedReplica::freezeMachine, HOLDER, NEIGHBOR);
+    network.isolateReplicas(HOLDER, NEIGHBOR);
+    sellSeat(TOKYO_1, SEAT);
+
+    network.healAllLinks();
+    applyToReplicas(SimulatedReplica::resumeProcess, HOLDER, NEIGHBOR);
+    cluster.runFor(ofMillis(100));
+
+    assertThat(readSeat(gateway, SEAT)).isEqualTo(SEAT_STATE_SOLD);
+    healAndCheckHistory();
+  }
+
+  @Test
+  void leaseEndsWhenOnlyTheBootClockCountsSuspension() {
+    startCluster();
+    assertThat(cluster.getStatus(LONDON_1).termLease()).isTrue();
+    getReplica(LONDON_1).suspendMachine();
+    network.isolateReplicas(LONDON_1);
+    cluster.runFor(ofSeconds(1));
+
+    getReplica(LONDON_1).resumeProcess();
+    cluster.runFor(ofMillis(1));
+
+    assertThat(cluster.getStatus(LONDON_1).termLease()).isFalse();
+  }
+
+  @Test
+  void leaseEndsWhileTheBootClockIsSlewedBack() {
+    startCluster();
+    assertThat(cluster.getStatus(LONDON_1).termLease()).isTrue();
+    getReplica(LONDON_1).slewBootClock(0.5);
+    network.isolateReplicas(LONDON_1);
+
+    cluster.runFor(ofSeconds(1));
+
+    assertThat(cluster.getStatus(LONDON_1).termLease()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void leaderClockStepDoesNotShortenRevocation(int rawStepSeconds) {
+    startClusterWithGrant();
+    network.isolateReplicas(HOLDER, NEIGHBOR);
+    controller.revokeGrants();
+    cluster.runFor(ofMillis(250));
+
+    getReplica(TOKYO_1).stepClocks(ofSeconds(1), ofSeconds(rawStepSeconds));
+    cluster.runFor(ofMillis(60));
+    sellSeat(TOKYO_2, SEAT);
+
+    Call read = submitRead(HOLDER, SEAT);
+    cluster.runFor(ofMillis(50));
+    assertThat(read.isOk()).isFalse();
+    healAndCheckHistory();
+  }
+
+  /** The grant monitor compares the revocation with the last renewal, in true time. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 40, 80})
+  void stepThatTheCappedClockCountsDoesNotShortenRevocation(int delayMillis) {
+    startClusterWithGrant();
+    network.dropMessages(hasType(ReleaseRequest.class));
+    controller.revokeGrants();
+    cluster.runFor(ofMillis(500 + delayMillis));
+
+    getReplica(TOKYO_1).stepClocks(ofMillis(89), ofMillis(89));
+
+    assertThat(cluster.awaitEvent(GRANT_EXPIRED).replica()).isEqualTo(TOKYO_1);
+    healAndCheckHistory();
+  }
+
+  @Test
+  void followerClockStepsDoNotShortenWithholding() {
+    useShortLinks();
+    startCluster();
+    network.isolateReplicas(TOKYO_1, TOKYO_2);
+    cluster.runFor(ofMillis(20));
+
+    applyToReplicas(
+        replica -> replica.stepClocks(ofSeconds(1), ofSeconds(1)),
+        getReplicasExcept(TOKYO_1, TOKYO_2));
+    cluster.runFor(ofMillis(800));
+
+    assertThat(getEvents(ELECTION_STARTED)).isEmpty();
+    sellSeat(VIRGINIA_1, SEAT);
+    assertNoReadIsAnswered(TOKYO_1, TOKYO_2);
+    healAndCheckHistory();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 600})
+  void leaderClockStepDoesNotExpireHold(int rawStepSeconds) {
+    startCluster();
+    awaitOk(submitHold(600));
+    cluster.runFor(ofSeconds(1));
+
+    getReplica(TOKYO_1).stepClocks(ofSeconds(600), ofSeconds(rawStepSeconds));
+    cluster.runFor(ofSeconds(10));
+
+    assertThat(readSeat(LONDON_1, SEAT)).isEqualTo(SEAT_STATE_HELD);
+  }
+
+  @Test
+  void repeatedClockStepsDoNotShortenHold() {
+    startCluster();
+    submitHold(2);
+    repeatAction(ofMillis(500), () -> getReplica(TOKYO_1).stepClocks(Duration.ZERO, ofMillis(150)));
+
+    assertHoldExpiresAfter(ofSeconds(2));
+  }
+
+  /** By default, chrony corrects the wall clock at up to 1/12, which also slews CLOCK_BOOTTIME. */
+  @Test
+  void wallClockCorrectionDoesNotExpireHold() {
+    startCluster();
+    getReplica(TOKYO_1).setClockRate(1);
+    getReplica(TOKYO_1).slewBootClock(13.0 / 12);
+    submitHold(60);
+
+    assertHoldExpiresAfter(ofSeconds(60));
+  }
+
+  @Test
+  void fastOscillatorDoesNotShortenHold() {
+    startCluster();
+    getReplica(TOKYO_1).setClockRate(MachineClock.MAX_RATE);
+    submitHold(150);
+
+    assertHoldExpiresAfter(ofSeconds(150));
+  }
+
+  private Call submitHold(int ttlSeconds) {
+    return submitWrite(TOKYO_1, InventoryRequests.createHold(EVENT_ID, "ana", SEAT, ttlSeconds));
+  }
+
+  private void assertHoldExpiresAfter(Duration ttl) {
+    cluster.runFor(ttl.minusMillis(5));
+    assertThat(readSeat(TOKYO_1, SEAT)).isEqualTo(SEAT_STATE_HELD);
+    cluster.runFor(ofMillis(500));
+    assertThat(readSeat(TOKYO_1, SEAT)).isEqualTo(SEAT_STATE_FREE);
+    healAndCheckHistory();
+  }
+}
