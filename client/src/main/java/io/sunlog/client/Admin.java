@@ -2,6 +2,7 @@ package io.sunlog.client;
 
 import com.google.protobuf.Empty;
 import io.sunlog.api.v1.AnnounceSaleRequest;
+import io.sunlog.api.v1.BackupRequest;
 import io.sunlog.api.v1.ExplainControllerRequest;
 import io.sunlog.api.v1.Explanation;
 import io.sunlog.api.v1.MoveLeaderRequest;
@@ -73,19 +74,31 @@ public final class Admin {
   }
 
   /**
-   * Copies a backup file from the nearest ready replica to {@code output}, in one attempt, and
-   * returns its log index. It blocks, and needs a gRPC transport.
+   * Copies a backup file with the retained change feed to {@code output}, in one attempt, and
+   * returns its log index. The source is the nearest ready follower, or else the leader. It blocks,
+   * and needs a gRPC transport.
    *
    * @throws SunlogException if the backup is refused or incomplete
    */
   public long writeBackup(OutputStream output) throws IOException, InterruptedException {
+    return writeBackup(BackupRequest.getDefaultInstance(), output);
+  }
+
+  /** Like {@link #writeBackup(OutputStream)}, with the feed range and rate of {@code request}. */
+  public long writeBackup(BackupRequest request, OutputStream output)
+      throws IOException, InterruptedException {
     boolean ready = client.waitUntilReady(client.getTimeout());
     List<ReplicaView> replicas = client.getReachableReplicas();
     if (!ready || replicas.isEmpty()) {
       throw createTimeout("no replica became ready");
     }
-    Endpoint endpoint = replicas.get(0).endpoint();
-    try (PageSource chunks = client.openBackupStream(endpoint)) {
+    Endpoint endpoint =
+        replicas.stream()
+            .filter(view -> view.status().getReady() && !view.status().getRole().equals("leader"))
+            .findFirst()
+            .orElse(replicas.get(0))
+            .endpoint();
+    try (PageSource chunks = client.openBackupStream(endpoint, request)) {
       while (true) {
         Response response = chunks.pollResponse(client.getTimeout().toNanos());
         if (response == null) {

@@ -53,6 +53,7 @@ public final class ChangeFeed implements AutoCloseable {
   private @Nullable Subscription subscription;
   private long lastPageNanos;
   private long nextIndex;
+  private long truncatedBefore;
   private boolean caughtUp;
   private String lastFailure = NO_REACHABLE_REPLICA;
   private boolean closed;
@@ -75,6 +76,14 @@ public final class ChangeFeed implements AutoCloseable {
   /** Returns the index at which a new feed continues this one. */
   public long getNextIndex() {
     return nextIndex;
+  }
+
+  /**
+   * Returns the first index kept if the feed was opened at index 0 and earlier entries were no
+   * longer kept, and otherwise 0. It is known once {@link #getNextIndex} is positive.
+   */
+  public long getTruncatedBefore() {
+    return truncatedBefore;
   }
 
   /**
@@ -179,7 +188,10 @@ public final class ChangeFeed implements AutoCloseable {
       if (compactedResponse == null) {
         firstCompactedNanos = System.nanoTime();
       }
-      compactedResponse = response;
+      if (compactedResponse == null
+          || response.getLogPage().getNextIndex() < compactedResponse.getLogPage().getNextIndex()) {
+        compactedResponse = response;
+      }
       compactedEndpoints.add(endpoint);
     } else if (!RetryPolicy.isRetryable(response)) {
       throw new SunlogException(response);
@@ -204,6 +216,7 @@ public final class ChangeFeed implements AutoCloseable {
       return;
     }
     nextIndex = page.getNextIndex();
+    truncatedBefore = Math.max(truncatedBefore, page.getTruncatedBefore());
     lastPageNanos = System.nanoTime();
     stallTimer.resetTime();
     outageTimer.resetTime();

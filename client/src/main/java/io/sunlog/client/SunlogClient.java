@@ -208,16 +208,12 @@ public final class SunlogClient implements AutoCloseable {
             endpoint, credentials, group.next(), SunlogGrpc.getStreamLogMethod(), request);
   }
 
-  PageSource openBackupStream(Endpoint endpoint) {
+  PageSource openBackupStream(Endpoint endpoint, BackupRequest request) {
     if (transport == Transport.HTTP) {
       throw new IllegalStateException("a backup needs the transport STREAM or GRPC, not HTTP");
     }
     return new StreamingPageSource(
-        endpoint,
-        credentials,
-        group.next(),
-        SunlogGrpc.getStreamBackupMethod(),
-        BackupRequest.getDefaultInstance());
+        endpoint, credentials, group.next(), SunlogGrpc.getStreamBackupMethod(), request);
   }
 
   /** Starts {@code operation} and waits for its result, which the client timeout bounds. */

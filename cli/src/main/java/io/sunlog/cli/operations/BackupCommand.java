@@ -1,10 +1,12 @@
 package io.sunlog.cli.operations;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import io.sunlog.api.v1.BackupRequest;
 import io.sunlog.cli.remote.RemoteOptions;
 import io.sunlog.cli.remote.TextTable;
 import io.sunlog.client.SunlogClient;
 import io.sunlog.node.backup.Backup;
+import io.sunlog.node.backup.BackupFile;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
@@ -14,21 +16,41 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code sunlog backup}. */
-@Command(name = "backup", description = "Write the state of a running cluster to a new file.")
+@Command(
+    name = "backup",
+    description = "Write a running cluster's state and change feed to a new file.")
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
 public final class BackupCommand implements Callable<Integer> {
   @Parameters(paramLabel = "FILE", description = "The backup file, which must not exist.")
   private Path file;
 
+  @Option(
+      names = "--feed-from",
+      paramLabel = "INDEX",
+      description = "Include the change feed from this index. Default: the first one kept.")
+  private long feedFrom;
+
+  @Option(names = "--no-feed", description = "Include only the state.")
+  private boolean noFeed;
+
+  @Option(
+      names = "--max-rate",
+      paramLabel = "MIB",
+      description = "The transfer's limit, in MiB a second. Default: 32.")
+  private @Nullable Integer maxMibPerSecond;
+
   @Mixin private RemoteOptions remote = new RemoteOptions();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    BackupRequest request = createRequest();
     if (Files.exists(file, LinkOption.NOFOLLOW_LINKS)) {
       throw new FileAlreadyExistsException(file.toString());
     }
@@ -36,12 +58,12 @@ public final class BackupCommand implements Callable<Integer> {
     // The mode of a temporary file is 0600, and a backup names buyers.
     Path temporary = Files.createTempFile(directory, ".sunlog-backup-", ".tmp");
     temporary.toFile().deleteOnExit();
-    Backup backup;
+    BackupFile backup;
     try (SunlogClient client = remote.connectClient();
         FileChannel channel = FileChannel.open(temporary, StandardOpenOption.WRITE)) {
-      client.getAdmin().writeBackup(Channels.newOutputStream(channel));
+      client.getAdmin().writeBackup(request, Channels.newOutputStream(channel));
       channel.force(true);
-      backup = Backup.readFile(temporary);
+      backup = BackupFile.verifyFile(temporary);
       Files.move(temporary, file);
     } finally {
       Files.deleteIfExists(temporary);
@@ -50,10 +72,33 @@ public final class BackupCommand implements Callable<Integer> {
       channel.force(true);
     }
     printSummary(backup);
+    if (feedFrom > 0 && feedFrom < backup.getFirstFeedIndex()) {
+      throw new IOException(
+          "--feed-from is %s, but the first index kept is %s; %s has the state and the later entries"
+              .formatted(feedFrom, backup.getFirstFeedIndex(), file));
+    }
     return 0;
   }
 
-  private void printSummary(Backup backup) throws IOException {
+  private BackupRequest createRequest() {
+    if (feedFrom < 0) {
+      throw remote.createUsageError("--feed-from " + feedFrom + " must not be negative");
+    }
+    if (noFeed && feedFrom > 0) {
+      throw remote.createUsageError("--no-feed excludes --feed-from");
+    }
+    if (maxMibPerSecond != null && maxMibPerSecond < 1) {
+      throw remote.createUsageError("--max-rate " + maxMibPerSecond + " must be at least 1");
+    }
+    return BackupRequest.newBuilder()
+        .setFeedFrom(noFeed ? Long.MAX_VALUE : feedFrom)
+        .setMaxMibPerSecond(maxMibPerSecond == null ? 0 : maxMibPerSecond)
+        .build();
+  }
+
+  private void printSummary(BackupFile verified) throws IOException {
+    Backup backup = verified.getBackup();
+    long firstFeedIndex = verified.getFirstFeedIndex();
     long index = backup.image().index();
     long sizeBytes = Files.size(file);
     remote.printLine(
@@ -62,10 +107,18 @@ public final class BackupCommand implements Callable<Integer> {
                 .objectNode()
                 .put("cluster_id", backup.clusterId())
                 .put("index", index)
+                .put("feed_first_index", firstFeedIndex)
                 .put("size_bytes", sizeBytes)
                 .toString()
             : TextTable.escapeText(
-                "wrote %s: cluster %s at index %d, %d bytes"
-                    .formatted(file, backup.clusterId(), index, sizeBytes)));
+                "wrote %s: cluster %s at index %d, %d bytes, %s"
+                    .formatted(
+                        file,
+                        backup.clusterId(),
+                        index,
+                        sizeBytes,
+                        firstFeedIndex > index
+                            ? "no change feed"
+                            : "change feed from index " + firstFeedIndex)));
   }
 }

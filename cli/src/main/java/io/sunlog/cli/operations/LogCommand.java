@@ -12,10 +12,12 @@ import io.sunlog.cli.remote.TextTable;
 import io.sunlog.cli.remote.WriteOptions;
 import io.sunlog.client.ChangeFeed;
 import io.sunlog.client.SunlogClient;
+import io.sunlog.client.SunlogException;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.node.storage.DirectoryInspector;
 import io.sunlog.node.storage.StorageIdentity;
 import io.sunlog.server.translation.FeedTranslator;
+import io.sunlog.server.translation.Responses;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -37,7 +39,7 @@ public final class LogCommand implements Callable<Integer> {
   @Option(
       names = "--from",
       paramLabel = "INDEX",
-      description = "The first index. Default: the first one kept.")
+      description = "The first index. Default: the first one kept, or 1 with --event.")
   private long from;
 
   @Option(names = "--limit", paramLabel = "N", description = "Stop after N entries.")
@@ -58,7 +60,15 @@ public final class LogCommand implements Callable<Integer> {
       description = "Verify a stopped replica's files, and print a report and its stored entries.")
   private @Nullable Path dataDirectory;
 
+  @Option(
+      names = "--backup",
+      paramLabel = "FILE",
+      description = "Read the change feed of a backup file.")
+  private @Nullable Path backupFile;
+
   @Mixin private RemoteOptions remote = new RemoteOptions();
+
+  private long printedEntryCount;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -68,10 +78,27 @@ public final class LogCommand implements Callable<Integer> {
     if (limit < 1) {
       throw remote.createUsageError("--limit " + limit + " must be at least 1");
     }
-    if (dataDirectory != null) {
-      inspectDirectory(dataDirectory);
-      return 0;
+    try {
+      if (backupFile != null) {
+        printBackup(backupFile);
+      } else if (dataDirectory != null) {
+        inspectDirectory(dataDirectory);
+      } else {
+        printFeed();
+      }
+    } catch (SunlogException refusal) {
+      if (!refusal.getResponse().getReason().equals(Responses.LOG_COMPACTED)) {
+        throw refusal;
+      }
+      long nextIndex = refusal.getResponse().getLogPage().getNextIndex();
+      throw new IOException(
+          refusal.getMessage() + "; --from " + nextIndex + " prints the remaining entries",
+          refusal);
     }
+    return 0;
+  }
+
+  private void printFeed() throws IOException, InterruptedException {
     try (SunlogClient client = remote.connectClient()) {
       // A linearizable read, so the output includes every write acknowledged before the command.
       var head = client.getInventory().readLog(ReadLogRequest.newBuilder().setLimit(1).build());
@@ -81,7 +108,24 @@ public final class LogCommand implements Callable<Integer> {
         printEntries(feed, follow ? Long.MAX_VALUE : head.getIndex());
       }
     }
-    return 0;
+  }
+
+  private void printBackup(Path file) throws IOException {
+    if (follow || dataDirectory != null || remote.namesCluster()) {
+      throw remote.createUsageError(
+          "--backup excludes --follow, --data-directory, --dir and --endpoints");
+    }
+    new BackupFeed(from, event, this::warnOfTruncation).readEntries(file, this::printEntry);
+  }
+
+  private void warnOfTruncation(long firstIndex) {
+    remote.printWarning("the history is incomplete: the first index kept is " + firstIndex);
+  }
+
+  /** Prints {@code entry}, and returns whether the limit and the output allow another. */
+  private boolean printEntry(LogEntry entry) {
+    remote.getOutput().println(formatEntry(entry));
+    return ++printedEntryCount < limit && !remote.getOutput().checkError();
   }
 
   private void inspectDirectory(Path directory) throws IOException {
@@ -127,14 +171,16 @@ public final class LogCommand implements Callable<Integer> {
   }
 
   private void printEntries(ChangeFeed feed, long lastIndex) throws InterruptedException {
-    long remainingCount = limit;
     // checkError flushes, and is true once the reader of a pipe has exited.
-    while (!remote.getOutput().checkError()
-        && remainingCount > 0
-        && feed.getNextIndex() <= lastIndex) {
-      for (LogEntry entry : feed.pollEntries(POLL_TIMEOUT)) {
-        if (entry.getIndex() <= lastIndex && remainingCount-- > 0) {
-          remote.getOutput().println(formatEntry(entry));
+    while (!remote.getOutput().checkError() && feed.getNextIndex() <= lastIndex) {
+      boolean firstPage = feed.getNextIndex() == 0;
+      List<LogEntry> entries = feed.pollEntries(POLL_TIMEOUT);
+      if (firstPage && feed.getTruncatedBefore() > 0) {
+        warnOfTruncation(feed.getTruncatedBefore());
+      }
+      for (LogEntry entry : entries) {
+        if (entry.getIndex() > lastIndex || !printEntry(entry)) {
+          return;
         }
       }
     }

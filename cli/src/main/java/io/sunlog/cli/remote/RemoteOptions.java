@@ -122,4 +122,10 @@ public final class RemoteOptions {
     getOutput().println(line);
     getOutput().flush();
   }
+
+  /** Prints {@code message} to standard error. */
+  public void printWarning(String message) {
+    spec.commandLine().getErr().println("sunlog: warning: " + message);
+    spec.commandLine().getErr().flush();
+  }
 }

@@ -8,6 +8,7 @@ import io.grpc.ServerServiceDefinition;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
+import io.sunlog.api.v1.BackupRequest;
 import io.sunlog.api.v1.ReadLogRequest;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.RequestBatch;
@@ -58,7 +59,7 @@ final class SunlogService implements BindableService {
         SunlogGrpc.getStreamLogMethod(), ServerCalls.asyncServerStreamingCall(this::streamLog));
     definition.addMethod(
         SunlogGrpc.getStreamBackupMethod(),
-        ServerCalls.asyncServerStreamingCall((_, call) -> streamBackup(call)));
+        ServerCalls.asyncServerStreamingCall(this::streamBackup));
     for (MethodDescriptor<?, ?> method : SunlogGrpc.getServiceDescriptor().getMethods()) {
       if (method.getType() == MethodDescriptor.MethodType.UNARY) {
         bindUnaryMethod(definition, method);
@@ -87,11 +88,11 @@ final class SunlogService implements BindableService {
         subscriber -> feed.streamPages(request, subscriber));
   }
 
-  private void streamBackup(StreamObserver<Response> call) {
+  private void streamBackup(BackupRequest request, StreamObserver<Response> call) {
     startStream(
         call,
         AuthenticationInterceptor.getCaller().requireRole(Role.ADMIN, "backup"),
-        service.getBackupService()::streamBackup);
+        subscriber -> service.getBackupService().streamBackup(request, subscriber));
   }
 
   private static void startStream(

@@ -1,54 +1,78 @@
 package io.sunlog.server.service;
 
-import com.google.protobuf.ByteString;
 import io.sunlog.api.v1.BackupChunk;
+import io.sunlog.api.v1.BackupRequest;
 import io.sunlog.api.v1.Response;
+import io.sunlog.core.quorum.Membership;
+import io.sunlog.inventory.Limits;
+import io.sunlog.node.FeedPage;
 import io.sunlog.node.SunlogNode;
-import io.sunlog.node.backup.Backup;
+import io.sunlog.node.backup.BackupWriter;
 import io.sunlog.server.translation.Responses;
 import java.io.IOException;
-import java.io.OutputStream;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Streams one backup at a time, from a thread of its own. */
 public final class BackupService {
   private static final Logger LOGGER = LoggerFactory.getLogger(BackupService.class);
-  private static final int MAX_CHUNK_BYTES = 64 << 10;
+  private static final int DEFAULT_MIB_PER_SECOND = 32;
+  private static final int FEED_PAGE_BYTES = 256 << 10;
+  private static final Duration FEED_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration FEED_POLL_INTERVAL = Duration.ofMillis(10);
 
   private final SunlogNode node;
+  private final Membership membership;
 
-  /** A backup keeps the replaced pages of its state in memory for as long as it runs. */
+  /** A backup keeps the replaced pages of its state in memory until that is sent. */
   private final Semaphore permit = new Semaphore(1);
 
-  BackupService(SunlogNode node) {
+  BackupService(SunlogNode node, Membership membership) {
+    this.membership = membership;
     this.node = node;
   }
 
   /** Sends a backup or its refusal to {@code subscriber}, without blocking. */
-  public void streamBackup(FeedService.Subscriber subscriber) {
-    if (permit.tryAcquire()) {
-      Thread.ofPlatform().name("sunlog-backup").daemon().start(() -> runBackup(subscriber));
-    } else {
-      subscriber.sendResponse(
-          Responses.createUnknown(Responses.OVERLOADED, "the replica is already sending a backup")
-              .build());
-      subscriber.endStream();
+  public void streamBackup(BackupRequest request, FeedService.Subscriber subscriber) {
+    Response.Builder refusal;
+    try {
+      Limits.checkRange("feed_from", request.getFeedFrom(), 0, Long.MAX_VALUE);
+      Limits.checkRange("max_mib_per_second", request.getMaxMibPerSecond(), 0, Integer.MAX_VALUE);
+      if (permit.tryAcquire()) {
+        Thread.ofPlatform()
+            .name("sunlog-backup")
+            .daemon()
+            .start(() -> runBackup(request, subscriber));
+        return;
+      }
+      refusal =
+          Responses.createUnknown(Responses.OVERLOADED, "the replica is already sending a backup");
+    } catch (IllegalArgumentException invalid) {
+      refusal = Responses.createInvalid(invalid);
     }
+    subscriber.sendResponse(refusal.build());
+    subscriber.endStream();
   }
 
-  private void runBackup(FeedService.Subscriber subscriber) {
+  private void runBackup(BackupRequest request, FeedService.Subscriber subscriber) {
+    long mibPerSecond =
+        request.getMaxMibPerSecond() == 0 ? DEFAULT_MIB_PER_SECOND : request.getMaxMibPerSecond();
     Response.Builder lastResponse;
     try {
-      Backup backup = node.captureBackup().join();
-      backup.writeTo(new ChunkOutput(subscriber));
-      LOGGER.info("Sent a backup at index {}", backup.image().index());
+      BackupWriter writer =
+          BackupWriter.startFile(
+              node.captureBackup().join(), new BackupOutput(subscriber, mibPerSecond << 20));
+      writer.writeFeed(membership, this::readFeedPage, Math.max(1, request.getFeedFrom()));
+      writer.finishFile();
+      LOGGER.info("Sent a backup at index {}", writer.getLastIndex());
       lastResponse =
           Responses.createOk()
-              .setIndex(backup.image().index())
+              .setIndex(writer.getLastIndex())
               .setBackupChunk(BackupChunk.newBuilder().setLast(true));
     } catch (IOException | CompletionException e) {
       String message =
@@ -62,29 +86,12 @@ public final class BackupService {
     subscriber.endStream();
   }
 
-  private static final class ChunkOutput extends OutputStream {
-    private final FeedService.Subscriber subscriber;
-
-    ChunkOutput(FeedService.Subscriber subscriber) {
-      this.subscriber = subscriber;
+  /** Reads one page, after the feed, which is written behind the state, has reached it. */
+  private FeedPage readFeedPage(long fromIndex) throws IOException {
+    long deadlineNanos = System.nanoTime() + FEED_TIMEOUT.toNanos();
+    while (node.getLastFeedIndex() < fromIndex && System.nanoTime() - deadlineNanos < 0) {
+      LockSupport.parkNanos(FEED_POLL_INTERVAL.toNanos());
     }
-
-    @Override
-    public void write(int value) throws IOException {
-      write(new byte[] {(byte) value});
-    }
-
-    @Override
-    public void write(byte[] bytes, int offset, int length) throws IOException {
-      for (int sentBytes = 0; sentBytes < length; sentBytes += MAX_CHUNK_BYTES) {
-        ByteString data =
-            ByteString.copyFrom(
-                bytes, offset + sentBytes, Math.min(MAX_CHUNK_BYTES, length - sentBytes));
-        if (!subscriber.sendResponse(
-            Responses.createOk().setBackupChunk(BackupChunk.newBuilder().setData(data)).build())) {
-          throw new IOException("the client has disconnected or stopped reading");
-        }
-      }
-    }
+    return node.readFeed(fromIndex, FeedReader.MAX_LIMIT, FEED_PAGE_BYTES);
   }
 }

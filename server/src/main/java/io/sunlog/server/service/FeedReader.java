@@ -99,7 +99,10 @@ final class FeedReader implements AutoCloseable {
   /** Adds a page to {@code response}, and raises its index to the feed's last one. */
   Response.Builder scanPage(ReadLogRequest request, Response.Builder response) {
     try {
-      return fillPage(request, response);
+      // The entries of a filtered page cannot show that earlier ones are missing.
+      return request.getFrom() == 0 && request.getEvent().isEmpty()
+          ? fillFirstPage(request, response)
+          : fillPage(request, response);
     } catch (IOException | RuntimeException e) {
       if (!closed) {
         LOGGER.error("Cannot read the change feed from index {}", request.getFrom(), e);
@@ -109,10 +112,26 @@ final class FeedReader implements AutoCloseable {
     }
   }
 
+  /** Starts at the first index kept, which can advance until the read. */
+  private Response.Builder fillFirstPage(ReadLogRequest request, Response.Builder response)
+      throws IOException {
+    long firstIndex = node.getFirstFeedIndex();
+    while (true) {
+      Response.Builder page = fillPage(request.toBuilder().setFrom(firstIndex).build(), response);
+      if (!page.getReason().equals(Responses.LOG_COMPACTED)) {
+        if (firstIndex > 1) {
+          page.getLogPageBuilder().setTruncatedBefore(firstIndex);
+        }
+        return page;
+      }
+      firstIndex = page.getLogPage().getNextIndex();
+    }
+  }
+
   private Response.Builder fillPage(ReadLogRequest request, Response.Builder response)
       throws IOException {
-    long from = request.getFrom() == 0 ? node.getFirstFeedIndex() : request.getFrom();
     boolean filtered = !request.getEvent().isEmpty();
+    long from = Math.max(1, request.getFrom());
     LogPage.Builder page = LogPage.newBuilder().setNextIndex(from);
     int byteCount = 0;
     FeedPage batch;
@@ -123,9 +142,16 @@ final class FeedReader implements AutoCloseable {
               filtered ? MAX_LIMIT : request.getLimit() - page.getEntriesCount(),
               READ_BYTES);
       if (page.getNextIndex() < batch.firstIndex()) {
+        if (page.getNextIndex() > from) {
+          // The next read reports the gap.
+          break;
+        }
         return Responses.createInvalid(
                 Responses.LOG_COMPACTED,
-                "from is " + from + ", but the first index kept is " + batch.firstIndex())
+                (request.getFrom() == 0 ? "with event, from defaults to " : "from is ")
+                    + from
+                    + ", but the first index kept is "
+                    + batch.firstIndex())
             .setLogPage(LogPage.newBuilder().setNextIndex(batch.firstIndex()));
       }
       response.setIndex(Math.max(response.getIndex(), batch.lastIndex()));

@@ -50,7 +50,7 @@ public final class RequestService {
             });
     this.node = node;
     this.feed = feed;
-    backups = new BackupService(node);
+    backups = new BackupService(node, configuration.membership());
     membership = configuration.membership();
     requests = new RequestTranslator(configuration.clusterId());
     statuses = new StatusTranslator(configuration.clusterId(), membership);

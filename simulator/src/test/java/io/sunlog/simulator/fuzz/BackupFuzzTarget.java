@@ -3,8 +3,15 @@ package io.sunlog.simulator.fuzz;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.core.apply.StateImage;
+import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.log.LogEntry;
+import io.sunlog.core.log.Payload;
+import io.sunlog.core.quorum.Membership;
 import io.sunlog.inventory.InventoryFactory;
+import io.sunlog.node.FeedPage;
 import io.sunlog.node.backup.Backup;
+import io.sunlog.node.backup.BackupFile;
+import io.sunlog.node.backup.BackupWriter;
 import io.sunlog.statemachine.Snapshot;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -28,7 +35,18 @@ final class BackupFuzzTarget implements FuzzTarget {
   public List<byte[]> createSeeds() throws IOException {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     StateImage image = new StateImage(6, 5000, SampleData.createInventory().captureSnapshot());
-    new Backup("cluster", Instant.EPOCH, image).writeTo(output);
+    BackupWriter writer =
+        BackupWriter.startFile(new Backup("cluster", Instant.EPOCH, image), output);
+    var record =
+        new AppliedEntry(
+            LogEntry.create(6, 1, 0, new Payload.NoOp(0), null),
+            AppliedEntry.Disposition.PROTOCOL,
+            new byte[0]);
+    writer.writeFeed(
+        new Membership(List.of(new Membership.Member("a-1", "a"))),
+        _ -> new FeedPage(6, 6, List.of(record)),
+        6);
+    writer.finishFile();
     return List.of(output.toByteArray());
   }
 
@@ -37,7 +55,9 @@ final class BackupFuzzTarget implements FuzzTarget {
     Path file = Files.write(Files.createTempFile("sunlog-fuzz", ".backup"), repairDigest(input));
     byte[] state;
     try {
-      state = encodeSnapshot(Backup.readFile(file).image().stateMachine());
+      BackupFile verified = BackupFile.verifyFile(file);
+      verified.readFeed(0, _ -> true);
+      state = encodeSnapshot(verified.getBackup().image().stateMachine());
     } catch (IOException refusal) {
       assertThat(refusal).hasMessageContaining(file.toString());
       return false;

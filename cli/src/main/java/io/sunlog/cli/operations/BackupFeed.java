@@ -1,0 +1,63 @@
+package io.sunlog.cli.operations;
+
+import io.sunlog.api.v1.LogEntry;
+import io.sunlog.api.v1.LogPage;
+import io.sunlog.client.SunlogException;
+import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.quorum.Membership;
+import io.sunlog.node.backup.BackupFile;
+import io.sunlog.server.translation.FeedTranslator;
+import io.sunlog.server.translation.Responses;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
+
+/** One read of a backup's change feed, which reports missing entries as a replica does. */
+final class BackupFeed {
+  private final long fromIndex;
+  private final String eventId;
+  private final LongConsumer truncationListener;
+  private long nextIndex;
+
+  /** {@code fromIndex} and {@code eventId} are as in a {@code ReadLogRequest}. */
+  BackupFeed(long fromIndex, String eventId, LongConsumer truncationListener) {
+    this.fromIndex = fromIndex;
+    this.eventId = eventId;
+    this.truncationListener = truncationListener;
+    nextIndex = Math.max(1, fromIndex);
+  }
+
+  /** Passes entries to {@code visitor} until it returns false; throws log_compacted at a gap. */
+  void readEntries(Path file, Predicate<LogEntry> visitor) throws IOException {
+    BackupFile backup = BackupFile.verifyFile(file);
+    Membership membership = backup.findMembership();
+    if (membership == null || backup.getFirstFeedIndex() > backup.getBackup().image().index()) {
+      throw new IOException(file + " has a state, but no change feed");
+    }
+    FeedTranslator translator = new FeedTranslator(backup.getBackup().clusterId(), membership);
+    backup.readFeed(
+        fromIndex,
+        record -> {
+          advancePosition(record);
+          return (!eventId.isEmpty() && !FeedTranslator.isOnEvent(record, eventId))
+              || visitor.test(translator.translateEntry(record));
+        });
+  }
+
+  private void advancePosition(AppliedEntry record) {
+    long index = record.entry().getIndex();
+    if (record.entry().getPreviousIndex() >= nextIndex) {
+      if (fromIndex > 0 || nextIndex > 1 || !eventId.isEmpty()) {
+        throw new SunlogException(
+            Responses.createInvalid(
+                    Responses.LOG_COMPACTED,
+                    "the backup lacks the indexes " + nextIndex + " to " + (index - 1))
+                .setLogPage(LogPage.newBuilder().setNextIndex(index))
+                .build());
+      }
+      truncationListener.accept(index);
+    }
+    nextIndex = index + 1;
+  }
+}
