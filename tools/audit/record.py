@@ -17,6 +17,7 @@ DRAIN_TIMEOUT_S = 90
 POLLED_PURCHASE_SHARE = 0.02  # For each polled event. More writes would make a regional lease unprofitable.
 READERS_PER_GATEWAY = 3
 READ_INTERVAL_S = 0.04
+CLOCK_TOKEN_SHARE = 0.8  # The other reads check the strategies that need no clock.
 
 
 def choose_query(generator, seats):
@@ -51,6 +52,8 @@ class Recorder:
         return {"gateway": gateway, "start": start, "end": self.get_time(), "answer": answer}
 
     async def read_event(self, gateway, event, query, path, final=False):
+        if random.random() < CLOCK_TOKEN_SHARE:
+            path += self.endpoints[gateway].format_clock_query()
         attempt = await self.send_attempt(gateway, f"/v1/events/{event}{path}")
         self.write_record("read", event=event, query=query, final=final, **attempt)
         return is_definite(attempt["answer"])
@@ -89,7 +92,7 @@ class Recorder:
         keys = ("role", "term", "leader", "replication_quorum", "ready", "voter")
         previous = None
         while not self.stopping:
-            answer = await self.endpoints[gateway].send_request("/v1/status", timeout_s=1)
+            answer = await self.endpoints[gateway].get_status(timeout_s=1)
             current = {key: answer.get(key) for key in keys}
             if current != previous:
                 self.write_record(

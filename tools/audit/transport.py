@@ -1,8 +1,11 @@
 """A minimal HTTP/1.1 JSON client that never retries, so the caller sees every attempt."""
 
 import asyncio
+import collections
 import json
+import math
 import re
+import time
 
 CONTENT_LENGTH = re.compile(rb"content-length: *(\d+)", re.IGNORECASE)
 
@@ -23,12 +26,30 @@ def is_definite(answer):
 
 
 class Endpoint:
-    """One replica's HTTP address, with a pool of idle connections."""
+    """One replica's HTTP address, with a pool of idle connections and its recent clock tokens."""
 
     def __init__(self, host, port):
         self.host = host
         self.port = port
         self.idle_connections = []
+        self.clock_tokens = collections.deque(maxlen=64)
+
+    async def get_status(self, timeout_s):
+        """Returns the replica's status, and keeps its clock token."""
+        request_time = time.monotonic()
+        answer = await self.send_request("/v1/status", timeout_s=timeout_s)
+        if "clock_token" in answer:
+            usable_time = time.monotonic() + answer["clock_min_age_ms"] / 1000
+            self.clock_tokens.append((answer["clock_token"], request_time, usable_time))
+        return answer
+
+    def format_clock_query(self):
+        """Returns the query string for a read that is sent now, with the newest token that is old enough."""
+        now = time.monotonic()
+        for token, request_time, usable_time in reversed(self.clock_tokens):
+            if usable_time <= now:
+                return f"?clock_token={token}&clock_elapsed_ms={math.ceil(1000 * (now - request_time))}"
+        return ""
 
     async def send_request(self, path, body=None, timeout_s=6.0):
         """POSTs body, or GETs if it is None. A transport failure has the outcome 'unknown'."""

@@ -99,6 +99,7 @@ class BaselineRunTest {
             1,
             1,
             Transport.STREAM,
+            true,
             0,
             0,
             Map.of("leader", "sale"),

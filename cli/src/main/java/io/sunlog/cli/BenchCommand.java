@@ -92,6 +92,11 @@ public final class BenchCommand implements Callable<Integer> {
   private Transport transport;
 
   @Option(
+      names = "--no-clock-tokens",
+      description = "Send reads without clock tokens, as curl does, so that they use no lease.")
+  private boolean withoutClockTokens;
+
+  @Option(
       names = "--connections",
       paramLabel = "N",
       description = "Spread the load over about N connections. Default: as few as the API needs.")
@@ -202,6 +207,7 @@ public final class BenchCommand implements Callable<Integer> {
             timeScale,
             rateScale,
             transport,
+            !withoutClockTokens,
             connectionCount == null ? 0 : connectionCount,
             warmUpSeconds,
             settings,

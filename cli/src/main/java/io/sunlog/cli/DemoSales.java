@@ -115,6 +115,7 @@ final class DemoSales implements AutoCloseable {
             1,
             rateScale,
             Transport.STREAM,
+            true,
             0,
             0,
             settings,

@@ -38,6 +38,7 @@ public final class ClientPool implements Closeable {
   private final List<ClientShard> shards = new ArrayList<>();
   private final List<LoadProcess> childProcesses = new ArrayList<>();
   private final Transport transport;
+  private final boolean clockTokens;
   private final Path historyDirectory;
   private final @Nullable Credentials credentials;
   private final long historyOffsetNanos;
@@ -45,12 +46,14 @@ public final class ClientPool implements Closeable {
   /** The history has {@link System#nanoTime} values plus {@code historyOffsetNanos}. */
   public ClientPool(
       Transport transport,
+      boolean clockTokens,
       Path historyDirectory,
       @Nullable Credentials credentials,
       long historyOffsetNanos) {
     this.credentials = credentials;
     this.historyOffsetNanos = historyOffsetNanos;
     this.transport = transport;
+    this.clockTokens = clockTokens;
     this.historyDirectory = historyDirectory;
   }
 
@@ -109,6 +112,7 @@ public final class ClientPool implements Closeable {
     Path caFile = credentials == null ? null : credentials.getCaFile();
     return new Assignment(
         transport,
+        clockTokens,
         historyDirectory.toString(),
         historyOffsetNanos,
         caFile == null ? null : caFile.toString(),
@@ -124,6 +128,7 @@ public final class ClientPool implements Closeable {
     ClientOptions options =
         new ClientOptions(region.route().addresses())
             .setTransport(transport)
+            .setClockTokensEnabled(clockTokens)
             .setCredentials(credentials)
             .setTimeout(Duration.ofNanos(PhaseStatistics.TIMEOUT_NANOS))
             .setMaxInFlightRequests(MAX_IN_FLIGHT_PER_SHARD)

@@ -42,6 +42,7 @@ public final class LoadProcessMain {
     try (ClientPool clients =
         new ClientPool(
             assignment.transport(),
+            assignment.clockTokens(),
             Path.of(assignment.historyDirectory()),
             createCredentials(assignment.caFile(), assignment.token()),
             assignment.historyOffsetNanos())) {

@@ -35,6 +35,7 @@ final class LoadProtocol {
   /** {@code token} is null for a cluster without TLS and tokens. */
   record Assignment(
       Transport transport,
+      boolean clockTokens,
       String historyDirectory,
       long historyOffsetNanos,
       @Nullable String caFile,

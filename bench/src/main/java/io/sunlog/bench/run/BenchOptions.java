@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param workloadName names the workload in the report
  * @param clusterName names the topology or the cluster in the report
  * @param workload the workload before scaling and region mapping
+ * @param clockTokens whether the reads return clock tokens, and so may use leases
  * @param connectionCount the number of client connections, or 0 for the library's default
  * @param settings the settings with which the cluster was started
  * @param liveIntervalSeconds the time between two lines of live figures
@@ -23,6 +24,7 @@ public record BenchOptions(
     double timeScale,
     double rateScale,
     Transport transport,
+    boolean clockTokens,
     int connectionCount,
     double warmUpSeconds,
     Map<String, String> settings,

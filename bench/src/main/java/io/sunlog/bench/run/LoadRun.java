@@ -113,6 +113,7 @@ final class LoadRun {
             ClientPool clients =
                 new ClientPool(
                     options.transport(),
+                    options.clockTokens(),
                     historyDirectory,
                     target.credentials(),
                     RegionalStart.measureEpochOffsetNanos());

@@ -158,6 +158,7 @@ class BenchmarkTest {
         1,
         1,
         Transport.STREAM,
+        true,
         0,
         0.2,
         Map.of(),

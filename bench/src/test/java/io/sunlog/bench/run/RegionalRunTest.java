@@ -86,6 +86,7 @@ class RegionalRunTest {
             1,
             1,
             Transport.STREAM,
+            true,
             0,
             0,
             Map.of(),

@@ -18,7 +18,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 
 /** The empty log and the applier of a replica that has no peers and no disk. */
-public record ApplierFixture(ReplicatedLog log, Applier applier) {
+public record ApplierFixture(ReplicaContext context, ReplicatedLog log, Applier applier) {
   public static ApplierFixture createFixture(EchoStateMachine stateMachine) {
     Membership membership = new Membership(List.of(new Membership.Member("only-1", "only")));
     ReplicaOptions options =
@@ -29,6 +29,7 @@ public record ApplierFixture(ReplicatedLog log, Applier applier) {
     AppliedState state = new StateLoader(stateMachine, Limits.DEFAULT).createEmptyState(membership);
     LocalState local = LocalState.recover(context, RecoveredState.EMPTY, state.getPrefix());
     return new ApplierFixture(
+        context,
         local.log(),
         new Applier(context, local, state, stateMachine, BatchExecutor.NONE, (_, _, _) -> {}));
   }
