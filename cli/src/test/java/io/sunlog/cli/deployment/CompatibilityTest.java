@@ -124,7 +124,7 @@ class CompatibilityTest {
     assertThat(configuration.node().policy().pinnedReadStrategy()).isEqualTo(ReadStrategy.QUORUM);
     assertThat(TokenFile.readGrants(content.resolve("tokens.yaml")).values())
         .map(TokenGrant::role)
-        .containsExactlyInAnyOrder(Role.values());
+        .containsExactlyInAnyOrder(Role.READ, Role.WRITE, Role.ADMIN);
   }
 
   @Test
