@@ -36,7 +36,10 @@ import picocli.CommandLine.Spec;
       "  isolate   Cut the targets from all other replicas.",
       "  cut       Cut the targets from --peers.",
       "  delay     Add --extra-ms to the round trips to --peers, or to all others.",
-      "  heal      Restore all links. Takes no target."
+      "  cap       Limit each target's traffic with all other replicas to --mbit-s, each way.",
+      "  throttle  Stop the process for --stall-ms after each --run-ms.",
+      "  slow_disk Add --extra-ms to each fsync of the process.",
+      "  heal      Restore all links, and end throttles and slow disks. Takes no target."
     })
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
 final class ClusterFaultCommand implements Callable<Integer> {
@@ -52,6 +55,9 @@ final class ClusterFaultCommand implements Callable<Integer> {
     ISOLATE,
     CUT,
     DELAY,
+    CAP,
+    THROTTLE,
+    SLOW_DISK,
     HEAL;
 
     @Override
@@ -99,8 +105,23 @@ final class ClusterFaultCommand implements Callable<Integer> {
   @Option(
       names = "--extra-ms",
       paramLabel = "N",
-      description = "For delay: the milliseconds to add to each round trip.")
+      description = "For delay and slow_disk: the milliseconds to add to each round trip or fsync.")
   private @Nullable Double extraMs;
+
+  @Option(names = "--mbit-s", paramLabel = "N", description = "For cap: megabits a second.")
+  private @Nullable Double megabitsPerSecond;
+
+  @Option(
+      names = "--stall-ms",
+      paramLabel = "N",
+      description = "For throttle: the milliseconds of each stall.")
+  private @Nullable Double stallMs;
+
+  @Option(
+      names = "--run-ms",
+      paramLabel = "N",
+      description = "For throttle: the milliseconds between stalls.")
+  private @Nullable Double runMs;
 
   @Override
   public Integer call() throws IOException {
@@ -135,10 +156,17 @@ final class ClusterFaultCommand implements Callable<Integer> {
     refuseIf(action == Action.HEAL && !targets.isEmpty(), "takes no target");
     refuseIf(action != Action.HEAL && targets.isEmpty(), "needs at least one target");
     refuseIf(action == Action.CUT && peers.isEmpty(), "needs --peers");
-    refuseIf(action == Action.DELAY && extraMs == null, "needs --extra-ms");
-    refuseIf(action != Action.DELAY && extraMs != null, "does not take --extra-ms");
+    validateOption("--extra-ms", extraMs, action == Action.DELAY || action == Action.SLOW_DISK);
+    validateOption("--mbit-s", megabitsPerSecond, action == Action.CAP);
+    validateOption("--stall-ms", stallMs, action == Action.THROTTLE);
+    validateOption("--run-ms", runMs, action == Action.THROTTLE);
     refuseIf(!takesPeers && !peers.isEmpty(), "does not take --peers");
     refuseIf(!takesPeers && action != Action.ISOLATE && oneWay, "does not take --one-way");
+  }
+
+  private void validateOption(String name, @Nullable Double value, boolean isRequired) {
+    refuseIf(isRequired && value == null, "needs " + name);
+    refuseIf(!isRequired && value != null, "does not take " + name);
   }
 
   private void refuseIf(boolean isInvalid, String problem) {
@@ -167,7 +195,13 @@ final class ClusterFaultCommand implements Callable<Integer> {
           cluster
               .getLinks()
               .delayLinks(replicaIds, peerIds, Objects.requireNonNull(extraMs), oneWay);
-      case HEAL -> cluster.getLinks().healLinks();
+      case CAP ->
+          cluster.getLinks().capBandwidth(replicaIds, Objects.requireNonNull(megabitsPerSecond));
+      case THROTTLE ->
+          cluster.throttleReplicas(
+              replicaIds, Objects.requireNonNull(stallMs), Objects.requireNonNull(runMs));
+      case SLOW_DISK -> cluster.slowDisks(replicaIds, Objects.requireNonNull(extraMs));
+      case HEAL -> cluster.healCluster();
     }
   }
 }

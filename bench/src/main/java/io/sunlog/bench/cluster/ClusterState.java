@@ -1,6 +1,7 @@
 package io.sunlog.bench.cluster;
 
 import io.sunlog.bench.topology.Topology;
+import java.io.IOException;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -8,7 +9,8 @@ import java.util.TreeMap;
  * The content of {@code state.json}: what a later command needs to control a cluster.
  *
  * @param replicaMainClass the class that runs a replica when given {@code serve --config FILE}
- * @param processes by replica id, and the relay under {@link #RELAY}
+ * @param processes by replica id, the relay under {@link #RELAY}, and throttles under {@link
+ *     #getThrottleName}
  */
 record ClusterState(
     int version,
@@ -49,6 +51,20 @@ record ClusterState(
       throw new IllegalArgumentException("the version is " + version + ", expected " + VERSION);
     }
     processes = new TreeMap<>(processes);
+  }
+
+  static String getThrottleName(String replicaId) {
+    return replicaId + ".throttle";
+  }
+
+  /** Refuses {@code action} for a replica that is down or paused. */
+  void requireActiveProcess(String replicaId, String action) throws IOException {
+    ProcessState process = getProcess(replicaId);
+    if (!isRunning(replicaId) || process.paused()) {
+      throw new IOException(
+          "the action %s needs a running process, but %s is %s"
+              .formatted(action, replicaId, isRunning(replicaId) ? "paused" : "down"));
+    }
   }
 
   ProcessState getProcess(String name) {

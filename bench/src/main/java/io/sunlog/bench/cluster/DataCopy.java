@@ -19,7 +19,14 @@ record DataCopy(ClusterDirectory directory, String replicaId) {
     mirror.copyChanges(); // Leaves the paused pass only what changed during this short one.
     directory.updateState(
         state -> {
-          copyWhilePaused(state.getProcess(replicaId), mirror);
+          ProcessState process = state.getProcess(replicaId);
+          ProcessControl control = new ProcessControl(directory, state);
+          control.setThrottlePaused(replicaId, true);
+          try {
+            copyWhilePaused(process, mirror);
+          } finally {
+            control.setThrottlePaused(replicaId, process.paused());
+          }
           DirectoryMirror.deleteRecursively(copy);
           Files.move(partialCopy, copy);
         });

@@ -1,5 +1,6 @@
 package io.sunlog.bench.cluster;
 
+import io.sunlog.bench.relay.BandwidthCap;
 import io.sunlog.bench.relay.Impairment;
 import io.sunlog.bench.relay.RelayClient;
 import io.sunlog.bench.relay.RelayStatistics;
@@ -11,10 +12,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 
-/** Cuts, delays and heals the links of a running local cluster, through its relay. */
+/** Cuts, delays, caps and heals the links of a running local cluster, through its relay. */
 public final class LinkControl {
-  private static final double MAX_EXTRA_MS = 600_000;
-
   private final Topology topology;
   private final RelayClient relay;
 
@@ -43,12 +42,20 @@ public final class LinkControl {
   public LinkFault delayLinks(
       Collection<String> replicaIds, Collection<String> peerIds, double extraMs, boolean oneWay)
       throws IOException {
-    if (!(extraMs >= 0 && extraMs <= MAX_EXTRA_MS)) {
-      throw new IllegalArgumentException(
-          "extra_ms must be from 0 to " + (long) MAX_EXTRA_MS + ", but is " + extraMs);
-    }
+    FaultParameter.EXTRA_MS.validateValue(extraMs);
     Collection<String> peers = peerIds.isEmpty() ? getOtherIds(replicaIds) : peerIds;
     return addLinkFault(replicaIds, peers, oneWay, /* cut= */ false, extraMs / (oneWay ? 1 : 2));
+  }
+
+  /** Limits what each of the replicas sends to all other replicas, and what it receives. */
+  public LinkFault capBandwidth(Collection<String> replicaIds, double megabitsPerSecond)
+      throws IOException {
+    FaultParameter.MBIT_S.validateValue(megabitsPerSecond);
+    return new LinkFault(
+        relay.addCaps(
+            topology.validateIds(replicaIds).stream()
+                .map(id -> new BandwidthCap(id, getOtherIds(List.of(id)), megabitsPerSecond))
+                .toList()));
   }
 
   /** Ends one link fault. */

@@ -199,6 +199,58 @@ public final class LocalCluster {
     updateReplicas(replicaIds, (control, ids) -> control.setPaused(ids, false));
   }
 
+  /**
+   * Stops each process for {@code stallMs} after each {@code runMs}, until it exits or {@link
+   * #endThrottles} is called.
+   */
+  public void throttleReplicas(Collection<String> replicaIds, double stallMs, double runMs)
+      throws IOException {
+    FaultParameter.STALL_MS.validateValue(stallMs);
+    FaultParameter.RUN_MS.validateValue(runMs);
+    updateReplicas(
+        replicaIds,
+        (control, ids) -> {
+          requireActiveReplicas(ids, "throttle");
+          for (String id : ids) {
+            control.startThrottle(id, stallMs, runMs);
+          }
+        });
+  }
+
+  public void endThrottles(Collection<String> replicaIds) throws IOException {
+    updateReplicas(replicaIds, ProcessControl::endThrottles);
+  }
+
+  /**
+   * Adds {@code extraMs} to each fsync of each process, until it exits or {@link #repairDisks} is
+   * called.
+   */
+  public void slowDisks(Collection<String> replicaIds, double extraMs) throws IOException {
+    FaultParameter.EXTRA_MS.validateValue(extraMs);
+    updateReplicas(
+        replicaIds,
+        (_, ids) -> {
+          requireActiveReplicas(ids, "slow_disk");
+          for (String id : ids) {
+            new SlowDisk(directory, id)
+                .startDelay(directory.readState().getProcess(id), Math.round(extraMs));
+          }
+        });
+  }
+
+  public void repairDisks(Collection<String> replicaIds) throws IOException {
+    for (String id : topology.validateIds(replicaIds)) {
+      new SlowDisk(directory, id).endDelay();
+    }
+  }
+
+  /** Ends all link faults, throttles and slow disks. */
+  public void healCluster() throws IOException {
+    getLinks().healLinks();
+    endThrottles(topology.getReplicaIds());
+    repairDisks(topology.getReplicaIds());
+  }
+
   /** Kills the replicas and empties their data directories. They stay down until restarted. */
   public void wipeReplicas(Collection<String> replicaIds) throws IOException {
     updateReplicas(
@@ -265,6 +317,13 @@ public final class LocalCluster {
     directory.updateState(
         state ->
             operation.run(new ProcessControl(directory, requireRunning(state), sessionMode), ids));
+  }
+
+  private void requireActiveReplicas(Set<String> replicaIds, String action) throws IOException {
+    ClusterState state = directory.readState();
+    for (String id : replicaIds) {
+      state.requireActiveProcess(id, action);
+    }
   }
 
   private ClusterState requireRunning(ClusterState state) throws IOException {

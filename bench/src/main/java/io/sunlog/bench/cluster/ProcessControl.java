@@ -56,6 +56,48 @@ final class ProcessControl {
     }
   }
 
+  /** Starts a process that stops the replica's for {@code stallMs} after each {@code runMs}. */
+  void startThrottle(String replicaId, double stallMs, double runMs) throws IOException {
+    endThrottles(List.of(replicaId));
+    String name = ClusterState.getThrottleName(replicaId);
+    JsonFiles.writeFile(
+        directory.getConfigurationFile(name),
+        new ThrottleMain.Configuration(state.getProcess(replicaId).identity(), stallMs, runMs));
+    startJvm(
+        name,
+        List.of(
+            "-XX:+UseSerialGC",
+            "-XX:TieredStopAtLevel=1",
+            "-Xmx32m",
+            ThrottleMain.class.getName()));
+  }
+
+  /** Kills the processes that throttle the replicas, and resumes those that are not paused. */
+  void endThrottles(Collection<String> replicaIds) throws IOException {
+    for (String replicaId : replicaIds) {
+      String name = ClusterState.getThrottleName(replicaId);
+      if (state.processes().containsKey(name)) {
+        killProcesses(List.of(name));
+        state.processes().remove(name);
+        setPaused(List.of(replicaId), state.getProcess(replicaId).paused());
+      }
+    }
+  }
+
+  /** Pauses or resumes a replica's throttle, if it has one, which would otherwise end a pause. */
+  void setThrottlePaused(String replicaId, boolean paused) throws IOException {
+    String name = ClusterState.getThrottleName(replicaId);
+    if (!state.isRunning(name)) {
+      return;
+    }
+    ProcessIdentity throttle = state.getProcess(name).identity();
+    throttle.sendSignal(paused ? Signal.STOP : Signal.CONT);
+    if (paused
+        && !Polling.waitUntil(() -> !throttle.isRunning() || throttle.isStopped(), EXIT_TIMEOUT)) {
+      throw new IOException(name + " did not stop after SIGSTOP");
+    }
+  }
+
   private void startJvm(String name, List<String> arguments) throws IOException {
     List<String> command = new ArrayList<>();
     // Both programs exec the JVM, so the pid stays the same. macOS has no setsid.
@@ -102,6 +144,7 @@ final class ProcessControl {
 
   /** Ends all processes, with SIGKILL if SIGTERM does not suffice. */
   void stopAllProcesses() throws IOException {
+    endThrottles(state.topology().getReplicaIds());
     // A replica's drain waits for its pending requests, which need the relay.
     stopProcesses(
         state.processes().keySet().stream()
@@ -120,6 +163,9 @@ final class ProcessControl {
   }
 
   void setPaused(Collection<String> names, boolean paused) throws IOException {
+    for (String name : names) {
+      setThrottlePaused(name, paused);
+    }
     sendSignal(names, paused ? Signal.STOP : Signal.CONT);
     for (String name : names) {
       state.processes().put(name, state.getProcess(name).withPaused(paused));

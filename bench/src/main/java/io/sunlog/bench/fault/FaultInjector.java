@@ -1,5 +1,6 @@
 package io.sunlog.bench.fault;
 
+import io.sunlog.bench.cluster.FaultParameter;
 import io.sunlog.bench.cluster.Leadership;
 import io.sunlog.bench.cluster.LinkFault;
 import io.sunlog.bench.cluster.LocalCluster;
@@ -45,6 +46,8 @@ public final class FaultInjector {
   private final List<String> errors = new CopyOnWriteArrayList<>();
   private final FaultCounts stoppedReplicas = new FaultCounts();
   private final FaultCounts pausedReplicas = new FaultCounts();
+  private final FaultCounts throttledReplicas = new FaultCounts();
+  private final FaultCounts slowDiskReplicas = new FaultCounts();
 
   public FaultInjector(
       LocalCluster cluster,
@@ -178,13 +181,33 @@ public final class FaultInjector {
         pausedReplicas.addFault(ids);
         yield () -> cluster.resumeReplicas(pausedReplicas.removeFault(ids));
       }
+      case THROTTLE -> {
+        cluster.throttleReplicas(
+            ids,
+            fault.getParameter(FaultParameter.STALL_MS),
+            fault.getParameter(FaultParameter.RUN_MS));
+        throttledReplicas.addFault(ids);
+        yield () -> cluster.endThrottles(throttledReplicas.removeFault(ids));
+      }
+      case SLOW_DISK -> {
+        cluster.slowDisks(ids, fault.getParameter(FaultParameter.EXTRA_MS));
+        slowDiskReplicas.addFault(ids);
+        yield () -> cluster.repairDisks(slowDiskReplicas.removeFault(ids));
+      }
+      case CAP ->
+          createHeal(
+              cluster.getLinks().capBandwidth(ids, fault.getParameter(FaultParameter.MBIT_S)));
       case ISOLATE -> createHeal(cluster.getLinks().isolateReplicas(ids, fault.oneWay()));
       case CUT -> createHeal(cluster.getLinks().cutLinks(ids, targets.peers(), fault.oneWay()));
       case DELAY ->
           createHeal(
               cluster
                   .getLinks()
-                  .delayLinks(ids, targets.peers(), fault.extraMillis(), fault.oneWay()));
+                  .delayLinks(
+                      ids,
+                      targets.peers(),
+                      fault.getParameter(FaultParameter.EXTRA_MS),
+                      fault.oneWay()));
     };
   }
 

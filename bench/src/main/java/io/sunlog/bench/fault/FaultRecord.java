@@ -39,7 +39,7 @@ public record FaultRecord(
       case CUT ->
           (targets.contains(first) && peers.contains(second))
               || (targets.contains(second) && peers.contains(first));
-      case DELAY -> false;
+      case DELAY, CAP, THROTTLE, SLOW_DISK -> false;
     };
   }
 }

@@ -16,7 +16,7 @@ import java.util.TreeSet;
  */
 public final class OutageCalculator {
   /** How long after a fault's end gaps are still attributed to it, unless another one starts. */
-  static final long RECOVERY_NANOS = 15 * Schedule.NANOS_PER_SECOND;
+  public static final long RECOVERY_NANOS = 15 * Schedule.NANOS_PER_SECOND;
 
   private static final int MAX_TOLERATED_FAILURES = 2;
 

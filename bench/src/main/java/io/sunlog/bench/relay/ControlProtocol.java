@@ -14,13 +14,19 @@ final class ControlProtocol {
 
   enum Operation {
     ADD_FAULT,
+    ADD_CAPS,
     REMOVE_FAULT,
     REMOVE_ALL_FAULTS,
     GET_STATISTICS,
     RESET_STATISTICS
   }
 
-  record Request(int version, Operation operation, long faultId, List<Impairment> impairments) {}
+  record Request(
+      int version,
+      Operation operation,
+      long faultId,
+      List<Impairment> impairments,
+      List<BandwidthCap> caps) {}
 
   record Response(@Nullable String error, long faultId, @Nullable RelayStatistics statistics) {}
 

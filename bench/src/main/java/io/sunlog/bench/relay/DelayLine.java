@@ -20,6 +20,9 @@ final class DelayLine {
   /** Like a TCP window, this limits throughput: to 70 MB/s at a one-way delay of 120 ms. */
   static final int MAX_QUEUED_BYTES = 8 << 20;
 
+  /** A connection whose bytes wait longer at a bandwidth cap blocks its sender. */
+  private static final long MAX_QUEUEING_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   private static final int CHUNK_OVERHEAD_BYTES = 128;
 
   /**
@@ -56,6 +59,7 @@ final class DelayLine {
   private boolean timerScheduled;
   private boolean heldByCut;
   private boolean discarding;
+  private boolean blockedByCap;
 
   DelayLine(Link link, EventLoop eventLoop, LatenessRecorder recorder) {
     this.link = link;
@@ -82,8 +86,14 @@ final class DelayLine {
     if (discarding) {
       return;
     }
-    long dueNanos = drawDueNanos();
     int length = bytes.readableBytes();
+    long queueingNanos = link.enqueueBytes(length);
+    if (queueingNanos > MAX_QUEUEING_NANOS && !blockedByCap) {
+      blockedByCap = true;
+      eventLoop.schedule(
+          this::unblockSender, queueingNanos - MAX_QUEUEING_NANOS, TimeUnit.NANOSECONDS);
+    }
+    long dueNanos = drawDueNanos(queueingNanos);
     queuedBytes += length + CHUNK_OVERHEAD_BYTES;
     enqueueEvent(new Chunk(dueNanos, channel.alloc().directBuffer(length).writeBytes(bytes)));
     updateBackpressure();
@@ -91,13 +101,13 @@ final class DelayLine {
 
   /** Runs {@code connector}, which sets the destination, after the link's delay. */
   void enqueueConnect(Runnable connector) {
-    enqueueEvent(new Connect(drawDueNanos(), connector));
+    enqueueEvent(new Connect(drawDueNanos(0), connector));
   }
 
   /** Applies {@code closer} to the destination after the link's delay and all earlier bytes. */
   void enqueueClose(Consumer<SocketChannel> closer) {
     if (!discarding) {
-      enqueueEvent(new Close(drawDueNanos(), closer));
+      enqueueEvent(new Close(drawDueNanos(0), closer));
     }
   }
 
@@ -127,13 +137,19 @@ final class DelayLine {
   void updateBackpressure() {
     // Netty removes a socket from epoll at its end of stream, and a later read request fails.
     if (source != null && source.isActive() && !source.isInputShutdown()) {
-      boolean writable = destination == null || destination.isWritable();
+      boolean writable = !blockedByCap && (destination == null || destination.isWritable());
       source.config().setAutoRead(discarding || (writable && queuedBytes < MAX_QUEUED_BYTES));
     }
   }
 
-  private long drawDueNanos() {
-    lastDueNanos = Math.max(lastDueNanos, System.nanoTime() + link.drawDelayNanos());
+  private void unblockSender() {
+    blockedByCap = false;
+    updateBackpressure();
+  }
+
+  private long drawDueNanos(long queueingNanos) {
+    lastDueNanos =
+        Math.max(lastDueNanos, System.nanoTime() + queueingNanos + link.drawDelayNanos());
     return lastDueNanos;
   }
 

@@ -17,6 +17,7 @@ import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,11 +32,14 @@ final class DelayRelay implements AutoCloseable {
 
   private record Direction(String sender, String receiver) {}
 
+  private record CappedDirection(Direction direction, TransmitQueue queue) {}
+
   private final EventLoopGroup eventLoops;
   private final Map<EventExecutor, LatenessRecorder> recorders = new ConcurrentHashMap<>();
   private final Set<RelayConnection> connections = ConcurrentHashMap.newKeySet();
   private final Map<Direction, Link> links = new HashMap<>();
   private final Map<Long, List<Impairment>> faults = new HashMap<>();
+  private final Map<Long, List<CappedDirection>> capFaults = new HashMap<>();
   private long lastFaultId;
 
   DelayRelay(int threadCount) {
@@ -88,23 +92,46 @@ final class DelayRelay implements AutoCloseable {
   /** Applies a fault on top of those in force, and returns its id. */
   synchronized long addFault(List<Impairment> impairments) {
     for (Impairment impairment : impairments) {
-      if (!links.containsKey(new Direction(impairment.sender(), impairment.receiver()))) {
-        throw new IllegalArgumentException(
-            "no link from " + impairment.sender() + " to " + impairment.receiver());
-      }
+      requireDirection(impairment.sender(), impairment.receiver());
     }
     faults.put(++lastFaultId, List.copyOf(impairments));
     applyFaults();
     return lastFaultId;
   }
 
+  /** Applies the caps as one fault on top of those in force, and returns its id. */
+  synchronized long addCaps(List<BandwidthCap> caps) {
+    List<CappedDirection> directions = new ArrayList<>();
+    for (BandwidthCap cap : caps) {
+      TransmitQueue outbound = new TransmitQueue(cap.megabitsPerSecond());
+      TransmitQueue inbound = new TransmitQueue(cap.megabitsPerSecond());
+      for (String peer : cap.peers()) {
+        directions.add(new CappedDirection(requireDirection(cap.party(), peer), outbound));
+        directions.add(new CappedDirection(requireDirection(peer, cap.party()), inbound));
+      }
+    }
+    capFaults.put(++lastFaultId, directions);
+    applyFaults();
+    return lastFaultId;
+  }
+
+  private Direction requireDirection(String sender, String receiver) {
+    Direction direction = new Direction(sender, receiver);
+    if (!links.containsKey(direction)) {
+      throw new IllegalArgumentException("no link from " + sender + " to " + receiver);
+    }
+    return direction;
+  }
+
   synchronized void removeFault(long faultId) {
+    capFaults.remove(faultId);
     faults.remove(faultId);
     applyFaults();
   }
 
   synchronized void removeAllFaults() {
     faults.clear();
+    capFaults.clear();
     applyFaults();
   }
 
@@ -119,6 +146,12 @@ final class DelayRelay implements AutoCloseable {
           link.setImpairment(
               impairments.stream().anyMatch(Impairment::cut),
               impairments.stream().mapToDouble(Impairment::extraDelayMs).sum());
+          link.setTransmitQueues(
+              capFaults.values().stream()
+                  .flatMap(List::stream)
+                  .filter(capped -> capped.direction().equals(direction))
+                  .map(CappedDirection::queue)
+                  .toList());
         });
     connections.forEach(RelayConnection::resumeForwarding);
   }

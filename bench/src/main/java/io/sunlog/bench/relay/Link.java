@@ -1,5 +1,6 @@
 package io.sunlog.bench.relay;
 
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** One direction between two parties. The control thread writes it and the event loops read it. */
@@ -8,6 +9,7 @@ final class Link {
   private final double jitterFraction;
   private volatile boolean cut;
   private volatile long extraDelayNanos;
+  private volatile List<TransmitQueue> transmitQueues = List.of();
 
   Link(double delayMs, double jitterPercent) {
     this.baseDelayNanos = Math.round(delayMs * 1e6);
@@ -21,6 +23,19 @@ final class Link {
   void setImpairment(boolean cut, double extraDelayMs) {
     this.extraDelayNanos = Math.round(extraDelayMs * 1e6);
     this.cut = cut;
+  }
+
+  void setTransmitQueues(List<TransmitQueue> transmitQueues) {
+    this.transmitQueues = transmitQueues;
+  }
+
+  /** Queues {@code byteCount} bytes at each capped end, and returns the longest queueing delay. */
+  long enqueueBytes(int byteCount) {
+    long delayNanos = 0;
+    for (TransmitQueue queue : transmitQueues) {
+      delayNanos = Math.max(delayNanos, queue.enqueueBytes(byteCount, System.nanoTime()));
+    }
+    return delayNanos;
   }
 
   long drawDelayNanos() {

@@ -20,28 +20,39 @@ public final class RelayClient {
 
   /** Applies a fault on top of those in force, and returns its id. */
   public long addFault(List<Impairment> impairments) throws IOException {
-    return sendRequest(Operation.ADD_FAULT, 0, impairments).faultId();
+    return sendRequest(Operation.ADD_FAULT, 0, impairments, List.of()).faultId();
+  }
+
+  /** Applies the caps as one fault on top of those in force, and returns its id. */
+  public long addCaps(List<BandwidthCap> caps) throws IOException {
+    return sendRequest(Operation.ADD_CAPS, 0, List.of(), caps).faultId();
   }
 
   public void removeFault(long faultId) throws IOException {
-    sendRequest(Operation.REMOVE_FAULT, faultId, List.of());
+    sendRequest(Operation.REMOVE_FAULT, faultId);
   }
 
   public void removeAllFaults() throws IOException {
-    sendRequest(Operation.REMOVE_ALL_FAULTS, 0, List.of());
+    sendRequest(Operation.REMOVE_ALL_FAULTS, 0);
   }
 
   public RelayStatistics getStatistics() throws IOException {
-    return Objects.requireNonNull(sendRequest(Operation.GET_STATISTICS, 0, List.of()).statistics());
+    return Objects.requireNonNull(sendRequest(Operation.GET_STATISTICS, 0).statistics());
   }
 
   public void resetStatistics() throws IOException {
-    sendRequest(Operation.RESET_STATISTICS, 0, List.of());
+    sendRequest(Operation.RESET_STATISTICS, 0);
   }
 
-  private Response sendRequest(Operation operation, long faultId, List<Impairment> impairments)
+  private Response sendRequest(Operation operation, long faultId) throws IOException {
+    return sendRequest(operation, faultId, List.of(), List.of());
+  }
+
+  private Response sendRequest(
+      Operation operation, long faultId, List<Impairment> impairments, List<BandwidthCap> caps)
       throws IOException {
-    Request request = new Request(RelayConfiguration.VERSION, operation, faultId, impairments);
+    Request request =
+        new Request(RelayConfiguration.VERSION, operation, faultId, impairments, caps);
     Response response;
     try (Socket socket = new Socket(Proxy.NO_PROXY)) {
       socket.setSoTimeout(ControlProtocol.TIMEOUT_MS);

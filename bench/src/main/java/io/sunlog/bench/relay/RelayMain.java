@@ -61,6 +61,9 @@ public final class RelayMain {
         case ADD_FAULT -> {
           return new Response(null, relay.addFault(request.impairments()), null);
         }
+        case ADD_CAPS -> {
+          return new Response(null, relay.addCaps(request.caps()), null);
+        }
         case GET_STATISTICS -> {
           return new Response(null, 0, relay.getStatistics());
         }

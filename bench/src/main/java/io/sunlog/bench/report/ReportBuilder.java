@@ -42,6 +42,8 @@ public final class ReportBuilder {
   /** A leader can move ahead of the load, so the region that is hot this much later counts. */
   private static final long HANDOFF_LEAD_NANOS = 5 * Schedule.NANOS_PER_SECOND;
 
+  private static final double IN_FLIGHT_SECONDS = 0.25;
+
   private final Workload workload;
   private final @Nullable Topology topology;
   private final Measurements measurements;
@@ -205,6 +207,15 @@ public final class ReportBuilder {
         .forEach((region, nanos) -> gapSeconds.put(region, Schedule.toSeconds(nanos)));
     Function<Second, Latency> getHotWrites =
         second -> Objects.requireNonNull(second.regions().get(hotRegion)).writes();
+    double endSeconds =
+        Math.min(
+            nextFaultSeconds,
+            Schedule.toSeconds(fault.endNanos() + OutageCalculator.RECOVERY_NANOS));
+    List<Report.RegionSecond> hotSeconds =
+        seconds.stream()
+            .filter(second -> isAttributedToFault(second, startSeconds, endSeconds))
+            .map(second -> Objects.requireNonNull(second.regions().get(hotRegion)))
+            .toList();
     OptionalDouble survivorFloorMillis =
         topology == null
             ? OptionalDouble.empty()
@@ -218,6 +229,9 @@ public final class ReportBuilder {
         fault.peers(),
         formatConstant(fault.cause()),
         Schedule.toSeconds(outage.outageNanos()),
+        hotRegion,
+        hotSeconds.stream().mapToDouble(second -> second.writes().p99Ms()).max().orElse(0),
+        hotSeconds.stream().mapToDouble(second -> second.reads().p99Ms()).max().orElse(0),
         RecoveryTime.computeSeconds(seconds, Second::all, startSeconds, nextFaultSeconds),
         RecoveryTime.computeSeconds(seconds, getHotWrites, startSeconds, nextFaultSeconds),
         survivorFloorMillis.isEmpty()
@@ -230,6 +244,17 @@ public final class ReportBuilder {
                 nextFaultSeconds),
         outage.connectedRegions(),
         gapSeconds);
+  }
+
+  /**
+   * A fault also delays the operations in flight, which may belong to the second before it. So the
+   * seconds that end shortly before {@code endSeconds} are left to the next fault.
+   */
+  private static boolean isAttributedToFault(
+      Second second, double startSeconds, double endSeconds) {
+    double inFlightUntilSeconds = second.atS() + second.durationS() + IN_FLIGHT_SECONDS;
+    return inFlightUntilSeconds > startSeconds
+        && (inFlightUntilSeconds <= endSeconds || second.atS() <= startSeconds);
   }
 
   private List<TimelineEntry> buildTimeline() {

@@ -2,8 +2,12 @@ package io.sunlog.bench.report;
 
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.node.DoubleNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import io.sunlog.bench.report.Report.RegionSecond;
 import io.sunlog.bench.statistics.Latency;
 import java.io.IOException;
@@ -55,11 +59,27 @@ public final class ReportFiles {
   public static Report readReport(Path directory) throws IOException {
     Path file = directory.resolve(JSON_FILE_NAME);
     try {
-      return MAPPER.readValue(Files.readAllBytes(file), Report.class);
+      ObjectNode tree = MAPPER.readValue(Files.readAllBytes(file), ObjectNode.class);
+      addOptionalFields(tree);
+      return MAPPER.treeToValue(tree, Report.class);
     } catch (JacksonException failure) {
       throw new IOException(
           file + " is not a report of this version of sunlog: " + failure.getOriginalMessage(),
           failure);
+    }
+  }
+
+  /** A report of an earlier release lacks these fields. */
+  private static void addOptionalFields(ObjectNode report) {
+    DoubleNode unmeasured = DoubleNode.valueOf(Double.NaN);
+    for (JsonNode latency : report.findParents("p99_ms")) {
+      ((ObjectNode) latency).putIfAbsent("p999_ms", unmeasured);
+    }
+    for (JsonNode node : report.findParents("write_outage_s")) {
+      ObjectNode fault = (ObjectNode) node;
+      fault.putIfAbsent("home_region", TextNode.valueOf(""));
+      fault.putIfAbsent("worst_second_write_p99_ms", unmeasured);
+      fault.putIfAbsent("worst_second_read_p99_ms", unmeasured);
     }
   }
 

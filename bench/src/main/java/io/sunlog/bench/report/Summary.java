@@ -171,6 +171,10 @@ public final class Summary {
                 sale.name(),
                 formatNumber(sale.floorMs()),
                 formatPercentiles(home.settledSaleWrites()),
+                formatNumber(
+                    home.settledSaleWrites().count() == 0
+                        ? null
+                        : home.settledSaleWrites().p999Ms()),
                 formatPercentiles(home.saleWrites()),
                 formatNumber(phase.lastLeaderMoveS()),
                 otherRegions));
@@ -182,6 +186,7 @@ public final class Summary {
             "sale",
             "floor ms",
             "settled p50/p99",
+            "settled p99.9",
             "whole p50/p99",
             "moved at s",
             "other regions' write p99"),
@@ -216,6 +221,9 @@ public final class Summary {
                   + (fault.connectedRegions().isEmpty()
                       ? " (only while a quorum was connected)"
                       : ""),
+              formatNumber(fault.worstSecondWriteP99Ms())
+                  + " / "
+                  + formatNumber(fault.worstSecondReadP99Ms()),
               formatNumber(fault.p99RecoveryS()),
               formatNumber(fault.hotWriteP99RecoveryS()),
               formatNumber(fault.survivorFloorRecoveryS())));
@@ -228,6 +236,7 @@ public final class Summary {
             "targets",
             "fired by",
             "write outage s",
+            "worst s p99 write/read",
             "p99 normal after s",
             "hot writes normal after s",
             "at survivors' floor after s"),

@@ -75,13 +75,14 @@ public final class LatencyHistogram {
   public Latency getSummary() {
     long count = histogram.getTotalCount();
     if (count == 0) {
-      return new Latency(0, 0, 0, 0, 0);
+      return new Latency(0, 0, 0, 0, 0, 0);
     }
     return new Latency(
         count,
         Math.round((double) sumMicros / (double) count) / 1e3,
         getPercentileMillis(50),
         getPercentileMillis(99),
+        getPercentileMillis(99.9),
         maxMicros / 1e3);
   }
 

@@ -1,6 +1,9 @@
 package io.sunlog.bench.workload;
 
+import io.sunlog.bench.cluster.FaultParameter;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param peers the other side of a cut; empty for other actions
  * @param durationSeconds the time until the restart, resume or heal; infinite if the fault lasts
  *     until the load ends
+ * @param parameters the values that the action needs
  * @param ageSeconds for a rollback, how long before {@code atSeconds} the copy is taken
  */
 public record Fault(
@@ -20,7 +24,7 @@ public record Fault(
     List<String> peers,
     double durationSeconds,
     boolean oneWay,
-    double extraMillis,
+    Map<FaultParameter, Double> parameters,
     double ageSeconds) {
 
   /** What a fault does to its targets. */
@@ -33,13 +37,20 @@ public record Fault(
     ROLLBACK,
     ISOLATE,
     CUT,
-    DELAY
+    DELAY,
+    CAP,
+    THROTTLE,
+    SLOW_DISK
   }
 
   /** The reconfigurations that can fire a fault. */
   public enum Trigger {
     HANDOFF,
     QUORUM_CHANGE
+  }
+
+  public double getParameter(FaultParameter parameter) {
+    return Objects.requireNonNull(parameters.get(parameter), parameter.getKey());
   }
 
   Fault applyTimeScale(double timeScale) {
@@ -51,7 +62,7 @@ public record Fault(
         peers,
         durationSeconds * timeScale,
         oneWay,
-        extraMillis,
+        parameters,
         ageSeconds * timeScale);
   }
 
@@ -64,7 +75,7 @@ public record Fault(
         newPeers,
         durationSeconds,
         oneWay,
-        extraMillis,
+        parameters,
         ageSeconds);
   }
 }

@@ -1,17 +1,18 @@
 package io.sunlog.bench.workload;
 
+import io.sunlog.bench.cluster.FaultParameter;
 import io.sunlog.bench.workload.Fault.Action;
 import io.sunlog.bench.workload.Fault.Trigger;
 import io.sunlog.yaml.YamlValue;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 
 /** Parses one entry of a workload's fault list. */
 final class FaultParser {
-  private static final double MAX_EXTRA_MILLIS = 60_000;
-
   private FaultParser() {}
 
   static Fault parseFault(YamlValue fault, double totalSeconds) {
@@ -20,12 +21,19 @@ final class FaultParser {
         new ArrayList<>(List.of("at_s", "after", "action", "targets", "duration_s"));
     keys.addAll(
         switch (action) {
-          case KILL, RESTART, PAUSE, WIPE -> List.of();
+          case KILL, RESTART, PAUSE, WIPE, CAP, THROTTLE, SLOW_DISK -> List.of();
           case ROLLBACK -> List.of("age_s");
           case ISOLATE -> List.of("one_way");
-          case CUT -> List.of("peers", "one_way");
-          case DELAY -> List.of("extra_ms", "peers", "one_way");
+          case CUT, DELAY -> List.of("peers", "one_way");
         });
+    List<FaultParameter> parameters =
+        switch (action) {
+          case DELAY, SLOW_DISK -> List.of(FaultParameter.EXTRA_MS);
+          case CAP -> List.of(FaultParameter.MBIT_S);
+          case THROTTLE -> List.of(FaultParameter.STALL_MS, FaultParameter.RUN_MS);
+          default -> List.of();
+        };
+    parameters.forEach(parameter -> keys.add(parameter.getKey()));
     fault.allowKeys(keys.toArray(String[]::new));
     YamlValue atValue = fault.getValue("at_s");
     double atSeconds = atValue.asDouble(0, Schedule.MAX_DURATION_SECONDS);
@@ -45,8 +53,18 @@ final class FaultParser {
             .map(value -> value.asDouble(0, Schedule.MAX_DURATION_SECONDS))
             .orElse(action == Action.RESTART ? 0 : Double.POSITIVE_INFINITY),
         fault.findValue("one_way").map(YamlValue::asBoolean).orElse(false),
-        action == Action.DELAY ? fault.getValue("extra_ms").asDouble(0, MAX_EXTRA_MILLIS) : 0,
+        parseParameters(fault, parameters),
         action == Action.ROLLBACK ? fault.getValue("age_s").asDouble(0, atSeconds) : 0);
+  }
+
+  private static Map<FaultParameter, Double> parseParameters(
+      YamlValue fault, List<FaultParameter> parameters) {
+    Map<FaultParameter, Double> values = new EnumMap<>(FaultParameter.class);
+    for (FaultParameter parameter : parameters) {
+      YamlValue value = fault.getValue(parameter.getKey());
+      values.put(parameter, value.asDouble(parameter.getMinimum(), parameter.getMaximum()));
+    }
+    return values;
   }
 
   private static List<String> parseTargets(YamlValue value) {

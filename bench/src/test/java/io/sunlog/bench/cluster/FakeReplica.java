@@ -6,10 +6,13 @@ import java.io.File;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 
 /**
- * A replica process that answers every HTTP request with a status that names its leader setting.
+ * A replica process that answers every HTTP request with a status that names its leader setting. It
+ * answers {@code /sync} after an fsync.
  */
 public final class FakeReplica {
   private FakeReplica() {}
@@ -30,6 +33,11 @@ public final class FakeReplica {
     server.createContext(
         "/",
         exchange -> {
+          if (exchange.getRequestURI().getPath().equals("/sync")) {
+            try (FileChannel channel = FileChannel.open(Path.of(arguments[2]))) {
+              channel.force(false);
+            }
+          }
           exchange.sendResponseHeaders(200, status.length);
           exchange.getResponseBody().write(status);
           exchange.close();

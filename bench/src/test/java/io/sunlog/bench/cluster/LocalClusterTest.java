@@ -126,6 +126,40 @@ class LocalClusterTest {
   }
 
   @Test
+  void slowDiskAndThrottleLastUntilTheHeal() throws IOException {
+    LocalCluster cluster = startCluster(TOPOLOGY, 0, SETTINGS);
+    ReplicaProbe probe = createProbe();
+    Endpoint endpoint = cluster.getDirectEndpoints().getFirst();
+    ProcessIdentity process = readState().getProcess("a-1").identity();
+
+    cluster.slowDisks(FIRST, 300);
+    long startNanos = System.nanoTime();
+    assertThat(Polling.waitUntil(() -> probe.checkHealth(endpoint, "/sync"), TIMEOUT)).isTrue();
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThanOrEqualTo(Duration.ofMillis(300));
+
+    cluster.throttleReplicas(FIRST, 100, 100);
+    assertThat(Polling.waitUntil(process::isStopped, TIMEOUT)).isTrue();
+    assertThat(Polling.waitUntil(() -> !process.isStopped(), TIMEOUT)).isTrue();
+    cluster.pauseReplicas(FIRST);
+    assertThat(Polling.waitUntil(process::isStopped, TIMEOUT)).isTrue();
+    assertThat(Polling.waitUntil(() -> !process.isStopped(), Duration.ofMillis(500))).isFalse();
+    assertThatThrownBy(() -> cluster.slowDisks(FIRST, 1)).hasMessageContaining("a-1 is paused");
+    cluster.resumeReplicas(FIRST);
+
+    cluster.slowDisks(FIRST, 600_000);
+    cluster.throttleReplicas(FIRST, 60_000, 1);
+    assertThat(Polling.waitUntil(process::isStopped, TIMEOUT)).isTrue();
+    cluster.healCluster();
+    assertThat(Polling.waitUntil(process::isStopped, Duration.ofSeconds(1))).isFalse();
+    assertThat(Polling.waitUntil(() -> probe.checkHealth(endpoint, "/sync"), TIMEOUT)).isTrue();
+
+    cluster.throttleReplicas(FIRST, 100, 100);
+    cluster.stop();
+    assertNothingRuns();
+  }
+
+  @Test
   void namesABusyPort() throws IOException {
     try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.ofLiteral(PortLayout.HOST))) {
       assertThatThrownBy(() -> startCluster(TOPOLOGY, socket.getLocalPort(), SETTINGS))

@@ -100,7 +100,8 @@ class OutageCalculatorTest {
   }
 
   private static FaultRecord createFault(Action action, double start, double end, String... ids) {
-    Fault fault = new Fault(start, null, action, List.of(ids), List.of(), end - start, false, 0, 0);
+    Fault fault =
+        new Fault(start, null, action, List.of(ids), List.of(), end - start, false, Map.of(), 0);
     return new FaultRecord(
         fault, FaultRecord.Cause.TIME, List.of(ids), List.of(), toNanos(start), toNanos(end));
   }

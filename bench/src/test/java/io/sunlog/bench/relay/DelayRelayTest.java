@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
@@ -192,6 +193,31 @@ class DelayRelayTest {
     client.close();
     assertThat(server.getInputStream().transferTo(OutputStream.nullOutputStream()))
         .isEqualTo(sentBytes);
+  }
+
+  @Test
+  void capIsSharedByAllLinksOfAPartyInEachDirection() throws IOException {
+    Connection first = openConnection("a", "b", 2);
+    Connection second = openConnection("c", "a", 2);
+    relay.addCaps(List.of(new BandwidthCap("a", List.of("b", "c"), 1)));
+
+    // At 1 Mbit/s, twice 20,000 bytes take 320 ms.
+    assertThat(transferBytes(Map.of(first.client, first.server, second.server, second.client)))
+        .isGreaterThanOrEqualTo(Duration.ofMillis(320));
+    assertThat(transferBytes(Map.of(first.server, first.client, second.client, second.server)))
+        .isGreaterThanOrEqualTo(Duration.ofMillis(320));
+  }
+
+  private static Duration transferBytes(Map<Socket, Socket> receiverBySender) throws IOException {
+    byte[] payload = new byte[20_000];
+    long startNanos = System.nanoTime();
+    for (Socket sender : receiverBySender.keySet()) {
+      sender.getOutputStream().write(payload);
+    }
+    for (Socket receiver : receiverBySender.values()) {
+      assertThat(receiver.getInputStream().readNBytes(payload.length)).isEqualTo(payload);
+    }
+    return Duration.ofNanos(System.nanoTime() - startNanos);
   }
 
   @Test

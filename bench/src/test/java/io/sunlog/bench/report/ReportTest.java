@@ -158,6 +158,43 @@ class ReportTest {
   }
 
   @Test
+  void faultHasTheWorstSecondsOfTheHomeRegion() throws IOException {
+    tokyoSale = regions.getFirst().phases().getFirst();
+    recordOperation(OperationClass.SALE_WRITE, 6, 1200, Completion.OK);
+    // Virginia is the busiest region of the first phase.
+    tokyoSale =
+        regions.stream()
+            .filter(region -> region.region().equals("virginia"))
+            .findFirst()
+            .orElseThrow()
+            .phases()
+            .getFirst();
+    recordOperation(OperationClass.READ, 2, 900, Completion.OK);
+    recordOperation(OperationClass.READ, 7, 300, Completion.OK);
+    recordOperation(OperationClass.SALE_WRITE, 4, 600, Completion.OK);
+    recordOperation(OperationClass.SALE_WRITE, 8, 200, Completion.OK);
+
+    Report.FaultReport kill = buildReport(0.1).faults().getFirst();
+
+    assertThat(kill.homeRegion()).isEqualTo("virginia");
+    assertThat(kill.worstSecondWriteP99Ms()).isEqualTo(600);
+    assertThat(kill.worstSecondReadP99Ms()).isEqualTo(300);
+  }
+
+  @Test
+  void separatesP999FromP99AndTheMaximum() throws IOException {
+    for (int count = 0; count < 2000; count++) {
+      int millis = count == 0 ? 900 : count < 10 ? 500 : 100;
+      recordOperation(OperationClass.SALE_WRITE, 40, millis, Completion.OK);
+    }
+
+    Latency writes = buildReport(0.1).phases().get(1).writes();
+
+    assertThat(writes.p99Ms()).isBetween(100.0, 101.0);
+    assertThat(writes.p999Ms()).isBetween(500.0, 501.0);
+  }
+
+  @Test
   void survivorFloorLeavesOutTheTargetsOfTheFault() throws IOException {
     tokyoSale = regions.getFirst().phases().getFirst();
     Topology topology = Topology.loadDefault();
@@ -231,10 +268,26 @@ class ReportTest {
             "replication_quorum");
     assertThat(json.at("/phases/1/regions/tokyo/settled_sale_writes").fieldNames())
         .toIterable()
-        .containsExactly("count", "mean_ms", "p50_ms", "p99_ms", "max_ms");
+        .containsExactly("count", "mean_ms", "p50_ms", "p99_ms", "p999_ms", "max_ms");
     assertThat(Files.readString(directory.resolve("report.html")))
         .contains("<svg", "&lt;script&gt;")
         .doesNotContain("<script>");
+  }
+
+  @Test
+  void readsReportWithoutTheFieldsThatAnEarlierReleaseLacks(@TempDir Path directory)
+      throws IOException {
+    ReportFiles.writeFiles(buildReport(0.1), directory);
+    Path file = directory.resolve("report.json");
+    Files.writeString(
+        file,
+        Files.readString(file)
+            .replaceAll("\"(p999_ms|home_region|worst_second_(write|read)_p99_ms)\".*", ""));
+
+    Report report = ReportFiles.readReport(directory);
+
+    assertThat(report.phases().getFirst().all().p999Ms()).isNaN();
+    assertThat(report.faults().getFirst().worstSecondReadP99Ms()).isNaN();
   }
 
   @Test
@@ -289,10 +342,11 @@ class ReportTest {
 
   private Report buildReport(double latenessP99Millis) throws IOException {
     List<String> targets = List.of("seoul-1");
-    Fault fault = new Fault(5, null, Fault.Action.KILL, targets, List.of(), 1, false, 0, 0);
+    Fault fault = new Fault(5, null, Fault.Action.KILL, targets, List.of(), 1, false, Map.of(), 0);
     FaultRecord record =
         new FaultRecord(fault, FaultRecord.Cause.TIME, targets, List.of(), toNanos(5), toNanos(6));
-    Latency lateness = new Latency(1, 0, 0, latenessP99Millis, latenessP99Millis);
+    Latency lateness =
+        new Latency(1, 0, 0, latenessP99Millis, latenessP99Millis, latenessP99Millis);
     Measurements measurements =
         new Measurements(
             0,

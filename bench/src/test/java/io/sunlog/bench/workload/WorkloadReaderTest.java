@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.within;
 
+import io.sunlog.bench.cluster.FaultParameter;
 import io.sunlog.bench.workload.Fault.Action;
 import io.sunlog.bench.workload.Fault.Trigger;
 import java.io.IOException;
@@ -46,7 +47,8 @@ class WorkloadReaderTest {
   @ParameterizedTest
   @CsvSource({
     "follow-the-sun, 4, 560, 0", "browse-then-buy, 4, 160, 0", "oscillation, 60, 300, 0",
-    "two-sales, 1, 90, 0", "faults-at-peak, 2, 220, 8", "faults-at-resize, 6, 240, 5"
+    "two-sales, 1, 90, 0", "faults-at-peak, 2, 220, 8", "faults-at-resize, 6, 240, 5",
+    "failover, 3, 255, 12", "surge, 4, 105, 0", "wipes-under-cap, 1, 90, 3"
   })
   void readsSampleWorkload(String name, int phaseCount, long seconds, int faultCount)
       throws IOException {
@@ -94,11 +96,13 @@ class WorkloadReaderTest {
                 List.of(),
                 15,
                 false,
-                0,
+                Map.of(),
                 0));
     assertThat(faults.get(4).oneWay()).isTrue();
     assertThat(faults.get(6).ageSeconds()).isEqualTo(10);
-    assertThat(readSample("faults-at-resize").faults().getLast().extraMillis()).isEqualTo(800);
+    assertThat(
+            readSample("faults-at-resize").faults().getLast().getParameter(FaultParameter.EXTRA_MS))
+        .isEqualTo(800);
   }
 
   @ParameterizedTest
@@ -115,6 +119,9 @@ class WorkloadReaderTest {
         "action: kill|action: crash|faults[0].action: expected one of kill",
         "action: kill|action: cut|the key peers is missing",
         "action: kill|action: kill, age_s: 1|faults[0].age_s: unknown key",
+        "action: kill|action: cap, mbit_s: 0|faults[0].mbit_s: expected a number from 1",
+        "action: kill|action: throttle, stall_ms: 20|the key run_ms is missing",
+        "action: kill|action: slow_disk|the key extra_ms is missing",
         "at_s: 5|at_s: 30|not before the end of the phases",
         "clients: 10|clients: 0|clients: expected an integer from 1",
       })
