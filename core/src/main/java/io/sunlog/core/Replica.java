@@ -12,6 +12,8 @@ import io.sunlog.core.disk.SnapshotDescriptor;
 import io.sunlog.core.election.Candidate;
 import io.sunlog.core.election.TermState;
 import io.sunlog.core.election.Voter;
+import io.sunlog.core.feed.FeedCoverage;
+import io.sunlog.core.feed.FeedHistory;
 import io.sunlog.core.gateway.Gateway;
 import io.sunlog.core.gateway.Router;
 import io.sunlog.core.host.BatchExecutor;
@@ -26,6 +28,7 @@ import io.sunlog.core.leader.LeaderRole;
 import io.sunlog.core.lease.Grantor;
 import io.sunlog.core.lease.LeaseHolder;
 import io.sunlog.core.lease.Leases;
+import io.sunlog.core.log.AppliedEntry;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.message.Message;
@@ -48,6 +51,7 @@ import io.sunlog.core.tuning.ScopeDemand;
 import io.sunlog.core.tuning.ScopeMeter;
 import io.sunlog.core.tuning.Tuner;
 import io.sunlog.statemachine.StateMachine;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -80,6 +84,7 @@ public final class Replica {
   private final ReadCoordinator reads;
   private final Administrator administrator;
   private final Gateway gateway;
+  private final FeedHistory feedHistory;
   private final Reporter reporter;
 
   private final ReplicaContext.Stopwatch sinceHeartbeat;
@@ -131,6 +136,7 @@ public final class Replica {
             administrator,
             new DisasterRecovery(context, local, recovery, candidate));
     gateway = new Gateway(context, local, recovery, router, executors, loadMeter);
+    feedHistory = new FeedHistory(context, local, router::isServing);
     reporter =
         new Reporter(
             context,
@@ -144,6 +150,7 @@ public final class Replica {
             router,
             leases,
             loadMeter,
+            feedHistory,
             new LatestReport());
     sinceHeartbeat = context.createStopwatch();
   }
@@ -184,8 +191,31 @@ public final class Replica {
               replicator == null ? Long.MAX_VALUE : replicator.getNeededIndex());
       case DiskEvent.ChunkRead read -> snapshotSender.completeRead(read);
       case DiskEvent.ChunkWritten(int sizeBytes) -> snapshotReceiver.completeChunkWrite(sizeBytes);
+      case DiskEvent.HistoryEvent completed -> feedHistory.completeDiskRequest(completed);
       case DiskEvent.SnapshotInstalled installed -> installSnapshot(installed);
     }
+  }
+
+  /**
+   * Takes storage's present {@code coverage}. The host calls this before each {@link #advanceTime}.
+   */
+  public void setFeedCoverage(FeedCoverage coverage) {
+    feedHistory.setCoverage(coverage);
+  }
+
+  /**
+   * Reads up to {@code maxCount} records and about {@code maxBytes} from a gap in the change feed.
+   * {@code callback} is called once, on this thread, and must not call back. It gets no records if
+   * no peer has sent them after 3 s, or if {@code fromIndex} is no longer in a gap.
+   */
+  public void readFeedFromPeer(
+      long fromIndex,
+      int maxCount,
+      int maxBytes,
+      Consumer<List<AppliedEntry>> callback,
+      ClockReading now) {
+    context.advanceClocks(now);
+    feedHistory.readFromPeer(fromIndex, maxCount, maxBytes, callback);
   }
 
   /** Prepares a planned stop. {@link ReplicaStatus#drainPhase} tells when that is complete. */
@@ -207,6 +237,7 @@ public final class Replica {
       follower.advanceTime();
     }
     snapshotReceiver.advanceTime();
+    feedHistory.advanceTime();
     reads.advanceTime();
     gateway.advanceTime();
     if (sinceHeartbeat.restartIfElapsed(Timeouts.HEARTBEAT_INTERVAL)) {
@@ -239,6 +270,7 @@ public final class Replica {
     reads.flush();
     administrator.completeAppliedChanges();
     snapshotter.saveSnapshotIfDue();
+    feedHistory.flush();
     applier.executeQueuedWork();
     recovery.promoteIfEligible();
     flushDisk();
@@ -367,6 +399,7 @@ public final class Replica {
       }
       case Message.ProxyRequest request ->
           gateway.handleProxyRequest(sender, senderBootId, request);
+      case Message.FeedMessage feed -> feedHistory.handleMessage(sender, feed);
       case Message.ProxyReply reply -> gateway.handleProxyReply(reply);
       case Message.SnapshotChunkRequest request -> snapshotSender.handleRequest(sender, request);
       case Message.SnapshotChunk chunk -> snapshotReceiver.handleChunk(sender, chunk);
@@ -403,6 +436,7 @@ public final class Replica {
     AppliedState state = snapshotReceiver.completeInstall(event);
     if (state != null) {
       applier.installState(state);
+      feedHistory.skipThrough(event.snapshot().position().index());
       snapshotter.completeInstall(event.snapshot());
       gateway.resendAllRequests();
     }

@@ -3,6 +3,7 @@ package io.sunlog.core;
 import io.sunlog.core.apply.Applier;
 import io.sunlog.core.disk.SnapshotDescriptor;
 import io.sunlog.core.election.Candidate;
+import io.sunlog.core.feed.FeedHistory;
 import io.sunlog.core.gateway.Router;
 import io.sunlog.core.host.LocalState;
 import io.sunlog.core.host.ReplicaContext;
@@ -36,6 +37,7 @@ record Reporter(
     Router router,
     Leases leases,
     LoadMeter loadMeter,
+    FeedHistory feedHistory,
     LatestReport latest) {
 
   Message.Heartbeat createHeartbeat() {
@@ -64,7 +66,8 @@ record Reporter(
         local.disk().getSyncMicros(),
         loadMeter.sampleLoad(),
         leases.holdsTermLease(),
-        measurements.requests().countReads());
+        measurements.requests().countReads(),
+        feedHistory.getReportedCoverage());
   }
 
   ReplicaStatus createStatus(int pendingRequestCount) {

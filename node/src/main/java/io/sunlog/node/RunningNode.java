@@ -15,9 +15,11 @@ import io.sunlog.core.request.Request;
 import io.sunlog.node.backup.Backup;
 import io.sunlog.node.loop.BackgroundLogger;
 import io.sunlog.node.loop.DiskWorkers;
+import io.sunlog.node.loop.FeedAccess;
 import io.sunlog.node.loop.ProtocolClock;
 import io.sunlog.node.loop.ProtocolLoop;
 import io.sunlog.node.metrics.NodeCounters;
+import io.sunlog.node.storage.FeedPage.Missing;
 import io.sunlog.node.storage.LocalFileSystem;
 import io.sunlog.node.storage.Storage;
 import io.sunlog.node.storage.StorageIdentity;
@@ -44,6 +46,7 @@ final class RunningNode implements SunlogNode {
   private final Storage storage;
   private final BackgroundLogger logger;
   private final DiskWorkers diskWorkers;
+  private final FeedAccess feedAccess;
   private final ProtocolLoop loop;
   private final Thread protocolThread;
   private final List<InetSocketAddress> peerAddresses;
@@ -74,6 +77,7 @@ final class RunningNode implements SunlogNode {
     this.peerAddresses = new CopyOnWriteArrayList<>(configuration.peerAddresses());
     this.logger = logger;
     this.diskWorkers = new DiskWorkers(storage, this::handleDiskEvent, this::handleDiskFailure);
+    this.feedAccess = new FeedAccess(storage::getFeedCoverage);
     this.loop =
         new ProtocolLoop(
             new TransportOptions(
@@ -94,6 +98,7 @@ final class RunningNode implements SunlogNode {
                     batchExecutor,
                     ProtocolClock.readClocks()),
             diskWorkers::submitRequest,
+            feedAccess,
             logger);
     // Netty's allocator keeps its caches only on this kind of thread.
     this.protocolThread = new FastThreadLocalThread(this::runProtocolThread, "sunlog-protocol");
@@ -170,17 +175,28 @@ final class RunningNode implements SunlogNode {
 
   @Override
   public FeedPage readFeed(long fromIndex, int maxRecordCount, int maxBytes) throws IOException {
+    var page = readLocalFeed(fromIndex, maxRecordCount, maxBytes);
+    if (page instanceof Missing) {
+      List<AppliedEntry> records = feedAccess.readFromPeer(fromIndex, maxRecordCount, maxBytes);
+      if (!records.isEmpty()) {
+        return new FeedPage(page.firstIndex(), page.lastIndex(), records);
+      }
+      page = readLocalFeed(fromIndex, maxRecordCount, maxBytes);
+    }
+    if (page instanceof Missing) {
+      throw new FeedUnavailableException(fromIndex);
+    }
+    return new FeedPage(page.firstIndex(), page.lastIndex(), page.records());
+  }
+
+  private io.sunlog.node.storage.FeedPage readLocalFeed(
+      long fromIndex, int maxRecordCount, int maxBytes) throws IOException {
     storageLock.readLock().lock();
     try {
       if (storageClosed) {
         throw new IOException("cannot read the change feed: the replica has stopped");
       }
-      var page = storage.readFeed(fromIndex, maxRecordCount, maxBytes);
-      List<AppliedEntry> records =
-          page instanceof io.sunlog.node.storage.FeedPage.Records found
-              ? found.records()
-              : List.of();
-      return new FeedPage(page.firstIndex(), page.lastIndex(), records);
+      return storage.readFeed(fromIndex, maxRecordCount, maxBytes);
     } finally {
       storageLock.readLock().unlock();
     }

@@ -1,6 +1,8 @@
 package io.sunlog.core.disk;
 
+import io.sunlog.core.feed.FeedExtent;
 import io.sunlog.core.log.LogEntry;
+import io.sunlog.core.message.Message;
 import java.util.List;
 
 /** The completion of a {@link DiskRequest}. */
@@ -25,4 +27,16 @@ public sealed interface DiskEvent {
 
   /** If the file was not {@code valid}, it was discarded and the reader was not called. */
   record SnapshotInstalled(SnapshotDescriptor snapshot, boolean valid) implements DiskEvent {}
+
+  /** The completion of a {@link DiskRequest.HistoryRequest}. */
+  sealed interface HistoryEvent extends DiskEvent {}
+
+  record FeedServed(DiskRequest.ServeFeed request, Message reply) implements HistoryEvent {}
+
+  record FeedChunkWritten(int sizeBytes) implements HistoryEvent {}
+
+  /** If the file was not {@code valid}, it was discarded. */
+  record FeedExtentImported(FeedExtent extent, boolean valid) implements HistoryEvent {}
+
+  record AbsentIndexesSaved() implements HistoryEvent {}
 }

@@ -1,8 +1,12 @@
 package io.sunlog.core.disk;
 
+import io.sunlog.core.feed.FeedCoverage;
+import io.sunlog.core.feed.FeedExtent;
+import io.sunlog.core.feed.IndexSet;
 import io.sunlog.core.log.AppliedEntry;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.message.Message;
 import io.sunlog.statemachine.Snapshot;
 import java.util.List;
 import java.util.Set;
@@ -19,13 +23,18 @@ public sealed interface DiskRequest {
     LOG,
     FEED,
     READ,
-    SNAPSHOT
+    SNAPSHOT,
+    HISTORY
   }
+
+  /** Work on the gaps of change feeds. Each answers one {@link DiskEvent.HistoryEvent}. */
+  sealed interface HistoryRequest extends DiskRequest {}
 
   default Queue getQueue() {
     return switch (this) {
       case Write _, CompactLog _ -> Queue.LOG;
-      case AppendFeed _ -> Queue.FEED;
+      case AppendFeed _, SkipFeed _ -> Queue.FEED;
+      case HistoryRequest _ -> Queue.HISTORY;
       case ReadEntries _, ReadSnapshotChunk _ -> Queue.READ;
       case SaveSnapshot _, WriteSnapshotChunk _, InstallSnapshot _, DeleteSnapshots _ ->
           Queue.SNAPSHOT;
@@ -62,10 +71,15 @@ public sealed interface DiskRequest {
 
   /**
    * Adds consecutive records to the change feed, and answers {@link DiskEvent.FeedAppended}. After
-   * a restart they repeat from the snapshot on. After an installed snapshot they skip indexes, and
-   * the feed then restarts.
+   * a restart they repeat from the snapshot on. Indexes that they skip become a gap.
    */
   record AppendFeed(List<AppliedEntry> records) implements DiskRequest {}
+
+  /**
+   * Ends the change feed with a gap through {@code throughIndex}, unless it has reached that index.
+   * Answers {@link DiskEvent.FeedAppended}.
+   */
+  record SkipFeed(long throughIndex) implements DiskRequest {}
 
   /**
    * Reads durable, committed entries from {@code fromIndex}, to at most {@code throughIndex} and
@@ -102,4 +116,16 @@ public sealed interface DiskRequest {
    * Deletes the snapshots whose index is below {@code beforeIndex} and not in {@code keptIndexes}.
    */
   record DeleteSnapshots(long beforeIndex, Set<Long> keptIndexes) implements DiskRequest {}
+
+  /** Reads the reply to the {@code message} of {@code peer}. */
+  record ServeFeed(int peer, Message.FeedRequest message) implements HistoryRequest {}
+
+  /** Appends to the one incoming feed file, which offset 0 truncates. */
+  record WriteFeedChunk(FeedExtent extent, long offset, byte[] data) implements HistoryRequest {}
+
+  /** Verifies the incoming feed file against {@code extent}, and makes it a durable segment. */
+  record ImportFeedExtent(FeedExtent extent) implements HistoryRequest {}
+
+  /** Durably replaces {@link FeedCoverage#absent}. */
+  record SaveAbsentIndexes(IndexSet indexes) implements HistoryRequest {}
 }

@@ -25,6 +25,9 @@ public enum ProtocolEvent {
   REJOINED,
   ROUTE_CHANGED,
   DRAIN_STARTED,
+  /** The change feed lacks indexes, which the replica will fetch from its peers. */
+  FEED_GAP_FOUND,
+  FEED_COMPLETED,
   SNAPSHOT_SAVED,
   SNAPSHOT_TRANSFER_STARTED,
   SNAPSHOT_INSTALLED

@@ -10,6 +10,7 @@ import io.sunlog.core.tuning.Observation;
 import io.sunlog.core.tuning.Plan;
 import io.sunlog.core.tuning.TuningPolicy;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -87,6 +88,11 @@ public record ReplicaStatus(
           && heartbeat.serving()
           && !heartbeat.diskStalled();
     }
+
+    /** Returns whether it is a connected voter whose change feed has no gap. */
+    public boolean hasCompleteFeed() {
+      return connected && voter && heartbeat != null && heartbeat.feed().isComplete();
+    }
   }
 
   /** Returns the number of open grants that {@code replica} holds. */
@@ -102,14 +108,30 @@ public record ReplicaStatus(
         .sum();
   }
 
+  /** Returns the number of replicas that meet {@link PeerStatus#hasCompleteFeed}. */
+  public int countCompleteFeedCopies() {
+    return countOthers(Membership.NO_REPLICA, PeerStatus::hasCompleteFeed);
+  }
+
+  /** Returns the number of complete copies of which one survives the tolerated failures. */
+  public int getRequiredFeedCopies() {
+    return peers.size() - electionQuorum + 1;
+  }
+
   /**
-   * Returns whether the available replicas other than {@code replica} form an election quorum,
-   * which is at least as large as every replication quorum.
+   * Returns whether the replicas other than {@code replica} have the required copies of the change
+   * feed, and the available ones form an election quorum, which is at least as large as every
+   * replication quorum.
    */
   public boolean isRestartSafe(int replica) {
-    return IntStream.range(0, peers.size())
-            .filter(other -> other != replica && peers.get(other).isAvailable())
-            .count()
-        >= electionQuorum;
+    return countOthers(replica, PeerStatus::hasCompleteFeed) >= getRequiredFeedCopies()
+        && countOthers(replica, PeerStatus::isAvailable) >= electionQuorum;
+  }
+
+  private int countOthers(int replica, Predicate<PeerStatus> condition) {
+    return (int)
+        IntStream.range(0, peers.size())
+            .filter(other -> other != replica && condition.test(peers.get(other)))
+            .count();
   }
 }

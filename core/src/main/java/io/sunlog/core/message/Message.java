@@ -1,6 +1,10 @@
 package io.sunlog.core.message;
 
 import io.sunlog.core.disk.SnapshotDescriptor;
+import io.sunlog.core.feed.FeedCoverage;
+import io.sunlog.core.feed.FeedExtent;
+import io.sunlog.core.feed.IndexSet;
+import io.sunlog.core.log.AppliedEntry;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.request.Outcome;
@@ -11,19 +15,26 @@ import io.sunlog.core.tuning.Plan;
 import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.core.tuning.ScopeDemand;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A message between replicas. The transport adds the sender's index and boot id. */
 public sealed interface Message {
   default Lane getLane() {
     return switch (this) {
       case Heartbeat _, HeartbeatReply _, VoteRequest _, VoteReply _ -> Lane.CONTROL;
-      case SnapshotChunkRequest _, SnapshotChunk _ -> Lane.BULK;
+      case SnapshotChunkRequest _, SnapshotChunk _, FeedMessage _ -> Lane.BULK;
       default -> Lane.DATA;
     };
   }
 
   /** A message of the read path. */
   sealed interface ReadMessage extends Message {}
+
+  /** A message about records that the requester's change feed lacks. */
+  sealed interface FeedMessage extends Message {}
+
+  /** A feed message that the receiver's storage answers. */
+  sealed interface FeedRequest extends FeedMessage {}
 
   /**
    * Every replica's periodic report to every other.
@@ -56,7 +67,8 @@ public sealed interface Message {
       int syncMicros,
       GatewayLoad load,
       boolean termLease,
-      long[] strategyReadCounts)
+      long[] strategyReadCounts,
+      FeedCoverage feed)
       implements Message {
     public Candidacy getCandidacy(int sender) {
       return new Candidacy(sender, lastPosition, leaderDistanceMillis);
@@ -197,4 +209,22 @@ public sealed interface Message {
 
   /** Has empty {@code data} if the snapshot has been deleted. */
   record SnapshotChunk(SnapshotDescriptor snapshot, long offset, byte[] data) implements Message {}
+
+  /** Asks for the extent within {@code gap} that ends at its last index. */
+  record FeedExtentRequest(IndexSet.Range gap) implements FeedRequest {}
+
+  /** Has a null {@code extent} if the sender no longer stores it. */
+  record FeedExtentReply(IndexSet.Range gap, @Nullable FeedExtent extent) implements FeedMessage {}
+
+  /** {@code offset} counts from the start of {@code extent}. */
+  record FeedChunkRequest(FeedExtent extent, long offset, int maxBytes) implements FeedRequest {}
+
+  /** Has empty {@code data} if the segment has been deleted. */
+  record FeedChunk(FeedExtent extent, long offset, byte[] data) implements FeedMessage {}
+
+  /** Asks for records on behalf of a client. */
+  record FeedReadRequest(long fromIndex, int maxCount, int maxBytes) implements FeedRequest {}
+
+  /** Has no {@code records} if the sender does not store {@code fromIndex}. */
+  record FeedReadReply(long fromIndex, List<AppliedEntry> records) implements FeedMessage {}
 }

@@ -98,6 +98,7 @@ final class MessageDecoder {
       case MessageTags.SNAPSHOT_CHUNK ->
           new Message.SnapshotChunk(
               readSnapshot(), reader.readNonNegativeLong("offset"), reader.readBytes("data"));
+      case MessageTags.FEED -> FeedCodec.readMessage(reader, this::readEntry);
       default -> throw new MalformedMessageException("unknown message tag " + tag);
     };
   }
@@ -123,7 +124,8 @@ final class MessageDecoder {
         reader.readSignedInt("syncMicros"),
         readLoad(),
         reader.readBoolean("termLease"),
-        readStrategyCounts());
+        readStrategyCounts(),
+        FeedCodec.readCoverage(reader));
   }
 
   private int readLeaderDistance() {

@@ -90,6 +90,10 @@ final class MessageEncoder {
         writeSnapshot(request.snapshot());
         writer.writeVarLong(request.offset());
       }
+      case Message.FeedMessage feed -> {
+        writer.writeByte(MessageTags.FEED);
+        FeedCodec.writeMessage(feed, writer);
+      }
       case Message.SnapshotChunk chunk -> {
         writer.writeByte(MessageTags.SNAPSHOT_CHUNK);
         writeSnapshot(chunk.snapshot());
@@ -125,6 +129,7 @@ final class MessageEncoder {
     for (long count : heartbeat.strategyReadCounts()) {
       writer.writeVarLong(count);
     }
+    FeedCodec.writeCoverage(heartbeat.feed(), writer);
   }
 
   private void writeLoad(GatewayLoad load) {

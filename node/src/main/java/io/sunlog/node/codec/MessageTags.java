@@ -24,6 +24,7 @@ final class MessageTags {
   static final int REGIONAL_READ = 20;
   static final int RELEASE_REQUEST = 21;
   static final int RELEASE = 22;
+  static final int FEED = 40;
 
   private MessageTags() {}
 }

@@ -64,6 +64,7 @@ public final class ProtocolLoop {
   private final BackgroundLogger logger;
   private final NodeCounters counters = new NodeCounters();
   private final Consumer<DiskRequest> diskRequestSink;
+  private final FeedAccess feedAccess;
   private final RequestIntake intake;
   private final RequestQueue requests;
   private final PendingRequests pendingRequests = new PendingRequests(this::deliverOutcome);
@@ -94,10 +95,12 @@ public final class ProtocolLoop {
       TransportOptions options,
       BiFunction<Effects, BatchExecutor, Replica> replicaFactory,
       Consumer<DiskRequest> diskRequestSink,
+      FeedAccess feedAccess,
       BackgroundLogger logger) {
     Limits limits = options.replica().limits();
     this.logger = logger;
     this.diskRequestSink = diskRequestSink;
+    this.feedAccess = feedAccess;
     this.intake =
         new RequestIntake(
             options.replica().membership().getReplicaCount(),
@@ -154,6 +157,7 @@ public final class ProtocolLoop {
     stopping = true;
     requests.close();
     pendingRequests.close();
+    feedAccess.close();
     closeSockets();
     executionThread.close();
   }
@@ -256,6 +260,7 @@ public final class ProtocolLoop {
       if (drainRequested) {
         replica.startDrain(now);
       }
+      feedAccess.updateReplica(replica, now);
       replica.advanceTime(now);
       replicaTime = replica.getTime();
       statusDue = true;

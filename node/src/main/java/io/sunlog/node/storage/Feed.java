@@ -2,47 +2,71 @@ package io.sunlog.node.storage;
 
 import static java.util.Objects.requireNonNull;
 
+import io.sunlog.core.feed.FeedCoverage;
+import io.sunlog.core.feed.IndexSet;
 import io.sunlog.core.log.AppliedEntry;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Queue;
+import java.util.SequencedSet;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The change feed. One thread appends, and any thread reads or syncs. The lock guards the list of
- * segments and the readable range, and is never held during I/O.
+ * The change feed, which may have gaps. One thread appends, another inserts fetched segments, and
+ * any thread reads or syncs. The lock guards the list of segments and the coverage, and is never
+ * held during I/O.
  */
 final class Feed implements Closeable {
   /** A segment holds at most this fraction of the retained size and age. */
   private static final int MIN_RETAINED_SEGMENT_COUNT = 8;
+
+  /** Bounds the memory of the sparse indexes, about 85 KiB each, whatever the feed's size. */
+  private static final int MAX_INDEXED_SEGMENT_COUNT = 160;
 
   private final FileSystem fileSystem;
   private final StorageOptions options;
   private final long segmentBytes;
   private final long retentionMillis;
   private final NavigableMap<Long, FeedSegment> segments = new TreeMap<>();
-  private final Queue<String> obsoleteFiles = new ConcurrentLinkedQueue<>();
+
+  /** The segments that may have a sparse index, least recently used first. */
+  private final SequencedSet<FeedSegment> indexedSegments = new LinkedHashSet<>();
+
+  private final Queue<FeedSegment> obsoleteSegments = new ConcurrentLinkedQueue<>();
+
+  /** Orders the deletion of a corrupt segment and the insertion of one with the same name. */
+  private final Object fileNameLock = new Object();
+
+  private IndexSet storedIndexes = IndexSet.EMPTY;
+  private IndexSet absentIndexes;
+  private long retainedIndex = 1;
   private volatile long lastIndex;
+  private volatile FeedCoverage coverage = FeedCoverage.EMPTY;
 
   // These fields belong to the appending thread.
   private @Nullable FeedSegment activeSegment;
   private FileSystem.@Nullable File activeFile;
 
-  /** The readable range, and the segment that holds a requested index with its last index. */
-  private record Lookup(
-      long firstIndex, long lastIndex, @Nullable FeedSegment segment, long segmentLastIndex) {}
+  /** The coverage, and the segment that stores a requested index, at one instant. */
+  private record Lookup(FeedCoverage coverage, @Nullable FeedSegment segment) {}
 
-  /** The {@code recovered} segments, if any, end at {@code lastIndex}. */
-  Feed(FileSystem fileSystem, StorageOptions options, List<FeedSegment> recovered, long lastIndex)
+  /** The {@code recovered} segments, if any, end at or before {@code lastIndex}. */
+  Feed(
+      FileSystem fileSystem,
+      StorageOptions options,
+      List<FeedSegment> recovered,
+      IndexSet absentIndexes,
+      long lastIndex)
       throws IOException {
     this.fileSystem = fileSystem;
     this.options = options;
@@ -51,24 +75,31 @@ final class Feed implements Closeable {
             options.feedSegmentBytes(), options.feedRetentionBytes() / MIN_RETAINED_SEGMENT_COUNT);
     this.retentionMillis = TimeUnit.MILLISECONDS.convert(options.feedRetentionAge());
     this.lastIndex = lastIndex;
-    for (FeedSegment segment : recovered) {
-      segments.put(segment.header.firstIndex(), segment);
-    }
+    this.absentIndexes = absentIndexes;
+    recovered.forEach(this::addSegment);
+    publishCoverage();
     if (!recovered.isEmpty()) {
       activeSegment = recovered.getLast();
       activeFile = fileSystem.openFile(activeSegment.name);
     }
   }
 
-  synchronized long getFirstIndex() {
-    return segments.isEmpty() ? lastIndex + 1 : segments.firstKey();
+  FeedCoverage getCoverage() {
+    return coverage;
   }
 
-  long getLastIndex() {
-    return lastIndex;
+  synchronized void setAbsentIndexes(IndexSet indexes) {
+    absentIndexes = indexes;
+    publishCoverage();
   }
 
-  /** Appends ascending {@code records}. It ignores repeated ones, and restarts after a gap. */
+  /** Makes the indexes after the last record and through {@code index} a gap. */
+  synchronized void skipThrough(long index) {
+    lastIndex = Math.max(lastIndex, index);
+    publishCoverage();
+  }
+
+  /** Appends ascending {@code records}. It ignores repeated ones; skipped indexes become a gap. */
   void appendRecords(List<AppliedEntry> records) throws IOException {
     long nowMillis = options.clock().millis();
     int start = 0;
@@ -87,15 +118,25 @@ final class Feed implements Closeable {
           && records.get(end).entry().getIndex() == index + end - start
           && segment.sizeBytes + totalBytes < segmentBytes);
       segment.appendRecords(requireNonNull(activeFile), records.subList(start, end), totalBytes);
-      lastIndex = index + end - start - 1;
+      recordAppend(segment, index, index + end - start - 1);
       start = end;
     }
   }
 
+  private synchronized void recordAppend(FeedSegment segment, long fromIndex, long throughIndex) {
+    // A reader may have found the segment corrupt during the write.
+    if (isContinuedBy(segment, fromIndex)) {
+      segment.lastIndex = throughIndex;
+      storedIndexes = storedIndexes.withIndexes(IndexSet.ofRange(fromIndex, throughIndex));
+      recordUse(segment);
+    }
+    skipThrough(throughIndex);
+  }
+
   private FeedSegment selectSegment(long index, long nowMillis) throws IOException {
-    FeedSegment previous = index == lastIndex + 1 ? activeSegment : null;
+    FeedSegment previous =
+        activeSegment != null && isContinuedBy(activeSegment, index) ? activeSegment : null;
     if (previous != null
-        && isRetained(previous)
         && previous.sizeBytes < segmentBytes
         && nowMillis - previous.header.createdMillis()
             <= retentionMillis / MIN_RETAINED_SEGMENT_COUNT) {
@@ -103,71 +144,117 @@ final class Feed implements Closeable {
     }
     FeedSegment.Header header =
         previous == null
-            ? new FeedSegment.Header(index, nowMillis, 0, 0)
+            ? new FeedSegment.Header(index, nowMillis, 0, 0, 0, 0)
             : new FeedSegment.Header(
-                index, nowMillis, previous.header.firstIndex(), previous.sizeBytes);
-    FeedSegment segment = new FeedSegment(header, FeedSegment.FIRST_RECORD_OFFSET);
+                index, nowMillis, previous.header.firstIndex(), previous.sizeBytes, 0, 0);
+    FeedSegment segment = new FeedSegment(header, header.getSizeBytes());
     close();
     activeSegment = segment;
     activeFile = fileSystem.createFile(segment.name);
     activeFile.write(header.encode(), 0);
-    synchronized (this) {
-      if (previous == null) {
-        dropSegmentsThrough(index);
-        lastIndex = index - 1;
-      }
-      segments.put(index, segment);
-    }
+    addSegment(segment);
     applyRetention();
     return segment;
   }
 
-  private synchronized boolean isRetained(FeedSegment segment) {
-    return segments.containsKey(segment.header.firstIndex());
+  private synchronized boolean isContinuedBy(FeedSegment segment, long index) {
+    return isRetained(segment) && segment.lastIndex == index - 1;
   }
 
+  private synchronized boolean isRetained(FeedSegment segment) {
+    return segment.equals(segments.get(segment.header.firstIndex()));
+  }
+
+  /** Publishes {@code file} as the fetched {@code segment}, unless that is no longer in a gap. */
+  boolean insertSegment(FeedSegment segment, TemporaryFile file) throws IOException {
+    FeedCoverage present = coverage;
+    if (segment.lastIndex > present.lastIndex()
+        || segment.lastIndex < present.retainedIndex()
+        || !getIndexes(segment).intersectWith(present.stored()).isEmpty()) {
+      return false;
+    }
+    synchronized (fileNameLock) {
+      file.publishAs(segment.name);
+      segment.syncedBytes = segment.sizeBytes;
+      addSegment(segment);
+    }
+    applyRetention();
+    return true;
+  }
+
+  private synchronized void addSegment(FeedSegment segment) {
+    segments.put(segment.header.firstIndex(), segment);
+    storedIndexes = storedIndexes.withIndexes(getIndexes(segment));
+    recordUse(segment);
+    publishCoverage();
+  }
+
+  /** Returns consecutive records, which end at a gap. A corrupt record starts a new gap. */
   FeedPage readRecords(long fromIndex, int maxCount, int maxBytes) throws IOException {
     List<AppliedEntry> records = new ArrayList<>();
     long remainingBytes = Math.max(1, maxBytes);
     while (true) {
       long index = fromIndex + records.size();
-      Lookup lookup = findSegment(index);
-      if (index < lookup.firstIndex() && records.isEmpty()) {
-        return new FeedPage.Compacted(lookup.firstIndex(), lookup.lastIndex());
-      }
+      Lookup lookup = lookUpIndex(index);
       FeedSegment segment = lookup.segment();
       if (segment == null || records.size() >= maxCount || remainingBytes <= 0) {
-        return new FeedPage.Records(records, lookup.firstIndex(), lookup.lastIndex());
+        return createPage(fromIndex, records, lookup.coverage());
       }
-      long endIndex = Math.min(lookup.segmentLastIndex(), fromIndex + maxCount - 1);
+      long endIndex = Math.min(segment.lastIndex, fromIndex + maxCount - 1);
       try (FileSystem.File file = fileSystem.openFile(segment.name)) {
         FeedSegment.Cursor cursor = segment.openCursor(file, index);
         for (; index <= endIndex && remainingBytes > 0; index++) {
           ByteBuffer body = cursor.readRecord(index);
           AppliedEntry record = body == null ? null : FeedSegment.decodeRecord(body);
           if (body == null || record == null) {
-            // The readable range has no gap, so it now starts after the corrupt segment.
-            dropSegmentsThrough(segment.header.firstIndex());
+            discardRecords(segment, Math.min(index, cursor.getNextIndex()));
             break;
           }
           remainingBytes -= body.limit();
           records.add(record);
         }
       } catch (NoSuchFileException _) {
-        dropSegmentsThrough(segment.header.firstIndex());
+        discardRecords(segment, segment.header.firstIndex());
       }
     }
   }
 
-  private synchronized Lookup findSegment(long index) {
-    long last = lastIndex;
-    Map.Entry<Long, FeedSegment> found = index > last ? null : segments.floorEntry(index);
-    Long nextIndex = segments.higherKey(index);
-    return new Lookup(
-        segments.isEmpty() ? last + 1 : segments.firstKey(),
-        last,
-        found == null ? null : found.getValue(),
-        nextIndex == null ? last : nextIndex - 1);
+  private static FeedPage createPage(
+      long fromIndex, List<AppliedEntry> records, FeedCoverage coverage) {
+    if (records.isEmpty() && coverage.findNextIndex(fromIndex) > fromIndex) {
+      return new FeedPage.Compacted(coverage.findNextIndex(fromIndex), coverage.lastIndex());
+    }
+    long firstIndex = Math.min(fromIndex, coverage.getFirstIndex());
+    return records.isEmpty() && coverage.getMissing().containsIndex(fromIndex)
+        ? new FeedPage.Missing(firstIndex, coverage.lastIndex())
+        : new FeedPage.Records(records, firstIndex, coverage.lastIndex());
+  }
+
+  private synchronized Lookup lookUpIndex(long index) {
+    return new Lookup(coverage, findSegment(index));
+  }
+
+  /** Returns the segment that stores {@code index}, or null. */
+  synchronized @Nullable FeedSegment findSegment(long index) {
+    Map.Entry<Long, FeedSegment> found = segments.floorEntry(index);
+    if (found == null || index > found.getValue().lastIndex) {
+      return null;
+    }
+    recordUse(found.getValue());
+    return found.getValue();
+  }
+
+  /** Returns a time by which all records before {@code index} were written. */
+  synchronized long findTimeBoundMillis(long index) {
+    Map.Entry<Long, FeedSegment> next = segments.ceilingEntry(index);
+    return next == null ? options.clock().millis() : next.getValue().header.createdMillis();
+  }
+
+  private synchronized void recordUse(FeedSegment segment) {
+    indexedSegments.addLast(segment);
+    if (indexedSegments.size() > MAX_INDEXED_SEGMENT_COUNT) {
+      indexedSegments.removeFirst().clearOffsets();
+    }
   }
 
   /** Syncs each segment that has at least {@code minUnsyncedBytes} to write. */
@@ -179,7 +266,7 @@ final class Feed implements Closeable {
           file.sync();
           segment.syncedBytes = sizeBytes;
         } catch (NoSuchFileException _) {
-          dropSegmentsThrough(segment.header.firstIndex());
+          discardRecords(segment, segment.header.firstIndex());
         }
       }
     }
@@ -201,26 +288,62 @@ final class Feed implements Closeable {
       FeedSegment next = requireNonNull(segments.higherEntry(segments.firstKey())).getValue();
       if (totalBytes <= options.feedRetentionBytes()
           && nowMillis - next.header.createdMillis() <= retentionMillis) {
-        return;
+        break;
       }
       totalBytes -= oldest.sizeBytes;
-      dropSegmentsThrough(segments.firstKey());
+      retainedIndex = Math.max(retainedIndex, oldest.lastIndex + 1);
+      discardRecords(oldest, oldest.header.firstIndex());
+    }
+    // A gap before the oldest segment expires like a segment.
+    if (!segments.isEmpty()
+        && retainedIndex < segments.firstKey()
+        && nowMillis - findTimeBoundMillis(retainedIndex) > retentionMillis) {
+      retainedIndex = segments.firstKey();
+      publishCoverage();
     }
   }
 
-  private synchronized void dropSegmentsThrough(long firstIndex) {
-    Map<Long, FeedSegment> dropped = segments.headMap(firstIndex, true);
-    dropped.values().forEach(segment -> obsoleteFiles.add(segment.name));
-    dropped.clear();
+  /** Removes the records of {@code segment} from {@code fromIndex} on, and the segment if empty. */
+  synchronized void discardRecords(FeedSegment segment, long fromIndex) {
+    if (!isRetained(segment)) {
+      return;
+    }
+    storedIndexes = storedIndexes.withoutIndexes(IndexSet.ofRange(fromIndex, segment.lastIndex));
+    segment.lastIndex = Math.min(segment.lastIndex, fromIndex - 1);
+    if (fromIndex == segment.header.firstIndex()) {
+      segments.remove(fromIndex);
+      indexedSegments.remove(segment);
+      obsoleteSegments.add(segment);
+    }
+    publishCoverage();
   }
 
   /** Deletes the file of one dropped segment, and returns whether there was one. */
   boolean deleteObsoleteSegment() throws IOException {
-    String name = obsoleteFiles.poll();
-    if (name != null) {
-      fileSystem.deleteFile(name);
+    FeedSegment segment = obsoleteSegments.poll();
+    if (segment == null) {
+      return false;
     }
-    return name != null;
+    synchronized (fileNameLock) {
+      if (!hasSegmentAt(segment.header.firstIndex())) {
+        fileSystem.deleteFile(segment.name);
+      }
+    }
+    return true;
+  }
+
+  private synchronized boolean hasSegmentAt(long firstIndex) {
+    return segments.containsKey(firstIndex);
+  }
+
+  private synchronized void publishCoverage() {
+    IndexSet absent =
+        absentIndexes.intersectWith(IndexSet.ofRange(1, lastIndex)).withoutIndexes(storedIndexes);
+    coverage = new FeedCoverage(retainedIndex, lastIndex, storedIndexes, absent);
+  }
+
+  private static IndexSet getIndexes(FeedSegment segment) {
+    return IndexSet.ofRange(segment.header.firstIndex(), segment.lastIndex);
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.sunlog.core.log.AppliedEntry;
 import io.sunlog.core.log.LogEntry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -14,26 +15,56 @@ import org.jspecify.annotations.Nullable;
 
 /** One file of the change feed: its format, its readable size and its sparse index. */
 final class FeedSegment {
-  static final int FIRST_RECORD_OFFSET = FileKind.HEADER_BYTES + 4 * Long.BYTES;
 
   private static final int INDEX_INTERVAL_BYTES = 16 << 10;
   private static final int ENTRY_OFFSET = 1 + Integer.BYTES;
   private static final AppliedEntry.Disposition[] DISPOSITIONS = AppliedEntry.Disposition.values();
 
   /**
-   * The file header. Its link to the previous segment lets recovery find gaps without a scan.
+   * The file header. It lets recovery find the last index of the previous segment, or of a fetched
+   * segment, without a scan. Only a fetched segment stores the last two fields.
    *
-   * @param previousFirstIndex 0 if the feed restarts in this segment
+   * @param createdMillis a time by which all earlier records were written
+   * @param previousFirstIndex 0 if this segment was fetched, or was created after a gap
+   * @param fetchedLastIndex the last index that was fetched from a peer, or 0
+   * @param fetchedBytes the size of the fetched records
    */
   record Header(
-      long firstIndex, long createdMillis, long previousFirstIndex, long previousSizeBytes) {
+      long firstIndex,
+      long createdMillis,
+      long previousFirstIndex,
+      long previousSizeBytes,
+      long fetchedLastIndex,
+      long fetchedBytes) {
+    int getSizeBytes() {
+      return FileKind.HEADER_BYTES + getFieldCount() * Long.BYTES;
+    }
+
     ByteBuffer encode() {
-      return FileKind.FEED.encodeHeader(
-          firstIndex, createdMillis, previousFirstIndex, previousSizeBytes);
+      long[] fields = {
+        firstIndex,
+        createdMillis,
+        previousFirstIndex,
+        previousSizeBytes,
+        fetchedLastIndex,
+        fetchedBytes
+      };
+      return FileKind.FEED.encodeHeader(Arrays.copyOf(fields, getFieldCount()));
     }
 
     static Header decode(ByteBuffer fields) {
-      return new Header(fields.getLong(), fields.getLong(), fields.getLong(), fields.getLong());
+      boolean fetched = fields.remaining() >= 6 * Long.BYTES;
+      return new Header(
+          fields.getLong(),
+          fields.getLong(),
+          fields.getLong(),
+          fields.getLong(),
+          fetched ? fields.getLong() : 0,
+          fetched ? fields.getLong() : 0);
+    }
+
+    private int getFieldCount() {
+      return fetchedLastIndex == 0 ? 4 : 6;
     }
   }
 
@@ -45,6 +76,9 @@ final class FeedSegment {
 
   volatile long syncedBytes;
 
+  /** The last readable index. It decreases when a record turns out to be corrupt. */
+  volatile long lastIndex;
+
   /** Filled by the writer, and for a segment from before the start by its readers. */
   private final NavigableMap<Long, Long> offsets = new ConcurrentSkipListMap<>();
 
@@ -52,7 +86,8 @@ final class FeedSegment {
     this.header = header;
     this.name = FileKind.FEED.getName(header.firstIndex());
     this.sizeBytes = sizeBytes;
-    offsets.put(header.firstIndex(), (long) FIRST_RECORD_OFFSET);
+    this.lastIndex = header.firstIndex() - 1;
+    offsets.put(header.firstIndex(), (long) header.getSizeBytes());
   }
 
   static int computeRecordBytes(AppliedEntry record) {
@@ -83,6 +118,11 @@ final class FeedSegment {
   Cursor openCursor(FileSystem.File file, long index) {
     Map.Entry<Long, Long> start = requireNonNull(offsets.floorEntry(index));
     return new Cursor(new RecordReader(file, start.getValue(), sizeBytes), start.getKey());
+  }
+
+  /** Frees the sparse index, which the next reader rebuilds. */
+  void clearOffsets() {
+    offsets.tailMap(header.firstIndex(), false).clear();
   }
 
   /** Returns the offset of the last indexed record, which was {@code indexedOffset} before. */
@@ -118,29 +158,44 @@ final class FeedSegment {
   final class Cursor {
     private final RecordReader reader;
     private long nextIndex;
+    private long nextOffset;
     private long indexedOffset;
 
     private Cursor(RecordReader reader, long nextIndex) {
       this.reader = reader;
       this.nextIndex = nextIndex;
+      this.nextOffset = reader.getOffset();
       this.indexedOffset = reader.getOffset();
     }
 
+    /** Returns the end of the last valid record. */
     long getOffset() {
-      return reader.getOffset();
+      return nextOffset;
+    }
+
+    long getNextIndex() {
+      return nextIndex;
+    }
+
+    /** Reads through {@code index} or up to an invalid record, and returns the last valid index. */
+    long verifyThrough(long index) throws IOException {
+      if (nextIndex <= index) {
+        readRecord(index);
+      }
+      return nextIndex - 1;
     }
 
     /** Returns the body of the record {@code index}, or null if it cannot be reached. */
     @Nullable ByteBuffer readRecord(long index) throws IOException {
       while (true) {
-        long offset = reader.getOffset();
         ByteBuffer body = reader.readRecord();
         if (body == null
             || body.limit() < ENTRY_OFFSET + Long.BYTES
             || body.getLong(ENTRY_OFFSET) != nextIndex) {
           return null;
         }
-        indexedOffset = indexRecord(nextIndex, offset, indexedOffset);
+        indexedOffset = indexRecord(nextIndex, nextOffset, indexedOffset);
+        nextOffset = reader.getOffset();
         if (nextIndex++ == index) {
           return body;
         }

@@ -11,6 +11,7 @@ enum FileKind {
   IDENTITY("identity", 0x534c4944, 0),
   DAMAGE("damage", 0x534c444d, 0),
   FILE_IDS("file-ids", 0x534c4649, 6),
+  ABSENT_INDEXES("absent-indexes", 0x534c4149, 0),
   LOG("log-", 0x534c4c47, 3),
   SNAPSHOT("snapshot-", 0x534c534e, 2),
   SNAPSHOT_DATA("snapshot-data-", 0x534c5344, 3),

@@ -3,6 +3,7 @@ package io.sunlog.node.storage;
 import io.sunlog.core.disk.RecoveredState;
 import io.sunlog.core.disk.SnapshotDescriptor;
 import io.sunlog.core.disk.SnapshotReader;
+import io.sunlog.core.feed.IndexSet;
 import io.sunlog.core.log.LogPosition;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -53,6 +54,7 @@ final class Recovery {
     List<FeedSegment> feedSegments =
         FeedRecovery.recoverSegments(
             fileSystem, FileKind.FEED.findNumbers(names), position.index());
+    IndexSet absentIndexes = FeedRecovery.recoverAbsentIndexes(fileSystem, position);
     fileSystem.syncDirectory();
     if (snapshot != null) {
       snapshots.readContent(snapshot, reader);
@@ -78,7 +80,7 @@ final class Recovery {
           copyDetector,
           writer,
           index,
-          new Feed(fileSystem, options, feedSegments, position.index()));
+          new Feed(fileSystem, options, feedSegments, absentIndexes, position.index()));
     } catch (IOException e) {
       writer.close();
       throw e;

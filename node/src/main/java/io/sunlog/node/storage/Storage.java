@@ -7,6 +7,7 @@ import io.sunlog.core.disk.DiskRequest;
 import io.sunlog.core.disk.RecoveredState;
 import io.sunlog.core.disk.SnapshotDescriptor;
 import io.sunlog.core.disk.SnapshotReader;
+import io.sunlog.core.feed.FeedCoverage;
 import io.sunlog.core.log.AppliedEntry;
 import java.io.Closeable;
 import java.io.IOException;
@@ -29,6 +30,8 @@ public final class Storage implements Closeable {
   private final LogWriter logWriter;
   private final LogReader logReader;
   private final Feed feed;
+  private final FeedTransfers feedTransfers;
+  private final FeedScrubber feedScrubber;
   private @Nullable RecoveredState recoveredState;
   private boolean hasDamageFile;
   private volatile @Nullable Exception failure;
@@ -38,7 +41,8 @@ public final class Storage implements Closeable {
       Closeable lock,
       DirectoryRecords directoryRecords,
       SnapshotStore snapshots,
-      Recovery.Result recovered) {
+      Recovery.Result recovered,
+      StorageOptions options) {
     this.fileSystem = fileSystem;
     this.lock = lock;
     this.directoryRecords = directoryRecords;
@@ -47,6 +51,8 @@ public final class Storage implements Closeable {
     this.logWriter = recovered.logWriter();
     this.logReader = new LogReader(fileSystem, recovered.logIndex());
     this.feed = recovered.feed();
+    this.feedTransfers = new FeedTransfers(fileSystem, feed);
+    this.feedScrubber = new FeedScrubber(feed, options.clock());
     this.recoveredState = recovered.state();
     this.hasDamageFile = recovered.state().damage() != null;
   }
@@ -68,7 +74,7 @@ public final class Storage implements Closeable {
       SnapshotStore snapshots = new SnapshotStore(fileSystem);
       Recovery.Result recovered =
           new Recovery(fileSystem, records, snapshots).recoverDirectory(options, snapshotReader);
-      return new Storage(fileSystem, lock, records, snapshots, recovered);
+      return new Storage(fileSystem, lock, records, snapshots, recovered, options);
     } catch (IOException e) {
       lock.close();
       throw isDiskFull(e) ? describeFailure(fileSystem, e) : e;
@@ -95,8 +101,8 @@ public final class Storage implements Closeable {
   }
 
   /**
-   * Prepares the next log segment and deletes obsolete files. Call it about every 100 ms from a
-   * thread of its own. It returns at once when there is nothing to do.
+   * Prepares the next log segment, deletes obsolete files and verifies the feed. Call it about
+   * every 100 ms from a thread of its own. It returns at once when there is nothing to do.
    */
   public void runMaintenance() throws IOException {
     runGuarded(
@@ -108,6 +114,7 @@ public final class Storage implements Closeable {
           copyDetector.recordFilesIfDue(logWriter.getTail());
           // This also leaves little for the fsync before a snapshot.
           feed.syncSegments(TemporaryFile.SYNC_INTERVAL_BYTES);
+          feedScrubber.verifyNextRecords();
         });
   }
 
@@ -119,14 +126,19 @@ public final class Storage implements Closeable {
     return feed.readRecords(fromIndex, maxCount, maxBytes);
   }
 
-  /** Returns the first index of the change feed. Any thread may call it. */
+  /** Returns the indexes in the change feed, without blocking. Any thread may call it. */
+  public FeedCoverage getFeedCoverage() {
+    return feed.getCoverage();
+  }
+
+  /** Returns the first index of the change feed, which may be in a gap. Any thread may call it. */
   public long getFeedFirstIndex() {
-    return feed.getFirstIndex();
+    return feed.getCoverage().getFirstIndex();
   }
 
   /** Returns the last index of the change feed. Any thread may call it. */
   public long getFeedLastIndex() {
-    return feed.getLastIndex();
+    return feed.getCoverage().lastIndex();
   }
 
   /** Releases the files and the lock, and writes nothing. No other call may be running. */
@@ -145,12 +157,16 @@ public final class Storage implements Closeable {
     List<DiskRequest.Write> writes = new ArrayList<>();
     List<AppliedEntry> feedRecords = new ArrayList<>();
     long compactIndex = -1;
+    long feedIndex = 0;
     for (DiskRequest request : batch) {
       checkInvariant(request.getQueue() == queue, "a disk request is in the wrong queue");
       switch (request) {
         case DiskRequest.Write write -> writes.add(write);
         case DiskRequest.CompactLog(long index) -> compactIndex = Math.max(compactIndex, index);
         case DiskRequest.AppendFeed(List<AppliedEntry> records) -> feedRecords.addAll(records);
+        case DiskRequest.SkipFeed(long index) -> feedIndex = Math.max(feedIndex, index);
+        case DiskRequest.HistoryRequest history ->
+            events.accept(feedTransfers.executeRequest(history));
         case DiskRequest.ReadEntries read ->
             events.accept(new DiskEvent.EntriesRead(read, logReader.readEntries(read)));
         case DiskRequest.ReadSnapshotChunk read ->
@@ -160,10 +176,12 @@ public final class Storage implements Closeable {
           snapshots.writeChunk(offset, data);
           events.accept(new DiskEvent.ChunkWritten(data.length));
         }
-        case DiskRequest.InstallSnapshot(SnapshotDescriptor snapshot, SnapshotReader reader) ->
-            events.accept(
-                new DiskEvent.SnapshotInstalled(
-                    snapshot, snapshots.installSnapshot(snapshot, reader)));
+        case DiskRequest.InstallSnapshot(SnapshotDescriptor snapshot, SnapshotReader reader) -> {
+          syncFeed();
+          events.accept(
+              new DiskEvent.SnapshotInstalled(
+                  snapshot, snapshots.installSnapshot(snapshot, reader)));
+        }
         case DiskRequest.DeleteSnapshots delete ->
             snapshots.deleteSnapshots(delete.beforeIndex(), delete.keptIndexes());
       }
@@ -177,7 +195,11 @@ public final class Storage implements Closeable {
     }
     if (!feedRecords.isEmpty()) {
       feed.appendRecords(feedRecords);
-      events.accept(new DiskEvent.FeedAppended(feedRecords.getLast().entry().getIndex()));
+      feedIndex = Math.max(feedIndex, feedRecords.getLast().entry().getIndex());
+    }
+    if (feedIndex > 0) {
+      feed.skipThrough(feedIndex);
+      events.accept(new DiskEvent.FeedAppended(feedIndex));
     }
   }
 
@@ -195,9 +217,14 @@ public final class Storage implements Closeable {
   }
 
   private DiskEvent saveSnapshot(DiskRequest.SaveSnapshot request) throws IOException {
+    syncFeed();
+    return snapshots.saveSnapshot(request.position(), request.content());
+  }
+
+  /** A start does not compute the records before a snapshot again, so they must be durable. */
+  private void syncFeed() throws IOException {
     feed.syncSegments(1);
     fileSystem.syncDirectory();
-    return snapshots.saveSnapshot(request.position(), request.content());
   }
 
   /** An fsync that succeeds after a failed one proves nothing, so the first failure is final. */

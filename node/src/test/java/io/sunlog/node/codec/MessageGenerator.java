@@ -1,7 +1,11 @@
 package io.sunlog.node.codec;
 
 import io.sunlog.core.disk.SnapshotDescriptor;
+import io.sunlog.core.feed.FeedCoverage;
+import io.sunlog.core.feed.FeedExtent;
+import io.sunlog.core.feed.IndexSet;
 import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.log.AppliedEntry;
 import io.sunlog.core.log.ClientId;
 import io.sunlog.core.log.IntentId;
 import io.sunlog.core.log.LogEntry;
@@ -95,6 +99,13 @@ final class MessageGenerator {
             random.nextBoolean()),
         new Message.SnapshotOffer(nextCount(), nextSnapshot()),
         new Message.SnapshotChunkRequest(nextSnapshot(), nextCount()),
+        new Message.FeedExtentRequest(nextRange()),
+        new Message.FeedExtentReply(nextRange(), random.nextBoolean() ? null : nextExtent()),
+        new Message.FeedChunkRequest(nextExtent(), nextSmallCount(), random.nextInt(1, 1 << 20)),
+        new Message.FeedChunk(nextExtent(), nextSmallCount(), nextBytes()),
+        new Message.FeedReadRequest(
+            1L + nextSmallCount(), random.nextInt(1, 1000), random.nextInt(1, 1 << 20)),
+        nextFeedReadReply(),
         new Message.SnapshotChunk(nextSnapshot(), nextCount(), nextBytes()));
   }
 
@@ -159,7 +170,8 @@ final class MessageGenerator {
             nextCount(),
             nextCount()),
         random.nextBoolean(),
-        LongStream.generate(this::nextCount).limit(ReadStrategy.values().length).toArray());
+        LongStream.generate(this::nextCount).limit(ReadStrategy.values().length).toArray(),
+        new FeedCoverage(1L + nextSmallCount(), nextSmallCount(), nextIndexSet(), nextIndexSet()));
   }
 
   private Message nextAppend() {
@@ -181,6 +193,40 @@ final class MessageGenerator {
         entries,
         nextCount(),
         random.nextInt() & ReplicaSets.ofAll(replicaCount));
+  }
+
+  private Message nextFeedReadReply() {
+    long fromIndex = 1L + nextSmallCount();
+    return new Message.FeedReadReply(
+        fromIndex,
+        LongStream.range(fromIndex, fromIndex + random.nextInt(4))
+            .mapToObj(
+                index ->
+                    new AppliedEntry(
+                        LogEntry.create(index, nextCount(), nextCount(), nextCommand()),
+                        nextElement(AppliedEntry.Disposition.values()),
+                        nextBytes()))
+            .toList());
+  }
+
+  private FeedExtent nextExtent() {
+    return new FeedExtent(
+        nextRange(),
+        random.nextLong(),
+        1L + nextSmallCount(),
+        nextSmallCount(),
+        1L + nextSmallCount());
+  }
+
+  private IndexSet nextIndexSet() {
+    return Stream.generate(() -> new IndexSet(List.of(nextRange())))
+        .limit(random.nextInt(4))
+        .reduce(IndexSet.EMPTY, IndexSet::withIndexes);
+  }
+
+  private IndexSet.Range nextRange() {
+    long first = 1L + nextSmallCount();
+    return new IndexSet.Range(first, first + nextSmallCount());
   }
 
   private long[] nextIndexes() {

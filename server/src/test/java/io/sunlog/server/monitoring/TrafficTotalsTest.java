@@ -2,6 +2,7 @@ package io.sunlog.server.monitoring;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sunlog.core.feed.FeedCoverage;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.message.Candidacy;
 import io.sunlog.core.message.DiskMark;
@@ -69,6 +70,7 @@ class TrafficTotalsTest {
         0,
         load,
         true,
-        new long[] {readCount, 0, 0, 0});
+        new long[] {readCount, 0, 0, 0},
+        FeedCoverage.EMPTY);
   }
 }

@@ -228,6 +228,7 @@ final class ReplicaProcess implements Effects {
   }
 
   private void runTick() {
+    replica.setFeedCoverage(storage.getFeedCoverage());
     replica.advanceTime(readClocks());
     requestFlush();
     scheduleAction(environment.options.tickNanos, this::runTick);

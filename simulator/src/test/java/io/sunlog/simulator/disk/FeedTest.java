@@ -3,8 +3,11 @@ package io.sunlog.simulator.disk;
 import static io.sunlog.simulator.disk.StorageFixture.createOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sunlog.core.disk.DiskRequest;
+import io.sunlog.core.feed.IndexSet;
 import io.sunlog.core.log.AppliedEntry;
 import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.message.Message;
 import io.sunlog.node.storage.FeedPage;
 import io.sunlog.node.storage.StorageOptions;
 import java.io.IOException;
@@ -38,12 +41,90 @@ class FeedTest {
   }
 
   @Test
-  void restartsAfterAGap() throws IOException {
+  void keepsRecordsBeforeAGapAndFetchesIt() throws IOException {
     StorageFixture fixture = new StorageFixture(disk, createOptions(512));
     fixture.appendFeed(1, 20);
     fixture.appendFeed(50, 60);
-    assertThat(fixture.storage.readFeed(20, 9, 100)).isEqualTo(new FeedPage.Compacted(50, 60));
+    fixture.saveSnapshot(new LogPosition(1, 60));
+    disk.losePower();
+    fixture = new StorageFixture(disk, createOptions(512));
+    assertThat(countRecords(fixture, 1)).isEqualTo(20);
+    assertThat(fixture.storage.readFeed(21, 9, 100)).isEqualTo(new FeedPage.Missing(1, 60));
+
+    fixture.fetchGaps(createSource(70));
+    disk.losePower();
+    assertThat(countRecords(new StorageFixture(disk, createOptions(512)), 1)).isEqualTo(60);
+  }
+
+  @Test
+  void discardsACorruptExtentAtTheSourceAndAtTheReceiver() throws IOException {
+    StorageFixture source = new StorageFixture(disk, createOptions(100_000));
+    source.appendFeed(1, 20);
+    StorageFixture receiver = new StorageFixture(new MemoryFileSystem(2), createOptions(512));
+    receiver.execute(new DiskRequest.SkipFeed(20));
+
+    Message.FeedChunk chunk = source.readExtent(new IndexSet.Range(1, 20));
+    chunk.data()[500] ^= 1;
+    assertThat(receiver.importChunk(chunk)).isFalse();
+    assertThat(receiver.storage.getFeedCoverage().getMissing()).isEqualTo(IndexSet.ofRange(1, 20));
+
+    disk.flipBit("feed-0000000000000000001", 500, 0);
+    assertThat(source.readExtent(new IndexSet.Range(1, 20))).isNull();
+    assertThat(source.storage.getFeedCoverage().isComplete()).isFalse();
+  }
+
+  @Test
+  void absentIndexesAreNoGapAfterARestart() throws IOException {
+    StorageFixture fixture = new StorageFixture(disk, createOptions(512));
+    fixture.appendFeed(1, 20);
+    fixture.appendFeed(50, 60);
+    fixture.saveSnapshot(new LogPosition(1, 60));
+    fixture.execute(new DiskRequest.SaveAbsentIndexes(IndexSet.ofRange(21, 49)));
+    disk.losePower();
+    fixture = new StorageFixture(disk, createOptions(512));
+    assertThat(fixture.storage.getFeedCoverage().isComplete()).isTrue();
+    assertThat(fixture.storage.readFeed(21, 9, 100)).isEqualTo(new FeedPage.Compacted(50, 60));
+  }
+
+  @Test
+  void indexesBeforeARestoredSnapshotAreNoGap() throws IOException {
+    try (StorageFixture restorer = new StorageFixture(disk, createOptions(512))) {
+      restorer.saveSnapshot(new LogPosition(0, 1000));
+    }
+    StorageFixture fixture = new StorageFixture(disk, createOptions(512));
+    assertThat(fixture.storage.getFeedCoverage().isComplete()).isTrue();
+    assertThat(fixture.storage.getFeedFirstIndex()).isEqualTo(1001);
+  }
+
+  @Test
+  void fetchEndsAtTheRetainedSize() throws IOException {
+    StorageFixture fixture =
+        new StorageFixture(disk, createOptions(512).withFeedRetention(8000, Duration.ofDays(1)));
+    fixture.execute(new DiskRequest.SkipFeed(1000));
+    fixture.fetchGaps(createSource(1000));
+    assertThat(fixture.storage.getFeedFirstIndex()).isBetween(880L, 920L);
     fixture.checkFeed();
+  }
+
+  @Test
+  void fetchedRecordsKeepTheirAge() throws IOException {
+    AtomicLong hours = new AtomicLong();
+    InstantSource clock = () -> Instant.EPOCH.plus(Duration.ofHours(hours.get()));
+    StorageOptions options =
+        new StorageOptions(512, 1 << 20, Long.MAX_VALUE, Duration.ofHours(24), clock);
+    StorageFixture source = new StorageFixture(new MemoryFileSystem(2), options);
+    StorageFixture fixture = new StorageFixture(disk, options);
+    for (long hour = 1; hour <= 60; hour++) {
+      hours.set(hour);
+      source.appendFeed(hour, hour);
+      if (hour <= 3 || hour >= 20) {
+        fixture.appendFeed(hour, hour);
+        fixture.fetchGaps(source);
+        fixture.storage.runMaintenance();
+        assertThat(fixture.storage.getFeedFirstIndex())
+            .isBetween(hour - 28, Math.max(1, hour - 24));
+      }
+    }
   }
 
   @Test
@@ -79,7 +160,8 @@ class FeedTest {
   }
 
   @Test
-  void cutsDamagedRecordsWithoutAGapOrAFailedStart() throws IOException {
+  void damageBecomesAGapWithinOneSegmentWithoutARead() throws IOException {
+    StorageFixture source = createSource(40);
     StorageFixture fixture = new StorageFixture(disk, createOptions(512));
     fixture.appendFeed(1, 30);
     fixture.saveSnapshot(new LogPosition(1, 30));
@@ -96,12 +178,30 @@ class FeedTest {
         StorageFixture restarted = new StorageFixture(damaged, createOptions(512));
         assertThat(restarted.recovered.damage()).isNull();
         restarted.appendFeed(31, 40);
-        StorageFixture.checkFeedPage(restarted.storage.readFeed(31, 99, 1 << 20), 31);
-        FeedPage page = restarted.storage.readFeed(1, 99, 1 << 20);
-        assertThat(page.firstIndex()).isBetween(2L, 31L);
+        restarted.storage.runMaintenance();
+        assertThat(restarted.storage.getFeedCoverage().getMissing().countIndexes())
+            .isBetween(1L, 8L);
         restarted.checkFeed();
+
+        restarted.fetchGaps(source);
+        restarted.storage.runMaintenance();
+        assertThat(countRecords(restarted, 1)).isEqualTo(40);
+        damaged.losePower();
+        assertThat(countRecords(new StorageFixture(damaged, createOptions(512)), 1)).isEqualTo(30);
       }
     }
+  }
+
+  @Test
+  void deletionOfACorruptSegmentSparesItsReplacement() throws IOException {
+    StorageFixture fixture = new StorageFixture(disk, createOptions(100_000));
+    fixture.appendFeed(1, 5);
+    disk.flipBit("feed-0000000000000000001", 60, 0);
+    assertThat(fixture.storage.readFeed(1, 9, 100)).isEqualTo(new FeedPage.Missing(1, 5));
+    fixture.appendFeed(6, 10);
+    fixture.fetchGaps(createSource(10));
+    fixture.storage.runMaintenance();
+    assertThat(countRecords(fixture, 1)).isEqualTo(10);
   }
 
   /** The feed stores a disposition as its ordinal. */
@@ -109,5 +209,16 @@ class FeedTest {
   void keepsTheCodesOfDispositions() {
     assertThat(Arrays.stream(AppliedEntry.Disposition.values()).map(Enum::name))
         .startsWith("EXECUTED", "DUPLICATE", "SEQUENCE_REUSED", "SESSION_EXPIRED", "PROTOCOL");
+  }
+
+  private static StorageFixture createSource(long lastIndex) throws IOException {
+    StorageFixture source = new StorageFixture(new MemoryFileSystem(2), createOptions(700));
+    source.appendFeed(1, lastIndex);
+    return source;
+  }
+
+  private static int countRecords(StorageFixture fixture, long fromIndex) throws IOException {
+    return StorageFixture.checkFeedPage(
+        fixture.storage.readFeed(fromIndex, 9999, 1 << 20), fromIndex);
   }
 }

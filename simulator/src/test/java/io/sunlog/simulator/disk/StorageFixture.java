@@ -7,10 +7,13 @@ import io.sunlog.core.disk.DiskRequest;
 import io.sunlog.core.disk.RecoveredState;
 import io.sunlog.core.disk.SnapshotDescriptor;
 import io.sunlog.core.disk.SnapshotReader;
+import io.sunlog.core.feed.FeedExtent;
+import io.sunlog.core.feed.IndexSet;
 import io.sunlog.core.log.AppliedEntry;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.Payload;
+import io.sunlog.core.message.Message;
 import io.sunlog.node.storage.FeedPage;
 import io.sunlog.node.storage.FileSystem;
 import io.sunlog.node.storage.Storage;
@@ -163,12 +166,46 @@ final class StorageFixture implements AutoCloseable {
     return records.size();
   }
 
-  /** Checks that the whole advertised range of the feed is readable. */
+  /** Checks that every index that the feed reports as stored is readable. */
   void checkFeed() throws IOException {
-    long firstIndex = storage.getFeedFirstIndex();
-    FeedPage page = storage.readFeed(firstIndex, Integer.MAX_VALUE, Integer.MAX_VALUE);
-    assertThat(firstIndex + checkFeedPage(page, firstIndex) - 1)
-        .isEqualTo(storage.getFeedLastIndex());
+    for (IndexSet.Range range : storage.getFeedCoverage().stored().ranges()) {
+      FeedPage page = storage.readFeed(range.first(), Integer.MAX_VALUE, Integer.MAX_VALUE);
+      assertThat(range.first() + checkFeedPage(page, range.first()) - 1).isEqualTo(range.last());
+    }
+  }
+
+  /** Fetches the last extent of the last gap from {@code source}. */
+  void fetchExtent(StorageFixture source) throws IOException {
+    assertThat(
+            importChunk(
+                source.readExtent(storage.getFeedCoverage().getMissing().ranges().getLast())))
+        .isTrue();
+  }
+
+  void fetchGaps(StorageFixture source) throws IOException {
+    while (!storage.getFeedCoverage().isComplete()) {
+      fetchExtent(source);
+    }
+  }
+
+  /** Returns the last extent of {@code gap} as one chunk, or null if it is not stored. */
+  Message.FeedChunk readExtent(IndexSet.Range gap) throws IOException {
+    FeedExtent extent =
+        ((Message.FeedExtentReply) serveFeed(new Message.FeedExtentRequest(gap))).extent();
+    return extent == null
+        ? null
+        : (Message.FeedChunk) serveFeed(new Message.FeedChunkRequest(extent, 0, 1 << 20));
+  }
+
+  boolean importChunk(Message.FeedChunk chunk) throws IOException {
+    execute(new DiskRequest.WriteFeedChunk(chunk.extent(), 0, chunk.data()));
+    return ((DiskEvent.FeedExtentImported)
+            execute(new DiskRequest.ImportFeedExtent(chunk.extent())))
+        .valid();
+  }
+
+  private Message serveFeed(Message.FeedRequest request) throws IOException {
+    return ((DiskEvent.FeedServed) execute(new DiskRequest.ServeFeed(0, request))).reply();
   }
 
   SnapshotDescriptor saveSnapshot(LogPosition position) throws IOException {

@@ -8,6 +8,7 @@ import io.sunlog.core.disk.DiskEvent;
 import io.sunlog.core.disk.DiskRequest;
 import io.sunlog.core.disk.RecoveredState;
 import io.sunlog.core.disk.SnapshotDescriptor;
+import io.sunlog.core.feed.IndexSet;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.node.storage.FileSystem;
@@ -59,8 +60,8 @@ final class StorageModel {
   private long term = 1;
   private long sequence;
 
-  /** The feed must keep the records from here to the snapshot. */
-  private long feedFirstIndex = 1;
+  /** The feed must keep those of these records that are not after the snapshot. */
+  private IndexSet feedIndexes = IndexSet.EMPTY;
 
   StorageModel(SplittableRandom random, FileSystem fileSystem, int segmentBytes) {
     this.random = random;
@@ -96,7 +97,9 @@ final class StorageModel {
     setAcknowledgedState(state);
     checkStoredLog(state, recovered);
     assertThat(fixture.storage.getFeedLastIndex()).isEqualTo(position.index());
-    assertThat(fixture.storage.getFeedFirstIndex()).isLessThanOrEqualTo(feedFirstIndex);
+    feedIndexes = feedIndexes.intersectWith(IndexSet.ofRange(1, position.index()));
+    assertThat(feedIndexes.withoutIndexes(fixture.storage.getFeedCoverage().stored()))
+        .isEqualTo(IndexSet.EMPTY);
     fixture.checkFeed();
   }
 
@@ -111,6 +114,7 @@ final class StorageModel {
       case 3, 4 -> compactLog();
       case 5, 6, 7 -> fixture.storage.runMaintenance();
       case 8 -> readEntries();
+      case 9 -> fetchFeedExtent();
       default -> writeBatch(null);
     }
   }
@@ -170,7 +174,9 @@ final class StorageModel {
     State state = states.getLast();
     if (state.getLastIndex() > snapshot.index()) {
       long index = random.nextLong(snapshot.index(), state.getLastIndex()) + 1;
-      fixture.appendFeed(snapshot.index() + 1, random.nextLong(index, state.getLastIndex() + 1));
+      long appliedIndex = random.nextLong(index, state.getLastIndex() + 1);
+      fixture.appendFeed(snapshot.index() + 1, appliedIndex);
+      feedIndexes = feedIndexes.withIndexes(IndexSet.ofRange(snapshot.index() + 1, appliedIndex));
       pendingSnapshot = state.getPosition(index);
       snapshot = fixture.saveSnapshot(pendingSnapshot).position();
       fixture.checkFeed();
@@ -188,12 +194,24 @@ final class StorageModel {
             .isEqualTo(new DiskEvent.ChunkWritten(chunk.length));
       }
       pendingSnapshot = position;
-      feedFirstIndex = Math.max(feedFirstIndex, position.index() + 1);
       assertThat(fixture.installSnapshot(descriptor)).isTrue();
     }
     assertThat(fixture.snapshotContent).isEqualTo(fixture.createSnapshotContent(position));
     snapshot = position;
     writeBatch(position);
+  }
+
+  private void fetchFeedExtent() throws IOException {
+    IndexSet missing = fixture.storage.getFeedCoverage().getMissing();
+    if (!missing.isEmpty()) {
+      try (StorageFixture source = new StorageFixture(new MemoryFileSystem(0), options)) {
+        source.appendFeed(1, missing.ranges().getLast().last());
+        fixture.fetchExtent(source);
+      }
+      IndexSet fetched = missing.intersectWith(fixture.storage.getFeedCoverage().stored());
+      assertThat(fetched.ranges()).isNotEmpty();
+      feedIndexes = feedIndexes.withIndexes(fetched);
+    }
   }
 
   private void compactLog() throws IOException {

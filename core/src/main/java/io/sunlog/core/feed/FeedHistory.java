@@ -1,0 +1,122 @@
+package io.sunlog.core.feed;
+
+import io.sunlog.core.disk.DiskEvent;
+import io.sunlog.core.disk.DiskRequest;
+import io.sunlog.core.host.LocalState;
+import io.sunlog.core.host.ProtocolEvent;
+import io.sunlog.core.host.ReplicaContext;
+import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.message.Message;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/** Tracks the coverage of this replica's change feed, and dispatches the work on its gaps. */
+public final class FeedHistory {
+  private final ReplicaContext context;
+  private final LocalState local;
+  private final BooleanSupplier isInSync;
+  private final PeerFeeds peerFeeds;
+  private final FeedFetcher fetcher;
+  private final FeedSender sender;
+  private final RemoteFeedReads remoteReads;
+  private final ReplicaContext.Stopwatch sinceAbsenceCheck;
+  private FeedCoverage coverage = FeedCoverage.EMPTY;
+  private long installedIndex;
+  private boolean savingAbsentIndexes;
+  private boolean hasGaps;
+
+  /** {@code isInSync} tells whether the replica has caught up with the leader's log. */
+  public FeedHistory(ReplicaContext context, LocalState local, BooleanSupplier isInSync) {
+    this.context = context;
+    this.local = local;
+    this.isInSync = isInSync;
+    peerFeeds = new PeerFeeds(context, local);
+    fetcher = new FeedFetcher(context, peerFeeds);
+    sender = new FeedSender(context);
+    remoteReads = new RemoteFeedReads(context, peerFeeds);
+    sinceAbsenceCheck = context.createStopwatch();
+  }
+
+  public void setCoverage(FeedCoverage coverage) {
+    this.coverage = coverage;
+  }
+
+  /** Returns the coverage for heartbeats. It has a snapshot's gap before storage reports that. */
+  public FeedCoverage getReportedCoverage() {
+    return installedIndex <= coverage.lastIndex()
+        ? coverage
+        : new FeedCoverage(
+            coverage.retainedIndex(), installedIndex, coverage.stored(), coverage.absent());
+  }
+
+  /** Continues the feed after {@code snapshotIndex}, the index of an installed snapshot. */
+  public void skipThrough(long snapshotIndex) {
+    installedIndex = Math.max(installedIndex, snapshotIndex);
+    context.submitDiskRequest(new DiskRequest.SkipFeed(snapshotIndex));
+  }
+
+  /** See {@link io.sunlog.core.Replica#readFeedFromPeer}. */
+  public void readFromPeer(
+      long fromIndex, int maxCount, int maxBytes, Consumer<List<AppliedEntry>> callback) {
+    remoteReads.startRead(fromIndex, maxCount, maxBytes, callback);
+  }
+
+  public void handleMessage(int peer, Message.FeedMessage message) {
+    switch (message) {
+      case Message.FeedRequest request -> sender.handleRequest(peer, request);
+      case Message.FeedExtentReply reply -> fetcher.handleExtent(peer, reply);
+      case Message.FeedChunk chunk -> fetcher.handleChunk(peer, chunk);
+      case Message.FeedReadReply reply -> remoteReads.handleReply(peer, reply);
+    }
+  }
+
+  public void completeDiskRequest(DiskEvent.HistoryEvent event) {
+    switch (event) {
+      case DiskEvent.FeedServed served -> sender.completeRequest(served);
+      case DiskEvent.FeedChunkWritten(int sizeBytes) -> fetcher.completeChunkWrite(sizeBytes);
+      case DiskEvent.FeedExtentImported imported -> fetcher.completeImport(imported);
+      case DiskEvent.AbsentIndexesSaved _ -> savingAbsentIndexes = false;
+    }
+  }
+
+  public void advanceTime() {
+    IndexSet missing = coverage.getMissing();
+    reportGaps(missing);
+    if (!savingAbsentIndexes && sinceAbsenceCheck.restartIfElapsed(Timeouts.HEARTBEAT_INTERVAL)) {
+      updateAbsentIndexes();
+    }
+    remoteReads.advanceTime(coverage);
+    fetcher.advanceTime();
+    // Catching up with a leader's log has priority.
+    if (hasGaps && (isInSync.getAsBoolean() || !local.terms().hasRecentLeaderMessage())) {
+      fetcher.startTransferIfIdle(missing);
+    }
+  }
+
+  public void flush() {
+    fetcher.requestChunks();
+  }
+
+  private void reportGaps(IndexSet missing) {
+    if (!hasGaps && !missing.isEmpty()) {
+      context.reportEvent(ProtocolEvent.FEED_GAP_FOUND, "indexes " + missing);
+    } else if (hasGaps && missing.isEmpty()) {
+      context.reportEvent(ProtocolEvent.FEED_COMPLETED, "indexes " + coverage.stored());
+      peerFeeds.clearFailures();
+    }
+    hasGaps = !missing.isEmpty();
+  }
+
+  private void updateAbsentIndexes() {
+    if (!hasGaps && coverage.absent().equals(IndexSet.ofRange(1, coverage.retainedIndex() - 1))) {
+      return;
+    }
+    IndexSet absent = peerFeeds.computeAbsentIndexes(coverage);
+    if (!absent.equals(coverage.absent())) {
+      savingAbsentIndexes = true;
+      context.submitDiskRequest(new DiskRequest.SaveAbsentIndexes(absent));
+    }
+  }
+}

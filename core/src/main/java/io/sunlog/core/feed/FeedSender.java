@@ -1,0 +1,44 @@
+package io.sunlog.core.feed;
+
+import io.sunlog.core.disk.DiskEvent;
+import io.sunlog.core.disk.DiskRequest;
+import io.sunlog.core.host.ReplicaContext;
+import io.sunlog.core.message.Message;
+import io.sunlog.core.transfer.TransferPacer;
+
+/** Passes peers' requests for feed records to storage, and drops those beyond a peer's bounds. */
+final class FeedSender {
+  private final ReplicaContext context;
+  private final int[] pendingCounts;
+  private final long[] pendingBytes;
+
+  FeedSender(ReplicaContext context) {
+    this.context = context;
+    pendingCounts = new int[context.getReplicaCount()];
+    pendingBytes = new long[context.getReplicaCount()];
+  }
+
+  void handleRequest(int peer, Message.FeedRequest request) {
+    if (pendingCounts[peer] < TransferPacer.MAX_PENDING_REQUESTS
+        && pendingBytes[peer] < TransferPacer.MAX_PENDING_BYTES) {
+      pendingCounts[peer]++;
+      pendingBytes[peer] += estimateReadBytes(request);
+      context.submitDiskRequest(new DiskRequest.ServeFeed(peer, request));
+    }
+  }
+
+  void completeRequest(DiskEvent.FeedServed event) {
+    int peer = event.request().peer();
+    pendingCounts[peer]--;
+    pendingBytes[peer] -= estimateReadBytes(event.request().message());
+    context.sendMessage(peer, event.reply());
+  }
+
+  private static int estimateReadBytes(Message.FeedRequest request) {
+    return switch (request) {
+      case Message.FeedExtentRequest _ -> TransferPacer.MAX_PENDING_BYTES / 2;
+      case Message.FeedChunkRequest chunk -> chunk.maxBytes();
+      case Message.FeedReadRequest read -> read.maxBytes();
+    };
+  }
+}

@@ -1,0 +1,91 @@
+package io.sunlog.core.feed;
+
+import io.sunlog.core.host.LocalState;
+import io.sunlog.core.host.ReplicaContext;
+import io.sunlog.core.message.Message;
+import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.transfer.TransferSources;
+import java.util.function.IntPredicate;
+
+/** Answers which peers store an index, from the {@link FeedCoverage} in their last heartbeats. */
+final class PeerFeeds {
+  private final ReplicaContext context;
+  private final LocalState local;
+  private int failedSources = ReplicaSets.EMPTY;
+
+  PeerFeeds(ReplicaContext context, LocalState local) {
+    this.context = context;
+    this.local = local;
+  }
+
+  /** Returns the indexes that a connected peer stores. */
+  IndexSet getReachableIndexes() {
+    return collectStoredIndexes(local.peers()::isConnected);
+  }
+
+  /** Returns the nearest peer that stores {@code index}, or {@link Membership#NO_REPLICA}. */
+  int selectSource(long index) {
+    IntPredicate isHolder = peer -> getCoverage(peer).stored().containsIndex(index);
+    int source =
+        TransferSources.findNearestSource(
+            local, isHolder.and(peer -> !ReplicaSets.contains(failedSources, peer)));
+    if (source != Membership.NO_REPLICA) {
+      return source;
+    }
+    clearFailures();
+    return TransferSources.findNearestSource(local, isHolder);
+  }
+
+  /** Excludes {@code source} from the selection until every other holder has failed too. */
+  void recordFailure(int source) {
+    failedSources |= ReplicaSets.of(source);
+  }
+
+  void clearFailures() {
+    failedSources = ReplicaSets.EMPTY;
+  }
+
+  /**
+   * Returns the new value of {@code own.absent()}. An index that no replica reports as stored
+   * becomes absent once all replicas are connected and have passed it, or a majority is connected
+   * and one of them has it as absent. Otherwise an unreachable peer may store it.
+   */
+  IndexSet computeAbsentIndexes(FeedCoverage own) {
+    int connectedCount = 1;
+    long passedIndex = own.lastIndex();
+    IndexSet reportedAbsent = own.absent();
+    for (int peer = 0; peer < context.getReplicaCount(); peer++) {
+      if (peer != context.getSelf() && local.peers().isConnected(peer)) {
+        connectedCount++;
+        passedIndex = Math.min(passedIndex, getCoverage(peer).lastIndex());
+        reportedAbsent = reportedAbsent.withIndexes(getCoverage(peer).absent());
+      }
+    }
+    IndexSet absent =
+        connectedCount > context.getReplicaCount() / 2 ? reportedAbsent : own.absent();
+    if (connectedCount == context.getReplicaCount()) {
+      absent = absent.withIndexes(IndexSet.ofRange(1, passedIndex));
+    }
+    return absent
+        .intersectWith(IndexSet.ofRange(1, own.lastIndex()))
+        .withoutIndexes(own.stored())
+        .withoutIndexes(collectStoredIndexes(_ -> true))
+        .withIndexes(IndexSet.ofRange(1, own.retainedIndex() - 1));
+  }
+
+  private IndexSet collectStoredIndexes(IntPredicate condition) {
+    IndexSet stored = IndexSet.EMPTY;
+    for (int peer = 0; peer < context.getReplicaCount(); peer++) {
+      if (peer != context.getSelf() && condition.test(peer)) {
+        stored = stored.withIndexes(getCoverage(peer).stored());
+      }
+    }
+    return stored;
+  }
+
+  private FeedCoverage getCoverage(int peer) {
+    Message.Heartbeat heartbeat = local.peers().getLastHeartbeat(peer);
+    return heartbeat == null ? FeedCoverage.EMPTY : heartbeat.feed();
+  }
+}

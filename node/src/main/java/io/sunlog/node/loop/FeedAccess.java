@@ -1,0 +1,60 @@
+package io.sunlog.node.loop;
+
+import io.sunlog.core.Replica;
+import io.sunlog.core.clock.ClockReading;
+import io.sunlog.core.feed.FeedCoverage;
+import io.sunlog.core.log.AppliedEntry;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Supplier;
+
+/**
+ * Passes the change feed's coverage, and other threads' reads of its gaps, to the protocol thread.
+ * Each read blocks its thread, which bounds the queue.
+ */
+public final class FeedAccess {
+  private record Read(
+      long fromIndex, int maxCount, int maxBytes, CompletableFuture<List<AppliedEntry>> result) {}
+
+  private final Supplier<FeedCoverage> coverageSupplier;
+  private final Queue<Read> queuedReads = new ConcurrentLinkedQueue<>();
+  private final Set<Read> pendingReads = ConcurrentHashMap.newKeySet();
+  private volatile boolean closed;
+
+  public FeedAccess(Supplier<FeedCoverage> coverageSupplier) {
+    this.coverageSupplier = coverageSupplier;
+  }
+
+  /** Waits for {@link Replica#readFeedFromPeer}. Returns no records if the replica stops. */
+  public List<AppliedEntry> readFromPeer(long fromIndex, int maxCount, int maxBytes) {
+    Read read = new Read(fromIndex, maxCount, maxBytes, new CompletableFuture<>());
+    pendingReads.add(read);
+    try {
+      if (closed) {
+        return List.of();
+      }
+      queuedReads.add(read);
+      return read.result().join();
+    } finally {
+      pendingReads.remove(read);
+    }
+  }
+
+  /** The protocol thread calls this before each {@link Replica#advanceTime}. */
+  void updateReplica(Replica replica, ClockReading now) {
+    for (Read read = queuedReads.poll(); read != null; read = queuedReads.poll()) {
+      replica.readFeedFromPeer(
+          read.fromIndex(), read.maxCount(), read.maxBytes(), read.result()::complete, now);
+    }
+    replica.setFeedCoverage(coverageSupplier.get());
+  }
+
+  void close() {
+    closed = true;
+    pendingReads.forEach(read -> read.result().complete(List.of()));
+  }
+}

@@ -1,0 +1,39 @@
+package io.sunlog.node.storage;
+
+import io.sunlog.core.feed.IndexSet;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.InstantSource;
+
+/**
+ * Reads the whole change feed after a start and then daily, so that a corrupt or deleted segment
+ * becomes a gap even if no client reads it.
+ */
+final class FeedScrubber {
+  private static final int STEP_BYTES = 128 << 10;
+  private static final long PASS_INTERVAL_MILLIS = Duration.ofDays(1).toMillis();
+
+  private final Feed feed;
+  private final InstantSource clock;
+  private IndexSet unverified;
+  private long passStartMillis;
+
+  FeedScrubber(Feed feed, InstantSource clock) {
+    this.feed = feed;
+    this.clock = clock;
+    unverified = feed.getCoverage().stored();
+    passStartMillis = clock.millis();
+  }
+
+  void verifyNextRecords() throws IOException {
+    unverified = unverified.intersectWith(feed.getCoverage().stored());
+    if (!unverified.isEmpty()) {
+      long fromIndex = unverified.ranges().getFirst().first();
+      int count = feed.readRecords(fromIndex, Integer.MAX_VALUE, STEP_BYTES).records().size();
+      unverified = unverified.withoutIndexes(IndexSet.ofRange(fromIndex, fromIndex + count - 1));
+    } else if (clock.millis() - passStartMillis >= PASS_INTERVAL_MILLIS) {
+      unverified = feed.getCoverage().stored();
+      passStartMillis = clock.millis();
+    }
+  }
+}

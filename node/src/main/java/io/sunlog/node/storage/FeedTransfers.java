@@ -1,0 +1,143 @@
+package io.sunlog.node.storage;
+
+import static io.sunlog.core.support.Invariants.checkInvariant;
+import static java.util.Objects.requireNonNull;
+
+import io.sunlog.core.disk.DiskEvent;
+import io.sunlog.core.disk.DiskRequest;
+import io.sunlog.core.feed.FeedExtent;
+import io.sunlog.core.feed.IndexSet;
+import io.sunlog.core.message.Message;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import org.jspecify.annotations.Nullable;
+
+/** Executes {@link DiskRequest.Queue#HISTORY}: reads the feed for peers, and imports theirs. */
+final class FeedTransfers implements Closeable {
+  private static final String INCOMING_NAME = FileKind.FEED.getName() + "incoming";
+
+  private final FileSystem fileSystem;
+  private final Feed feed;
+  private @Nullable TemporaryFile incoming;
+
+  FeedTransfers(FileSystem fileSystem, Feed feed) {
+    this.fileSystem = fileSystem;
+    this.feed = feed;
+  }
+
+  DiskEvent executeRequest(DiskRequest.HistoryRequest request) throws IOException {
+    return switch (request) {
+      case DiskRequest.ServeFeed serve ->
+          new DiskEvent.FeedServed(serve, createReply(serve.message()));
+      case DiskRequest.WriteFeedChunk chunk -> {
+        writeChunk(chunk);
+        yield new DiskEvent.FeedChunkWritten(chunk.data().length);
+      }
+      case DiskRequest.ImportFeedExtent(FeedExtent extent) ->
+          new DiskEvent.FeedExtentImported(extent, importExtent(extent));
+      case DiskRequest.SaveAbsentIndexes(IndexSet indexes) -> {
+        AbsentIndexFile.writeIndexes(fileSystem, indexes);
+        feed.setAbsentIndexes(indexes);
+        yield new DiskEvent.AbsentIndexesSaved();
+      }
+    };
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (incoming != null) {
+      incoming.close();
+      incoming = null;
+    }
+  }
+
+  private Message createReply(Message.FeedRequest request) throws IOException {
+    return switch (request) {
+      case Message.FeedExtentRequest(IndexSet.Range gap) ->
+          new Message.FeedExtentReply(gap, findExtent(gap));
+      case Message.FeedChunkRequest(FeedExtent extent, long offset, int maxBytes) ->
+          new Message.FeedChunk(extent, offset, readChunk(extent, offset, maxBytes));
+      case Message.FeedReadRequest(long fromIndex, int maxCount, int maxBytes) ->
+          new Message.FeedReadReply(
+              fromIndex, feed.readRecords(fromIndex, maxCount, maxBytes).records());
+    };
+  }
+
+  /** Verifies and returns the part of {@code gap} in the segment with its last index, or null. */
+  private @Nullable FeedExtent findExtent(IndexSet.Range gap) throws IOException {
+    FeedSegment segment = feed.findSegment(gap.last());
+    if (segment == null) {
+      return null;
+    }
+    long segmentIndex = segment.header.firstIndex();
+    long firstIndex = Math.max(gap.first(), segmentIndex);
+    try (FileSystem.File file = fileSystem.openFile(segment.name)) {
+      FeedSegment.Cursor cursor = segment.openCursor(file, firstIndex);
+      boolean reachedStart = cursor.verifyThrough(firstIndex - 1) == firstIndex - 1;
+      long startOffset = cursor.getOffset();
+      if (reachedStart && cursor.verifyThrough(gap.last()) == gap.last()) {
+        return new FeedExtent(
+            new IndexSet.Range(firstIndex, gap.last()),
+            feed.findTimeBoundMillis(firstIndex),
+            segmentIndex,
+            startOffset,
+            cursor.getOffset() - startOffset);
+      }
+      feed.discardRecords(segment, cursor.getNextIndex());
+    } catch (NoSuchFileException _) {
+      feed.discardRecords(segment, segmentIndex);
+    }
+    return null;
+  }
+
+  private byte[] readChunk(FeedExtent extent, long offset, int maxBytes) throws IOException {
+    try (FileSystem.File file = fileSystem.openFile(FileKind.FEED.getName(extent.segmentIndex()))) {
+      int length = Math.clamp(extent.sizeBytes() - offset, 0, maxBytes);
+      ByteBuffer chunk = Records.readRange(file, extent.startOffset() + offset, length);
+      return Records.readBytes(chunk, chunk.remaining());
+    } catch (NoSuchFileException _) {
+      return new byte[0];
+    }
+  }
+
+  private void writeChunk(DiskRequest.WriteFeedChunk chunk) throws IOException {
+    FeedSegment.Header header = createHeader(chunk.extent());
+    if (chunk.offset() == 0) {
+      close();
+      incoming = new TemporaryFile(fileSystem, INCOMING_NAME);
+      incoming.appendBytes(header.encode());
+    }
+    TemporaryFile file = requireNonNull(incoming);
+    checkInvariant(
+        file.getSize() == header.getSizeBytes() + chunk.offset(), "a feed chunk is out of order");
+    file.appendBytes(ByteBuffer.wrap(chunk.data()));
+  }
+
+  /** Returns whether the incoming file had exactly the valid records of {@code extent}. */
+  private boolean importExtent(FeedExtent extent) throws IOException {
+    try (TemporaryFile received = requireNonNull(incoming)) {
+      incoming = null;
+      FeedSegment segment = new FeedSegment(createHeader(extent), received.getSize());
+      boolean valid;
+      try (FileSystem.File file = fileSystem.openFile(received.getName())) {
+        FeedSegment.Cursor cursor = segment.openCursor(file, extent.indexes().first());
+        long lastIndex = extent.indexes().last();
+        valid =
+            cursor.verifyThrough(lastIndex) == lastIndex && cursor.getOffset() == segment.sizeBytes;
+        segment.lastIndex = lastIndex;
+      }
+      if (!valid || !feed.insertSegment(segment, received)) {
+        fileSystem.deleteFile(received.getName());
+      }
+      return valid;
+    }
+  }
+
+  private static FeedSegment.Header createHeader(FeedExtent extent) {
+    IndexSet.Range indexes = extent.indexes();
+    return new FeedSegment.Header(
+        indexes.first(), extent.createdMillis(), 0, 0, indexes.last(), extent.sizeBytes());
+  }
+}
