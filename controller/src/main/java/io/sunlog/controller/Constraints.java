@@ -27,14 +27,14 @@ record Constraints(int leaders, int minQuorum, int maxQuorum) {
     int leaders =
         findLeaders(observation, eligible, failures, avoidedLeaders, manual, saleReplicas);
     TuningPolicy policy = observation.policy();
-    int min = membership.getMinReplicationQuorum();
+    int min = policy.getLowestReplicationQuorum(membership);
     int max = membership.getMaxReplicationQuorum();
     if (policy.pinnedReplicationQuorum() != TuningPolicy.UNPINNED) {
       int pinned = Math.clamp(policy.pinnedReplicationQuorum(), min, max);
       return new Constraints(leaders, pinned, pinned);
     }
     if (!policy.controllerEnabled()) {
-      int present = observation.quorums().replicationQuorum();
+      int present = Math.max(min, observation.quorums().replicationQuorum());
       return new Constraints(leaders, present, present);
     }
     if ((leaders & ~saleReplicas) == 0) {
@@ -42,7 +42,7 @@ record Constraints(int leaders, int minQuorum, int maxQuorum) {
     }
     // A larger quorum can cost nothing while a replica is missing, and much once it has restarted.
     if (failures.hasRecentOutage()) {
-      max = observation.quorums().replicationQuorum();
+      max = Math.max(min, observation.quorums().replicationQuorum());
     }
     // Commits must survive one more failure.
     return new Constraints(leaders, min, Math.clamp(healthyCount - 1L, min, max));

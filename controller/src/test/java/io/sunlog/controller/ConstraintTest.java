@@ -110,6 +110,16 @@ final class ConstraintTest {
   }
 
   @Test
+  void keepsMinimumQuorumDuringSale() {
+    runSale(100);
+    assertThat(simulation.getReplicationQuorum()).isEqualTo(3);
+    simulation.policy =
+        TuningPolicy.AUTOMATIC.withValue(TuningPolicy.Setting.MIN_REPLICATION_QUORUM, 4);
+    assertThat(runSale(100).getSettleSeconds()).isLessThan(0.5);
+    assertThat(simulation.getReplicationQuorum()).isEqualTo(4);
+  }
+
+  @Test
   void usesLeaderReadsOnceDisabled() {
     simulation.runPhase(BROWSE);
     assertThat(simulation.getQuorumReaders())

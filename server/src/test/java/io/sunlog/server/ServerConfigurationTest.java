@@ -51,6 +51,12 @@ class ServerConfigurationTest {
     assertRefused("id: b-2", "id: [b-2]", ":9: replicas[2].id", "found a list");
     assertRefused("id: b-2", "id: a-1", ":6: replicas", "a-1 is listed twice");
     assertRefused("\"2\"", "3", ":10: settings.replication_quorum", "auto, 2", "\"3\"");
+    assertRefused(
+        "leader: b",
+        "min_replication_quorum: 4",
+        ":10: settings.min_replication_quorum",
+        "auto, 2",
+        "\"4\"");
     assertRefused("leader: b", "leader: mars", ":10: settings.leader", "mars");
     assertRefused("controller", "controler", ":10: settings.controler", "unknown setting");
     assertRefused("3MiB", "3 bytes", ":10: settings.log_retention", "3 bytes");

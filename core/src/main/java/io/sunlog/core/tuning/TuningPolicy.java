@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param pinnedReadStrategy the only rule that may complete a read, or null
  * @param leaseMode which reads may use the strategies that depend on clocks
  * @param regionalLeasesEnabled whether the controller may grant scopes to holders
+ * @param minReplicationQuorum the lowest {@code w}, or {@link #UNPINNED} for that of the membership
  */
 public record TuningPolicy(
     boolean controllerEnabled,
@@ -20,7 +21,8 @@ public record TuningPolicy(
     int pinnedReplicationQuorum,
     @Nullable ReadStrategy pinnedReadStrategy,
     LeaseMode leaseMode,
-    boolean regionalLeasesEnabled) {
+    boolean regionalLeasesEnabled,
+    int minReplicationQuorum) {
   /** The value of a setting that pins nothing. */
   public static final int UNPINNED = 0;
 
@@ -41,7 +43,8 @@ public record TuningPolicy(
         pinnedReplicationQuorum,
         pinnedReadStrategy,
         leasesEnabled ? LeaseMode.WITH_CLOCK_TOKEN : LeaseMode.NEVER,
-        regionalLeasesEnabled);
+        regionalLeasesEnabled,
+        UNPINNED);
   }
 
   /** Returns whether any read may use a lease. */
@@ -61,7 +64,8 @@ public record TuningPolicy(
     /** A result of {@link LeaseMode#getCode}. */
     LEASES_ENABLED(5),
     /** 1 or 0. */
-    REGIONAL_LEASES_ENABLED(6);
+    REGIONAL_LEASES_ENABLED(6),
+    MIN_REPLICATION_QUORUM(7);
 
     private final byte code;
 
@@ -138,6 +142,7 @@ public record TuningPolicy(
     return switch (setting) {
       case CONTROLLER_ENABLED -> controllerEnabled ? 1 : 0;
       case PINNED_LEADERS -> pinnedLeaders;
+      case MIN_REPLICATION_QUORUM -> minReplicationQuorum;
       case PINNED_REPLICATION_QUORUM -> pinnedReplicationQuorum;
       case PINNED_READ_STRATEGY -> encodeReadStrategy(pinnedReadStrategy);
       case LEASES_ENABLED -> leaseMode.getCode();
@@ -152,28 +157,40 @@ public record TuningPolicy(
         setting == Setting.PINNED_REPLICATION_QUORUM ? value : pinnedReplicationQuorum,
         setting == Setting.PINNED_READ_STRATEGY ? decodeReadStrategy(value) : pinnedReadStrategy,
         setting == Setting.LEASES_ENABLED ? LeaseMode.fromCode(value) : leaseMode,
-        setting == Setting.REGIONAL_LEASES_ENABLED ? value != 0 : regionalLeasesEnabled);
+        setting == Setting.REGIONAL_LEASES_ENABLED ? value != 0 : regionalLeasesEnabled,
+        setting == Setting.MIN_REPLICATION_QUORUM ? value : minReplicationQuorum);
+  }
+
+  /** Returns the lowest {@code w} that this policy and {@code membership} allow. */
+  public int getLowestReplicationQuorum(Membership membership) {
+    return Math.max(minReplicationQuorum, membership.getMinReplicationQuorum());
   }
 
   /** Throws {@link IllegalArgumentException} if a pin is impossible in {@code membership}. */
   public void validateFor(Membership membership) {
-    int min = membership.getMinReplicationQuorum();
-    int max = membership.getMaxReplicationQuorum();
-    if (pinnedReplicationQuorum != UNPINNED
-        && (pinnedReplicationQuorum < min || pinnedReplicationQuorum > max)) {
+    validateQuorum("replication_quorum", pinnedReplicationQuorum, membership);
+    validateQuorum("min_replication_quorum", minReplicationQuorum, membership);
+    if (pinnedReplicationQuorum != UNPINNED && pinnedReplicationQuorum < minReplicationQuorum) {
       throw new IllegalArgumentException(
-          "replication_quorum must be from "
-              + min
-              + " to "
-              + max
-              + ", not "
-              + pinnedReplicationQuorum);
+          "replication_quorum cannot be "
+              + pinnedReplicationQuorum
+              + " while min_replication_quorum is "
+              + minReplicationQuorum);
     }
     if (pinnedReadStrategy == ReadStrategy.LEASE && !leasesEnabled()) {
       throw new IllegalArgumentException("read_strategy cannot be lease while leases is false");
     }
     if ((pinnedLeaders & ~ReplicaSets.ofAll(membership.getReplicaCount())) != 0) {
       throw new IllegalArgumentException("the pinned leader is not a replica of this cluster");
+    }
+  }
+
+  private static void validateQuorum(String name, int quorum, Membership membership) {
+    int min = membership.getMinReplicationQuorum();
+    int max = membership.getMaxReplicationQuorum();
+    if (quorum != UNPINNED && (quorum < min || quorum > max)) {
+      throw new IllegalArgumentException(
+          name + " must be from " + min + " to " + max + ", not " + quorum);
     }
   }
 }

@@ -33,6 +33,7 @@ public final class PolicyTranslator {
       case CONTROLLER_ENABLED -> "controller";
       case PINNED_LEADERS -> "leader";
       case PINNED_REPLICATION_QUORUM -> "replication_quorum";
+      case MIN_REPLICATION_QUORUM -> "min_replication_quorum";
       case PINNED_READ_STRATEGY -> "read_strategy";
       case LEASES_ENABLED -> "leases";
       case REGIONAL_LEASES_ENABLED -> "regional_leases";
@@ -151,7 +152,7 @@ public final class PolicyTranslator {
                   membership.members().stream().map(Membership.Member::id),
                   membership.members().stream().map(Membership.Member::region))
               .forEach(name -> values.put(name, membership.findReplicas(name)));
-      case PINNED_REPLICATION_QUORUM ->
+      case PINNED_REPLICATION_QUORUM, MIN_REPLICATION_QUORUM ->
           IntStream.rangeClosed(
                   membership.getMinReplicationQuorum(), membership.getMaxReplicationQuorum())
               .forEach(quorum -> values.put(String.valueOf(quorum), quorum));

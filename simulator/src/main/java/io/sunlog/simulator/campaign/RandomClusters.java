@@ -106,6 +106,9 @@ final class RandomClusters {
         policy = policy.withValue(setting, drawSettingValue(choices, membership, setting));
       }
     }
+    if (policy.pinnedReplicationQuorum() != TuningPolicy.UNPINNED) {
+      policy = policy.withValue(TuningPolicy.Setting.MIN_REPLICATION_QUORUM, TuningPolicy.UNPINNED);
+    }
     return policy.pinnedReadStrategy() == ReadStrategy.LEASE
         ? policy.withValue(TuningPolicy.Setting.LEASES_ENABLED, 1)
         : policy;
@@ -119,7 +122,7 @@ final class RandomClusters {
     return switch (setting) {
       case CONTROLLER_ENABLED -> 1;
       case PINNED_LEADERS -> ReplicaSets.of(choices.drawIndex(membership.getReplicaCount()));
-      case PINNED_REPLICATION_QUORUM ->
+      case PINNED_REPLICATION_QUORUM, MIN_REPLICATION_QUORUM ->
           choices.drawInteger(
               membership.getMinReplicationQuorum(), membership.getMaxReplicationQuorum());
       case PINNED_READ_STRATEGY ->
