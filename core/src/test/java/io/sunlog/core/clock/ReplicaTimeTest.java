@@ -1,0 +1,33 @@
+package io.sunlog.core.clock;
+
+import static io.sunlog.core.clock.ReplicaTime.MAX_STEP_NANOS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class ReplicaTimeTest {
+  /** The raw clock overflows in the first step. */
+  private ReplicaTime time = ReplicaTime.startAt(new ClockReading(0, Long.MAX_VALUE));
+
+  private long advanceRawClock(long stepNanos) {
+    time = time.advanceTo(new ClockReading(0, time.rawNanos() + stepNanos));
+    return time.cappedNanos();
+  }
+
+  @Test
+  void cappedClockSkipsLongAndBackwardStepsAndThenContinues() {
+    assertThat(advanceRawClock(MAX_STEP_NANOS)).isEqualTo(MAX_STEP_NANOS);
+    assertThat(advanceRawClock(MAX_STEP_NANOS + 1)).isEqualTo(MAX_STEP_NANOS);
+    assertThat(advanceRawClock(-1000)).isEqualTo(MAX_STEP_NANOS);
+    assertThat(advanceRawClock(7)).isEqualTo(MAX_STEP_NANOS + 7);
+  }
+
+  @Test
+  void tokenFromAnOlderInstantIsNotBeforeTheCappedClock() {
+    ReplicaTime published = time;
+    advanceRawClock(MAX_STEP_NANOS);
+    long cappedNanos = advanceRawClock(MAX_STEP_NANOS);
+
+    assertThat(published.createToken(1, time.rawNanos())).isEqualTo(new ClockToken(1, cappedNanos));
+  }
+}
