@@ -116,6 +116,10 @@ final class EventModel {
     };
   }
 
+  boolean hasExpired(String holdId) {
+    return expiredHolds.contains(Booking.parseId(HOLD_PREFIX, holdId));
+  }
+
   /** Expires the hold if it exists and is due, and returns whether it did. */
   boolean expireHold(String holdId, long logTimeMillis) {
     Booking hold = holds.get(Booking.parseId(HOLD_PREFIX, holdId));

@@ -1,5 +1,6 @@
 package io.sunlog.checker;
 
+import com.google.protobuf.Message;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Response;
 import java.nio.charset.StandardCharsets;
@@ -15,11 +16,15 @@ final class Fingerprints {
     return hashBytes(OFFSET_BASIS, normalizedWrite.toByteArray());
   }
 
-  /** Hashes the reason and the result. */
+  /** Hashes the reason and the result, without {@code expires_in_s}, which a resend updates. */
   static long hashResult(Response response) {
     long hash = (OFFSET_BASIS ^ response.getResultCase().getNumber()) * PRIME;
     hash = hashBytes(hash, response.getReason().getBytes(StandardCharsets.UTF_8));
-    return hashBytes(hash, Responses.getResult(response).toByteArray());
+    Message result =
+        response.hasHoldResult()
+            ? response.getHoldResult().toBuilder().clearExpiresInS().build()
+            : Responses.getResult(response);
+    return hashBytes(hash, result.toByteArray());
   }
 
   private static long hashBytes(long seed, byte[] bytes) {

@@ -52,6 +52,12 @@ final class LogReplay {
     return pendingReads;
   }
 
+  /** Returns whether the replayed entries include the expiry of {@code holdId}. */
+  boolean hasExpired(String eventId, String holdId) {
+    EventModel event = model.findEvent(eventId);
+    return event != null && event.hasExpired(holdId);
+  }
+
   /** Returns whether the feed starts above index 1, so that the earlier state is not known. */
   boolean isPartial() {
     return isPartial;
@@ -99,6 +105,8 @@ final class LogReplay {
     changedSeats.clear();
     if (entry.hasWrite()) {
       applyWrite(entry);
+    } else if (entry.hasMemoryBudget()) {
+      model.setMemoryBudget(entry.getMemoryBudget().getInventoryBytes());
     } else if (entry.hasExpiry() && isReplayed(entry.getExpiry().getEventId())) {
       applyExpiry(entry, expiryListener);
     }
@@ -124,6 +132,11 @@ final class LogReplay {
       return;
     }
     checkSoldSeats(entry, eventId);
+    if (isPartial) {
+      // The size of the events that are not replayed is unknown, so either verdict is valid.
+      model.setMemoryBudget(
+          write.getResult().getReason().equals(InventoryModel.BUDGET_REASON) ? 0 : Long.MAX_VALUE);
+    }
     Response expected;
     try {
       expected = model.applyNormalizedWrite(entry.getIndex(), entry.getLogTimeMs(), body);

@@ -4,6 +4,7 @@ import static io.sunlog.checker.Descriptions.describeOperation;
 import static io.sunlog.checker.Descriptions.describeResult;
 
 import io.sunlog.api.WriteIdentity;
+import io.sunlog.api.v1.HoldResult;
 import io.sunlog.api.v1.LogEntry;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Response;
@@ -44,6 +45,9 @@ final class RealTimeSweep {
 
   /** The events for which a {@code CreateEvent} that may succeed has been invoked. */
   private final Set<String> createdEventIds = new HashSet<>();
+
+  /** The holds for which an {@code ExtendHold} has been invoked. */
+  private final Set<String> extendedHoldIds = new HashSet<>();
 
   /** The holds that expired during the current completion's replay. */
   private final List<Lifetime> expiredLifetimes = new ArrayList<>();
@@ -108,15 +112,39 @@ final class RealTimeSweep {
   private void invokeWrite(Operation operation) {
     writeCount++;
     InvokedWrite write = writes.addInvocation(operation, bound);
+    checkRemainingTime(operation, write.response);
     boolean isDecided = Responses.isDecided(write.response);
     if (isDecided) {
       completions.add(new WriteCompletion(operation.completeNanos(), write));
     }
     boolean maySucceed =
         isDecided ? Responses.isOk(write.response) : !Responses.isInvalid(write.response);
+    if (operation.request().hasExtendHold()) {
+      extendedHoldIds.add(operation.request().getExtendHold().getHoldId());
+    }
     if (maySucceed && operation.request().hasCreateEvent()) {
       createdEventIds.add(operation.request().getCreateEvent().getEventId());
     }
+  }
+
+  private void checkRemainingTime(Operation write, Response response) {
+    if (response.getHoldResult().getExpiresInS() > 0
+        && replay.getAppliedIndex() <= bound.index()
+        && replay.hasExpired(
+            Requests.getEventId(write.request()), response.getHoldResult().getHoldId())) {
+      reportRemainingTime(write, response, "had expired before the invocation");
+    }
+  }
+
+  private void reportRemainingTime(Operation write, Response response, String finding) {
+    violations.report(
+        Kind.OVERSTATED_LIFETIME,
+        () ->
+            describeOperation(write)
+                + " returned "
+                + describeResult(response)
+                + ", but that hold "
+                + finding);
   }
 
   private void invokeRead(Operation operation) {
@@ -147,6 +175,13 @@ final class RealTimeSweep {
   }
 
   private void completeWrite(InvokedWrite write) {
+    HoldResult hold = write.response.getHoldResult();
+    Request request = write.operation.request();
+    if (request.hasCreateHold()
+        && hold.getExpiresInS() > Requests.getTtlSeconds(request)
+        && !extendedHoldIds.contains(hold.getHoldId())) {
+      reportRemainingTime(write.operation, write.response, "was never extended");
+    }
     long index = write.response.getIndex();
     while (write.executionIndex == 0 && replay.getAppliedIndex() < index && replay.hasNextEntry()) {
       replay.applyNextEntry(expiryListener);

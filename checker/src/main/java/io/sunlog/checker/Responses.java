@@ -1,6 +1,8 @@
 package io.sunlog.checker;
 
 import com.google.protobuf.Message;
+import io.sunlog.api.v1.Hold;
+import io.sunlog.api.v1.HoldPage;
 import io.sunlog.api.v1.Outcome;
 import io.sunlog.api.v1.Response;
 
@@ -29,7 +31,10 @@ final class Responses {
     return response.getOutcome() == Outcome.OUTCOME_INVALID;
   }
 
-  /** Compares the outcome, the reason and the result, and no other field. */
+  /**
+   * Compares the outcome, the reason and the result, except the remaining time of a hold that was
+   * read.
+   */
   static boolean hasSameResult(Response first, Response second) {
     return first.getOutcomeValue() == second.getOutcomeValue()
         && first.getResultCase() == second.getResultCase()
@@ -44,6 +49,12 @@ final class Responses {
       case SEAT_RANGE -> response.getSeatRange();
       case EVENT -> response.getEvent();
       case HOLD_RESULT -> response.getHoldResult();
+      case HOLD -> response.getHold().toBuilder().clearExpiresInS().build();
+      case HOLD_PAGE -> {
+        HoldPage.Builder page = response.getHoldPage().toBuilder();
+        page.getHoldsBuilderList().forEach(Hold.Builder::clearExpiresInS);
+        yield page.build();
+      }
       case ORDER_RESULT -> response.getOrderResult();
       case RESULT_NOT_SET -> Response.getDefaultInstance();
       // Reflection is too slow for the frequent results above.

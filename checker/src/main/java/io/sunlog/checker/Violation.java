@@ -12,6 +12,8 @@ public record Violation(Kind kind, String message) {
     DOUBLE_SALE,
     /** A hold expired before its ttl had passed. */
     EARLY_EXPIRY,
+    /** A write reported more time than its hold ever had, or any time after the expiry. */
+    OVERSTATED_LIFETIME,
     /** An acknowledged write is not in the log at its index. */
     LOST_WRITE,
     /** The log executes a write that no client sent. */

@@ -67,7 +67,8 @@ final class InventoryModelTest {
         .isEqualTo("ssssfffffff");
     assertThat(applyWrite("create_event", "sections {name: 'a' seats: 1}").getReason())
         .isEqualTo("event_exists");
-    applyWrite("delete_event", "");
+    assertThat(applyWrite("delete_event", "").getReason()).isEqualTo("event_not_empty");
+    applyWrite("delete_event", "force: true");
     assertThat(applyWrite("open_event", "").getReason()).isEqualTo("event_not_found");
   }
 

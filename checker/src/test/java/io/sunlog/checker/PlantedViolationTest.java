@@ -262,6 +262,33 @@ final class PlantedViolationTest {
   }
 
   @Test
+  void rejectsRemainingTimeAboveTheTtlOrAfterTheExpiry() {
+    Request hold = createHold();
+    Response first = runRequest(hold, 10, 20);
+    server.expireHold("e", "h3", 1000);
+    runRequest(createSale(0), 2000, 2010);
+    Response.Builder resent = first.toBuilder();
+    resent.getHoldResultBuilder().setExpiresInS(0);
+    recordOperation(hold, resent.build(), 2020, 2030);
+    assertViolations();
+    recordOperation(hold, first, 2040, 2050);
+    assertViolations(Kind.OVERSTATED_LIFETIME);
+    operations.removeLast();
+    resent.getHoldResultBuilder().setExpiresInS(2);
+    recordOperation(hold, resent.build(), 30, 40);
+    assertViolations(Kind.OVERSTATED_LIFETIME);
+  }
+
+  @Test
+  void rejectsSaleAtTheMemoryBudget() {
+    server.skipDuplicate(createSale(0), 0);
+    editLastEntry(entry -> entry.getMemoryBudgetBuilder().setInventoryBytes(3000));
+    assertViolations();
+    runRequest(createSale(0), 10, 20);
+    assertViolations(Kind.WRONG_RESULT);
+  }
+
+  @Test
   void ignoresOtherEventsOnlyInAPartialFeed() {
     operations.clear();
     feed.clear();

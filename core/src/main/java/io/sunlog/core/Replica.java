@@ -329,6 +329,8 @@ public final class Replica {
         new Message.HeartbeatReply(
             senderBootId,
             heartbeat.sentNanos(),
+            local.log().getLogTimeMillis(),
+            context.getLimits().heapBytes(),
             local.metadata().getPeerMark(sender),
             terms.getTerm(),
             leases.getWithholdingNanos(),

@@ -21,7 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Nodes that run every batch of commands on the execution thread. */
 final class ExecutionThreadTest {
   private static final Limits LIMITS =
-      new Limits(1024, 1024, 1 << 20, 4096, 4096, 1 << 20, 1024, 8192, 512, 0);
+      new Limits(1024, 1024, 1 << 20, 4096, 4096, 1 << 20, 1024, 8192, 512, 0, Limits.UNKNOWN_HEAP);
 
   @TempDir private Path directory;
   private InProcessCluster cluster;

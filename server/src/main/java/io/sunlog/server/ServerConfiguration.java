@@ -30,6 +30,8 @@ public record ServerConfiguration(
     InetSocketAddress httpAddress,
     @Nullable TokenStore tokens,
     @Nullable Path file) {
+  private static final long MAX_HEAP_BYTES = Runtime.getRuntime().maxMemory();
+
   public static final int MAX_PATH_LENGTH = 4096;
 
   /** Configures a server without tokens. */
@@ -89,7 +91,7 @@ public record ServerConfiguration(
             settings.policy(),
             settings.feedRetentionBytes(),
             settings.feedRetentionAge(),
-            Limits.DEFAULT,
+            Limits.DEFAULT.withHeapBytes(MAX_HEAP_BYTES),
             security.tls());
     return new ServerConfiguration(
         node,

@@ -16,6 +16,8 @@ package io.sunlog.core.host;
  * @param snapshotChunkBytes the size of one message of a snapshot transfer
  * @param backgroundOperationsPerSecond the rate of commands and queries from which a node runs them
  *     on a second thread
+ * @param heapBytes the heap that this replica may use, or {@link #UNKNOWN_HEAP}. The smallest of
+ *     all replicas' decides the memory budget
  */
 public record Limits(
     int sessionWindow,
@@ -27,7 +29,11 @@ public record Limits(
     int logCacheBytes,
     long snapshotIntervalBytes,
     int snapshotChunkBytes,
-    int backgroundOperationsPerSecond) {
+    int backgroundOperationsPerSecond,
+    long heapBytes) {
+  /** The {@code heapBytes} of a replica that does not limit the memory budget. */
+  public static final long UNKNOWN_HEAP = 0;
+
   /** Below this rate, the second thread's wake-ups cost more than it saves. */
   private static final int DEFAULT_BACKGROUND_OPERATIONS_PER_SECOND = 100_000;
 
@@ -36,7 +42,7 @@ public record Limits(
       new Limits(
           1024, 1 << 20, 256L << 20, 1 << 17, 256 << 10, 16 << 20, 8 << 20, 16L << 20, 512 << 10);
 
-  /** Uses the default {@code backgroundOperationsPerSecond}. */
+  /** Uses the default {@code backgroundOperationsPerSecond}, and reports no heap. */
   public Limits(
       int sessionWindow,
       int maxSessionCount,
@@ -57,6 +63,22 @@ public record Limits(
         logCacheBytes,
         snapshotIntervalBytes,
         snapshotChunkBytes,
-        DEFAULT_BACKGROUND_OPERATIONS_PER_SECOND);
+        DEFAULT_BACKGROUND_OPERATIONS_PER_SECOND,
+        UNKNOWN_HEAP);
+  }
+
+  public Limits withHeapBytes(long newHeapBytes) {
+    return new Limits(
+        sessionWindow,
+        maxSessionCount,
+        maxSessionBytes,
+        maxPendingRequests,
+        maxBatchBytes,
+        maxBacklogBytes,
+        logCacheBytes,
+        snapshotIntervalBytes,
+        snapshotChunkBytes,
+        backgroundOperationsPerSecond,
+        newHeapBytes);
   }
 }

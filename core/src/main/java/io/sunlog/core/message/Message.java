@@ -78,6 +78,8 @@ public sealed interface Message {
   /**
    * Echoes a heartbeat.
    *
+   * @param logTimeMillis the replier's log time
+   * @param heapBytes see {@link io.sunlog.core.host.Limits#heapBytes}
    * @param knownMark the latest mark that the replier knows of the requester
    * @param withholdingNanos how much longer the replier withholds its vote; 0 for a learner
    * @param renewedGrants the ascending indexes of the grants that the replier renews as the leader
@@ -85,6 +87,8 @@ public sealed interface Message {
   record HeartbeatReply(
       long requesterBootId,
       long sentNanos,
+      long logTimeMillis,
+      long heapBytes,
       DiskMark knownMark,
       long term,
       long withholdingNanos,

@@ -33,6 +33,9 @@ public final class SessionTable {
    */
   private static final int LIMIT_BYTES_PER_ENTRY = 256;
 
+  /** The memory of a session besides its results. It is part of the replicated eviction rule. */
+  private static final int SESSION_OVERHEAD_BYTES = 256;
+
   /** How a client's entry was applied, and the index of the execution that gave {@code result}. */
   public record Execution(AppliedEntry.Disposition disposition, long index, byte[] result) {}
 
@@ -44,6 +47,8 @@ public final class SessionTable {
   private final CRC32C upperHash = new CRC32C();
   private final CRC32 lowerHash = new CRC32();
   private long resultBytes;
+  private int maxSessionCount;
+  private long maxResultBytes;
 
   @SuppressWarnings("UnusedVariable") // The store keeps the compiler from removing the loads.
   private long prefetchedSum;
@@ -53,6 +58,22 @@ public final class SessionTable {
 
   public SessionTable(Limits limits) {
     this.limits = limits;
+    maxSessionCount = limits.maxSessionCount();
+    maxResultBytes = limits.maxSessionBytes();
+  }
+
+  /**
+   * Limits the sessions, and their results, to half of {@code budgetBytes} each. The next command
+   * evicts any excess.
+   */
+  public void setMemoryBudget(long budgetBytes) {
+    maxSessionCount =
+        Math.clamp(budgetBytes / 2 / SESSION_OVERHEAD_BYTES, 1, limits.maxSessionCount());
+    maxResultBytes = Math.min(budgetBytes / 2, limits.maxSessionBytes());
+  }
+
+  public long getModelledBytes() {
+    return (long) SESSION_OVERHEAD_BYTES * slotsById.getSize() + resultBytes;
   }
 
   /** Returns an empty table that executes no write of an id issued up to {@code issueIndex}. */
@@ -116,7 +137,7 @@ public final class SessionTable {
               - Math.max(limits.sessionWindow(), limits.maxSessionBytes() / LIMIT_BYTES_PER_ENTRY));
     }
     evictLeastRecentlyUsed();
-    while (resultBytes > limits.maxSessionBytes()) {
+    while (resultBytes > maxResultBytes) {
       dropOldestResults(index);
     }
     return execution;
@@ -181,7 +202,7 @@ public final class SessionTable {
   }
 
   private void evictLeastRecentlyUsed() {
-    while (slotsById.getSize() > limits.maxSessionCount()) {
+    while (slotsById.getSize() > maxSessionCount) {
       int slot = slotsById.removeOldest();
       Session evicted = Objects.requireNonNull(slots.findSession(slot));
       slots.setSession(slot, null);

@@ -43,6 +43,8 @@ final class MessageDecoder {
           new Message.HeartbeatReply(
               reader.readFixedLong("requesterBootId"),
               reader.readFixedLong("sentNanos"),
+              reader.readNonNegativeLong("logTimeMillis"),
+              reader.readNonNegativeLong("heapBytes"),
               readMark(),
               readTerm(),
               checkRange(

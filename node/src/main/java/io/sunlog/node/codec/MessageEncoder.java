@@ -153,6 +153,8 @@ final class MessageEncoder {
     writer.writeByte(MessageTags.HEARTBEAT_REPLY);
     writer.writeFixedLong(reply.requesterBootId());
     writer.writeFixedLong(reply.sentNanos());
+    writer.writeVarLong(reply.logTimeMillis());
+    writer.writeVarLong(reply.heapBytes());
     writeMark(reply.knownMark());
     writer.writeVarLong(reply.term());
     writer.writeVarLong(reply.withholdingNanos());

@@ -60,6 +60,8 @@ final class MessageGenerator {
         new Message.HeartbeatReply(
             random.nextLong(),
             random.nextLong(),
+            nextCount(),
+            nextCount(),
             nextMark(),
             nextCount(),
             random.nextLong(Timeouts.VOTE_WITHHOLDING),
