@@ -107,6 +107,8 @@ final class FaultInjector {
         network::partitionLaggingReplica,
         network::delayLinks,
         network::blockMessages,
+        network::capBandwidth,
+        machines::throttleReplica,
         _ -> network.addNoise(),
         this::sendOperatorRequest,
         clocks::changeClockRate,

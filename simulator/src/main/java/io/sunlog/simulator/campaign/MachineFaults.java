@@ -1,6 +1,7 @@
 package io.sunlog.simulator.campaign;
 
 import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.simulator.cluster.ProcessThrottle;
 import io.sunlog.simulator.cluster.SimulatedCluster;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import io.sunlog.simulator.disk.MemoryFileSystem;
@@ -66,6 +67,18 @@ final class MachineFaults {
           drainingReplicas.remove(replica);
           replica.killProcess();
         });
+  }
+
+  /** Short stalls model a shortage of CPU time, and long ones repeated collector pauses. */
+  void throttleReplica(int target) {
+    long endNanos = cluster.getNowNanos() + 2 * scheduler.drawFaultDuration().toNanos();
+    new ProcessThrottle(
+            cluster,
+            target,
+            choices.drawDuration(10, 1200),
+            choices.drawDuration(2, 600),
+            () -> !scheduler.isStopped() && cluster.getNowNanos() < endNanos)
+        .startStalls();
   }
 
   void endDrains() {

@@ -7,11 +7,13 @@ import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.simulator.cluster.Envelope;
 import io.sunlog.simulator.cluster.SimulatedCluster;
 import io.sunlog.simulator.cluster.SimulatedNetwork;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** The faults of links and messages. Each is repaired after a random time. */
 final class NetworkFaults {
@@ -85,6 +87,21 @@ final class NetworkFaults {
             (sender == target || recipient == target) && choices.drawBoolean(0.6),
         (sender, recipient) ->
             network.delayOneWay(sender, recipient, choices.drawDuration(20, 2000)));
+  }
+
+  /** Caps {@code target}, and often others too. The lowest caps do not carry the heartbeats. */
+  void capBandwidth(int target) {
+    double otherProbability = choices.drawBoolean(0.5) ? 0 : choices.drawInteger(1, 4) / 4.0;
+    int bytesPerSecond = choices.drawLogUniform(5000, 500_000);
+    Duration maxQueueDelay = choices.drawDuration(20, 2000);
+    List<Integer> replicas =
+        IntStream.range(0, replicaCount)
+            .filter(replica -> replica == target || choices.drawBoolean(otherProbability))
+            .boxed()
+            .toList();
+    replicas.forEach(replica -> network.capBandwidth(replica, bytesPerSecond, maxQueueDelay));
+    scheduler.scheduleAction(
+        scheduler.drawFaultDuration(), () -> replicas.forEach(network::removeCap));
   }
 
   /** Stops one lane, or only the appends, so that some replicas lag but still answer probes. */

@@ -74,6 +74,7 @@ public final class SimulatedNetwork {
   private final Map<Lane, long[][]> lastArrivalNanos = new EnumMap<>(Lane.class);
   private final List<Rule> rules = new ArrayList<>();
   private final List<Trigger> triggers = new ArrayList<>();
+  private final BandwidthCaps caps = new BandwidthCaps();
   private Noise noise = Noise.NONE;
   private long transmitNanosPerByte;
 
@@ -126,12 +127,13 @@ public final class SimulatedNetwork {
     extraDelayNanos[second][first] = 0;
   }
 
-  /** Removes all cuts and delays. Rules and noise stay. */
+  /** Removes all cuts, delays and bandwidth caps. Rules and noise stay. */
   public void healAllLinks() {
     environment.traceLine(0, "FAULT all links healed");
     for (int replica = 0; replica < replicaCount; replica++) {
       Arrays.fill(cut[replica], false);
       Arrays.fill(extraDelayNanos[replica], 0);
+      caps.removeCap(replica);
     }
   }
 
@@ -144,6 +146,20 @@ public final class SimulatedNetwork {
   public void limitBandwidth(long bytesPerSecond) {
     environment.traceLine(0, "FAULT bandwidth " + bytesPerSecond + " bytes a second");
     transmitNanosPerByte = Duration.ofSeconds(1).toNanos() / bytesPerSecond;
+  }
+
+  /**
+   * Limits all that {@code replica} sends to {@code bytesPerSecond}, and likewise all that it
+   * receives. A message that would queue for longer than {@code maxQueueDelay} is dropped.
+   */
+  public void capBandwidth(int replica, long bytesPerSecond, Duration maxQueueDelay) {
+    environment.traceLine(replica, "FAULT cap of " + bytesPerSecond + " bytes a second");
+    caps.setCap(replica, bytesPerSecond, maxQueueDelay);
+  }
+
+  public void removeCap(int replica) {
+    environment.traceLine(replica, "FAULT cap removed");
+    caps.removeCap(replica);
   }
 
   public Rule dropMessages(Predicate<Envelope> predicate) {
@@ -167,10 +183,10 @@ public final class SimulatedNetwork {
 
   void sendMessage(int sender, long senderBootId, int recipients, Message message) {
     Message received = message;
-    long transmitNanos = 0;
-    if (environment.options.encodesMessages || transmitNanosPerByte > 0) {
+    int sizeBytes = 0;
+    if (environment.options.encodesMessages || transmitNanosPerByte > 0 || caps.hasCaps()) {
       codec.encodeMessage(message, buffer.clear());
-      transmitNanos = buffer.readableBytes() * transmitNanosPerByte;
+      sizeBytes = buffer.readableBytes();
       received = codec.decodeMessage(buffer);
     }
     long[] arrivals = Objects.requireNonNull(lastArrivalNanos.get(message.getLane()))[sender];
@@ -178,18 +194,24 @@ public final class SimulatedNetwork {
       int recipient = Integer.numberOfTrailingZeros(remaining);
       if (!cut[sender][recipient] && !isDrawn(noise.lossProbability())) {
         transmitMessage(
-            new Envelope(sender, senderBootId, recipient, received), arrivals, transmitNanos);
+            new Envelope(sender, senderBootId, recipient, received), arrivals, sizeBytes);
       }
     }
   }
 
-  private void transmitMessage(Envelope envelope, long[] arrivals, long transmitNanos) {
+  private void transmitMessage(Envelope envelope, long[] arrivals, int sizeBytes) {
     int recipient = envelope.recipient();
+    long nowNanos = environment.scheduler.getNowNanos();
+    long queueingNanos = caps.enqueueMessage(envelope.sender(), recipient, sizeBytes, nowNanos);
+    if (queueingNanos == BandwidthCaps.DROPPED) {
+      return;
+    }
     long baseNanos =
         environment.options.topology.roundTripMicros()[envelope.sender()][recipient] * 500L;
     long delayNanos =
         baseNanos
             + environment.random.nextLong(baseNanos / JITTER_DIVISOR + 1)
+            + queueingNanos
             + extraDelayNanos[envelope.sender()][recipient];
     if (isDrawn(noise.duplicationProbability())) {
       scheduleDelivery(delayNanos + drawLateness(), envelope);
@@ -198,7 +220,7 @@ public final class SimulatedNetwork {
       scheduleDelivery(delayNanos + drawLateness(), envelope);
       return;
     }
-    long nowNanos = environment.scheduler.getNowNanos();
+    long transmitNanos = sizeBytes * transmitNanosPerByte;
     arrivals[recipient] = Math.max(arrivals[recipient], nowNanos + delayNanos) + transmitNanos;
     scheduleDelivery(arrivals[recipient] - nowNanos, envelope);
   }
