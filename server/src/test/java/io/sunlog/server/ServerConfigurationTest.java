@@ -3,6 +3,7 @@ package io.sunlog.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.sunlog.core.tuning.LeaseMode;
 import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.node.NodeConfiguration;
@@ -10,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -40,6 +42,24 @@ class ServerConfigurationTest {
         .isEqualTo(new TuningPolicy(false, 0b110, 2, ReadStrategy.QUORUM, true, true));
     assertThat(node.feedRetentionBytes()).isEqualTo(3 << 20);
     assertThat(node.feedRetentionAge()).isEqualTo(Duration.ofHours(1));
+  }
+
+  @Test
+  void leasesHasThreeValues() throws IOException {
+    for (var mode :
+        Map.of(
+                "true",
+                LeaseMode.WITH_CLOCK_TOKEN,
+                "false",
+                LeaseMode.NEVER,
+                "always",
+                LeaseMode.ALWAYS)
+            .entrySet()) {
+      String document = DOCUMENT.replace("controller: false", "leases: " + mode.getKey());
+      assertThat(loadDocument(document).node().policy().leaseMode()).isEqualTo(mode.getValue());
+    }
+    assertRefused("controller: false", "leases: never", "true, false, always", "never");
+    assertRefused("controller: false", "regional_leases: always", "true, false, but");
   }
 
   @Test

@@ -42,6 +42,7 @@ public record Report(
       String workload,
       String cluster,
       String api,
+      boolean withoutClockTokens,
       long seed,
       double timeScale,
       double rateScale,

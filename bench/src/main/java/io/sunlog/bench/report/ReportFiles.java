@@ -71,6 +71,9 @@ public final class ReportFiles {
 
   /** A report of an earlier release lacks these fields. */
   private static void addOptionalFields(ObjectNode report) {
+    if (report.get("parameters") instanceof ObjectNode parameters) {
+      parameters.putIfAbsent("without_clock_tokens", parameters.booleanNode(false));
+    }
     DoubleNode unmeasured = DoubleNode.valueOf(Double.NaN);
     for (JsonNode latency : report.findParents("p99_ms")) {
       ((ObjectNode) latency).putIfAbsent("p999_ms", unmeasured);
@@ -92,7 +95,7 @@ public final class ReportFiles {
             "<p>Target %s, API %s, %d clients, seed %d, time scale %s, rate scale %s, settings"
                 + " %s</p><ul>",
             parameters.target(),
-            parameters.api(),
+            parameters.api() + (parameters.withoutClockTokens() ? " without clock tokens" : ""),
             parameters.clients(),
             parameters.seed(),
             parameters.timeScale(),

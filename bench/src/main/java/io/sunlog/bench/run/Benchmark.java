@@ -138,6 +138,7 @@ public final class Benchmark {
         options.workloadName(),
         options.clusterName(),
         options.transport().name().toLowerCase(Locale.ROOT),
+        !options.clockTokens(),
         workload.seed(),
         options.timeScale(),
         options.rateScale(),

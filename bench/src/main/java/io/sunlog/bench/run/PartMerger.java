@@ -45,6 +45,7 @@ public final class PartMerger {
     requireEqual("--time-scale", part -> part.parameters().timeScale());
     requireEqual("--rate-scale", part -> part.parameters().rateScale());
     requireEqual("--api", part -> part.parameters().api());
+    requireEqual("--no-clock-tokens", part -> part.parameters().withoutClockTokens());
     requireEqual("--target", part -> part.parameters().target());
     requireEqual("the region mapping", part -> part.parameters().regionMapping());
     requireEqual(

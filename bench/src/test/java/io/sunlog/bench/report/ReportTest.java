@@ -365,6 +365,7 @@ class ReportTest {
                 "<script>",
                 "paired",
                 "stream",
+                false,
                 1,
                 1,
                 1,

@@ -87,6 +87,22 @@ class ClientTransportsTest {
   }
 
   @ParameterizedTest
+  @EnumSource
+  void readsUseALeaseOnceAClockTokenIsOldEnough(Transport transport) throws InterruptedException {
+    SunlogClient client = connectClient(transport);
+    var pin = SetPolicyRequest.newBuilder().setReadStrategy("lease").build();
+    client.getAdmin().setPolicy(pin).join().getValueOrThrow();
+
+    String strategy = "";
+    for (int attempt = 0; attempt < 600 && !strategy.equals("lease"); attempt++) {
+      Thread.sleep(50);
+      strategy = client.getInventory().getSeat("e", 0).response().getReadStrategy();
+    }
+
+    assertThat(strategy).isEqualTo("lease");
+  }
+
+  @ParameterizedTest
   @EnumSource(names = {"GRPC", "HTTP"})
   void yieldsTheSameResponsesAsTheStream(Transport transport) throws InterruptedException {
     SunlogClient client = connectClient(transport);

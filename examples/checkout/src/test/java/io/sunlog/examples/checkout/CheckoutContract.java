@@ -40,9 +40,9 @@ abstract class CheckoutContract {
 
   @TempDir private static Path directory;
   private static SunlogServer server;
-  private static SunlogClient client;
+  static SunlogClient client;
   private static Inventory inventory;
-  private static String endpoint;
+  static String endpoint;
   private static int clusterCount;
 
   /** The id of both the test's event and its checkout. */
