@@ -92,6 +92,29 @@ groups:
         annotations:
           summary: "The data directory of {{ $labels.replica }} has under 10% of its disk free."
 
+      - alert: SunlogFeedCopiesLow
+        expr: |
+          max by (cluster_id) (sunlog_feed_complete_copies)
+          < max by (cluster_id) (sunlog_feed_required_copies)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Cluster {{ $labels.cluster_id }} has too few complete copies of the change feed. Replace no disk."
+
+      - alert: SunlogFeedIncomplete
+        expr: sunlog_feed_missing_entries > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.replica }} has lacked entries of the change feed for an hour."
+
+      - alert: SunlogFeedSizeLimited
+        expr: sunlog_feed_size_limited == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The change feed of {{ $labels.replica }} is near its size limit, which deletes entries before the retention period ends."
+
       - alert: SunlogCertificateExpiring
         expr: sunlog_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

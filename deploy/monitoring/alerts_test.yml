@@ -288,3 +288,51 @@ tests:
           - exp_labels: {severity: info, cluster_id: c}
             exp_annotations:
               summary: "The controller of cluster c has been paused for an hour."
+
+  - name: "SunlogFeedCopiesLow: the best view counts"
+    interval: 1m
+    input_series:
+      - series: sunlog_feed_complete_copies{cluster_id="c", replica="a"}
+        values: 1x20
+      - series: sunlog_feed_complete_copies{cluster_id="c", replica="b"}
+        values: 3x9 2x10
+      - series: sunlog_feed_required_copies{cluster_id="c", replica="a"}
+        values: 3x20
+    alert_rule_test:
+      - {alertname: SunlogFeedCopiesLow, eval_time: 9m, exp_alerts: []}
+      - alertname: SunlogFeedCopiesLow
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: critical, cluster_id: c}
+            exp_annotations:
+              summary: "Cluster c has too few complete copies of the change feed. Replace no disk."
+
+  - name: "SunlogFeedIncomplete: a gap that is fetched within the hour is ignored"
+    interval: 1m
+    input_series:
+      - series: sunlog_feed_missing_entries{replica="a"}
+        values: 500x30 0x50
+      - series: sunlog_feed_missing_entries{replica="b"}
+        values: 500x80
+    alert_rule_test:
+      - {alertname: SunlogFeedIncomplete, eval_time: 30m, exp_alerts: []}
+      - alertname: SunlogFeedIncomplete
+        eval_time: 62m
+        exp_alerts:
+          - exp_labels: {severity: warning, replica: b}
+            exp_annotations:
+              summary: "b has lacked entries of the change feed for an hour."
+
+  - name: SunlogFeedSizeLimited
+    interval: 1m
+    input_series:
+      - series: sunlog_feed_size_limited{replica="a"}
+        values: 0x9 1x10
+    alert_rule_test:
+      - {alertname: SunlogFeedSizeLimited, eval_time: 9m, exp_alerts: []}
+      - alertname: SunlogFeedSizeLimited
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: warning, replica: a}
+            exp_annotations:
+              summary: "The change feed of a is near its size limit, which deletes entries before the retention period ends."

@@ -3,7 +3,7 @@ package io.sunlog.node;
 import io.sunlog.core.host.Limits;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.tuning.TuningPolicy;
-import io.sunlog.node.storage.StorageOptions;
+import io.sunlog.node.storage.FeedRetention;
 import io.sunlog.node.tls.ReplicaTls;
 import io.sunlog.node.transport.HostNameCache;
 import java.net.InetSocketAddress;
@@ -22,8 +22,7 @@ public final class NodeBuilder {
   private final List<InetSocketAddress> addresses = new ArrayList<>();
   private @Nullable InetSocketAddress listenAddress;
   private TuningPolicy policy = TuningPolicy.AUTOMATIC;
-  private long feedRetentionBytes = StorageOptions.DEFAULT.feedRetentionBytes();
-  private Duration feedRetentionAge = StorageOptions.DEFAULT.feedRetentionAge();
+  private FeedRetention feedRetention = FeedRetention.DEFAULT;
   private @Nullable ReplicaTls tls;
   private boolean plaintextAllowed;
 
@@ -56,8 +55,7 @@ public final class NodeBuilder {
 
   /** Sets the size and age beyond which the change feed's oldest records are deleted. */
   public NodeBuilder setFeedRetention(long sizeBytes, Duration age) {
-    feedRetentionBytes = sizeBytes;
-    feedRetentionAge = age;
+    feedRetention = new FeedRetention(sizeBytes, 1, age);
     return this;
   }
 
@@ -90,8 +88,7 @@ public final class NodeBuilder {
         resolveListenAddress(listenAddress == null ? addresses.get(self) : listenAddress),
         addresses,
         policy,
-        feedRetentionBytes,
-        feedRetentionAge,
+        feedRetention,
         Limits.DEFAULT,
         tls);
   }

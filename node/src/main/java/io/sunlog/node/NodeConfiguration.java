@@ -3,10 +3,10 @@ package io.sunlog.node;
 import io.sunlog.core.host.Limits;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.tuning.TuningPolicy;
+import io.sunlog.node.storage.FeedRetention;
 import io.sunlog.node.tls.ReplicaTls;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,8 +19,6 @@ import org.jspecify.annotations.Nullable;
  * @param listenAddress where this replica accepts connections from its peers
  * @param peerAddresses the address at which this replica reaches each replica, by index. The
  *     element {@code self} is not used. A host name is resolved at each connection attempt
- * @param feedRetentionBytes the size beyond which the oldest records of the change feed are deleted
- * @param feedRetentionAge the age beyond which records of the change feed are deleted
  * @param tls the credentials for mutual TLS with the peers, or null to use no TLS
  */
 public record NodeConfiguration(
@@ -31,8 +29,7 @@ public record NodeConfiguration(
     InetSocketAddress listenAddress,
     List<InetSocketAddress> peerAddresses,
     TuningPolicy policy,
-    long feedRetentionBytes,
-    Duration feedRetentionAge,
+    FeedRetention feedRetention,
     Limits limits,
     @Nullable ReplicaTls tls) {
   public static final int MAX_CLUSTER_ID_LENGTH = 64;
@@ -60,14 +57,6 @@ public record NodeConfiguration(
           "peerAddresses must have %d elements, not %d"
               .formatted(replicaCount, peerAddresses.size()));
     }
-    if (feedRetentionBytes <= 0) {
-      throw new IllegalArgumentException(
-          "feedRetentionBytes must be positive, not " + feedRetentionBytes);
-    }
-    if (!feedRetentionAge.isPositive()) {
-      throw new IllegalArgumentException(
-          "feedRetentionAge must be positive, not " + feedRetentionAge);
-    }
     policy.validateFor(membership);
     for (Membership.Member member : membership.members()) {
       checkMaximum("the length of a replica id", member.id().length(), MAX_REPLICA_ID_LENGTH);
@@ -85,8 +74,7 @@ public record NodeConfiguration(
       InetSocketAddress listenAddress,
       List<InetSocketAddress> peerAddresses,
       TuningPolicy policy,
-      long feedRetentionBytes,
-      Duration feedRetentionAge,
+      FeedRetention feedRetention,
       Limits limits) {
     this(
         clusterId,
@@ -96,8 +84,7 @@ public record NodeConfiguration(
         listenAddress,
         peerAddresses,
         policy,
-        feedRetentionBytes,
-        feedRetentionAge,
+        feedRetention,
         limits,
         null);
   }

@@ -20,12 +20,15 @@ import io.sunlog.node.loop.ProtocolClock;
 import io.sunlog.node.loop.ProtocolLoop;
 import io.sunlog.node.metrics.NodeCounters;
 import io.sunlog.node.storage.FeedPage.Missing;
+import io.sunlog.node.storage.FeedSizeLimit;
+import io.sunlog.node.storage.FeedUsage;
 import io.sunlog.node.storage.LocalFileSystem;
 import io.sunlog.node.storage.Storage;
 import io.sunlog.node.storage.StorageIdentity;
 import io.sunlog.node.storage.StorageOptions;
 import io.sunlog.node.transport.TransportOptions;
 import io.sunlog.statemachine.StateMachineFactory;
+import java.io.File;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
@@ -108,13 +111,18 @@ final class RunningNode implements SunlogNode {
       throws IOException {
     LeaderWarmUp.startOnce();
     StateLoader loader = new StateLoader(factory, configuration.limits());
+    File directory = configuration.dataDirectory().toFile();
+    FeedSizeLimit feedSizeLimit =
+        new FeedSizeLimit(
+            configuration.feedRetention(), directory::getTotalSpace, directory::getUsableSpace);
     Storage storage =
         Storage.open(
             LocalFileSystem.open(configuration.dataDirectory()),
             new StorageIdentity(configuration.clusterId(), configuration.getReplicaId()),
             StorageOptions.DEFAULT.withFeedRetention(
-                configuration.feedRetentionBytes(), configuration.feedRetentionAge()),
+                feedSizeLimit.computeConfiguredLimit(), configuration.feedRetention().age()),
             loader);
+    storage.setFeedSizeLimit(feedSizeLimit);
     BackgroundLogger logger = new BackgroundLogger(configuration.getReplicaId());
     RunningNode node;
     try {
@@ -171,6 +179,11 @@ final class RunningNode implements SunlogNode {
   @Override
   public long getLastFeedIndex() {
     return storage.getFeedLastIndex();
+  }
+
+  @Override
+  public FeedUsage getFeedUsage() {
+    return storage.getFeedUsage();
   }
 
   @Override

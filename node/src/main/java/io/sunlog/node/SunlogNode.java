@@ -6,6 +6,7 @@ import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
 import io.sunlog.node.backup.Backup;
 import io.sunlog.node.metrics.NodeCounters;
+import io.sunlog.node.storage.FeedUsage;
 import io.sunlog.statemachine.StateMachineFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -66,6 +67,9 @@ public interface SunlogNode extends AutoCloseable {
 
   /** Returns the last readable index of the change feed, without blocking. */
   long getLastFeedIndex();
+
+  /** Returns the local change feed's size, size limit and age, without I/O. */
+  FeedUsage getFeedUsage();
 
   /**
    * Reads at most {@code maxRecordCount} records, and about {@code maxBytes}, of the change feed

@@ -10,6 +10,7 @@ import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
 import io.sunlog.core.tuning.TuningPolicy;
+import io.sunlog.node.storage.FeedRetention;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -56,8 +57,7 @@ final class InProcessCluster implements AutoCloseable {
         addresses.get(replica),
         addresses,
         POLICY,
-        1 << 30,
-        Duration.ofDays(1),
+        new FeedRetention(1 << 30, 1, Duration.ofDays(1)),
         limits);
   }
 

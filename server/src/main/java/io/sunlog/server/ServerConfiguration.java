@@ -59,6 +59,7 @@ public record ServerConfiguration(
                 "cluster_id",
                 "replica_id",
                 "data_directory",
+                "replicas_per_volume",
                 "listen",
                 "security",
                 "replicas",
@@ -80,6 +81,10 @@ public record ServerConfiguration(
         securityValue == null
             ? ClientSecurity.NONE
             : loadSecurity(file, securityValue, clusterId, membership.getId(self));
+    int replicasPerVolume =
+        root.findValue("replicas_per_volume")
+            .map(value -> value.asInt(1, Membership.MAX_REPLICA_COUNT))
+            .orElse(1);
     NodeConfiguration node =
         new NodeConfiguration(
             clusterId,
@@ -89,8 +94,7 @@ public record ServerConfiguration(
             Addresses.resolveAddress(listen.getValue("peer")),
             parsePeerAddresses(root.getValue("replicas")),
             settings.policy(),
-            settings.feedRetentionBytes(),
-            settings.feedRetentionAge(),
+            settings.feedRetention().divideVolume(replicasPerVolume),
             Limits.DEFAULT.withHeapBytes(MAX_HEAP_BYTES),
             security.tls());
     return new ServerConfiguration(

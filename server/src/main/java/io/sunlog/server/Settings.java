@@ -3,6 +3,7 @@ package io.sunlog.server;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.inventory.Limits;
+import io.sunlog.node.storage.FeedRetention;
 import io.sunlog.server.translation.PolicyTranslator;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -13,12 +14,12 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** The {@code settings} of a configuration file. */
-public record Settings(TuningPolicy policy, long feedRetentionBytes, Duration feedRetentionAge) {
+public record Settings(TuningPolicy policy, FeedRetention feedRetention) {
   private static final String LOG_RETENTION = "log_retention";
   private static final Settings DEFAULT =
-      new Settings(TuningPolicy.AUTOMATIC, 2L << 30, Duration.ofDays(7));
+      new Settings(TuningPolicy.AUTOMATIC, FeedRetention.DEFAULT);
   private static final Pattern QUANTITY =
-      Pattern.compile("\\s*([1-9][0-9]{0,5})\\s*([A-Za-z]+)\\s*");
+      Pattern.compile("\\s*([1-9][0-9]{0,5})\\s*([A-Za-z]+|%)\\s*");
   private static final Map<String, Long> BYTES_PER_UNIT =
       Map.of("KiB", 1L << 10, "MiB", 1L << 20, "GiB", 1L << 30, "TiB", 1L << 40);
   private static final Map<String, Long> SECONDS_PER_UNIT =
@@ -52,32 +53,37 @@ public record Settings(TuningPolicy policy, long feedRetentionBytes, Duration fe
       }
     }
     String retention = values.get(LOG_RETENTION);
-    return retention == null
-        ? new Settings(policy, DEFAULT.feedRetentionBytes(), DEFAULT.feedRetentionAge())
-        : parseRetention(policy, retention);
+    return new Settings(
+        policy, retention == null ? DEFAULT.feedRetention() : parseRetention(retention));
   }
 
-  private static Settings parseRetention(TuningPolicy policy, String text) {
+  private static FeedRetention parseRetention(String text) {
     Long bytes = null;
+    Double volumeShare = null;
     Duration age = null;
     for (String part : text.split(",", -1)) {
       Matcher quantity = QUANTITY.matcher(part);
       String unit = quantity.matches() ? quantity.group(2) : "";
       if (bytes == null && BYTES_PER_UNIT.containsKey(unit)) {
         bytes = Long.parseLong(quantity.group(1)) * BYTES_PER_UNIT.get(unit);
+      } else if (volumeShare == null
+          && unit.equals("%")
+          && Integer.parseInt(quantity.group(1)) <= 100) {
+        volumeShare = Integer.parseInt(quantity.group(1)) / 100.0;
       } else if (age == null && SECONDS_PER_UNIT.containsKey(unit)) {
         age = Duration.ofSeconds(Long.parseLong(quantity.group(1)) * SECONDS_PER_UNIT.get(unit));
       } else {
         throw new IllegalArgumentException(
             LOG_RETENTION
-                + " must be a size (KiB, MiB, GiB, TiB), an age (s, m, h, d) or both, as in"
-                + " 2GiB,7d, but is "
+                + " must be a size (KiB, MiB, GiB, TiB), a share of the volume (1% to 100%), an"
+                + " age (s, m, h, d) or several, as in 50%,7d, but is "
                 + Limits.quoteText(text));
       }
     }
-    return new Settings(
-        policy,
-        Objects.requireNonNullElse(bytes, DEFAULT.feedRetentionBytes()),
-        Objects.requireNonNullElse(age, DEFAULT.feedRetentionAge()));
+    return new FeedRetention(
+        Objects.requireNonNullElse(bytes, Long.MAX_VALUE),
+        Objects.requireNonNullElse(
+            volumeShare, bytes == null ? FeedRetention.DEFAULT.volumeShare() : 1),
+        Objects.requireNonNullElse(age, FeedRetention.DEFAULT.age()));
   }
 }

@@ -15,7 +15,9 @@ import io.sunlog.node.SunlogNode;
 import io.sunlog.node.backup.Backup;
 import io.sunlog.node.loop.ProtocolClock;
 import io.sunlog.node.metrics.NodeCounters;
+import io.sunlog.node.storage.FeedUsage;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -90,6 +92,11 @@ final class ManualNode implements SunlogNode {
   @Override
   public long getLastFeedIndex() {
     return 10;
+  }
+
+  @Override
+  public FeedUsage getFeedUsage() {
+    return new FeedUsage(0, 1 << 20, Duration.ZERO);
   }
 
   @Override

@@ -7,6 +7,7 @@ import io.sunlog.core.tuning.LeaseMode;
 import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.node.NodeConfiguration;
+import io.sunlog.node.storage.FeedRetention;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -40,8 +41,7 @@ class ServerConfigurationTest {
     assertThat(node.peerAddresses().getFirst().getHostString()).isEqualTo("::1");
     assertThat(node.policy())
         .isEqualTo(new TuningPolicy(false, 0b110, 2, ReadStrategy.QUORUM, true, true));
-    assertThat(node.feedRetentionBytes()).isEqualTo(3 << 20);
-    assertThat(node.feedRetentionAge()).isEqualTo(Duration.ofHours(1));
+    assertThat(node.feedRetention()).isEqualTo(new FeedRetention(3 << 20, 1, Duration.ofHours(1)));
   }
 
   @Test
@@ -60,6 +60,17 @@ class ServerConfigurationTest {
     }
     assertRefused("controller: false", "leases: never", "true, false, always", "never");
     assertRefused("controller: false", "regional_leases: always", "true, false, but");
+  }
+
+  @Test
+  void retentionWithoutASizeIsBoundedByAShareOfTheVolume() throws IOException {
+    assertThat(loadDocument(DOCUMENT.replace("1h, 3MiB", "90d")).node().feedRetention())
+        .isEqualTo(new FeedRetention(Long.MAX_VALUE, 0.5, Duration.ofDays(90)));
+    String shared = DOCUMENT.replace("1h, 3MiB", "75%") + "replicas_per_volume: 3";
+    assertThat(loadDocument(shared).node().feedRetention())
+        .isEqualTo(new FeedRetention(Long.MAX_VALUE, 0.25, Duration.ofDays(7)));
+    assertRefused("3MiB", "101%", ":10: settings.log_retention", "101%");
+    assertRefused("# A comment.", "replicas_per_volume: 0", ":1: replicas_per_volume");
   }
 
   @Test

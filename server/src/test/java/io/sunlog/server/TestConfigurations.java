@@ -5,6 +5,7 @@ import io.netty.pkitesting.X509Bundle;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.node.NodeConfiguration;
+import io.sunlog.node.storage.FeedRetention;
 import io.sunlog.node.tls.CertificateIdentity;
 import io.sunlog.node.tls.ReplicaTls;
 import io.sunlog.node.tls.TlsFiles;
@@ -65,8 +66,7 @@ final class TestConfigurations {
                         addresses.get(i),
                         addresses.subList(0, replicaCount),
                         TuningPolicy.AUTOMATIC,
-                        1L << 30,
-                        Duration.ofDays(1),
+                        new FeedRetention(1L << 30, 1, Duration.ofDays(1)),
                         io.sunlog.core.host.Limits.DEFAULT),
                     addresses.get(replicaCount + i),
                     addresses.get(2 * replicaCount + i)))
@@ -107,8 +107,7 @@ final class TestConfigurations {
             node.listenAddress(),
             node.peerAddresses(),
             node.policy(),
-            node.feedRetentionBytes(),
-            node.feedRetentionAge(),
+            node.feedRetention(),
             node.limits(),
             new ReplicaTls(files, node.clusterId(), node.getReplicaId())),
         plain.grpcAddress(),

@@ -164,6 +164,7 @@ final class ClusterDirectory {
             "security",
             CredentialPaths.createSecuritySection(getCredentialPaths().getReplicaDirectory(id)));
       }
+      configuration.put("replicas_per_volume", topology.getReplicaIds().size());
       configuration.put("settings", settings);
       JsonFiles.writeFile(getConfigurationFile(id), configuration);
     }

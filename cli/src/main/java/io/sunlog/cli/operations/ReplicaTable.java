@@ -40,7 +40,8 @@ final class ReplicaTable {
             "APPLIED",
             "LAG",
             "RTT MS",
-            "ENDPOINT");
+            "ENDPOINT",
+            "FEED");
     PeerStatus self =
         PeerStatus.newBuilder()
             .setId(newest.getId())
@@ -78,7 +79,8 @@ final class ReplicaTable {
           status.getAppliedIndex(),
           lag,
           roundTrip,
-          answer.endpoint());
+          answer.endpoint(),
+          FeedSummary.formatCell(status.getFeed()));
     } else if (peer.getConnected()) {
       table.addRow(
           peer.getId(),

@@ -96,6 +96,7 @@ public final class StatusCommand implements Callable<Integer> {
         Read strategies:    %s
         Leases:             %s
         Controller:         %s
+        Change feed:        %s
         """,
         status.getLeader().isEmpty() ? "none" : status.getLeader(),
         status.getTerm(),
@@ -105,7 +106,8 @@ public final class StatusCommand implements Callable<Integer> {
         formatTolerance(status),
         strategies.isEmpty() ? "-" : strategies,
         formatLeases(status),
-        formatPolicy(status.getPolicy()));
+        formatPolicy(status.getPolicy()),
+        FeedSummary.formatCoverage(status.getFeed()));
   }
 
   private static String formatTolerance(ReplicaStatus status) {

@@ -60,6 +60,9 @@ class LogCommandTest {
     assertThat(executeCommand("log", backup, "--event=gala").output()).hasLineCount(3);
     assertThat(executeCommand("log", backup, "--limit=2").output()).hasLineCount(2);
     assertThat(readFirstPage().hasTruncatedBefore()).isFalse();
+    assertThat(executeRemotely("status").output())
+        .contains("from index 1,", "of 7d", "complete copies: 1 (1 required)")
+        .doesNotContain("size-limited");
   }
 
   @Test
@@ -88,6 +91,7 @@ class LogCommandTest {
         .isEqualTo("log_compacted");
     assertFailure(executeRemotely("log", "--event=gala"), "log_compacted");
     assertThat(executeRemotely("log", "--limit=1").error()).contains("the history is incomplete");
+    assertThat(executeRemotely("status").output()).contains("size-limited");
     Path file = directory.resolve("late");
     assertFailure(executeRemotely("backup", file.toString(), "--feed-from=1"), "first index kept");
     assertThat(file).exists();

@@ -9,6 +9,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -50,6 +51,8 @@ final class Feed implements Closeable {
   private IndexSet storedIndexes = IndexSet.EMPTY;
   private IndexSet absentIndexes;
   private long retainedIndex = 1;
+  private volatile long sizeLimitBytes;
+  private volatile FeedUsage usage;
   private volatile long lastIndex;
   private volatile FeedCoverage coverage = FeedCoverage.EMPTY;
 
@@ -74,10 +77,12 @@ final class Feed implements Closeable {
         Math.min(
             options.feedSegmentBytes(), options.feedRetentionBytes() / MIN_RETAINED_SEGMENT_COUNT);
     this.retentionMillis = TimeUnit.MILLISECONDS.convert(options.feedRetentionAge());
+    this.sizeLimitBytes = options.feedRetentionBytes();
     this.lastIndex = lastIndex;
     this.absentIndexes = absentIndexes;
     recovered.forEach(this::addSegment);
     publishCoverage();
+    this.usage = createUsage(computeSizeBytes());
     if (!recovered.isEmpty()) {
       activeSegment = recovered.getLast();
       activeFile = fileSystem.openFile(activeSegment.name);
@@ -276,17 +281,35 @@ final class Feed implements Closeable {
     return new ArrayList<>(segments.values());
   }
 
+  synchronized long computeSizeBytes() {
+    return segments.values().stream().mapToLong(segment -> segment.sizeBytes).sum();
+  }
+
+  /** Returns the usage as of the last {@link #applyRetention}. */
+  FeedUsage getUsage() {
+    return usage;
+  }
+
+  private synchronized FeedUsage createUsage(long sizeBytes) {
+    long ageMillis = options.clock().millis() - findTimeBoundMillis(0);
+    return new FeedUsage(sizeBytes, sizeLimitBytes, Duration.ofMillis(Math.max(0, ageMillis)));
+  }
+
+  void setSizeLimit(long limitBytes) {
+    sizeLimitBytes = limitBytes;
+  }
+
   /**
    * Drops the oldest segments while the feed is too large or they are too old; never the newest.
    */
   synchronized void applyRetention() {
     long nowMillis = options.clock().millis();
-    long totalBytes = segments.values().stream().mapToLong(segment -> segment.sizeBytes).sum();
+    long totalBytes = computeSizeBytes();
     while (segments.size() > 1) {
       FeedSegment oldest = requireNonNull(segments.firstEntry()).getValue();
       // No record of a segment is newer than its successor's creation.
       FeedSegment next = requireNonNull(segments.higherEntry(segments.firstKey())).getValue();
-      if (totalBytes <= options.feedRetentionBytes()
+      if (totalBytes <= sizeLimitBytes
           && nowMillis - next.header.createdMillis() <= retentionMillis) {
         break;
       }
@@ -294,6 +317,7 @@ final class Feed implements Closeable {
       retainedIndex = Math.max(retainedIndex, oldest.lastIndex + 1);
       discardRecords(oldest, oldest.header.firstIndex());
     }
+    usage = createUsage(totalBytes);
     // A gap before the oldest segment expires like a segment.
     if (!segments.isEmpty()
         && retainedIndex < segments.firstKey()

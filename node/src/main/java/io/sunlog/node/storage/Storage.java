@@ -34,6 +34,7 @@ public final class Storage implements Closeable {
   private final FeedScrubber feedScrubber;
   private @Nullable RecoveredState recoveredState;
   private boolean hasDamageFile;
+  private @Nullable FeedSizeLimit feedSizeLimit;
   private volatile @Nullable Exception failure;
 
   private Storage(
@@ -107,6 +108,9 @@ public final class Storage implements Closeable {
   public void runMaintenance() throws IOException {
     runGuarded(
         () -> {
+          if (feedSizeLimit != null) {
+            feed.setSizeLimit(feedSizeLimit.computeLimit(feed.computeSizeBytes()));
+          }
           feed.applyRetention();
           do {
             logWriter.prepareWrites();
@@ -139,6 +143,16 @@ public final class Storage implements Closeable {
   /** Returns the last index of the change feed. Any thread may call it. */
   public long getFeedLastIndex() {
     return feed.getCoverage().lastIndex();
+  }
+
+  /** Replaces the options' {@code feedRetentionBytes}. Call it before {@link #runMaintenance}. */
+  public void setFeedSizeLimit(FeedSizeLimit limit) {
+    feedSizeLimit = limit;
+  }
+
+  /** Returns the change feed's size and age. Any thread may call it. */
+  public FeedUsage getFeedUsage() {
+    return feed.getUsage();
   }
 
   /** Releases the files and the lock, and writes nothing. No other call may be running. */

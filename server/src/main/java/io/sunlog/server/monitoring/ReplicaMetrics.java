@@ -37,6 +37,7 @@ final class ReplicaMetrics {
     writeQuorums();
     writeLeases();
     writeLog();
+    new FeedMonitor(node, configuration).writeMetrics(status, metrics);
     writeRequests();
     writePeers();
     writeCertificate();
@@ -100,10 +101,6 @@ final class ReplicaMetrics {
     metrics.addGauge("commit_index", "The last index known to be committed.", status.commitIndex());
     metrics.addGauge("applied_index", "The last index applied.", status.appliedIndex());
     metrics.addGauge("snapshot_index", "The index of the latest snapshot.", status.snapshotIndex());
-    metrics.addGauge(
-        "feed_first_index",
-        "The first index that the change feed keeps.",
-        node.getFirstFeedIndex());
     metrics
         .createHistogram(
             "log_write_duration_seconds",

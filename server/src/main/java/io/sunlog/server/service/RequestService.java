@@ -3,6 +3,7 @@ package io.sunlog.server.service;
 import io.sunlog.api.v1.RecoveryReport;
 import io.sunlog.api.v1.RequestBatch;
 import io.sunlog.api.v1.Response;
+import io.sunlog.core.host.ReplicaStatus;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
@@ -10,6 +11,7 @@ import io.sunlog.inventory.Limits;
 import io.sunlog.node.NodeConfiguration;
 import io.sunlog.node.RequestSubmitter;
 import io.sunlog.node.SunlogNode;
+import io.sunlog.server.monitoring.FeedMonitor;
 import io.sunlog.server.monitoring.HealthChecks;
 import io.sunlog.server.network.ClientNetwork;
 import io.sunlog.server.network.ReadPacer;
@@ -29,6 +31,7 @@ public final class RequestService {
   private final SunlogNode node;
   private final Membership membership;
   private final FeedService feed;
+  private final FeedMonitor feedMonitor;
   private final BackupService backups;
   private final ReadPacer readPacer;
 
@@ -50,6 +53,7 @@ public final class RequestService {
             });
     this.node = node;
     this.feed = feed;
+    feedMonitor = new FeedMonitor(node, configuration);
     backups = new BackupService(node, configuration.membership());
     membership = configuration.membership();
     requests = new RequestTranslator(configuration.clusterId());
@@ -80,10 +84,7 @@ public final class RequestService {
       io.sunlog.api.v1.Request request, BatchClock clock, Consumer<Reply> callback) {
     try {
       switch (request.getOperationCase()) {
-        case GET_STATUS ->
-            clock
-                .attachToken(callback)
-                .accept(Reply.wrapResponse(statuses.translateStatus(node.getStatus())));
+        case GET_STATUS -> clock.attachToken(callback).accept(Reply.wrapResponse(createStatus()));
         case READ_LOG -> feed.readPage(request.getReadLog(), callback);
         case MOVE_LEADER ->
             submitRequest(
@@ -168,5 +169,12 @@ public final class RequestService {
           "replica_id must be one of " + ids + ", but is " + Limits.quoteText(id));
     }
     return replica;
+  }
+
+  private Response.Builder createStatus() {
+    ReplicaStatus status = node.getStatus();
+    Response.Builder response = statuses.translateStatus(status);
+    response.getStatusBuilder().setFeed(feedMonitor.createStatus(status));
+    return response;
   }
 }

@@ -1,0 +1,49 @@
+package io.sunlog.node.storage;
+
+import java.util.function.LongSupplier;
+
+/**
+ * Derives the change feed's size limit from its volume. On a nearly full volume the feed stops
+ * growing, because a full one stops the replica. It does not shrink, so other files cannot displace
+ * the history. One thread uses it.
+ */
+public final class FeedSizeLimit {
+  private static final double RESERVED_VOLUME_SHARE = 0.05;
+
+  /** The feed may grow to this size even within the reserve. */
+  private static final long GUARANTEED_BYTES = 2L << 30;
+
+  private final FeedRetention retention;
+  private final LongSupplier volumeBytes;
+  private final LongSupplier availableBytes;
+
+  /** The feed's size when the reserve was last free, or its size at the start. */
+  private long frozenBytes = -1;
+
+  /** The suppliers return the volume's size and free space, or 0 if that is unknown. */
+  public FeedSizeLimit(
+      FeedRetention retention, LongSupplier volumeBytes, LongSupplier availableBytes) {
+    this.retention = retention;
+    this.volumeBytes = volumeBytes;
+    this.availableBytes = availableBytes;
+  }
+
+  /** Returns the limit that applies while the volume has free space. */
+  public long computeConfiguredLimit() {
+    long totalBytes = volumeBytes.getAsLong();
+    return totalBytes <= 0
+        ? retention.maxBytes()
+        : Math.min(retention.maxBytes(), (long) (retention.volumeShare() * totalBytes));
+  }
+
+  /** Returns the limit for a feed that now has {@code feedBytes}. */
+  long computeLimit(long feedBytes) {
+    long limitBytes = computeConfiguredLimit();
+    boolean reserveFree =
+        availableBytes.getAsLong() >= RESERVED_VOLUME_SHARE * volumeBytes.getAsLong();
+    if (reserveFree || frozenBytes < 0) {
+      frozenBytes = feedBytes;
+    }
+    return reserveFree ? limitBytes : Math.min(limitBytes, Math.max(GUARANTEED_BYTES, frozenBytes));
+  }
+}

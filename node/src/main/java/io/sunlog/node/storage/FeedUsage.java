@@ -1,0 +1,11 @@
+package io.sunlog.node.storage;
+
+import java.time.Duration;
+
+/**
+ * How much of its retention the local change feed uses.
+ *
+ * @param limitBytes the size limit now in force
+ * @param age the time since the creation of the oldest segment; zero if there is none
+ */
+public record FeedUsage(long sizeBytes, long limitBytes, Duration age) {}
