@@ -8,6 +8,7 @@ import io.sunlog.api.v1.Response;
 import io.sunlog.core.log.AppliedEntry;
 import io.sunlog.core.request.Request;
 import io.sunlog.node.FeedPage;
+import io.sunlog.node.FeedUnavailableException;
 import io.sunlog.node.NodeConfiguration;
 import io.sunlog.node.SunlogNode;
 import io.sunlog.server.translation.FeedTranslator;
@@ -103,6 +104,8 @@ final class FeedReader implements AutoCloseable {
       return request.getFrom() == 0 && request.getEvent().isEmpty()
           ? fillFirstPage(request, response)
           : fillPage(request, response);
+    } catch (FeedUnavailableException e) {
+      return Responses.createUnknown(Responses.TIMEOUT, e.getMessage() + "; try another replica");
     } catch (IOException | RuntimeException e) {
       if (!closed) {
         LOGGER.error("Cannot read the change feed from index {}", request.getFrom(), e);
