@@ -25,7 +25,9 @@ import java.util.Map;
 
 /** Everything that the committed entries up to one position determine: a snapshot's content. */
 public final class AppliedState {
-  private static final byte FORMAT_VERSION = 1;
+  /** Version 1 has no {@link ChangeHistory}. */
+  private static final byte FORMAT_VERSION = 2;
+
   private static final byte[] NO_RESULT = {};
 
   private final StateMachine stateMachine;
@@ -34,6 +36,7 @@ public final class AppliedState {
   private final GrantTable grants;
   private final Map<TuningPolicy.Setting, Payload.PolicyChange> policyChanges =
       new EnumMap<>(TuningPolicy.Setting.class);
+  private ChangeHistory changeHistory = new ChangeHistory();
   private long index;
   private long term;
   private long logTimeMillis;
@@ -63,6 +66,10 @@ public final class AppliedState {
 
   public GrantTable getGrants() {
     return grants;
+  }
+
+  public ChangeHistory getChangeHistory() {
+    return changeHistory;
   }
 
   StateMachine getStateMachine() {
@@ -115,6 +122,7 @@ public final class AppliedState {
     term = entry.getTerm();
     logTimeMillis = entry.getLogTimeMillis();
     grants.observeEntry(entry);
+    changeHistory.observeEntry(entry, payload);
     switch (payload) {
       case Payload.Configuration configuration -> quorums = configuration.quorums();
       case Payload.PolicyChange change -> policyChanges.put(change.setting(), change);
@@ -134,7 +142,8 @@ public final class AppliedState {
   Snapshot captureSnapshot() {
     return concatenateSnapshots(
         List.of(
-            captureProtocolState(getPrefix(), List.copyOf(policyChanges.values())),
+            captureProtocolState(
+                getPrefix(), List.copyOf(policyChanges.values()), changeHistory.captureSnapshot()),
             sessions.captureSnapshot(),
             stateMachine.captureSnapshot()));
   }
@@ -156,7 +165,7 @@ public final class AppliedState {
             List.of());
     return concatenateSnapshots(
         List.of(
-            captureProtocolState(prefix, List.of()),
+            captureProtocolState(prefix, List.of(), new ChangeHistory().captureSnapshot()),
             SessionTable.createExpiredThrough(image.index()).captureSnapshot(),
             image.stateMachine()));
   }
@@ -167,7 +176,7 @@ public final class AppliedState {
   }
 
   private static Snapshot captureProtocolState(
-      LogPrefix prefix, List<Payload.PolicyChange> changes) {
+      LogPrefix prefix, List<Payload.PolicyChange> changes, Snapshot history) {
     return output -> {
       output.writeByte(FORMAT_VERSION);
       output.writeLong(prefix.position().term());
@@ -182,15 +191,16 @@ public final class AppliedState {
         output.writeInt(change.value());
         output.writeInt(change.configuredValue());
       }
+      history.writeTo(output);
     };
   }
 
   static AppliedState restoreSnapshot(
       DataInputStream input, StateMachineFactory factory, Limits limits) throws IOException {
     byte version = input.readByte();
-    if (version != FORMAT_VERSION) {
+    if (version < 1 || version > FORMAT_VERSION) {
       throw new IOException(
-          "the snapshot's content has format version " + version + ", not " + FORMAT_VERSION);
+          "the snapshot's content has format version " + version + ", not 1 to " + FORMAT_VERSION);
     }
     LogPosition position = new LogPosition(input.readLong(), input.readLong());
     LogPrefix prefix =
@@ -208,10 +218,13 @@ public final class AppliedState {
               input.readInt(),
               null));
     }
+    ChangeHistory history =
+        version == 1 ? new ChangeHistory() : ChangeHistory.restoreSnapshot(input);
     AppliedState state =
         new AppliedState(
             prefix, SessionTable.restoreSnapshot(input, limits), factory.restoreSnapshot(input));
     changes.forEach(change -> state.policyChanges.put(change.setting(), change));
+    state.changeHistory = history;
     return state;
   }
 }

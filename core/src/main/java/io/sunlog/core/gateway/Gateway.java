@@ -8,6 +8,7 @@ import io.sunlog.core.leader.Administrator;
 import io.sunlog.core.leader.ProposalQueue;
 import io.sunlog.core.log.ClientId;
 import io.sunlog.core.log.Payload;
+import io.sunlog.core.log.Ticket;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.read.ReadCoordinator;
@@ -82,7 +83,31 @@ public final class Gateway {
   /** Admits a request from this replica's own client. */
   public void submitRequest(Request request, Consumer<Outcome> callback) {
     loadMeter.recordArrival(request);
-    admitRequest(request, callback, null);
+    if (request instanceof Request.Change change
+        && !(change instanceof Request.Recover recover && !recover.confirmed())) {
+      submitChange(change, callback);
+    } else {
+      admitRequest(request, callback, null, context.getNowNanos());
+    }
+  }
+
+  /** The steps are separate requests, so a late reply to the first cannot answer the second. */
+  private void submitChange(Request.Change change, Consumer<Outcome> callback) {
+    long arrivalNanos = context.getNowNanos();
+    Consumer<Outcome> executeChange =
+        outcome -> {
+          if (outcome instanceof Outcome.TicketIssued(Ticket ticket)) {
+            long delayMillis = (context.getNowNanos() - arrivalNanos) / Timeouts.MILLISECOND;
+            admitRequest(
+                new Request.ExecuteChange(change, ticket.subtractDelay(delayMillis)),
+                callback,
+                null,
+                arrivalNanos);
+          } else {
+            callback.accept(outcome);
+          }
+        };
+    admitRequest(new Request.PrepareChange(change), executeChange, null, arrivalNanos);
   }
 
   public void handleProxyRequest(int sender, long senderBootId, Message.ProxyRequest message) {
@@ -95,7 +120,8 @@ public final class Gateway {
           outcome ->
               context.sendMessage(
                   sender, new Message.ProxyReply(senderBootId, message.requestId(), outcome)),
-          origin);
+          origin,
+          context.getNowNanos());
     } else if (earlier.request instanceof Request.Administration
         || (earlier.request instanceof Request.Write && router.isServing())) {
       attemptRequest(earlier);
@@ -169,7 +195,10 @@ public final class Gateway {
   }
 
   private void admitRequest(
-      Request request, Consumer<Outcome> callback, PendingRequest.@Nullable Origin origin) {
+      Request request,
+      Consumer<Outcome> callback,
+      PendingRequest.@Nullable Origin origin,
+      long arrivalNanos) {
     String violation = findViolatedLimit(request);
     if (violation != null) {
       callback.accept(new Outcome.Refused(violation));
@@ -179,7 +208,7 @@ public final class Gateway {
     } else {
       PendingRequest pending =
           new PendingRequest(
-              ++lastRequestId, request, callback, context.getNowNanos(), origin, onCompletion);
+              ++lastRequestId, request, callback, arrivalNanos, origin, onCompletion);
       pendingRequests.addRequest(pending);
       if (origin != null) {
         proxiedRequests.put(origin, pending);
@@ -201,7 +230,7 @@ public final class Gateway {
     };
   }
 
-  /** A peer repeats its own administrative request, so a copy here must not take effect late. */
+  /** A peer repeats its own administrative request, so a copy here need not be repeated. */
   private void repeatRequest(PendingRequest pending) {
     if (pending.origin == null || !(pending.request instanceof Request.Administration)) {
       attemptRequest(pending);
@@ -238,8 +267,9 @@ public final class Gateway {
 
   private int chooseExecutorForClient(Request request) {
     return switch (request) {
+      case Request.Administration _ when DisasterRecovery.isRecovery(request) ->
+          disasterRecovery.findBestSurvivor();
       case Request.Administration _ when route.executor() == context.getSelf() -> terms.getLeader();
-      case Request.Recover _ -> disasterRecovery.findBestSurvivor();
       default -> route.executor();
     };
   }
@@ -247,6 +277,7 @@ public final class Gateway {
   /** A proxy executes requests itself, except those that only the leader can. */
   private int chooseExecutorAsProxy(Request request, int sender) {
     return request instanceof Request.Administration
+            && !DisasterRecovery.isRecovery(request)
             && router.isServing()
             && terms.getLeader() != sender
         ? terms.getLeader()
@@ -269,10 +300,10 @@ public final class Gateway {
                   new ClientId(terms.getHeardCommitIndex(), context.getRandom().nextLong())));
         }
       }
-      case Request.Administration administration ->
-          administrator.executeRequest(administration, pending::complete);
-      case Request.Recover recover -> {
-        Outcome outcome = disasterRecovery.executeRequest(recover);
+      case Request.Administration request when !DisasterRecovery.isRecovery(request) ->
+          administrator.executeRequest(request, pending::complete);
+      case Request.Administration request -> {
+        Outcome outcome = disasterRecovery.executeRequest(request);
         if (outcome != null) {
           pending.complete(outcome);
         }

@@ -6,6 +6,7 @@ import io.sunlog.core.host.ProtocolEvent;
 import io.sunlog.core.host.ReplicaContext;
 import io.sunlog.core.host.Timeouts;
 import io.sunlog.core.leader.LeaderRole;
+import io.sunlog.core.log.Ticket;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.recovery.Recovery;
@@ -94,13 +95,15 @@ public final class Router {
 
   /** Subtracts from an announcement's delay its age on arrival at {@code executor}. */
   Request adjustDelay(Request request, long ageNanos, int executor) {
-    if (!(request instanceof Request.AnnounceSale sale) || !sale.hasValidDelay()) {
+    if (!(request instanceof Request.ExecuteChange(Request.AnnounceSale sale, Ticket ticket))
+        || !sale.hasValidDelay()) {
       return request;
     }
     long transitNanos = local.peers().getLongestRoundTripNanos(ReplicaSets.of(executor)) / 2;
     long elapsedMillis = (ageNanos + transitNanos) / Timeouts.MILLISECOND;
-    return new Request.AnnounceSale(
-        sale.replica(), Math.max(0, sale.delayMillis() - elapsedMillis));
+    return new Request.ExecuteChange(
+        new Request.AnnounceSale(sale.replica(), Math.max(0, sale.delayMillis() - elapsedMillis)),
+        ticket);
   }
 
   void advanceTime() {

@@ -1,33 +1,53 @@
 package io.sunlog.core.leader;
 
 import io.sunlog.core.apply.Applier;
+import io.sunlog.core.apply.ChangeHistory;
 import io.sunlog.core.host.ReplicaContext;
-import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.log.ReplicatedLog;
+import io.sunlog.core.log.Ticket;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
-import io.sunlog.core.support.ReplicaSets;
-import io.sunlog.core.tuning.Controller;
 import io.sunlog.core.tuning.Tuner;
-import io.sunlog.core.tuning.TuningPolicy;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** Executes operators' requests on the leader. */
+/**
+ * Decides operators' requests on the leader. It takes one at a time, when the applied {@link
+ * ChangeHistory} covers every change in the log, so each outcome rests on committed entries.
+ */
 public final class Administrator {
   private static final byte[] NO_DETAIL = {};
-  private static final int MAX_PENDING_CHANGES = 64;
+  private static final int MAX_QUEUED_CHANGES = 256;
 
-  private record PendingChange(LogPosition position, Consumer<Outcome> callback) {}
+  private static final class QueuedChange {
+    final Request.Change change;
+
+    /** Null if the request asks for one. */
+    final @Nullable Ticket ticket;
+
+    final Consumer<Outcome> callback;
+    @Nullable String refusalReason;
+
+    QueuedChange(Request.Change change, @Nullable Ticket ticket, Consumer<Outcome> callback) {
+      this.change = change;
+      this.ticket = ticket;
+      this.callback = callback;
+    }
+  }
 
   private final ReplicaContext context;
   private final ReplicatedLog log;
   private final Applier applier;
   private final LeaderRole leaderRole;
   private final Tuner tuner;
-  private final ArrayDeque<PendingChange> pendingChanges = new ArrayDeque<>();
+  private final ChangeExecutor executor;
+  private final ArrayDeque<QueuedChange> queue = new ArrayDeque<>();
+  private LogPosition lastChangePosition = LogPosition.ORIGIN;
 
   public Administrator(
       ReplicaContext context,
@@ -40,6 +60,7 @@ public final class Administrator {
     this.applier = applier;
     this.leaderRole = leaderRole;
     this.tuner = tuner;
+    executor = new ChangeExecutor(context, applier, leaderRole, tuner);
   }
 
   /**
@@ -51,93 +72,94 @@ public final class Administrator {
       return;
     }
     switch (request) {
-      case Request.MoveLeader(int target) -> moveLeader(target, callback);
-      case Request.ChangePolicy change -> changePolicy(change, callback);
-      case Request.AnnounceSale sale -> callback.accept(announceSale(sale));
-      case Request.CancelAnnouncements(int replica) ->
-          callback.accept(cancelAnnouncements(replica));
+      case Request.PrepareChange(Request.Change change) ->
+          queueChange(new QueuedChange(change, null, callback));
+      case Request.ExecuteChange(Request.Change change, Ticket ticket) ->
+          queueChange(new QueuedChange(change, ticket, callback));
+      case Request.Change _ -> callback.accept(new Outcome.Refused("the change has no ticket"));
       case Request.ExplainPlan _ ->
           callback.accept(new Outcome.Completed(log.getCommitIndex(), tuner.explainPlan()));
     }
   }
 
-  /** Answers the policy changes that have been applied. */
+  /** Answers the changes that have been applied, and executes the next. */
   public void completeAppliedChanges() {
-    while (!pendingChanges.isEmpty()
-        && pendingChanges.getFirst().position().index() <= applier.getAppliedIndex()) {
-      PendingChange change = pendingChanges.removeFirst();
-      if (log.contains(change.position())) {
-        change.callback().accept(new Outcome.Completed(change.position().index(), NO_DETAIL));
+    while (!queue.isEmpty() && leaderRole.isLeading() && isHistoryCurrent()) {
+      QueuedChange next = queue.getFirst();
+      Ticket ticket = next.ticket;
+      Outcome outcome = ticket == null ? issueTicket(next.change) : findOutcome(next, ticket);
+      if (outcome != null) {
+        queue.removeFirst().callback.accept(outcome);
+      } else {
+        next.refusalReason = executor.executeChange(next.change, Objects.requireNonNull(ticket));
+        lastChangePosition = log.getLastPosition();
       }
+    }
+    if (!queue.isEmpty() && !leaderRole.isLeading()) {
+      queue.clear();
     }
   }
 
-  private void moveLeader(int target, Consumer<Outcome> callback) {
-    int pinnedLeaders = applier.getPolicy().pinnedLeaders();
-    if (target == context.getSelf()) {
-      callback.accept(new Outcome.Completed(log.getLastIndex(), NO_DETAIL));
-    } else if (!isReplica(target)) {
-      callback.accept(refuseReplica(target));
+  private void queueChange(QueuedChange change) {
+    if (queue.size() >= MAX_QUEUED_CHANGES) {
+      change.callback.accept(new Outcome.Unknown(Outcome.Reason.OVERLOADED));
     } else {
-      String refusalReason =
-          pinnedLeaders != TuningPolicy.UNPINNED && !ReplicaSets.contains(pinnedLeaders, target)
-              ? "is not among the pinned leaders; unpin the leader first"
-              : leaderRole.moveLeader(target);
-      if (refusalReason != null) {
-        callback.accept(new Outcome.Refused(context.getReplicaId(target) + " " + refusalReason));
-      }
+      queue.addLast(change);
+      completeAppliedChanges();
     }
   }
 
-  private Outcome announceSale(Request.AnnounceSale sale) {
-    if (!isReplica(sale.replica())) {
-      return refuseReplica(sale.replica());
-    }
-    if (!sale.hasValidDelay()) {
+  private boolean isHistoryCurrent() {
+    long appliedIndex = applier.getAppliedIndex();
+    return appliedIndex >= Objects.requireNonNull(leaderRole.getReplicator()).getTakeoverIndex()
+        && (appliedIndex >= lastChangePosition.index() || !log.contains(lastChangePosition));
+  }
+
+  private Outcome issueTicket(Request.Change change) {
+    String refusalReason = executor.findRefusalReason(change);
+    return refusalReason != null
+        ? new Outcome.Refused(refusalReason)
+        : new Outcome.TicketIssued(
+            new Ticket(
+                log.getLastPosition().term(),
+                log.getLogTimeMillis(),
+                context.getRandom().nextLong()));
+  }
+
+  /** Returns the outcome that the applied log determines, or null if the change has yet to run. */
+  private @Nullable Outcome findOutcome(QueuedChange queued, Ticket ticket) {
+    ChangeHistory history = applier.getState().getChangeHistory();
+    LogEntry entry = history.findEntry(ticket, _ -> true);
+    if (entry != null && hasFailed(entry, history)) {
+      String reason =
+          queued.refusalReason != null
+              ? queued.refusalReason
+              : executor.findRefusalReason(queued.change);
       return new Outcome.Refused(
-          "delayMillis must be from 0 to "
-              + Request.AnnounceSale.MAX_DELAY_MILLIS
-              + ", not "
-              + sale.delayMillis());
+          Objects.requireNonNullElse(
+              reason, "the cluster changed during the request, which had no effect; repeat it"));
     }
-    String region = context.getMembership().getRegion(sale.replica());
-    return tuner.announceSale(region, sale.delayMillis() * Timeouts.MILLISECOND)
-        ? new Outcome.Completed(log.getCommitIndex(), NO_DETAIL)
-        : new Outcome.Refused(
-            "at most " + Controller.MAX_ANNOUNCEMENT_COUNT + " sales can be announced at a time");
+    if (entry != null && hasAllEntries(queued.change, ticket)) {
+      return new Outcome.Completed(entry.getIndex(), NO_DETAIL);
+    }
+    return history.isSuperseded(ticket, payload -> executor.isConflict(queued.change, payload))
+        ? new Outcome.Unknown(Outcome.Reason.SUPERSEDED)
+        : null;
   }
 
-  private Outcome cancelAnnouncements(int replica) {
-    if (!isReplica(replica)) {
-      return refuseReplica(replica);
-    }
-    tuner.cancelAnnouncements(context.getMembership().getRegion(replica));
-    return new Outcome.Completed(log.getCommitIndex(), NO_DETAIL);
+  /** This leader's first entry is applied, so an earlier handoff can no longer complete. */
+  private static boolean hasFailed(LogEntry entry, ChangeHistory history) {
+    return entry.decodePayload() instanceof Payload.OperatorAction action
+        && switch (action.kind()) {
+          case REFUSE_REQUEST -> true;
+          case MOVE_LEADER -> !history.isFollowedByTakeover(entry.getIndex());
+          case KEEP_LEADER, ANNOUNCE_SALE, CANCEL_ANNOUNCEMENTS -> false;
+        };
   }
 
-  private boolean isReplica(int index) {
-    return index >= 0 && index < context.getReplicaCount();
-  }
-
-  private static Outcome refuseReplica(int index) {
-    return new Outcome.Refused("there is no replica with index " + index);
-  }
-
-  private void changePolicy(Request.ChangePolicy change, Consumer<Outcome> callback) {
-    TuningPolicy configured = context.getConfiguredPolicy();
-    try {
-      configured.withValue(change.setting(), change.value()).validateFor(context.getMembership());
-    } catch (IllegalArgumentException e) {
-      callback.accept(new Outcome.Refused(String.valueOf(e.getMessage())));
-      return;
-    }
-    if (pendingChanges.size() >= MAX_PENDING_CHANGES) {
-      callback.accept(new Outcome.Unknown(Outcome.Reason.OVERLOADED));
-      return;
-    }
-    Payload entry =
-        new Payload.PolicyChange(
-            change.setting(), change.value(), configured.getValue(change.setting()), null);
-    pendingChanges.addLast(new PendingChange(leaderRole.appendEntry(entry), callback));
+  private boolean hasAllEntries(Request.Change change, Ticket ticket) {
+    return !(change instanceof Request.ChangePolicy policy)
+        || policy.values().keySet().stream()
+            .allMatch(setting -> executor.hasChangedSetting(ticket, setting));
   }
 }

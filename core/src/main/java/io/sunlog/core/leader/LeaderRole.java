@@ -11,7 +11,6 @@ import io.sunlog.core.host.ReplicaContext;
 import io.sunlog.core.host.Timeouts;
 import io.sunlog.core.lease.Grantor;
 import io.sunlog.core.lease.LeaseHolder;
-import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.peer.PeerTable;
@@ -165,22 +164,24 @@ public final class LeaderRole {
     }
   }
 
-  /** Appends {@code payload} as the leader, and returns its position. */
-  LogPosition appendEntry(Payload payload) {
-    return local
-        .log()
-        .getPosition(Objects.requireNonNull(getActiveLeadership()).appendEntry(payload));
+  /** Appends {@code payload} as the leader. */
+  void appendEntry(Payload payload) {
+    Objects.requireNonNull(getActiveLeadership()).appendEntry(payload);
   }
 
-  /** Hands off to {@code target} for an operator. Returns what prevents that, or null. */
-  @Nullable String moveLeader(int target) {
-    Replicator replicator = Objects.requireNonNull(getActiveLeadership()).getReplicator();
-    String refusalReason = handoff.findRefusalReason(replicator, target);
-    if (refusalReason == null) {
-      tuner.recordManualMove(target);
-      handOff(replicator, target, "an operator asked for it");
-    }
-    return refusalReason;
+  /** Returns what prevents a handoff to {@code target}, or null. */
+  @Nullable String findMoveRefusalReason(int target) {
+    return handoff.findRefusalReason(
+        Objects.requireNonNull(getActiveLeadership()).getReplicator(), target);
+  }
+
+  /** Hands off to {@code target} for an operator. */
+  void moveLeader(int target) {
+    tuner.recordManualMove(target);
+    handOff(
+        Objects.requireNonNull(getActiveLeadership()).getReplicator(),
+        target,
+        "an operator asked for it");
   }
 
   public void advanceTime() {

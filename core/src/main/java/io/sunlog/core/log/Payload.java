@@ -57,7 +57,11 @@ public sealed interface Payload {
     public enum Kind {
       MOVE_LEADER,
       ANNOUNCE_SALE,
-      CANCEL_ANNOUNCEMENTS
+      CANCEL_ANNOUNCEMENTS,
+      /** A move whose target already leads. */
+      KEEP_LEADER,
+      /** A request that became invalid after its ticket was issued. It names the leader. */
+      REFUSE_REQUEST
     }
   }
 

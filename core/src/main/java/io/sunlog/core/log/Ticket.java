@@ -4,7 +4,7 @@ package io.sunlog.core.log;
  * Identifies an operator's request, and orders it among the others. A request is executed only with
  * a ticket, and all of its copies carry the same one.
  *
- * @param term the term in which it was issued
+ * @param term the term in which it was issued; for a recovery, the generation
  * @param logTimeMillis the issuer's log time at the submission of the request
  */
 public record Ticket(long term, long logTimeMillis, long randomBits) {

@@ -3,7 +3,8 @@ package io.sunlog.core.recovery;
 import io.sunlog.core.election.Candidate;
 import io.sunlog.core.host.LocalState;
 import io.sunlog.core.host.ReplicaContext;
-import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.log.Ticket;
 import io.sunlog.core.message.Candidacy;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
@@ -15,11 +16,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Executes the operator's request to restart a cluster that has lost more than {@code f} disks. */
 public final class DisasterRecovery {
+  /** The state to which a ticket's consent applies. */
+  private record Loss(long generation, LogPosition lastPosition) {}
+
   private final ReplicaContext context;
   private final LocalState local;
   private final Recovery recovery;
   private final Candidate candidate;
-  private final ReplicaContext.Stopwatch sinceConsent;
+  private @Nullable Loss offeredLoss;
+  private long offeredRandomBits;
 
   public DisasterRecovery(
       ReplicaContext context, LocalState local, Recovery recovery, Candidate candidate) {
@@ -27,7 +32,13 @@ public final class DisasterRecovery {
     this.local = local;
     this.recovery = recovery;
     this.candidate = candidate;
-    sinceConsent = context.createStopwatch();
+  }
+
+  /** Returns whether {@code request} is a step of a {@link Request.Recover}. */
+  public static boolean isRecovery(Request request) {
+    return request instanceof Request.Recover
+        || request instanceof Request.PrepareChange(Request.Recover _)
+        || request instanceof Request.ExecuteChange(Request.Recover _, Ticket _);
   }
 
   /** Returns the replica that must lead a recovery: the one with the most up-to-date log. */
@@ -41,15 +52,52 @@ public final class DisasterRecovery {
    * Executes {@code request} on the best survivor. Returns null while the election is under way;
    * the caller then repeats the request.
    */
-  public @Nullable Outcome executeRequest(Request.Recover request) {
-    long lastIndex = local.log().getLastIndex();
+  public @Nullable Outcome executeRequest(Request.Administration request) {
+    if (request instanceof Request.ExecuteChange(Request.Recover recover, Ticket ticket)
+        && recover.confirmed()) {
+      return executeRecovery(ticket);
+    }
+    Outcome report = describeLoss();
+    return request instanceof Request.PrepareChange && report instanceof Outcome.Completed
+        ? issueTicket()
+        : report;
+  }
+
+  private Outcome issueTicket() {
+    if (!getLoss().equals(offeredLoss)) {
+      offeredLoss = getLoss();
+      offeredRandomBits = context.getRandom().nextLong();
+    }
+    return new Outcome.TicketIssued(
+        new Ticket(local.metadata().getGeneration(), 0, offeredRandomBits));
+  }
+
+  /**
+   * Never refuses, because another copy may start the recovery. A copy that arrives after the log
+   * or the generation has changed gives no consent: the operator has not accepted that loss.
+   */
+  private @Nullable Outcome executeRecovery(Ticket ticket) {
+    long generation = local.metadata().getGeneration();
+    if (getLoss().equals(offeredLoss) && ticket.randomBits() == offeredRandomBits) {
+      candidate.consentToRecovery();
+    }
+    return generation > ticket.term()
+            && local.terms().hasRecentLeaderMessage()
+            && candidate.isElectable()
+        ? createCompletion(
+            "The cluster has recovered in term "
+                + generation
+                + ". Data directories from before the recovery are refused.")
+        : null;
+  }
+
+  private Loss getLoss() {
+    return new Loss(local.metadata().getGeneration(), local.log().getLastPosition());
+  }
+
+  private Outcome describeLoss() {
     if (local.terms().hasRecentLeaderMessage()) {
-      return request.confirmed() && !sinceConsent.hasElapsed(Timeouts.REQUEST)
-          ? createCompletion(
-              "The cluster has recovered in term "
-                  + local.terms().getTerm()
-                  + ". Data directories from before the recovery are refused.")
-          : new Outcome.Refused("the cluster has a leader, so it needs no recovery");
+      return new Outcome.Refused("the cluster has a leader, so it needs no recovery");
     }
     if (!recovery.needsUnanimousElection()) {
       return new Outcome.Refused(
@@ -62,19 +110,14 @@ public final class DisasterRecovery {
               + " are running, and such disks are on: "
               + describeFlaggedReplicas());
     }
-    if (!request.confirmed()) {
-      return createCompletion(
-          "Empty, damaged or old disks: "
-              + describeFlaggedReplicas()
-              + ". The most up-to-date surviving log, on "
-              + context.getReplicaId(context.getSelf())
-              + ", ends at index "
-              + lastIndex
-              + ". A recovery keeps that log. Any later write, acknowledged or not, is lost.");
-    }
-    sinceConsent.restart();
-    candidate.consentToRecovery();
-    return null;
+    return createCompletion(
+        "Empty, damaged or old disks: "
+            + describeFlaggedReplicas()
+            + ". The most up-to-date surviving log, on "
+            + context.getReplicaId(context.getSelf())
+            + ", ends at index "
+            + local.log().getLastIndex()
+            + ". A recovery keeps that log. Any later write, acknowledged or not, is lost.");
   }
 
   private Outcome createCompletion(String text) {

@@ -1,6 +1,7 @@
 package io.sunlog.core.request;
 
 import io.sunlog.core.log.ClientId;
+import io.sunlog.core.log.Ticket;
 import io.sunlog.core.tuning.ReadStrategy;
 
 /** The answer to a {@link Request}. Any request may get {@link Unknown} or {@link Refused}. */
@@ -24,6 +25,8 @@ public sealed interface Outcome {
 
   record ClientIdIssued(ClientId clientId) implements Outcome {}
 
+  record TicketIssued(Ticket ticket) implements Outcome {}
+
   /** An administrative request took effect. */
   record Completed(long index, byte[] detail) implements Outcome {}
 
@@ -37,6 +40,8 @@ public sealed interface Outcome {
   enum Reason {
     TIMEOUT,
     OVERLOADED,
-    NO_LEADER
+    NO_LEADER,
+    /** A later change has run, so this one will never run again. */
+    SUPERSEDED
   }
 }

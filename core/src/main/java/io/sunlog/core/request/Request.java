@@ -2,8 +2,12 @@ package io.sunlog.core.request;
 
 import io.sunlog.core.clock.CallerTime;
 import io.sunlog.core.log.Payload;
+import io.sunlog.core.log.Ticket;
 import io.sunlog.core.tuning.Controller;
 import io.sunlog.core.tuning.TuningPolicy;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A request to any replica. Each gets exactly one {@link Outcome}. */
@@ -43,20 +47,46 @@ public sealed interface Request {
   /** Gives {@link Outcome.ClientIdIssued}. */
   record IssueClientId() implements Request {}
 
-  /** A request that only the leader executes. Gives {@link Outcome.Completed}. */
+  /** An operator's request. The leader executes it, unless it concerns a {@link Recover}. */
   sealed interface Administration extends Request {}
 
-  /** Hands the leadership to {@code target}, and completes when that replica leads. */
-  record MoveLeader(int target) implements Administration {}
+  /**
+   * Changes the cluster, and gives {@link Outcome.Completed}. A gateway executes it as a {@link
+   * PrepareChange} and then an {@link ExecuteChange}.
+   */
+  sealed interface Change extends Administration {}
 
-  /** Changes a setting of the {@link TuningPolicy}, and completes when the change is committed. */
-  record ChangePolicy(TuningPolicy.Setting setting, int value) implements Administration {}
+  /** Validates {@code change} without any effect. Gives {@link Outcome.TicketIssued}. */
+  record PrepareChange(Change change) implements Administration {}
+
+  /**
+   * Executes {@code change} at most once, however many copies arrive, and never after a conflicting
+   * change with a later ticket.
+   */
+  record ExecuteChange(Change change, Ticket ticket) implements Administration {}
+
+  /** Hands the leadership to {@code target}, and completes when that replica leads. */
+  record MoveLeader(int target) implements Change {}
+
+  /** Changes settings of the {@link TuningPolicy}, and completes when the change is committed. */
+  record ChangePolicy(Map<TuningPolicy.Setting, Integer> values) implements Change {
+    public ChangePolicy {
+      if (values.isEmpty()) {
+        throw new IllegalArgumentException("values must not be empty");
+      }
+      values = Collections.unmodifiableMap(new EnumMap<>(values));
+    }
+
+    public ChangePolicy(TuningPolicy.Setting setting, int value) {
+      this(Map.of(setting, value));
+    }
+  }
 
   /**
    * Tells the controller that a sale opens in the region of {@code replica}, {@code delayMillis}
    * after the leader executes this request.
    */
-  record AnnounceSale(int replica, long delayMillis) implements Administration {
+  record AnnounceSale(int replica, long delayMillis) implements Change {
     public static final long MAX_DELAY_MILLIS = 30L * 24 * 3600 * 1000;
 
     public boolean hasValidDelay() {
@@ -65,7 +95,7 @@ public sealed interface Request {
   }
 
   /** Drops the announcements for the region of {@code replica}. */
-  record CancelAnnouncements(int replica) implements Administration {}
+  record CancelAnnouncements(int replica) implements Change {}
 
   /** Completes with the result of {@link Controller#explainPlan} as the detail. */
   record ExplainPlan() implements Administration {}
@@ -74,6 +104,12 @@ public sealed interface Request {
    * Restarts a cluster that has lost too many disks to elect a leader. Gives {@link
    * Outcome.Completed} with UTF-8 text as the detail, which says what may be lost. It changes
    * nothing unless {@code confirmed}.
+   *
+   * @param wallClockMicros the caller's clock, in microseconds since 1970, or 0 if it has none
    */
-  record Recover(boolean confirmed) implements Request {}
+  record Recover(boolean confirmed, long wallClockMicros) implements Change {
+    public Recover(boolean confirmed) {
+      this(confirmed, 0);
+    }
+  }
 }

@@ -14,6 +14,7 @@ final class OutcomeCodec {
   private static final int COMPLETED = 6;
   private static final int REFUSED = 7;
   private static final int UNKNOWN = 8;
+  private static final int TICKET_ISSUED = 12;
 
   private static final List<ReadStrategy> STRATEGIES = List.of(ReadStrategy.values());
   private static final List<Outcome.Reason> REASONS = List.of(Outcome.Reason.values());
@@ -39,6 +40,10 @@ final class OutcomeCodec {
       case Outcome.ClientIdIssued issued -> {
         writer.writeByte(CLIENT_ID_ISSUED);
         RequestCodec.writeClientId(issued.clientId(), writer);
+      }
+      case Outcome.TicketIssued issued -> {
+        writer.writeByte(TICKET_ISSUED);
+        RequestCodec.writeTicket(issued.ticket(), writer);
       }
       case Outcome.Completed completed -> {
         writer.writeByte(COMPLETED);
@@ -70,6 +75,7 @@ final class OutcomeCodec {
               reader.readVarLong("logTimeMillis"),
               reader.readBytes("result"));
       case CLIENT_ID_ISSUED -> new Outcome.ClientIdIssued(RequestCodec.readClientId(reader));
+      case TICKET_ISSUED -> new Outcome.TicketIssued(RequestCodec.readTicket(reader));
       case COMPLETED ->
           new Outcome.Completed(reader.readNonNegativeLong("index"), reader.readBytes("detail"));
       case REFUSED -> new Outcome.Refused(reader.readString("message"));

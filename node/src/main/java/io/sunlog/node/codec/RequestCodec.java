@@ -4,8 +4,11 @@ import static io.sunlog.core.log.Payload.ClientCommand.MAX_COMMAND_BYTES;
 
 import io.sunlog.core.log.ClientId;
 import io.sunlog.core.log.Payload;
+import io.sunlog.core.log.Ticket;
 import io.sunlog.core.request.Request;
 import io.sunlog.core.tuning.TuningPolicy;
+import java.util.EnumMap;
+import java.util.Map;
 
 /** Encodes a proxied {@link Request} as a tag followed by its record components. */
 final class RequestCodec {
@@ -20,6 +23,8 @@ final class RequestCodec {
   private static final int RECOVER = 8;
   private static final int ANNOUNCE_SALE = 9;
   private static final int CANCEL_ANNOUNCEMENTS = 10;
+  private static final int PREPARE_CHANGE = 20;
+  private static final int EXECUTE_CHANGE = 21;
 
   private RequestCodec() {}
 
@@ -41,8 +46,14 @@ final class RequestCodec {
       }
       case Request.ChangePolicy change -> {
         writer.writeByte(CHANGE_POLICY);
-        writer.writeByte(change.setting().getCode());
-        writer.writeSigned(change.value());
+        writer.writeVarLong(change.values().size());
+        change
+            .values()
+            .forEach(
+                (setting, value) -> {
+                  writer.writeByte(setting.getCode());
+                  writer.writeSigned(value);
+                });
       }
       case Request.AnnounceSale sale -> {
         writer.writeByte(ANNOUNCE_SALE);
@@ -57,6 +68,16 @@ final class RequestCodec {
       case Request.Recover recover -> {
         writer.writeByte(RECOVER);
         writer.writeBoolean(recover.confirmed());
+        writer.writeVarLong(recover.wallClockMicros());
+      }
+      case Request.PrepareChange prepare -> {
+        writer.writeByte(PREPARE_CHANGE);
+        writeRequest(prepare.change(), writer);
+      }
+      case Request.ExecuteChange execute -> {
+        writer.writeByte(EXECUTE_CHANGE);
+        writeRequest(execute.change(), writer);
+        writeTicket(execute.ticket(), writer);
       }
     }
   }
@@ -68,17 +89,52 @@ final class RequestCodec {
       case READ -> new Request.Read(reader.readBytes("query"));
       case READ_BARRIER -> new Request.ReadBarrier();
       case ISSUE_CLIENT_ID -> new Request.IssueClientId();
+      case EXPLAIN_PLAN -> new Request.ExplainPlan();
+      case PREPARE_CHANGE ->
+          new Request.PrepareChange(
+              readChange(reader.readByte("change tag"), reader, replicaCount));
+      case EXECUTE_CHANGE ->
+          new Request.ExecuteChange(
+              readChange(reader.readByte("change tag"), reader, replicaCount), readTicket(reader));
+      default -> readChange(tag, reader, replicaCount);
+    };
+  }
+
+  private static Request.Change readChange(int tag, WireReader reader, int replicaCount) {
+    return switch (tag) {
       case MOVE_LEADER -> new Request.MoveLeader(reader.readInt("target", 0, replicaCount - 1));
-      case CHANGE_POLICY ->
-          new Request.ChangePolicy(readSetting(reader), reader.readSignedInt("value"));
+      case CHANGE_POLICY -> readPolicyChange(reader);
       case ANNOUNCE_SALE ->
           new Request.AnnounceSale(
               reader.readSignedInt("replica"), reader.readVarLong("delayMillis"));
       case CANCEL_ANNOUNCEMENTS -> new Request.CancelAnnouncements(reader.readSignedInt("replica"));
-      case EXPLAIN_PLAN -> new Request.ExplainPlan();
-      case RECOVER -> new Request.Recover(reader.readBoolean("confirmed"));
+      case RECOVER ->
+          new Request.Recover(
+              reader.readBoolean("confirmed"), reader.readVarLong("wallClockMicros"));
       default -> throw new MalformedMessageException("unknown request tag " + tag);
     };
+  }
+
+  private static Request.ChangePolicy readPolicyChange(WireReader reader) {
+    Map<TuningPolicy.Setting, Integer> values = new EnumMap<>(TuningPolicy.Setting.class);
+    int settingCount = reader.readInt("values.size", 1, TuningPolicy.Setting.values().length);
+    for (int count = 0; count < settingCount; count++) {
+      values.put(readSetting(reader), reader.readSignedInt("value"));
+    }
+    return new Request.ChangePolicy(values);
+  }
+
+  static void writeTicket(Ticket ticket, WireWriter writer) {
+    writer.writeVarLong(ticket.term());
+    writer.writeVarLong(ticket.logTimeMillis());
+    writer.writeFixedLong(ticket.randomBits());
+  }
+
+  static Ticket readTicket(WireReader reader) {
+    return new Ticket(
+        reader.readVarLong("ticket.term"),
+        reader.readVarLong("ticket.logTimeMillis"),
+        reader.readFixedLong("ticket.randomBits"));
   }
 
   static void writeCommand(Payload.ClientCommand command, WireWriter writer) {

@@ -46,7 +46,7 @@ final class HttpResponses {
       case OUTCOME_UNKNOWN, OUTCOME_UNSPECIFIED, UNRECOGNIZED ->
           switch (response.getReason()) {
             case Responses.TIMEOUT -> HttpResponseStatus.GATEWAY_TIMEOUT;
-            case Responses.SESSION_EXPIRED -> HttpResponseStatus.GONE;
+            case Responses.SESSION_EXPIRED, Responses.SUPERSEDED -> HttpResponseStatus.GONE;
             default -> HttpResponseStatus.SERVICE_UNAVAILABLE;
           };
     };

@@ -78,6 +78,7 @@ public final class RequestTranslator {
               .setClient(
                   ClientResult.newBuilder()
                       .setClientId(clientIds.formatClientId(issued.clientId())));
+      case Outcome.TicketIssued _ -> Responses.createOk();
       case Outcome.Completed completed -> Responses.createOk().setIndex(completed.index());
       case Outcome.Refused refused -> Responses.createInvalid(Responses.REFUSED, refused.message());
       case Outcome.SequenceReused _ ->
@@ -100,6 +101,11 @@ public final class RequestTranslator {
                 Responses.createUnknown(
                     Responses.OVERLOADED,
                     "the replica is overloaded; resend the request unchanged");
+            case SUPERSEDED ->
+                Responses.createUnknown(
+                    Responses.SUPERSEDED,
+                    "a later request has superseded this one, which will never run again; check the"
+                        + " status");
             case NO_LEADER ->
                 Responses.createUnknown(
                     Responses.NO_LEADER,

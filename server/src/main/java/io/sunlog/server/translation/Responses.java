@@ -11,12 +11,14 @@ public final class Responses {
   public static final String TOO_LARGE = "too_large";
   public static final String SEQUENCE_REUSED = "sequence_reused";
   public static final String LOG_COMPACTED = "log_compacted";
+  public static final String ENTRIES_LOST = "entries_lost";
   public static final String REFUSED = "refused";
   public static final String UNAUTHENTICATED = "unauthenticated";
   public static final String FORBIDDEN = "forbidden";
   public static final String TIMEOUT = "timeout";
   public static final String OVERLOADED = "overloaded";
   public static final String NO_LEADER = "no_leader";
+  public static final String SUPERSEDED = "superseded";
   public static final String SESSION_EXPIRED = "session_expired";
 
   private Responses() {}

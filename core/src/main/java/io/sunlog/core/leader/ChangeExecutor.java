@@ -1,0 +1,180 @@
+package io.sunlog.core.leader;
+
+import io.sunlog.core.apply.Applier;
+import io.sunlog.core.host.ReplicaContext;
+import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.log.Payload;
+import io.sunlog.core.log.Payload.OperatorAction.Kind;
+import io.sunlog.core.log.Ticket;
+import io.sunlog.core.request.Request;
+import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.tuning.Controller;
+import io.sunlog.core.tuning.Tuner;
+import io.sunlog.core.tuning.TuningPolicy;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Validates and executes operators' changes on the leader. Each leaves its ticket in the log. */
+final class ChangeExecutor {
+  private final ReplicaContext context;
+  private final Applier applier;
+  private final LeaderRole leaderRole;
+  private final Tuner tuner;
+
+  ChangeExecutor(ReplicaContext context, Applier applier, LeaderRole leaderRole, Tuner tuner) {
+    this.context = context;
+    this.applier = applier;
+    this.leaderRole = leaderRole;
+    this.tuner = tuner;
+  }
+
+  /** Returns why {@code change} cannot be executed now, or null. */
+  @Nullable String findRefusalReason(Request.Change change) {
+    return switch (change) {
+      case Request.MoveLeader(int target) -> validateMove(target);
+      case Request.ChangePolicy policy -> validatePolicy(policy);
+      case Request.AnnounceSale sale when !sale.hasValidDelay() ->
+          "delayMillis must be from 0 to %d, not %d"
+              .formatted(Request.AnnounceSale.MAX_DELAY_MILLIS, sale.delayMillis());
+      case Request.AnnounceSale sale -> validateReplica(sale.replica());
+      case Request.CancelAnnouncements(int replica) -> validateReplica(replica);
+      case Request.Recover _ -> throw new IllegalArgumentException("no leader executes " + change);
+    };
+  }
+
+  /** Executes {@code change} and returns null, or appends its refusal and returns the reason. */
+  @Nullable String executeChange(Request.Change change, Ticket ticket) {
+    String refusalReason = findRefusalReason(change);
+    if (refusalReason == null) {
+      switch (change) {
+        case Request.MoveLeader(int target) -> moveLeader(target, ticket);
+        case Request.ChangePolicy policy -> changePolicy(policy, ticket);
+        case Request.AnnounceSale sale -> refusalReason = announceSale(sale, ticket);
+        case Request.CancelAnnouncements(int replica) -> {
+          appendAction(Kind.CANCEL_ANNOUNCEMENTS, replica, ticket);
+          tuner.cancelAnnouncements(getRegion(replica));
+        }
+        case Request.Recover _ ->
+            throw new IllegalArgumentException("no leader executes " + change);
+      }
+    }
+    if (refusalReason != null) {
+      appendAction(Kind.REFUSE_REQUEST, context.getSelf(), ticket);
+    }
+    return refusalReason;
+  }
+
+  /** Returns whether {@code change} could undo the change that {@code payload} records. */
+  boolean isConflict(Request.Change change, Payload payload) {
+    return switch (payload) {
+      case Payload.PolicyChange entry -> changesSetting(change, entry.setting());
+      case Payload.OperatorAction action ->
+          switch (action.kind()) {
+            case MOVE_LEADER, KEEP_LEADER ->
+                changesSetting(change, TuningPolicy.Setting.PINNED_LEADERS);
+            case ANNOUNCE_SALE ->
+                change instanceof Request.CancelAnnouncements(int replica)
+                    && isSameRegion(replica, action);
+            case CANCEL_ANNOUNCEMENTS ->
+                change instanceof Request.AnnounceSale sale && isSameRegion(sale.replica(), action);
+            case REFUSE_REQUEST -> false;
+          };
+      default -> false;
+    };
+  }
+
+  /** Returns whether the applied log has the entry of {@code ticket} for {@code setting}. */
+  boolean hasChangedSetting(Ticket ticket, TuningPolicy.Setting setting) {
+    return applier
+            .getState()
+            .getChangeHistory()
+            .findEntry(
+                ticket,
+                payload ->
+                    payload instanceof Payload.PolicyChange entry && entry.setting() == setting)
+        != null;
+  }
+
+  /** A move and a pin of the leader can undo each other. */
+  private static boolean changesSetting(Request.Change change, TuningPolicy.Setting setting) {
+    return change instanceof Request.ChangePolicy policy
+        ? policy.values().containsKey(setting)
+        : change instanceof Request.MoveLeader && setting == TuningPolicy.Setting.PINNED_LEADERS;
+  }
+
+  private boolean isSameRegion(int replica, Payload.OperatorAction action) {
+    return validateReplica(replica) == null
+        && getRegion(replica).equals(getRegion(action.replica()));
+  }
+
+  private String getRegion(int replica) {
+    return context.getMembership().getRegion(replica);
+  }
+
+  private @Nullable String validateReplica(int index) {
+    return index >= 0 && index < context.getReplicaCount()
+        ? null
+        : "there is no replica with index " + index;
+  }
+
+  private @Nullable String validateMove(int target) {
+    String violation = validateReplica(target);
+    if (violation != null || target == context.getSelf()) {
+      return violation;
+    }
+    int pinnedLeaders = applier.getPolicy().pinnedLeaders();
+    String reason =
+        pinnedLeaders != TuningPolicy.UNPINNED && !ReplicaSets.contains(pinnedLeaders, target)
+            ? "is not among the pinned leaders; unpin the leader first"
+            : leaderRole.findMoveRefusalReason(target);
+    return reason == null ? null : context.getReplicaId(target) + " " + reason;
+  }
+
+  private @Nullable String validatePolicy(Request.ChangePolicy change) {
+    try {
+      TuningPolicy policy = context.getConfiguredPolicy();
+      for (Map.Entry<TuningPolicy.Setting, Integer> entry : change.values().entrySet()) {
+        policy = policy.withValue(entry.getKey(), entry.getValue());
+      }
+      policy.validateFor(context.getMembership());
+      return null;
+    } catch (IllegalArgumentException e) {
+      return String.valueOf(e.getMessage());
+    }
+  }
+
+  private void moveLeader(int target, Ticket ticket) {
+    if (target == context.getSelf()) {
+      appendAction(Kind.KEEP_LEADER, target, ticket);
+    } else {
+      appendAction(Kind.MOVE_LEADER, target, ticket);
+      leaderRole.moveLeader(target);
+    }
+  }
+
+  /** An election may have removed only some of the entries of an earlier copy. */
+  private void changePolicy(Request.ChangePolicy change, Ticket ticket) {
+    change
+        .values()
+        .forEach(
+            (setting, value) -> {
+              if (!hasChangedSetting(ticket, setting)) {
+                leaderRole.appendEntry(
+                    new Payload.PolicyChange(
+                        setting, value, context.getConfiguredPolicy().getValue(setting), ticket));
+              }
+            });
+  }
+
+  private @Nullable String announceSale(Request.AnnounceSale sale, Ticket ticket) {
+    if (!tuner.announceSale(getRegion(sale.replica()), sale.delayMillis() * Timeouts.MILLISECOND)) {
+      return "at most " + Controller.MAX_ANNOUNCEMENT_COUNT + " sales can be announced at a time";
+    }
+    appendAction(Kind.ANNOUNCE_SALE, sale.replica(), ticket);
+    return null;
+  }
+
+  private void appendAction(Kind kind, int replica, Ticket ticket) {
+    leaderRole.appendEntry(new Payload.OperatorAction(kind, replica, ticket));
+  }
+}
