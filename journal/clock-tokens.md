@@ -48,6 +48,11 @@ up to the cap, and `ClockFaultTest.repeatedClockStepsDoNotShortenHold` fails. Th
 does not count at all: holds and withholding last that much longer, and the tokens from before a long stall are
 unusable. A lower cap would do that to a process under a CPU quota, whose period is 100 ms.
 
+**A lease runs on the sum of the longer steps, not on each clock separately.** The first version ended a lease when
+either clock had counted 90% of it. Two of 20,000 seeds then confirmed an expired lease, on a slow machine that was
+suspended while NTP slewed it back: the raw clock missed the suspend, and the boot clock 1/12 of the rest. The sum gains
+the jitter between the two readings, which was 0.2% at 50,000 readings a second and 0.7 to 1.3% at 200,000.
+
 **A revocation waits 1.1 s.** A jump below the cap is still counted. An election needs the votes of at least 3 of a
 lease's 5 replicas, but a revocation rests on the leader's clock alone.
 

@@ -11,35 +11,27 @@ import io.sunlog.core.clock.ReplicaTime;
  *
  * @param startNanos when the earliest promise was asked for, on the capped clock
  * @param endNanos when the first one ends on the capped clock, if all clocks have the same rate
- * @param bootExpiryNanos the earliest time at which one can end, on the boot clock
- * @param rawExpiryNanos the same on the raw clock
+ * @param expiryNanos the earliest time at which one can end, on the lease clock
  */
-record Lease(long startNanos, long endNanos, long bootExpiryNanos, long rawExpiryNanos) {
+record Lease(long startNanos, long endNanos, long expiryNanos) {
   /** Returns the lease of a promise that was made after {@code requestTime}. */
   static Lease fromPromise(ReplicaTime requestTime, long durationNanos) {
     long usedNanos = durationNanos * MIN_RATE_PERCENT / 100;
     return new Lease(
         requestTime.cappedNanos(),
         requestTime.cappedNanos() + durationNanos,
-        requestTime.bootNanos() + usedNanos,
-        requestTime.rawNanos() + usedNanos);
+        requestTime.leaseNanos() + usedNanos);
   }
 
   Lease intersectWith(Lease other) {
     return new Lease(
         Math.min(startNanos, other.startNanos),
         Math.min(endNanos, other.endNanos),
-        chooseEarlierTime(bootExpiryNanos, other.bootExpiryNanos),
-        chooseEarlierTime(rawExpiryNanos, other.rawExpiryNanos));
-  }
-
-  /** Returns a positive number if this lease expires after {@code other}. */
-  int compareExpiry(Lease other) {
-    return Long.signum(bootExpiryNanos - other.bootExpiryNanos);
+        Math.min(expiryNanos, other.expiryNanos));
   }
 
   boolean holdsAt(ReplicaTime now) {
-    return bootExpiryNanos - now.bootNanos() > 0 && rawExpiryNanos - now.rawNanos() > 0;
+    return now.leaseNanos() < expiryNanos;
   }
 
   /**
@@ -52,9 +44,5 @@ record Lease(long startNanos, long endNanos, long bootExpiryNanos, long rawExpir
     long issueNanos = callerTime.token().issueNanos();
     return issueNanos < startNanos
         && issueNanos + callerTime.elapsedNanos() * 100 / MIN_RATE_PERCENT < endNanos;
-  }
-
-  private static long chooseEarlierTime(long firstNanos, long secondNanos) {
-    return firstNanos - secondNanos < 0 ? firstNanos : secondNanos;
   }
 }

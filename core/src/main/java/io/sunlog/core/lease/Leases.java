@@ -12,6 +12,7 @@ import io.sunlog.core.tuning.LeaseMode;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +28,7 @@ public final class Leases {
     boolean supersedes(@Nullable Promise other) {
       return other == null
           || term > other.term
-          || (term == other.term && lease.compareExpiry(other.lease) > 0);
+          || (term == other.term && lease.expiryNanos() > other.lease.expiryNanos());
     }
   }
 
@@ -62,7 +63,7 @@ public final class Leases {
   public void recordHeartbeat(long[] ownRenewals) {
     ReplicaTime now = context.getTime();
     heartbeatTimes.addFirst(now);
-    while (now.bootNanos() - heartbeatTimes.getLast().bootNanos() > Timeouts.VOTE_WITHHOLDING) {
+    while (now.leaseNanos() - heartbeatTimes.getLast().leaseNanos() > Timeouts.VOTE_WITHHOLDING) {
       heartbeatTimes.removeLast();
     }
     recordRenewal(terms.getTerm(), now, ownRenewals);
@@ -154,7 +155,7 @@ public final class Leases {
         rankedLeases.add(promise.lease());
       }
     }
-    rankedLeases.sort((first, second) -> second.compareExpiry(first));
+    rankedLeases.sort(Comparator.comparingLong(Lease::expiryNanos).reversed());
     for (int rank = 1; rank < rankedLeases.size(); rank++) {
       rankedLeases.set(rank, rankedLeases.get(rank).intersectWith(rankedLeases.get(rank - 1)));
     }

@@ -23,6 +23,19 @@ class ReplicaTimeTest {
   }
 
   @Test
+  void leaseClockCoversStepWithSlewAndSuspend() {
+    long runningNanos = 50_000_000;
+    long suspendedNanos = 10_000_000;
+
+    time =
+        time.advanceTo(
+            new ClockReading(
+                runningNanos * 9 / 10 + suspendedNanos, time.rawNanos() + runningNanos));
+
+    assertThat(time.leaseNanos()).isEqualTo(runningNanos + suspendedNanos);
+  }
+
+  @Test
   void tokenFromAnOlderInstantIsNotBeforeTheCappedClock() {
     ReplicaTime published = time;
     advanceRawClock(MAX_STEP_NANOS);

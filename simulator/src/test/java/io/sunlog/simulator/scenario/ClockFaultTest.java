@@ -24,13 +24,22 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Clock faults under the default policy: no read strategy is pinned. */
 class ClockFaultTest extends GrantScenario {
+  /** The token of the read after a suspension. */
+  enum Token {
+    NONE,
+    /** Issued just before the suspension, and so after the lease's promises. */
+    RECENT,
+    /** Issued before those promises, so only the caller's elapsed time reveals the suspension. */
+    OLD
+  }
+
   /** A suspended virtual machine receives no packets. The network is intact at its resumption. */
   @ParameterizedTest
-  @CsvSource({"false, 0", "false, 5", "true, 0", "true, 5"})
-  void suspendedRegionAnswersNoStaleReadAfterItResumes(boolean sendsTokens, int readDelayMillis) {
+  @CsvSource({"NONE, 0", "NONE, 5", "RECENT, 0", "RECENT, 5", "OLD, 0", "OLD, 5"})
+  void suspendedRegionAnswersNoStaleReadAfterItResumes(Token token, int readDelayMillis) {
     startCluster();
     assertThat(findReadStrategy(TOKYO_1)).isEqualTo(ReadStrategy.LEASE);
-    cluster.getDefaultCaller().setSendsTokens(sendsTokens);
+    selectToken(token);
     applyToReplicas(SimulatedReplica::freezeMachine, TOKYO_1, TOKYO_2);
     network.isolateReplicas(TOKYO_1, TOKYO_2);
     sellSeat(VIRGINIA_1, SEAT);
@@ -44,11 +53,11 @@ class ClockFaultTest extends GrantScenario {
   }
 
   @ParameterizedTest
-  @CsvSource({"false, 3", "false, 4", "true, 3", "true, 4"})
-  void suspendedRegionAnswersNoStaleReadUnderRevokedGrant(boolean sendsTokens, int gateway) {
+  @CsvSource({"NONE, 3", "NONE, 4", "RECENT, 3", "RECENT, 4", "OLD, 3", "OLD, 4"})
+  void suspendedRegionAnswersNoStaleReadUnderRevokedGrant(Token token, int gateway) {
     startClusterWithGrant();
     assertThat(findReadStrategy(gateway)).isEqualTo(ReadStrategy.REGIONAL);
-    cluster.getDefaultCaller().setSendsTokens(sendsTokens);
+    selectToken(token);
     applyToReplicas(SimulatedReplica::freezeMachine, HOLDER, NEIGHBOR);
     network.isolateReplicas(HOLDER, NEIGHBOR);
     sellSeat(TOKYO_1, SEAT);
@@ -83,6 +92,22 @@ class ClockFaultTest extends GrantScenario {
     network.isolateReplicas(LONDON_1);
 
     cluster.runFor(ofSeconds(1));
+
+    assertThat(cluster.getStatus(LONDON_1).termLease()).isFalse();
+  }
+
+  @Test
+  void leaseEndsWhenEachClockMissesAnotherPartOfIt() {
+    useShortLinks();
+    startCluster();
+    assertThat(cluster.getStatus(LONDON_1).termLease()).isTrue();
+    getReplica(LONDON_1).slewBootClock(0.5);
+    getReplica(LONDON_1).suspendMachine();
+    network.isolateReplicas(LONDON_1);
+    cluster.runFor(ofMillis(350));
+
+    getReplica(LONDON_1).resumeProcess();
+    cluster.runFor(ofMillis(600));
 
     assertThat(cluster.getStatus(LONDON_1).termLease()).isFalse();
   }
@@ -178,6 +203,14 @@ class ClockFaultTest extends GrantScenario {
     submitHold(150);
 
     assertHoldExpiresAfter(ofSeconds(150));
+  }
+
+  private void selectToken(Token token) {
+    cluster.getDefaultCaller().setSendsTokens(token != Token.NONE);
+    if (token == Token.OLD) {
+      // The caller then keeps the token of its last read, which used a lease.
+      cluster.getDefaultCaller().setMinTokenAge(ofSeconds(5));
+    }
   }
 
   private Call submitHold(int ttlSeconds) {

@@ -161,8 +161,9 @@ class ClockTokenTest extends GrantScenario {
     sellSeat(VIRGINIA_1, SEAT);
     applyToReplicas(SimulatedReplica::resumeProcess, TOKYO);
 
-    cluster.getDefaultCaller().setMinTokenAge(Duration.ZERO);
-    cluster.runFor(ofMillis(110));
+    // Only the promise of the other Tokyo replica is later than the token.
+    cluster.getDefaultCaller().setMinTokenAge(ofMillis(150));
+    cluster.runFor(ofMillis(260));
 
     assertThat(cluster.getStatus(TOKYO_1).termLease()).isTrue();
     assertNoReadIsAnswered(TOKYO);
