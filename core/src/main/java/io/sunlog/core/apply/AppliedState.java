@@ -95,14 +95,27 @@ public final class AppliedState {
   /** Applies {@code entry} to the sessions and the state machine, and uses no other field. */
   SessionTable.Execution executeEntry(LogEntry entry, Payload payload) {
     if (payload instanceof Payload.ClientCommand client) {
-      return sessions.applyCommand(
-          entry.getIndex(), client, () -> executeCommand(entry, client.command()));
+      return executeClientCommand(entry, client);
     }
     return payload instanceof Payload.ScheduledCommand(byte[] command)
         ? new SessionTable.Execution(
             AppliedEntry.Disposition.EXECUTED, entry.getIndex(), executeCommand(entry, command))
         : new SessionTable.Execution(
             AppliedEntry.Disposition.PROTOCOL, entry.getIndex(), NO_RESULT);
+  }
+
+  private SessionTable.Execution executeClientCommand(
+      LogEntry entry, Payload.ClientCommand client) {
+    SessionTable.Execution execution =
+        sessions.applyCommand(
+            entry.getIndex(), client, () -> executeCommand(entry, client.command()));
+    if (execution.disposition() != AppliedEntry.Disposition.DUPLICATE) {
+      return execution;
+    }
+    return new SessionTable.Execution(
+        execution.disposition(),
+        execution.index(),
+        stateMachine.refreshResult(entry.getLogTimeMillis(), client.command(), execution.result()));
   }
 
   private byte[] executeCommand(LogEntry entry, byte[] command) {
