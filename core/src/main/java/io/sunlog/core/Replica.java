@@ -35,7 +35,9 @@ import io.sunlog.core.message.Message;
 import io.sunlog.core.metrics.LatestReport;
 import io.sunlog.core.peer.PeerTable;
 import io.sunlog.core.read.ReadCoordinator;
+import io.sunlog.core.recovery.CommitGuard;
 import io.sunlog.core.recovery.DisasterRecovery;
+import io.sunlog.core.recovery.PeerMarks;
 import io.sunlog.core.recovery.Recovery;
 import io.sunlog.core.replication.Follower;
 import io.sunlog.core.replication.Replicator;
@@ -52,6 +54,7 @@ import io.sunlog.core.tuning.ScopeMeter;
 import io.sunlog.core.tuning.Tuner;
 import io.sunlog.statemachine.StateMachine;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +72,8 @@ public final class Replica {
   private final LocalState local;
   private final TermState terms;
   private final Recovery recovery;
+  private final PeerMarks peerMarks;
+  private final CommitGuard commitGuard;
   private final Applier applier;
   private final Snapshotter snapshotter;
   private final SnapshotSender snapshotSender;
@@ -108,7 +113,9 @@ public final class Replica {
             : loader.takeState(snapshot);
     local = LocalState.recover(context, recovered, state.getPrefix());
     terms = local.terms();
-    recovery = new Recovery(context, local, recovered.damage());
+    recovery = new Recovery(context, local, recovered);
+    peerMarks = new PeerMarks(local);
+    commitGuard = new CommitGuard(context, local, recovery);
     local.log().addListener(recovery);
     applier =
         new Applier(context, local, state, scopeMachine, batchExecutor, this::handleAppliedEntry);
@@ -167,9 +174,13 @@ public final class Replica {
 
   public void receiveMessage(int sender, long senderBootId, Message message, ClockReading now) {
     context.advanceClocks(now);
+    if (recovery.isStopping()) {
+      return;
+    }
     if (message instanceof Message.Heartbeat heartbeat) {
       handleHeartbeat(sender, senderBootId, heartbeat);
-    } else if (senderBootId == local.peers().getBootId(sender)) {
+    } else if (senderBootId == local.peers().getBootId(sender)
+        && peerMarks.acceptsMessage(sender, message)) {
       // Only a heartbeat shows that a start of a peer is not fenced.
       dispatchMessage(sender, senderBootId, message);
     }
@@ -228,6 +239,7 @@ public final class Replica {
   public void advanceTime(ClockReading now) {
     context.advanceClocks(now);
     recovery.advanceTime();
+    commitGuard.recordTermStarts();
     if (local.drain().isStarted()) {
       advanceDrain();
     }
@@ -317,9 +329,12 @@ public final class Replica {
       return;
     }
     boolean newStart = local.peers().getBootId(sender) != senderBootId;
-    terms.observeTerm(heartbeat.term());
-    local.peers().recordHeartbeat(sender, senderBootId, heartbeat);
-    local.metadata().raisePeerMark(sender, heartbeat.mark());
+    peerMarks.recordHeartbeat(sender, senderBootId, heartbeat);
+    if (peerMarks.acceptsMessage(sender, heartbeat)) {
+      terms.observeTerm(heartbeat.term());
+      local.peers().recordHeartbeat(sender, senderBootId, heartbeat);
+    }
+
     if (newStart) {
       // The peer accepts the reply only after a heartbeat.
       context.sendMessage(sender, reporter.createHeartbeat());
@@ -331,7 +346,7 @@ public final class Replica {
             heartbeat.sentNanos(),
             local.log().getLogTimeMillis(),
             context.getLimits().heapBytes(),
-            local.metadata().getPeerMark(sender),
+            peerMarks.createReport(sender, heartbeat),
             terms.getTerm(),
             leases.getWithholdingNanos(),
             leaderRole.getRenewedGrants()));
@@ -344,7 +359,7 @@ public final class Replica {
       case Message.HeartbeatReply reply -> {
         if (reply.requesterBootId() == context.getBootId()) {
           local.peers().recordReply(sender, reply);
-          recovery.handleKnownMark(sender, reply.knownMark());
+          validateOwnState(sender, reply);
           leases.handleReply(sender, reply);
         }
       }
@@ -355,17 +370,19 @@ public final class Replica {
         voter.handleRequest(sender, senderBootId, request);
       }
       case Message.VoteReply reply -> {
-        local.metadata().raisePeerMark(sender, reply.mark());
+        peerMarks.recordMark(sender, reply.mark());
         candidate.handleReply(sender, reply);
       }
       case Message.Append append -> {
-        if (enterTerm(append.term()) && leaderRole.yieldToSender(append)) {
+        if (enterTerm(append.term())
+            && commitGuard.admitAppend(sender, append)
+            && leaderRole.yieldToSender(append)) {
           follower.handleAppend(sender, append);
           leaderRole.takeOverIfAddressed();
         }
       }
       case Message.AppendAccepted reply -> {
-        local.metadata().raisePeerMark(sender, reply.mark());
+        peerMarks.recordMark(sender, reply.mark());
         if (enterTerm(reply.term())) {
           leaderRole.handleAccepted(sender, senderBootId, reply);
         }
@@ -382,7 +399,7 @@ public final class Replica {
         }
       }
       case Message.SnapshotOffer offer -> {
-        if (enterTerm(offer.term())) {
+        if (enterTerm(offer.term()) && commitGuard.admitsSnapshot(sender, offer.term())) {
           snapshotReceiver.handleOffer(sender, offer.snapshot());
         }
       }
@@ -405,6 +422,16 @@ public final class Replica {
       case Message.ProxyReply reply -> gateway.handleProxyReply(reply);
       case Message.SnapshotChunkRequest request -> snapshotSender.handleRequest(sender, request);
       case Message.SnapshotChunk chunk -> snapshotReceiver.handleChunk(sender, chunk);
+    }
+  }
+
+  private void validateOwnState(int peer, Message.HeartbeatReply reply) {
+    boolean wasVoter = recovery.isVoter();
+    recovery.handleReply(
+        peer, reply, Objects.requireNonNull(reporter.latest().getHeartbeat()).sentNanos());
+    commitGuard.handleReply(peer, reply);
+    if (wasVoter && !recovery.isVoter()) {
+      leaderRole.stepDownAsLearner();
     }
   }
 

@@ -6,7 +6,9 @@ import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.message.DiskMark;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,15 +17,24 @@ import org.jspecify.annotations.Nullable;
  * <p>It holds no vote, because a replica never votes in the term in which it started.
  */
 public final class Metadata {
-  private static final byte FORMAT_VERSION = 1;
+  private static final byte FORMAT_VERSION = 2;
+  private static final byte MIN_FORMAT_VERSION = 1;
   private static final int MARK_BYTES = 4 * Long.BYTES;
 
+  private static final int MAX_TERM_STARTS = 16;
+
   private final DiskMark[] peerMarks;
+
+  /** The first known committed entry of each recent term, ascending. These outlast a compaction. */
+  private final List<LogPosition> termStarts = new ArrayList<>();
+
   private long term;
   private long generation;
   private long unanimousVoteTerm;
   private long commitIndex;
   private boolean flagged;
+  private boolean copied;
+  private LogPosition requiredPosition = LogPosition.ORIGIN;
   private LogPosition rejoin = LogPosition.ORIGIN;
   private @Nullable DiskMark startMark;
   private boolean changed;
@@ -53,8 +64,8 @@ public final class Metadata {
   private void decodeFields(ByteBuffer input, int replicaCount) {
     byte version = input.get();
     checkInvariant(
-        version == FORMAT_VERSION,
-        "metadata has format version %d, not %d",
+        version >= MIN_FORMAT_VERSION && version <= FORMAT_VERSION,
+        "metadata has format version %d, not " + MIN_FORMAT_VERSION + " to %d",
         version,
         FORMAT_VERSION);
     byte storedCount = input.get();
@@ -71,6 +82,13 @@ public final class Metadata {
     rejoin = new LogPosition(input.getLong(), input.getLong());
     startMark = input.get() != 0 ? readMark(input) : null;
     Arrays.setAll(peerMarks, _ -> readMark(input));
+    if (version >= 2) {
+      copied = input.get() != 0;
+      requiredPosition = new LogPosition(input.getLong(), input.getLong());
+      for (int remaining = input.get(); remaining > 0; remaining--) {
+        termStarts.add(new LogPosition(input.getLong(), input.getLong()));
+      }
+    }
   }
 
   public int getReplicaCount() {
@@ -116,6 +134,29 @@ public final class Metadata {
     commitIndex = index;
   }
 
+  /** Returns the last term that {@link #addTermStart} has recorded, or 0. */
+  public long getLastCommittedTerm() {
+    return termStarts.isEmpty() ? 0 : termStarts.getLast().term();
+  }
+
+  public void addTermStart(LogPosition start) {
+    if (termStarts.size() >= MAX_TERM_STARTS) {
+      termStarts.removeFirst();
+    }
+    termStarts.add(start);
+    changed = true;
+  }
+
+  /** Returns the first recorded start of a term after {@code earlierTerm}, or the origin. */
+  public LogPosition findTermStartAfter(long earlierTerm) {
+    for (LogPosition start : termStarts) {
+      if (start.term() > earlierTerm) {
+        return start;
+      }
+    }
+    return LogPosition.ORIGIN;
+  }
+
   /** Returns whether the disk was found empty, damaged or old, and has not rejoined since. */
   public boolean isFlagged() {
     return flagged;
@@ -123,6 +164,35 @@ public final class Metadata {
 
   public void flagDisk() {
     flagged = true;
+    changed = true;
+  }
+
+  /** Returns whether the data directory was found to be a copy, and has not caught up since. */
+  public boolean isCopied() {
+    return copied;
+  }
+
+  public void recordCopy() {
+    copied = true;
+    changed = true;
+  }
+
+  /** Returns the position up to which a rollback can have lost entries, or the origin. */
+  public LogPosition getRequiredPosition() {
+    return requiredPosition;
+  }
+
+  public void raiseRequiredPosition(LogPosition position) {
+    if (position.isAfter(requiredPosition)) {
+      requiredPosition = position;
+      changed = true;
+    }
+  }
+
+  /** Records that the durable log has every entry that a rollback can have lost. */
+  public void recordCatchUp() {
+    copied = false;
+    requiredPosition = LogPosition.ORIGIN;
     changed = true;
   }
 
@@ -174,7 +244,8 @@ public final class Metadata {
     }
     changed = false;
     peerMarksChanged = false;
-    ByteBuffer output = ByteBuffer.allocate(MARK_BYTES * (peerMarks.length + 3));
+    ByteBuffer output =
+        ByteBuffer.allocate(MARK_BYTES * (peerMarks.length + termStarts.size() + 4));
     output.put(FORMAT_VERSION).put((byte) peerMarks.length);
     output.putLong(term).putLong(generation).putLong(unanimousVoteTerm).putLong(commitIndex);
     output.put((byte) (flagged ? 1 : 0)).putLong(rejoin.term()).putLong(rejoin.index());
@@ -185,6 +256,10 @@ public final class Metadata {
     for (DiskMark mark : peerMarks) {
       writeMark(mark, output);
     }
+    output.put((byte) (copied ? 1 : 0));
+    output.putLong(requiredPosition.term()).putLong(requiredPosition.index());
+    output.put((byte) termStarts.size());
+    termStarts.forEach(start -> output.putLong(start.term()).putLong(start.index()));
     return Arrays.copyOf(output.array(), output.position());
   }
 

@@ -85,6 +85,7 @@ public final class Candidate {
   /** Returns whether this replica could win an election, its log aside. */
   public boolean isElectable() {
     return recovery.isVoter()
+        && recovery.mayElectLog(local.log().getLastPosition())
         && !local.disk().isStalled()
         && !local.drain().isStarted()
         && 1 + peers.countPeers(peers::isHealthy) >= context.getMembership().getElectionQuorum();
@@ -227,7 +228,8 @@ public final class Candidate {
         ballot.request.bootIds().isEmpty()
             ? context.getMembership().getElectionQuorum()
             : context.getReplicaCount();
-    if (ReplicaSets.countMembers(ballot.grants) < requiredCount) {
+    if (ReplicaSets.countMembers(ballot.grants) < requiredCount
+        || !mayCountOwnVote(ballot.request)) {
       return;
     }
     if (!ballot.request.preVote()) {
@@ -235,6 +237,12 @@ public final class Candidate {
     } else if (terms.allowsVote()) {
       startVote(ballot.request);
     }
+  }
+
+  /** A peer's reply can expose a rollback during the election. */
+  private boolean mayCountOwnVote(Message.VoteRequest request) {
+    return !request.bootIds().isEmpty()
+        || (recovery.isVoter() && recovery.mayElectLog(request.lastPosition()));
   }
 
   private void startVote(Message.VoteRequest granted) {

@@ -47,11 +47,15 @@ public final class Voter {
       return;
     }
     Runnable sendReply =
-        () ->
+        () -> {
+          // The disk can be flagged while the vote awaits its fsync.
+          if (recovery.isVoter() || !request.bootIds().isEmpty()) {
             context.sendMessage(
                 candidate,
                 new Message.VoteReply(
                     request.term(), request.preVote(), candidateBootId, recovery.getMark()));
+          }
+        };
     if (request.preVote()) {
       if (request.term() > terms.getTerm()) {
         sendReply.run();
@@ -109,7 +113,7 @@ public final class Voter {
         && !disk.isStalled()
         && !log.getLastPosition().isAfter(request.lastPosition())
         && (request.bootIds().isEmpty()
-            ? recovery.mayVoteIn(request.term())
+            ? recovery.mayVoteIn(request.term()) && recovery.mayElectLog(request.lastPosition())
             : mayVoteUnanimously(request));
   }
 

@@ -21,6 +21,8 @@ public enum ProtocolEvent {
   DISK_FLAGGED,
   /** The data directory is empty, as at the first start. It is flagged like any other. */
   EMPTY_DISK_FLAGGED,
+  /** The data directory's files were copied, and so may be old. */
+  DISK_COPY_DETECTED,
   DISK_VOUCHED_FOR,
   REJOINED,
   ROUTE_CHANGED,

@@ -184,6 +184,14 @@ public final class LeaderRole {
         "an operator asked for it");
   }
 
+  /** Ends the leadership, if any, of a replica that has become a learner again. */
+  public void stepDownAsLearner() {
+    formerReplicator = null;
+    if (leadership != null) {
+      stepDown(leadership.getReplicator(), "it is no longer a voter");
+    }
+  }
+
   public void advanceTime() {
     if (!local.disk().isStalled()) {
       sinceDiskWorked.restart();

@@ -80,7 +80,6 @@ public sealed interface Message {
    *
    * @param logTimeMillis the replier's log time
    * @param heapBytes see {@link io.sunlog.core.host.Limits#heapBytes}
-   * @param knownMark the latest mark that the replier knows of the requester
    * @param withholdingNanos how much longer the replier withholds its vote; 0 for a learner
    * @param renewedGrants the ascending indexes of the grants that the replier renews as the leader
    */
@@ -89,11 +88,15 @@ public sealed interface Message {
       long sentNanos,
       long logTimeMillis,
       long heapBytes,
-      DiskMark knownMark,
+      DiskReport disk,
       long term,
       long withholdingNanos,
       long[] renewedGrants)
-      implements Message {}
+      implements Message {
+    public DiskMark knownMark() {
+      return disk.knownMark();
+    }
+  }
 
   /**
    * Asks for a vote in {@code term}.

@@ -5,6 +5,7 @@ import io.sunlog.core.host.ReplicaContext;
 import io.sunlog.core.leader.LeaderRole;
 import io.sunlog.core.leader.ProposalQueue;
 import io.sunlog.core.lease.Leases;
+import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.ReplicatedLog;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.quorum.Membership;
@@ -76,14 +77,18 @@ final class ProbeResponder {
       return;
     }
     ReplicatedLog log = local.log();
+    // A rollback can have lost the entries up to the required position. The configuration there is
+    // unknown, so the largest read quorum applies.
+    LogPosition required = local.metadata().getRequiredPosition();
+    boolean behind = required.isAfter(log.getLastPosition());
     Message.ProbeReply reply =
         new Message.ProbeReply(
             probe.gatewayBootId(),
             probe.round(),
             local.terms().getTerm(),
             leaderRole.isEstablished() ? log.getCommitIndex() : Message.ProbeReply.NOT_LEADER,
-            log.getLastPosition(),
-            log.getQuorums().readQuorum(),
+            behind ? required : log.getLastPosition(),
+            behind ? context.getMembership().getElectionQuorum() : log.getQuorums().readQuorum(),
             leases.holdsTermLease());
     if (probe.gateway() == context.getSelf()) {
       localGateway.accept(reply);

@@ -12,6 +12,7 @@ import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.log.ReplicatedLog;
 import io.sunlog.core.message.DiskMark;
+import io.sunlog.core.message.DiskReport;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.message.Standing;
 import io.sunlog.core.peer.PeerTable;
@@ -23,41 +24,57 @@ import org.jspecify.annotations.Nullable;
  * Keeps a starting replica a learner until its disk is known to hold all that it ever promised.
  *
  * <p>There are three ways to become a voter: the peers vouch for the disk, a leader commits a
- * rejoin entry for this start, or all replicas elect a leader together.
+ * rejoin entry for this start, or all replicas elect a leader together. A peer that knows a later
+ * mark makes it a learner again at any time.
  */
 public final class Recovery implements LogListener {
-  private static final long VOUCH_WAIT = 1000 * Timeouts.MILLISECOND;
+
   private static final long METADATA_SAVE_INTERVAL = 1000 * Timeouts.MILLISECOND;
 
   private final ReplicaContext context;
   private final LocalState local;
   private final Metadata metadata;
-  private final DiskMark startMark;
+  private final Vouching vouching;
   private final ReplicaContext.Stopwatch sinceStart;
   private final ReplicaContext.Stopwatch sinceMetadataSave;
-  private int vouchingPeers = ReplicaSets.EMPTY;
+  private DiskMark startMark;
   private @Nullable LogPosition rejoinEntry;
   private boolean promotionStarted;
+
+  /** Whether the promotion by {@link #rejoinEntry} has started, and is not yet durable. */
+  private boolean rejoinPending;
+
   private boolean voter;
+  private boolean stopping;
+  private int demotionCount;
   private long lastUnvotableTerm;
 
-  /** {@code damage} is that of the {@link RecoveredState}. */
-  public Recovery(ReplicaContext context, LocalState local, @Nullable String damage) {
+  public Recovery(ReplicaContext context, LocalState local, RecoveredState recovered) {
     this.context = context;
     this.local = local;
     this.metadata = local.metadata();
+    vouching = new Vouching(context, local);
     sinceStart = context.startStopwatch();
     sinceMetadataSave = context.startStopwatch();
     // A learner replicates, which advances its mark. The first mark must outlast restarts, or an
     // old disk could pass as current.
     startMark = Objects.requireNonNullElse(metadata.getStartMark(), local.disk().getDurableMark());
     metadata.setStartMark(startMark);
+    String damage = recovered.damage();
+    String copyEvidence = recovered.copyEvidence();
     if (damage != null) {
       flagDisk(damage);
     } else if (metadata.isFlagged() && local.terms().getTerm() == 0) {
       context.reportEvent(ProtocolEvent.EMPTY_DISK_FLAGGED, "the data directory is new");
     } else if (metadata.isFlagged()) {
       flagDisk("the data directory has not rejoined since it was flagged");
+    } else if (copyEvidence != null || metadata.isCopied()) {
+      metadata.recordCopy();
+      context.reportEvent(
+          ProtocolEvent.DISK_COPY_DETECTED,
+          "the data directory is a copy, so it needs replies from all peers, or a leader: "
+              + Objects.requireNonNullElse(
+                  copyEvidence, "it has not caught up since an earlier start"));
     }
   }
 
@@ -69,6 +86,13 @@ public final class Recovery implements LogListener {
     return voter && term > lastUnvotableTerm;
   }
 
+  /**
+   * Returns whether this replica may vote for, or campaign with, a log that ends at {@code last}.
+   */
+  public boolean mayElectLog(LogPosition last) {
+    return vouching.mayElectLog(last);
+  }
+
   public Standing getStanding() {
     if (voter) {
       return Standing.VOTER;
@@ -76,7 +100,7 @@ public final class Recovery implements LogListener {
     if (metadata.isFlagged()) {
       return Standing.FLAGGED;
     }
-    return sinceStart.hasElapsed(VOUCH_WAIT) && !promotionStarted
+    return sinceStart.hasElapsed(Vouching.ALL_PEERS_TIMEOUT) && !promotionStarted
         ? Standing.UNVERIFIED
         : Standing.VERIFYING;
   }
@@ -132,22 +156,61 @@ public final class Recovery implements LogListener {
     return generation == metadata.getGeneration();
   }
 
-  /** Validates the disk against the latest mark that {@code peer} knows of it. */
-  public void handleKnownMark(int peer, DiskMark knownMark) {
-    if (promotionStarted || metadata.isFlagged()) {
+  /**
+   * Validates this replica's state against {@code reply}.
+   *
+   * @param lastSentNanos the {@code sentNanos} of this replica's last heartbeat
+   */
+  public void handleReply(int peer, Message.HeartbeatReply reply, long lastSentNanos) {
+    DiskReport report = reply.disk();
+    boolean laterMark = report.knownMark().isAfter(getMark());
+    if (report.refused()
+        || report.latestSentNanos() - lastSentNanos > 0
+        || (laterMark && report.markOfSameStart())) {
+      // Handoffs, grants and acknowledgements name the boot id, so only a new start is safe.
+      String reason =
+          context.getReplicaId(peer)
+              + " has seen a later state of this process: the machine was reverted with its memory";
+      flagDisk(reason);
+      stopWhenDurable(reason + "; restart the replica, and it will rejoin");
+    }
+    if (metadata.isFlagged() || rejoinPending) {
       return;
     }
-    if (knownMark.isAfter(startMark)) {
+    if (laterMark) {
       flagDisk(
-          "the data directory is at "
-              + startMark
-              + ", but "
-              + context.getReplicaId(peer)
-              + " has seen "
-              + knownMark);
-    } else {
-      vouchingPeers |= ReplicaSets.of(peer);
+          "the data directory is at %s, but %s has seen %s"
+              .formatted(getMark(), context.getReplicaId(peer), report.knownMark()));
+    } else if (vouching.recordReport(peer, report, promotionStarted)) {
+      // A rollback can have lost a vote in the peer's term.
+      local.terms().observeTerm(reply.term());
+      lastUnvotableTerm = Math.max(lastUnvotableTerm, reply.term());
     }
+  }
+
+  /** Returns whether the replica only waits for its disk before it stops. */
+  public boolean isStopping() {
+    return stopping;
+  }
+
+  /**
+   * Ends this replica's part in the protocol. Once its log and then its commit index are durable,
+   * the disk's completion throws an {@link IllegalStateException} with {@code message}.
+   */
+  void stopWhenDurable(String message) {
+    stopping = true;
+    demoteToLearner();
+    Runnable stopReplica =
+        () -> {
+          throw new IllegalStateException(message);
+        };
+    local
+        .disk()
+        .runWhenDurable(
+            () -> {
+              saveCommitIndex();
+              local.disk().runWhenDurable(stopReplica);
+            });
   }
 
   @Override
@@ -170,53 +233,69 @@ public final class Recovery implements LogListener {
   public void advanceTime() {
     if (!local.disk().isStalled() && sinceMetadataSave.restartIfElapsed(METADATA_SAVE_INTERVAL)) {
       metadata.savePeerMarks();
-      long commitIndex = Math.min(local.log().getCommitIndex(), local.disk().getDurableIndex());
-      // A log without client entries counts as empty, and a new first leader may replace it.
-      if (local.log().hasClientEntriesThrough(commitIndex)) {
-        metadata.setCommitIndex(commitIndex);
-      }
+      saveCommitIndex();
+    }
+  }
+
+  private void saveCommitIndex() {
+    long commitIndex = Math.min(local.log().getCommitIndex(), local.disk().getDurableIndex());
+    // A log without client entries counts as empty, and a new first leader may replace it.
+    if (local.log().hasClientEntriesThrough(commitIndex)) {
+      metadata.setCommitIndex(commitIndex);
     }
   }
 
   /** Starts the promotion to voter if one of the three conditions holds. */
   public void promoteIfEligible() {
     if (promotionStarted) {
+      vouching.completeCatchUpIfDurable();
+    }
+    if (promotionStarted || stopping) {
       return;
     }
     if (rejoinEntry != null
         && local.log().contains(rejoinEntry)
         && local.disk().getDurableIndex() >= rejoinEntry.index()) {
       metadata.recordRejoin(rejoinEntry);
+      vouching.recordRejoin();
+      rejoinPending = true;
       // The lost disk may have voted in the rejoin entry's term.
-      lastUnvotableTerm = rejoinEntry.term();
+      lastUnvotableTerm = Math.max(lastUnvotableTerm, rejoinEntry.term());
       startPromotion(ProtocolEvent.REJOINED, "at index " + rejoinEntry.index());
-    } else if (isVouchedFor()) {
+    } else if (!metadata.isFlagged() && vouching.isSufficient()) {
       startPromotion(
-          ProtocolEvent.DISK_VOUCHED_FOR,
-          "by " + ReplicaSets.countMembers(vouchingPeers) + " peers");
+          ProtocolEvent.DISK_VOUCHED_FOR, "by " + vouching.countRepliedPeers() + " peers");
     }
-  }
-
-  private boolean isVouchedFor() {
-    return !metadata.isFlagged()
-        && (vouchingPeers == context.getPeerSet() || sinceStart.hasElapsed(VOUCH_WAIT))
-        && ReplicaSets.countMembers(vouchingPeers)
-            >= context.getMembership().getElectionQuorum() - 1;
   }
 
   private void startPromotion(ProtocolEvent event, String detail) {
     promotionStarted = true;
     metadata.setStartMark(null);
+    int earlierDemotionCount = demotionCount;
     local
         .disk()
         .runWhenDurable(
             () -> {
-              voter = true;
-              context.reportEvent(event, detail);
+              if (demotionCount == earlierDemotionCount) {
+                rejoinPending = false;
+                voter = true;
+                context.reportEvent(event, detail);
+              }
             });
   }
 
+  private void demoteToLearner() {
+    startMark = getMark();
+    metadata.setStartMark(startMark);
+    voter = false;
+    promotionStarted = false;
+    rejoinPending = false;
+    rejoinEntry = null;
+    demotionCount++;
+  }
+
   private void flagDisk(String reason) {
+    demoteToLearner();
     metadata.flagDisk();
     context.reportEvent(ProtocolEvent.DISK_FLAGGED, reason);
   }

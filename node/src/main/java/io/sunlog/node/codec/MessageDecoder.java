@@ -10,6 +10,7 @@ import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.message.Candidacy;
 import io.sunlog.core.message.DiskMark;
+import io.sunlog.core.message.DiskReport;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.message.Standing;
 import io.sunlog.core.quorum.QuorumConfiguration;
@@ -45,7 +46,7 @@ final class MessageDecoder {
               reader.readFixedLong("sentNanos"),
               reader.readNonNegativeLong("logTimeMillis"),
               reader.readNonNegativeLong("heapBytes"),
-              readMark(),
+              readDiskReport(),
               readTerm(),
               checkRange(
                   "withholdingNanos",
@@ -304,6 +305,17 @@ final class MessageDecoder {
 
   private LogPosition readPosition() {
     return new LogPosition(readTerm(), reader.readNonNegativeLong("index"));
+  }
+
+  private DiskReport readDiskReport() {
+    return new DiskReport(
+        readMark(),
+        reader.readBoolean("markOfSameStart"),
+        reader.readFixedLong("latestSentNanos"),
+        reader.readBoolean("refused"),
+        readPosition(),
+        reader.readBoolean("reliable"),
+        readPosition());
   }
 
   private DiskMark readMark() {

@@ -4,6 +4,7 @@ import io.sunlog.core.disk.SnapshotDescriptor;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.message.DiskMark;
+import io.sunlog.core.message.DiskReport;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.tuning.GatewayLoad;
 
@@ -155,7 +156,7 @@ final class MessageEncoder {
     writer.writeFixedLong(reply.sentNanos());
     writer.writeVarLong(reply.logTimeMillis());
     writer.writeVarLong(reply.heapBytes());
-    writeMark(reply.knownMark());
+    writeDiskReport(reply.disk());
     writer.writeVarLong(reply.term());
     writer.writeVarLong(reply.withholdingNanos());
     LeaseCodec.writeGrantIndexes(reply.renewedGrants(), writer);
@@ -231,6 +232,16 @@ final class MessageEncoder {
   private void writePosition(LogPosition position) {
     writer.writeVarLong(position.term());
     writer.writeVarLong(position.index());
+  }
+
+  private void writeDiskReport(DiskReport report) {
+    writeMark(report.knownMark());
+    writer.writeBoolean(report.markOfSameStart());
+    writer.writeFixedLong(report.latestSentNanos());
+    writer.writeBoolean(report.refused());
+    writePosition(report.lastPosition());
+    writer.writeBoolean(report.reliable());
+    writePosition(report.nextTermStart());
   }
 
   private void writeMark(DiskMark mark) {

@@ -42,7 +42,10 @@ public final class BackgroundLogger implements AutoCloseable {
 
   /** Logs {@code detail}, with {@code event} as a field. */
   public void logEvent(ProtocolEvent event, String detail) {
-    Level level = event == ProtocolEvent.DISK_FLAGGED ? Level.WARN : Level.INFO;
+    Level level =
+        event == ProtocolEvent.DISK_FLAGGED || event == ProtocolEvent.DISK_COPY_DETECTED
+            ? Level.WARN
+            : Level.INFO;
     queueLine(createLine(level).addKeyValue("event", event.name()), detail);
   }
 

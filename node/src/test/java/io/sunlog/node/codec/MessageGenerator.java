@@ -14,6 +14,7 @@ import io.sunlog.core.log.Payload;
 import io.sunlog.core.log.Ticket;
 import io.sunlog.core.message.Candidacy;
 import io.sunlog.core.message.DiskMark;
+import io.sunlog.core.message.DiskReport;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.message.Proposal;
 import io.sunlog.core.message.Standing;
@@ -62,7 +63,14 @@ final class MessageGenerator {
             random.nextLong(),
             nextCount(),
             nextCount(),
-            nextMark(),
+            new DiskReport(
+                nextMark(),
+                random.nextBoolean(),
+                random.nextLong(),
+                random.nextBoolean(),
+                nextPosition(),
+                random.nextBoolean(),
+                nextPosition()),
             nextCount(),
             random.nextLong(Timeouts.VOTE_WITHHOLDING),
             nextIndexes()),

@@ -48,7 +48,7 @@ final class PromotionMonitor {
       case Message.Heartbeat _ -> peerBootIds[sender] = senderBootId;
       case Message.HeartbeatReply reply
           when !promotionStarted && reply.requesterBootId() == bootId -> {
-        if (!reply.knownMark().isAfter(startMark)) {
+        if (!reply.disk().knownMark().isAfter(startMark)) {
           vouchingPeers |= ReplicaSets.of(sender);
         } else if (peerBootIds[sender] == senderBootId) {
           refusingPeers |= ReplicaSets.of(sender);
@@ -78,6 +78,8 @@ final class PromotionMonitor {
 
   void observeFlag(String detail) {
     flagged = true;
+    voter = false;
+    promotionStarted = false;
     disk.observeFlag(detail);
     if (refusingPeers != ReplicaSets.EMPTY) {
       coverage.countState(RareState.OLD_DISK_REFUSED);

@@ -8,6 +8,7 @@ import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.message.DiskMark;
+import io.sunlog.core.message.DiskReport;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.message.Proposal;
 import io.sunlog.core.quorum.QuorumConfiguration;
@@ -63,7 +64,15 @@ public final class SampleData {
     return List.of(
         new Message.Append(1, 1, true, true, grant, List.of(entry), 0, 0),
         new Message.Propose(List.of(new Proposal(CLIENT_COMMAND, intent, 1))),
-        new Message.HeartbeatReply(1, 2, 3, 4, new DiskMark(grant, 1, 9), 1, 1000, grants),
+        new Message.HeartbeatReply(
+            1,
+            2,
+            3,
+            4,
+            new DiskReport(new DiskMark(grant, 1, 9), true, 2, false, grant, true, grant),
+            1,
+            1000,
+            grants),
         new Message.ProbeReply(1, 2, 1, 9, grant, 2, true),
         new Message.GrantProbe(2, 1, grants),
         new Message.GrantConfirmation(1, 2, grants),

@@ -1,0 +1,24 @@
+package io.sunlog.core.message;
+
+import io.sunlog.core.log.LogPosition;
+
+/**
+ * The part of a heartbeat's reply that can show the requester a rollback of its own state.
+ *
+ * @param knownMark the latest mark that the replier knows of the requester
+ * @param markOfSameStart whether the requester's present start sent {@code knownMark}
+ * @param latestSentNanos the latest {@code sentNanos} of that start's heartbeats
+ * @param refused whether the replier refuses that start permanently, because its mark decreased
+ * @param lastPosition the replier's last entry
+ * @param reliable false if the replier's own disk is flagged, or is a copy that has not caught up
+ * @param nextTermStart the first committed entry that the replier knows of a term after that of the
+ *     requester's last entry, or the origin
+ */
+public record DiskReport(
+    DiskMark knownMark,
+    boolean markOfSameStart,
+    long latestSentNanos,
+    boolean refused,
+    LogPosition lastPosition,
+    boolean reliable,
+    LogPosition nextTermStart) {}

@@ -1,0 +1,104 @@
+package io.sunlog.core.recovery;
+
+import io.sunlog.core.host.LocalState;
+import io.sunlog.core.host.ReplicaContext;
+import io.sunlog.core.log.LogEntry;
+import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.log.ReplicatedLog;
+import io.sunlog.core.message.Message;
+
+/**
+ * Stops a replica whose leader lacks an entry that the replica knows to be committed. The cluster
+ * has then lost that entry, and this disk may hold its last copy.
+ */
+public final class CommitGuard {
+  private final ReplicaContext context;
+  private final LocalState local;
+  private final Recovery recovery;
+
+  /** The term of each peer's last heartbeat reply. */
+  private final long[] comparedTerms;
+
+  public CommitGuard(ReplicaContext context, LocalState local, Recovery recovery) {
+    this.context = context;
+    this.local = local;
+    this.recovery = recovery;
+    comparedTerms = new long[context.getReplicaCount()];
+  }
+
+  /** Records where newly committed terms start, for peers that return after a compaction. */
+  public void recordTermStarts() {
+    ReplicatedLog log = local.log();
+    long startIndex =
+        1
+            + log.findLastPossibleMatch(
+                new LogPosition(local.metadata().getLastCommittedTerm(), Long.MAX_VALUE));
+    if (startIndex <= log.getCommitIndex() && log.hasClientEntriesThrough(log.getCommitIndex())) {
+      local.metadata().addTermStart(log.getPosition(startIndex));
+    }
+  }
+
+  /** Compares the committed entries with those of {@code sender}. */
+  public void handleReply(int sender, Message.HeartbeatReply reply) {
+    LogPosition start = reply.disk().nextTermStart();
+    if (start.index() > 0 && start.term() >= local.metadata().getGeneration()) {
+      admitPosition(sender, start);
+    }
+    comparedTerms[sender] = reply.term();
+  }
+
+  /**
+   * A snapshot replaces the log unseen, so a reply of its sender in {@code term} must precede it.
+   */
+  public boolean admitsSnapshot(int sender, long term) {
+    return comparedTerms[sender] >= term;
+  }
+
+  /**
+   * Returns whether {@code append} agrees with the committed entries, and starts the stop if not.
+   */
+  public boolean admitAppend(int sender, Message.Append append) {
+    // The positions are tested in ascending order, so that the message names the lowest index.
+    LogPosition takeover = new LogPosition(append.term(), append.takeoverIndex());
+    if ((takeover.index() <= append.previous().index() && !admitPosition(sender, takeover))
+        || !admitPosition(sender, append.previous())) {
+      return false;
+    }
+    for (LogEntry entry : append.entries()) {
+      if (entry.getIndex() > local.log().getCommitIndex()) {
+        break;
+      }
+      if (!admitPosition(sender, entry.getPosition())) {
+        return false;
+      }
+    }
+    return admitPosition(sender, takeover);
+  }
+
+  /** As {@link #admitAppend}, for one {@code position} in the log of {@code sender}. */
+  private boolean admitPosition(int sender, LogPosition position) {
+    ReplicatedLog log = local.log();
+    boolean agrees =
+        position.index() > log.getCommitIndex()
+            || log.contains(position)
+            || (position.index() < log.getBase().index()
+                && position.term() <= log.getBase().term());
+    if (!agrees) {
+      recovery.stopWhenDurable(describeConflict(sender, position));
+    }
+    return agrees;
+  }
+
+  private String describeConflict(int sender, LogPosition position) {
+    return ("the cluster has lost committed entries, at least the indexes %d to %d: %s has another"
+            + " entry, of term %d, at index %d. This data directory may hold their last copy and"
+            + " keeps them; move it away, read them with `sunlog log`, and start the replica on an"
+            + " empty directory")
+        .formatted(
+            position.index(),
+            local.log().getCommitIndex(),
+            context.getReplicaId(sender),
+            position.term(),
+            position.index());
+  }
+}

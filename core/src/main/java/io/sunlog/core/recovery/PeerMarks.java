@@ -1,0 +1,90 @@
+package io.sunlog.core.recovery;
+
+import io.sunlog.core.disk.Metadata;
+import io.sunlog.core.host.LocalState;
+import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.message.DiskMark;
+import io.sunlog.core.message.DiskReport;
+import io.sunlog.core.message.Message;
+import java.util.Arrays;
+
+/**
+ * Records the peers' marks, reports them back, and refuses a start whose mark has decreased. Such a
+ * machine was reverted together with its memory, and so has kept its boot id.
+ */
+public final class PeerMarks {
+  private static final class PeerStart {
+    final long bootId;
+    long latestSentNanos;
+    DiskMark latestMark = DiskMark.NONE;
+
+    /** Only heartbeats are compared, because the marks on another lane overtake them. */
+    DiskMark latestHeartbeatMark = DiskMark.NONE;
+
+    /** Whether the last heartbeat had an earlier mark. It may only have been delayed. */
+    boolean suspected;
+
+    /** Whether a heartbeat had an earlier mark and a later time. */
+    boolean refused;
+
+    PeerStart(long bootId, long latestSentNanos) {
+      this.bootId = bootId;
+      this.latestSentNanos = latestSentNanos;
+    }
+  }
+
+  private final LocalState local;
+  private final PeerStart[] starts;
+
+  public PeerMarks(LocalState local) {
+    this.local = local;
+    starts = new PeerStart[local.metadata().getReplicaCount()];
+    Arrays.setAll(starts, _ -> new PeerStart(0, 0));
+  }
+
+  public void recordHeartbeat(int peer, long bootId, Message.Heartbeat heartbeat) {
+    if (starts[peer].bootId != bootId) {
+      starts[peer] = new PeerStart(bootId, heartbeat.sentNanos());
+    }
+    PeerStart start = starts[peer];
+    start.suspected = start.latestHeartbeatMark.isAfter(heartbeat.mark());
+    if (heartbeat.sentNanos() - start.latestSentNanos > 0) {
+      start.latestSentNanos = heartbeat.sentNanos();
+      start.refused |= start.suspected;
+    }
+    if (!start.suspected) {
+      start.latestHeartbeatMark = heartbeat.mark();
+      recordMark(peer, heartbeat.mark());
+    }
+  }
+
+  /** Records a mark from the start of {@code peer} that sent the last heartbeat. */
+  public void recordMark(int peer, DiskMark mark) {
+    if (mark.isAfter(starts[peer].latestMark)) {
+      starts[peer].latestMark = mark;
+    }
+    local.metadata().raisePeerMark(peer, mark);
+  }
+
+  /** Returns whether to handle {@code message} from the last start of {@code peer}. */
+  public boolean acceptsMessage(int peer, Message message) {
+    PeerStart start = starts[peer];
+    return !start.refused && (!start.suspected || message instanceof Message.HeartbeatReply);
+  }
+
+  /** Returns the report for the reply to {@code heartbeat}, the last one of {@code peer}. */
+  public DiskReport createReport(int peer, Message.Heartbeat heartbeat) {
+    Metadata metadata = local.metadata();
+    PeerStart start = starts[peer];
+    return new DiskReport(
+        metadata.getPeerMark(peer),
+        metadata.getPeerMark(peer).equals(start.latestMark),
+        start.latestSentNanos,
+        start.refused,
+        local.log().getLastPosition(),
+        !metadata.isFlagged() && !metadata.isCopied(),
+        metadata.isFlagged()
+            ? LogPosition.ORIGIN
+            : metadata.findTermStartAfter(heartbeat.lastPosition().term()));
+  }
+}
