@@ -4,6 +4,7 @@ import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.ClientSession;
+import io.sunlog.simulator.cluster.FeedCheck;
 import io.sunlog.simulator.cluster.InventoryRequests;
 import io.sunlog.simulator.cluster.SimulatedCluster;
 import io.sunlog.simulator.cluster.SimulatedNetwork;
@@ -61,7 +62,10 @@ final class LivenessCheck {
     cluster.getCoverage().countState(RareState.WRITES_RESUMED);
   }
 
-  /** Ends all faults. Every replica must serve a write and apply the log, and due holds expire. */
+  /**
+   * Ends all faults. Every replica must serve a write, apply the log and serve the feed, and due
+   * holds expire.
+   */
   void requireConvergence() {
     repairNetwork();
     for (SimulatedReplica replica : cluster.getReplicas()) {
@@ -86,6 +90,7 @@ final class LivenessCheck {
       }
       cluster.runFor(RETRY_DELAY);
     }
+    FeedCheck.checkFeeds(cluster, appliedIndex);
   }
 
   private static boolean hasConverged(SimulatedReplica replica, long appliedIndex) {

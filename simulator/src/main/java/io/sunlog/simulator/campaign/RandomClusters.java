@@ -48,6 +48,9 @@ final class RandomClusters {
               new RandomController(
                   membership, controllerChoices, changeProbability, revocationProbability));
     }
+    if (choices.drawBoolean(0.25)) {
+      builder.setFeedRetentionBytes(choices.drawLogUniform(8 << 10, 128 << 10));
+    }
     return builder;
   }
 

@@ -23,6 +23,7 @@ public final class ClusterBuilder {
   long maxFlushDelayNanos;
   long maxBatchNanos;
   int segmentBytes = 4096;
+  long feedRetentionBytes = Long.MAX_VALUE;
   boolean encodesMessages = true;
   @Nullable Consumer<String> trace;
 
@@ -77,7 +78,12 @@ public final class ClusterBuilder {
     return this;
   }
 
-  /** Sets the size of log and feed segments. */
+  public ClusterBuilder setFeedRetentionBytes(long feedRetentionBytes) {
+    this.feedRetentionBytes = feedRetentionBytes;
+    return this;
+  }
+
+  /** Sets the size of log segments. Feed segments are four times as large. */
   public ClusterBuilder setSegmentBytes(int segmentBytes) {
     this.segmentBytes = segmentBytes;
     return this;

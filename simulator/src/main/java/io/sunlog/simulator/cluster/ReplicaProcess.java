@@ -7,18 +7,23 @@ import io.sunlog.core.clock.ClockToken;
 import io.sunlog.core.disk.DiskEvent;
 import io.sunlog.core.disk.DiskRequest;
 import io.sunlog.core.disk.RecoveredState;
+import io.sunlog.core.feed.FeedCoverage;
 import io.sunlog.core.host.BatchExecutor;
 import io.sunlog.core.host.Effects;
 import io.sunlog.core.host.ProtocolEvent;
 import io.sunlog.core.host.ReplicaOptions;
 import io.sunlog.core.host.ReplicaStatus;
 import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.log.AppliedEntry;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
+import io.sunlog.node.storage.FeedPage;
 import io.sunlog.node.storage.Storage;
 import io.sunlog.simulator.invariant.ProcessMonitor;
+import io.sunlog.simulator.invariant.RareState;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -176,6 +181,40 @@ final class ReplicaProcess implements Effects {
               readClocks());
           requestFlush();
         });
+  }
+
+  FeedCoverage getFeedCoverage() {
+    return storage.getFeedCoverage();
+  }
+
+  /**
+   * Reads as a node does: from storage, a gap from a peer, and from storage again if that fails.
+   */
+  FeedRead readFeed(long fromIndex, int maxCount, int maxBytes) {
+    FeedRead read = new FeedRead();
+    FeedPage page = readLocalFeed(fromIndex, maxCount, maxBytes);
+    if (!(page instanceof FeedPage.Missing)) {
+      read.completeRead(page);
+      return read;
+    }
+    environment.coverage.countState(RareState.FEED_GAP_READ);
+    Consumer<List<AppliedEntry>> callback =
+        records ->
+            read.completeRead(
+                records.isEmpty()
+                    ? readLocalFeed(fromIndex, maxCount, maxBytes)
+                    : new FeedPage.Records(records, page.firstIndex(), page.lastIndex()));
+    runAction(
+        () -> replica.readFeedFromPeer(fromIndex, maxCount, maxBytes, callback, readClocks()));
+    return read;
+  }
+
+  private FeedPage readLocalFeed(long fromIndex, int maxCount, int maxBytes) {
+    try {
+      return storage.readFeed(fromIndex, maxCount, maxBytes);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Override

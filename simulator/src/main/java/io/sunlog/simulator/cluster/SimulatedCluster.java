@@ -311,6 +311,10 @@ public final class SimulatedCluster {
     return replicas.stream().map(this::describeReplica).collect(Collectors.joining("; "));
   }
 
+  long getFeedRetentionBytes() {
+    return environment.options.feedRetentionBytes;
+  }
+
   private String describeReplica(SimulatedReplica replica) {
     String id = environment.membership.getId(replica.getIndex());
     if (!replica.isRunning()) {

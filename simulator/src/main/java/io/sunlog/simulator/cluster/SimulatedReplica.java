@@ -2,6 +2,7 @@ package io.sunlog.simulator.cluster;
 
 import io.sunlog.core.apply.StateLoader;
 import io.sunlog.core.disk.DiskRequest;
+import io.sunlog.core.feed.FeedCoverage;
 import io.sunlog.core.host.ReplicaStatus;
 import io.sunlog.inventory.InventoryFactory;
 import io.sunlog.node.storage.Storage;
@@ -70,11 +71,24 @@ public final class SimulatedReplica {
 
   /** Returns the status of the running process. */
   public ReplicaStatus getStatus() {
+    return getRunningProcess().getStatus();
+  }
+
+  public FeedCoverage getFeedCoverage() {
+    return getRunningProcess().getFeedCoverage();
+  }
+
+  /** Starts a read of up to {@code maxCount} records and about {@code maxBytes} of the feed. */
+  public FeedRead readFeed(long fromIndex, int maxCount, int maxBytes) {
+    return getRunningProcess().readFeed(fromIndex, maxCount, maxBytes);
+  }
+
+  private ReplicaProcess getRunningProcess() {
     if (process == null) {
       throw new IllegalStateException(
           environment.membership.getId(index) + " is not running; stop reason: " + stopReason);
     }
-    return process.getStatus();
+    return process;
   }
 
   /** Returns the message of the exception that last stopped the process, or null. */
@@ -112,8 +126,8 @@ public final class SimulatedReplica {
               new StorageIdentity(Environment.CLUSTER_ID, environment.membership.getId(index)),
               new StorageOptions(
                   options.segmentBytes,
-                  options.segmentBytes,
-                  8L * options.segmentBytes,
+                  4 * options.segmentBytes,
+                  options.feedRetentionBytes,
                   Duration.ofDays(1),
                   InstantSource.fixed(Instant.EPOCH)),
               loader);

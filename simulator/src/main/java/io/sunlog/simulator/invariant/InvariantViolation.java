@@ -50,6 +50,8 @@ public final class InvariantViolation extends RuntimeException {
     OUTDATED_READ,
     /** The history checker found another violation. */
     HISTORY,
+    /** An applied entry is not readable through a replica, or a gap in a feed is not fetched. */
+    INCOMPLETE_FEED,
     /** Writes did not resume in time, or the replicas did not converge. */
     LIVENESS
   }

@@ -175,6 +175,7 @@ public final class ProcessMonitor {
       case QUORUM_CHANGE_APPENDED -> coverage.countState(RareState.QUORUM_CHANGE_APPENDED);
       case QUORUM_CHANGE_TRUNCATED -> coverage.countState(RareState.QUORUM_CHANGE_TRUNCATED);
       case LOG_TRUNCATED -> coverage.countState(RareState.LOG_TRUNCATED);
+      case FEED_COMPLETED -> coverage.countState(RareState.FEED_GAP_CLOSED);
       case SNAPSHOT_INSTALLED -> coverage.countState(RareState.SNAPSHOT_INSTALLED);
       case DISK_FLAGGED, EMPTY_DISK_FLAGGED -> promotion.observeFlag(detail);
       case DISK_VOUCHED_FOR -> {

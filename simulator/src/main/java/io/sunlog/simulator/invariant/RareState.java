@@ -16,6 +16,8 @@ public enum RareState {
   SNAPSHOT_INSTALLED,
   SNAPSHOT_INSTALLED_OVER_DIVERGENT_LOG,
   ENTRIES_READ_FROM_DISK,
+  FEED_GAP_READ,
+  FEED_GAP_CLOSED,
   /** A replica became a voter by a rejoin entry of its own. */
   REJOINED,
   DISK_VOUCHED_FOR,

@@ -30,7 +30,7 @@ class ResourceBoundTest extends Scenario {
 
   @BeforeEach
   void startClusterWithSmallLimits() {
-    builder.setLimits(SmallLimits.LIMITS);
+    builder.setLimits(SmallLimits.LIMITS).setFeedRetentionBytes(32 << 10);
     startCluster();
   }
 

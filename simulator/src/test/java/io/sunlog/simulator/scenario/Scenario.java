@@ -19,6 +19,7 @@ import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.ClientSession;
 import io.sunlog.simulator.cluster.ClusterBuilder;
 import io.sunlog.simulator.cluster.Envelope;
+import io.sunlog.simulator.cluster.FeedCheck;
 import io.sunlog.simulator.cluster.InventoryRequests;
 import io.sunlog.simulator.cluster.ObservedEvent;
 import io.sunlog.simulator.cluster.SimulatedCaller;
@@ -376,7 +377,9 @@ abstract class Scenario {
         "all to apply " + index, status -> status.ready() && status.appliedIndex() >= index);
   }
 
-  /** Heals the cluster, compares all replicas' inventories, and checks the recorded history. */
+  /**
+   * Heals the cluster, compares all replicas' inventories, and checks the history and the feeds.
+   */
   void healAndCheckHistory() {
     stopLoad();
     healCluster();
@@ -390,6 +393,7 @@ abstract class Scenario {
     assertThat(reads.stream().map(read -> awaitOk(read).getResponse().getSeatRange()).distinct())
         .hasSize(1);
     assertThat(cluster.checkHistory().ignoredReads()).isZero();
+    FeedCheck.checkFeeds(cluster, cluster.getAppliedEntries().getLast().entry().getIndex());
   }
 
   private Call submitLoadOrder(int gateway) {
