@@ -1,5 +1,6 @@
 package io.sunlog.client;
 
+import io.sunlog.api.TicketFields;
 import io.sunlog.api.WriteIdentity;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Response;
@@ -49,5 +50,10 @@ final class Call {
     this.request = request;
     this.callback = callback;
     this.write = WriteIdentity.isWrite(request);
+  }
+
+  /** Returns whether an attempt can change the cluster. */
+  boolean hasEffect() {
+    return write || (TicketFields.isChange(request) && !TicketFields.readFrom(request).prepare());
   }
 }

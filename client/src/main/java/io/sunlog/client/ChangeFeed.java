@@ -99,8 +99,9 @@ public final class ChangeFeed implements AutoCloseable {
    *
    * @throws SunlogException with reason {@code feed_unavailable} if no replica has served the feed
    *     for the client timeout, and at least 10 s (poll again to keep waiting); {@code
-   *     log_compacted} if no replica has the next index; {@code log_gap} if a replica skipped an
-   *     entry; or another if the request is invalid
+   *     log_compacted} if no replica has the next index; {@code entries_lost} if a recovery has
+   *     lost entries that this feed returned, {@code log_gap} if a replica skipped an entry; or
+   *     another if the request is invalid
    */
   public List<LogEntry> pollEntries(Duration timeout) throws InterruptedException {
     client.requireBlockingAllowed();
@@ -207,6 +208,9 @@ public final class ChangeFeed implements AutoCloseable {
     boolean filtered = !request.getEvent().isEmpty();
     long expectedIndex = nextIndex;
     for (LogEntry entry : page.getEntriesList()) {
+      if (entry.hasRecovery() && entry.getRecovery().getLastKeptIndex() + 1 == expectedIndex) {
+        expectedIndex = entry.getIndex();
+      }
       requireIndex(endpoint, entry.getIndex(), expectedIndex, filtered);
       expectedIndex = entry.getIndex() + 1;
     }

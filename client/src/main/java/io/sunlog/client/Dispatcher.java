@@ -193,7 +193,7 @@ final class Dispatcher {
     if (call.link != null) {
       call.link.removeAttempt(call);
     }
-    call.uncertain = call.write;
+    call.uncertain = call.hasEffect();
     call.lastResponse = response;
     long backoffNanos = RetryPolicy.drawBackoffNanos(call.attemptCount);
     retries.add(new Retry(System.nanoTime() + backoffNanos, call));

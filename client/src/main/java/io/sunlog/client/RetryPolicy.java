@@ -17,7 +17,9 @@ final class RetryPolicy {
   static boolean isRetryable(Response response) {
     return switch (response.getOutcome()) {
       case OUTCOME_OK, OUTCOME_REJECTED, OUTCOME_INVALID -> false;
-      default -> !response.getReason().equals("session_expired");
+      default ->
+          !response.getReason().equals("session_expired")
+              && !response.getReason().equals("superseded");
     };
   }
 

@@ -1,11 +1,13 @@
 package io.sunlog.client;
 
+import io.sunlog.api.TicketFields;
 import io.sunlog.api.WriteIdentity;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Response;
 import io.sunlog.client.transport.Responses;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /**
@@ -50,6 +52,14 @@ public final class Session {
         call.uncertain = true;
       }
     }
+    if (TicketFields.isChange(request)) {
+      TicketFields fields = TicketFields.readFrom(request);
+      if (fields.equals(TicketFields.NONE)) {
+        submitChange(request, callback);
+        return;
+      }
+      call.uncertain = call.hasEffect();
+    }
     if (request.getOperationCase() == Request.OperationCase.OPERATION_NOT_SET) {
       callback.onResponse(
           request, Responses.createInvalid("invalid_argument", "operation is not set"));
@@ -60,6 +70,23 @@ public final class Session {
     } else {
       dispatcher.submitCall(call);
     }
+  }
+
+  /** Gets a ticket first, so that all attempts at {@code change} take effect at most once. */
+  private void submitChange(Request change, ResponseCallback callback) {
+    long startNanos = System.nanoTime();
+    submitRequest(
+        TicketFields.PREPARE.applyTo(change),
+        (prepared, response) -> {
+          if (!response.hasTicketResult()) {
+            callback.onResponse(change, response);
+            return;
+          }
+          long delayMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+          TicketFields fields =
+              new TicketFields(false, response.getTicketResult().getTicket(), delayMillis);
+          dispatcher.submitCall(new Call(fields.applyTo(change), callback));
+        });
   }
 
   /** Like {@link #submitRequest}, with a future that never completes exceptionally. */
@@ -74,7 +101,10 @@ public final class Session {
     return future;
   }
 
-  /** Sends a write with an unknown outcome again. It takes effect at most once. */
+  /**
+   * Sends a write or an operator's change with an unknown outcome again. It takes effect at most
+   * once.
+   */
   public <T> CompletableFuture<Result<T>> resendWrite(Result.Unknown<T> unknown) {
     return executeRequest(unknown.request(), unknown.valueReader());
   }

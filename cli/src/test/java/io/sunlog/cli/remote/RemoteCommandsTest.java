@@ -7,6 +7,7 @@ import com.google.protobuf.TextFormat;
 import io.grpc.Server;
 import io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.StreamObserver;
+import io.sunlog.api.TicketFields;
 import io.sunlog.api.v1.ReadLogRequest;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.RequestBatch;
@@ -256,6 +257,16 @@ class RemoteCommandsTest {
     }
     if (request.hasCreateClient()) {
       return OK + "client {client_id: 'c'}";
+    }
+    if (TicketFields.isChange(request)) {
+      TicketFields fields = TicketFields.readFrom(request);
+      if (fields.prepare()) {
+        return OK + "ticket_result {ticket: 't'}";
+      }
+      if (!fields.ticket().equals("t")) {
+        return "outcome: OUTCOME_INVALID message: 'the change has no ticket'";
+      }
+      request = TicketFields.NONE.applyTo(request);
     }
     requests.add(request.toBuilder().clearRequestId().build());
     return responses.isEmpty() ? OK : responses.remove();

@@ -6,6 +6,7 @@ import io.sunlog.api.v1.Outcome;
 import io.sunlog.api.v1.ReadLogRequest;
 import io.sunlog.api.v1.Response;
 import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.log.Payload;
 import io.sunlog.core.request.Request;
 import io.sunlog.node.FeedPage;
 import io.sunlog.node.FeedUnavailableException;
@@ -19,6 +20,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -149,6 +151,10 @@ final class FeedReader implements AutoCloseable {
           // The next read reports the gap.
           break;
         }
+        AppliedEntry recovery = findRecoveryEntry(batch.firstIndex());
+        if (recovery != null && from > recovery.entry().getPreviousIndex()) {
+          return crossRecovery(request, recovery, response);
+        }
         return Responses.createInvalid(
                 Responses.LOG_COMPACTED,
                 (request.getFrom() == 0 ? "with event, from defaults to " : "from is ")
@@ -173,5 +179,33 @@ final class FeedReader implements AutoCloseable {
         && page.getNextIndex() <= batch.lastIndex()
         && page.getNextIndex() - from < MAX_SCANNED_RECORDS);
     return response.setLogPage(page);
+  }
+
+  private @Nullable AppliedEntry findRecoveryEntry(long index) throws IOException {
+    return node.readFeed(index, 1, READ_BYTES).records().stream()
+        .filter(record -> record.entry().decodePayload() instanceof Payload.Recovery)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Only a consumer that has read none of the lost entries continues without an error. */
+  private Response.Builder crossRecovery(
+      ReadLogRequest request, AppliedEntry recovery, Response.Builder response) {
+    long recoveryIndex = recovery.entry().getIndex();
+    long lastKeptIndex = recovery.entry().getPreviousIndex();
+    LogPage.Builder page = LogPage.newBuilder().addEntries(entries.translateEntry(recovery));
+    if (request.getFrom() > lastKeptIndex + 1) {
+      String message =
+          "from is %d, but a recovery has lost the entries after index %d; discard them, and continue from %d"
+              .formatted(request.getFrom(), lastKeptIndex, recoveryIndex);
+      return Responses.createInvalid(Responses.ENTRIES_LOST, message)
+          .setLogPage(page.setNextIndex(recoveryIndex));
+    }
+    if (!request.getEvent().isEmpty()) {
+      page.clearEntries();
+    }
+    return response
+        .setIndex(Math.max(response.getIndex(), node.getLastFeedIndex()))
+        .setLogPage(page.setNextIndex(recoveryIndex + 1));
   }
 }

@@ -1,13 +1,11 @@
 package io.sunlog.server.service;
 
-import io.sunlog.api.v1.RecoveryReport;
 import io.sunlog.api.v1.RequestBatch;
 import io.sunlog.api.v1.Response;
 import io.sunlog.core.host.ReplicaStatus;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
-import io.sunlog.inventory.Limits;
 import io.sunlog.node.NodeConfiguration;
 import io.sunlog.node.RequestSubmitter;
 import io.sunlog.node.SunlogNode;
@@ -15,21 +13,19 @@ import io.sunlog.server.monitoring.FeedMonitor;
 import io.sunlog.server.monitoring.HealthChecks;
 import io.sunlog.server.network.ClientNetwork;
 import io.sunlog.server.network.ReadPacer;
+import io.sunlog.server.translation.ChangeTranslator;
 import io.sunlog.server.translation.ExplanationTranslator;
-import io.sunlog.server.translation.PolicyTranslator;
 import io.sunlog.server.translation.RequestTranslator;
 import io.sunlog.server.translation.Responses;
 import io.sunlog.server.translation.StatusTranslator;
-import java.nio.charset.StandardCharsets;
-import java.util.Iterator;
+import java.time.Instant;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 
 /** Executes API requests on a replica. It is thread-safe and never blocks. */
 public final class RequestService {
   private final SunlogNode node;
-  private final Membership membership;
+
   private final FeedService feed;
   private final FeedMonitor feedMonitor;
   private final BackupService backups;
@@ -40,7 +36,7 @@ public final class RequestService {
 
   private final RequestTranslator requests;
   private final StatusTranslator statuses;
-  private final PolicyTranslator policies;
+  private final ChangeTranslator changes;
 
   public RequestService(
       SunlogNode node, NodeConfiguration configuration, FeedService feed, ClientNetwork network) {
@@ -55,10 +51,10 @@ public final class RequestService {
     this.feed = feed;
     feedMonitor = new FeedMonitor(node, configuration);
     backups = new BackupService(node, configuration.membership());
-    membership = configuration.membership();
+    Membership membership = configuration.membership();
     requests = new RequestTranslator(configuration.clusterId());
     statuses = new StatusTranslator(configuration.clusterId(), membership);
-    policies = new PolicyTranslator(membership);
+    changes = new ChangeTranslator(configuration.clusterId(), membership);
   }
 
   public BackupService getBackupService() {
@@ -86,17 +82,8 @@ public final class RequestService {
       switch (request.getOperationCase()) {
         case GET_STATUS -> clock.attachToken(callback).accept(Reply.wrapResponse(createStatus()));
         case READ_LOG -> feed.readPage(request.getReadLog(), callback);
-        case MOVE_LEADER ->
-            submitRequest(
-                new Request.MoveLeader(findReplica(request.getMoveLeader().getReplicaId())),
-                callback);
-        case SET_POLICY ->
-            changePolicy(policies.translateRequest(request.getSetPolicy()).iterator(), callback);
-        case ANNOUNCE_SALE ->
-            submitRequest(policies.translateAnnouncement(request.getAnnounceSale()), callback);
+        case MOVE_LEADER, SET_POLICY, ANNOUNCE_SALE, RECOVER -> submitChange(request, callback);
         case EXPLAIN_CONTROLLER -> submitRequest(new Request.ExplainPlan(), callback);
-        case RECOVER ->
-            submitRequest(new Request.Recover(request.getRecover().getConfirm()), callback);
         default -> {
           Request translated = requests.translateRequest(request);
           if (translated instanceof Request.Read read) {
@@ -125,18 +112,17 @@ public final class RequestService {
             });
   }
 
-  /** Submits the changes one after another, and replies with the last outcome. */
-  private void changePolicy(Iterator<Request.ChangePolicy> changes, Consumer<Reply> callback) {
-    Request change = changes.next();
+  private void submitChange(io.sunlog.api.v1.Request request, Consumer<Reply> callback) {
+    Request change = changes.translateRequest(request, Instant.now());
     node.submit(
         change,
-        outcome -> {
-          if (outcome instanceof Outcome.Completed && changes.hasNext()) {
-            changePolicy(changes, callback);
-          } else {
-            callback.accept(createReply(change, outcome));
-          }
-        });
+        outcome ->
+            callback.accept(
+                new Reply(
+                    0,
+                    () ->
+                        changes.addResult(
+                            request, outcome, requests.translateOutcome(change, outcome)))));
   }
 
   private Reply createReply(Request request, Outcome outcome) {
@@ -146,29 +132,10 @@ public final class RequestService {
 
   private Response.Builder buildResponse(Request request, Outcome outcome) {
     Response.Builder response = requests.translateOutcome(request, outcome);
-    if (outcome instanceof Outcome.Completed completed) {
-      if (request instanceof Request.ExplainPlan) {
-        response.setExplanation(ExplanationTranslator.translateExplanation(completed.detail()));
-      } else if (request instanceof Request.Recover) {
-        response.setRecovery(
-            RecoveryReport.newBuilder()
-                .setText(new String(completed.detail(), StandardCharsets.UTF_8)));
-      }
+    if (outcome instanceof Outcome.Completed completed && request instanceof Request.ExplainPlan) {
+      response.setExplanation(ExplanationTranslator.translateExplanation(completed.detail()));
     }
     return response;
-  }
-
-  private int findReplica(String id) {
-    int replica = membership.findReplica(id);
-    if (replica == Membership.NO_REPLICA) {
-      String ids =
-          membership.members().stream()
-              .map(Membership.Member::id)
-              .collect(Collectors.joining(", "));
-      throw new IllegalArgumentException(
-          "replica_id must be one of " + ids + ", but is " + Limits.quoteText(id));
-    }
-    return replica;
   }
 
   private Response.Builder createStatus() {

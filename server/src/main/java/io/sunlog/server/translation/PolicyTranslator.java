@@ -55,8 +55,8 @@ public final class PolicyTranslator {
     return value;
   }
 
-  /** Validates every field of {@code request}, and returns one change for each that is present. */
-  public List<Request.ChangePolicy> translateRequest(SetPolicyRequest request) {
+  /** Validates every field of {@code request}, and returns a change of those that are present. */
+  public Request.ChangePolicy translateRequest(SetPolicyRequest request) {
     Map<Setting, String> texts = new LinkedHashMap<>();
     if (request.hasPaused()) {
       texts.put(Setting.CONTROLLER_ENABLED, String.valueOf(!request.getPaused()));
@@ -75,16 +75,13 @@ public final class PolicyTranslator {
       throw new IllegalArgumentException(
           "at least one of paused, leader, replication_quorum and read_strategy is required");
     }
-    return texts.entrySet().stream()
-        .map(
-            entry ->
-                new Request.ChangePolicy(
-                    entry.getKey(), parseValue(entry.getKey(), entry.getValue())))
-        .toList();
+    Map<Setting, Integer> values = new LinkedHashMap<>();
+    texts.forEach((setting, text) -> values.put(setting, parseValue(setting, text)));
+    return new Request.ChangePolicy(values);
   }
 
   /** Throws {@link IllegalArgumentException} if a field of {@code request} is invalid. */
-  public Request.Administration translateAnnouncement(AnnounceSaleRequest request) {
+  public Request.Change translateAnnouncement(AnnounceSaleRequest request) {
     List<String> regions = membership.members().stream().map(Membership.Member::region).toList();
     int replica = regions.indexOf(request.getRegion());
     if (replica < 0) {
