@@ -336,3 +336,30 @@ tests:
           - exp_labels: {severity: warning, replica: a}
             exp_annotations:
               summary: "The change feed of a is near its size limit, which deletes entries before the retention period ends."
+
+  - name: "SunlogMemoryBudgetLow and SunlogMemoryBudgetExhausted: both precede the first rejection"
+    interval: 1m
+    input_series:
+      - series: sunlog_memory_used_bytes{cluster_id="c", replica="a", state="inventory"}
+        values: 70 71 96
+      - series: sunlog_memory_budget_bytes{cluster_id="c", replica="a", state="inventory"}
+        values: 100x2
+      - series: sunlog_memory_used_bytes{cluster_id="c", replica="a", state="sessions"}
+        values: 10x2
+      - series: sunlog_memory_budget_bytes{cluster_id="c", replica="a", state="sessions"}
+        values: 10x2
+    alert_rule_test:
+      - {alertname: SunlogMemoryBudgetLow, eval_time: 0m, exp_alerts: []}
+      - alertname: SunlogMemoryBudgetLow
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {severity: warning, cluster_id: c}
+            exp_annotations:
+              summary: "The inventory of cluster c uses over 70% of its memory budget. Delete past events, or enlarge the heaps."
+      - {alertname: SunlogMemoryBudgetExhausted, eval_time: 1m, exp_alerts: []}
+      - alertname: SunlogMemoryBudgetExhausted
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: critical, cluster_id: c}
+            exp_annotations:
+              summary: "The inventory of cluster c uses over 95% of its memory budget. At 100% it rejects new events, holds and orders."

@@ -455,7 +455,7 @@ public final class Replica {
   private void handleAppliedEntry(
       LogEntry entry, Payload payload, SessionTable.Execution execution) {
     if (payload instanceof Payload.ClientCommand command) {
-      gateway.handleAppliedCommand(command, execution);
+      gateway.handleAppliedCommand(command, execution, entry.getLogTimeMillis());
     } else {
       recovery.handleCommittedEntry(entry, payload);
     }

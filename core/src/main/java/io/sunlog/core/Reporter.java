@@ -102,6 +102,7 @@ record Reporter(
         pendingRequestCount,
         context.getNowNanos(),
         latest.getMeasurements(),
+        applier.getMemoryUse(),
         IntStream.range(0, context.getReplicaCount()).mapToObj(this::createPeerStatus).toList());
   }
 

@@ -3,6 +3,7 @@ package io.sunlog.server;
 import io.sunlog.core.clock.ClockToken;
 import io.sunlog.core.host.Drain;
 import io.sunlog.core.host.ReplicaStatus;
+import io.sunlog.core.memory.MemoryUse;
 import io.sunlog.core.message.Standing;
 import io.sunlog.core.metrics.Measurements;
 import io.sunlog.core.quorum.QuorumConfiguration;
@@ -68,6 +69,7 @@ final class ManualNode implements SunlogNode {
         0,
         ProtocolClock.readNanos(),
         Measurements.NONE,
+        new MemoryUse(0, 0, null),
         List.of(new ReplicaStatus.PeerStatus(true, false, 0, 0, null)));
   }
 

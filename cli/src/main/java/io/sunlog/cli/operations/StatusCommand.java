@@ -1,6 +1,7 @@
 package io.sunlog.cli.operations;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import io.sunlog.api.v1.MemoryStatus;
 import io.sunlog.api.v1.Policy;
 import io.sunlog.api.v1.ReplicaStatus;
 import io.sunlog.api.v1.Response;
@@ -96,6 +97,7 @@ public final class StatusCommand implements Callable<Integer> {
         Read strategies:    %s
         Leases:             %s
         Controller:         %s
+        Inventory memory:   %s
         Change feed:        %s
         """,
         status.getLeader().isEmpty() ? "none" : status.getLeader(),
@@ -107,6 +109,7 @@ public final class StatusCommand implements Callable<Integer> {
         strategies.isEmpty() ? "-" : strategies,
         formatLeases(status),
         formatPolicy(status.getPolicy()),
+        formatMemory(status.getMemory()),
         FeedSummary.formatCoverage(status.getFeed()));
   }
 
@@ -121,6 +124,14 @@ public final class StatusCommand implements Callable<Integer> {
     return tolerated >= 0
         ? tolerated + " more (" + voters + ")"
         : "none, and no election is possible (" + voters + ")";
+  }
+
+  private static String formatMemory(MemoryStatus memory) {
+    String used = (memory.getInventoryBytes() >> 20) + " MiB";
+    return memory.getLimitingReplica().isEmpty()
+        ? used + ", no budget yet"
+        : "%s of %s MiB, limited by the heap of %s"
+            .formatted(used, memory.getInventoryBudgetBytes() >> 20, memory.getLimitingReplica());
   }
 
   private static String formatLeases(ReplicaStatus status) {

@@ -9,6 +9,7 @@ import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.LogPrefix;
 import io.sunlog.core.log.Payload;
+import io.sunlog.core.memory.MemoryUse;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.quorum.QuorumConfiguration;
 import io.sunlog.core.session.SessionTable;
@@ -22,10 +23,11 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Everything that the committed entries up to one position determine: a snapshot's content. */
 public final class AppliedState {
-  /** Version 1 has no {@link ChangeHistory}. */
+  /** Version 1 has no memory budget and no {@link ChangeHistory}. */
   private static final byte FORMAT_VERSION = 2;
 
   private static final byte[] NO_RESULT = {};
@@ -41,6 +43,9 @@ public final class AppliedState {
   private long term;
   private long logTimeMillis;
   private QuorumConfiguration quorums;
+
+  /** It belongs to the sessions and the state machine, and changes on their thread. */
+  private Payload.@Nullable MemoryBudget budget;
 
   AppliedState(LogPrefix prefix, SessionTable sessions, StateMachine stateMachine) {
     this.index = prefix.position().index();
@@ -97,6 +102,9 @@ public final class AppliedState {
     if (payload instanceof Payload.ClientCommand client) {
       return executeClientCommand(entry, client);
     }
+    if (payload instanceof Payload.MemoryBudget newBudget) {
+      applyBudget(newBudget);
+    }
     return payload instanceof Payload.ScheduledCommand(byte[] command)
         ? new SessionTable.Execution(
             AppliedEntry.Disposition.EXECUTED, entry.getIndex(), executeCommand(entry, command))
@@ -116,6 +124,16 @@ public final class AppliedState {
         execution.disposition(),
         execution.index(),
         stateMachine.refreshResult(entry.getLogTimeMillis(), client.command(), execution.result()));
+  }
+
+  MemoryUse measureMemoryUse() {
+    return new MemoryUse(stateMachine.getModelledBytes(), sessions.getModelledBytes(), budget);
+  }
+
+  private void applyBudget(Payload.MemoryBudget newBudget) {
+    budget = newBudget;
+    stateMachine.setMemoryBudget(newBudget.stateBytes());
+    sessions.setMemoryBudget(newBudget.sessionBytes());
   }
 
   private byte[] executeCommand(LogEntry entry, byte[] command) {
@@ -141,6 +159,7 @@ public final class AppliedState {
       case Payload.PolicyChange change -> policyChanges.put(change.setting(), change);
       case Payload.Command _,
           Payload.NoOp _,
+          Payload.MemoryBudget _,
           Payload.OperatorAction _,
           Payload.Recovery _,
           Payload.Handoff _,
@@ -156,7 +175,10 @@ public final class AppliedState {
     return concatenateSnapshots(
         List.of(
             captureProtocolState(
-                getPrefix(), List.copyOf(policyChanges.values()), changeHistory.captureSnapshot()),
+                getPrefix(),
+                List.copyOf(policyChanges.values()),
+                budget,
+                changeHistory.captureSnapshot()),
             sessions.captureSnapshot(),
             stateMachine.captureSnapshot()));
   }
@@ -178,7 +200,7 @@ public final class AppliedState {
             List.of());
     return concatenateSnapshots(
         List.of(
-            captureProtocolState(prefix, List.of(), new ChangeHistory().captureSnapshot()),
+            captureProtocolState(prefix, List.of(), null, new ChangeHistory().captureSnapshot()),
             SessionTable.createExpiredThrough(image.index()).captureSnapshot(),
             image.stateMachine()));
   }
@@ -189,7 +211,10 @@ public final class AppliedState {
   }
 
   private static Snapshot captureProtocolState(
-      LogPrefix prefix, List<Payload.PolicyChange> changes, Snapshot history) {
+      LogPrefix prefix,
+      List<Payload.PolicyChange> changes,
+      Payload.@Nullable MemoryBudget budget,
+      Snapshot history) {
     return output -> {
       output.writeByte(FORMAT_VERSION);
       output.writeLong(prefix.position().term());
@@ -203,6 +228,12 @@ public final class AppliedState {
         output.writeByte(change.setting().getCode());
         output.writeInt(change.value());
         output.writeInt(change.configuredValue());
+      }
+      output.writeBoolean(budget != null);
+      if (budget != null) {
+        output.writeByte(budget.replica());
+        output.writeLong(budget.stateBytes());
+        output.writeLong(budget.sessionBytes());
       }
       history.writeTo(output);
     };
@@ -231,13 +262,26 @@ public final class AppliedState {
               input.readInt(),
               null));
     }
+    Payload.MemoryBudget budget = version > 1 && input.readBoolean() ? readBudget(input) : null;
     ChangeHistory history =
         version == 1 ? new ChangeHistory() : ChangeHistory.restoreSnapshot(input);
     AppliedState state =
         new AppliedState(
             prefix, SessionTable.restoreSnapshot(input, limits), factory.restoreSnapshot(input));
     changes.forEach(change -> state.policyChanges.put(change.setting(), change));
+    if (budget != null) {
+      state.applyBudget(budget);
+    }
     state.changeHistory = history;
     return state;
+  }
+
+  private static Payload.MemoryBudget readBudget(DataInputStream input) throws IOException {
+    try {
+      return new Payload.MemoryBudget(input.readByte(), input.readLong(), input.readLong());
+    } catch (IllegalArgumentException malformed) {
+      throw new IOException(
+          "the snapshot's memory budget is malformed: " + malformed.getMessage(), malformed);
+    }
   }
 }

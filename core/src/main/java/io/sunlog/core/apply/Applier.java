@@ -10,6 +10,8 @@ import io.sunlog.core.host.Timeouts;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.log.ReplicatedLog;
+import io.sunlog.core.memory.MemoryUse;
+import io.sunlog.core.peer.LogTimeBounds;
 import io.sunlog.core.request.PendingRead;
 import io.sunlog.core.session.SessionTable;
 import io.sunlog.core.tuning.ReadStrategy;
@@ -50,6 +52,7 @@ public final class Applier {
   private final ReplicaContext context;
   private final ReplicatedLog log;
   private final FeedWriter feed;
+  private final LogTimeBounds logTimes;
   private final BatchExecutor executor;
   private final Listener listener;
   private final ReplicaContext.Stopwatch sinceRateSample;
@@ -60,6 +63,7 @@ public final class Applier {
 
   private AppliedState state;
   private TuningPolicy policy;
+  private MemoryUse memoryUse;
   private ReadBatch queuedReads = new ReadBatch(0);
   private @Nullable BackgroundBatch backgroundBatch;
 
@@ -81,6 +85,8 @@ public final class Applier {
     this.log = local.log();
     this.feed = local.disk().getFeed();
     this.state = state;
+    logTimes = local.peers().getLogTimes();
+    memoryUse = state.measureMemoryUse();
     this.scopeMachine = scopeMachine;
     this.executor = executor;
     this.listener = listener;
@@ -105,6 +111,11 @@ public final class Applier {
   /** Returns the size of all entries that this start of the replica has applied. */
   public long getAppliedBytes() {
     return appliedBytes;
+  }
+
+  /** Returns the state's size and budget at the applied index. */
+  public MemoryUse getMemoryUse() {
+    return memoryUse;
   }
 
   public long getCommandScope(byte[] command) {
@@ -204,6 +215,7 @@ public final class Applier {
     if (installed.getIndex() > state.getIndex()) {
       log.acceptSnapshot(installed.getPrefix());
       state = installed;
+      memoryUse = state.measureMemoryUse();
       policy = state.overridePolicy(context.getConfiguredPolicy());
     }
   }
@@ -229,7 +241,7 @@ public final class Applier {
     return new PreparedBatch(
         new ExecutionBatch(getIdleState(), reads.getQueries(), entries),
         reads,
-        log.getLogTimeMillis());
+        logTimes.getUpperBoundMillis(log.getLogTimeMillis(), context.getNowNanos()));
   }
 
   private void answerQueuedReads() {
@@ -275,6 +287,7 @@ public final class Applier {
       listener.onApplied(entry, payload, batch.getExecution(offset));
     }
     appliedBytes += sizeBytes;
+    memoryUse = state.measureMemoryUse();
     feed.appendRecords(batch.getFeedRecords(), sizeBytes);
   }
 }

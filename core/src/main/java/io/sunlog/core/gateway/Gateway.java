@@ -67,7 +67,7 @@ public final class Gateway {
     this.router = router;
     this.loadMeter = loadMeter;
     admission = new AdmissionControl(context, local.peers());
-    writes = new WriteTracker(terms, executors.proposals(), executors.reads());
+    writes = new WriteTracker(local, executors.proposals(), executors.reads());
     reads = executors.reads();
     administrator = executors.administrator();
     disasterRecovery = executors.disasterRecovery();
@@ -139,8 +139,8 @@ public final class Gateway {
   }
 
   public void handleAppliedCommand(
-      Payload.ClientCommand command, SessionTable.Execution execution) {
-    writes.handleAppliedCommand(command, execution);
+      Payload.ClientCommand command, SessionTable.Execution execution, long logTimeMillis) {
+    writes.handleAppliedCommand(command, execution, logTimeMillis);
   }
 
   /** Repeats the requests that this replica executes, as a snapshot may hide their entries. */

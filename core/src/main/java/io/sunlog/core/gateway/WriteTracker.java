@@ -1,10 +1,13 @@
 package io.sunlog.core.gateway;
 
 import io.sunlog.core.election.TermState;
+import io.sunlog.core.host.LocalState;
 import io.sunlog.core.leader.ProposalQueue;
 import io.sunlog.core.log.ClientId;
 import io.sunlog.core.log.Payload;
+import io.sunlog.core.log.ReplicatedLog;
 import io.sunlog.core.message.Proposal;
+import io.sunlog.core.peer.LogTimeBounds;
 import io.sunlog.core.read.ReadCoordinator;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.PendingRead;
@@ -52,6 +55,8 @@ final class WriteTracker {
 
   private final ReadCoordinator reads;
   private final TermState terms;
+  private final ReplicatedLog log;
+  private final LogTimeBounds logTimes;
   private final ProposalQueue proposals;
 
   /**
@@ -64,9 +69,11 @@ final class WriteTracker {
 
   private long checkedCommitIndex;
 
-  WriteTracker(TermState terms, ProposalQueue proposals, ReadCoordinator reads) {
+  WriteTracker(LocalState local, ProposalQueue proposals, ReadCoordinator reads) {
     this.reads = reads;
-    this.terms = terms;
+    this.terms = local.terms();
+    this.log = local.log();
+    this.logTimes = local.peers().getLogTimes();
     this.proposals = proposals;
   }
 
@@ -100,27 +107,36 @@ final class WriteTracker {
     }
   }
 
-  void handleAppliedCommand(Payload.ClientCommand command, SessionTable.Execution execution) {
+  void handleAppliedCommand(
+      Payload.ClientCommand command, SessionTable.Execution execution, long logTimeMillis) {
     WriteList writes = writesByHash.get(hashIdentity(command));
     if (writes == null) {
       return;
     }
-    Outcome outcome =
-        switch (execution.disposition()) {
-          case EXECUTED, DUPLICATE -> new Outcome.Written(execution.index(), execution.result());
-          case SEQUENCE_REUSED -> new Outcome.SequenceReused();
-          case SESSION_EXPIRED -> new Outcome.SessionExpired();
-          case PROTOCOL ->
-              throw new IllegalStateException("a client command was applied as a protocol entry");
-        };
+
     for (WriteList write = writes; write != null; write = write.next()) {
       // A write with another body under the same identity is answered by its own entry.
       if (write.command().sequence() == command.sequence()
           && write.command().clientId().equals(command.clientId())
           && Arrays.equals(write.command().command(), command.command())) {
-        write.pending().complete(outcome);
+        long arrivalMillis =
+            logTimes.getUpperBoundMillis(log.getLogTimeMillis(), write.pending().arrivalNanos);
+        write
+            .pending()
+            .complete(createOutcome(execution, Math.max(0, arrivalMillis - logTimeMillis)));
       }
     }
+  }
+
+  private static Outcome createOutcome(SessionTable.Execution execution, long ageMillis) {
+    return switch (execution.disposition()) {
+      case EXECUTED, DUPLICATE ->
+          new Outcome.Written(execution.index(), execution.result(), ageMillis);
+      case SEQUENCE_REUSED -> new Outcome.SequenceReused();
+      case SESSION_EXPIRED -> new Outcome.SessionExpired();
+      case PROTOCOL ->
+          throw new IllegalStateException("a client command was applied as a protocol entry");
+    };
   }
 
   private void addWrite(long hash, PendingRequest pending, Payload.ClientCommand command) {

@@ -1,6 +1,7 @@
 package io.sunlog.core.host;
 
 import io.sunlog.core.log.Grant;
+import io.sunlog.core.memory.MemoryUse;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.message.Standing;
 import io.sunlog.core.metrics.Measurements;
@@ -53,6 +54,7 @@ public record ReplicaStatus(
     int pendingRequestCount,
     long createdNanos,
     Measurements measurements,
+    MemoryUse memory,
     List<PeerStatus> peers) {
   /** A replica's part in its term. */
   public enum Role {

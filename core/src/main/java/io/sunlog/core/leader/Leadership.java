@@ -50,6 +50,7 @@ final class Leadership {
   private long observedCommitIndex;
   private long observedQuorumIndex;
   private long lastScheduledIndex;
+  private long lastBudgetIndex;
 
   Leadership(
       ReplicaContext context,
@@ -78,6 +79,7 @@ final class Leadership {
                 ? context.startStopwatch()
                 : context.createStopwatch());
     lastScheduledIndex = log.appendNew(replicator.getTerm(), firstEntry);
+    lastBudgetIndex = lastScheduledIndex;
   }
 
   Replicator getReplicator() {
@@ -168,6 +170,7 @@ final class Leadership {
     if (isBacklogFull()) {
       return;
     }
+    appendBudgetIfChanged();
     schedulingDue |=
         applier.getAppliedIndex() >= lastScheduledIndex
             && sinceScheduling.restartIfElapsed(Timeouts.HEARTBEAT_INTERVAL);
@@ -195,6 +198,17 @@ final class Leadership {
       if (!scopesInFlight.contains(scope)) {
         scheduledScopes.put(scope, context.startStopwatch());
         proposals.addProposal(new Proposal(new Payload.ScheduledCommand(command), null, 0));
+      }
+    }
+  }
+
+  /** The applied budget is the log's last once {@link #lastBudgetIndex} is applied. */
+  private void appendBudgetIfChanged() {
+    if (applier.getAppliedIndex() >= lastBudgetIndex) {
+      Payload.MemoryBudget next =
+          local.peers().getHeaps().findNextBudget(applier.getMemoryUse().budget());
+      if (next != null) {
+        lastBudgetIndex = appendEntry(next);
       }
     }
   }

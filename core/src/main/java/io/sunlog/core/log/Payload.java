@@ -79,4 +79,19 @@ public sealed interface Payload {
 
   /** Ends the grant at {@code grantIndex}, under which no read can be answered any more. */
   record RevokeGrant(long grantIndex) implements Payload {}
+
+  /**
+   * Limits the modelled size of the state machine and of the sessions, from this entry on.
+   *
+   * @param replica the one whose heap decided the budget
+   */
+  record MemoryBudget(int replica, long stateBytes, long sessionBytes) implements Payload {
+    public MemoryBudget {
+      if (replica < 0 || stateBytes < 0 || sessionBytes < 0) {
+        throw new IllegalArgumentException(
+            "replica %d, stateBytes %d and sessionBytes %d must not be negative"
+                .formatted(replica, stateBytes, sessionBytes));
+      }
+    }
+  }
 }

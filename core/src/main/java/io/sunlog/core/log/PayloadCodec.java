@@ -21,6 +21,7 @@ final class PayloadCodec {
   private static final byte GRANT_SCOPES = 9;
   private static final byte REVOKE_GRANT = 10;
   private static final byte ACTIVATE_GRANT = 11;
+  private static final byte MEMORY_BUDGET = 20;
   private static final byte OPERATOR_ACTION = 12;
   static final byte RECOVERY = 13;
   private static final int TICKET_BYTES = 3 * Long.BYTES;
@@ -36,6 +37,7 @@ final class PayloadCodec {
           case Payload.ClientCommand client -> CLIENT_HEADER_BYTES + client.command().length;
           case Payload.ScheduledCommand scheduled -> scheduled.command().length;
           case Payload.NoOp _ -> 1;
+          case Payload.MemoryBudget _ -> 1 + 2 * Long.BYTES;
           case Payload.Configuration _ -> 2;
           case Payload.Handoff _, Payload.Rejoin _ -> 1 + Long.BYTES;
           case Payload.RejoinAll all -> 1 + Long.BYTES * all.bootIds().size();
@@ -97,6 +99,8 @@ final class PayloadCodec {
       }
       case Payload.ActivateGrant(long grantIndex) -> output.put(ACTIVATE_GRANT).putLong(grantIndex);
       case Payload.RevokeGrant(long grantIndex) -> output.put(REVOKE_GRANT).putLong(grantIndex);
+      case Payload.MemoryBudget(int replica, long stateBytes, long sessionBytes) ->
+          output.put(MEMORY_BUDGET).put((byte) replica).putLong(stateBytes).putLong(sessionBytes);
     }
   }
 
@@ -153,6 +157,7 @@ final class PayloadCodec {
               readRemainingLongs(input).stream().mapToLong(Long::longValue).toArray());
       case ACTIVATE_GRANT -> new Payload.ActivateGrant(input.getLong());
       case REVOKE_GRANT -> new Payload.RevokeGrant(input.getLong());
+      case MEMORY_BUDGET -> new Payload.MemoryBudget(input.get(), input.getLong(), input.getLong());
       default -> throw new IllegalArgumentException("unknown entry kind " + kind);
     };
   }

@@ -2,6 +2,7 @@ package io.sunlog.core.peer;
 
 import io.sunlog.core.host.ReplicaContext;
 import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.memory.ReportedHeaps;
 import io.sunlog.core.message.Candidacy;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.message.Standing;
@@ -38,9 +39,13 @@ public final class PeerTable {
   private final Peer[] peers;
   private final int[] peersByDistance;
   private final RequestRates requestRates;
+  private final LogTimeBounds logTimes;
+  private final ReportedHeaps heaps;
 
   public PeerTable(ReplicaContext context) {
     this.context = context;
+    logTimes = new LogTimeBounds(context);
+    heaps = new ReportedHeaps(context);
     peers = new Peer[context.getReplicaCount()];
     Arrays.setAll(peers, _ -> new Peer(context.createStopwatch()));
     peersByDistance =
@@ -48,6 +53,14 @@ public final class PeerTable {
     requestRates =
         new RequestRates(
             peers.length, gateway -> gateway == context.getSelf() || isConnected(gateway));
+  }
+
+  public LogTimeBounds getLogTimes() {
+    return logTimes;
+  }
+
+  public ReportedHeaps getHeaps() {
+    return heaps;
   }
 
   public RequestRates getRequestRates() {
@@ -70,6 +83,8 @@ public final class PeerTable {
     long sentNanos = reply.sentNanos();
     Peer peer = peers[sender];
     peer.sinceReply.restart();
+    logTimes.recordReply(sender, reply.sentNanos(), reply.logTimeMillis());
+    heaps.recordHeap(sender, reply.heapBytes());
     peer.leaderContactNanos = sentNanos + reply.withholdingNanos() - Timeouts.VOTE_WITHHOLDING;
     peer.samplesMicros[peer.nextSample] =
         Math.clamp((context.getNowNanos() - sentNanos) / 1000, 0, Integer.MAX_VALUE);

@@ -238,6 +238,7 @@ final class MessageDecoder {
   private void checkPayload(Payload payload) {
     int lastReplica = replicaCount - 1;
     switch (payload) {
+      case Payload.MemoryBudget budget -> checkRange("replica", budget.replica(), 0, lastReplica);
       case Payload.NoOp noOp -> checkRange("leader", noOp.leader(), 0, lastReplica);
       case Payload.Handoff handoff -> checkRange("target", handoff.target(), 0, lastReplica);
       case Payload.Rejoin rejoin -> checkRange("replica", rejoin.replica(), 0, lastReplica);

@@ -27,6 +27,7 @@ final class OutcomeCodec {
         writer.writeByte(WRITTEN);
         writer.writeVarLong(written.index());
         writer.writeBytes(written.result());
+        writer.writeVarLong(written.ageMillis());
       }
       case Outcome.SequenceReused _ -> writer.writeByte(SEQUENCE_REUSED);
       case Outcome.SessionExpired _ -> writer.writeByte(SESSION_EXPIRED);
@@ -65,7 +66,10 @@ final class OutcomeCodec {
     int tag = reader.readByte("outcome tag");
     return switch (tag) {
       case WRITTEN ->
-          new Outcome.Written(reader.readNonNegativeLong("index"), reader.readBytes("result"));
+          new Outcome.Written(
+              reader.readNonNegativeLong("index"),
+              reader.readBytes("result"),
+              reader.readNonNegativeLong("ageMillis"));
       case SEQUENCE_REUSED -> new Outcome.SequenceReused();
       case SESSION_EXPIRED -> new Outcome.SessionExpired();
       case ANSWERED ->

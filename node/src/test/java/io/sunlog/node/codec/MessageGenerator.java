@@ -135,7 +135,7 @@ final class MessageGenerator {
 
   private List<Outcome> generateOutcomes() {
     return List.of(
-        new Outcome.Written(nextCount(), nextBytes()),
+        new Outcome.Written(nextCount(), nextBytes(), nextCount()),
         new Outcome.SequenceReused(),
         new Outcome.SessionExpired(),
         new Outcome.Answered(
@@ -271,6 +271,7 @@ final class MessageGenerator {
           new Payload.Recovery(nextCount()),
           new Payload.GrantScopes(nextReplica(), random.nextLong(), random.longs(2).toArray()),
           new Payload.ActivateGrant(nextCount()),
+          new Payload.MemoryBudget(0, nextCount(), nextCount()),
           new Payload.RevokeGrant(nextCount())
         });
   }

@@ -4,6 +4,7 @@ import static io.sunlog.server.translation.Responses.formatName;
 
 import io.sunlog.core.host.ProtocolEvent;
 import io.sunlog.core.host.ReplicaStatus;
+import io.sunlog.core.log.Payload;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.request.Outcome;
@@ -38,6 +39,7 @@ final class ReplicaMetrics {
     writeLeases();
     writeLog();
     new FeedMonitor(node, configuration).writeMetrics(status, metrics);
+    writeMemory();
     writeRequests();
     writePeers();
     writeCertificate();
@@ -120,6 +122,21 @@ final class ReplicaMetrics {
         "disk_size_bytes",
         "The size of the data directory's file system.",
         directory.getTotalSpace());
+  }
+
+  private void writeMemory() {
+    var used =
+        metrics.createGauge("memory_used_bytes", "The modelled size of the replicated state.");
+    used.addSeries(status.memory().stateBytes(), "state", "inventory");
+    used.addSeries(status.memory().sessionBytes(), "state", "sessions");
+    Payload.MemoryBudget budget = status.memory().budget();
+    if (budget != null) {
+      var limits =
+          metrics.createGauge(
+              "memory_budget_bytes", "The limit on the modelled size, from the smallest heap.");
+      limits.addSeries(budget.stateBytes(), "state", "inventory");
+      limits.addSeries(budget.sessionBytes(), "state", "sessions");
+    }
   }
 
   private void writeRequests() {

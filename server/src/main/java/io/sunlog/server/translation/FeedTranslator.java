@@ -6,6 +6,7 @@ import io.sunlog.api.v1.ExpiryEntry;
 import io.sunlog.api.v1.GrantEntry;
 import io.sunlog.api.v1.HandoffEntry;
 import io.sunlog.api.v1.LogEntry;
+import io.sunlog.api.v1.MemoryBudgetEntry;
 import io.sunlog.api.v1.NoOpEntry;
 import io.sunlog.api.v1.OperatorActionEntry;
 import io.sunlog.api.v1.PolicyEntry;
@@ -96,6 +97,12 @@ public final class FeedTranslator {
               GrantEntry.newBuilder()
                   .setHolder(membership.getId(grant.holder()))
                   .setEventCount(grant.scopes().length));
+      case Payload.MemoryBudget budget ->
+          entry.setMemoryBudget(
+              MemoryBudgetEntry.newBuilder()
+                  .setInventoryBytes(budget.stateBytes())
+                  .setSessionBytes(budget.sessionBytes())
+                  .setLimitingReplica(membership.getId(budget.replica())));
       case Payload.ActivateGrant activate ->
           entry.setActivate(ActivateEntry.newBuilder().setGrantIndex(activate.grantIndex()));
       case Payload.RevokeGrant revoke ->
@@ -130,7 +137,7 @@ public final class FeedTranslator {
               .setRequest(
                   CommandTranslator.formatCommand(CommandCodec.decodeCommand(client.command())));
       if (applied != null) {
-        write.setResult(ResultTranslator.formatResult(entry.getIndex(), applied.result()));
+        write.setResult(ResultTranslator.formatWriteResult(entry.getIndex(), applied.result(), 0));
       }
       entry.setWrite(write);
     } else {

@@ -64,12 +64,14 @@ public final class RequestTranslator {
   public Response.Builder translateOutcome(Request request, Outcome outcome) {
     return switch (outcome) {
       case Outcome.Written written ->
-          ResultTranslator.formatResult(written.index(), written.result());
+          ResultTranslator.formatWriteResult(
+              written.index(), written.result(), written.ageMillis());
       case Outcome.Answered answered -> {
         Response.Builder response =
             request instanceof Request.ReadBarrier
                 ? Responses.createOk().setIndex(answered.index())
-                : ResultTranslator.formatResult(answered.index(), answered.result());
+                : ResultTranslator.formatReadResult(
+                    answered.index(), answered.result(), answered.logTimeMillis());
         yield response.setReadStrategyBytes(STRATEGY_NAMES.get(answered.strategy()));
       }
       case Outcome.ClientIdIssued issued ->

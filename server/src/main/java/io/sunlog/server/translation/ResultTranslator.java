@@ -23,10 +23,28 @@ import io.sunlog.inventory.ResultCodec;
 
 /** Converts inventory results to API responses. */
 final class ResultTranslator {
+  /** A result's age is an upper bound, which exceeds 0 by the network's jitter for a new write. */
+  private static final long AGE_TOLERANCE_MILLIS = 250;
+
   private ResultTranslator() {}
 
-  /** Returns the response for the encoded result of a client's command or query. */
-  static Response.Builder formatResult(long index, byte[] result) {
+  /**
+   * Returns the response for a command's result, which is {@code ageMillis} older than the request.
+   */
+  static Response.Builder formatWriteResult(long index, byte[] result, long ageMillis) {
+    return formatResult(index, result, ageMillis > AGE_TOLERANCE_MILLIS ? ageMillis : 0, 0);
+  }
+
+  /**
+   * Returns the response for a query's result, with holds' remaining times at {@code
+   * logTimeMillis}.
+   */
+  static Response.Builder formatReadResult(long index, byte[] result, long logTimeMillis) {
+    return formatResult(index, result, 0, logTimeMillis);
+  }
+
+  private static Response.Builder formatResult(
+      long index, byte[] result, long ageMillis, long logTimeMillis) {
     Response.Builder response = Responses.createOk().setIndex(index);
     return switch (ResultCodec.decodeResult(result)) {
       case Result.Done _ -> response;
@@ -37,7 +55,8 @@ final class ResultTranslator {
               HoldResult.newBuilder()
                   .setHoldId(ReservationIds.HOLD.formatId(held.holdId()))
                   .addAllSeats(CommandTranslator.listSeats(held.seats()))
-                  .setExpiresInS(held.expiresInSeconds()));
+                  .setExpiresInS(
+                      (int) Math.max(0, held.expiresInSeconds() - Math.ceilDiv(ageMillis, 1000))));
       case Result.Sold sold ->
           response.setOrderResult(
               OrderResult.newBuilder()
@@ -53,14 +72,16 @@ final class ResultTranslator {
       case Result.EventPage page -> response.setEventPage(formatEventPage(page));
       case Result.FoundReservation found ->
           found.kind() == ReservationKind.HOLD
-              ? response.setHold(formatHold(found.reservation()))
+              ? response.setHold(formatHold(found.reservation(), logTimeMillis))
               : response.setOrder(formatOrder(found.reservation()));
       case Result.ReservationPage page ->
           page.kind() == ReservationKind.HOLD
               ? response.setHoldPage(
                   HoldPage.newBuilder()
                       .addAllHolds(
-                          page.reservations().stream().map(ResultTranslator::formatHold).toList())
+                          page.reservations().stream()
+                              .map(hold -> formatHold(hold, logTimeMillis))
+                              .toList())
                       .setNextPageToken(formatPageToken(page, ReservationIds.HOLD)))
               : response.setOrderPage(
                   OrderPage.newBuilder()
@@ -122,12 +143,13 @@ final class ResultTranslator {
     return message.setNextPageToken(page.hasMore() ? page.events().getLast().eventId() : "");
   }
 
-  private static Hold formatHold(Reservation hold) {
+  private static Hold formatHold(Reservation hold, long logTimeMillis) {
     return Hold.newBuilder()
         .setHoldId(ReservationIds.HOLD.formatId(hold.id()))
         .setBuyer(hold.buyer())
         .addAllSeats(CommandTranslator.listSeats(hold.seats()))
         .setDeadlineLogTimeMs(hold.deadlineMillis())
+        .setExpiresInS(hold.getRemainingSeconds(logTimeMillis))
         .build();
   }
 

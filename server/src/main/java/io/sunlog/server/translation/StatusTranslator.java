@@ -1,7 +1,10 @@
 package io.sunlog.server.translation;
 
+import io.sunlog.api.v1.MemoryStatus;
 import io.sunlog.api.v1.Response;
 import io.sunlog.core.host.ReplicaStatus;
+import io.sunlog.core.log.Payload;
+import io.sunlog.core.memory.MemoryUse;
 import io.sunlog.core.message.Standing;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.support.ReplicaSets;
@@ -48,6 +51,7 @@ public final class StatusTranslator {
         .setRestartSafe(status.isRestartSafe(status.self()))
         .setTermLease(status.termLease())
         .setPolicy(new PolicyTranslator(membership).formatPolicy(status.policy()))
+        .setMemory(formatMemory(status.memory()))
         .setFailuresTolerated(status.toleratedFailures())
         .setPendingRequests(status.pendingRequestCount());
     for (int replica = 0; replica < membership.getReplicaCount(); replica++) {
@@ -80,6 +84,20 @@ public final class StatusTranslator {
       }
     }
     return response;
+  }
+
+  private MemoryStatus.Builder formatMemory(MemoryUse use) {
+    MemoryStatus.Builder memory =
+        MemoryStatus.newBuilder()
+            .setInventoryBytes(use.stateBytes())
+            .setSessionBytes(use.sessionBytes());
+    Payload.MemoryBudget budget = use.budget();
+    return budget == null
+        ? memory
+        : memory
+            .setInventoryBudgetBytes(budget.stateBytes())
+            .setSessionBudgetBytes(budget.sessionBytes())
+            .setLimitingReplica(formatReplica(budget.replica()));
   }
 
   private String formatReplica(int replica) {

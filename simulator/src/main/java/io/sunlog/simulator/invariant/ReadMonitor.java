@@ -66,6 +66,8 @@ public final class ReadMonitor {
     if (record.disposition() == AppliedEntry.Disposition.EXECUTED
         && record.entry().decodePayload() instanceof Payload.Command command) {
       reference.apply(appliedIndex, record.entry().getLogTimeMillis(), command.command());
+    } else if (record.entry().decodePayload() instanceof Payload.MemoryBudget budget) {
+      reference.setMemoryBudget(budget.stateBytes());
     }
   }
 

@@ -49,6 +49,7 @@ public final class SampleData {
             new Payload.PolicyChange(TuningPolicy.Setting.CONTROLLER_ENABLED, 1, 0, null),
             GRANT,
             new Payload.ActivateGrant(9),
+            new Payload.MemoryBudget(1, 1 << 20, 1 << 16),
             new Payload.RevokeGrant(9));
     return IntStream.range(0, payloads.size())
         .mapToObj(i -> LogEntry.create(i + 1, 1, i, payloads.get(i)))

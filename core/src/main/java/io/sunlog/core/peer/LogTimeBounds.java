@@ -1,0 +1,70 @@
+package io.sunlog.core.peer;
+
+import io.sunlog.core.host.ReplicaContext;
+import io.sunlog.core.host.Timeouts;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds the log time of every replica that could lead from above. A replica's own log time is no
+ * such bound: it continues from the last entry received, however old that was on arrival.
+ */
+public final class LogTimeBounds {
+  /** A peer counts while its last reply is at most this much older than the newest of any peer. */
+  private static final long MAX_REPLY_LAG = 2000 * Timeouts.MILLISECOND;
+
+  /** The local clock may be slow by this part, over the time between two replies. */
+  private static final int RATE_ERROR_DIVISOR = 8;
+
+  private static final long MAX_RATE_ERROR = 50 * Timeouts.MILLISECOND;
+
+  /** A replica's log time did not exceed {@code logTimeMillis} at the local time {@code nanos}. */
+  private record Sample(long logTimeMillis, long nanos) {
+    long extrapolateTo(long atNanos) {
+      long elapsedNanos = atNanos - nanos;
+      long errorNanos = Math.clamp(elapsedNanos / RATE_ERROR_DIVISOR, 0, MAX_RATE_ERROR);
+      return logTimeMillis + Math.ceilDiv(elapsedNanos + errorNanos, Timeouts.MILLISECOND);
+    }
+  }
+
+  private final ReplicaContext context;
+  private final @Nullable Sample[] samples;
+  private final long[] replyNanos;
+  private long newestReplyNanos;
+
+  LogTimeBounds(ReplicaContext context) {
+    this.context = context;
+    samples = new Sample[context.getReplicaCount()];
+    replyNanos = new long[samples.length];
+  }
+
+  /** Records the log time at which {@code peer} answered a heartbeat sent at {@code sentNanos}. */
+  void recordReply(int peer, long sentNanos, long logTimeMillis) {
+    long nowNanos = context.getNowNanos();
+    replyNanos[peer] = nowNanos;
+    newestReplyNanos = nowNanos;
+    Sample previous = samples[peer];
+    Sample next = new Sample(logTimeMillis, sentNanos);
+    // A delayed reply gives a loose bound. The previous one stays unless the reply disproves it.
+    if (previous == null
+        || next.extrapolateTo(nowNanos) <= previous.extrapolateTo(nowNanos)
+        || logTimeMillis > previous.extrapolateTo(nowNanos)) {
+      samples[peer] = next;
+    }
+  }
+
+  /**
+   * Returns a time T such that no log time reaches T + d before {@code atNanos} + d.
+   *
+   * @param ownLogTimeMillis this replica's present log time
+   */
+  public long getUpperBoundMillis(long ownLogTimeMillis, long atNanos) {
+    long boundMillis = new Sample(ownLogTimeMillis, context.getNowNanos()).extrapolateTo(atNanos);
+    for (int peer = 0; peer < samples.length; peer++) {
+      Sample sample = samples[peer];
+      if (sample != null && newestReplyNanos - replyNanos[peer] <= MAX_REPLY_LAG) {
+        boundMillis = Math.max(boundMillis, sample.extrapolateTo(atNanos));
+      }
+    }
+    return boundMillis;
+  }
+}
