@@ -2,6 +2,7 @@ package io.sunlog.simulator.cluster;
 
 import io.sunlog.core.clock.CallerTime;
 import io.sunlog.core.clock.ClockToken;
+import io.sunlog.core.host.Timeouts;
 import io.sunlog.core.request.Request;
 import io.sunlog.simulator.invariant.MachineClock;
 import java.time.Duration;
@@ -19,7 +20,10 @@ public final class SimulatedCaller {
 
   private final MachineClock clock;
   private final Map<Integer, ArrayDeque<ReceivedToken>> tokensByGateway = new HashMap<>();
-  private long minTokenAgeNanos = Duration.ofMillis(500).toNanos();
+
+  /** By default a token precedes every valid promise, so that its age ends no lease early. */
+  private long minTokenAgeNanos = Timeouts.VOTE_WITHHOLDING;
+
   private boolean sendsTokens = true;
 
   /** {@code trueClock} is the cluster's time. */
@@ -47,7 +51,13 @@ public final class SimulatedCaller {
   /** Returns the receiver of the token for a request that is sent to {@code gateway} now. */
   Consumer<ClockToken> createTokenReceiver(int gateway) {
     long requestNanos = clock.getNanos();
-    return token -> getTokens(gateway).addLast(new ReceivedToken(token, requestNanos));
+    return token -> {
+      ArrayDeque<ReceivedToken> tokens = getTokens(gateway);
+      if (!tokens.isEmpty() && tokens.getLast().token().bootId() != token.bootId()) {
+        tokens.clear();
+      }
+      tokens.addLast(new ReceivedToken(token, requestNanos));
+    };
   }
 
   /** Returns {@code request} with this caller's time, if it is a read that has none. */

@@ -234,6 +234,7 @@ class ClockTokenTest extends GrantScenario {
   @Test
   void leaseReadsResumeAfterPauseOfTheGateway() {
     startCluster();
+    cluster.getDefaultCaller().setMinTokenAge(ofMillis(500));
     getReplica(TOKYO_2).pauseProcess();
     cluster.runFor(ofSeconds(3));
     getReplica(TOKYO_2).resumeProcess();
