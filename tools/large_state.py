@@ -112,7 +112,7 @@ def parse_options():
     parser.add_argument("--out", type=Path, required=True, metavar="DIR")
     parser.add_argument("--topology", type=Path, default=ROOT / "topologies/paired.yaml", metavar="F")
     parser.add_argument("--seats", type=int, default=21_060_000, help="95%% are sold; default: %(default)s")
-    parser.add_argument("--heap", default="2560m", help="the heap of each replica; default: %(default)s")
+    parser.add_argument("--heap", default="3g", help="the heap of each replica; default: %(default)s")
     parser.add_argument("--restart", action="append", default=[], metavar="ID", help="kill and restart this replica")
     parser.add_argument("--rebuild", action="append", default=[], metavar="ID", help="wipe and restart this replica")
     parser.add_argument("bench_arguments", nargs="*")

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.sunlog.api.v1.CreateEventRequest;
 import io.sunlog.api.v1.CreateHoldRequest;
+import io.sunlog.api.v1.Hold;
 import io.sunlog.api.v1.ListEventsRequest;
 import io.sunlog.api.v1.ListHoldsRequest;
 import io.sunlog.api.v1.ListOrdersRequest;
@@ -114,7 +115,11 @@ class ClientTransportsTest {
         result -> {
           // A resent write returns its first result, and no write separates the two reads.
           var repeated = reference.getDefaultSession().executeRequest(result.request()).join();
-          assertThat(removeIdAndIndex(result)).isEqualTo(removeIdAndIndex(repeated));
+          assertThat(removeRemainingTime(removeIdAndIndex(result)))
+              .isEqualTo(removeRemainingTime(removeIdAndIndex(repeated)));
+          int remainingSeconds = getRemainingSeconds(result.response());
+          assertThat(getRemainingSeconds(repeated.response()))
+              .isBetween(remainingSeconds / 2, remainingSeconds);
           results.add(result);
         });
 
@@ -162,6 +167,16 @@ class ClientTransportsTest {
     check.accept(inventory.getSeat("e", -1));
     check.accept(inventory.deleteEvent("e"));
     check.accept(inventory.appendRecord(ByteString.copyFromUtf8("record")));
+  }
+
+  private static int getRemainingSeconds(Response response) {
+    return response.getHoldResult().getExpiresInS()
+        + response.getHold().getExpiresInS()
+        + response.getHoldPage().getHoldsList().stream().mapToInt(Hold::getExpiresInS).sum();
+  }
+
+  private static String removeRemainingTime(Response response) {
+    return response.toString().replaceAll("expires_in_s: [0-9]+", "");
   }
 
   private static Response removeIdAndIndex(Result<?> result) {
