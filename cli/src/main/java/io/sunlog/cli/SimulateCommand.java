@@ -2,6 +2,7 @@ package io.sunlog.cli;
 
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.simulator.campaign.Campaign;
+import io.sunlog.simulator.campaign.FaultProfile;
 import io.sunlog.simulator.campaign.Simulation;
 import io.sunlog.simulator.campaign.SimulationResult;
 import java.io.PrintWriter;
@@ -52,6 +53,12 @@ final class SimulateCommand implements Callable<Integer> {
   private @Nullable Integer replicaCount;
 
   @Option(
+      names = "--profile",
+      paramLabel = "NAME",
+      description = "The mix of faults: standard (default), or rollbacks.")
+  private String profileName = "standard";
+
+  @Option(
       names = "--trace",
       description = "Print the faults, messages and outcomes of one seed; with --json, to stderr.")
   private boolean tracing;
@@ -64,6 +71,7 @@ final class SimulateCommand implements Callable<Integer> {
       checkRange("--replicas", replicaCount, Membership.MAX_REPLICA_COUNT);
     }
     int replicas = replicaCount == null ? Simulation.ANY_REPLICA_COUNT : replicaCount;
+    FaultProfile profile = parseProfile();
     PrintWriter output = spec.commandLine().getOut();
     PrintWriter trace = json.isEnabled() ? spec.commandLine().getErr() : output;
     Campaign.Summary summary =
@@ -71,19 +79,30 @@ final class SimulateCommand implements Callable<Integer> {
             firstSeed,
             seedCount,
             threadCount,
-            seed -> Simulation.runSeed(seed, replicas, tracing ? trace::println : null));
+            seed -> Simulation.runSeed(seed, replicas, profile, tracing ? trace::println : null));
     trace.flush();
     json.printResult(output, createDocument(summary), formatText(summary));
     if (summary.failureCount() > 0) {
       throw new IllegalStateException(
-          "%d of %d seeds failed; replay the first with: sunlog simulate --seed %d%s --trace"
+          "%d of %d seeds failed; replay the first with: sunlog simulate --seed %d%s%s --trace"
               .formatted(
                   summary.failureCount(),
                   seedCount,
                   summary.failures().getFirst().seed(),
-                  replicaCount == null ? "" : " --replicas " + replicaCount));
+                  replicaCount == null ? "" : " --replicas " + replicaCount,
+                  profile == FaultProfile.STANDARD ? "" : " --profile " + profileName));
     }
     return ExitCode.OK;
+  }
+
+  private FaultProfile parseProfile() {
+    return switch (profileName) {
+      case "standard" -> FaultProfile.STANDARD;
+      case "rollbacks" -> FaultProfile.ROLLBACKS;
+      default ->
+          throw new ParameterException(
+              spec.commandLine(), "--profile must be standard or rollbacks, but is " + profileName);
+    };
   }
 
   private void checkRange(String option, int value, int maximum) {
@@ -130,14 +149,28 @@ final class SimulateCommand implements Callable<Integer> {
     return String.join(System.lineSeparator(), lines);
   }
 
-  private record ListedRun(long seed, int replicas, long timeMs, @Nullable String violation) {
+  private record ListedRun(
+      long seed, int replicas, long timeMs, @Nullable String violation, @Nullable String evidence) {
     ListedRun(SimulationResult result) {
-      this(result.seed(), result.replicaCount(), result.simulatedMillis(), result.violation());
+      this(
+          result.seed(),
+          result.replicaCount(),
+          result.simulatedMillis(),
+          result.violation(),
+          result.rollbackEvidence());
     }
 
     @Override
     public String toString() {
-      return "seed " + seed + ", " + replicas + " replicas, at " + timeMs + " ms: " + violation;
+      return "seed "
+          + seed
+          + ", "
+          + replicas
+          + " replicas, at "
+          + timeMs
+          + " ms: "
+          + violation
+          + (evidence == null ? "" : System.lineSeparator() + "  evidence: " + evidence);
     }
   }
 }

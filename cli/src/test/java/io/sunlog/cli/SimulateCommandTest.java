@@ -36,8 +36,11 @@ final class SimulateCommandTest {
   void refusesValuesOutOfRange() {
     assertThat(runCommand("--replicas 32")).isEqualTo(2);
     assertThat(runCommand("--count 2 --trace")).isEqualTo(2);
+    assertThat(runCommand("--profile disks")).isEqualTo(2);
     assertThat(errors.toString())
         .contains(
-            "--replicas must be 1 to 31, but is 32", "--count must be 1 with --trace, but is 2");
+            "--replicas must be 1 to 31, but is 32",
+            "--count must be 1 with --trace, but is 2",
+            "--profile must be standard or rollbacks, but is disks");
   }
 }

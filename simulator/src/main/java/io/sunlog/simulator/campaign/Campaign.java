@@ -23,7 +23,7 @@ public final class Campaign {
    * The totals of a campaign.
    *
    * @param failures the failed runs with the 100 lowest seeds
-   * @param excludedRuns likewise, the runs that ended {@link SimulationResult#outsideFaultModel}
+   * @param excludedRuns likewise, the runs that ended {@link SimulationResult#isOutsideFaultModel}
    * @param traceDigest the sum of the runs' digests
    * @param seedCounts for each state, the number of seeds that reached it
    */
@@ -84,7 +84,7 @@ public final class Campaign {
     if (result.isFailure()) {
       failureCount++;
       listResult(failures, result);
-    } else if (result.outsideFaultModel()) {
+    } else if (result.isOutsideFaultModel()) {
       excludedCount++;
       listResult(excludedRuns, result);
     }

@@ -33,19 +33,23 @@ final class FaultInjector {
   private final MachineFaults machines;
   private final ClockFaults clocks;
 
-  FaultInjector(SimulatedCluster cluster, RandomChoices choices) {
+  FaultInjector(SimulatedCluster cluster, RandomChoices choices, FaultProfile profile) {
     this.cluster = cluster;
     this.choices = choices;
     replicaCount = cluster.getReplicas().size();
     meanGapMillis = choices.drawLogUniform(400, 3000);
     scheduler = new FaultScheduler(cluster, choices);
     network = new NetworkFaults(cluster, choices, scheduler);
-    machines = new MachineFaults(cluster, choices, scheduler);
+    machines = new MachineFaults(cluster, choices, profile, scheduler);
     clocks = new ClockFaults(cluster, choices, scheduler, network);
-    List<IntConsumer> allFaults = listFaults();
-    double share = choices.drawInteger(2, 10) / 10.0;
-    allFaults.stream().filter(_ -> choices.drawBoolean(share)).forEach(faults::add);
-    faults.add(choices.drawElement(allFaults));
+    if (profile == FaultProfile.ROLLBACKS) {
+      faults.addAll(listRollbackFaults());
+    } else {
+      List<IntConsumer> allFaults = listFaults();
+      double share = choices.drawInteger(2, 10) / 10.0;
+      allFaults.stream().filter(_ -> choices.drawBoolean(share)).forEach(faults::add);
+      faults.add(choices.drawElement(allFaults));
+    }
     for (ProtocolEvent event : ProtocolEvent.values()) {
       boolean frequent =
           event == ProtocolEvent.ROUTE_CHANGED
@@ -116,6 +120,26 @@ final class FaultInjector {
         clocks::suspendReplica,
         clocks::suspendRegion,
         clocks::suspendAtLeaseMessage);
+  }
+
+  private List<IntConsumer> listRollbackFaults() {
+    return List.of(
+        target -> machines.stopReplica(target, SimulatedReplica::killProcess),
+        target -> machines.stopReplica(target, SimulatedReplica::losePower),
+        machines::drainReplica,
+        machines::losePowerTogether,
+        target ->
+            machines.applyTemporarily(
+                target, SimulatedReplica::pauseProcess, SimulatedReplica::resumeProcess),
+        machines::rollBackDisk,
+        machines::rollBackDisk,
+        machines::rollBackDisk,
+        machines::rollBackDisk,
+        target -> network.partitionNetwork(ReplicaSets.of(target)),
+        target ->
+            network.partitionNetwork(
+                ReplicaSets.of(target) | choices.drawReplicaSet(replicaCount, 0.3)),
+        network::cutRandomLinks);
   }
 
   private void scheduleNextFault() {

@@ -19,15 +19,21 @@ final class MachineFaults {
   private final RandomChoices choices;
   private final FaultScheduler scheduler;
   private final int replicaCount;
+  private final double copyProbability;
   private final @Nullable MemoryFileSystem[] backups;
   private final long[] restartNanos;
   private final List<SimulatedReplica> drainingReplicas = new ArrayList<>();
 
-  MachineFaults(SimulatedCluster cluster, RandomChoices choices, FaultScheduler scheduler) {
+  MachineFaults(
+      SimulatedCluster cluster,
+      RandomChoices choices,
+      FaultProfile profile,
+      FaultScheduler scheduler) {
     this.cluster = cluster;
     this.choices = choices;
     this.scheduler = scheduler;
     replicaCount = cluster.getReplicas().size();
+    copyProbability = profile == FaultProfile.ROLLBACKS ? 0.15 : 0.02;
     backups = new MemoryFileSystem[replicaCount];
     restartNanos = new long[replicaCount];
   }
@@ -44,7 +50,7 @@ final class MachineFaults {
         }
         replica.startProcess();
       }
-      if (choices.drawBoolean(backups[index] == null ? 0.1 : 0.02)) {
+      if (choices.drawBoolean(backups[index] == null ? 0.1 : copyProbability)) {
         backups[index] = replica.copyDisk();
       }
     }
@@ -124,7 +130,11 @@ final class MachineFaults {
   void rollBackDisk(int target) {
     MemoryFileSystem backup = backups[target];
     if (backup != null) {
-      loseDisk(target, replica -> replica.rollBackDisk(backup));
+      loseDisk(
+          target,
+          choices.drawBoolean(0.3)
+              ? replica -> replica.restoreFiles(backup)
+              : replica -> replica.rollBackDisk(backup));
     }
   }
 }

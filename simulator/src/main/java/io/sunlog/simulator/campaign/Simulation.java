@@ -9,7 +9,7 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One random run, which depends only on its seed and its replica count. */
+/** One random run, which depends only on its seed, its replica count and its profile. */
 public final class Simulation {
   /** The replica count that lets the seed choose one. */
   public static final int ANY_REPLICA_COUNT = 0;
@@ -23,6 +23,12 @@ public final class Simulation {
   /** Runs {@code seed}, and passes each line of its trace to {@code trace} if that is not null. */
   public static SimulationResult runSeed(
       long seed, int replicaCount, @Nullable Consumer<String> trace) {
+    return runSeed(seed, replicaCount, FaultProfile.STANDARD, trace);
+  }
+
+  /** As {@link #runSeed(long, int, Consumer)}, with the faults of {@code profile}. */
+  public static SimulationResult runSeed(
+      long seed, int replicaCount, FaultProfile profile, @Nullable Consumer<String> trace) {
     RandomChoices choices = new RandomChoices(new SplittableRandom(seed));
     int drawnCount = RandomClusters.drawReplicaCount(choices);
     SimulatedCluster cluster =
@@ -31,14 +37,14 @@ public final class Simulation {
             .setTrace(trace)
             .startCluster();
     String violation = null;
-    boolean outsideFaultModel = false;
+    String rollbackEvidence = null;
     try {
-      runPhases(cluster, choices);
+      runPhases(cluster, choices, profile);
     } catch (RuntimeException failure) {
       violation = failure instanceof InvariantViolation ? failure.getMessage() : failure.toString();
-      outsideFaultModel =
-          failure instanceof InvariantViolation broken
-              && cluster.isExplainedByUndetectedRollback(broken);
+      if (failure instanceof InvariantViolation broken) {
+        rollbackEvidence = cluster.findRollbackEvidence(broken);
+      }
       if (trace != null) {
         StringWriter stackTrace = new StringWriter();
         failure.printStackTrace(new PrintWriter(stackTrace));
@@ -51,13 +57,14 @@ public final class Simulation {
         Duration.ofNanos(cluster.getNowNanos()).toMillis(),
         cluster.getTraceDigest(),
         violation,
-        outsideFaultModel,
+        rollbackEvidence,
         cluster.getCoverage().getReachedStates());
   }
 
-  private static void runPhases(SimulatedCluster cluster, RandomChoices choices) {
+  private static void runPhases(
+      SimulatedCluster cluster, RandomChoices choices, FaultProfile profile) {
     Workload workload = new Workload(cluster, choices.split());
-    FaultInjector faults = new FaultInjector(cluster, choices.split());
+    FaultInjector faults = new FaultInjector(cluster, choices.split(), profile);
     if (choices.drawBoolean(0.85)) {
       cluster.runFor(Duration.ofMillis(2500));
     }

@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param traceDigest equal for equal runs
  * @param violation what was broken, or null
- * @param outsideFaultModel whether {@code violation} follows from the one triple fault that the
- *     protocol does not tolerate, and so is not a failure
+ * @param rollbackEvidence what traces {@code violation} to the one rollback that the protocol does
+ *     not tolerate, or null
  */
 public record SimulationResult(
     long seed,
@@ -18,9 +18,13 @@ public record SimulationResult(
     long simulatedMillis,
     long traceDigest,
     @Nullable String violation,
-    boolean outsideFaultModel,
+    @Nullable String rollbackEvidence,
     Set<RareState> reachedStates) {
   public boolean isFailure() {
-    return violation != null && !outsideFaultModel;
+    return violation != null && !isOutsideFaultModel();
+  }
+
+  public boolean isOutsideFaultModel() {
+    return rollbackEvidence != null;
   }
 }

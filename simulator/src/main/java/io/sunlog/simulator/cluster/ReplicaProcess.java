@@ -47,9 +47,9 @@ final class ReplicaProcess implements Effects {
   private final Environment environment;
   private final SimulatedReplica host;
   private final SimulatedNetwork network;
-  private final Storage storage;
+  private final ForwardingEffects effects = new ForwardingEffects(this);
   private final ProcessMonitor monitor;
-  private final Replica replica;
+
   private final int self;
   private final long bootId;
   private final ClockReading clockOrigin;
@@ -59,6 +59,8 @@ final class ReplicaProcess implements Effects {
   /** The actions that became due during a pause, or that wait for a hung disk. */
   private final List<Runnable> blockedActions = new ArrayList<>();
 
+  private Storage storage;
+  private Replica replica;
   private boolean stopped;
   private boolean paused;
   private boolean flushScheduled;
@@ -89,7 +91,7 @@ final class ReplicaProcess implements Effects {
             loader,
             options.controllerFactory.apply(environment.membership),
             environment.random.split(),
-            this,
+            effects,
             options.maxBatchNanos == 0
                 ? BatchExecutor.NONE
                 : new SimulatedBatchExecutor(
@@ -123,6 +125,22 @@ final class ReplicaProcess implements Effects {
   void setPaused(boolean paused) {
     this.paused = paused;
     retryBlockedActions();
+  }
+
+  boolean isDiskIdle() {
+    return diskQueues.values().stream().noneMatch(queue -> queue.busy);
+  }
+
+  /** Continues with the memory of {@code snapshot}, the same start in an equal run. */
+  void revertMemory(ReplicaProcess snapshot) {
+    if (snapshot.bootId != bootId || !isDiskIdle() || !snapshot.isDiskIdle()) {
+      throw new IllegalArgumentException(
+          "snapshot must have boot id " + bootId + ", and both disks must be idle");
+    }
+    snapshot.effects.setTarget(this);
+    storage = snapshot.storage;
+    replica = snapshot.replica;
+    monitor.observeRevert(snapshot.monitor);
   }
 
   void stopProcess() {
@@ -161,7 +179,7 @@ final class ReplicaProcess implements Effects {
   void submitRequest(Request request, Consumer<Outcome> callback) {
     Consumer<Outcome> checkAnswer =
         request instanceof Request.Read read
-            ? environment.logs.getReads().createCheck(read.query())
+            ? environment.logs.getReads().createCheck(self, read.query())
             : _ -> {};
     Consumer<Outcome> deliverOutcome =
         outcome -> {

@@ -9,7 +9,6 @@ import io.sunlog.core.host.ProtocolEvent;
 import io.sunlog.core.host.ReplicaStatus;
 import io.sunlog.core.log.AppliedEntry;
 import io.sunlog.core.log.Grant;
-import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.message.Standing;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.request.Outcome;
@@ -29,6 +28,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Production replicas on simulated time, driven by one thread. Replicas are named by their index.
@@ -138,16 +138,14 @@ public final class SimulatedCluster {
     return events.stream().filter(event -> event.kind() == kind).toList();
   }
 
-  /**
-   * Returns whether a replica took part in a quorum on a disk whose rollback no peer could detect,
-   * and had lost the state that {@code violation} concerns.
-   */
+  /** Returns whether {@code violation} follows from the one rollback outside the fault model. */
   public boolean isExplainedByUndetectedRollback(InvariantViolation violation) {
-    LogPosition agreedPosition = violation.getAgreedPosition();
-    return agreedPosition != null
-        && replicas.stream()
-            .anyMatch(
-                replica -> replica.getDiskMonitor().wasCountedWithoutStateAfter(agreedPosition));
+    return findRollbackEvidence(violation) != null;
+  }
+
+  /** Returns what traces {@code violation} to that rollback, or null. */
+  public @Nullable String findRollbackEvidence(InvariantViolation violation) {
+    return environment.logs.getRollbacks().findEvidence(violation);
   }
 
   public void runFor(Duration duration) {

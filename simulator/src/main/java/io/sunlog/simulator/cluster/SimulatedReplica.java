@@ -10,6 +10,7 @@ import io.sunlog.node.storage.StorageIdentity;
 import io.sunlog.node.storage.StorageOptions;
 import io.sunlog.simulator.disk.MemoryFileSystem;
 import io.sunlog.simulator.invariant.DiskMonitor;
+import io.sunlog.simulator.invariant.DiskMonitor.Alteration;
 import io.sunlog.simulator.invariant.InvariantViolation;
 import io.sunlog.simulator.invariant.MachineClock;
 import io.sunlog.simulator.invariant.RareState;
@@ -18,6 +19,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.EnumSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -228,20 +230,48 @@ public final class SimulatedReplica {
     killProcess();
     traceFault("wipe");
     fileSystem.wipe();
-    diskMonitor.observeAlteration();
+    diskMonitor.observeAlteration(Alteration.WIPE);
   }
 
-  /** Returns a copy of the data directory, for {@link #rollBackDisk}. */
+  /** Returns a copy of the data directory, for {@link #rollBackDisk} or {@link #restoreFiles}. */
   public MemoryFileSystem copyDisk() {
     return fileSystem.copy();
   }
 
-  /** Ends the process, and replaces its data directory with a copy of {@code backup}. */
+  /** Ends the process, and returns its volume to {@code backup}. The files keep their ids. */
   public void rollBackDisk(MemoryFileSystem backup) {
     killProcess();
-    traceFault("rollback");
+    traceFault("block-level rollback");
     fileSystem = backup.copy();
-    diskMonitor.observeAlteration();
+    diskMonitor.observeAlteration(Alteration.BLOCK_LEVEL_ROLLBACK);
+  }
+
+  /** Ends the process, and replaces its files with copies of those in {@code backup}. */
+  public void restoreFiles(MemoryFileSystem backup) {
+    killProcess();
+    traceFault("rollback by copy");
+    fileSystem = backup.copyFiles();
+    diskMonitor.observeAlteration(Alteration.ROLLBACK_BY_COPY);
+  }
+
+  /** Returns whether a process runs, and has no disk request pending. */
+  public boolean isDiskIdle() {
+    return process != null && process.isDiskIdle();
+  }
+
+  /**
+   * Reverts the running process with its memory and its disk. {@code snapshot} is this replica in
+   * another cluster, whose equal run has stopped earlier and must not continue.
+   */
+  public void revertMachine(SimulatedReplica snapshot, boolean revertsClocks) {
+    traceFault("revert with memory");
+    Objects.requireNonNull(process).revertMemory(Objects.requireNonNull(snapshot.process));
+    fileSystem = snapshot.fileSystem;
+    diskMonitor.observeAlteration(Alteration.BLOCK_LEVEL_ROLLBACK);
+    if (revertsClocks) {
+      long stepNanos = snapshot.clock.getNanos() - clock.getNanos();
+      clock.stepClocks(stepNanos, stepNanos);
+    }
   }
 
   /** Inverts a random bit of a random file. A running process continues. */
@@ -254,7 +284,7 @@ public final class SimulatedReplica {
     traceFault("corruption");
     corruption.accept(fileSystem);
     mayBeCorrupt = true;
-    diskMonitor.observeAlteration();
+    diskMonitor.observeAlteration(Alteration.CORRUPTION);
   }
 
   /** Keeps all disk requests from executing, until {@link #repairDiskSpeed}. */

@@ -1,11 +1,13 @@
 package io.sunlog.simulator.invariant;
 
+import io.sunlog.core.disk.Metadata;
+import io.sunlog.core.disk.RecoveredState;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.message.DiskMark;
 import io.sunlog.simulator.invariant.InvariantViolation.Kind;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Tracks, across restarts, whether one replica's disk holds all that the replica has promised. */
 public final class DiskMonitor {
@@ -17,18 +19,26 @@ public final class DiskMonitor {
     BEHIND
   }
 
-  private record Loss(LogPosition position, long term) {}
+  /** A fault that changes the files. */
+  public enum Alteration {
+    WIPE,
+    CORRUPTION,
+    /** The files are replaced by copies, with new ids. */
+    ROLLBACK_BY_COPY,
+    /** The volume returns to an earlier state, in which the files keep their ids. */
+    BLOCK_LEVEL_ROLLBACK
+  }
 
   private final Coverage coverage;
   private Condition condition = Condition.UNVERIFIED;
-  private LogPosition durablePosition = LogPosition.ORIGIN;
+  private @Nullable EntryNode durableLog;
   private DiskMark latestMark = DiskMark.NONE;
   private LogPosition lostPosition = LogPosition.ORIGIN;
   private DiskMark lostMark = DiskMark.NONE;
   private Map<Integer, DiskMark> savedPeerMarks = Map.of();
 
-  /** What the disk lacked in each vote or probe reply before it had caught up. */
-  private final Set<Loss> countedLosses = new HashSet<>();
+  private Alteration lastAlteration = Alteration.WIPE;
+  private boolean copied;
 
   /**
    * Whether the files have been altered since the last start. A running replica does not notice.
@@ -41,35 +51,59 @@ public final class DiskMonitor {
 
   /** Returns false from the loss of data, and for a new disk, until the replica has caught up. */
   public boolean isIntact() {
-    return condition == Condition.INTACT && !altered;
+    return condition == Condition.INTACT && !altered && !copied;
   }
 
-  /**
-   * Returns whether the triple fault outside the fault model has occurred: the disk lost durable
-   * state, no replying peer remembered a later mark, and the replica took part in an election, a
-   * read quorum or a deposed leader's commit before it had caught up. The lost state must include
-   * an entry after {@code agreedPosition}, or a later term.
-   */
-  public boolean wasCountedWithoutStateAfter(LogPosition agreedPosition) {
-    return countedLosses.stream()
-        .anyMatch(
-            loss -> loss.position().isAfter(agreedPosition) || loss.term() > agreedPosition.term());
-  }
-
-  /** Records a wipe, a rollback or a corruption. */
-  public void observeAlteration() {
+  public void observeAlteration(Alteration alteration) {
+    // A corruption that does no harm leaves the files as the earlier alteration made them.
+    if (alteration != Alteration.CORRUPTION || !altered) {
+      lastAlteration = alteration;
+    }
     altered = true;
   }
 
-  void observeStart(LogPosition recoveredPosition) {
+  /** Returns what the disk has lost since the last start, or null if it was not altered. */
+  @Nullable DiskLoss observeStart(RecoveredState recovered, EntryNode log, long nowNanos) {
+    byte[] stored = recovered.metadata();
+    Metadata metadata = stored == null ? null : Metadata.decodeMetadata(stored);
+    copied = recovered.copyEvidence() != null || (metadata != null && metadata.isCopied());
+    DiskLoss loss = null;
     if (altered) {
+      // The injected fault decides, so that storage which overlooks a copy gains no excuse.
+      copied |= lastAlteration == Alteration.ROLLBACK_BY_COPY;
+      boolean evident = lastAlteration == Alteration.WIPE || copied || recovered.damage() != null;
+      loss =
+          new DiskLoss(
+              lastAlteration,
+              evident,
+              nowNanos,
+              Objects.requireNonNullElse(durableLog, log),
+              log,
+              latestMark.term(),
+              metadata == null ? 0 : metadata.getTerm());
       altered = false;
       savedPeerMarks = Map.of();
       condition = Condition.UNVERIFIED;
-      lostPosition = durablePosition.isAfter(lostPosition) ? durablePosition : lostPosition;
+      lostPosition =
+          getDurablePosition().isAfter(lostPosition) ? getDurablePosition() : lostPosition;
       lostMark = latestMark;
     }
-    durablePosition = recoveredPosition;
+    durableLog = log;
+    return loss;
+  }
+
+  /** Returns whether the directory is a copy that has not caught up. */
+  boolean isCopied() {
+    return copied;
+  }
+
+  boolean isBehind() {
+    return condition == Condition.BEHIND;
+  }
+
+  /** Returns the term that the disk had before its losses, or 0 once it has caught up. */
+  long getLostTerm() {
+    return lostMark.term();
   }
 
   Map<Integer, DiskMark> getSavedPeerMarks() {
@@ -80,8 +114,11 @@ public final class DiskMonitor {
     savedPeerMarks = marks;
   }
 
-  void observeDurablePosition(LogPosition position) {
-    durablePosition = position;
+  void observeDurableWrite(EntryNode log, byte @Nullable [] metadata) {
+    durableLog = log;
+    if (copied && metadata != null) {
+      copied = Metadata.decodeMetadata(metadata).isCopied();
+    }
   }
 
   /** Records a mark that the replica has told a peer. */
@@ -92,10 +129,18 @@ public final class DiskMonitor {
     }
   }
 
+  /** Records a request for votes, which implies the candidate's own and carries no mark. */
+  void observeOwnVote(long term) {
+    if (term > latestMark.term()) {
+      latestMark = new DiskMark(latestMark.rejoin(), term, 0);
+    }
+  }
+
   void observeFlag(String reason) {
     if (isIntact()) {
       throw new InvariantViolation(Kind.INTACT_DISK_FLAGGED, reason);
     }
+    condition = Condition.UNVERIFIED;
   }
 
   void observeRejoin() {
@@ -114,25 +159,15 @@ public final class DiskMonitor {
     }
   }
 
-  /** Records a vote or a probe reply. */
-  void observeParticipation() {
-    if (condition == Condition.BEHIND) {
-      countedLosses.add(new Loss(lostPosition, lostMark.term()));
-    }
-  }
-
-  /** Records a voter's acknowledgement, which lets a deposed leader commit if its term is lost. */
-  void observeAcknowledgement(long term) {
-    if (term < lostMark.term()) {
-      observeParticipation();
-    }
-  }
-
   /** A log from before the lost mark's term may still allow a second vote in that term. */
   private boolean hasCaughtUp(DiskMark mark) {
     return !lostMark.isAfter(mark)
-        && !lostPosition.isAfter(durablePosition)
-        && durablePosition.term() >= lostMark.term();
+        && !lostPosition.isAfter(getDurablePosition())
+        && getDurablePosition().term() >= lostMark.term();
+  }
+
+  private LogPosition getDurablePosition() {
+    return durableLog == null ? LogPosition.ORIGIN : durableLog.position;
   }
 
   private void markIntact() {

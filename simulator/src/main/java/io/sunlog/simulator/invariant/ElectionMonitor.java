@@ -12,7 +12,7 @@ import java.util.Set;
 /** Checks the votes that one start of a replica casts, and the elections that it wins. */
 final class ElectionMonitor {
   private final LogMonitor logs;
-  private final DiskMonitor disk;
+
   private final PromotionMonitor promotion;
   private final Membership membership;
   private final int self;
@@ -20,10 +20,9 @@ final class ElectionMonitor {
   private final Map<Long, Integer> votersByTerm = new HashMap<>();
   private final Set<Long> unanimousTerms = new HashSet<>();
 
-  ElectionMonitor(
-      LogMonitor logs, DiskMonitor disk, PromotionMonitor promotion, int self, long bootId) {
+  ElectionMonitor(LogMonitor logs, PromotionMonitor promotion, int self, long bootId) {
     this.logs = logs;
-    this.disk = disk;
+
     this.promotion = promotion;
     this.self = self;
     this.bootId = bootId;
@@ -51,13 +50,11 @@ final class ElectionMonitor {
     if (!unanimousTerms.contains(term)) {
       promotion.requireVoter("voted in term " + term);
     }
-    disk.observeParticipation();
   }
 
   void observeElectionWin(long term) {
-    int voteCount =
-        ReplicaSets.countMembers(
-            votersByTerm.getOrDefault(term, ReplicaSets.EMPTY) | ReplicaSets.of(self));
+    int voters = votersByTerm.getOrDefault(term, ReplicaSets.EMPTY) | ReplicaSets.of(self);
+    int voteCount = ReplicaSets.countMembers(voters);
     int count = membership.getReplicaCount();
     // Computed here, so that a wrong size in the core does not also weaken the check.
     int requiredCount = promotion.isVoter() ? count - Math.min(2, (count - 1) / 2) : count;
@@ -67,8 +64,7 @@ final class ElectionMonitor {
           "%s won term %d with %d votes, not %d"
               .formatted(membership.getId(self), term, voteCount, requiredCount));
     }
-    disk.observeParticipation();
-    logs.observeElectionWinner(term, self);
+    logs.observeElectionWinner(term, self, voters);
     logs.getCoverage().countState(RareState.ELECTION_WON);
   }
 }

@@ -51,6 +51,14 @@ final class EntryNode {
     return node;
   }
 
+  EntryNode findCommonAncestor(EntryNode other) {
+    EntryNode node = this;
+    while (!other.contains(node)) {
+      node = node.getParent();
+    }
+    return node;
+  }
+
   boolean contains(EntryNode other) {
     return findAncestor(other.getIndex()).position.equals(other.position);
   }

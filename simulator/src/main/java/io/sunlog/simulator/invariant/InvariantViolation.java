@@ -1,6 +1,5 @@
 package io.sunlog.simulator.invariant;
 
-import io.sunlog.core.log.LogPosition;
 import org.jspecify.annotations.Nullable;
 
 /** Ends a simulation that has broken an invariant or a promise. */
@@ -30,6 +29,8 @@ public final class InvariantViolation extends RuntimeException {
     /** A learner became a voter without meeting any of the three conditions. */
     INVALID_PROMOTION,
     INTACT_DISK_FLAGGED,
+    /** A replica stayed a voter after a peer had reported a later mark than its own. */
+    LATER_MARK_IGNORED,
     /** A replica reported an earlier mark of a peer than it had seen and had had time to save. */
     PEER_MARK_FORGOTTEN,
     /** A replica voted before the end of a promise to withhold its vote. */
@@ -56,7 +57,7 @@ public final class InvariantViolation extends RuntimeException {
     LIVENESS
   }
 
-  private transient @Nullable LogPosition agreedPosition;
+  private transient @Nullable Divergence divergence;
 
   public InvariantViolation(Kind kind, String message) {
     this(kind, message, null);
@@ -66,16 +67,14 @@ public final class InvariantViolation extends RuntimeException {
     super(kind + ": " + message, cause);
   }
 
-  /** Creates a violation in which two sides agree up to {@code agreedPosition}, and no further. */
-  static InvariantViolation createDivergence(
-      Kind kind, LogPosition agreedPosition, String message) {
+  /** Creates a violation that a rolled-back disk can have caused. */
+  static InvariantViolation createDivergence(Kind kind, Divergence divergence, String message) {
     InvariantViolation violation = new InvariantViolation(kind, message);
-    violation.agreedPosition = agreedPosition;
+    violation.divergence = divergence;
     return violation;
   }
 
-  /** Returns null unless a disk that lost the state after this position could be the cause. */
-  public @Nullable LogPosition getAgreedPosition() {
-    return agreedPosition;
+  @Nullable Divergence getDivergence() {
+    return divergence;
   }
 }

@@ -29,6 +29,8 @@ public final class LogMonitor {
 
   private final List<AppliedEntry> applied = new ArrayList<>();
   private final Map<Long, Integer> winnersByTerm = new HashMap<>();
+  private final Map<Long, Integer> votersByTerm = new HashMap<>();
+  private final RollbackAudit rollbacks;
   private final TermLeaseMonitor termLeases;
   private final ReadMonitor reads;
   private final GrantMonitor grants;
@@ -40,7 +42,8 @@ public final class LogMonitor {
     this.membership = membership;
     this.coverage = coverage;
     termLeases = new TermLeaseMonitor(membership, coverage, clocks);
-    reads = new ReadMonitor(coverage, index -> committed.get((int) index).position);
+    rollbacks = new RollbackAudit(this, trueClock);
+    reads = new ReadMonitor(coverage, trueClock, index -> committed.get((int) index));
     grants = new GrantMonitor(coverage, trueClock, reads::getCommandScope);
     newest = new EntryNode(membership.getInitialConfiguration());
     nodes.put(newest.position, newest);
@@ -54,6 +57,10 @@ public final class LogMonitor {
 
   public ReadMonitor getReads() {
     return reads;
+  }
+
+  public RollbackAudit getRollbacks() {
+    return rollbacks;
   }
 
   public GrantMonitor getGrants() {
@@ -174,7 +181,7 @@ public final class LogMonitor {
     if (index > applied.size() + 1 || !Objects.equals(record.entry(), committed.get(index).entry)) {
       throw InvariantViolation.createDivergence(
           Kind.LOST_COMMITTED_ENTRY,
-          committed.get(index - 1).position,
+          new Divergence.ForkedLog(getNode(record.entry().getPosition()), committed.get(index)),
           "entry %s is applied, but %s is committed"
               .formatted(record.entry(), committed.get(index).entry));
     }
@@ -208,12 +215,18 @@ public final class LogMonitor {
     }
   }
 
-  void observeElectionWinner(long term, int winner) {
+  /** Returns the set of replicas that elected the first leader of {@code term}. */
+  int getVoters(long term) {
+    return votersByTerm.getOrDefault(term, ReplicaSets.EMPTY);
+  }
+
+  void observeElectionWinner(long term, int winner, int voters) {
+    votersByTerm.putIfAbsent(term, voters);
     Integer earlier = winnersByTerm.put(term, winner);
     if (earlier != null) {
       throw InvariantViolation.createDivergence(
           Kind.SECOND_LEADER,
-          new LogPosition(term - 1, Long.MAX_VALUE),
+          new Divergence.SecondLeader(term, getVoters(term), voters),
           "%s and %s have both won term %d"
               .formatted(membership.getId(earlier), membership.getId(winner), term));
     }
@@ -262,13 +275,10 @@ public final class LogMonitor {
 
   private static void requireAncestor(EntryNode log, EntryNode committedEntry) {
     if (!log.contains(committedEntry)) {
-      EntryNode agreed = committedEntry;
-      while (!log.contains(agreed)) {
-        agreed = agreed.getParent();
-      }
+
       throw InvariantViolation.createDivergence(
           Kind.LOST_COMMITTED_ENTRY,
-          agreed.position,
+          new Divergence.ForkedLog(log, committedEntry),
           "the leader's log that ends at %s lacks the committed %s"
               .formatted(log.position, committedEntry.position));
     }

@@ -9,7 +9,7 @@ import java.util.Map;
 
 /**
  * Checks that one start of a replica remembers its peers' marks. Without this check, a replica that
- * forgot them would look like the triple fault that is outside the fault model.
+ * forgot them would look like the one rollback that is outside the fault model.
  */
 final class PeerMarkMonitor {
   /** Marks are saved every second. Heartbeats count only the time in which a save is possible. */

@@ -15,13 +15,14 @@ import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.simulator.invariant.InvariantViolation.Kind;
 import java.util.ArrayDeque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Follows the log of one start of a replica, and passes its inputs and outputs to the monitors of
  * each rule.
  */
 public final class ProcessMonitor {
-  private record PendingWrite(long sequence, EntryNode last) {}
+  private record PendingWrite(long sequence, EntryNode last, byte @Nullable [] metadata) {}
 
   private final LogMonitor logs;
   private final DiskMonitor disk;
@@ -29,6 +30,7 @@ public final class ProcessMonitor {
   private final PeerMarkMonitor peerMarks;
   private final PromotionMonitor promotion;
   private final ElectionMonitor elections;
+  private final ParticipationMonitor participation;
   private final Coverage coverage;
   private final int self;
   private final long bootId;
@@ -52,8 +54,7 @@ public final class ProcessMonitor {
     this.bootId = bootId;
     coverage = logs.getCoverage();
     leases = new LeaseMessageMonitor(logs, self, bootId);
-    promotion = new PromotionMonitor(logs, disk, self, bootId, recovered);
-    elections = new ElectionMonitor(logs, disk, promotion, self, bootId);
+
     SnapshotDescriptor snapshot = recovered.snapshot();
     last =
         logs.observeEntries(
@@ -61,12 +62,26 @@ public final class ProcessMonitor {
             recovered.entries());
     quorumsBeforeFlush = last.quorums;
     durable = last;
-    disk.observeStart(last.position);
+    RollbackAudit audit = logs.getRollbacks();
+    DiskLoss loss = disk.observeStart(recovered, last, audit.getNowNanos());
+    if (loss != null) {
+      audit.recordLoss(self, loss);
+    }
+    promotion = new PromotionMonitor(logs, disk, self, bootId, recovered);
+    elections = new ElectionMonitor(logs, promotion, self, bootId);
+    participation = new ParticipationMonitor(audit, disk, promotion, () -> last, self);
     peerMarks = new PeerMarkMonitor(disk);
     if (recovered.damage() != null) {
       coverage.countState(RareState.DAMAGED_DISK_DETECTED);
     }
     countRefusedTakeover();
+  }
+
+  /** Observes that the log is again that of {@code snapshot}, which monitors an equal run. */
+  public void observeRevert(ProcessMonitor snapshot) {
+    last = logs.getNode(snapshot.last.position);
+    durable = last;
+    promotion.observeRevert(snapshot.promotion);
   }
 
   public void observeFlushStart() {
@@ -76,6 +91,7 @@ public final class ProcessMonitor {
   public void observeReceivedMessage(int sender, long senderBootId, Message message) {
     leases.observeReceivedMessage(message);
     promotion.observeReceivedMessage(sender, senderBootId, message);
+    participation.observeReceivedMessage(sender, senderBootId, message);
     switch (message) {
       case Message.Heartbeat heartbeat -> peerMarks.observeReceivedHeartbeat(heartbeat);
       case Message.VoteRequest request -> elections.observeVoteRequest(request);
@@ -90,6 +106,7 @@ public final class ProcessMonitor {
 
   public void observeSentMessage(int recipients, Message message) {
     leases.observeSentMessage(recipients, message);
+    participation.observeSentMessage(recipients, message);
     switch (message) {
       case Message.HeartbeatReply reply -> {
         peerMarks.observeSentReply(Integer.numberOfTrailingZeros(recipients), reply.knownMark());
@@ -111,22 +128,21 @@ public final class ProcessMonitor {
         disk.observeMark(reply.mark());
         if (reply.voter()) {
           promotion.requireVoter("acknowledged entries as a voter");
-          disk.observeAcknowledgement(reply.term());
         }
       }
-      case Message.VoteRequest request -> elections.observeVoteRequest(request);
+      case Message.VoteRequest request -> {
+        elections.observeVoteRequest(request);
+        if (!request.preVote()) {
+          disk.observeOwnVote(request.term());
+        }
+      }
       case Message.VoteReply reply -> {
         disk.observeMark(reply.mark());
         if (!reply.preVote()) {
           elections.observeVote(reply.term());
         }
       }
-      case Message.ProbeReply _ -> {
-        promotion.requireVoter("answered a read probe");
-        disk.observeParticipation();
-      }
-      // A gateway counts its own state in its rounds.
-      case Message.ReadProbe probe when probe.gateway() == self -> disk.observeParticipation();
+      case Message.ProbeReply _ -> promotion.requireVoter("answered a read probe");
       default -> {}
     }
   }
@@ -154,7 +170,7 @@ public final class ProcessMonitor {
         PendingWrite write = pendingWrites.removeFirst();
         durable = write.last();
         countDurableEntries();
-        disk.observeDurablePosition(write.last().position);
+        disk.observeDurableWrite(write.last(), write.metadata());
       }
     } else if (event instanceof DiskEvent.EntriesRead read && !read.entries().isEmpty()) {
       coverage.countState(RareState.ENTRIES_READ_FROM_DISK);
@@ -165,8 +181,11 @@ public final class ProcessMonitor {
     leases.observeEvent(event, detail);
     switch (event) {
       case ELECTION_STARTED -> logs.observeElectionStart();
-      case ELECTION_WON ->
-          elections.observeElectionWin(Long.parseLong(detail.substring("term ".length())));
+      case ELECTION_WON -> {
+        long term = Long.parseLong(detail.substring("term ".length()));
+        participation.observeVote(term);
+        elections.observeElectionWin(term);
+      }
       case HANDOFF_COMPLETED -> {
         promotion.requireVoter("took over");
         takeoverIndex = Long.parseLong(detail.substring("at index ".length()));
@@ -228,7 +247,7 @@ public final class ProcessMonitor {
       logs.getGrants().observeInstalledSnapshot(self, resetTo);
     }
     last = logs.observeEntries(last.findAncestor(write.truncateFrom() - 1), write.entries());
-    pendingWrites.addLast(new PendingWrite(write.sequence(), last));
+    pendingWrites.addLast(new PendingWrite(write.sequence(), last, write.metadata()));
     for (LogEntry entry : write.entries()) {
       if (!entry.isClientCommand()) {
         observeProtocolEntry(entry);

@@ -6,7 +6,9 @@ import io.sunlog.core.disk.RecoveredState;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.message.DiskMark;
+import io.sunlog.core.message.DiskReport;
 import io.sunlog.core.message.Message;
+import io.sunlog.core.message.Standing;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.simulator.invariant.InvariantViolation.Kind;
@@ -16,11 +18,16 @@ final class PromotionMonitor {
   private final DiskMonitor disk;
   private final Membership membership;
   private final Coverage coverage;
+  private final RollbackAudit audit;
+  private final long startNanos;
   private final int self;
   private final long bootId;
+  private final boolean copied;
   private final long[] peerBootIds;
   private DiskMark startMark = DiskMark.NONE;
+  private DiskMark reportedMark = DiskMark.NONE;
   private int vouchingPeers;
+  private int reliablePeers;
   private int refusingPeers;
   private boolean flagged;
   private boolean rejoinEntrySeen;
@@ -34,9 +41,16 @@ final class PromotionMonitor {
     this.bootId = bootId;
     membership = logs.getMembership();
     coverage = logs.getCoverage();
+    audit = logs.getRollbacks();
+    startNanos = audit.getNowNanos();
+    copied = disk.isCopied();
     peerBootIds = new long[membership.getReplicaCount()];
     // Taken from the disk, so that a core which overlooks damage does not also weaken the check.
     flagged = recovered.damage() != null || recovered.metadata() == null;
+  }
+
+  boolean isPromotionStarted() {
+    return promotionStarted;
   }
 
   boolean isVoter() {
@@ -46,19 +60,35 @@ final class PromotionMonitor {
   void observeReceivedMessage(int sender, long senderBootId, Message message) {
     switch (message) {
       case Message.Heartbeat _ -> peerBootIds[sender] = senderBootId;
-      case Message.HeartbeatReply reply
-          when !promotionStarted && reply.requesterBootId() == bootId -> {
-        if (!reply.disk().knownMark().isAfter(startMark)) {
-          vouchingPeers |= ReplicaSets.of(sender);
-        } else if (peerBootIds[sender] == senderBootId) {
-          refusingPeers |= ReplicaSets.of(sender);
-        }
-      }
+      case Message.HeartbeatReply reply when isHandled(sender, senderBootId, reply) ->
+          observeReport(sender, reply.disk());
       default -> {}
     }
   }
 
+  /** Returns whether {@code reply} is for this start, and from the known start of its sender. */
+  boolean isHandled(int sender, long senderBootId, Message.HeartbeatReply reply) {
+    return reply.requesterBootId() == bootId && peerBootIds[sender] == senderBootId;
+  }
+
+  private void observeReport(int sender, DiskReport report) {
+    if (voter) {
+      reportedMark = report.knownMark().isAfter(reportedMark) ? report.knownMark() : reportedMark;
+    } else if (report.knownMark().isAfter(startMark)) {
+      refusingPeers |= ReplicaSets.of(sender);
+    } else {
+      vouchingPeers |= ReplicaSets.of(sender);
+      reliablePeers |= report.reliable() ? ReplicaSets.of(sender) : ReplicaSets.EMPTY;
+    }
+  }
+
   void observeSentHeartbeat(Message.Heartbeat heartbeat) {
+    if (voter && heartbeat.standing() == Standing.VOTER && reportedMark.isAfter(heartbeat.mark())) {
+      throw new InvariantViolation(
+          Kind.LATER_MARK_IGNORED,
+          "%s is a voter at %s, although a peer has reported %s"
+              .formatted(membership.getId(self), heartbeat.mark(), reportedMark));
+    }
     startMark = voter ? startMark : heartbeat.mark();
   }
 
@@ -74,6 +104,10 @@ final class PromotionMonitor {
     if (!promotionStarted && write.metadata() != null) {
       observeLearnerMetadata(new Metadata(write.metadata(), membership.getReplicaCount()));
     }
+  }
+
+  void observeRevert(PromotionMonitor snapshot) {
+    reportedMark = snapshot.reportedMark;
   }
 
   void observeFlag(String detail) {
@@ -107,16 +141,21 @@ final class PromotionMonitor {
       return;
     }
     promotionStarted = true;
-    boolean vouchedFor =
-        !flagged
-            && refusingPeers == ReplicaSets.EMPTY
-            && ReplicaSets.countMembers(vouchingPeers) >= membership.getElectionQuorum() - 1;
+    boolean vouchedFor = !flagged && refusingPeers == ReplicaSets.EMPTY && hasEnoughVouchingPeers();
     if (!rejoinEntrySeen && !vouchedFor) {
       throw new InvariantViolation(
           Kind.INVALID_PROMOTION,
           "%s has no rejoin entry; flagged %b, vouching peer set %d, refusing peer set %d"
               .formatted(membership.getId(self), flagged, vouchingPeers, refusingPeers));
     }
+  }
+
+  private boolean hasEnoughVouchingPeers() {
+    boolean waited = audit.getNowNanos() - startNanos >= RollbackAudit.MIN_HOLDER_WAIT;
+    return ReplicaSets.countMembers(vouchingPeers) == membership.getReplicaCount() - 1
+        || (!copied
+            && ReplicaSets.countMembers(reliablePeers)
+                >= membership.getElectionQuorum() - (waited ? 1 : 0));
   }
 
   void requireVoter(String action) {

@@ -1,7 +1,6 @@
 package io.sunlog.simulator.invariant;
 
 import io.sunlog.core.log.AppliedEntry;
-import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.tuning.ReadStrategy;
@@ -12,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 
 /**
  * Compares each answer with a reference inventory, which has every entry that any replica has
@@ -19,18 +19,21 @@ import java.util.function.LongFunction;
  */
 public final class ReadMonitor {
   private final Coverage coverage;
-  private final LongFunction<LogPosition> committedPositions;
+  private final LongSupplier trueClock;
+  private final LongFunction<EntryNode> committedEntries;
   private StateMachine reference = new InventoryFactory().createEmpty();
   private long appliedIndex;
   private int resetCount;
 
-  ReadMonitor(Coverage coverage, LongFunction<LogPosition> committedPositions) {
-    this.committedPositions = committedPositions;
+  ReadMonitor(Coverage coverage, LongSupplier trueClock, LongFunction<EntryNode> committedEntries) {
+    this.committedEntries = committedEntries;
     this.coverage = coverage;
+    this.trueClock = trueClock;
   }
 
   /** Returns the check for the outcome of {@code query}, which is submitted at this instant. */
-  public Consumer<Outcome> createCheck(byte[] query) {
+  public Consumer<Outcome> createCheck(int gateway, byte[] query) {
+    long submissionNanos = trueClock.getAsLong();
     long submissionIndex = appliedIndex;
     int submissionResetCount = resetCount;
     byte[] expected = reference.executeQuery(query);
@@ -41,7 +44,12 @@ public final class ReadMonitor {
         if (!Arrays.equals(answer.result(), expected)) {
           throw InvariantViolation.createDivergence(
               Kind.OUTDATED_READ,
-              committedPositions.apply(answer.index()),
+              new Divergence.OutdatedRead(
+                  gateway,
+                  answer.strategy(),
+                  submissionNanos,
+                  answer.index(),
+                  committedEntries.apply(submissionIndex)),
               "a %s read at index %d differs from the state at its submission, at index %d"
                   .formatted(answer.strategy(), answer.index(), submissionIndex));
         }

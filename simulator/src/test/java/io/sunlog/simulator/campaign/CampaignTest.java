@@ -2,6 +2,7 @@ package io.sunlog.simulator.campaign;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sunlog.simulator.invariant.RareState;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -28,6 +29,22 @@ class CampaignTest {
       assertThat(summary.seedCounts())
           .allSatisfy((state, count) -> assertThat(count).as(state.name()).isPositive());
     }
+  }
+
+  @Test
+  void findsNoViolationWithFrequentRollbacks() throws Exception {
+    Campaign.Summary summary =
+        Campaign.runSeeds(
+            1,
+            200,
+            2,
+            seed ->
+                Simulation.runSeed(
+                    seed, Simulation.ANY_REPLICA_COUNT, FaultProfile.ROLLBACKS, null));
+
+    assertThat(summary.failures()).isEmpty();
+    assertThat(summary.excludedCount()).isLessThanOrEqualTo(1);
+    assertThat(summary.seedCounts().get(RareState.OLD_DISK_REFUSED)).isGreaterThan(80);
   }
 
   @Test

@@ -1,0 +1,10 @@
+package io.sunlog.simulator.campaign;
+
+/** The mix of faults in a random run. */
+public enum FaultProfile {
+  /** A random subset of all faults. */
+  STANDARD,
+
+  /** Every third fault is a rollback to a recent copy, among crashes, pauses and partitions. */
+  ROLLBACKS
+}

@@ -1,0 +1,265 @@
+package io.sunlog.simulator.invariant;
+
+import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.tuning.ReadStrategy;
+import io.sunlog.simulator.invariant.Participation.Contact;
+import io.sunlog.simulator.invariant.Participation.Kind;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Traces a violation to the one case outside the fault model: every holder of a write or a vote was
+ * unreachable or had lost it, and one of them, after a block-level rollback without evidence, was
+ * in the very quorum that missed it.
+ */
+public final class RollbackAudit {
+  /** The protocol's wait for the holders, in true time, less a margin for the clocks' errors. */
+  static final long MIN_HOLDER_WAIT = 3500 * Timeouts.MILLISECOND;
+
+  private final LogMonitor logs;
+  private final LongSupplier trueClock;
+  private final Map<Integer, List<DiskLoss>> lossesByReplica = new HashMap<>();
+  private final List<Participation> participations = new ArrayList<>();
+
+  RollbackAudit(LogMonitor logs, LongSupplier trueClock) {
+    this.logs = logs;
+    this.trueClock = trueClock;
+  }
+
+  /** Returns the evidence that {@code violation} follows from that case, or null if it does not. */
+  public @Nullable String findEvidence(InvariantViolation violation) {
+    Divergence divergence = violation.getDivergence();
+    return divergence == null
+        ? null
+        : findFirst(
+            participations.stream()
+                .map(participation -> traceDivergence(divergence, participation)));
+  }
+
+  long getNowNanos() {
+    return trueClock.getAsLong();
+  }
+
+  void recordLoss(int replica, DiskLoss loss) {
+    lossesByReplica.computeIfAbsent(replica, _ -> new ArrayList<>()).addFirst(loss);
+  }
+
+  void recordParticipation(Participation participation) {
+    participations.add(participation);
+  }
+
+  private @Nullable String traceDivergence(Divergence divergence, Participation participation) {
+    return switch (divergence) {
+      case Divergence.ForkedLog(EntryNode first, EntryNode second) ->
+          first.position.isAfter(second.position)
+              ? traceFork(second, first, participation)
+              : traceFork(first, second, participation);
+      case Divergence.SecondLeader(long term, int firstVoters, int secondVoters) ->
+          participation.kind() == Kind.VOTE
+                  && participation.subject() == term
+                  && ReplicaSets.contains(firstVoters & secondVoters, participation.replica())
+              ? traceLostVote(term, participation)
+              : null;
+      case Divergence.OutdatedRead read -> traceRead(read, participation);
+    };
+  }
+
+  /** The replica either elected the later log's first leader, or let a deposed leader commit. */
+  private @Nullable String traceFork(
+      EntryNode earlier, EntryNode later, Participation participation) {
+    long commonIndex = earlier.findCommonAncestor(later).getIndex();
+    List<EntryNode> missed = listTermStarts(earlier, commonIndex);
+    List<Long> laterTerms =
+        listTermStarts(later, commonIndex).stream().map(node -> node.position.term()).toList();
+    if (participation.kind() == Kind.VOTE && laterTerms.contains(participation.subject())) {
+      return findFirst(
+          missed.stream()
+              .filter(entry -> entry.position.term() < participation.subject())
+              .map(entry -> traceLostEntry(entry, participation)));
+    }
+    return participation.kind() == Kind.SUPPORT_OF_TERM
+            && participation.subject() == earlier.position.term()
+        ? findFirst(
+            laterTerms.stream()
+                .filter(term -> term > participation.subject())
+                .map(term -> traceLostVote(term, participation)))
+        : null;
+  }
+
+  /** The replica either was in the read's quorum, or confirmed the term of a deposed leader. */
+  private @Nullable String traceRead(Divergence.OutdatedRead read, Participation participation) {
+    if (read.strategy() == ReadStrategy.QUORUM) {
+      return participation.kind() == Kind.PROBE_REPLY
+              && participation.subject() == read.gateway()
+              && participation.timeNanos() >= read.submissionNanos()
+          ? findFirst(
+              Stream.iterate(
+                      read.applied(),
+                      entry -> entry.getIndex() > read.answerIndex(),
+                      EntryNode::getParent)
+                  .map(entry -> traceLostEntry(entry, participation)))
+          : null;
+    }
+    return participation.kind() == Kind.SUPPORT_OF_TERM
+            && participation.timeNanos() >= read.submissionNanos() - Timeouts.VOTE_WITHHOLDING
+        ? findFirst(
+            listTermStarts(read.applied(), read.answerIndex()).stream()
+                .filter(entry -> entry.position.term() > participation.subject())
+                .map(entry -> traceLostVote(entry.position.term(), participation)))
+        : null;
+  }
+
+  private @Nullable String traceLostEntry(EntryNode entry, Participation participation) {
+    if (participation.log().contains(entry)
+        || participation.contacts().values().stream()
+            .anyMatch(peer -> isEntryAvailable(entry, peer, participation))) {
+      return null;
+    }
+    return describeCase(
+        "entry %d of term %d".formatted(entry.getIndex(), entry.position.term()),
+        entry.durableReplicas,
+        loss -> loss.includesEntry(entry),
+        participation,
+        holder -> {
+          Contact contact = Objects.requireNonNull(participation.contacts().get(holder));
+          if (!containsEntry(contact.vouchedPosition(), entry)) {
+            return "received it only after it had vouched";
+          }
+          return isConnected(contact, participation)
+              ? "had replied, but still could not be elected when the wait for it ended"
+              : "was unreachable from " + formatTime(contact.lastReplyNanos());
+        });
+  }
+
+  /** A replica that was shown the entry may only give up on a holder that cannot be elected. */
+  private boolean isEntryAvailable(EntryNode entry, Contact peer, Participation participation) {
+    boolean shown = containsEntry(peer.vouchedPosition(), entry);
+    if (participation.kind() != Kind.VOTE) {
+      return shown;
+    }
+    return (shown && participation.timeNanos() - participation.startNanos() < MIN_HOLDER_WAIT)
+        || (containsEntry(peer.lastPosition(), entry)
+            && isConnected(peer, participation)
+            && peer.electable());
+  }
+
+  private @Nullable String traceLostVote(long term, Participation participation) {
+    if (participation.contacts().values().stream().anyMatch(peer -> peer.vouchedTerm() >= term)) {
+      return null;
+    }
+    return describeCase(
+        "the vote in term " + term,
+        logs.getVoters(term),
+        loss -> loss.includesTerm(term),
+        participation,
+        _ -> "entered that term only after it had vouched");
+  }
+
+  /**
+   * Returns null unless the replica of {@code participation} is among {@code holders}, and lost
+   * {@code state} without evidence. {@code describeReplier} is asked about the intact holders that
+   * have replied.
+   */
+  private @Nullable String describeCase(
+      String state,
+      int holders,
+      Predicate<DiskLoss> includesState,
+      Participation participation,
+      IntFunction<String> describeReplier) {
+    DiskLoss latestLoss = findLoss(participation.replica(), participation, _ -> true);
+    if (!ReplicaSets.contains(holders, participation.replica())
+        || findLoss(participation.replica(), participation, includesState) == null
+        || latestLoss == null
+        || latestLoss.evident()) {
+      return null;
+    }
+    List<String> findings = new ArrayList<>();
+    for (int holder = 0; holder < logs.getMembership().getReplicaCount(); holder++) {
+      if (!ReplicaSets.contains(holders, holder)) {
+        continue;
+      }
+      DiskLoss loss =
+          holder == participation.replica()
+              ? latestLoss
+              : findLoss(holder, participation, includesState);
+      String finding;
+      if (loss != null) {
+        finding =
+            "restarted without it at %s after a %s"
+                .formatted(formatTime(loss.startNanos()), loss.cause());
+      } else if (participation.contacts().containsKey(holder)) {
+        finding = describeReplier.apply(holder);
+      } else {
+        finding = "was unreachable, with no reply since " + formatTime(participation.startNanos());
+      }
+      findings.add(logs.getMembership().getId(holder) + " " + finding);
+    }
+    return "%s %s at %s without %s. Its holders: %s"
+        .formatted(
+            logs.getMembership().getId(participation.replica()),
+            switch (participation.kind()) {
+              case VOTE -> "voted in term " + participation.subject();
+              case PROBE_REPLY ->
+                  "was in a read quorum of "
+                      + logs.getMembership().getId((int) participation.subject());
+              case SUPPORT_OF_TERM -> "was a voter in term " + participation.subject();
+            },
+            formatTime(participation.timeNanos()),
+            state,
+            String.join("; ", findings));
+  }
+
+  /**
+   * Returns the latest loss of {@code replica} before {@code participation} that meets {@code
+   * condition}.
+   */
+  private @Nullable DiskLoss findLoss(
+      int replica, Participation participation, Predicate<DiskLoss> condition) {
+    return lossesByReplica.getOrDefault(replica, List.of()).stream()
+        .filter(loss -> loss.startNanos() <= participation.timeNanos() && condition.test(loss))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** A leader can report a position before the monitors have seen its entry. */
+  private boolean containsEntry(LogPosition lastPosition, EntryNode entry) {
+    return logs.isKnown(lastPosition)
+        ? logs.getNode(lastPosition).contains(entry)
+        : lastPosition.isAfter(entry.position);
+  }
+
+  private static boolean isConnected(Contact peer, Participation participation) {
+    return participation.timeNanos() - peer.lastReplyNanos() < Timeouts.CONTACT;
+  }
+
+  /** Returns the first entry of each term among those of {@code log} after {@code index}. */
+  private static List<EntryNode> listTermStarts(EntryNode log, long index) {
+    List<EntryNode> starts = new ArrayList<>();
+    for (EntryNode node = log; node.getIndex() > index; node = node.getParent()) {
+      EntryNode parent = node.getParent();
+      if (parent.getIndex() <= index || parent.position.term() != node.position.term()) {
+        starts.addFirst(node);
+      }
+    }
+    return starts;
+  }
+
+  private static @Nullable String findFirst(Stream<@Nullable String> results) {
+    return results.filter(Objects::nonNull).findFirst().orElse(null);
+  }
+
+  private static String formatTime(long nanos) {
+    return String.format(Locale.ROOT, "%.3f s", nanos / 1e9);
+  }
+}
