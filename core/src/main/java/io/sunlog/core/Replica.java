@@ -14,6 +14,7 @@ import io.sunlog.core.election.TermState;
 import io.sunlog.core.election.Voter;
 import io.sunlog.core.feed.FeedCoverage;
 import io.sunlog.core.feed.FeedHistory;
+import io.sunlog.core.feed.SnapshotOfferGate;
 import io.sunlog.core.gateway.Gateway;
 import io.sunlog.core.gateway.Router;
 import io.sunlog.core.host.BatchExecutor;
@@ -90,6 +91,7 @@ public final class Replica {
   private final Administrator administrator;
   private final Gateway gateway;
   private final FeedHistory feedHistory;
+  private final SnapshotOfferGate offerGate;
   private final Reporter reporter;
 
   private final ReplicaContext.Stopwatch sinceHeartbeat;
@@ -143,6 +145,7 @@ public final class Replica {
             administrator,
             new DisasterRecovery(context, local, recovery, candidate));
     gateway = new Gateway(context, local, recovery, router, executors, loadMeter);
+    offerGate = new SnapshotOfferGate(local, applier::getAppliedIndex);
     feedHistory = new FeedHistory(context, local, router::isServing);
     reporter =
         new Reporter(
@@ -282,8 +285,9 @@ public final class Replica {
     reads.flush();
     administrator.completeAppliedChanges();
     snapshotter.saveSnapshotIfDue();
-    feedHistory.flush();
     applier.executeQueuedWork();
+    offerGate.flush();
+    feedHistory.flush();
     recovery.promoteIfEligible();
     flushDisk();
     local.log().evictThrough(Math.min(applier.getAppliedIndex(), local.disk().getDurableIndex()));
@@ -400,7 +404,9 @@ public final class Replica {
       }
       case Message.SnapshotOffer offer -> {
         if (enterTerm(offer.term()) && commitGuard.admitsSnapshot(sender, offer.term())) {
-          snapshotReceiver.handleOffer(sender, offer.snapshot());
+          offerGate.deferOffer(
+              offer.snapshot().position(),
+              () -> snapshotReceiver.handleOffer(sender, offer.snapshot()));
         }
       }
       case Message.DemandReport report -> tuner.receiveScopeDemand(sender, report.demand());

@@ -6,7 +6,8 @@ import java.util.List;
 /**
  * The result of one read of the change feed.
  *
- * @param firstIndex the first index that the feed keeps
+ * @param firstIndex the first index that the feed keeps; if no replica keeps the requested index,
+ *     the next index that may be kept
  * @param lastIndex the last readable index; below {@code firstIndex} if the feed is empty
  * @param records consecutive records from the requested index; empty if that index is below {@code
  *     firstIndex} or above {@code lastIndex}

@@ -62,7 +62,7 @@ public interface SunlogNode extends AutoCloseable {
   /** Reconnects to the peer with the index {@code replica} at {@code address}, if that differs. */
   void setPeerAddress(int replica, InetSocketAddress address);
 
-  /** Returns the first index that the change feed keeps, without blocking. */
+  /** Returns the first index of the change feed, which may be only on a peer, without blocking. */
   long getFirstFeedIndex();
 
   /** Returns the last readable index of the change feed, without blocking. */
@@ -73,7 +73,10 @@ public interface SunlogNode extends AutoCloseable {
 
   /**
    * Reads at most {@code maxRecordCount} records, and about {@code maxBytes}, of the change feed
-   * from {@code fromIndex}. This blocks the calling thread on disk reads.
+   * from {@code fromIndex}. This blocks the calling thread on disk reads, and for up to 3 s on a
+   * peer if the records are not on this replica yet. A callback or listener must not call it.
+   *
+   * @throws FeedUnavailableException if no peer that may store those records answers
    */
   FeedPage readFeed(long fromIndex, int maxRecordCount, int maxBytes) throws IOException;
 

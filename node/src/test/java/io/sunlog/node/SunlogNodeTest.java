@@ -127,6 +127,18 @@ final class SunlogNodeTest {
 
     assertThat(cluster.readCounter(follower)).isEqualTo(200);
     cluster.waitUntil(() -> cluster.getNode(follower).getStatus().appliedIndex() > 200);
+
+    SunlogNode node = cluster.getNode(follower);
+    cluster.waitUntil(() -> node.getLastFeedIndex() > 200);
+    assertThat(node.readFeed(1, 1, 1).records()).hasSize(1);
+    cluster.waitUntil(
+        () -> {
+          var self = node.getStatus().peers().get(follower);
+          return self.hasCompleteFeed() && self.heartbeat().feed().lastIndex() > 200;
+        });
+    cluster.stopNode(leader);
+    cluster.stopNode((leader + 2) % 3);
+    assertThat(node.readFeed(1, 200, 1 << 20).records()).hasSize(200);
   }
 
   @Test

@@ -11,6 +11,8 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Verifies and reads a stopped replica's data directory, and changes nothing in it. */
@@ -148,7 +150,8 @@ public final class DirectoryInspector implements Closeable {
   /** Records after {@code snapshotIndex} were not synced, so an invalid one there is no damage. */
   private IndexRange verifyFeed(long snapshotIndex) throws IOException {
     IndexRange range = new IndexRange(1, 0);
-    for (long firstIndex : FileKind.FEED.findNumbers(names)) {
+    NavigableSet<Long> firstIndexes = new TreeSet<>(FileKind.FEED.findNumbers(names));
+    for (long firstIndex : firstIndexes) {
       String name = FileKind.FEED.getName(firstIndex);
       long nextIndex = firstIndex;
       long validBytes = 0;
@@ -162,7 +165,8 @@ public final class DirectoryInspector implements Closeable {
             validBytes = cursor.getOffset();
           }
         }
-        if (validBytes < file.getSize() && nextIndex <= snapshotIndex) {
+        boolean fetchedAgain = nextIndex > firstIndex && firstIndexes.contains(nextIndex);
+        if (validBytes < file.getSize() && nextIndex <= snapshotIndex && !fetchedAgain) {
           damage.add(fileSystem.getPath(name) + " is corrupt at offset " + validBytes);
         }
       }

@@ -98,6 +98,10 @@ final class Feed implements Closeable {
     publishCoverage();
   }
 
+  private synchronized void addAbsentIndexes(IndexSet indexes) {
+    absentIndexes = absentIndexes.withIndexes(indexes);
+  }
+
   /** Makes the indexes after the last record and through {@code index} a gap. */
   synchronized void skipThrough(long index) {
     lastIndex = Math.max(lastIndex, index);
@@ -113,6 +117,10 @@ final class Feed implements Closeable {
       if (index <= lastIndex) {
         start++;
         continue;
+      }
+      long previousIndex = records.get(start).entry().getPreviousIndex();
+      if (previousIndex < index - 1) {
+        addAbsentIndexes(IndexSet.ofRange(previousIndex + 1, index - 1));
       }
       FeedSegment segment = selectSegment(index, nowMillis);
       int end = start;

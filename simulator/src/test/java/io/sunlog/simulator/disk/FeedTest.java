@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sunlog.core.disk.DiskRequest;
 import io.sunlog.core.feed.IndexSet;
 import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.log.Payload;
 import io.sunlog.core.message.Message;
 import io.sunlog.node.storage.FeedPage;
 import io.sunlog.node.storage.StorageOptions;
@@ -94,6 +96,19 @@ class FeedTest {
     StorageFixture fixture = new StorageFixture(disk, createOptions(512));
     assertThat(fixture.storage.getFeedCoverage().isComplete()).isTrue();
     assertThat(fixture.storage.getFeedFirstIndex()).isEqualTo(1001);
+  }
+
+  @Test
+  void indexesThatARecoverySkipsAreNoGap() throws IOException {
+    StorageFixture fixture = new StorageFixture(disk, createOptions(512));
+    fixture.appendFeed(1, 20);
+    LogEntry recovery = LogEntry.create(1000, 2, 0, new Payload.Recovery(20));
+    fixture.execute(
+        new DiskRequest.AppendFeed(
+            List.of(new AppliedEntry(recovery, AppliedEntry.Disposition.PROTOCOL, new byte[0]))));
+    assertThat(fixture.storage.getFeedCoverage().isComplete()).isTrue();
+    assertThat(countRecords(fixture, 1)).isEqualTo(20);
+    assertThat(fixture.storage.readFeed(21, 9, 100)).isEqualTo(new FeedPage.Compacted(1000, 1000));
   }
 
   @Test
