@@ -51,6 +51,12 @@ final class RandomClusters {
     if (choices.drawBoolean(0.25)) {
       builder.setFeedRetentionBytes(choices.drawLogUniform(8 << 10, 128 << 10));
     }
+    RandomChoices heapChoices = choices.split();
+    // The small heaps give a budget for the workload's two events and up to three holds.
+    builder.setHeapSizes(
+        heapChoices.drawBoolean(0.2)
+            ? _ -> heapChoices.drawInteger(39_000, 44_000)
+            : _ -> 4L << 30);
     return builder;
   }
 

@@ -9,6 +9,7 @@ import io.sunlog.core.tuning.TuningPolicy;
 import java.time.Duration;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The parameters of a {@link SimulatedCluster}. The defaults are those of production. */
@@ -17,6 +18,7 @@ public final class ClusterBuilder {
   SimulatedTopology topology = SimulatedTopology.createPaired();
   TuningPolicy policy = TuningPolicy.AUTOMATIC;
   Limits limits = Limits.DEFAULT;
+  IntToLongFunction heapSizes = _ -> Limits.UNKNOWN_HEAP;
   Function<Membership, Controller> controllerFactory = AdaptiveController::new;
   long tickNanos = 10 * Timeouts.MILLISECOND;
   long diskLatencyNanos = Timeouts.MILLISECOND;
@@ -45,6 +47,14 @@ public final class ClusterBuilder {
 
   public ClusterBuilder setLimits(Limits limits) {
     this.limits = limits;
+    return this;
+  }
+
+  /**
+   * {@code heapSizes} gives the bytes that a replica reports, and is called at each of its starts.
+   */
+  public ClusterBuilder setHeapSizes(IntToLongFunction heapSizes) {
+    this.heapSizes = heapSizes;
     return this;
   }
 

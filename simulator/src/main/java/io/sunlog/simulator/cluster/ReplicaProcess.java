@@ -86,7 +86,11 @@ final class ReplicaProcess implements Effects {
     replica =
         new Replica(
             new ReplicaOptions(
-                environment.membership, self, bootId, options.policy, options.limits),
+                environment.membership,
+                self,
+                bootId,
+                options.policy,
+                options.limits.withHeapBytes(options.heapSizes.applyAsLong(self))),
             recovered,
             loader,
             options.controllerFactory.apply(environment.membership),

@@ -65,6 +65,8 @@ public enum RareState {
   CONFLICTING_QUORUM_READ,
   /** A probe reply with a more up-to-date log had a larger read quorum than the gateway's log. */
   QUORUM_READ_WITH_STALE_CONFIGURATION,
+  /** A write was rejected with {@code memory_budget_exceeded}. */
+  MEMORY_BUDGET_EXCEEDED,
   /** Writes resumed with only an election quorum connected. */
   WRITES_RESUMED
 }

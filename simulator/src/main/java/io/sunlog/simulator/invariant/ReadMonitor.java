@@ -5,6 +5,9 @@ import io.sunlog.core.log.Payload;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.inventory.InventoryFactory;
+import io.sunlog.inventory.Rejection;
+import io.sunlog.inventory.Result;
+import io.sunlog.inventory.ResultCodec;
 import io.sunlog.simulator.invariant.InvariantViolation.Kind;
 import io.sunlog.statemachine.StateMachine;
 import java.util.Arrays;
@@ -73,7 +76,12 @@ public final class ReadMonitor {
     appliedIndex = record.entry().getIndex();
     if (record.disposition() == AppliedEntry.Disposition.EXECUTED
         && record.entry().decodePayload() instanceof Payload.Command command) {
-      reference.apply(appliedIndex, record.entry().getLogTimeMillis(), command.command());
+      byte[] result =
+          reference.apply(appliedIndex, record.entry().getLogTimeMillis(), command.command());
+      if (ResultCodec.decodeResult(result)
+          .equals(new Result.Rejected(Rejection.MEMORY_BUDGET_EXCEEDED))) {
+        coverage.countState(RareState.MEMORY_BUDGET_EXCEEDED);
+      }
     } else if (record.entry().decodePayload() instanceof Payload.MemoryBudget budget) {
       reference.setMemoryBudget(budget.stateBytes());
     }
