@@ -1,0 +1,318 @@
+package io.sunlog.simulator.scenario;
+
+import static io.sunlog.core.host.ProtocolEvent.FEED_GAP_FOUND;
+import static io.sunlog.core.host.ProtocolEvent.SNAPSHOT_INSTALLED;
+import static io.sunlog.simulator.scenario.Messages.hasType;
+import static io.sunlog.simulator.scenario.Messages.isFrom;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sunlog.core.disk.DiskRequest;
+import io.sunlog.core.feed.FeedCoverage;
+import io.sunlog.core.host.Drain;
+import io.sunlog.core.host.Limits;
+import io.sunlog.core.message.Message.FeedChunk;
+import io.sunlog.core.message.Message.FeedExtentRequest;
+import io.sunlog.core.message.Message.FeedReadReply;
+import io.sunlog.node.storage.FeedPage;
+import io.sunlog.simulator.cluster.Call;
+import io.sunlog.simulator.cluster.Envelope;
+import io.sunlog.simulator.cluster.FeedRead;
+import io.sunlog.simulator.cluster.InventoryRequests;
+import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
+import io.sunlog.simulator.cluster.SimulatedReplica;
+import io.sunlog.simulator.disk.MemoryFileSystem;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** {@link #healAndCheckHistory} reads every entry through every replica. */
+class FeedHistoryTest extends Scenario {
+  private static final int SNAPSHOT_INTERVAL_BYTES = 4 << 10;
+
+  private long saleIndex;
+
+  @BeforeEach
+  void useFrequentSnapshots() {
+    useShortLinks();
+    builder.setLimits(
+        new Limits(64, 4, 1 << 20, 256, 4096, 128 << 10, 1024, SNAPSHOT_INTERVAL_BYTES, 4096));
+  }
+
+  @Test
+  void rollingRestartUnderWritesKeepsTheSaleOnEveryReplica() {
+    startClusterWithSale();
+    for (int replica : getAllReplicas()) {
+      pollUntil("restart safety", () -> cluster.getStatus(replica).isRestartSafe(replica));
+      getReplica(replica).startDrain();
+      pollUntil("the drain", () -> cluster.getStatus(replica).drainPhase() == Drain.Phase.DRAINED);
+      getReplica(replica).killProcess();
+      writeUntilLogIsCompacted();
+      Rule fetches = blockFetches(replica);
+      getReplica(replica).startProcess();
+      cluster.awaitReady();
+      assertThat(getCoverage(replica).stored().containsIndex(saleIndex)).isTrue();
+      fetches.releaseMessages();
+    }
+    assertThat(getReporters(SNAPSHOT_INSTALLED).stream().distinct()).hasSize(REPLICA_COUNT);
+    healAndCheckHistory();
+  }
+
+  @Test
+  void rollingKillsUnderWritesLoseNoEntry() {
+    startClusterWithSale();
+    for (int replica : getAllReplicas()) {
+      getReplica(replica).killProcess();
+      writeUntilLogIsCompacted();
+      getReplica(replica).startProcess();
+      cluster.awaitReady();
+      assertSaleIsReadable(replica);
+    }
+    healAndCheckHistory();
+  }
+
+  @Test
+  void followerThatMissedTheCommitOfItsLastEntryKeepsItThroughAnInstall() {
+    startCluster();
+    long index = cluster.getStatus(TOKYO_1).lastIndex() + 1;
+    Rule commits =
+        network.dropMessages(Messages.announcesCommitOf(index).and(Messages.isTo(TOKYO_2)));
+    sellSeat(TOKYO_1, SEAT);
+    assertThat(cluster.getStatus(TOKYO_2).commitIndex()).isLessThan(index);
+    getReplica(TOKYO_2).killProcess();
+    writeUntilLogIsCompacted();
+    commits.releaseMessages();
+    blockFetches(TOKYO_2);
+    getReplica(TOKYO_2).startProcess();
+    cluster.awaitReady();
+
+    assertThat(getReporters(SNAPSHOT_INSTALLED)).contains(TOKYO_2);
+    assertThat(getCoverage(TOKYO_2).stored().containsIndex(index)).isTrue();
+    healAndCheckHistory();
+  }
+
+  @Test
+  void wipingEachReplicaAsSoonAsItIsRestartSafeLosesNoEntry() {
+    startClusterWithSale();
+    writeUntilLogIsCompacted();
+    Rule fetches = blockFetches(getAllReplicas());
+    cluster.scheduleAction(ofSeconds(25), fetches::releaseMessages);
+    for (int replica : getAllReplicas()) {
+      pollUntil("restart safety", () -> cluster.getStatus(replica).isRestartSafe(replica));
+      replaceDisk(replica);
+    }
+    healAndCheckHistory();
+  }
+
+  @Test
+  void gapIsReadThroughTheNearestPeerAndThenFetchedFromIt() {
+    startClusterWithSale();
+    writeUntilLogIsCompacted();
+    Rule fetches = blockFetches(LONDON_1);
+    List<Envelope> replies =
+        recordMessages(hasType(FeedReadReply.class).or(hasType(FeedChunk.class)));
+    replaceDisk(LONDON_1);
+
+    assertSaleIsReadable(LONDON_1);
+    assertThat(getCoverage(LONDON_1).getFirstIndex()).isOne();
+    awaitStatus("8 complete copies", status -> status.countCompleteFeedCopies() == 8);
+    fetches.releaseMessages();
+    awaitStatus("9 complete copies", status -> status.countCompleteFeedCopies() == 9);
+    assertThat(replies).isNotEmpty().allMatch(isFrom(LONDON_2));
+    healAndCheckHistory();
+  }
+
+  @Test
+  void gapIsUnknownWhileItsOnlyHolderIsUnreachable() {
+    startClusterWithSale();
+    leaveOneCopyOn(TOKYO_1);
+    network.isolateReplicas(TOKYO_1);
+    // After its restart, this replica has no heartbeat of the holder.
+    getReplica(SEOUL).restartProcess();
+    cluster.runFor(ofSeconds(5));
+
+    assertThat(readSale(SEOUL)).isInstanceOf(FeedPage.Missing.class);
+    assertThat(readSale(LONDON_1)).isInstanceOf(FeedPage.Missing.class);
+    assertThat(cluster.getStatus(SEOUL).countCompleteFeedCopies()).isZero();
+    healAndCheckHistory();
+  }
+
+  @Test
+  void indexesWithoutAnyCopyStayAbsentWhileAReplicaIsDown() {
+    startClusterWithSale();
+    leaveOneCopyOn(TOKYO_1);
+    replaceDisk(TOKYO_1);
+    network.releaseAllRules();
+    awaitStatus("9 complete copies", status -> status.countCompleteFeedCopies() == 9);
+
+    applyToReplicas(SimulatedReplica::losePower, getAllReplicas());
+    applyToReplicas(SimulatedReplica::startProcess, getReplicasExcept(SEOUL));
+    cluster.awaitReady();
+    replaceDisk(LONDON_1);
+    awaitStatus("8 complete copies", status -> status.countCompleteFeedCopies() == 8);
+    assertThat(readSale(LONDON_1)).isInstanceOf(FeedPage.Compacted.class);
+  }
+
+  @Test
+  void corruptAndMissingSegmentsAreFetchedWithoutARead() throws IOException {
+    builder.setSegmentBytes(1024);
+    startClusterWithSale();
+    writeUntilLogIsCompacted();
+    applyToReplicas(SimulatedReplica::killProcess, getAllReplicas());
+    for (int replica : getAllReplicas()) {
+      MemoryFileSystem disk = getReplica(replica).getFileSystem();
+      List<String> names =
+          disk.listFiles().stream().filter(name -> name.startsWith("feed-")).toList();
+      String name = names.get(replica % 5);
+      if (replica % 2 == 0) {
+        disk.deleteFile(name);
+      } else {
+        disk.flipBit(name, 1000, 0);
+      }
+    }
+    applyToReplicas(SimulatedReplica::startProcess, getAllReplicas());
+    cluster.runFor(ofSeconds(5));
+
+    assertThat(getReporters(FEED_GAP_FOUND).stream().distinct()).hasSize(REPLICA_COUNT);
+    healAndCheckHistory();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fetchContinuesAfterCrashes(boolean losesPower) {
+    builder.setSegmentBytes(1024);
+    startClusterWithSale();
+    writeUntilLogIsCompacted();
+    Rule fetches = blockFetches(LONDON_1);
+    replaceDisk(LONDON_1);
+    fetches.releaseMessages();
+    SimulatedReplica replica = getReplica(LONDON_1);
+    for (int operationCount : new int[] {0, 1, 2, 3, 4, 5, 6, 7, 8}) {
+      network.runBeforeNextMessage(
+          hasType(FeedChunk.class),
+          () -> replica.crashDuringDiskOperation(operationCount, losesPower));
+      pollUntil("a crash during the fetch", () -> !replica.isRunning());
+      replica.startProcess();
+    }
+    healAndCheckHistory();
+  }
+
+  @Test
+  void powerLossAfterASnapshotInstallKeepsTheEarlierRecords() {
+    startClusterWithSale();
+    network.isolateReplicas(LONDON_1);
+    appendRecords(TOKYO_1);
+    blockFetches(LONDON_1);
+    network.healAllLinks();
+    cluster.awaitEvent(SNAPSHOT_INSTALLED);
+    getReplica(LONDON_1).losePower();
+    getReplica(LONDON_1).startProcess();
+
+    assertThat(getCoverage(LONDON_1).stored().containsIndex(saleIndex)).isTrue();
+    healAndCheckHistory();
+  }
+
+  @Test
+  void snapshotTransferWaitsUntilTheFeedHasTheCommittedEntries() {
+    startCluster();
+    getReplica(LONDON_1).hangDiskQueue(DiskRequest.Queue.FEED);
+    sellSeat(LONDON_1, SEAT);
+    network.isolateReplicas(LONDON_1);
+    appendRecords(TOKYO_1);
+    network.healAllLinks();
+    cluster.runFor(ofSeconds(3));
+    assertThat(getEvents(SNAPSHOT_INSTALLED)).isEmpty();
+
+    healAndCheckHistory();
+    assertThat(getReporters(SNAPSHOT_INSTALLED)).contains(LONDON_1);
+  }
+
+  @Test
+  void gapOfASnapshotIsFetchedWithoutALaterEntry() {
+    startClusterWithSale();
+    network.isolateReplicas(LONDON_1);
+    appendRecords(TOKYO_1);
+    awaitOk(submitWrite(TOKYO_1, InventoryRequests.appendRecord(4 * SNAPSHOT_INTERVAL_BYTES)));
+    cluster.runFor(ofSeconds(1));
+    network.healAllLinks();
+    cluster.awaitEvent(SNAPSHOT_INSTALLED);
+    cluster.runFor(ofSeconds(3));
+
+    long snapshotIndex = cluster.getStatus(LONDON_1).snapshotIndex();
+    assertThat(cluster.getStatus(TOKYO_1).lastIndex()).isEqualTo(snapshotIndex);
+    assertThat(getCoverage(LONDON_1).stored().countIndexes()).isEqualTo(snapshotIndex);
+    healAndCheckHistory();
+  }
+
+  @Test
+  void sourceWithAHungDiskIsReplaced() {
+    startClusterWithSale();
+    writeUntilLogIsCompacted();
+    getReplica(LONDON_2).hangDiskQueue(DiskRequest.Queue.HISTORY);
+    replaceDisk(LONDON_1);
+
+    assertSaleIsReadable(LONDON_1);
+    pollUntil("a complete feed", () -> getCoverage(LONDON_1).isComplete());
+    healAndCheckHistory();
+  }
+
+  private void startClusterWithSale() {
+    startCluster();
+    saleIndex = sellSeat(TOKYO_1, SEAT).getResponse().getIndex();
+    cluster.runFor(ofMillis(500));
+  }
+
+  private void writeUntilLogIsCompacted() {
+    appendRecords(cluster.awaitReady());
+  }
+
+  private void appendRecords(int gateway) {
+    for (int batch = 0; batch < 16; batch++) {
+      List<Call> calls =
+          Stream.generate(() -> submitWrite(gateway, InventoryRequests.appendRecord(1024)))
+              .limit(SNAPSHOT_INTERVAL_BYTES / 1024)
+              .toList();
+      calls.forEach(this::awaitOk);
+      cluster.runFor(ofMillis(50));
+    }
+  }
+
+  private Rule blockFetches(int... replicas) {
+    return network.dropMessages(hasType(FeedExtentRequest.class).and(isFrom(replicas)));
+  }
+
+  private void replaceDisk(int replica) {
+    getReplica(replica).wipeDisk();
+    getReplica(replica).startProcess();
+    cluster.awaitReady();
+  }
+
+  private void leaveOneCopyOn(int holder) {
+    writeUntilLogIsCompacted();
+    blockFetches(getAllReplicas());
+    for (int replica : getReplicasExcept(holder)) {
+      replaceDisk(replica);
+    }
+  }
+
+  private FeedCoverage getCoverage(int replica) {
+    return getReplica(replica).getFeedCoverage();
+  }
+
+  private FeedPage readSale(int replica) {
+    FeedRead read = getReplica(replica).readFeed(saleIndex, 1, 1);
+    cluster.awaitCondition("a feed read", read::isDone);
+    return read.getPage();
+  }
+
+  private void assertSaleIsReadable(int replica) {
+    assertThat(readSale(replica).records())
+        .extracting(record -> record.entry().getIndex())
+        .containsExactly(saleIndex);
+  }
+}
