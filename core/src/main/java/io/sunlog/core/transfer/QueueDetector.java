@@ -1,6 +1,7 @@
 package io.sunlog.core.transfer;
 
 import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.support.WindowedMinimum;
 
 /** Detects a standing queue on a transfer's path from the response times of its requests. */
 final class QueueDetector {
@@ -27,9 +28,7 @@ final class QueueDetector {
   /** The base response time is the minimum of the last one to two such periods. */
   private static final long BASE_PERIOD = 5000 * Timeouts.MILLISECOND;
 
-  private long periodStartNanos;
-  private long currentMinimumNanos = Long.MAX_VALUE;
-  private long previousMinimumNanos = Long.MAX_VALUE;
+  private final WindowedMinimum base = new WindowedMinimum(BASE_PERIOD);
 
   // The present run of late responses.
   private int lateCount;
@@ -38,14 +37,12 @@ final class QueueDetector {
 
   /** Returns the response time without a queue, or 0 before the first response. */
   long getBaseNanos() {
-    return currentMinimumNanos == Long.MAX_VALUE
-        ? 0
-        : Math.min(currentMinimumNanos, previousMinimumNanos);
+    return base.getMinimum();
   }
 
   /** Classifies a response that took {@code responseNanos} from {@code sentNanos}. */
   Verdict classifyResponse(long sentNanos, long responseNanos) {
-    updateBase(sentNanos, responseNanos);
+    base.recordSample(responseNanos, sentNanos);
     long baseNanos = getBaseNanos();
     if (responseNanos - baseNanos <= MIN_QUEUE_DELAY + baseNanos / JITTER_DIVISOR) {
       lateCount = 0;
@@ -63,14 +60,5 @@ final class QueueDetector {
     return responseNanos < firstLateResponseNanos - periodNanos / DRAIN_DIVISOR
         ? Verdict.UNDECIDED
         : Verdict.STANDING_QUEUE;
-  }
-
-  private void updateBase(long sentNanos, long responseNanos) {
-    if (currentMinimumNanos == Long.MAX_VALUE || sentNanos - periodStartNanos >= BASE_PERIOD) {
-      periodStartNanos = sentNanos;
-      previousMinimumNanos = currentMinimumNanos;
-      currentMinimumNanos = responseNanos;
-    }
-    currentMinimumNanos = Math.min(currentMinimumNanos, responseNanos);
   }
 }

@@ -3,7 +3,9 @@ package io.sunlog.core.transfer;
 import io.sunlog.core.host.ReplicaContext;
 import io.sunlog.core.host.Timeouts;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Paces the requests of one background transfer from one source, so that the responses take only
@@ -49,6 +51,10 @@ public final class TransferPacer {
   private final ReplicaContext context;
   private final QueueDetector detector = new QueueDetector();
   private final Map<Long, PendingRequest> pendingRequests = new HashMap<>();
+
+  /** A response with such a key may answer an earlier request, so its time is not used. */
+  private final Set<Long> repeatedKeys = new HashSet<>();
+
   private long pendingBytes;
   private double bytesPerSecond = INITIAL_BYTES_PER_SECOND;
   private double congestedBytesPerSecond;
@@ -95,7 +101,11 @@ public final class TransferPacer {
     long nowNanos = context.getNowNanos();
     PendingRequest replaced =
         pendingRequests.put(key, new PendingRequest(nowNanos, sizeBytes, waiting));
-    pendingBytes += sizeBytes - (replaced == null ? 0 : replaced.sizeBytes());
+    pendingBytes += sizeBytes;
+    if (replaced != null) {
+      pendingBytes -= replaced.sizeBytes();
+      repeatedKeys.add(key);
+    }
     // A late flush makes up for at most one interval.
     if (nowNanos - nextRequestNanos > REQUEST_INTERVAL) {
       nextRequestNanos = nowNanos - REQUEST_INTERVAL;
@@ -107,6 +117,7 @@ public final class TransferPacer {
   /** Records the response to the request {@code key}, unless that is no longer pending. */
   public void recordResponse(long key, int sizeBytes) {
     PendingRequest request = pendingRequests.remove(key);
+    boolean repeated = repeatedKeys.remove(key);
     if (request == null) {
       return;
     }
@@ -116,6 +127,9 @@ public final class TransferPacer {
       return;
     }
     chargeBytes(Math.max(0, sizeBytes - request.sizeBytes()));
+    if (repeated) {
+      return;
+    }
     long sentNanos = request.sentNanos();
     QueueDetector.Verdict verdict =
         detector.classifyResponse(sentNanos, context.getNowNanos() - sentNanos);
@@ -129,8 +143,14 @@ public final class TransferPacer {
     }
   }
 
+  public boolean hasPendingRequests() {
+    return !pendingRequests.isEmpty();
+  }
+
   /** Forgets the pending requests after a timeout, and lowers the rate. */
   public void cancelRequests() {
+    repeatedKeys.clear();
+    repeatedKeys.addAll(pendingRequests.keySet());
     pendingRequests.clear();
     pendingBytes = 0;
     urgentWindowRequests = 1;

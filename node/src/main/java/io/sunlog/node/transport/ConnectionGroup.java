@@ -33,6 +33,7 @@ final class ConnectionGroup {
   private final InetSocketAddress address;
   private final String description;
   private final Runnable closeListener;
+  private final DuplicationPolicy duplication;
   private final SendStream stream;
   private final List<OutboundConnection> connections = new ArrayList<>();
   private long peerBootId;
@@ -59,7 +60,8 @@ final class ConnectionGroup {
     this.address = address;
     this.description = description;
     this.closeListener = closeListener;
-    this.stream = new SendStream(OutboundLink.getCapacityBytes(handshake.lane()));
+    this.duplication = new DuplicationPolicy(context::getRunningNanos);
+    this.stream = new SendStream(OutboundLink.getCapacityBytes(handshake.lane()), duplication);
   }
 
   /** Returns 0 until the peer's handshake has arrived. */
@@ -184,8 +186,12 @@ final class ConnectionGroup {
       if (state == null) {
         return Frames.MAX_BODY_BYTES;
       }
+      if (first) {
+        // The others may be idle, and then report an old round trip.
+        duplication.recordRoundTrip(state.roundTripMicros());
+      }
       if (state.retransmissionCount() > retransmissionCount && handshake.lane() == Lane.DATA) {
-        stream.recordLosses(state.retransmissionCount() - retransmissionCount);
+        duplication.recordLoss();
       }
       retransmissionCount = state.retransmissionCount();
       // The headers of segments and TLS records must fit in the window too.

@@ -9,8 +9,8 @@ import java.util.List;
  * {@link ReceiveStream} reassembles it.
  *
  * <p>Bytes go to the first connection that can transmit them at once, so the link's congestion
- * window is the sum of its connections'. While the link loses packets, a duplicate goes to one of
- * the last connections, and the receiver need not wait for a retransmission.
+ * window is the sum of its connections'. While {@link DuplicationPolicy} asks for it, a duplicate
+ * goes to one of the last connections, and the receiver need not wait for a retransmission.
  */
 final class SendStream {
   /** A connection that carries segments. */
@@ -22,18 +22,14 @@ final class SendStream {
     void writeBytes(long offset, ByteBuf bytes);
   }
 
-  /** Duplication is continuous from about 1 lost packet in this many writes, and rare below. */
-  static final int DUPLICATED_WRITES_PER_LOSS = 4000;
-
-  private static final int MAX_DUPLICATED_WRITES = 10 * DUPLICATED_WRITES_PER_LOSS;
-
   private final int capacityBytes;
+  private final DuplicationPolicy duplication;
   private final ByteQueue queue = new ByteQueue();
   private final List<Stripe> stripes = new ArrayList<>();
   private long nextOffset;
-  private long remainingDuplicatedWrites;
 
-  SendStream(int capacityBytes) {
+  SendStream(int capacityBytes, DuplicationPolicy duplication) {
+    this.duplication = duplication;
     this.capacityBytes = capacityBytes;
   }
 
@@ -54,13 +50,6 @@ final class SendStream {
     return queue.getBytes().isReadable();
   }
 
-  void recordLosses(long packetCount) {
-    remainingDuplicatedWrites =
-        Math.min(
-            remainingDuplicatedWrites + packetCount * DUPLICATED_WRITES_PER_LOSS,
-            MAX_DUPLICATED_WRITES);
-  }
-
   /** Writes as many queued bytes as the stripes can transmit. The rest stays queued. */
   void writeQueuedBytes() {
     ByteBuf bytes = queue.getBytes();
@@ -70,8 +59,10 @@ final class SendStream {
     while (usedCount < stripes.size() && bytes.isReadable()) {
       nextOffset += fillStripe(stripes.get(usedCount++), nextOffset, bytes);
     }
-    if (remainingDuplicatedWrites > 0 && nextOffset > startOffset) {
-      remainingDuplicatedWrites--;
+    if (bytes.isReadable()) {
+      duplication.recordCongestion();
+    }
+    if (duplication.isDuplicating() && nextOffset > startOffset) {
       ByteBuf written = bytes.slice(startIndex, bytes.readerIndex() - startIndex);
       writeDuplicate(startOffset, written, Math.max(usedCount, stripes.size() / 2));
     }

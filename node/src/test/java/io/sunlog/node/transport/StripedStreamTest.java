@@ -20,7 +20,9 @@ final class StripedStreamTest {
   private static final int WINDOW_BYTES = 1000;
 
   private final Random random = new Random(1);
-  private final SendStream sender = new SendStream(CAPACITY_BYTES);
+  private long nowNanos;
+  private final DuplicationPolicy duplication = new DuplicationPolicy(() -> nowNanos);
+  private final SendStream sender = new SendStream(CAPACITY_BYTES, duplication);
   private final ReceiveStream receiver = new ReceiveStream(CAPACITY_BYTES);
   private final List<FakeStripe> stripes = Stream.generate(FakeStripe::new).limit(4).toList();
   private final List<String> sentBodies = new ArrayList<>();
@@ -71,7 +73,7 @@ final class StripedStreamTest {
 
   @Test
   void stalledConnectionDelaysNothingAfterALoss() {
-    sender.recordLosses(1);
+    duplication.recordLoss();
     sendFrame(1500);
 
     stripes.subList(1, 4).forEach(FakeStripe::deliverSegments);
@@ -82,23 +84,50 @@ final class StripedStreamTest {
   }
 
   @Test
-  void duplicationEndsWhenLossesEnd() {
-    sender.recordLosses(1);
-    int duplicateCount = 0;
-
-    for (int count = 0; count < 2 * SendStream.DUPLICATED_WRITES_PER_LOSS; count++) {
-      sendFrame(10);
-      duplicateCount += stripes.getLast().inFlight.isReadable() ? 1 : 0;
-      stripes.forEach(FakeStripe::deliverSegments);
+  void duplicationEndsOnePeriodAfterTheLastOfManyLosses() {
+    for (int count = 0; count < 100; count++) {
+      duplication.recordLoss();
     }
 
-    assertThat(duplicateCount).isEqualTo(SendStream.DUPLICATED_WRITES_PER_LOSS);
+    nowNanos += DuplicationPolicy.DUPLICATION_PERIOD.toNanos() - 1;
+    assertThat(isNextWriteDuplicated()).isTrue();
+    nowNanos++;
+    assertThat(isNextWriteDuplicated()).isFalse();
+  }
+
+  @Test
+  void fullWindowsStopDuplicationUntilALossAfterTheCongestion() {
+    duplication.recordLoss();
+    sendFrame(5 * WINDOW_BYTES);
+    stripes.forEach(FakeStripe::deliverSegments);
+    duplication.recordLoss();
+    assertThat(isNextWriteDuplicated()).isFalse();
+
+    nowNanos += DuplicationPolicy.CONGESTION_PERIOD.toNanos();
+    assertThat(isNextWriteDuplicated()).isFalse();
+    duplication.recordLoss();
+    assertThat(isNextWriteDuplicated()).isTrue();
+  }
+
+  @Test
+  void queueingDelayStopsDuplicationButJitterDoesNot() {
+    duplication.recordRoundTrip(100_000);
+    duplication.recordLoss();
+    duplication.recordRoundTrip(105_000);
+    assertThat(isNextWriteDuplicated()).isTrue();
+
+    duplication.recordRoundTrip(130_000);
+    duplication.recordLoss();
+    assertThat(isNextWriteDuplicated()).isFalse();
   }
 
   @Test
   void deliversEachFrameOnceAndInOrderWhateverTheConnectionsDelay() {
     for (int step = 0; step < 20_000; step++) {
-      sender.recordLosses(step % 8000 == 0 ? 1 : 0);
+      nowNanos += DuplicationPolicy.CONGESTION_PERIOD.toNanos();
+      if (step % 8000 < 4000) {
+        duplication.recordLoss();
+      }
       sendFrame(step % 5000 == 0 ? 200_000 : random.nextInt(Frames.HEADER_BYTES, 1200));
       FakeStripe stripe = stripes.get(random.nextInt(stripes.size()));
       stripe.deliverSegments();
@@ -121,6 +150,13 @@ final class StripedStreamTest {
     assertThatThrownBy(stripes.get(1)::deliverSegments)
         .isInstanceOf(MalformedMessageException.class)
         .hasMessageContaining("wait for the segment at offset 0");
+  }
+
+  private boolean isNextWriteDuplicated() {
+    sendFrame(10);
+    boolean duplicated = stripes.getLast().inFlight.isReadable();
+    stripes.forEach(FakeStripe::deliverSegments);
+    return duplicated;
   }
 
   private void sendFrame(int frameBytes) {
