@@ -89,7 +89,9 @@ final class LogReplay {
     nextEntry = feed.hasNext() ? feed.next() : null;
     entryCount++;
     long previousIndex = appliedIndex;
-    if (entry.getIndex() != previousIndex + 1) {
+    long predecessorIndex =
+        entry.hasRecovery() ? entry.getRecovery().getLastKeptIndex() : entry.getIndex() - 1;
+    if (predecessorIndex != previousIndex) {
       violations.report(
           Kind.FEED_GAP,
           () ->

@@ -40,6 +40,7 @@ import io.sunlog.core.recovery.CommitGuard;
 import io.sunlog.core.recovery.DisasterRecovery;
 import io.sunlog.core.recovery.PeerMarks;
 import io.sunlog.core.recovery.Recovery;
+import io.sunlog.core.recovery.RecoveryTakeover;
 import io.sunlog.core.replication.Follower;
 import io.sunlog.core.replication.Replicator;
 import io.sunlog.core.request.Outcome;
@@ -86,6 +87,7 @@ public final class Replica {
   private final Tuner tuner;
   private final LeaderRole leaderRole;
   private final Voter voter;
+  private final RecoveryTakeover takeover;
   private final Candidate candidate;
   private final ReadCoordinator reads;
   private final Administrator administrator;
@@ -132,7 +134,9 @@ public final class Replica {
     holder = new LeaseHolder(context, local, applier, leases, loadMeter);
     leaderRole = new LeaderRole(context, local, recovery, applier, snapshotter, tuner, holder);
     voter = new Voter(context, local, recovery);
-    candidate = new Candidate(context, local, recovery, voter, leaderRole::startAfterElection);
+    takeover = new RecoveryTakeover(context, local, applier, snapshotter);
+    candidate =
+        new Candidate(context, local, recovery, voter, takeover, leaderRole::startAfterElection);
     reads =
         new ReadCoordinator(
             context, local, recovery, applier, leaderRole, leases, holder, loadMeter);
@@ -275,6 +279,7 @@ public final class Replica {
     context.advanceClocks(now);
     context.clearFlushRequest();
     applier.pollBackgroundBatch();
+    takeover.advanceTakeover();
     leaderRole.takeOverIfAddressed();
     gateway.flush();
     leaderRole.flush();
@@ -283,7 +288,7 @@ public final class Replica {
     follower.sendAcknowledgements();
     holder.flush();
     reads.flush();
-    administrator.completeAppliedChanges();
+    administrator.advanceChanges();
     snapshotter.saveSnapshotIfDue();
     applier.executeQueuedWork();
     offerGate.flush();
@@ -371,7 +376,9 @@ public final class Replica {
         if (!request.preVote()) {
           terms.observeTerm(request.term());
         }
-        voter.handleRequest(sender, senderBootId, request);
+        if (!takeover.isReplacingLog()) {
+          voter.handleRequest(sender, senderBootId, request);
+        }
       }
       case Message.VoteReply reply -> {
         peerMarks.recordMark(sender, reply.mark());
@@ -461,7 +468,10 @@ public final class Replica {
   private void handleAppliedEntry(
       LogEntry entry, Payload payload, SessionTable.Execution execution) {
     if (payload instanceof Payload.ClientCommand command) {
-      gateway.handleAppliedCommand(command, execution, entry.getLogTimeMillis());
+      // The end of a surviving log may be on this disk alone, so it is not acknowledged.
+      if (!takeover.isInProgress()) {
+        gateway.handleAppliedCommand(command, execution, entry.getLogTimeMillis());
+      }
     } else {
       recovery.handleCommittedEntry(entry, payload);
     }

@@ -99,6 +99,9 @@ public final class AppliedState {
 
   /** Applies {@code entry} to the sessions and the state machine, and uses no other field. */
   SessionTable.Execution executeEntry(LogEntry entry, Payload payload) {
+    if (payload instanceof Payload.Recovery) {
+      sessions.expireThrough(entry.getIndex() - 1);
+    }
     if (payload instanceof Payload.ClientCommand client) {
       return executeClientCommand(entry, client);
     }
@@ -143,13 +146,13 @@ public final class AppliedState {
   /** Applies {@code entry} to the protocol's state, after {@link #executeEntry}. */
   void observeEntry(LogEntry entry, Payload payload) {
     checkInvariant(
-        entry.getIndex() == index + 1, "entry %d is applied after %d", entry.getIndex(), index);
+        entry.getPreviousIndex() == index, "entry %d is applied after %d", entry.getIndex(), index);
     checkInvariant(
         entry.getLogTimeMillis() >= logTimeMillis,
         "log time %d follows %d",
         entry.getLogTimeMillis(),
         logTimeMillis);
-    index++;
+    index = entry.getIndex();
     term = entry.getTerm();
     logTimeMillis = entry.getLogTimeMillis();
     grants.observeEntry(entry);

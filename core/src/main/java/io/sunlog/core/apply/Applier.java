@@ -208,6 +208,11 @@ public final class Applier {
     }
   }
 
+  /** Applies the first entry of a new index range, after the whole log. */
+  public void applyRecoveryEntry(LogEntry entry) {
+    executeInline(List.of(entry));
+  }
+
   /** Replaces the state with that of a snapshot, unless that would move it backwards. */
   public void installState(AppliedState installed) {
     awaitBackgroundBatch();

@@ -33,13 +33,13 @@ public final class ChangeHistory {
     }
 
     /**
-     * Log time never decreases within a term. A later term continues it from an entry, which may
-     * precede the tickets that were issued before the election.
+     * Log time orders the tickets of one term. That of a deposed leader is comparable with no
+     * other, so its ticket counts as issued when its entry was appended.
      */
     boolean isLaterThan(Ticket other) {
       return ticket.term() >= other.term()
           ? isIssuedAfter(ticket, other)
-          : Math.min(ticket.logTimeMillis(), entry.getLogTimeMillis()) > other.logTimeMillis();
+          : entry.getLogTimeMillis() > other.logTimeMillis();
     }
   }
 

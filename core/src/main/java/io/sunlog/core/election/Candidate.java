@@ -12,6 +12,7 @@ import io.sunlog.core.message.Message;
 import io.sunlog.core.peer.PeerTable;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.recovery.Recovery;
+import io.sunlog.core.recovery.RecoveryTakeover;
 import io.sunlog.core.support.ReplicaSets;
 import java.util.List;
 import java.util.function.Consumer;
@@ -52,12 +53,15 @@ public final class Candidate {
   private final PeerTable peers;
   private final Recovery recovery;
   private final Voter voter;
+  private final RecoveryTakeover takeover;
   private final Consumer<Payload> startLeadership;
   private final ReplicaContext.Stopwatch sinceResend;
   private final ReplicaContext.Stopwatch sinceRecoveryConsent;
   private @Nullable Ballot preVote;
   private @Nullable Ballot vote;
   private long jitterNanos;
+  private long consentGeneration;
+  private long consentWallClockMicros;
   private int leaderDistanceMillis = Candidacy.UNKNOWN_DISTANCE;
 
   /** {@code startLeadership} gets the payload of the winner's first entry. */
@@ -66,6 +70,7 @@ public final class Candidate {
       LocalState local,
       Recovery recovery,
       Voter voter,
+      RecoveryTakeover takeover,
       Consumer<Payload> startLeadership) {
     this.context = context;
     this.local = local;
@@ -73,6 +78,7 @@ public final class Candidate {
     this.peers = local.peers();
     this.recovery = recovery;
     this.voter = voter;
+    this.takeover = takeover;
     this.startLeadership = startLeadership;
     sinceResend = context.createStopwatch();
     sinceRecoveryConsent = context.createStopwatch();
@@ -96,7 +102,9 @@ public final class Candidate {
   }
 
   /** Lets this replica ask all replicas to elect it although data may be lost. */
-  public void consentToRecovery() {
+  public void consentToRecovery(long wallClockMicros) {
+    consentGeneration = local.metadata().getGeneration();
+    consentWallClockMicros = wallClockMicros;
     sinceRecoveryConsent.restart();
   }
 
@@ -154,10 +162,12 @@ public final class Candidate {
   }
 
   private Message.@Nullable VoteRequest createDuePreVote() {
-    if (!terms.allowsPreVote()) {
+    if (!terms.allowsPreVote() || takeover.isInProgress()) {
       return null;
     }
-    boolean consented = !sinceRecoveryConsent.hasElapsed(Timeouts.REQUEST);
+    boolean consented =
+        !sinceRecoveryConsent.hasElapsed(Timeouts.REQUEST)
+            && consentGeneration == local.metadata().getGeneration();
     boolean unanimous =
         recovery.needsUnanimousElection()
             && (consented || recovery.isClusterEmpty() || local.log().hasOnlyRestoredState());
@@ -279,7 +289,12 @@ public final class Candidate {
       startLeadership.accept(new Payload.NoOp(context.getSelf()));
     } else {
       terms.enterGeneration(request.term());
-      startLeadership.accept(new Payload.RejoinAll(context.getSelf(), request.bootIds()));
+      Payload firstEntry = new Payload.RejoinAll(context.getSelf(), request.bootIds());
+      if (request.recovery()) {
+        takeover.startTakeover(consentWallClockMicros, () -> startLeadership.accept(firstEntry));
+      } else {
+        startLeadership.accept(firstEntry);
+      }
     }
   }
 }

@@ -25,6 +25,10 @@ public enum ProtocolEvent {
   DISK_COPY_DETECTED,
   DISK_VOUCHED_FOR,
   REJOINED,
+  /** This replica has won a recovery, and commits its whole log. */
+  RECOVERY_STARTED,
+  /** The winner of a recovery has saved the snapshot from which the log continues. */
+  INDEX_RANGE_STARTED,
   ROUTE_CHANGED,
   DRAIN_STARTED,
   /** The change feed lacks indexes, which the replica will fetch from its peers. */

@@ -83,7 +83,7 @@ public final class Administrator {
   }
 
   /** Answers the changes that have been applied, and executes the next. */
-  public void completeAppliedChanges() {
+  public void advanceChanges() {
     while (!queue.isEmpty() && leaderRole.isLeading() && isHistoryCurrent()) {
       QueuedChange next = queue.getFirst();
       Ticket ticket = next.ticket;
@@ -105,7 +105,7 @@ public final class Administrator {
       change.callback.accept(new Outcome.Unknown(Outcome.Reason.OVERLOADED));
     } else {
       queue.addLast(change);
-      completeAppliedChanges();
+      advanceChanges();
     }
   }
 

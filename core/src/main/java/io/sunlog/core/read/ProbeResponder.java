@@ -77,6 +77,10 @@ final class ProbeResponder {
       return;
     }
     ReplicatedLog log = local.log();
+    // The winner of a recovery commits entries that no read quorum need have.
+    if (log.getLastPosition().term() < local.metadata().getUnanimousVoteTerm()) {
+      return;
+    }
     // A rollback can have lost the entries up to the required position. The configuration there is
     // unknown, so the largest read quorum applies.
     LogPosition required = local.metadata().getRequiredPosition();

@@ -55,12 +55,22 @@ public final class DisasterRecovery {
   public @Nullable Outcome executeRequest(Request.Administration request) {
     if (request instanceof Request.ExecuteChange(Request.Recover recover, Ticket ticket)
         && recover.confirmed()) {
-      return executeRecovery(ticket);
+      return executeRecovery(recover, ticket);
+    }
+    if (request instanceof Request.PrepareChange(Request.Recover recover)
+        && !hasValidClock(recover)) {
+      return new Outcome.Refused(
+          "the gateway's clock would start the log at index %d, above the limit of %d; set the clock"
+              .formatted(recover.wallClockMicros(), LogPosition.MAX_START_INDEX));
     }
     Outcome report = describeLoss();
     return request instanceof Request.PrepareChange && report instanceof Outcome.Completed
         ? issueTicket()
         : report;
+  }
+
+  private static boolean hasValidClock(Request.Recover request) {
+    return request.wallClockMicros() <= LogPosition.MAX_START_INDEX;
   }
 
   private Outcome issueTicket() {
@@ -76,10 +86,12 @@ public final class DisasterRecovery {
    * Never refuses, because another copy may start the recovery. A copy that arrives after the log
    * or the generation has changed gives no consent: the operator has not accepted that loss.
    */
-  private @Nullable Outcome executeRecovery(Ticket ticket) {
+  private @Nullable Outcome executeRecovery(Request.Recover request, Ticket ticket) {
     long generation = local.metadata().getGeneration();
-    if (getLoss().equals(offeredLoss) && ticket.randomBits() == offeredRandomBits) {
-      candidate.consentToRecovery();
+    if (getLoss().equals(offeredLoss)
+        && ticket.randomBits() == offeredRandomBits
+        && hasValidClock(request)) {
+      candidate.consentToRecovery(request.wallClockMicros());
     }
     return generation > ticket.term()
             && local.terms().hasRecentLeaderMessage()
@@ -87,7 +99,8 @@ public final class DisasterRecovery {
         ? createCompletion(
             "The cluster has recovered in term "
                 + generation
-                + ". Data directories from before the recovery are refused.")
+                + ". The log continues at a new index range. Client ids and data directories from"
+                + " before the recovery are refused.")
         : null;
   }
 

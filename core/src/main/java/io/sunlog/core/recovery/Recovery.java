@@ -254,6 +254,7 @@ public final class Recovery implements LogListener {
       return;
     }
     if (rejoinEntry != null
+        && rejoinEntry.term() >= metadata.getGeneration()
         && local.log().contains(rejoinEntry)
         && local.disk().getDurableIndex() >= rejoinEntry.index()) {
       metadata.recordRejoin(rejoinEntry);

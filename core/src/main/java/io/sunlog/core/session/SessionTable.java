@@ -136,11 +136,20 @@ public final class SessionTable {
           index
               - Math.max(limits.sessionWindow(), limits.maxSessionBytes() / LIMIT_BYTES_PER_ENTRY));
     }
-    evictLeastRecentlyUsed();
+    evictLeastRecentlyUsed(maxSessionCount);
     while (resultBytes > maxResultBytes) {
       dropOldestResults(index);
     }
     return execution;
+  }
+
+  /**
+   * Evicts every session, and executes no further write of an id issued up to {@code issueIndex}.
+   * The entries that a recovery has lost may have executed or expired any of their sequences.
+   */
+  public void expireThrough(long issueIndex) {
+    evictLeastRecentlyUsed(0);
+    highestEvictedIssueIndex = Math.max(highestEvictedIssueIndex, issueIndex);
   }
 
   public Snapshot captureSnapshot() {
@@ -201,8 +210,8 @@ public final class SessionTable {
     return slot;
   }
 
-  private void evictLeastRecentlyUsed() {
-    while (slotsById.getSize() > maxSessionCount) {
+  private void evictLeastRecentlyUsed(long keptCount) {
+    while (slotsById.getSize() > keptCount) {
       int slot = slotsById.removeOldest();
       Session evicted = Objects.requireNonNull(slots.findSession(slot));
       slots.setSession(slot, null);

@@ -42,6 +42,7 @@ public final class Snapshotter {
   private long capturedAppliedBytes;
   private boolean saving;
   private long nextSnapshotBytes;
+  private long requestedIndex;
 
   public Snapshotter(
       ReplicaContext context,
@@ -59,6 +60,16 @@ public final class Snapshotter {
 
   public @Nullable SnapshotDescriptor getLatestSnapshot() {
     return checkpoints.isEmpty() ? null : checkpoints.getLast().snapshot();
+  }
+
+  /** Makes a snapshot of the present applied state due. */
+  public void requestSnapshot() {
+    requestedIndex = applier.getAppliedIndex();
+  }
+
+  /** Returns whether the snapshot of {@link #requestSnapshot} is not durable yet. */
+  public boolean isSnapshotRequested() {
+    return requestedIndex > (checkpoints.isEmpty() ? 0 : checkpoints.getLast().getIndex());
   }
 
   /** Captures or saves a snapshot if one is due. The caller has just applied entries. */
@@ -149,8 +160,9 @@ public final class Snapshotter {
 
   /** A snapshot stands for a log with client entries, so a log without them gets none. */
   private boolean isSnapshotDue() {
-    return applier.getAppliedBytes() >= nextSnapshotBytes
-        && local.log().hasClientEntriesThrough(applier.getAppliedIndex());
+    return isSnapshotRequested()
+        || (applier.getAppliedBytes() >= nextSnapshotBytes
+            && local.log().hasClientEntriesThrough(applier.getAppliedIndex()));
   }
 
   /**

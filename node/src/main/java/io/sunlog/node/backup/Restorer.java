@@ -1,5 +1,7 @@
 package io.sunlog.node.backup;
 
+import static io.sunlog.core.log.LogPosition.MAX_START_INDEX;
+
 import io.sunlog.core.apply.AppliedState;
 import io.sunlog.core.apply.StateImage;
 import io.sunlog.core.disk.DiskRequest;
@@ -19,9 +21,6 @@ import java.util.List;
 /** Writes a backup into the empty data directory of one replica of a new cluster. */
 public final class Restorer {
   private static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(1);
-
-  /** Leaves 2^50 further indexes that are exact as JSON numbers. */
-  private static final long MAX_START_INDEX = (1L << 53) - (1L << 50);
 
   private Restorer() {}
 

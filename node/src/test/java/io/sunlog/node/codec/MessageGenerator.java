@@ -130,7 +130,9 @@ final class MessageGenerator {
         new Request.AnnounceSale(nextReplica(), nextCount()),
         new Request.CancelAnnouncements(nextReplica()),
         new Request.ExplainPlan(),
-        new Request.Recover(random.nextBoolean()));
+        new Request.PrepareChange(new Request.MoveLeader(nextReplica())),
+        new Request.ExecuteChange(new Request.CancelAnnouncements(nextReplica()), nextTicket()),
+        new Request.Recover(random.nextBoolean(), nextCount()));
   }
 
   private List<Outcome> generateOutcomes() {
@@ -142,6 +144,7 @@ final class MessageGenerator {
             nextCount(), nextElement(ReadStrategy.values()), nextCount(), nextBytes()),
         new Outcome.ClientIdIssued(new ClientId(nextCount(), random.nextLong())),
         new Outcome.Completed(nextCount(), nextBytes()),
+        new Outcome.TicketIssued(nextTicket()),
         new Outcome.Refused("région " + random.nextInt()),
         new Outcome.Unknown(nextElement(Outcome.Reason.values())));
   }

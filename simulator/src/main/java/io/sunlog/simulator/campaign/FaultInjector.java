@@ -2,9 +2,7 @@ package io.sunlog.simulator.campaign;
 
 import io.sunlog.core.host.ProtocolEvent;
 import io.sunlog.core.quorum.Membership;
-import io.sunlog.core.request.Request;
 import io.sunlog.core.support.ReplicaSets;
-import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.simulator.cluster.ObservedEvent;
 import io.sunlog.simulator.cluster.SimulatedCluster;
 import io.sunlog.simulator.cluster.SimulatedReplica;
@@ -114,7 +112,7 @@ final class FaultInjector {
         network::capBandwidth,
         machines::throttleReplica,
         _ -> network.addNoise(),
-        this::sendOperatorRequest,
+        new RandomOperator(cluster, choices, scheduler)::sendRequests,
         clocks::changeClockRate,
         clocks::stepClocks,
         clocks::suspendReplica,
@@ -189,20 +187,5 @@ final class FaultInjector {
 
   private void injectFault(int target) {
     choices.drawElement(faults).accept(target);
-  }
-
-  private void sendOperatorRequest(int gateway) {
-    TuningPolicy.Setting setting = choices.drawElement(List.of(TuningPolicy.Setting.values()));
-    Request request =
-        switch (choices.drawIndex(6)) {
-          case 0 -> new Request.ExplainPlan();
-          case 1 -> new Request.Recover(false);
-          case 2, 3 -> new Request.MoveLeader(choices.drawIndex(replicaCount));
-          default ->
-              new Request.ChangePolicy(
-                  setting,
-                  RandomClusters.drawSettingValue(choices, cluster.getMembership(), setting));
-        };
-    cluster.submitRequest(gateway, request);
   }
 }

@@ -75,7 +75,7 @@ final class LivenessCheck {
       repairReplica(replica);
     }
     requireWrites(cluster.getReplicas(), CONVERGENCE_TIMEOUT);
-    long appliedIndex = cluster.getAppliedEntries().size();
+    long appliedIndex = cluster.getAppliedEntries().getLast().entry().getIndex();
     long logTimeMillis = cluster.getAppliedEntries().getLast().entry().getLogTimeMillis();
     long deadlineNanos = cluster.getNowNanos() + CONVERGENCE_TIMEOUT.toNanos();
     while (cluster.hasDueHolds(logTimeMillis)

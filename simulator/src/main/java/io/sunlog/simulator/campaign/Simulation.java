@@ -77,5 +77,14 @@ public final class Simulation {
     liveness.requireWritesToResume();
     liveness.requireConvergence();
     cluster.checkHistory();
+    if (cluster.getMembership().getToleratedFailures() > 0 && choices.drawBoolean(0.15)) {
+      Workload laterWorkload = new Workload(cluster, choices.split());
+      laterWorkload.startClients();
+      cluster.runFor(Duration.ofMillis(500));
+      new DisasterPhase(cluster, choices.split()).loseDisksAndRecover();
+      laterWorkload.stopClients();
+      liveness.requireConvergence();
+      cluster.checkHistory();
+    }
   }
 }

@@ -50,9 +50,11 @@ public final class SimulatedCluster {
   private final RequestTranslator translator = new RequestTranslator(Environment.CLUSTER_ID);
   private final List<RecordedCall> history = new ArrayList<>();
   private final List<ObservedEvent> events = new ArrayList<>();
+  private final OperatorMonitor operators;
 
   SimulatedCluster(ClusterBuilder options) {
     environment = new Environment(options);
+    operators = new OperatorMonitor(environment.membership);
     environment.eventListeners.add(events::add);
     network = new SimulatedNetwork(environment, this::deliverMessage);
     for (int index = 0; index < environment.membership.getReplicaCount(); index++) {
@@ -263,32 +265,43 @@ public final class SimulatedCluster {
       process.issueClockToken(caller.createTokenReceiver(gateway));
       Request timedRequest = caller.addCallerTime(gateway, request);
       Consumer<Outcome> checkLease = createLeaseCheck(caller, gateway, timedRequest);
+      long submitNanos = getNowNanos();
+      operators.observeSubmission(request, call, submitNanos);
       process.submitRequest(
           timedRequest,
           outcome -> {
             checkLease.accept(outcome);
             Response response = translator.translateOutcome(request, outcome).build();
             environment.addToDigest(response.getIndex());
+            operators.observeAnswer(request, call, outcome, submitNanos, getNowNanos());
             call.complete(outcome, response, getNowNanos());
           });
     }
     return call;
   }
 
-  /**
-   * Lets a confirmed recovery lose the committed entries after {@code index}. {@link #checkHistory}
-   * still reports the acknowledged writes among them as lost.
-   */
+  /** Lets each confirmed recovery lose the committed entries that its winner lacks. */
+  public void acceptRecoveryLoss() {
+    environment.logs.acceptRecoveryLoss();
+  }
+
+  private boolean isLostInRecovery(Call call) {
+    return call.isDone() && environment.logs.isDiscarded(call.getResponse().getIndex());
+  }
+
+  /** Lets a confirmed recovery lose the committed entries after {@code index}. */
   public void acceptLossAfter(long index) {
     environment.logs.discardCommitsAfter(index);
   }
 
   /** Checks all recorded calls against the applied entries, and throws at a violation. */
   public CheckResult checkHistory() {
+    operators.checkEntries(getAppliedEntries());
     FeedTranslator feed = new FeedTranslator(Environment.CLUSTER_ID, environment.membership);
     CheckResult result =
         HistoryChecker.checkHistory(
             history.stream()
+                .filter(recorded -> !isLostInRecovery(recorded.call()))
                 .map(recorded -> recorded.call().createOperation(recorded.request(), getNowNanos()))
                 .toList(),
             getAppliedEntries().stream().map(feed::translateEntry).toList(),

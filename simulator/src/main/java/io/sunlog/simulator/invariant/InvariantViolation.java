@@ -49,6 +49,10 @@ public final class InvariantViolation extends RuntimeException {
     EARLY_REVOCATION,
     /** A read returned an outdated state, and the history has no other violation. */
     OUTDATED_READ,
+    /** An operator's request took effect twice, after its refusal, or after a later one. */
+    OPERATOR_REQUEST_REPLAYED,
+    /** A recovery continued the log at an index that an entry has had before. */
+    INDEX_REISSUED,
     /** The history checker found another violation. */
     HISTORY,
     /** An applied entry is not readable through a replica, or a gap in a feed is not fetched. */

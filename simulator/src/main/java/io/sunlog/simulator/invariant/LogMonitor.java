@@ -13,9 +13,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.LongSupplier;
 
 /** Checks the invariants that span replicas: log matching, commits, results and elections. */
@@ -24,7 +26,7 @@ public final class LogMonitor {
   private final Coverage coverage;
   private final Map<LogPosition, EntryNode> nodes = new HashMap<>();
 
-  /** By index, from the origin. */
+  /** In order, from the origin. A recovery skips indexes. */
   private final List<EntryNode> committed = new ArrayList<>();
 
   private final List<AppliedEntry> applied = new ArrayList<>();
@@ -34,7 +36,10 @@ public final class LogMonitor {
   private final TermLeaseMonitor termLeases;
   private final ReadMonitor reads;
   private final GrantMonitor grants;
+  private final Set<Long> discardedIndexes = new HashSet<>();
   private EntryNode newest;
+  private long highestIndex;
+  private boolean recoveryLossAccepted;
 
   /** {@code clocks} will have one element for each replica. */
   public LogMonitor(
@@ -43,7 +48,7 @@ public final class LogMonitor {
     this.coverage = coverage;
     termLeases = new TermLeaseMonitor(membership, coverage, clocks);
     rollbacks = new RollbackAudit(this, trueClock);
-    reads = new ReadMonitor(coverage, trueClock, index -> committed.get((int) index));
+    reads = new ReadMonitor(coverage, trueClock, this::getCommittedNode);
     grants = new GrantMonitor(coverage, trueClock, reads::getCommandScope);
     newest = new EntryNode(membership.getInitialConfiguration());
     nodes.put(newest.position, newest);
@@ -68,14 +73,27 @@ public final class LogMonitor {
   }
 
   public long getCommitIndex() {
-    return committed.size() - 1L;
+    return committed.getLast().getIndex();
   }
 
   /** Forgets that the entries after {@code index} were committed and applied. */
   public void discardCommitsAfter(long index) {
+    committed.stream()
+        .map(EntryNode::getIndex)
+        .filter(other -> other > index)
+        .forEach(discardedIndexes::add);
     committed.removeIf(node -> node.getIndex() > index);
     applied.removeIf(record -> record.entry().getIndex() > index);
     reads.resetState(applied);
+  }
+
+  /** Lets each later recovery discard the commits that its winner lacks. */
+  public void acceptRecoveryLoss() {
+    recoveryLossAccepted = true;
+  }
+
+  public boolean isDiscarded(long index) {
+    return discardedIndexes.contains(index);
   }
 
   /** Checks an outcome that a client has received. */
@@ -126,7 +144,7 @@ public final class LogMonitor {
 
   boolean isCommitted(EntryNode node) {
     return node.getIndex() <= getCommitIndex()
-        && committed.get((int) node.getIndex()).position.equals(node.position);
+        && getCommittedNode(node.getIndex()).position.equals(node.position);
   }
 
   /** Checks that {@code entries} may follow {@code previous}, and returns the last one's node. */
@@ -168,6 +186,10 @@ public final class LogMonitor {
               .formatted(index, durableCount, requiredCount));
     }
     requireAncestor(node, committed.getLast());
+    commitThrough(node);
+  }
+
+  private void commitThrough(EntryNode node) {
     List<EntryNode> path = new ArrayList<>();
     for (EntryNode step = node; step.getIndex() > getCommitIndex(); step = step.getParent()) {
       step.commitTerm = node.position.term();
@@ -176,8 +198,35 @@ public final class LogMonitor {
     committed.addAll(path.reversed());
   }
 
+  /** Commits the log {@code last} of a recovery's winner, which needs no further fsync. */
+  void observeRecovery(EntryNode last) {
+    if (recoveryLossAccepted && !last.contains(committed.getLast())) {
+      EntryNode kept = last;
+      while (!isCommitted(kept)) {
+        kept = kept.getParent();
+      }
+      discardCommitsAfter(kept.getIndex());
+      coverage.countState(RareState.RECOVERY_LOST_COMMITS);
+    }
+    requireAncestor(last, committed.getLast());
+    commitThrough(last);
+  }
+
+  private EntryNode getCommittedNode(long index) {
+    return committed.get(findOffset(index));
+  }
+
+  /** Returns the offset in {@link #committed} of the last entry up to {@code index}. */
+  private int findOffset(long index) {
+    int offset = (int) Math.min(index, committed.size() - 1L);
+    while (committed.get(offset).getIndex() > index) {
+      offset--;
+    }
+    return offset;
+  }
+
   void observeApplied(AppliedEntry record) {
-    int index = (int) record.entry().getIndex();
+    int index = findOffset(record.entry().getIndex());
     if (index > applied.size() + 1 || !Objects.equals(record.entry(), committed.get(index).entry)) {
       throw InvariantViolation.createDivergence(
           Kind.LOST_COMMITTED_ENTRY,
@@ -233,10 +282,16 @@ public final class LogMonitor {
   }
 
   private EntryNode addNode(EntryNode parent, LogEntry entry) {
-    if (entry.getIndex() != parent.getIndex() + 1 || entry.getTerm() < parent.position.term()) {
+    if (entry.getPreviousIndex() != parent.getIndex() || entry.getTerm() < parent.position.term()) {
       throw new InvariantViolation(
           Kind.LOG_MISMATCH, "entry " + entry + " follows " + parent.position);
     }
+    if (entry.getPreviousIndex() != entry.getIndex() - 1 && entry.getIndex() <= highestIndex) {
+      throw new InvariantViolation(
+          Kind.INDEX_REISSUED,
+          "entry %s follows an earlier index %d".formatted(entry, highestIndex));
+    }
+    highestIndex = Math.max(highestIndex, entry.getIndex());
     QuorumConfiguration quorums = parent.quorums;
     if (!entry.isClientCommand()
         && entry.decodePayload() instanceof Payload.Configuration(QuorumConfiguration next)) {

@@ -154,6 +154,10 @@ public final class ProcessMonitor {
     } else if (request instanceof DiskRequest.AppendFeed(List<AppliedEntry> records)) {
       // The followers' fsyncs can commit an entry that this replica has not yet sent to its disk.
       LogPosition position = records.getLast().entry().getPosition();
+      LogEntry first = records.getFirst().entry();
+      if (first.getPreviousIndex() != first.getIndex() - 1) {
+        logs.observeRecovery(logs.observeEntries(last, List.of(first)));
+      }
       logs.observeCommit(logs.getNode(position), position.index(), quorumsBeforeFlush);
       for (AppliedEntry record : records) {
         logs.observeApplied(record);
@@ -201,6 +205,7 @@ public final class ProcessMonitor {
         promotion.observeVouching();
         countDurableEntries();
       }
+      case RECOVERY_STARTED -> logs.observeRecovery(last);
       case REJOINED -> observeRejoin();
       default -> {}
     }

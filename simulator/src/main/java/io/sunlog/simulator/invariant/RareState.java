@@ -68,5 +68,6 @@ public enum RareState {
   /** A write was rejected with {@code memory_budget_exceeded}. */
   MEMORY_BUDGET_EXCEEDED,
   /** Writes resumed with only an election quorum connected. */
+  RECOVERY_LOST_COMMITS,
   WRITES_RESUMED
 }

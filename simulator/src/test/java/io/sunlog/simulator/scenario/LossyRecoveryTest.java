@@ -7,6 +7,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.core.host.ReplicaStatus;
+import io.sunlog.core.log.AppliedEntry;
 import io.sunlog.core.request.Request.Recover;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.ClientSession;
@@ -55,7 +56,7 @@ class LossyRecoveryTest extends Scenario {
   void survivorsBecomeReadyOnIdleCluster() {
     awaitStatus("all to be ready", ReplicaStatus::ready);
 
-    assertThat(cluster.getStatus(cluster.findLeader()).lastIndex()).isLessThan(lostCommitIndex);
+    assertThat(cluster.getStatus(cluster.findLeader()).lastIndex()).isGreaterThan(lostCommitIndex);
     session = cluster.awaitSession(LONDON_1);
     assertWritesResume(getAllReplicas());
   }
@@ -64,13 +65,14 @@ class LossyRecoveryTest extends Scenario {
   @ValueSource(ints = {TOKYO_1, FRANKFURT_1, LONDON_1})
   void writeUnderClientIdFromLostEntriesIsExpired(int gateway) {
     cluster.runFor(ofSeconds(3));
-    long lastIndex = cluster.getStatus(cluster.findLeader()).lastIndex();
 
     Call write =
         cluster.submitRequest(
             gateway, lostSession.assignSequence(InventoryRequests.appendRecord(1)));
 
     assertThat(cluster.awaitCall(write).getResponse().getReason()).isEqualTo("session_expired");
-    assertThat(cluster.getStatus(cluster.findLeader()).lastIndex()).isEqualTo(lastIndex);
+    assertThat(cluster.getAppliedEntries())
+        .filteredOn(record -> record.entry().getIndex() > lostCommitIndex)
+        .noneMatch(record -> record.disposition() == AppliedEntry.Disposition.EXECUTED);
   }
 }

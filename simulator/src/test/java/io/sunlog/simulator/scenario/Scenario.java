@@ -12,7 +12,10 @@ import io.sunlog.core.host.ProtocolEvent;
 import io.sunlog.core.host.ReplicaStatus;
 import io.sunlog.core.quorum.QuorumConfiguration;
 import io.sunlog.core.request.Outcome;
+import io.sunlog.core.request.Request.Change;
+import io.sunlog.core.request.Request.ExecuteChange;
 import io.sunlog.core.request.Request.MoveLeader;
+import io.sunlog.core.request.Request.PrepareChange;
 import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.simulator.cluster.Call;
@@ -85,6 +88,7 @@ abstract class Scenario {
   private int lastSoldSeat = FIRST_LOAD_SEAT;
   private int orderCount;
   private int loadGeneration;
+  private boolean sessionExpired;
 
   /** Makes every round trip between regions 10 ms, so that an election beats every timeout. */
   void useShortLinks() {
@@ -104,6 +108,8 @@ abstract class Scenario {
   void startProcesses() {
     cluster = builder.startCluster();
     network = cluster.getNetwork();
+    cluster.addEventListener(
+        event -> sessionExpired |= event.kind() == ProtocolEvent.RECOVERY_STARTED);
   }
 
   void createEvent() {
@@ -211,14 +217,23 @@ abstract class Scenario {
     return recorded;
   }
 
+  /** Takes a new client id after a recovery, which expires all earlier ones. */
+  private ClientSession getCurrentSession() {
+    if (sessionExpired) {
+      sessionExpired = false;
+      session = cluster.awaitSession(cluster.awaitReady());
+    }
+    return session;
+  }
+
   Call submitWrite(int gateway, Request write) {
-    return cluster.submitRequest(gateway, session.assignSequence(write));
+    return cluster.submitRequest(gateway, getCurrentSession().assignSequence(write));
   }
 
   /** Returns an order by a new buyer, with its sequence. Submitting it again is a retry. */
   Request createOrder(int seat) {
-    return session.assignSequence(
-        InventoryRequests.createOrder(EVENT_ID, "buyer-" + ++orderCount, seat));
+    return getCurrentSession()
+        .assignSequence(InventoryRequests.createOrder(EVENT_ID, "buyer-" + ++orderCount, seat));
   }
 
   Call submitOrder(int gateway, int seat) {
@@ -250,6 +265,12 @@ abstract class Scenario {
   Call awaitOk(Call call) {
     assertThat(cluster.awaitCall(call).isOk()).as("ok: %s", call.getResponse()).isTrue();
     return call;
+  }
+
+  /** Returns {@code change} with a ticket. Submitting it again is a retry. */
+  ExecuteChange prepareChange(int gateway, Change change) {
+    Outcome outcome = awaitOutcome(cluster.submitRequest(gateway, new PrepareChange(change)));
+    return new ExecuteChange(change, ((Outcome.TicketIssued) outcome).ticket());
   }
 
   Outcome awaitOutcome(Call call) {
@@ -372,7 +393,7 @@ abstract class Scenario {
       replica.startProcess();
     }
     assertWritesResume(getAllReplicas());
-    long index = cluster.getAppliedEntries().size();
+    long index = cluster.getAppliedEntries().getLast().entry().getIndex();
     awaitStatus(
         "all to apply " + index, status -> status.ready() && status.appliedIndex() >= index);
   }

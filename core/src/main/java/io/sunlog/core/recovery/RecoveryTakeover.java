@@ -1,0 +1,141 @@
+package io.sunlog.core.recovery;
+
+import io.sunlog.core.apply.Applier;
+import io.sunlog.core.host.LocalState;
+import io.sunlog.core.host.ProtocolEvent;
+import io.sunlog.core.host.ReplicaContext;
+import io.sunlog.core.log.LogEntry;
+import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.log.Payload;
+import io.sunlog.core.log.ReplicatedLog;
+import io.sunlog.core.message.Standing;
+import io.sunlog.core.peer.PeerTable;
+import io.sunlog.core.snapshot.Snapshotter;
+
+/**
+ * Moves the winner of a recovery to a new index range, and then lets it lead.
+ *
+ * <p>It commits its whole log, applies a {@link Payload.Recovery} entry at the start of the range,
+ * and saves a snapshot there, which every other replica must install. That is safe while more than
+ * {@code f} replicas are flagged: any later election quorum includes one that has rejoined after
+ * the snapshot, or else all replicas.
+ */
+public final class RecoveryTakeover {
+  /** As microseconds, the minute by which the clocks of two recoveries may differ. */
+  private static final long INDEXES_PER_TERM = 60_000_000;
+
+  private enum Step {
+    NONE,
+    AWAITING_FLAGGED_PEERS,
+    APPLYING_LOG,
+    SAVING_SNAPSHOT
+  }
+
+  private final ReplicaContext context;
+  private final LocalState local;
+  private final ReplicatedLog log;
+  private final Applier applier;
+  private final Snapshotter snapshotter;
+  private Step step = Step.NONE;
+  private long term;
+  private long wallClockMicros;
+  private Runnable startLeadership = () -> {};
+
+  public RecoveryTakeover(
+      ReplicaContext context, LocalState local, Applier applier, Snapshotter snapshotter) {
+    this.context = context;
+    this.local = local;
+    this.log = local.log();
+    this.applier = applier;
+    this.snapshotter = snapshotter;
+  }
+
+  /** Starts after this replica has won the current term. */
+  public void startTakeover(long wallClockMicros, Runnable startLeadership) {
+    this.wallClockMicros = wallClockMicros;
+    this.startLeadership = startLeadership;
+    term = local.terms().getTerm();
+    step = Step.AWAITING_FLAGGED_PEERS;
+  }
+
+  public boolean isInProgress() {
+    return step != Step.NONE;
+  }
+
+  /** Takes the next step if the present one is complete. */
+  public void advanceTakeover() {
+    switch (step) {
+      case NONE -> {}
+      case AWAITING_FLAGGED_PEERS -> commitSurvivingLog();
+      case APPLYING_LOG -> applyRecoveryEntry();
+      case SAVING_SNAPSHOT -> restartLog();
+    }
+  }
+
+  private void commitSurvivingLog() {
+    int toleratedCount = context.getMembership().getToleratedFailures();
+    if (local.terms().getTerm() != term
+        || countReplicas(false) >= context.getReplicaCount() - toleratedCount) {
+      step = Step.NONE;
+    } else if (countReplicas(true) > toleratedCount) {
+      context.reportEvent(
+          ProtocolEvent.RECOVERY_STARTED, "keeps the log through index " + log.getLastIndex());
+      log.commitThrough(log.getLastIndex());
+      step = Step.APPLYING_LOG;
+    }
+  }
+
+  /** A replica that is flagged in this generation cannot rejoin by an entry of an earlier one. */
+  private int countReplicas(boolean flagged) {
+    PeerTable peers = local.peers();
+    return (local.metadata().isFlagged() == flagged ? 1 : 0)
+        + peers.countPeers(
+            peer ->
+                peers.isConnected(
+                    peer,
+                    heartbeat ->
+                        heartbeat.generation() == term
+                            && (heartbeat.standing() == Standing.FLAGGED) == flagged));
+  }
+
+  private void applyRecoveryEntry() {
+    if (local.terms().getTerm() != term) {
+      step = Step.NONE;
+    } else if (applier.isIdle() && applier.getAppliedIndex() == log.getLastIndex()) {
+      LogPosition last = log.getLastPosition();
+      applier.applyRecoveryEntry(
+          LogEntry.create(
+              computeStartIndex(last),
+              term,
+              log.getLogTimeMillis(),
+              new Payload.Recovery(last.index())));
+      snapshotter.requestSnapshot();
+      step = Step.SAVING_SNAPSHOT;
+    }
+  }
+
+  /**
+   * No log grows by an entry each microsecond, so the clock exceeds every lost index. Without a
+   * clock, the terms since {@code last} still exceed those of any recovery whose entries were lost.
+   */
+  private long computeStartIndex(LogPosition last) {
+    return Math.max(last.index(), wallClockMicros) + (term - last.term()) * INDEXES_PER_TERM;
+  }
+
+  private void restartLog() {
+    if (snapshotter.isSnapshotRequested()) {
+      return;
+    }
+    step = Step.NONE;
+    log.acceptSnapshot(applier.getState().getPrefix());
+    if (local.terms().getTerm() == term) {
+      context.reportEvent(ProtocolEvent.INDEX_RANGE_STARTED, "at index " + log.getLastIndex());
+      startLeadership.run();
+    }
+  }
+
+  /** Returns whether the log may be about to restart, so that no vote or entry may rest on it. */
+  public boolean isReplacingLog() {
+    return step == Step.SAVING_SNAPSHOT;
+  }
+}

@@ -1,0 +1,73 @@
+package io.sunlog.simulator.campaign;
+
+import io.sunlog.core.request.Outcome;
+import io.sunlog.core.request.Request;
+import io.sunlog.core.tuning.TuningPolicy;
+import io.sunlog.simulator.cluster.Call;
+import io.sunlog.simulator.cluster.SimulatedCluster;
+import java.util.List;
+
+/** Sends bursts of conflicting operators' requests, and resends some through other gateways. */
+final class RandomOperator {
+  private final SimulatedCluster cluster;
+  private final RandomChoices choices;
+  private final FaultScheduler scheduler;
+
+  RandomOperator(SimulatedCluster cluster, RandomChoices choices, FaultScheduler scheduler) {
+    this.cluster = cluster;
+    this.choices = choices;
+    this.scheduler = scheduler;
+  }
+
+  void sendRequests(int gateway) {
+    int kind = choices.drawIndex(7);
+    int saleReplica = drawReplica();
+    TuningPolicy.Setting setting = choices.drawElement(List.of(TuningPolicy.Setting.values()));
+    sendRequest(gateway, drawRequest(kind, setting, saleReplica));
+    for (int remaining = choices.drawIndex(3); remaining > 0; remaining--) {
+      scheduler.scheduleAction(
+          choices.drawDuration(1, 6000),
+          () -> sendRequest(drawReplica(), drawRequest(kind, setting, saleReplica)));
+    }
+  }
+
+  private Request drawRequest(int kind, TuningPolicy.Setting setting, int saleReplica) {
+    return switch (kind) {
+      case 0 -> choices.drawBoolean(0.5) ? new Request.ExplainPlan() : new Request.Recover(false);
+      case 1 ->
+          choices.drawBoolean(0.5)
+              ? new Request.AnnounceSale(saleReplica, choices.drawIndex(20_000))
+              : new Request.CancelAnnouncements(saleReplica);
+      case 2, 3 -> new Request.MoveLeader(drawReplica());
+      default ->
+          new Request.ChangePolicy(
+              setting, RandomClusters.drawSettingValue(choices, cluster.getMembership(), setting));
+    };
+  }
+
+  private void sendRequest(int gateway, Request request) {
+    if (!(request instanceof Request.Change change)
+        || request instanceof Request.Recover
+        || choices.drawBoolean(0.5)) {
+      cluster.submitRequest(gateway, request);
+      return;
+    }
+    Call call = cluster.submitRequest(gateway, new Request.PrepareChange(change));
+    call.setCallback(
+        () -> {
+          if (call.getOutcome() instanceof Outcome.TicketIssued issued) {
+            for (int copy = 0; copy < 3; copy++) {
+              scheduler.scheduleAction(
+                  choices.drawDuration(1, 8000),
+                  () ->
+                      cluster.submitRequest(
+                          drawReplica(), new Request.ExecuteChange(change, issued.ticket())));
+            }
+          }
+        });
+  }
+
+  private int drawReplica() {
+    return choices.drawIndex(cluster.getReplicas().size());
+  }
+}

@@ -1,0 +1,174 @@
+package io.sunlog.simulator.scenario;
+
+import static io.sunlog.core.host.ProtocolEvent.ELECTION_STARTED;
+import static io.sunlog.core.host.ProtocolEvent.ELECTION_WON;
+import static io.sunlog.core.host.ProtocolEvent.INDEX_RANGE_STARTED;
+import static io.sunlog.simulator.scenario.Messages.carriesEntry;
+import static io.sunlog.simulator.scenario.Messages.hasType;
+import static io.sunlog.simulator.scenario.Messages.isTo;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.log.Payload;
+import io.sunlog.core.message.Message;
+import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.request.Outcome;
+import io.sunlog.core.request.Request;
+import io.sunlog.core.request.Request.Recover;
+import io.sunlog.core.tuning.ReadStrategy;
+import io.sunlog.simulator.cluster.Call;
+import io.sunlog.simulator.cluster.ClientSession;
+import io.sunlog.simulator.cluster.FeedCheck;
+import io.sunlog.simulator.cluster.InventoryRequests;
+import io.sunlog.simulator.cluster.SimulatedReplica;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Recoveries that are interrupted, repeated or delayed. */
+class InterruptedRecoveryTest extends Scenario {
+  private static final int[] LOST_REPLICAS = {TOKYO_1, TOKYO_2, SEOUL};
+  private static final long WALL_CLOCK_MICROS = 1_800_000_000_000_000L;
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 18, 20, 24, 28})
+  void winnerLosesPowerAtDiskOperation(int operationCount) {
+    startCluster();
+    long lostIndex = loseSale(TOKYO_1, LOST_REPLICAS);
+    cluster.submitRequest(LONDON_1, new Recover(true));
+    SimulatedReplica winner = getReplica(awaitElection());
+
+    winner.crashDuringDiskOperation(operationCount, true);
+    cluster.awaitCondition("the crash", () -> !winner.isRunning());
+    winner.startProcess();
+    cluster.runFor(ofSeconds(8));
+    if (cluster.findLeader() == Membership.NO_REPLICA) {
+      awaitOk(cluster.submitRequest(LONDON_1, new Recover(true)));
+    }
+
+    long saleIndex = sellSeat(LONDON_1, SEAT).getResponse().getIndex();
+    assertThat(saleIndex).isGreaterThan(lostIndex);
+    healAndCheckHistory();
+    FeedCheck.checkFeeds(cluster, saleIndex);
+  }
+
+  @Test
+  void secondRecoveryPassesTheLostRangeWithoutClock() {
+    startCluster();
+    loseSale(TOKYO_1, LOST_REPLICAS);
+    cluster.submitRequest(LONDON_1, new Recover(true));
+    int winner = awaitElection();
+    int[] holders = {winner, TOKYO_1, TOKYO_2};
+    network.dropMessages(
+        isTo(getReplicasExcept(holders)).and(hasType(Message.SnapshotOffer.class)));
+    pollUntil("the winner to be ready", () -> cluster.getStatus(winner).ready());
+    long lostIndex = loseSale(winner, holders);
+
+    awaitOk(cluster.submitRequest(LONDON_1, new Recover(true)));
+
+    assertThat(cluster.getAppliedEntries().stream().map(AppliedEntry::entry))
+        .filteredOn(entry -> entry.decodePayload() instanceof Payload.Recovery)
+        .singleElement()
+        .matches(entry -> entry.getIndex() > lostIndex);
+    healAndCheckHistory();
+  }
+
+  @Test
+  void rangeStartsAfterTheWallClock() {
+    startCluster();
+    loseSale(TOKYO_1, LOST_REPLICAS);
+
+    awaitOk(cluster.submitRequest(LONDON_1, new Recover(true, WALL_CLOCK_MICROS)));
+
+    assertThat(sellSeat(LONDON_1, SEAT).getResponse().getIndex()).isGreaterThan(WALL_CLOCK_MICROS);
+    healAndCheckHistory();
+  }
+
+  @Test
+  void clockBeyondExactJsonNumbersIsRefused() {
+    startCluster();
+    loseSale(TOKYO_1, LOST_REPLICAS);
+
+    assertRefused(cluster.submitRequest(LONDON_1, new Recover(true, 1L << 53)), "set the clock");
+  }
+
+  @Test
+  void lostWriteOfSurvivingSessionDoesNotRunAgain() {
+    startCluster();
+    io.sunlog.api.v1.Request order = createOrder(SEAT + 1);
+    network.isolateReplicas(LOST_REPLICAS);
+    awaitOk(cluster.submitRequest(TOKYO_1, order));
+    replaceDisks(LOST_REPLICAS);
+
+    awaitOk(cluster.submitRequest(LONDON_1, new Recover(true)));
+
+    assertThat(awaitOutcome(cluster.submitRequest(LONDON_1, order)))
+        .isInstanceOf(Outcome.SessionExpired.class);
+    healAndCheckHistory();
+  }
+
+  @Test
+  void resentConfirmationSucceedsAndStartsNoSecondRecovery() {
+    startCluster();
+    replaceDisks(LOST_REPLICAS);
+    Request recovery = prepareChange(LONDON_1, new Recover(true));
+    awaitOk(cluster.submitRequest(LONDON_1, recovery));
+    cluster.runFor(ofSeconds(8));
+    awaitOk(cluster.submitRequest(SEOUL, recovery));
+    replaceDisks(getReplicasExcept(getReporters(ELECTION_WON).getFirst()));
+
+    assertThat(awaitOutcome(cluster.submitRequest(LONDON_1, recovery)))
+        .isInstanceOf(Outcome.Unknown.class);
+
+    assertThat(getEvents(ELECTION_STARTED)).hasSize(1);
+  }
+
+  @Test
+  void entryThatOnlyTheWinnerHoldsIsNotReadBeforeItIsReplicated() {
+    pinReadStrategy(ReadStrategy.QUORUM);
+    startCluster();
+    changeReplicationQuorum(7);
+    network.dropMessages(isTo(getReplicasExcept(LONDON_1)).and(carriesEntry(_ -> true)));
+    Call order = submitOrder(LONDON_1, SEAT);
+    cluster.runFor(ofMillis(300));
+    applyToReplicas(SimulatedReplica::wipeDisk, LOST_REPLICAS);
+    applyToReplicas(SimulatedReplica::startProcess, LOST_REPLICAS);
+    cluster.runFor(ofMillis(1500));
+    network.dropMessages(hasType(Message.SnapshotOffer.class));
+    cluster.submitRequest(LONDON_1, new Recover(true));
+    cluster.awaitEvent(INDEX_RANGE_STARTED);
+
+    assertNoReadIsAnswered(LONDON_1);
+    assertThat(order.isOk()).isFalse();
+    healCluster();
+    assertThat(readSeat(VIRGINIA_1, SEAT)).isEqualTo(io.sunlog.api.v1.SeatState.SEAT_STATE_SOLD);
+  }
+
+  /** Sells {@link #SEAT} on {@code holders} alone, replaces their disks, and returns its index. */
+  private long loseSale(int leader, int... holders) {
+    network.isolateReplicas(holders);
+    ClientSession buyer = cluster.awaitSession(leader);
+    for (int count = 0; count < 5; count++) {
+      cluster.submitRequest(leader, buyer.assignSequence(InventoryRequests.appendRecord(1)));
+    }
+    Call sale =
+        awaitOk(
+            cluster.submitRequest(
+                leader,
+                buyer.assignSequence(InventoryRequests.createOrder(EVENT_ID, "ana", SEAT))));
+    replaceDisks(holders);
+    return sale.getResponse().getIndex();
+  }
+
+  private void replaceDisks(int... replicas) {
+    cluster.acceptRecoveryLoss();
+    applyToReplicas(SimulatedReplica::wipeDisk, replicas);
+    cluster.runFor(ofSeconds(1));
+    network.healAllLinks();
+    network.releaseAllRules();
+    applyToReplicas(SimulatedReplica::startProcess, replicas);
+    cluster.runFor(ofSeconds(5));
+  }
+}
