@@ -39,7 +39,7 @@ unchanged: a successor starts from the gateway's totals.
 ## Shares of the read strategies
 
 `paired.yaml` with `--rate-scale 0.25`, alternating. The machine had 32 cores, a load average of 46 to
-111 and up to 4.4% steal. Every run was linearizable and **void** for lateness, so the latencies
+123 and up to 4.4% steal. Every run was linearizable and **void** for lateness, so the latencies
 compare nothing finer than a factor of two, and no p99 is given.
 
 | Workload | Run | `lease` | `regional` | Other | Mean read |
@@ -49,10 +49,11 @@ compare nothing finer than a factor of two, and no p99 is given.
 | | Tokens, `--api http` | 85.4% | 14.4% | 0.3% | 276 ms |
 | | `--no-clock-tokens` | 0 | 0 | 100% | 136 ms |
 | Its first phase alone, for 15 s | cffc894 | 48.4%, 45.3% | 51.3%, 44.3% | 0.2%, 10.5% | 39, 174 ms |
-| | Tokens | 48.5%, 49.0% | 51.5%, 51.0% | 0 | 36, 37 ms |
+| | Tokens | 48.5%, 49.0%, 73.3% | 51.5%, 51.0%, 20.2% | 0, 0, 6.5% | 36, 37, 261 ms |
 | | Tokens, `--connections 30000` | 49.1% | 50.9% | 0 | 47 ms |
 
 The two points of regional reads that the second row lacks all come before the second sale: those
 runs made no grant and no move in their first seconds, at twice the usual latency, probably because the
 controller saw an overload. Their second and third sales have the release's shares within 7 points in
-every region. The second workload was run to check that phase, and shows no difference.
+every region. The second workload was run to check that phase, and shows no difference at a load
+average near 50. Its two outliers ran at 85 (cffc894) and 123 (tokens).
