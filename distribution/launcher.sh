@@ -35,7 +35,13 @@ launch_sunlog() {
     # The demo's load is light, and on a small machine the C2 compiler would compete with the replicas.
     demo) java_options+=(-XX:+UseZGC -XX:TieredStopAtLevel=1) ;;
     bench-merge | check | restore | simulate) java_options+=(-XX:+UseParallelGC -XX:MaxRAMPercentage=50 "$huge_pages") ;;
-    *) java_options+=(-XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:-UsePerfData) ;;
+    *)
+      java_options+=(-XX:+UseSerialGC -XX:-UsePerfData)
+      # Only the C2 compiler uses the CPU's SHA-256 instructions, which verify a backup.
+      if [[ ! " $* " =~ ^\ backup\ |\ --(backup|restore)[\ =] ]]; then
+        java_options+=(-XX:TieredStopAtLevel=1)
+      fi
+      ;;
   esac
   # The JVM logs to standard output by default, which would corrupt --json. ZGC's warning about
   # vm.max_map_count concerns only the maximum heap of a large machine, which no command reaches.

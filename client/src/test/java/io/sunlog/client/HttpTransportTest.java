@@ -2,6 +2,7 @@ package io.sunlog.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.TextFormat;
@@ -12,6 +13,7 @@ import io.sunlog.api.v1.CreateHoldRequest;
 import io.sunlog.api.v1.EventSummary;
 import io.sunlog.api.v1.ListHoldsRequest;
 import io.sunlog.api.v1.LogEntry;
+import io.sunlog.api.v1.ReadLogRequest;
 import io.sunlog.api.v1.Response;
 import io.sunlog.api.v1.SeatState;
 import io.sunlog.api.v1.Section;
@@ -230,6 +232,17 @@ class HttpTransportTest extends ClientFixture {
                   LogEntry.class));
       assertThat(feed.pollEntries(Duration.ZERO)).isEmpty();
       assertThat(exchanges.take().request()).isEqualTo("GET /v1/log?from=6");
+    }
+  }
+
+  @Test
+  void changeFeedReportsAReplicaThatAnswersOnlyProbes() throws Exception {
+    var options = new ClientOptions(List.of(startServer())).setTransport(Transport.HTTP);
+    SunlogClient feedClient = connectClient(options.setTimeout(Duration.ofSeconds(1)));
+    try (ChangeFeed feed =
+        new ChangeFeed(feedClient, ReadLogRequest.getDefaultInstance(), Duration.ofMillis(500))) {
+      assertThatThrownBy(() -> feed.pollEntries(Duration.ofSeconds(40)))
+          .hasMessageStartingWith("unknown: feed_unavailable");
     }
   }
 }

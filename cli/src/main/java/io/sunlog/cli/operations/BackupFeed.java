@@ -47,7 +47,14 @@ final class BackupFeed {
 
   private void advancePosition(AppliedEntry record) {
     long index = record.entry().getIndex();
-    if (record.entry().getPreviousIndex() >= nextIndex) {
+    long previousIndex = record.entry().getPreviousIndex();
+    if (nextIndex > previousIndex + 1 && nextIndex < index) {
+      String message =
+          "from is %s, but a recovery kept only the entries through %s, and continued at %s"
+              .formatted(nextIndex, previousIndex, index);
+      throw new SunlogException(Responses.createInvalid(Responses.ENTRIES_LOST, message).build());
+    }
+    if (previousIndex >= nextIndex) {
       if (fromIndex > 0 || nextIndex > 1 || !eventId.isEmpty()) {
         throw new SunlogException(
             Responses.createInvalid(
