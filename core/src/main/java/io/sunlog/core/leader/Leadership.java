@@ -15,6 +15,7 @@ import io.sunlog.core.message.Message;
 import io.sunlog.core.message.Proposal;
 import io.sunlog.core.message.Standing;
 import io.sunlog.core.peer.PeerTable;
+import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.quorum.QuorumChanger;
 import io.sunlog.core.replication.Replicator;
 import io.sunlog.statemachine.StateMachine;
@@ -130,6 +131,9 @@ final class Leadership {
     if (!replicator.hasQuorumContact()) {
       return "fewer than " + log.getQuorums().replicationQuorum() + " voters reply";
     }
+    if (!hasRecentWitnesses()) {
+      return "too few peers reply for its commits to survive a rollback";
+    }
     if (sinceCommitProgress.hasElapsed(Timeouts.COMMIT_STALL)) {
       return "the commit index has stopped at " + observedCommitIndex;
     }
@@ -137,6 +141,17 @@ final class Leadership {
       return "an election quorum does not hold the first entry of a new cluster's leader";
     }
     return null;
+  }
+
+  /**
+   * Returns whether {@code f + 2} replicas, or {@code e} if that is less, were recently in contact.
+   * After one rollback, any election quorum then includes one that knows of all but the last
+   * commits.
+   */
+  private boolean hasRecentWitnesses() {
+    Membership membership = context.getMembership();
+    return 1 + replicator.countReplyingFollowers()
+        >= Math.min(membership.getToleratedFailures() + 2, membership.getElectionQuorum());
   }
 
   /**

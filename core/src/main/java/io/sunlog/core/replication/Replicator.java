@@ -243,6 +243,13 @@ public final class Replicator {
     return 1 + contactCount >= log.getQuorums().replicationQuorum();
   }
 
+  /** Returns the number of followers, learners included, that have replied recently. */
+  public long countReplyingFollowers() {
+    return followers.stream()
+        .filter(progress -> !progress.sinceReply.hasElapsed(Timeouts.CHECK_QUORUM))
+        .count();
+  }
+
   /** Returns whether the present start of {@code follower} is fed from the log, not a snapshot. */
   public boolean isReceivingLog(int follower) {
     FollowerProgress progress = getProgress(follower);
