@@ -171,6 +171,8 @@ class ClockFaultTest extends GrantScenario {
     cluster.runFor(ofSeconds(1));
 
     getReplica(TOKYO_1).stepClocks(ofSeconds(600), ofSeconds(rawStepSeconds));
+    // This entry passes the log time on, even if the step makes the leader step down.
+    submitOrder(TOKYO_1, OTHER_SEAT);
     cluster.runFor(ofSeconds(10));
 
     assertThat(readSeat(LONDON_1, SEAT)).isEqualTo(SEAT_STATE_HELD);

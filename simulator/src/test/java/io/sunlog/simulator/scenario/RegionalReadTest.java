@@ -26,7 +26,9 @@ import io.sunlog.core.message.Message.Propose;
 import io.sunlog.core.message.Message.ReleaseRequest;
 import io.sunlog.core.message.Message.SnapshotOffer;
 import io.sunlog.core.message.Proposal;
+import io.sunlog.core.tuning.LeaseMode;
 import io.sunlog.core.tuning.ReadStrategy;
+import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.Envelope;
 import io.sunlog.simulator.cluster.InventoryRequests;
@@ -38,6 +40,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each test would read an outdated seat if one rule of regional leases were missing. */
@@ -116,8 +119,11 @@ class RegionalReadTest extends GrantScenario {
     healAndCheckHistory();
   }
 
-  @Test
-  void lateRenewalDoesNotRestoreRevokedGrant() {
+  @ParameterizedTest
+  @EnumSource(names = {"WITH_CLOCK_TOKEN", "ALWAYS"})
+  void lateRenewalDoesNotRestoreRevokedGrant(LeaseMode mode) {
+    builder.setPolicy(
+        TuningPolicy.AUTOMATIC.withValue(TuningPolicy.Setting.LEASES_ENABLED, mode.getCode()));
     startClusterWithGrant();
     Predicate<Envelope> isRenewal =
         hasType(HeartbeatReply.class, reply -> reply.renewedGrants().length > 0);

@@ -60,6 +60,24 @@ class StaleReadTest extends Scenario {
   }
 
   @Test
+  void leadersReplyToEarlierRoundDoesNotServeLaterRead() {
+    pinReadStrategy(ReadStrategy.LEADER);
+    startCluster();
+    Rule replies = network.holdMessages(isTo(LONDON_1).and(hasType(ProbeReply.class)));
+    submitRead(LONDON_1, SEAT);
+    cluster.runFor(ofMillis(150));
+    sellSeat(TOKYO_1, SEAT);
+
+    // The sale has not yet reached London.
+    Call read = submitRead(LONDON_1, SEAT);
+    replies.releaseMessages();
+
+    assertThat(replies.getMatchCount()).isPositive();
+    assertThat(awaitSeatState(read)).isEqualTo(SEAT_STATE_SOLD);
+    healAndCheckHistory();
+  }
+
+  @Test
   void deposedLeaderAnswersNoReadOnDuplicateOrLaterTermReplies() {
     useShortLinks();
     pinReadStrategy(ReadStrategy.LEADER);
