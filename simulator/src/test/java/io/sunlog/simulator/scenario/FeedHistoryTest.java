@@ -24,6 +24,7 @@ import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import io.sunlog.simulator.disk.MemoryFileSystem;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -259,6 +260,39 @@ class FeedHistoryTest extends Scenario {
     assertSaleIsReadable(LONDON_1);
     pollUntil("a complete feed", () -> getCoverage(LONDON_1).isComplete());
     healAndCheckHistory();
+  }
+
+  @Test
+  void fetchBetweenTheQuorumsFollowersLeavesBandwidthForCommits() {
+    builder
+        .setSegmentBytes(512 << 10)
+        .setLimits(
+            new Limits(1024, 4, 1 << 20, 256, 256 << 10, 16 << 20, 1 << 20, 512 << 10, 512 << 10));
+    startCluster();
+    for (int count = 0; count < 128; count++) {
+      awaitOk(submitWrite(TOKYO_1, InventoryRequests.appendRecord(64 << 10)));
+    }
+    Rule fetches = blockFetches(LONDON_1);
+    replaceDisk(LONDON_1);
+    changeReplicationQuorum(7);
+    applyToReplicas(SimulatedReplica::killProcess, VIRGINIA_1, VIRGINIA_2);
+    network.capBandwidth(LONDON_1, 2 << 20, ofSeconds(1));
+    startRecordLoad(TOKYO_1, ofMillis(10), 100);
+    cluster.runFor(ofSeconds(1));
+    Duration baseline = findMaxLoadLatency();
+
+    fetches.releaseMessages();
+    pollUntil("a complete feed", () -> getCoverage(LONDON_1).isComplete());
+    assertLoadSucceeded(baseline.plusMillis(25));
+    healAndCheckHistory();
+  }
+
+  private Duration findMaxLoadLatency() {
+    return loadCalls.stream()
+        .filter(Call::isDone)
+        .map(Call::getLatency)
+        .max(Duration::compareTo)
+        .orElseThrow();
   }
 
   private void startClusterWithSale() {
