@@ -140,6 +140,8 @@ class BlockLevelRollbackTest extends RollbackScenario {
       startRecordLoad(LONDON_1, ofMillis(50), 2000);
       pollUntil("four snapshots each", () -> getEvents(SNAPSHOT_SAVED).size() > 4 * REPLICA_COUNT);
       stopLoad();
+      // The appends of a successor name no index at which the logs differ.
+      awaitOk(cluster.submitRequest(LONDON_1, new MoveLeader(LONDON_1)));
     }
     applyToReplicas(SimulatedReplica::expectFailure, TOKYO_1, TOKYO_2);
     long saleTerm = cluster.getStatus(TOKYO_1).term();

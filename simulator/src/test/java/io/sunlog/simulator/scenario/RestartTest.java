@@ -108,6 +108,8 @@ class RestartTest extends Scenario {
 
     getReplica(SEOUL).rollBackDisk(backup);
     applyToReplicas(SimulatedReplica::losePower, getAllReplicas());
+    // A heartbeat in flight would tell the new starts the mark.
+    cluster.runFor(ofMillis(500));
     applyToReplicas(SimulatedReplica::startProcess, getAllReplicas());
     cluster.runFor(ofSeconds(1));
 
