@@ -24,7 +24,11 @@ public record LocalState(
     // A snapshot can become durable before the term of its last entry does.
     metadata.raiseTerm(log.getLastPosition().term());
     // Applying starts now rather than after an election. A damaged log may end in other entries.
-    if (recovered.damage() != null) {
+    if (metadata.getCommitIndex() > log.getLastIndex() && recovered.damage() == null) {
+      // Storage cannot detect the loss of its last write, which may have recorded earlier damage.
+      metadata.flagDisk();
+      metadata.setCommitIndex(0);
+    } else if (recovered.damage() != null) {
       metadata.setCommitIndex(0);
     }
     log.commitThrough(metadata.getCommitIndex());

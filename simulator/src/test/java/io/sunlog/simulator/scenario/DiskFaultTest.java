@@ -6,13 +6,18 @@ import static io.sunlog.core.host.ProtocolEvent.DISK_VOUCHED_FOR;
 import static io.sunlog.core.host.ProtocolEvent.ELECTION_STARTED;
 import static io.sunlog.core.host.ProtocolEvent.ELECTION_WON;
 import static io.sunlog.core.host.ProtocolEvent.HANDOFF_COMPLETED;
+import static io.sunlog.core.host.ProtocolEvent.REJOINED;
 import static io.sunlog.simulator.scenario.Messages.carriesEntry;
 import static io.sunlog.simulator.scenario.Messages.isTo;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sunlog.core.disk.DiskRequest;
 import io.sunlog.core.request.Request.MoveLeader;
+import io.sunlog.node.storage.Storage;
+import io.sunlog.node.storage.StorageIdentity;
+import io.sunlog.node.storage.StorageOptions;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
 import io.sunlog.simulator.cluster.SimulatedReplica;
@@ -23,6 +28,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -185,6 +191,18 @@ class DiskFaultTest extends Scenario {
     healAndCheckHistory();
   }
 
+  /** This state remains if the first write after the repair of a damaged log is lost as well. */
+  @Test
+  void logThatEndsBeforeItsCommitIndexIsFlagged() {
+    startCluster();
+    getReplica(SEOUL).killProcess();
+
+    getReplica(SEOUL).corruptDisk(DiskFaultTest::removeAllEntries);
+
+    healAndCheckHistory();
+    assertThat(getReporters(REJOINED)).containsExactly(SEOUL);
+  }
+
   @Test
   void leaderWithHungDiskHandsOff() {
     startCluster();
@@ -211,6 +229,19 @@ class DiskFaultTest extends Scenario {
     assertLoadSucceeded(ofMillis(160));
     assertThat(getEvents(ELECTION_STARTED)).isEmpty();
     healAndCheckHistory();
+  }
+
+  private static void removeAllEntries(MemoryFileSystem disk) {
+    try (Storage storage =
+        Storage.open(
+            disk, new StorageIdentity("simulation", "seoul-1"), StorageOptions.DEFAULT, _ -> {})) {
+      storage.execute(
+          DiskRequest.Queue.LOG,
+          List.of(new DiskRequest.Write(1, null, null, 1, List.of())),
+          _ -> {});
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Inverts a bit of the first log record that contains {@code text}. */
