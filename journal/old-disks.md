@@ -59,6 +59,10 @@ It is exposed only by its first heartbeat. Closing those 100 ms for a leader wou
 
 The excused run has 3 replicas. One was rolled back at block level at 15.0 s, the only other holder was unreachable from 18.4 s, and the vote came at 19.0 s.
 
+That campaign preceded the simulator's confirmed recoveries. With them, at dfa671c, 20,000 rollback seeds from 400,001 and 10,000 standard seeds from 300,001
+had no excused run, and 47 failures: 41 stalls in the recovery phase (3 traced, each to an interrupted recovery), 4 terms that a recovery reused, 1 overstated hold lifetime, and 1 start that
+failed on a log shorter than its saved commit index. Such a log is now flagged.
+
 ## The cost
 
 All nine were killed and seven restarted, three times, at a load average of 70 on 32 cores. A write succeeded 4.6, 4.7 and 2.6 s after the seven
