@@ -2,6 +2,7 @@ package io.sunlog.client;
 
 import io.sunlog.api.TicketFields;
 import io.sunlog.api.WriteIdentity;
+import io.sunlog.api.v1.Outcome;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Response;
 import io.sunlog.client.transport.Responses;
@@ -79,7 +80,12 @@ public final class Session {
         TicketFields.PREPARE.applyTo(change),
         (prepared, response) -> {
           if (!response.hasTicketResult()) {
-            callback.onResponse(change, response);
+            callback.onResponse(
+                change,
+                response.getOutcome() == Outcome.OUTCOME_OK
+                    ? Responses.createUnknown(
+                        "unconfirmed", "the replica answered prepare without a ticket")
+                    : response);
             return;
           }
           long delayMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);

@@ -344,6 +344,10 @@ public final class Replica {
       local.peers().recordHeartbeat(sender, senderBootId, heartbeat);
     }
 
+    if (newStart && sender == terms.getLeader()) {
+      // Leadership ends with the process, so this replica must not report that it serves.
+      terms.forgetLeader();
+    }
     if (newStart) {
       // The peer accepts the reply only after a heartbeat.
       context.sendMessage(sender, reporter.createHeartbeat());

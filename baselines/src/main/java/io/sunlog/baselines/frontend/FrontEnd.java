@@ -15,6 +15,7 @@ import io.sunlog.api.v1.RequestBatch;
 import io.sunlog.api.v1.Response;
 import io.sunlog.api.v1.ResponseBatch;
 import io.sunlog.api.v1.SunlogGrpc;
+import io.sunlog.api.v1.TicketResult;
 import io.sunlog.server.translation.Responses;
 import java.io.IOException;
 import java.net.HttpURLConnection;
@@ -102,6 +103,14 @@ public final class FrontEnd extends SunlogGrpc.SunlogImplBase {
 
   private void executeRequest(Request request, Backend.Reply reply) {
     try {
+      if (request.getMoveLeader().getPrepare()) {
+        // The client requires a ticket, and no backend can record one.
+        reply.sendResponse(
+            () ->
+                Responses.createOk()
+                    .setTicketResult(TicketResult.newBuilder().setTicket("unused")));
+        return;
+      }
       switch (request.getOperationCase()) {
         case GET_STATUS -> reply.sendResponse(() -> Responses.createOk().setStatus(getStatus()));
         case MOVE_LEADER ->

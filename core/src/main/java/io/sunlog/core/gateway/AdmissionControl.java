@@ -15,6 +15,9 @@ import io.sunlog.core.request.Request;
  * latency target.
  */
 final class AdmissionControl {
+  /** Clients fill the bounds during an outage, which an operator's request may have to end. */
+  private static final int OPERATOR_RESERVE = 16;
+
   /** The allowance for queueing, beyond two round trips to the farthest peer. */
   private static final long QUEUEING_ALLOWANCE = 250 * Timeouts.MILLISECOND;
 
@@ -86,9 +89,9 @@ final class AdmissionControl {
   /** Counts {@code request} as pending, or returns false. Operators' requests skip the limit. */
   boolean tryAdmit(Request request) {
     Limits limits = context.getLimits();
-    int limit =
-        request instanceof Request.Administration ? limits.maxPendingRequests() : pendingLimit;
-    if (pendingCount >= limit || pendingBytes >= limits.maxBacklogBytes()) {
+    if (request instanceof Request.Administration
+        ? pendingCount >= limits.maxPendingRequests() + OPERATOR_RESERVE
+        : pendingCount >= pendingLimit || pendingBytes >= limits.maxBacklogBytes()) {
       // Latency is within the target only because of the limit, so the overload has not ended.
       if (pendingLimit < limits.maxPendingRequests()) {
         sinceCongestion.restart();

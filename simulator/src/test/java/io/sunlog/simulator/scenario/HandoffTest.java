@@ -52,11 +52,12 @@ class HandoffTest extends Scenario {
                 .setCallback(() -> completionTimes.add(cluster.getNowNanos())));
     cluster.runFor(ofSeconds(1));
 
+    int firstOffset = completionTimes.size();
     moveLeader(target);
     cluster.runFor(ofMillis(500));
 
     long longestGapNanos =
-        IntStream.range(1, completionTimes.size())
+        IntStream.range(firstOffset, completionTimes.size())
             .mapToLong(index -> completionTimes.get(index) - completionTimes.get(index - 1))
             .max()
             .orElseThrow();

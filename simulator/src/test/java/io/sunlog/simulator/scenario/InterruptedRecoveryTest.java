@@ -87,6 +87,18 @@ class InterruptedRecoveryTest extends Scenario {
   }
 
   @Test
+  void gatewaysThatAreFullOfWritesAdmitTheRecovery() {
+    builder.setLimits(SmallLimits.LIMITS);
+    startCluster();
+    replaceDisks(LOST_REPLICAS);
+    for (int count = 0; count < REPLICA_COUNT * SmallLimits.PENDING_REQUESTS; count++) {
+      submitWrite(count % REPLICA_COUNT, InventoryRequests.appendRecord(1));
+    }
+
+    awaitOk(cluster.submitRequest(LONDON_1, new Recover(true)));
+  }
+
+  @Test
   void clockBeyondExactJsonNumbersIsRefused() {
     startCluster();
     loseSale(TOKYO_1, LOST_REPLICAS);
