@@ -31,5 +31,6 @@ because a duplicate could otherwise succeed after the refusal was reported.
   change over HTTP was `ok` and did nothing. The reader now knows it, and such an answer is `unknown`.
 - The extra entry shifted the scenarios' timing. `BacklogTest` then showed a follower reporting `ready` on the last
   message of a leader that had already restarted; a follower now forgets a leader whose boot id changes.
-  `HandoffTest.writeGapAtTargetIsTheRiseInCommitTime` measured a pacing gap of 15.7 ms two seconds before its handoff;
-  it now measures from the move on, with the same limit.
+  `HandoffTest.writeGapAtTargetIsTheRiseInCommitTime` measured a pacing gap of 15.7 ms two seconds before its handoff:
+  an append that just missed a commit restarted the announcement interval. A pending commit is now announced at most 8 ms after the last one,
+  the documented maximum. With 10 ms the gap was 13.2 ms; timing every announcement from the last one raised the appends in `PacingTest` to 290, above its 280.

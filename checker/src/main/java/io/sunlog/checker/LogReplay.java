@@ -44,7 +44,7 @@ final class LogReplay {
     this.writes = writes;
     this.violations = violations;
     nextEntry = feed.hasNext() ? feed.next() : null;
-    appliedIndex = nextEntry == null ? 0 : Math.max(0, nextEntry.getIndex() - 1);
+    appliedIndex = nextEntry == null ? 0 : Math.max(0, getPreviousIndex(nextEntry));
     isPartial = appliedIndex > 0;
   }
 
@@ -89,9 +89,7 @@ final class LogReplay {
     nextEntry = feed.hasNext() ? feed.next() : null;
     entryCount++;
     long previousIndex = appliedIndex;
-    long predecessorIndex =
-        entry.hasRecovery() ? entry.getRecovery().getLastKeptIndex() : entry.getIndex() - 1;
-    if (predecessorIndex != previousIndex) {
+    if (getPreviousIndex(entry) != previousIndex) {
       violations.report(
           Kind.FEED_GAP,
           () ->
@@ -112,6 +110,10 @@ final class LogReplay {
     } else if (entry.hasExpiry() && isReplayed(entry.getExpiry().getEventId())) {
       applyExpiry(entry, expiryListener);
     }
+  }
+
+  private static long getPreviousIndex(LogEntry entry) {
+    return entry.hasRecovery() ? entry.getRecovery().getLastKeptIndex() : entry.getIndex() - 1;
   }
 
   private boolean isReplayed(String eventId) {

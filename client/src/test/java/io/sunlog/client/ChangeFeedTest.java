@@ -85,6 +85,22 @@ class ChangeFeedTest extends ClientFixture {
   }
 
   @Test
+  void skipsOnlyTheIndexesThatARecoveryNames() throws Exception {
+    Response.Builder page = createPage(91, 1, 2, 90).toBuilder();
+    var recovery = page.getLogPageBuilder().getEntriesBuilder(2).getRecoveryBuilder();
+    recovery.setLastKeptIndex(3);
+    Response incomplete = page.build();
+    recovery.setLastKeptIndex(2);
+    Response complete = page.build();
+    near.feedHandler = request -> List.of(incomplete);
+    far.feedHandler = request -> List.of(complete);
+    try (ChangeFeed feed = connectClient().openChangeFeed(1)) {
+      assertThatThrownBy(() -> pollIndexes(feed)).hasMessageContaining("index 90; expected 3");
+      assertThat(pollIndexes(feed)).containsExactly(1L, 2L, 90L);
+    }
+  }
+
+  @Test
   void reportsAGapAndThenContinuesElsewhere() throws Exception {
     near.feedHandler = request -> List.of(createPage(4, 1, 3));
     try (ChangeFeed feed = connectClient().openChangeFeed(1)) {

@@ -97,6 +97,49 @@ class FeedStreamIndexTest {
     assertThat(barrierCount).hasValue(3);
   }
 
+  @Test
+  void streamContinuesAcrossRecoveryThatKeptItsEntries() throws Exception {
+    Response page =
+        streamUntil(createRecoveredNode(3), "", responses -> responses.size() == 2).getLast();
+
+    assertThat(page.getLogPage().getEntries(0).getRecovery().getLastKeptIndex()).isEqualTo(3);
+    assertThat(page.getLogPage().getNextIndex()).isEqualTo(DISTANT_INDEX + 1);
+  }
+
+  @Test
+  void streamEndsAtRecoveryThatLostItsEntries() throws Exception {
+    Response error = streamUntil(createRecoveredNode(2), "", _ -> false).getLast();
+
+    assertThat(error.getReason()).isEqualTo("entries_lost");
+    assertThat(error.getLogPage().getNextIndex()).isEqualTo(DISTANT_INDEX);
+  }
+
+  /** Serves the indexes 1 to 3, and then a recovery entry with {@code lastKeptIndex}. */
+  private static SunlogNode createRecoveredNode(long lastKeptIndex) {
+    SunlogNode node = createNode(() -> createAnswer(DISTANT_INDEX), () -> DISTANT_INDEX);
+    AppliedEntry recovery =
+        new AppliedEntry(
+            LogEntry.create(DISTANT_INDEX, 2, 0, new Payload.Recovery(lastKeptIndex)),
+            AppliedEntry.Disposition.PROTOCOL,
+            new byte[0]);
+    return (SunlogNode)
+        Proxy.newProxyInstance(
+            SunlogNode.class.getClassLoader(),
+            new Class<?>[] {SunlogNode.class},
+            (_, method, arguments) -> {
+              if (!method.getName().equals("readFeed")) {
+                return method.invoke(node, arguments);
+              }
+              long fromIndex = (long) arguments[0];
+              return fromIndex <= 3
+                  ? createPage(fromIndex, 3, 3)
+                  : new FeedPage(
+                      DISTANT_INDEX,
+                      DISTANT_INDEX,
+                      fromIndex == DISTANT_INDEX ? List.of(recovery) : List.of());
+            });
+  }
+
   /** Returns the responses of a stream from index 1, until it ends or {@code condition} holds. */
   private List<Response> streamUntil(
       SunlogNode node, String eventId, Predicate<List<Response>> condition) throws Exception {

@@ -174,6 +174,23 @@ class SunlogServerTest {
   }
 
   @Test
+  void ticketRunsItsOwnChangeOnce() throws Exception {
+    createCluster(1);
+    RawHttpClient http = connections.getFirst();
+    String path = "/v1/admin/policy";
+    String ticket = http.sendPost(path, "{'paused':true,'prepare':true}").getText("ticket");
+    String pause = "{'paused':true,'ticket':'" + ticket + "'}";
+
+    Answer first = http.sendPost(path, pause);
+
+    assertThat(first.status()).isEqualTo(200);
+    assertThat(http.sendPost(path, "{'paused':false}").status()).isEqualTo(200);
+    assertThat(http.sendPost(path, pause).getText("index")).isEqualTo(first.getText("index"));
+    assertThat(http.sendPost(path, pause.replace(":true", ":false")).getText("message"))
+        .contains("was not issued");
+  }
+
+  @Test
   void operatorMovesTheLeaderAndPinsTheReadStrategy() throws Exception {
     createCluster(3);
     RawHttpClient http = connections.getFirst();

@@ -25,6 +25,8 @@ final class AppendSender {
   /** A read of one batch that takes this long shows a failing disk. */
   private static final long SLOW_READ = 200 * Timeouts.MILLISECOND;
 
+  private static final long MAX_ANNOUNCEMENT_GAP = 8 * Timeouts.MILLISECOND;
+
   private final ReplicaContext context;
   private final LocalState local;
   private final ReplicatedLog log;
@@ -171,10 +173,12 @@ final class AppendSender {
             && isCommitIntervalOver(progress));
   }
 
+  /** An append that just missed a commit must not double the longest interval. */
   private boolean isCommitIntervalOver(FollowerProgress progress) {
+    long intervalNanos = pacing.getCommitIntervalNanos(progress.follower);
     return !leading.getAsBoolean()
-        || progress.sinceAppend.hasElapsedOrRequestFlush(
-            pacing.getCommitIntervalNanos(progress.follower));
+        || progress.sinceAppend.hasElapsedOrRequestFlush(intervalNanos)
+        || progress.sinceCommitAnnouncement.hasElapsedOrRequestFlush(MAX_ANNOUNCEMENT_GAP);
   }
 
   private void readEntriesIfNeeded(FollowerProgress progress) {
@@ -228,7 +232,11 @@ final class AppendSender {
           progress.recordBatch(entries, context.getNowNanos());
           progress.lastBatchEndedLog = progress.nextIndex > sendableIndex;
         }
-        progress.announcedCommitIndex = Math.min(log.getCommitIndex(), progress.nextIndex - 1);
+        long commitIndex = Math.min(log.getCommitIndex(), progress.nextIndex - 1);
+        if (commitIndex > progress.announcedCommitIndex) {
+          progress.sinceCommitAnnouncement.restart();
+        }
+        progress.announcedCommitIndex = commitIndex;
       }
     }
     context.multicastMessage(

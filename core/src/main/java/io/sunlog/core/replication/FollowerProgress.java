@@ -16,6 +16,7 @@ final class FollowerProgress {
   final ReplicaContext.Stopwatch sinceReply;
   final ReplicaContext.Stopwatch sinceVoterReply;
   final ReplicaContext.Stopwatch sinceAppend;
+  final ReplicaContext.Stopwatch sinceCommitAnnouncement;
   final ReplicaContext.Stopwatch sinceEntries;
 
   /** The start of the follower to which the indexes belong. */
@@ -53,6 +54,7 @@ final class FollowerProgress {
     sinceReply = context.startStopwatch();
     sinceVoterReply = context.startStopwatch();
     sinceAppend = context.createStopwatch();
+    sinceCommitAnnouncement = context.createStopwatch();
     sinceEntries = context.createStopwatch();
   }
 

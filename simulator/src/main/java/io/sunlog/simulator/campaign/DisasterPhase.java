@@ -50,6 +50,7 @@ final class DisasterPhase {
         .isolateReplicas(lostReplicas.stream().mapToInt(SimulatedReplica::getIndex).toArray());
     cluster.runFor(choices.drawDuration(10, 1500));
     lostReplicas.forEach(SimulatedReplica::wipeDisk);
+    cluster.forgetWipedTerms();
     cluster.getNetwork().healAllLinks();
     remainingCrashCount = choices.drawIndex(4);
     cluster.addEventListener(this::crashAfterEvent);

@@ -92,6 +92,13 @@ public final class LogMonitor {
     recoveryLossAccepted = true;
   }
 
+  /** Forgets the terms after {@code term}, of which no disk or process has a record. */
+  public void forgetTermsAfter(long term) {
+    winnersByTerm.keySet().removeIf(other -> other > term);
+    votersByTerm.keySet().removeIf(other -> other > term);
+    grants.forgetTermsAfter(term);
+  }
+
   public boolean isDiscarded(long index) {
     return discardedIndexes.contains(index);
   }

@@ -52,12 +52,11 @@ class HandoffTest extends Scenario {
                 .setCallback(() -> completionTimes.add(cluster.getNowNanos())));
     cluster.runFor(ofSeconds(1));
 
-    int firstOffset = completionTimes.size();
     moveLeader(target);
     cluster.runFor(ofMillis(500));
 
     long longestGapNanos =
-        IntStream.range(firstOffset, completionTimes.size())
+        IntStream.range(1, completionTimes.size())
             .mapToLong(index -> completionTimes.get(index) - completionTimes.get(index - 1))
             .max()
             .orElseThrow();
