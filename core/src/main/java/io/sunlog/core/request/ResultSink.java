@@ -1,0 +1,25 @@
+package io.sunlog.core.request;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Takes the outcomes of one batch of queries or commands. */
+@FunctionalInterface
+public interface ResultSink {
+  /** For a batch whose outcomes only the protocol thread needs. */
+  ResultSink NONE = _ -> {};
+
+  /**
+   * Takes the outcomes of some positions. Each position arrives exactly once. Any thread may call
+   * this, also concurrently, so it must neither block nor call the replica.
+   */
+  void acceptResults(ResultBatch results);
+
+  /**
+   * Returns a function that queues a task on the thread that consumes the outcomes, or null. A busy
+   * replica executes the batch's queries there, if the state machine allows it.
+   */
+  default @Nullable Consumer<Runnable> getQueryRunner() {
+    return null;
+  }
+}
