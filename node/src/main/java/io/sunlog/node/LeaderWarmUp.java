@@ -185,7 +185,7 @@ final class LeaderWarmUp {
           switch (request) {
             case DiskRequest.Write write -> new DiskEvent.Written(write.sequence());
             case DiskRequest.AppendFeed feed ->
-                new DiskEvent.FeedAppended(feed.records().getLast().entry().getIndex());
+                new DiskEvent.FeedAppended(feed.records().getLast().entry().getLastIndex());
             default -> throw new IllegalStateException("the warm-up has no disk for " + request);
           };
       deliveries.addLast(

@@ -97,29 +97,33 @@ public final class AppliedState {
     sessions.prefetchSessions(payloads);
   }
 
-  /** Applies {@code entry} to the sessions and the state machine, and uses no other field. */
-  SessionTable.Execution executeEntry(LogEntry entry, Payload payload) {
+  /**
+   * Applies {@code commandIndex} of {@code entry} to the sessions and the state machine, and uses
+   * no other field.
+   */
+  SessionTable.Execution executeEntry(LogEntry entry, long commandIndex, Payload payload) {
     if (payload instanceof Payload.Recovery) {
-      sessions.expireThrough(entry.getIndex() - 1);
+      sessions.expireThrough(commandIndex - 1);
     }
     if (payload instanceof Payload.ClientCommand client) {
-      return executeClientCommand(entry, client);
+      return executeClientCommand(entry, commandIndex, client);
     }
     if (payload instanceof Payload.MemoryBudget newBudget) {
       applyBudget(newBudget);
     }
     return payload instanceof Payload.ScheduledCommand(byte[] command)
         ? new SessionTable.Execution(
-            AppliedEntry.Disposition.EXECUTED, entry.getIndex(), executeCommand(entry, command))
-        : new SessionTable.Execution(
-            AppliedEntry.Disposition.PROTOCOL, entry.getIndex(), NO_RESULT);
+            AppliedEntry.Disposition.EXECUTED,
+            commandIndex,
+            executeCommand(entry, commandIndex, command))
+        : new SessionTable.Execution(AppliedEntry.Disposition.PROTOCOL, commandIndex, NO_RESULT);
   }
 
   private SessionTable.Execution executeClientCommand(
-      LogEntry entry, Payload.ClientCommand client) {
+      LogEntry entry, long commandIndex, Payload.ClientCommand client) {
     SessionTable.Execution execution =
         sessions.applyCommand(
-            entry.getIndex(), client, () -> executeCommand(entry, client.command()));
+            commandIndex, client, () -> executeCommand(entry, commandIndex, client.command()));
     if (execution.disposition() != AppliedEntry.Disposition.DUPLICATE) {
       return execution;
     }
@@ -139,20 +143,23 @@ public final class AppliedState {
     sessions.setMemoryBudget(newBudget.sessionBytes());
   }
 
-  private byte[] executeCommand(LogEntry entry, byte[] command) {
-    return stateMachine.apply(entry.getIndex(), entry.getLogTimeMillis(), command);
+  private byte[] executeCommand(LogEntry entry, long commandIndex, byte[] command) {
+    return stateMachine.apply(commandIndex, entry.getLogTimeMillis(), command);
   }
 
   /** Applies {@code entry} to the protocol's state, after {@link #executeEntry}. */
   void observeEntry(LogEntry entry, Payload payload) {
     checkInvariant(
-        entry.getPreviousIndex() == index, "entry %d is applied after %d", entry.getIndex(), index);
+        entry.getPreviousIndex() == index,
+        "entry %d is applied after %d",
+        entry.getFirstIndex(),
+        index);
     checkInvariant(
         entry.getLogTimeMillis() >= logTimeMillis,
         "log time %d follows %d",
         entry.getLogTimeMillis(),
         logTimeMillis);
-    index = entry.getIndex();
+    index = entry.getLastIndex();
     term = entry.getTerm();
     logTimeMillis = entry.getLogTimeMillis();
     grants.observeEntry(entry);

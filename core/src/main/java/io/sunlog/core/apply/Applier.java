@@ -18,7 +18,6 @@ import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.statemachine.Snapshot;
 import io.sunlog.statemachine.StateMachine;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Applier {
   /** Bounds the time for which a backlog keeps the protocol thread from its messages. */
-  private static final int MAX_BATCH_ENTRY_COUNT = 4096;
+  private static final int MAX_BATCH_INDEX_COUNT = 4096;
 
   /** This many reads take less time than handing them to another thread. */
   private static final int MAX_INLINE_READ_COUNT = 16;
@@ -151,7 +150,7 @@ public final class Applier {
     Snapshot snapshot = state.getStateMachine().captureSnapshot();
     return last == null
         ? new StateImage(state.getIndex(), state.getLogTimeMillis(), snapshot)
-        : new StateImage(last.getIndex(), last.getLogTimeMillis(), snapshot);
+        : new StateImage(last.getLastIndex(), last.getLogTimeMillis(), snapshot);
   }
 
   /** Answers {@code read} from exactly the present state, with the next batch. */
@@ -231,18 +230,14 @@ public final class Applier {
   }
 
   private List<LogEntry> takeCommittedEntries() {
-    int count = (int) Math.min(log.getCommitIndex() - state.getIndex(), MAX_BATCH_ENTRY_COUNT);
-    List<LogEntry> entries = new ArrayList<>(count);
-    for (int offset = 1; offset <= count; offset++) {
-      entries.add(log.getEntry(state.getIndex() + offset));
-    }
-    return entries;
+    long throughIndex = Math.min(log.getCommitIndex(), state.getIndex() + MAX_BATCH_INDEX_COUNT);
+    return log.getEntries(state.getIndex() + 1, throughIndex, Long.MAX_VALUE);
   }
 
   private PreparedBatch prepareBatch(List<LogEntry> entries) {
     ReadBatch reads = queuedReads;
     queuedReads = new ReadBatch(2 * reads.getQueries().size());
-    sampledOperationCount += reads.getQueries().size() + entries.size();
+    sampledOperationCount += reads.getQueries().size() + ExecutionBatch.countIndexes(entries);
     return new PreparedBatch(
         new ExecutionBatch(getIdleState(), reads.getQueries(), entries),
         reads,
@@ -281,18 +276,20 @@ public final class Applier {
       return;
     }
     long sizeBytes = 0;
-    for (int offset = 0; offset < entries.size(); offset++) {
-      LogEntry entry = entries.get(offset);
+    int offset = 0;
+    for (LogEntry entry : entries) {
       Payload payload = batch.getPayload(offset);
       state.observeEntry(entry, payload);
       if (payload instanceof Payload.PolicyChange) {
         policy = state.overridePolicy(context.getConfiguredPolicy());
       }
       sizeBytes += entry.getEncoded().length;
-      listener.onApplied(entry, payload, batch.getExecution(offset));
+      for (int end = offset + entry.getIndexCount(); offset < end; offset++) {
+        listener.onApplied(entry, batch.getPayload(offset), batch.getExecution(offset));
+      }
     }
     appliedBytes += sizeBytes;
     memoryUse = state.measureMemoryUse();
-    feed.appendRecords(batch.getFeedRecords(), sizeBytes);
+    feed.appendRecords(batch.getFeedRecords());
   }
 }

@@ -1,6 +1,9 @@
 package io.sunlog.core.apply;
 
-import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.log.CommandBatch;
+import io.sunlog.core.log.CommandCursor;
+import io.sunlog.core.log.FeedRecord;
+import io.sunlog.core.log.FeedRecordBuilder;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.session.SessionTable;
@@ -23,7 +26,7 @@ final class ExecutionBatch implements Runnable {
   private final byte[][] queryResults;
   private final Payload[] payloads;
   private final SessionTable.Execution[] executions;
-  private final List<AppliedEntry> feedRecords;
+  private final List<FeedRecord> feedRecords;
 
   @SuppressWarnings("UnusedVariable") // The store keeps the compiler from removing the loads.
   private long prefetchedSum;
@@ -34,8 +37,8 @@ final class ExecutionBatch implements Runnable {
     this.queries = queries;
     this.entries = entries;
     queryResults = new byte[queries.size()][];
-    payloads = new Payload[entries.size()];
-    executions = new SessionTable.Execution[entries.size()];
+    payloads = new Payload[countIndexes(entries)];
+    executions = new SessionTable.Execution[payloads.length];
     feedRecords = new ArrayList<>(entries.size());
   }
 
@@ -62,7 +65,7 @@ final class ExecutionBatch implements Runnable {
     return executions[offset];
   }
 
-  List<AppliedEntry> getFeedRecords() {
+  List<FeedRecord> getFeedRecords() {
     return feedRecords;
   }
 
@@ -73,7 +76,7 @@ final class ExecutionBatch implements Runnable {
       sum += result.length;
     }
     for (int offset = 0; offset < payloads.length; offset++) {
-      sum += entries.get(offset).getLogTimeMillis() + executions[offset].index();
+      sum += executions[offset].index();
       if (payloads[offset] instanceof Payload.ClientCommand command) {
         sum += command.clientId().randomBits() + command.command().length;
       }
@@ -94,30 +97,45 @@ final class ExecutionBatch implements Runnable {
     }
   }
 
+  static int countIndexes(List<LogEntry> entries) {
+    return entries.isEmpty()
+        ? 0
+        : (int) (entries.getLast().getLastIndex() - entries.getFirst().getFirstIndex() + 1);
+  }
+
   private void executeEntries() {
-    for (int start = 0; start < payloads.length; start += PREFETCH_COUNT) {
-      int end = Math.min(start + PREFETCH_COUNT, payloads.length);
-      preparePayloads(start, end);
-      for (int offset = start; offset < end; offset++) {
-        LogEntry entry = entries.get(offset);
-        SessionTable.Execution execution = state.executeEntry(entry, payloads[offset]);
-        executions[offset] = execution;
-        feedRecords.add(new AppliedEntry(entry, execution.disposition(), execution.result()));
+    if (entries.isEmpty()) {
+      return;
+    }
+    decodePayloads();
+    FeedRecordBuilder results = new FeedRecordBuilder();
+    int offset = 0;
+    for (LogEntry entry : entries) {
+      for (long index = entry.getFirstIndex(); index <= entry.getLastIndex(); index++) {
+        if (offset % PREFETCH_COUNT == 0) {
+          state.prefetchState(
+              Arrays.copyOfRange(
+                  payloads, offset, Math.min(offset + PREFETCH_COUNT, payloads.length)));
+        }
+        SessionTable.Execution execution = state.executeEntry(entry, index, payloads[offset]);
+        executions[offset++] = execution;
+        results.addResult(execution.disposition(), execution.result());
       }
+      feedRecords.add(results.build(entry));
     }
   }
 
-  /** Decodes the entries in [{@code start}, {@code end}), and prefetches their state. */
-  private void preparePayloads(int start, int end) {
-    long sum = 0;
-    for (int offset = start; offset < end; offset++) {
-      byte[] encoded = entries.get(offset).getEncoded();
-      sum += encoded[encoded.length - 1];
+  private void decodePayloads() {
+    int offset = 0;
+    for (LogEntry entry : entries) {
+      CommandBatch batch = entry.getBatch();
+      if (batch == null) {
+        payloads[offset++] = entry.decodePayload();
+        continue;
+      }
+      for (CommandCursor cursor = batch.openCursor(); cursor.moveToNext(); ) {
+        payloads[offset++] = cursor.toPayload();
+      }
     }
-    prefetchedSum = sum;
-    for (int offset = start; offset < end; offset++) {
-      payloads[offset] = entries.get(offset).decodePayload();
-    }
-    state.prefetchState(Arrays.copyOfRange(payloads, start, end));
   }
 }

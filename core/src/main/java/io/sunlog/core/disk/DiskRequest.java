@@ -3,7 +3,7 @@ package io.sunlog.core.disk;
 import io.sunlog.core.feed.FeedCoverage;
 import io.sunlog.core.feed.FeedExtent;
 import io.sunlog.core.feed.IndexSet;
-import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.log.FeedRecord;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.message.Message;
@@ -73,7 +73,7 @@ public sealed interface DiskRequest {
    * Adds consecutive records to the change feed, and answers {@link DiskEvent.FeedAppended}. After
    * a restart they repeat from the snapshot on. Indexes that they skip become a gap.
    */
-  record AppendFeed(List<AppliedEntry> records) implements DiskRequest {}
+  record AppendFeed(List<FeedRecord> records) implements DiskRequest {}
 
   /**
    * Ends the change feed with a gap through {@code throughIndex}, unless it has reached that index.
@@ -82,8 +82,9 @@ public sealed interface DiskRequest {
   record SkipFeed(long throughIndex) implements DiskRequest {}
 
   /**
-   * Reads durable, committed entries from {@code fromIndex}, to at most {@code throughIndex} and
-   * about {@code maxBytes}, for {@code follower}. Answers {@link DiskEvent.EntriesRead}.
+   * Reads durable, committed entries from the one that contains {@code fromIndex}, to at most
+   * {@code throughIndex} and about {@code maxBytes}, for {@code follower}. Answers {@link
+   * DiskEvent.EntriesRead}.
    */
   record ReadEntries(int follower, long fromIndex, long throughIndex, int maxBytes)
       implements DiskRequest {}

@@ -130,7 +130,7 @@ public final class DiskWriter implements LogListener {
             metadata.takeChanges(),
             resetTo,
             truncateFrom,
-            log.getEntries(submittedIndex + 1, Long.MAX_VALUE)));
+            log.getEntries(submittedIndex + 1, log.getLastIndex(), Long.MAX_VALUE)));
     submittedIndex = log.getLastIndex();
     resetTo = null;
     truncateFrom = DiskRequest.Write.NO_TRUNCATION;

@@ -2,7 +2,7 @@ package io.sunlog.core.disk;
 
 import io.sunlog.core.host.ReplicaContext;
 import io.sunlog.core.host.Timeouts;
-import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.log.FeedRecord;
 import java.util.ArrayDeque;
 import java.util.List;
 
@@ -20,13 +20,16 @@ public final class FeedWriter {
     sinceProgress = context.startStopwatch();
   }
 
-  /** Submits {@code records}, whose entries have {@code sizeBytes} in all. */
-  public void appendRecords(List<AppliedEntry> records, long sizeBytes) {
+  public void appendRecords(List<FeedRecord> records) {
+    long sizeBytes = 0;
+    for (FeedRecord record : records) {
+      sizeBytes += record.getSizeBytes();
+    }
     if (unwrittenBatches.isEmpty()) {
       sinceProgress.restart();
     }
     unwrittenBytes += sizeBytes;
-    unwrittenBatches.addLast(new Batch(records.getLast().entry().getIndex(), sizeBytes));
+    unwrittenBatches.addLast(new Batch(records.getLast().entry().getLastIndex(), sizeBytes));
     context.submitDiskRequest(new DiskRequest.AppendFeed(records));
   }
 

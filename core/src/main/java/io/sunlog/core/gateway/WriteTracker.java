@@ -6,7 +6,6 @@ import io.sunlog.core.leader.ProposalQueue;
 import io.sunlog.core.log.ClientId;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.log.ReplicatedLog;
-import io.sunlog.core.message.Proposal;
 import io.sunlog.core.peer.LogTimeBounds;
 import io.sunlog.core.read.ReadCoordinator;
 import io.sunlog.core.request.Outcome;
@@ -155,7 +154,7 @@ final class WriteTracker {
     if (issued) {
       // A repeat counts as forwarded, so that it goes to the leader: the way to a holder may be
       // cut.
-      proposals.addProposal(new Proposal(write.command(), null, write.repeated() ? 1 : 0));
+      proposals.addCommand(write.command(), write.repeated() ? 1 : 0);
     }
     return issued;
   }

@@ -8,19 +8,22 @@ import io.sunlog.core.host.ReplicaContext;
 import io.sunlog.core.host.Timeouts;
 import io.sunlog.core.lease.Grantor;
 import io.sunlog.core.lease.LeaseHolder;
+import io.sunlog.core.log.BatchOrigin;
+import io.sunlog.core.log.CommandBatch;
 import io.sunlog.core.log.IntentId;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.log.ReplicatedLog;
 import io.sunlog.core.message.Message;
-import io.sunlog.core.message.Proposal;
 import io.sunlog.core.message.Standing;
 import io.sunlog.core.peer.PeerTable;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.quorum.QuorumChanger;
 import io.sunlog.core.replication.Replicator;
 import io.sunlog.statemachine.StateMachine;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +39,7 @@ final class Leadership {
   private final Replicator replicator;
   private final QuorumChanger quorumChanger;
   private final Grantor grantor;
+  private final AppendedBatches appendedBatches;
   private final ReplicaContext.Stopwatch sinceCommitProgress;
   private final ReplicaContext.Stopwatch sinceCommit;
   private final ReplicaContext.Stopwatch sinceScheduling;
@@ -67,6 +71,7 @@ final class Leadership {
     this.replicator = replicator;
     quorumChanger = new QuorumChanger(context, log, replicator);
     grantor = new Grantor(context, local, applier, replicator, holder);
+    appendedBatches = new AppendedBatches(context.getReplicaCount());
     sinceCommitProgress = context.startStopwatch();
     sinceStart = context.startStopwatch();
     sinceApplied = context.startStopwatch();
@@ -105,12 +110,22 @@ final class Leadership {
     return isClusterFormed() && !isBacklogFull();
   }
 
-  void appendCommand(Payload.Command command, @Nullable IntentId intent) {
-    checkInvariant(replicator.isLeading(), "a command follows the leader's handoff entry");
-    long index = log.appendNew(replicator.getTerm(), command, intent);
-    if (command instanceof Payload.ScheduledCommand) {
-      lastScheduledIndex = index;
-      scheduledScopes.remove(applier.getCommandScope(command.command()));
+  /** Returns whether this leadership has recently appended the whole batch of {@code origin}. */
+  boolean hasAppended(BatchOrigin origin) {
+    return appendedBatches.containsOrigin(origin);
+  }
+
+  void appendBatch(CommandBatch batch, @Nullable IntentId intent) {
+    checkInvariant(replicator.isLeading(), "a batch follows the leader's handoff entry");
+    long lastIndex = log.appendBatch(replicator.getTerm(), batch, intent);
+    if (!batch.isPartial()) {
+      appendedBatches.addOrigin(batch.getOrigin());
+    }
+    if (batch.isScheduled()) {
+      lastScheduledIndex = lastIndex;
+      for (int slot = 0; slot < batch.getScopeCount(); slot++) {
+        scheduledScopes.remove(batch.getScope(slot));
+      }
     }
   }
 
@@ -207,14 +222,16 @@ final class Leadership {
         .values()
         .removeIf(sinceProposal -> sinceProposal.hasElapsed(Timeouts.RESEND_INTERVAL));
     Set<Long> scopesInFlight = Set.copyOf(scheduledScopes.keySet());
+    List<Payload.Command> commands = new ArrayList<>();
     // Log times are rounded down, so the last full millisecond is the one that has surely passed.
     for (byte[] command : stateMachine.getDueCommands(log.getLogTimeMillis() - 1)) {
       long scope = stateMachine.getCommandScope(command);
       if (!scopesInFlight.contains(scope)) {
         scheduledScopes.put(scope, context.startStopwatch());
-        proposals.addProposal(new Proposal(new Payload.ScheduledCommand(command), null, 0));
+        commands.add(new Payload.ScheduledCommand(command));
       }
     }
+    proposals.addCommands(commands, stateMachine::getCommandScope, 0);
   }
 
   /** The applied budget is the log's last once {@link #lastBudgetIndex} is applied. */

@@ -1,13 +1,17 @@
 package io.sunlog.core.leader;
 
 import io.sunlog.core.host.ReplicaContext;
+import io.sunlog.core.log.BatchOrigin;
+import io.sunlog.core.log.CommandBatchBuilder;
+import io.sunlog.core.log.Payload;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.message.Proposal;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ToLongFunction;
 
-/** A bounded queue of commands on their way to, or into, the leader's log. */
+/** A bounded queue of batches on their way to, or into, the leader's log. */
 public final class ProposalQueue {
   /** Forwards beyond this many can only come from replicas that disagree on the leader. */
   public static final int MAX_HOP_COUNT = 5;
@@ -15,6 +19,10 @@ public final class ProposalQueue {
   private final ReplicaContext context;
   private final ArrayDeque<Proposal> proposals = new ArrayDeque<>();
   private long sizeBytes;
+
+  /** Single commands by hop count, which {@link #collectCommands} turns into batches. */
+  private final List<List<Payload.Command>> commands =
+      List.of(new ArrayList<>(), new ArrayList<>());
 
   ProposalQueue(ReplicaContext context) {
     this.context = context;
@@ -24,7 +32,37 @@ public final class ProposalQueue {
   public void addProposal(Proposal proposal) {
     if (sizeBytes < context.getLimits().maxBacklogBytes() && proposal.hopCount() <= MAX_HOP_COUNT) {
       proposals.addLast(proposal);
-      sizeBytes += Proposal.getSizeBytes(proposal.command());
+      sizeBytes += Proposal.getSizeBytes(proposal.batch());
+    }
+  }
+
+  /** Queues {@code command}, whose {@code hopCount} is 0 or 1, for the next batch. */
+  public void addCommand(Payload.ClientCommand command, int hopCount) {
+    if (commands.get(hopCount).size() < context.getLimits().maxPendingRequests()) {
+      commands.get(hopCount).add(command);
+    }
+  }
+
+  void collectCommands(ToLongFunction<byte[]> scopes) {
+    for (int hopCount = 0; hopCount < commands.size(); hopCount++) {
+      if (!commands.get(hopCount).isEmpty()) {
+        addCommands(commands.get(hopCount), scopes, hopCount);
+        commands.get(hopCount).clear();
+      }
+    }
+  }
+
+  /** Queues {@code added}, which are of one kind, in batches without an origin. */
+  void addCommands(List<Payload.Command> added, ToLongFunction<byte[]> scopes, int hopCount) {
+    CommandBatchBuilder builder = new CommandBatchBuilder();
+    for (Payload.Command command : added) {
+      if (!builder.hasCapacityFor(command.command().length)) {
+        addProposal(new Proposal(builder.build(BatchOrigin.NONE), null, hopCount));
+      }
+      builder.addCommand(command, scopes.applyAsLong(command.command()));
+    }
+    if (!builder.isEmpty()) {
+      addProposal(new Proposal(builder.build(BatchOrigin.NONE), null, hopCount));
     }
   }
 
@@ -34,7 +72,7 @@ public final class ProposalQueue {
 
   Proposal removeFirst() {
     Proposal proposal = proposals.removeFirst();
-    sizeBytes -= Proposal.getSizeBytes(proposal.command());
+    sizeBytes -= Proposal.getSizeBytes(proposal.batch());
     return proposal;
   }
 

@@ -1,32 +1,37 @@
 package io.sunlog.core.leader;
 
+import static io.sunlog.core.support.Invariants.checkInvariant;
+
 import io.sunlog.core.apply.Applier;
 import io.sunlog.core.host.LocalState;
 import io.sunlog.core.host.ReplicaContext;
 import io.sunlog.core.host.Timeouts;
 import io.sunlog.core.lease.LeaseHolder;
+import io.sunlog.core.log.CommandBatch;
 import io.sunlog.core.log.Grant;
-import io.sunlog.core.log.GrantTable;
 import io.sunlog.core.log.IntentId;
-import io.sunlog.core.log.Payload;
 import io.sunlog.core.message.Proposal;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.replication.Pacing;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Moves each command toward the log: through its scope's lease holder, if there is one, and then to
- * the leader. Only the leader's view of the grants matters for safety.
+ * Moves each batch toward the log: through its scopes' lease holder, if there is one, and then to
+ * the leader. Only the leader's view of the grants matters for safety. A batch whose scopes belong
+ * to different grants is split.
  */
 final class ProposalRouter {
+  private static final long NO_GRANT = 0;
+
   private final ReplicaContext context;
   private final LocalState local;
   private final Applier applier;
   private final LeaseHolder holder;
   private final ProposalQueue incoming;
 
-  /** Commands that wait for a grant's entry or revocation, without delaying any other. */
+  /** Batches that wait for a grant's entry or revocation, without delaying any other. */
   private final ProposalQueue deferred;
 
   private final ProposalQueue[] outgoing;
@@ -52,7 +57,7 @@ final class ProposalRouter {
     return incoming;
   }
 
-  /** Appends the queued commands, or routes them to their holders, while the log has room. */
+  /** Appends the queued batches, or routes them to their holders, while the log has room. */
   void appendProposals(Leadership leadership) {
     requeueProposals();
     while (!incoming.isEmpty() && leadership.acceptsCommands()) {
@@ -60,7 +65,7 @@ final class ProposalRouter {
     }
   }
 
-  /** Routes the queued commands on a replica that does not lead. */
+  /** Routes the queued batches on a replica that does not lead. */
   void forwardProposals() {
     requeueProposals();
     while (!incoming.isEmpty()) {
@@ -80,6 +85,7 @@ final class ProposalRouter {
   }
 
   private void requeueProposals() {
+    incoming.collectCommands(applier::getCommandScope);
     holder.resendIntents(incoming::addProposal);
     long changeCount = local.log().getGrants().getChangeCount();
     if (sinceRetry.restartIfElapsed(Timeouts.HEARTBEAT_INTERVAL)
@@ -92,20 +98,37 @@ final class ProposalRouter {
   }
 
   private void appendOrRoute(Proposal proposal, Leadership leadership) {
-    Grant grant = findGrant(proposal.command());
+    CommandBatch batch = proposal.batch();
+    Grant grant = findGrant(batch.getScope(0));
     IntentId intent = proposal.intent();
-    if (grant == null) {
-      leadership.appendCommand(proposal.command(), null);
-    } else if (intent != null
+    if (grant != null
+        && intent != null
         && isRegistered(intent)
         && intent.grant().equals(grant.getPosition())) {
       // The holder drops every intent up to the last one that it applies.
       if (intent.number() > grant.getLastIntentNumber()) {
-        leadership.appendCommand(proposal.command(), intent);
+        checkInvariant(
+            !needsSplit(batch),
+            "intent %d has a scope outside grant %d",
+            intent.number(),
+            grant.getIndex());
+        leadership.appendBatch(batch, intent);
       }
+    } else if (!leadership.hasAppended(batch.getOrigin())) {
+      appendOrRouteUnregistered(proposal, grant, leadership);
+    }
+  }
+
+  /** {@code grant} is that of the first scope of {@code proposal}. */
+  private void appendOrRouteUnregistered(
+      Proposal proposal, @Nullable Grant grant, Leadership leadership) {
+    if (needsSplit(proposal.batch())) {
+      splitProposal(proposal).forEach(part -> appendOrRoute(part, leadership));
+    } else if (grant == null) {
+      leadership.appendBatch(proposal.batch(), null);
     } else if (!grant.isActive()) {
       // Its gateway sent it before hearing of the grant, and a detour would double its latency.
-      leadership.appendCommand(proposal.command(), null);
+      leadership.appendBatch(proposal.batch(), null);
     } else if (holder.isOwnGrant(grant)) {
       registerIntent(grant, proposal);
     } else if (leadership.getGrantor().isRevoking(grant) || !holder.canReachHolder(grant)) {
@@ -118,20 +141,22 @@ final class ProposalRouter {
   private void forwardProposal(Proposal proposal) {
     IntentId intent = proposal.intent();
     if (intent != null && isRegistered(intent)) {
-      sendToLeader(proposal.command(), intent, proposal.hopCount());
+      sendToLeader(proposal.batch(), intent, proposal.hopCount());
       return;
     }
-    Grant grant = findGrant(proposal.command());
+    Grant grant = findGrant(proposal.batch().getScope(0));
     if (intent != null
         && intent.grant().term() == local.terms().getTerm()
         && intent.grant().index() > local.log().getLastIndex()) {
       deferred.addProposal(proposal);
+    } else if (needsSplit(proposal.batch())) {
+      splitProposal(proposal).forEach(this::forwardProposal);
     } else if (grant != null && holder.isOwnGrant(grant)) {
       registerIntent(grant, proposal);
     } else if (grant != null && proposal.hopCount() == 0 && holder.canReachHolder(grant)) {
       sendToHolder(grant, proposal);
     } else {
-      sendToLeader(proposal.command(), null, proposal.hopCount());
+      sendToLeader(proposal.batch(), null, proposal.hopCount());
     }
   }
 
@@ -139,17 +164,38 @@ final class ProposalRouter {
     return intent.number() != IntentId.UNREGISTERED;
   }
 
-  private @Nullable Grant findGrant(Payload.Command command) {
-    GrantTable grants = local.log().getGrants();
-    long term = local.terms().getTerm();
-    return grants.getGrants(term).isEmpty()
-        ? null
-        : grants.findByScope(term, applier.getCommandScope(command.command()));
+  private @Nullable Grant findGrant(long scope) {
+    return local.log().getGrants().findByScope(local.terms().getTerm(), scope);
+  }
+
+  private long findGrantIndex(long scope) {
+    Grant grant = findGrant(scope);
+    return grant == null ? NO_GRANT : grant.getIndex();
+  }
+
+  private boolean needsSplit(CommandBatch batch) {
+    if (local.log().getGrants().getGrants(local.terms().getTerm()).isEmpty()) {
+      return false;
+    }
+    long firstGrantIndex = findGrantIndex(batch.getScope(0));
+    for (int slot = 1; slot < batch.getScopeCount(); slot++) {
+      if (findGrantIndex(batch.getScope(slot)) != firstGrantIndex) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** An intent covers a whole batch, so the parts have none. */
+  private List<Proposal> splitProposal(Proposal proposal) {
+    return proposal.batch().split(this::findGrantIndex).stream()
+        .map(part -> new Proposal(part, null, proposal.hopCount()))
+        .toList();
   }
 
   /** The intent joins the queue behind any earlier one, as the leader needs them in order. */
   private void registerIntent(Grant grant, Proposal proposal) {
-    Proposal registered = holder.registerIntent(grant, proposal.command());
+    Proposal registered = holder.registerIntent(grant, proposal.batch());
     if (registered != null) {
       incoming.addProposal(registered);
     }
@@ -158,14 +204,14 @@ final class ProposalRouter {
   private void sendToHolder(Grant grant, Proposal proposal) {
     IntentId request = new IntentId(grant.getPosition(), IntentId.UNREGISTERED);
     outgoing[grant.getHolder()].addProposal(
-        new Proposal(proposal.command(), request, proposal.hopCount() + 1));
+        new Proposal(proposal.batch(), request, proposal.hopCount() + 1));
   }
 
-  /** Drops {@code command} if no leader is known. */
-  private void sendToLeader(Payload.Command command, @Nullable IntentId intent, int hopCount) {
+  /** Drops {@code batch} if no leader is known. */
+  private void sendToLeader(CommandBatch batch, @Nullable IntentId intent, int hopCount) {
     int leader = local.terms().getLeader();
     if (leader != Membership.NO_REPLICA) {
-      outgoing[leader].addProposal(new Proposal(command, intent, hopCount + 1));
+      outgoing[leader].addProposal(new Proposal(batch, intent, hopCount + 1));
     }
   }
 }

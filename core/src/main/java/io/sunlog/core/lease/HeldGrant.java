@@ -3,10 +3,11 @@ package io.sunlog.core.lease;
 import io.sunlog.core.apply.Applier;
 import io.sunlog.core.host.ReplicaContext;
 import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.log.CommandBatch;
+import io.sunlog.core.log.CommandCursor;
 import io.sunlog.core.log.Grant;
 import io.sunlog.core.log.IntentId;
 import io.sunlog.core.log.LogPosition;
-import io.sunlog.core.log.Payload;
 import io.sunlog.core.message.Proposal;
 import io.sunlog.core.request.PendingRead;
 import io.sunlog.core.tuning.ReadStrategy;
@@ -25,7 +26,12 @@ final class HeldGrant {
   private record WaitingRead(
       PendingRead read, byte[] query, long throughNumber, long conflictNumber) {}
 
-  private record Intent(long number, Payload.Command command) {}
+  /** The commands of {@code batch} have consecutive numbers, which end with {@code number}. */
+  private record Intent(long number, CommandBatch batch) {
+    long getFirstNumber() {
+      return number - batch.getCommandCount() + 1;
+    }
+  }
 
   private final Applier applier;
   private final LogPosition position;
@@ -71,14 +77,15 @@ final class HeldGrant {
     released = true;
   }
 
-  /** Registers {@code command}, and returns the proposal that the leader may append. */
-  Proposal registerIntent(Payload.Command command) {
+  /** Registers {@code batch}, and returns the proposal that the leader may append. */
+  Proposal registerIntent(CommandBatch batch) {
     if (lastAppendedNumber == lastNumber) {
       sinceProgress.restart();
     }
-    Intent intent = new Intent(++lastNumber, command);
+    lastNumber += batch.getCommandCount();
+    Intent intent = new Intent(lastNumber, batch);
     intents.addLast(intent);
-    sizeBytes += Proposal.getSizeBytes(command);
+    sizeBytes += Proposal.getSizeBytes(batch);
     newIntents.addLast(intent);
     return createProposal(intent);
   }
@@ -112,11 +119,13 @@ final class HeldGrant {
     }
     while (!intents.isEmpty() && intents.getFirst().number() <= applied.getLastIntentNumber()) {
       Intent intent = intents.removeFirst();
-      sizeBytes -= Proposal.getSizeBytes(intent.command());
+      sizeBytes -= Proposal.getSizeBytes(intent.batch());
       if (newIntents.size() > intents.size()) {
         newIntents.removeFirst();
       } else {
-        Objects.requireNonNull(pendingCommands).removeCommand(intent.number());
+        for (long number = intent.getFirstNumber(); number <= intent.number(); number++) {
+          Objects.requireNonNull(pendingCommands).removeCommand(number);
+        }
       }
     }
     while (!waitingReads.isEmpty()
@@ -157,12 +166,15 @@ final class HeldGrant {
       newIntents.addAll(intents);
     }
     for (Intent intent = newIntents.poll(); intent != null; intent = newIntents.poll()) {
-      pendingCommands.addCommand(intent.number(), intent.command().command());
+      for (CommandCursor cursor = intent.batch().openCursor(); cursor.moveToNext(); ) {
+        pendingCommands.addCommand(
+            intent.getFirstNumber() + cursor.getOrdinal(), cursor.copyCommand());
+      }
     }
     return pendingCommands;
   }
 
   private Proposal createProposal(Intent intent) {
-    return new Proposal(intent.command(), new IntentId(position, intent.number()), 0);
+    return new Proposal(intent.batch(), new IntentId(position, intent.number()), 0);
   }
 }

@@ -4,9 +4,9 @@ import io.sunlog.core.apply.Applier;
 import io.sunlog.core.host.LocalState;
 import io.sunlog.core.host.ReplicaContext;
 import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.log.CommandBatch;
 import io.sunlog.core.log.Grant;
 import io.sunlog.core.log.LogPosition;
-import io.sunlog.core.log.Payload;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.message.Proposal;
 import io.sunlog.core.quorum.Membership;
@@ -76,13 +76,13 @@ public final class LeaseHolder {
             && local.peers().getBootId(holder) == grant.getHolderBootId();
   }
 
-  /** Registers {@code command} under this replica's {@code grant}. Returns null if it is full. */
-  public @Nullable Proposal registerIntent(Grant grant, Payload.Command command) {
+  /** Registers {@code batch} under this replica's {@code grant}. Returns null if it is full. */
+  public @Nullable Proposal registerIntent(Grant grant, CommandBatch batch) {
     if (intentBytes >= context.getLimits().maxBacklogBytes()) {
       return null;
     }
-    intentBytes += Proposal.getSizeBytes(command);
-    return Objects.requireNonNull(findHeldGrant(grant.getPosition())).registerIntent(command);
+    intentBytes += Proposal.getSizeBytes(batch);
+    return Objects.requireNonNull(findHeldGrant(grant.getPosition())).registerIntent(batch);
   }
 
   /**

@@ -1,7 +1,7 @@
 package io.sunlog.core.log;
 
 /**
- * A committed entry with what applying it did: one record of the change feed.
+ * One committed index with what applying it did, as readers of the change feed see it.
  *
  * @param result the state machine's result if {@code disposition} is {@code EXECUTED} or {@code
  *     DUPLICATE}, and empty otherwise

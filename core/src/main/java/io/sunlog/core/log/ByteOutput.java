@@ -49,6 +49,10 @@ final class ByteOutput {
     size += length;
   }
 
+  byte[] toArray() {
+    return Arrays.copyOf(array, size);
+  }
+
   /** Returns a new array of these bytes followed by those of {@code suffix}. */
   byte[] concatenate(ByteOutput suffix) {
     byte[] result = new byte[size + suffix.size];

@@ -168,6 +168,14 @@ public final class CommandBatch {
         : builders.values().stream().map(builder -> builder.build(origin)).toList();
   }
 
+  /** Returns whether {@code other} equals this batch, or is a part that was split from it. */
+  public boolean containsBatch(CommandBatch other) {
+    if (!other.isPartial()) {
+      return equals(other);
+    }
+    return split(scope -> other.mayContainScope(scope) ? 1 : 0).contains(other);
+  }
+
   @Override
   public boolean equals(Object other) {
     return other instanceof CommandBatch batch

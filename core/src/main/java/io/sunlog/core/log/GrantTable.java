@@ -88,7 +88,7 @@ public final class GrantTable {
     if (intent != null) {
       Objects.requireNonNull(findByPosition(intent.grant()), "an intent's grant is not open")
           .recordIntent(intent.number());
-    } else if (!entry.isClientCommand()) {
+    } else if (!entry.hasCommands()) {
       switch (entry.decodePayload()) {
         case Payload.GrantScopes grant ->
             addGrant(new Grant(entry.getPosition(), grant, Grant.INACTIVE));

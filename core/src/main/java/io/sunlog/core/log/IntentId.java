@@ -1,10 +1,11 @@
 package io.sunlog.core.log;
 
 /**
- * Names a command that a lease holder has registered.
+ * Names a batch that a lease holder has registered.
  *
  * @param grant the position of the grant's entry
- * @param number counts from 1 under each grant; 0 asks the holder to register the command
+ * @param number that of the batch's last command. Commands count from 1 under each grant; 0 asks
+ *     the holder to register the batch
  */
 public record IntentId(LogPosition grant, long number) {
   public static final long UNREGISTERED = 0;

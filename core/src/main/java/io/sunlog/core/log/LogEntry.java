@@ -1,19 +1,27 @@
 package io.sunlog.core.log;
 
+import static io.sunlog.core.support.Invariants.checkInvariant;
+
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An entry, held in the encoding that the leader gave it. The same bytes travel to every replica
  * and disk.
  *
- * <p>The layout is big-endian: index, term and log time in 8 bytes each, an optional intent, a kind
- * byte, and the payload. An intent is a marker byte, its grant's index and its number. The versions
- * of the wire and disk formats cover it.
+ * <p>An entry holds either a {@link CommandBatch}, with one index for each command, or one {@link
+ * Payload}. A command as a payload occurs only in data directory version 1, and as a result of
+ * {@link #expandCommands}.
+ *
+ * <p>The layout is big-endian: first index, term and log time in 8 bytes each, an optional intent,
+ * a kind byte, and the payload. An intent is a marker byte, its grant's index and its number. The
+ * versions of the wire and disk formats cover it.
  */
 public final class LogEntry {
   public static final int MAX_ENCODED_BYTES = Payload.ClientCommand.MAX_COMMAND_BYTES + 1024;
@@ -29,9 +37,11 @@ public final class LogEntry {
   private static final byte INTENT_MARKER = -1;
 
   private final byte[] encoded;
+  private final int indexCount;
 
-  private LogEntry(byte[] encoded) {
+  private LogEntry(byte[] encoded, int indexCount) {
     this.encoded = encoded;
+    this.indexCount = indexCount;
   }
 
   public static LogEntry create(long index, long term, long logTimeMillis, Payload payload) {
@@ -42,16 +52,24 @@ public final class LogEntry {
   public static LogEntry create(
       long index, long term, long logTimeMillis, Payload payload, @Nullable IntentId intent) {
     ByteBuffer buffer =
-        ByteBuffer.allocate(
-            HEADER_BYTES
-                + (intent == null ? 0 : INTENT_BYTES)
-                + PayloadCodec.getEncodedSize(payload));
-    buffer.putLong(index).putLong(term).putLong(logTimeMillis);
-    if (intent != null) {
-      buffer.put(INTENT_MARKER).putLong(intent.grant().index()).putLong(intent.number());
-    }
+        encodeHeader(index, term, logTimeMillis, intent, PayloadCodec.getEncodedSize(payload));
     PayloadCodec.encodePayload(payload, buffer);
-    return new LogEntry(buffer.array());
+    return new LogEntry(buffer.array(), 1);
+  }
+
+  /** Creates an entry for a batch that was registered as {@code intent}, if that is not null. */
+  public static LogEntry create(
+      long firstIndex,
+      long term,
+      long logTimeMillis,
+      CommandBatch batch,
+      @Nullable IntentId intent) {
+    ByteBuffer buffer =
+        encodeHeader(firstIndex, term, logTimeMillis, intent, 1 + batch.getSizeBytes());
+    buffer
+        .put(PayloadCodec.COMMAND_BATCH)
+        .put(batch.getArray(), batch.getStartOffset(), batch.getSizeBytes());
+    return new LogEntry(buffer.array(), batch.getCommandCount());
   }
 
   /**
@@ -65,8 +83,12 @@ public final class LogEntry {
         || encoded.length > MAX_ENCODED_BYTES) {
       throw new IllegalArgumentException("a log entry cannot have " + encoded.length + " bytes");
     }
-    PayloadCodec.validatePayload(encoded, getPayloadOffset(encoded));
-    return new LogEntry(encoded);
+    int offset = getPayloadOffset(encoded);
+    if (encoded[offset] == PayloadCodec.COMMAND_BATCH) {
+      return new LogEntry(encoded, CommandBatch.wrap(encoded, offset + 1).getCommandCount());
+    }
+    PayloadCodec.validatePayload(encoded, offset);
+    return new LogEntry(encoded, 1);
   }
 
   /** Returns the entry's bytes, which the caller must not modify. */
@@ -74,35 +96,105 @@ public final class LogEntry {
     return encoded;
   }
 
+  /** Returns the index of an entry that has only one. */
   public long getIndex() {
+    checkInvariant(indexCount == 1, "entry %d has %d indexes", getFirstIndex(), indexCount);
+    return getFirstIndex();
+  }
+
+  public long getFirstIndex() {
     return (long) LONGS.get(encoded, 0);
+  }
+
+  public long getLastIndex() {
+    return getFirstIndex() + indexCount - 1;
+  }
+
+  public int getIndexCount() {
+    return indexCount;
   }
 
   /** Returns the index of the preceding entry. Only a recovery skips indexes. */
   public long getPreviousIndex() {
-    return encoded[getPayloadOffset(encoded)] == PayloadCodec.RECOVERY
+    return getKind() == PayloadCodec.RECOVERY
         ? ((Payload.Recovery) decodePayload()).lastKeptIndex()
-        : getIndex() - 1;
+        : getFirstIndex() - 1;
   }
 
   public long getTerm() {
     return (long) LONGS.get(encoded, TERM_OFFSET);
   }
 
+  /** Returns the term and the last index. */
   public LogPosition getPosition() {
-    return new LogPosition(getTerm(), getIndex());
+    return new LogPosition(getTerm(), getLastIndex());
   }
 
   public long getLogTimeMillis() {
     return (long) LONGS.get(encoded, TIME_OFFSET);
   }
 
-  /** Returns whether the payload is a {@link Payload.ClientCommand}, without decoding it. */
+  /** Returns whether this entry holds one or more commands of clients, without decoding it. */
   public boolean isClientCommand() {
-    return encoded[getPayloadOffset(encoded)] == PayloadCodec.CLIENT_COMMAND;
+    return isBatch()
+        ? (encoded[getPayloadOffset(encoded) + 1] & CommandBatch.SCHEDULED) == 0
+        : getKind() == PayloadCodec.CLIENT_COMMAND;
   }
 
-  /** Returns the intent under which a lease holder registered this entry's command, or null. */
+  /** Returns whether the state machine executes this entry, without decoding it. */
+  public boolean hasCommands() {
+    return isBatch()
+        || getKind() == PayloadCodec.CLIENT_COMMAND
+        || getKind() == PayloadCodec.SCHEDULED_COMMAND;
+  }
+
+  /**
+   * Returns the commands, or null for an entry of the protocol. A command that is stored as a
+   * payload becomes a batch without origin and scopes.
+   */
+  public @Nullable CommandBatch getBatch() {
+    if (isBatch()) {
+      return new CommandBatch(encoded, getPayloadOffset(encoded) + 1);
+    }
+    if (!hasCommands()) {
+      return null;
+    }
+    CommandBatchBuilder builder = new CommandBatchBuilder();
+    builder.writeCommand((Payload.Command) decodePayload());
+    return builder.build(BatchOrigin.NONE);
+  }
+
+  /**
+   * Returns an entry with a {@link Payload} for each index: the form that readers of the log see.
+   */
+  public List<LogEntry> expandCommands() {
+    return expandCommands(getFirstIndex(), getLastIndex());
+  }
+
+  /**
+   * As {@link #expandCommands()}, for the indexes from {@code fromIndex} to {@code throughIndex}.
+   */
+  public List<LogEntry> expandCommands(long fromIndex, long throughIndex) {
+    if (!isBatch()) {
+      return getIndex() >= fromIndex && getIndex() <= throughIndex ? List.of(this) : List.of();
+    }
+    List<LogEntry> entries = new ArrayList<>();
+    IntentId intent = getIntent();
+    CommandCursor cursor = new CommandBatch(encoded, getPayloadOffset(encoded) + 1).openCursor();
+    for (long index = getFirstIndex(); index <= throughIndex && cursor.moveToNext(); index++) {
+      if (index >= fromIndex) {
+        IntentId commandIntent =
+            intent == null
+                ? null
+                : new IntentId(intent.grant(), intent.number() - (getLastIndex() - index));
+        entries.add(
+            create(index, getTerm(), getLogTimeMillis(), cursor.toPayload(), commandIntent));
+      }
+    }
+    return entries;
+  }
+
+  /** Returns the intent under which a lease holder registered this entry's commands, or null. */
   public @Nullable IntentId getIntent() {
     return encoded[HEADER_BYTES] != INTENT_MARKER
         ? null
@@ -111,7 +203,9 @@ public final class LogEntry {
             (long) LONGS.get(encoded, HEADER_BYTES + 1 + Long.BYTES));
   }
 
+  /** Decodes an entry that is not a batch. */
   public Payload decodePayload() {
+    checkInvariant(!isBatch(), "entry %d is a batch of %d commands", getFirstIndex(), indexCount);
     return PayloadCodec.decodePayload(encoded, getPayloadOffset(encoded));
   }
 
@@ -127,7 +221,30 @@ public final class LogEntry {
 
   @Override
   public String toString() {
-    return getTerm() + "/" + getIndex() + " " + decodePayload().getClass().getSimpleName();
+    return getTerm()
+        + "/"
+        + getFirstIndex()
+        + " "
+        + (isBatch() ? getBatch() : decodePayload().getClass().getSimpleName());
+  }
+
+  private boolean isBatch() {
+    return getKind() == PayloadCodec.COMMAND_BATCH;
+  }
+
+  private byte getKind() {
+    return encoded[getPayloadOffset(encoded)];
+  }
+
+  private static ByteBuffer encodeHeader(
+      long firstIndex, long term, long logTimeMillis, @Nullable IntentId intent, int payloadBytes) {
+    ByteBuffer buffer =
+        ByteBuffer.allocate(HEADER_BYTES + (intent == null ? 0 : INTENT_BYTES) + payloadBytes);
+    buffer.putLong(firstIndex).putLong(term).putLong(logTimeMillis);
+    if (intent != null) {
+      buffer.put(INTENT_MARKER).putLong(intent.grant().index()).putLong(intent.number());
+    }
+    return buffer;
   }
 
   private static int getPayloadOffset(byte[] encoded) {

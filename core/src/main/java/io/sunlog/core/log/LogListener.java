@@ -2,7 +2,7 @@ package io.sunlog.core.log;
 
 /** Observes the changes to a {@link ReplicatedLog}. */
 public interface LogListener {
-  /** An entry other than a client command was appended. */
+  /** An entry without commands was appended. */
   default void onProtocolEntryAppended(LogPosition position, Payload payload) {}
 
   /** The entries from {@code fromIndex} on were removed. */

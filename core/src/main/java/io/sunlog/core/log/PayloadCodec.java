@@ -11,7 +11,7 @@ import java.util.List;
 /** Encodes a {@link Payload} as a kind byte and its fields. A command fills the remaining bytes. */
 final class PayloadCodec {
   static final byte CLIENT_COMMAND = 1;
-  private static final byte SCHEDULED_COMMAND = 2;
+  static final byte SCHEDULED_COMMAND = 2;
   private static final byte NO_OP = 3;
   private static final byte CONFIGURATION = 4;
   private static final byte HANDOFF = 5;
@@ -24,6 +24,10 @@ final class PayloadCodec {
   private static final byte MEMORY_BUDGET = 20;
   private static final byte OPERATOR_ACTION = 12;
   static final byte RECOVERY = 13;
+
+  /** Precedes a {@link CommandBatch}, which is not a payload. */
+  static final byte COMMAND_BATCH = 14;
+
   private static final int TICKET_BYTES = 3 * Long.BYTES;
   private static final List<Payload.OperatorAction.Kind> ACTION_KINDS =
       List.of(Payload.OperatorAction.Kind.values());

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * A replica's log as the protocol sees it, durable or not.
  *
  * <p>It knows the term of every entry from its base on. It holds in memory every entry that is
- * unapplied or not yet durable, and a bounded part of those before.
+ * unapplied or not yet durable, and a bounded part of those before. Commits, truncations and
+ * snapshots fall between entries, never inside a batch.
  */
 public final class ReplicatedLog {
   /** Allows for an oscillator that is 0.1% fast, as NTP does not correct the capped clock. */
@@ -122,20 +123,25 @@ public final class ReplicatedLog {
     return cache.getFirstIndex();
   }
 
+  /** Returns the cached entry that contains {@code index}. */
   public LogEntry getEntry(long index) {
     return cache.getEntry(index);
   }
 
-  /** Returns the cached entries from {@code fromIndex} until they reach {@code maxBytes}. */
-  public List<LogEntry> getEntries(long fromIndex, long maxBytes) {
-    List<LogEntry> entries = new ArrayList<>();
-    long sizeBytes = 0;
-    for (long index = fromIndex; index <= getLastIndex() && sizeBytes < maxBytes; index++) {
-      LogEntry entry = cache.getEntry(index);
-      entries.add(entry);
-      sizeBytes += entry.getEncoded().length;
-    }
-    return entries;
+  /**
+   * Returns the first index of the cached entry that contains {@code index}, which may also follow
+   * the last entry.
+   */
+  public long findEntryStart(long index) {
+    return cache.findEntryStart(index);
+  }
+
+  /**
+   * Returns the cached entries from the one that starts at {@code fromIndex} to the one that
+   * contains {@code throughIndex}, until they reach {@code maxBytes}.
+   */
+  public List<LogEntry> getEntries(long fromIndex, long throughIndex, long maxBytes) {
+    return cache.getEntries(fromIndex, throughIndex, maxBytes);
   }
 
   /** Returns the size of the cached entries after {@code index}. */
@@ -143,10 +149,10 @@ public final class ReplicatedLog {
     return cache.getBytesAfter(index);
   }
 
-  /** Estimates the size of {@code entryCount} entries from that of the cached ones. */
-  public long estimateBytes(long entryCount) {
+  /** Estimates the size of {@code indexCount} indexes from that of the cached ones. */
+  public long estimateBytes(long indexCount) {
     long cachedCount = getLastIndex() - cache.getFirstIndex() + 1;
-    return entryCount * (getBytesAfter(base.index()) / Math.max(1, cachedCount));
+    return indexCount * (getBytesAfter(base.index()) / Math.max(1, cachedCount));
   }
 
   /** Returns the newest configuration in the log, committed or not. */
@@ -188,12 +194,13 @@ public final class ReplicatedLog {
 
   /** Appends a new entry as the leader of {@code term}, and returns its index. */
   public long appendNew(long term, Payload payload) {
-    return appendNew(term, payload, null);
+    appendEntry(LogEntry.create(getLastIndex() + 1, term, getLogTimeMillis(), payload));
+    return getLastIndex();
   }
 
-  /** As {@link #appendNew(long, Payload)}, for a command that may be a lease holder's intent. */
-  public long appendNew(long term, Payload payload, @Nullable IntentId intent) {
-    appendEntry(LogEntry.create(getLastIndex() + 1, term, getLogTimeMillis(), payload, intent));
+  /** Appends {@code batch}, which may be a lease holder's intent, and returns its last index. */
+  public long appendBatch(long term, CommandBatch batch, @Nullable IntentId intent) {
+    appendEntry(LogEntry.create(getLastIndex() + 1, term, getLogTimeMillis(), batch, intent));
     return getLastIndex();
   }
 
@@ -227,7 +234,11 @@ public final class ReplicatedLog {
   public void commitThrough(long index) {
     checkInvariant(
         index <= getLastIndex(), "commit index %d passes last index %d", index, getLastIndex());
-    commitIndex = Math.max(commitIndex, index);
+    if (index <= commitIndex) {
+      return;
+    }
+    cache.checkEntryStart(index + 1);
+    commitIndex = index;
     while (configurations.size() > 1 && configurations.get(1).index() <= commitIndex) {
       configurations.removeFirst();
     }
@@ -252,6 +263,7 @@ public final class ReplicatedLog {
   public void compactThrough(long index) {
     base = getPosition(index);
     termStarts.removeIf(start -> start.index() <= index);
+    cache.checkEntryStart(Math.max(index + 1, cache.getFirstIndex()));
     while (cache.getFirstIndex() <= index) {
       cache.removeFirst();
     }
@@ -285,7 +297,7 @@ public final class ReplicatedLog {
   }
 
   private void appendEntry(LogEntry entry) {
-    long index = entry.getIndex();
+    long index = entry.getFirstIndex();
     long lastTerm = getTerm(getLastIndex());
     checkInvariant(index == getLastIndex() + 1, "entry %d follows entry %d", index, getLastIndex());
     checkInvariant(
@@ -298,6 +310,8 @@ public final class ReplicatedLog {
     if (entry.isClientCommand()) {
       firstClientIndex = Math.min(firstClientIndex, index);
       onlyRestoredState = false;
+    }
+    if (entry.hasCommands()) {
       return;
     }
     Payload payload = entry.decodePayload();

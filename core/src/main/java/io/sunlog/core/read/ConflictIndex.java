@@ -1,9 +1,11 @@
 package io.sunlog.core.read;
 
 import io.sunlog.core.apply.Applier;
+import io.sunlog.core.log.CommandBatch;
+import io.sunlog.core.log.CommandCursor;
+import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogListener;
 import io.sunlog.core.log.LogPosition;
-import io.sunlog.core.log.Payload;
 import io.sunlog.core.log.ReplicatedLog;
 import io.sunlog.statemachine.PendingCommands;
 import io.sunlog.statemachine.StateMachine;
@@ -99,13 +101,14 @@ final class ConflictIndex implements LogListener {
 
   private void addCommandsThrough(long throughIndex) {
     while (lastAdded < throughIndex) {
-      lastAdded++;
-      switch (log.getEntry(lastAdded).decodePayload()) {
-        case Payload.ClientCommand client -> commands.addCommand(lastAdded, client.command());
-        case Payload.ScheduledCommand scheduled ->
-            commands.addCommand(lastAdded, scheduled.command());
-        default -> {}
+      LogEntry entry = log.getEntry(lastAdded + 1);
+      CommandBatch batch = entry.getBatch();
+      if (batch != null) {
+        for (CommandCursor cursor = batch.openCursor(); cursor.moveToNext(); ) {
+          commands.addCommand(entry.getFirstIndex() + cursor.getOrdinal(), cursor.copyCommand());
+        }
       }
+      lastAdded = entry.getLastIndex();
     }
   }
 }

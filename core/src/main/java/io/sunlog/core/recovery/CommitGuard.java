@@ -65,10 +65,12 @@ public final class CommitGuard {
       return false;
     }
     for (LogEntry entry : append.entries()) {
-      if (entry.getIndex() > local.log().getCommitIndex()) {
+      long lastIndex = Math.min(entry.getLastIndex(), local.log().getCommitIndex());
+      if (entry.getFirstIndex() > lastIndex) {
         break;
       }
-      if (!admitPosition(sender, entry.getPosition())) {
+      if (!admitPosition(sender, new LogPosition(entry.getTerm(), entry.getFirstIndex()))
+          || !admitPosition(sender, new LogPosition(entry.getTerm(), lastIndex))) {
         return false;
       }
     }

@@ -73,7 +73,7 @@ final class AppendSender {
         sendAppend(
             findFollowersAt(progress.nextIndex, this::needsCachedEntries),
             progress.nextIndex,
-            getSendableEntries(progress.nextIndex));
+            log.getEntries(progress.nextIndex, sendableIndex, context.getLimits().maxBatchBytes()));
       }
       readEntriesIfNeeded(progress);
     }
@@ -140,11 +140,6 @@ final class AppendSender {
       }
     }
     return nearest == ReplicaSets.EMPTY ? log.getLastIndex() : index;
-  }
-
-  private List<LogEntry> getSendableEntries(long firstIndex) {
-    List<LogEntry> entries = log.getEntries(firstIndex, context.getLimits().maxBatchBytes());
-    return entries.subList(0, (int) Math.min(entries.size(), sendableIndex - firstIndex + 1));
   }
 
   private boolean needsEmptyAppend(FollowerProgress progress) {

@@ -84,8 +84,9 @@ public final class Follower {
     List<LogEntry> entries =
         disk.isBacklogFull() || applier.isBacklogFull() ? List.of() : append.entries();
     entries.forEach(this::acceptEntry);
-    matchedIndex =
-        Math.max(Math.max(matchedIndex, log.getCommitIndex()), previous.index() + entries.size());
+    long lastIndex =
+        entries.isEmpty() ? findEntryEnd(previous.index()) : entries.getLast().getLastIndex();
+    matchedIndex = Math.max(Math.max(matchedIndex, log.getCommitIndex()), lastIndex);
     log.commitThrough(Math.min(append.commitIndex(), matchedIndex));
     if (append.replyRequested()) {
       repliesOwed |= ReplicaSets.of(sender);
@@ -130,8 +131,17 @@ public final class Follower {
     }
   }
 
+  /**
+   * A probe may name an index inside a batch. Equal terms there imply that the whole batch matches.
+   */
+  private long findEntryEnd(long index) {
+    return index <= log.getCommitIndex()
+        ? log.getCommitIndex()
+        : log.getEntry(index).getLastIndex();
+  }
+
   private void acceptEntry(LogEntry entry) {
-    long index = entry.getIndex();
+    long index = entry.getFirstIndex();
     if (index <= log.getBase().index()) {
       return;
     }

@@ -1,5 +1,7 @@
 package io.sunlog.core.replication;
 
+import static io.sunlog.core.support.Invariants.checkInvariant;
+
 import io.sunlog.core.host.ReplicaContext;
 import io.sunlog.core.log.LogEntry;
 import java.util.ArrayDeque;
@@ -22,7 +24,9 @@ final class FollowerProgress {
   /** The start of the follower to which the indexes belong. */
   long bootId;
 
+  /** The start of an entry, except while {@link #probing}. */
   long nextIndex;
+
   long matchedIndex;
 
   /** The last index that the follower has acknowledged as durable while it was a voter. */
@@ -72,7 +76,10 @@ final class FollowerProgress {
     for (LogEntry entry : entries) {
       sizeBytes += entry.getEncoded().length;
     }
-    nextIndex += entries.size();
+    long firstIndex = entries.getFirst().getFirstIndex();
+    checkInvariant(
+        firstIndex == nextIndex, "entry %d is sent in place of entry %d", firstIndex, nextIndex);
+    nextIndex = entries.getLast().getLastIndex() + 1;
     sinceEntries.restart();
     unacknowledged.addLast(new SentBatch(nextIndex - 1, sizeBytes, nowNanos));
     unacknowledgedBytes += sizeBytes;

@@ -287,7 +287,7 @@ public final class Replicator {
     Message.Heartbeat heartbeat = local.peers().getLastHeartbeat(follower);
     long reportedIndex =
         heartbeat == null ? 0 : log.findLastPossibleMatch(heartbeat.lastPosition());
-    return Math.max(log.getCommitIndex(), reportedIndex) + 1;
+    return log.findEntryStart(Math.max(log.getCommitIndex(), reportedIndex) + 1);
   }
 
   private FollowerProgress getProgress(int follower) {

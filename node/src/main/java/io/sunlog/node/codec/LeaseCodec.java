@@ -1,9 +1,9 @@
 package io.sunlog.node.codec;
 
+import io.sunlog.core.log.CommandBatch;
 import io.sunlog.core.log.Grant;
 import io.sunlog.core.log.IntentId;
 import io.sunlog.core.log.LogPosition;
-import io.sunlog.core.log.Payload;
 import io.sunlog.core.message.Proposal;
 import io.sunlog.core.tuning.ScopeDemand;
 import java.util.ArrayList;
@@ -12,11 +12,11 @@ import java.util.List;
 
 /** Encodes the parts of messages that concern regional leases, and the proposals that use them. */
 final class LeaseCodec {
-  private static final int SCHEDULED_FLAG = 1;
-  private static final int INTENT_FLAG = 2;
+  /** The low bit of a proposal's first number, whose other bits are the hop count. */
+  private static final int INTENT_FLAG = 1;
 
-  /** A flag byte, a hop count and a length. */
-  private static final int MIN_PROPOSAL_BYTES = 3;
+  /** A hop count, a length, and a batch with one scope. */
+  private static final int MIN_PROPOSAL_BYTES = 14;
 
   private LeaseCodec() {}
 
@@ -65,38 +65,45 @@ final class LeaseCodec {
     writer.writeVarLong(proposals.size());
     for (Proposal proposal : proposals) {
       IntentId intent = proposal.intent();
-      writer.writeByte(
-          (proposal.command() instanceof Payload.ScheduledCommand ? SCHEDULED_FLAG : 0)
-              | (intent == null ? 0 : INTENT_FLAG));
-      switch (proposal.command()) {
-        case Payload.ClientCommand client -> RequestCodec.writeCommand(client, writer);
-        case Payload.ScheduledCommand scheduled -> writer.writeBytes(scheduled.command());
-      }
+      CommandBatch batch = proposal.batch();
+      writer.writeVarLong((long) proposal.hopCount() << 1 | (intent == null ? 0 : INTENT_FLAG));
+      writer.writeBytes(batch.getArray(), batch.getStartOffset());
       if (intent != null) {
         writeGrantPosition(intent.grant(), writer);
         writer.writeVarLong(intent.number());
       }
-      writer.writeVarLong(proposal.hopCount());
     }
   }
 
-  static List<Proposal> readProposals(WireReader reader) {
+  static List<Proposal> readProposals(WireReader reader, int replicaCount) {
     int count = reader.readCount("proposals.size", MIN_PROPOSAL_BYTES);
     List<Proposal> proposals = new ArrayList<>(count);
     while (proposals.size() < count) {
-      int flags = reader.readInt("proposal flags", 0, SCHEDULED_FLAG | INTENT_FLAG);
+      int hopsAndFlag = reader.readInt("hopCount", 0, Integer.MAX_VALUE);
       proposals.add(
           new Proposal(
-              (flags & SCHEDULED_FLAG) == 0
-                  ? RequestCodec.readCommand(reader)
-                  : new Payload.ScheduledCommand(
-                      reader.readBytes("command", Payload.ClientCommand.MAX_COMMAND_BYTES)),
-              (flags & INTENT_FLAG) == 0
+              readBatch(reader, replicaCount),
+              (hopsAndFlag & INTENT_FLAG) == 0
                   ? null
                   : new IntentId(
                       readGrantPosition(reader), reader.readNonNegativeLong("intent.number")),
-              reader.readInt("hopCount", 0, Integer.MAX_VALUE)));
+              hopsAndFlag >> 1));
     }
     return proposals;
+  }
+
+  /** Reads a batch that a gateway or a leader has built. */
+  static CommandBatch readBatch(WireReader reader, int replicaCount) {
+    byte[] encoded = reader.readBytes("batch", CommandBatch.MAX_ENCODED_BYTES);
+    CommandBatch batch;
+    try {
+      batch = CommandBatch.wrap(encoded, 0);
+    } catch (IllegalArgumentException e) {
+      throw new MalformedMessageException("invalid batch: " + e.getMessage(), e);
+    }
+    WireReader.checkRange("batch.gateway", batch.getOrigin().gateway(), -1, replicaCount - 1L);
+    WireReader.checkRange(
+        "batch.scopeCount", batch.getScopeCount(), 1, CommandBatch.MAX_SCOPE_COUNT);
+    return batch;
   }
 }

@@ -68,7 +68,8 @@ final class MessageDecoder {
               readTerm(), reader.readNonNegativeLong("previousIndex"), readPosition());
       case MessageTags.CONTROLLER_STATE ->
           new Message.ControllerState(readTerm(), reader.readBytes("state"));
-      case MessageTags.PROPOSE -> new Message.Propose(LeaseCodec.readProposals(reader));
+      case MessageTags.PROPOSE ->
+          new Message.Propose(LeaseCodec.readProposals(reader, replicaCount));
       case MessageTags.DEMAND_REPORT -> new Message.DemandReport(LeaseCodec.readDemand(reader));
       case MessageTags.GRANT_PROBE ->
           new Message.GrantProbe(
@@ -214,10 +215,10 @@ final class MessageDecoder {
     long minTerm = previous.term();
     for (int offset = 1; offset <= count; offset++) {
       LogEntry entry = readEntry();
-      long expectedIndex = previous.index() + offset;
-      checkRange("entry index", entry.getIndex(), expectedIndex, expectedIndex);
+      long expectedIndex = 1 + (offset == 1 ? previous.index() : entries.getLast().getLastIndex());
+      checkRange("entry index", entry.getFirstIndex(), expectedIndex, expectedIndex);
       minTerm = checkRange("entry term", entry.getTerm(), minTerm, appendTerm);
-      if (!entry.isClientCommand()) {
+      if (!entry.hasCommands()) {
         checkPayload(entry.decodePayload());
       }
       entries.add(entry);

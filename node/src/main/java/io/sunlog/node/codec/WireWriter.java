@@ -51,6 +51,12 @@ public final class WireWriter {
     output.writeBytes(value);
   }
 
+  /** As {@link #writeBytes(byte[])}, for the bytes of {@code array} from {@code startOffset}. */
+  public void writeBytes(byte[] array, int startOffset) {
+    writeVarLong(array.length - startOffset);
+    output.writeBytes(array, startOffset, array.length - startOffset);
+  }
+
   public void writeString(String value) {
     writeBytes(value.getBytes(UTF_8));
   }

@@ -105,10 +105,16 @@ public final class DirectoryInspector implements Closeable {
     return report;
   }
 
-  /** Returns about 1 MiB of entries from {@code fromIndex}, or none outside {@link Report#log}. */
+  /**
+   * Returns about 1 MiB of entries from {@code fromIndex}, one for each index, or none outside
+   * {@link Report#log}.
+   */
   public List<LogEntry> readEntries(long fromIndex) throws IOException {
-    return logReader.readEntries(
-        new DiskRequest.ReadEntries(0, fromIndex, report.log().last(), PAGE_BYTES));
+    return logReader
+        .readEntries(new DiskRequest.ReadEntries(0, fromIndex, report.log().last(), PAGE_BYTES))
+        .stream()
+        .flatMap(entry -> entry.expandCommands(fromIndex, Long.MAX_VALUE).stream())
+        .toList();
   }
 
   @Override
@@ -161,9 +167,8 @@ public final class DirectoryInspector implements Closeable {
         if (header != null && header.firstIndex() == firstIndex) {
           FeedSegment.Cursor cursor =
               new FeedSegment(header, file.getSize()).openCursor(file, firstIndex);
-          for (validBytes = cursor.getOffset(); cursor.readRecord(nextIndex) != null; nextIndex++) {
-            validBytes = cursor.getOffset();
-          }
+          nextIndex = cursor.verifyThrough(Long.MAX_VALUE) + 1;
+          validBytes = cursor.getOffset();
         }
         boolean fetchedAgain = nextIndex > firstIndex && firstIndexes.contains(nextIndex);
         if (validBytes < file.getSize() && nextIndex <= snapshotIndex && !fetchedAgain) {

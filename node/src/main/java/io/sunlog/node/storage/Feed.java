@@ -1,13 +1,14 @@
 package io.sunlog.node.storage;
 
+import static io.sunlog.core.support.Invariants.checkInvariant;
 import static java.util.Objects.requireNonNull;
 
 import io.sunlog.core.feed.FeedCoverage;
 import io.sunlog.core.feed.IndexSet;
 import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.log.FeedRecord;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -109,15 +110,16 @@ final class Feed implements Closeable {
   }
 
   /** Appends ascending {@code records}. It ignores repeated ones; skipped indexes become a gap. */
-  void appendRecords(List<AppliedEntry> records) throws IOException {
+  void appendRecords(List<FeedRecord> records) throws IOException {
     long nowMillis = options.clock().millis();
     int start = 0;
     while (start < records.size()) {
-      long index = records.get(start).entry().getIndex();
-      if (index <= lastIndex) {
+      if (records.get(start).entry().getLastIndex() <= lastIndex) {
         start++;
         continue;
       }
+      long index = records.get(start).entry().getFirstIndex();
+      checkInvariant(index > lastIndex, "the feed ends at %d, inside entry %d", lastIndex, index);
       long previousIndex = records.get(start).entry().getPreviousIndex();
       if (previousIndex < index - 1) {
         addAbsentIndexes(IndexSet.ofRange(previousIndex + 1, index - 1));
@@ -128,10 +130,11 @@ final class Feed implements Closeable {
       do {
         totalBytes += FeedSegment.computeRecordBytes(records.get(end++));
       } while (end < records.size()
-          && records.get(end).entry().getIndex() == index + end - start
+          && records.get(end).entry().getFirstIndex()
+              == records.get(end - 1).entry().getLastIndex() + 1
           && segment.sizeBytes + totalBytes < segmentBytes);
       segment.appendRecords(requireNonNull(activeFile), records.subList(start, end), totalBytes);
-      recordAppend(segment, index, index + end - start - 1);
+      recordAppend(segment, index, records.get(end - 1).entry().getLastIndex());
       start = end;
     }
   }
@@ -216,15 +219,16 @@ final class Feed implements Closeable {
       long endIndex = Math.min(segment.lastIndex, fromIndex + maxCount - 1);
       try (FileSystem.File file = fileSystem.openFile(segment.name)) {
         FeedSegment.Cursor cursor = segment.openCursor(file, index);
-        for (; index <= endIndex && remainingBytes > 0; index++) {
-          ByteBuffer body = cursor.readRecord(index);
-          AppliedEntry record = body == null ? null : FeedSegment.decodeRecord(body);
-          if (body == null || record == null) {
-            discardRecords(segment, Math.min(index, cursor.getNextIndex()));
+        while (cursor.getNextIndex() <= endIndex && remainingBytes > 0) {
+          List<AppliedEntry> entries = cursor.readEntries(index, endIndex);
+          if (entries.isEmpty()) {
+            discardRecords(segment, cursor.getNextIndex());
             break;
           }
-          remainingBytes -= body.limit();
-          records.add(record);
+          for (int offset = 0; offset < entries.size() && remainingBytes > 0; offset++) {
+            records.add(entries.get(offset));
+            remainingBytes -= FeedSegment.computePageBytes(entries.get(offset));
+          }
         }
       } catch (NoSuchFileException _) {
         discardRecords(segment, segment.header.firstIndex());
@@ -317,7 +321,7 @@ final class Feed implements Closeable {
       FeedSegment oldest = requireNonNull(segments.firstEntry()).getValue();
       // No record of a segment is newer than its successor's creation.
       FeedSegment next = requireNonNull(segments.higherEntry(segments.firstKey())).getValue();
-      if (totalBytes <= sizeLimitBytes
+      if (!exceedsSizeLimit(totalBytes, oldest)
           && nowMillis - next.header.createdMillis() <= retentionMillis) {
         break;
       }
@@ -333,6 +337,14 @@ final class Feed implements Closeable {
       retainedIndex = segments.firstKey();
       publishCoverage();
     }
+  }
+
+  /**
+   * A record is never divided, so one that is large for the limit makes a large segment. That stays
+   * until the later segments fill three quarters of the limit.
+   */
+  private boolean exceedsSizeLimit(long totalBytes, FeedSegment oldest) {
+    return totalBytes > sizeLimitBytes && totalBytes - oldest.sizeBytes >= sizeLimitBytes / 4 * 3;
   }
 
   /** Removes the records of {@code segment} from {@code fromIndex} on, and the segment if empty. */

@@ -3,6 +3,7 @@ package io.sunlog.node.storage;
 import static java.util.Objects.requireNonNull;
 
 import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.log.FeedRecord;
 import io.sunlog.core.log.LogEntry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -17,7 +18,12 @@ import org.jspecify.annotations.Nullable;
 final class FeedSegment {
 
   private static final int INDEX_INTERVAL_BYTES = 16 << 10;
-  private static final int ENTRY_OFFSET = 1 + Integer.BYTES;
+
+  /** Set in the index count with which a body starts. Version 1 has one disposition byte there. */
+  private static final int COUNT_FLAG = 0x8000;
+
+  private static final int ENTRY_OFFSET = Short.BYTES + Integer.BYTES;
+  private static final int VERSION_1_ENTRY_OFFSET = 1 + Integer.BYTES;
   private static final AppliedEntry.Disposition[] DISPOSITIONS = AppliedEntry.Disposition.values();
 
   /**
@@ -90,25 +96,32 @@ final class FeedSegment {
     offsets.put(header.firstIndex(), (long) header.getSizeBytes());
   }
 
-  static int computeRecordBytes(AppliedEntry record) {
+  static int computeRecordBytes(FeedRecord record) {
+    return Records.HEADER_BYTES + ENTRY_OFFSET + record.getSizeBytes();
+  }
+
+  /** Returns the bytes that {@code applied} counts toward the size limit of a page. */
+  static int computePageBytes(AppliedEntry applied) {
     return Records.HEADER_BYTES
-        + ENTRY_OFFSET
-        + record.entry().getEncoded().length
-        + record.result().length;
+        + VERSION_1_ENTRY_OFFSET
+        + applied.entry().getEncoded().length
+        + applied.result().length;
   }
 
   /** Writes {@code records} to the end of this segment's {@code file}, in one call. */
-  void appendRecords(FileSystem.File file, List<AppliedEntry> records, int totalBytes)
+  void appendRecords(FileSystem.File file, List<FeedRecord> records, int totalBytes)
       throws IOException {
     long startOffset = sizeBytes;
     long indexedOffset = requireNonNull(offsets.lastEntry()).getValue();
     ByteBuffer output = ByteBuffer.allocate(totalBytes);
-    for (AppliedEntry record : records) {
+    for (FeedRecord record : records) {
       int start = Records.beginRecord(output);
-      indexedOffset = indexRecord(record.entry().getIndex(), startOffset + start, indexedOffset);
+      indexedOffset =
+          indexRecord(record.entry().getFirstIndex(), startOffset + start, indexedOffset);
       byte[] entry = record.entry().getEncoded();
-      output.put(encodeDisposition(record.disposition())).putInt(entry.length).put(entry);
-      Records.endRecord(output.put(record.result()), start);
+      output.putShort((short) (COUNT_FLAG | record.entry().getIndexCount()));
+      output.putInt(entry.length).put(entry);
+      Records.endRecord(output.put(record.results()), start);
     }
     file.write(output.flip(), startOffset);
     sizeBytes = startOffset + totalBytes;
@@ -134,32 +147,55 @@ final class FeedSegment {
     return offset;
   }
 
-  @SuppressWarnings("EnumOrdinal") // A test pins the codes.
-  private static byte encodeDisposition(AppliedEntry.Disposition disposition) {
-    return (byte) disposition.ordinal();
+  private static boolean hasIndexCount(ByteBuffer body) {
+    return body.get(0) < 0;
   }
 
-  /** Decodes a result of {@link Cursor#readRecord}, or returns null if it is malformed. */
-  static @Nullable AppliedEntry decodeRecord(ByteBuffer body) {
-    int code = Byte.toUnsignedInt(body.get());
+  /**
+   * Returns the index count of the record {@code body}, or 0 unless it starts at {@code
+   * firstIndex}.
+   */
+  private static int readIndexCount(ByteBuffer body, long firstIndex) {
+    int entryOffset = hasIndexCount(body) ? ENTRY_OFFSET : VERSION_1_ENTRY_OFFSET;
+    if (body.limit() < entryOffset + Long.BYTES || body.getLong(entryOffset) != firstIndex) {
+      return 0;
+    }
+    return hasIndexCount(body) ? body.getShort(0) & (COUNT_FLAG - 1) : 1;
+  }
+
+  /** Decodes {@code body}, or throws {@link IllegalArgumentException}. */
+  private static FeedRecord decodeRecord(ByteBuffer body, int indexCount) {
+    int code = hasIndexCount(body) ? body.getShort() : body.get();
     int entryBytes = body.getInt();
     if (code >= DISPOSITIONS.length || entryBytes < 0 || entryBytes > body.remaining()) {
-      return null;
+      throw new IllegalArgumentException(
+          "a feed record has code " + code + " and entry length " + entryBytes);
     }
-    try {
-      LogEntry entry = LogEntry.wrap(Records.readBytes(body, entryBytes));
-      return new AppliedEntry(entry, DISPOSITIONS[code], Records.readBytes(body, body.remaining()));
-    } catch (IllegalArgumentException _) {
-      return null;
+    LogEntry entry = LogEntry.wrap(Records.readBytes(body, entryBytes));
+    if (entry.getIndexCount() != indexCount) {
+      throw new IllegalArgumentException(
+          "entry " + entry + " is in a record of " + indexCount + " indexes");
     }
+    byte[] results = Records.readBytes(body, body.remaining());
+    return code < 0
+        ? new FeedRecord(entry, results)
+        : FeedRecord.of(new AppliedEntry(entry, DISPOSITIONS[code], results));
   }
 
-  /** Reads forward through the segment, and indexes what it passes. */
+  /**
+   * Reads forward through the segment, and indexes what it passes. It is always between records.
+   */
   final class Cursor {
     private final RecordReader reader;
     private long nextIndex;
     private long nextOffset;
     private long indexedOffset;
+    private boolean blocked;
+
+    /** The record at {@link #nextIndex}, if it has been read. */
+    private @Nullable ByteBuffer nextBody;
+
+    private int nextIndexCount;
 
     private Cursor(RecordReader reader, long nextIndex) {
       this.reader = reader;
@@ -177,29 +213,59 @@ final class FeedSegment {
       return nextIndex;
     }
 
-    /** Reads through {@code index} or up to an invalid record, and returns the last valid index. */
+    /** Returns whether the next record was needed, but is missing or invalid. */
+    boolean isBlocked() {
+      return blocked;
+    }
+
+    /**
+     * Passes the valid records that end at or before {@code index}, and returns the last passed
+     * index.
+     */
     long verifyThrough(long index) throws IOException {
-      if (nextIndex <= index) {
-        readRecord(index);
+      while (nextIndex <= index
+          && loadRecord() != null
+          && nextIndex + nextIndexCount - 1 <= index) {
+        passRecord();
       }
       return nextIndex - 1;
     }
 
-    /** Returns the body of the record {@code index}, or null if it cannot be reached. */
-    @Nullable ByteBuffer readRecord(long index) throws IOException {
-      while (true) {
-        ByteBuffer body = reader.readRecord();
-        if (body == null
-            || body.limit() < ENTRY_OFFSET + Long.BYTES
-            || body.getLong(ENTRY_OFFSET) != nextIndex) {
-          return null;
-        }
-        indexedOffset = indexRecord(nextIndex, nextOffset, indexedOffset);
-        nextOffset = reader.getOffset();
-        if (nextIndex++ == index) {
-          return body;
-        }
+    /**
+     * Reads the next record that ends at or after {@code fromIndex}, and returns its entries from
+     * there to {@code throughIndex}. Returns none if that record or an earlier one is invalid.
+     */
+    List<AppliedEntry> readEntries(long fromIndex, long throughIndex) throws IOException {
+      verifyThrough(fromIndex - 1);
+      ByteBuffer body = loadRecord();
+      if (body == null) {
+        return List.of();
       }
+      try {
+        List<AppliedEntry> entries =
+            decodeRecord(body, nextIndexCount).expandCommands(fromIndex, throughIndex);
+        passRecord();
+        return entries;
+      } catch (IllegalArgumentException _) {
+        blocked = true;
+        return List.of();
+      }
+    }
+
+    private @Nullable ByteBuffer loadRecord() throws IOException {
+      if (nextBody == null && !blocked) {
+        nextBody = reader.readRecord();
+        nextIndexCount = nextBody == null ? 0 : readIndexCount(nextBody, nextIndex);
+        blocked = nextIndexCount == 0;
+      }
+      return blocked ? null : nextBody;
+    }
+
+    private void passRecord() {
+      indexedOffset = indexRecord(nextIndex, nextOffset, indexedOffset);
+      nextOffset = reader.getOffset();
+      nextIndex += nextIndexCount;
+      nextBody = null;
     }
   }
 }

@@ -85,7 +85,10 @@ final class FeedTransfers implements Closeable {
             startOffset,
             cursor.getOffset() - startOffset);
       }
-      feed.discardRecords(segment, cursor.getNextIndex());
+      // A gap that starts or ends inside a record is no evidence of corruption here.
+      if (cursor.isBlocked()) {
+        feed.discardRecords(segment, cursor.getNextIndex());
+      }
     } catch (NoSuchFileException _) {
       feed.discardRecords(segment, segmentIndex);
     }

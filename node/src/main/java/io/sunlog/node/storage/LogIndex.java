@@ -94,7 +94,7 @@ final class LogIndex {
   }
 
   synchronized void addEntry(LogEntry entry, long segment, long offset) {
-    long index = entry.getIndex();
+    long index = entry.getFirstIndex();
     checkInvariant(index == lastIndex + 1, "entry %d does not follow entry %d", index, lastIndex);
     if (entry.getTerm() != lastTerm || lastIndex == base.index()) {
       termsByFirstIndex.put(index, entry.getTerm());
@@ -104,7 +104,7 @@ final class LogIndex {
       nextLocationOffset = offset + LOCATION_INTERVAL_BYTES;
     }
     lastTerm = entry.getTerm();
-    lastIndex = index;
+    lastIndex = entry.getLastIndex();
   }
 
   /** In recovery {@code last} may precede the base, because earlier segments were deleted. */

@@ -21,8 +21,8 @@ final class LogReader {
   List<LogEntry> readEntries(DiskRequest.ReadEntries request) throws IOException {
     List<LogEntry> entries = new ArrayList<>();
     long remainingBytes = Math.max(1, request.maxBytes());
-    while (remainingBytes > 0 && request.fromIndex() + entries.size() <= request.throughIndex()) {
-      LogIndex.Extent extent = index.findExtent(request.fromIndex() + entries.size());
+    while (remainingBytes > 0 && getNextIndex(request, entries) <= request.throughIndex()) {
+      LogIndex.Extent extent = index.findExtent(getNextIndex(request, entries));
       if (extent == null) {
         break;
       }
@@ -38,6 +38,10 @@ final class LogReader {
     return entries;
   }
 
+  private static long getNextIndex(DiskRequest.ReadEntries request, List<LogEntry> entries) {
+    return entries.isEmpty() ? request.fromIndex() : entries.getLast().getLastIndex() + 1;
+  }
+
   /** Adds the extent's requested entries to {@code entries}, and returns the bytes that remain. */
   private long readExtent(
       LogIndex.Extent extent,
@@ -49,7 +53,7 @@ final class LogReader {
     long lastIndex = Math.min(extent.lastIndex(), request.throughIndex());
     try (FileSystem.File file = fileSystem.openFile(name)) {
       RecordReader reader = new RecordReader(file, extent.offset(), file.getSize());
-      while (remainingBytes > 0 && request.fromIndex() + entries.size() <= lastIndex) {
+      while (remainingBytes > 0 && getNextIndex(request, entries) <= lastIndex) {
         reader.skipIfPresent(LogFormat.FRAME_MAGIC, LogFormat.FRAME_HEADER_BYTES);
         long offset = reader.getOffset();
         ByteBuffer body = reader.readRecord();
@@ -58,7 +62,7 @@ final class LogReader {
         }
         if (body.get() == LogFormat.ENTRY) {
           LogEntry entry = LogEntry.wrap(Records.readBytes(body, body.remaining()));
-          if (entry.getIndex() == request.fromIndex() + entries.size()) {
+          if (entry.getLastIndex() >= getNextIndex(request, entries)) {
             entries.add(entry);
             remainingBytes -= entry.getEncoded().length;
           }

@@ -1,5 +1,7 @@
 package io.sunlog.node.storage;
 
+import static io.sunlog.core.support.Invariants.checkInvariant;
+
 import io.sunlog.core.disk.DiskRequest;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
@@ -185,8 +187,14 @@ final class LogRecovery {
     if (type == LogFormat.ENTRY) {
       LogEntry entry = LogEntry.wrap(Records.readBytes(body, body.remaining()));
       index.addEntry(entry, tailSegment, offset);
-      if (entry.getIndex() > snapshot.index()) {
+      if (entry.getFirstIndex() > snapshot.index()) {
         entries.add(entry);
+      } else if (entry.getTerm() == snapshot.term()) {
+        checkInvariant(
+            entry.getLastIndex() <= snapshot.index(),
+            "the snapshot at %d ends inside entry %d",
+            snapshot.index(),
+            entry.getFirstIndex());
       }
       return;
     }
@@ -195,8 +203,13 @@ final class LogRecovery {
       case LogFormat.CHECKPOINT -> index.startSegment(tailSegment, position);
       case LogFormat.TRUNCATE -> {
         index.truncateAfter(position);
-        while (!entries.isEmpty() && entries.getLast().getIndex() > position.index()) {
-          entries.removeLast();
+        while (!entries.isEmpty() && entries.getLast().getLastIndex() > position.index()) {
+          long firstIndex = entries.removeLast().getFirstIndex();
+          checkInvariant(
+              firstIndex > position.index(),
+              "the truncation after %d is inside entry %d",
+              position.index(),
+              firstIndex);
         }
       }
       case LogFormat.RESET -> {

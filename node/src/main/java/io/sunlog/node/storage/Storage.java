@@ -8,7 +8,7 @@ import io.sunlog.core.disk.RecoveredState;
 import io.sunlog.core.disk.SnapshotDescriptor;
 import io.sunlog.core.disk.SnapshotReader;
 import io.sunlog.core.feed.FeedCoverage;
-import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.log.FeedRecord;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -169,7 +169,7 @@ public final class Storage implements Closeable {
       DiskRequest.Queue queue, List<DiskRequest> batch, Consumer<DiskEvent> events)
       throws IOException {
     List<DiskRequest.Write> writes = new ArrayList<>();
-    List<AppliedEntry> feedRecords = new ArrayList<>();
+    List<FeedRecord> feedRecords = new ArrayList<>();
     long compactIndex = -1;
     long feedIndex = 0;
     for (DiskRequest request : batch) {
@@ -177,7 +177,7 @@ public final class Storage implements Closeable {
       switch (request) {
         case DiskRequest.Write write -> writes.add(write);
         case DiskRequest.CompactLog(long index) -> compactIndex = Math.max(compactIndex, index);
-        case DiskRequest.AppendFeed(List<AppliedEntry> records) -> feedRecords.addAll(records);
+        case DiskRequest.AppendFeed(List<FeedRecord> records) -> feedRecords.addAll(records);
         case DiskRequest.SkipFeed(long index) -> feedIndex = Math.max(feedIndex, index);
         case DiskRequest.HistoryRequest history ->
             events.accept(feedTransfers.executeRequest(history));
@@ -209,7 +209,7 @@ public final class Storage implements Closeable {
     }
     if (!feedRecords.isEmpty()) {
       feed.appendRecords(feedRecords);
-      feedIndex = Math.max(feedIndex, feedRecords.getLast().entry().getIndex());
+      feedIndex = Math.max(feedIndex, feedRecords.getLast().entry().getLastIndex());
     }
     if (feedIndex > 0) {
       feed.skipThrough(feedIndex);

@@ -6,7 +6,10 @@ import io.sunlog.core.feed.FeedExtent;
 import io.sunlog.core.feed.IndexSet;
 import io.sunlog.core.host.Timeouts;
 import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.log.BatchOrigin;
 import io.sunlog.core.log.ClientId;
+import io.sunlog.core.log.CommandBatch;
+import io.sunlog.core.log.CommandBatchBuilder;
 import io.sunlog.core.log.IntentId;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
@@ -26,6 +29,7 @@ import io.sunlog.core.tuning.GatewayLoad;
 import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.core.tuning.ScopeDemand;
 import io.sunlog.core.tuning.TuningPolicy;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -190,13 +194,14 @@ final class MessageGenerator {
   private Message nextAppend() {
     LogPosition previous = new LogPosition(nextSmallCount(), nextSmallCount());
     long term = previous.term() + random.nextInt(3);
-    List<LogEntry> entries =
-        IntStream.rangeClosed(1, random.nextInt(6))
-            .mapToObj(
-                offset ->
-                    LogEntry.create(
-                        previous.index() + offset, term, nextCount(), nextPayload(), nextIntent()))
-            .toList();
+    List<LogEntry> entries = new ArrayList<>();
+    for (int remaining = random.nextInt(6); remaining > 0; remaining--) {
+      long index = 1 + (entries.isEmpty() ? previous.index() : entries.getLast().getLastIndex());
+      entries.add(
+          random.nextBoolean()
+              ? LogEntry.create(index, term, nextCount(), nextBatch(), nextIntent())
+              : LogEntry.create(index, term, nextCount(), nextPayload(), nextIntent()));
+    }
     return new Message.Append(
         term,
         nextCount(),
@@ -247,10 +252,18 @@ final class MessageGenerator {
   }
 
   private Proposal nextProposal() {
-    return new Proposal(
-        random.nextBoolean() ? nextCommand() : new Payload.ScheduledCommand(nextBytes()),
-        nextIntent(),
-        random.nextInt(4));
+    return new Proposal(nextBatch(), nextIntent(), random.nextInt(4));
+  }
+
+  private CommandBatch nextBatch() {
+    CommandBatchBuilder builder = new CommandBatchBuilder();
+    boolean scheduled = random.nextBoolean();
+    for (int remaining = 1 + random.nextInt(3); remaining > 0; remaining--) {
+      builder.addCommand(
+          scheduled ? new Payload.ScheduledCommand(nextBytes()) : nextCommand(), random.nextInt(3));
+    }
+    return builder.build(
+        scheduled ? BatchOrigin.NONE : new BatchOrigin(0, random.nextLong(), nextCount()));
   }
 
   private @Nullable IntentId nextIntent() {

@@ -1,6 +1,7 @@
 package io.sunlog.simulator.invariant;
 
 import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.log.CommandCursor;
 import io.sunlog.core.log.IntentId;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
@@ -100,9 +101,13 @@ public final class GrantMonitor {
     if (intent == null || intent.number() == IntentId.UNREGISTERED) {
       return;
     }
-    Registration first =
-        registrations.putIfAbsent(
-            intent, new Registration(sender, bootId, proposal.command().command()));
+    Registration first = registrations.get(intent);
+    long firstNumber = intent.number() - proposal.batch().getCommandCount() + 1;
+    for (CommandCursor cursor = proposal.batch().openCursor(); cursor.moveToNext(); ) {
+      registrations.putIfAbsent(
+          new IntentId(intent.grant(), firstNumber + cursor.getOrdinal()),
+          new Registration(sender, bootId, cursor.copyCommand()));
+    }
     if (first != null && first.sender() == sender && proposal.hopCount() == 1) {
       coverage.countState(RareState.INTENT_RESENT);
     }

@@ -1,6 +1,7 @@
 package io.sunlog.simulator.invariant;
 
 import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.log.CommandBatch;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.Payload;
@@ -22,6 +23,11 @@ import java.util.function.LongSupplier;
 
 /** Checks the invariants that span replicas: log matching, commits, results and elections. */
 public final class LogMonitor {
+  /** An entry as its leader wrote it, and one entry for each of its indexes. */
+  private record Expansion(LogEntry entry, List<LogEntry> indexes) {}
+
+  private final Map<LogPosition, Expansion> expansions = new HashMap<>();
+  private final Set<LogPosition> innerPositions = new HashSet<>();
   private final Membership membership;
   private final Coverage coverage;
   private final Map<LogPosition, EntryNode> nodes = new HashMap<>();
@@ -156,6 +162,44 @@ public final class LogMonitor {
 
   /** Checks that {@code entries} may follow {@code previous}, and returns the last one's node. */
   EntryNode observeEntries(EntryNode previous, List<LogEntry> entries) {
+    EntryNode parent = previous;
+    for (LogEntry entry : entries) {
+      Expansion first =
+          expansions.computeIfAbsent(
+              new LogPosition(entry.getTerm(), entry.getFirstIndex()), _ -> expandEntry(entry));
+      parent =
+          observeIndexes(
+              parent, entry.equals(first.entry()) ? first.indexes() : entry.expandCommands());
+      if (!entry.equals(first.entry())) {
+        throw new InvariantViolation(
+            Kind.LOG_MISMATCH, "entry %s differs from entry %s".formatted(entry, first.entry()));
+      }
+    }
+    return parent;
+  }
+
+  /** Returns whether {@code position} is in a batch that continues after it. */
+  boolean isInsideBatch(LogPosition position) {
+    return innerPositions.contains(position);
+  }
+
+  private Expansion expandEntry(LogEntry entry) {
+    CommandBatch batch = entry.getBatch();
+    if (entry.getIndexCount() > 1) {
+      coverage.countState(
+          entry.getIntent() == null ? RareState.BATCH_APPENDED : RareState.BATCH_INTENT_APPENDED);
+    }
+    if (batch != null && batch.isPartial()) {
+      coverage.countState(RareState.BATCH_SPLIT);
+    }
+    List<LogEntry> indexes = entry.expandCommands();
+    indexes
+        .subList(0, indexes.size() - 1)
+        .forEach(inner -> innerPositions.add(inner.getPosition()));
+    return new Expansion(entry, indexes);
+  }
+
+  private EntryNode observeIndexes(EntryNode previous, List<LogEntry> entries) {
     EntryNode parent = previous;
     for (LogEntry entry : entries) {
       EntryNode node = nodes.get(entry.getPosition());

@@ -6,6 +6,7 @@ import io.sunlog.core.disk.RecoveredState;
 import io.sunlog.core.disk.SnapshotDescriptor;
 import io.sunlog.core.host.ProtocolEvent;
 import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.log.FeedRecord;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.Payload;
@@ -14,7 +15,9 @@ import io.sunlog.core.quorum.QuorumConfiguration;
 import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.simulator.invariant.InvariantViolation.Kind;
 import java.util.ArrayDeque;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -123,6 +126,9 @@ public final class ProcessMonitor {
       case Message.Append append -> {
         observeCommitIndex(append);
         observeNewEntries(append);
+        if (logs.isInsideBatch(append.previous())) {
+          coverage.countState(RareState.PROBE_INSIDE_BATCH);
+        }
       }
       case Message.AppendAccepted reply -> {
         disk.observeMark(reply.mark());
@@ -151,18 +157,15 @@ public final class ProcessMonitor {
     if (request instanceof DiskRequest.Write write) {
       observeWrite(write);
       peerMarks.observeSubmittedWrite(write.sequence());
-    } else if (request instanceof DiskRequest.AppendFeed(List<AppliedEntry> records)) {
+    } else if (request instanceof DiskRequest.AppendFeed(List<FeedRecord> records)) {
       // The followers' fsyncs can commit an entry that this replica has not yet sent to its disk.
       LogPosition position = records.getLast().entry().getPosition();
       LogEntry first = records.getFirst().entry();
-      if (first.getPreviousIndex() != first.getIndex() - 1) {
+      if (first.getPreviousIndex() != first.getFirstIndex() - 1) {
         logs.observeRecovery(logs.observeEntries(last, List.of(first)));
       }
       logs.observeCommit(logs.getNode(position), position.index(), quorumsBeforeFlush);
-      for (AppliedEntry record : records) {
-        logs.observeApplied(record);
-        promotion.observeAppliedEntry(record.entry());
-      }
+      records.forEach(this::observeFeedRecord);
     }
   }
 
@@ -211,6 +214,19 @@ public final class ProcessMonitor {
     }
   }
 
+  private void observeFeedRecord(FeedRecord record) {
+    Set<AppliedEntry.Disposition> dispositions = EnumSet.noneOf(AppliedEntry.Disposition.class);
+    for (AppliedEntry applied : record.expandCommands()) {
+      logs.observeApplied(applied);
+      promotion.observeAppliedEntry(applied.entry());
+      dispositions.add(applied.disposition());
+    }
+    if (dispositions.contains(AppliedEntry.Disposition.EXECUTED)
+        && dispositions.contains(AppliedEntry.Disposition.DUPLICATE)) {
+      coverage.countState(RareState.BATCH_PARTLY_DUPLICATE);
+    }
+  }
+
   private void observeHeartbeat(Message.Heartbeat heartbeat) {
     disk.observeMark(heartbeat.mark());
     promotion.observeSentHeartbeat(heartbeat);
@@ -254,11 +270,11 @@ public final class ProcessMonitor {
     last = logs.observeEntries(last.findAncestor(write.truncateFrom() - 1), write.entries());
     pendingWrites.addLast(new PendingWrite(write.sequence(), last, write.metadata()));
     for (LogEntry entry : write.entries()) {
-      if (!entry.isClientCommand()) {
+      if (!entry.hasCommands()) {
         observeProtocolEntry(entry);
       }
     }
-    if (!write.entries().isEmpty() && !write.entries().getLast().isClientCommand()) {
+    if (!write.entries().isEmpty() && !write.entries().getLast().hasCommands()) {
       countRefusedTakeover();
     }
     promotion.observeWrite(write);

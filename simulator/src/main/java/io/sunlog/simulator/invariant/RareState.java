@@ -13,6 +13,14 @@ public enum RareState {
   QUORUM_CHANGE_RACED_BY_ELECTION,
   QUORUM_CHANGE_TRUNCATED,
   LOG_TRUNCATED,
+  /** An entry without an intent had several commands. */
+  BATCH_APPENDED,
+  BATCH_INTENT_APPENDED,
+  BATCH_SPLIT,
+  /** Earlier entries had executed some commands of a batch, but not all. */
+  BATCH_PARTLY_DUPLICATE,
+  /** A divergent log ended inside one of the leader's batches. */
+  PROBE_INSIDE_BATCH,
   SNAPSHOT_INSTALLED,
   SNAPSHOT_INSTALLED_OVER_DIVERGENT_LOG,
   ENTRIES_READ_FROM_DISK,

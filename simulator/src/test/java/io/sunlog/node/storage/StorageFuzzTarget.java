@@ -8,6 +8,7 @@ import io.sunlog.core.disk.Metadata;
 import io.sunlog.core.disk.RecoveredState;
 import io.sunlog.core.host.Limits;
 import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.log.FeedRecord;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.inventory.InventoryFactory;
@@ -169,7 +170,7 @@ public final class StorageFuzzTarget implements FuzzTarget {
         }
         AppliedEntry record =
             new AppliedEntry(entry, AppliedEntry.Disposition.EXECUTED, new byte[] {1});
-        executeRequest(storage, new DiskRequest.AppendFeed(List.of(record)));
+        executeRequest(storage, new DiskRequest.AppendFeed(List.of(FeedRecord.of(record))));
       }
       executeRequest(
           storage,

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sunlog.core.disk.DiskRequest;
 import io.sunlog.core.feed.IndexSet;
 import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.log.FeedRecord;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.Payload;
@@ -105,7 +106,9 @@ class FeedTest {
     LogEntry recovery = LogEntry.create(1000, 2, 0, new Payload.Recovery(20));
     fixture.execute(
         new DiskRequest.AppendFeed(
-            List.of(new AppliedEntry(recovery, AppliedEntry.Disposition.PROTOCOL, new byte[0]))));
+            List.of(
+                FeedRecord.of(
+                    new AppliedEntry(recovery, AppliedEntry.Disposition.PROTOCOL, new byte[0])))));
     assertThat(fixture.storage.getFeedCoverage().isComplete()).isTrue();
     assertThat(countRecords(fixture, 1)).isEqualTo(20);
     assertThat(fixture.storage.readFeed(21, 9, 100)).isEqualTo(new FeedPage.Compacted(1000, 1000));

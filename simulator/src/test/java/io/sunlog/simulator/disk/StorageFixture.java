@@ -10,6 +10,7 @@ import io.sunlog.core.disk.SnapshotReader;
 import io.sunlog.core.feed.FeedExtent;
 import io.sunlog.core.feed.IndexSet;
 import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.log.FeedRecord;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.Payload;
@@ -150,7 +151,7 @@ final class StorageFixture implements AutoCloseable {
   void appendFeed(long firstIndex, long lastIndex) throws IOException {
     List<AppliedEntry> records =
         LongStream.rangeClosed(firstIndex, lastIndex).mapToObj(i -> createRecord(i)).toList();
-    assertThat(execute(new DiskRequest.AppendFeed(records)))
+    assertThat(execute(new DiskRequest.AppendFeed(records.stream().map(FeedRecord::of).toList())))
         .isEqualTo(new DiskEvent.FeedAppended(lastIndex));
   }
 

@@ -41,13 +41,13 @@ public final class MessageFuzzTarget implements FuzzTarget {
     assertThat(encodeMessage(codec.decodeMessage(Unpooled.wrappedBuffer(encoded))))
         .isEqualTo(encoded);
     if (message instanceof Message.Append append) {
-      append.entries().forEach(LogEntry::decodePayload);
+      append.entries().forEach(entry -> entry.expandCommands().forEach(LogEntry::decodePayload));
     }
     return true;
   }
 
   private static LogPosition getPrevious(LogEntry entry) {
-    return new LogPosition(entry.getTerm(), entry.getIndex() - 1);
+    return new LogPosition(entry.getTerm(), entry.getFirstIndex() - 1);
   }
 
   private byte[] encodeMessage(Message message) {

@@ -1,7 +1,9 @@
 package io.sunlog.simulator.fuzz;
 
 import io.sunlog.core.host.Limits;
+import io.sunlog.core.log.BatchOrigin;
 import io.sunlog.core.log.ClientId;
+import io.sunlog.core.log.CommandBatch;
 import io.sunlog.core.log.GrantTable;
 import io.sunlog.core.log.IntentId;
 import io.sunlog.core.log.LogEntry;
@@ -64,7 +66,10 @@ public final class SampleData {
     LogEntry entry = LogEntry.create(10, 1, 9, CLIENT_COMMAND, intent);
     return List.of(
         new Message.Append(1, 1, true, true, grant, List.of(entry), 0, 0),
-        new Message.Propose(List.of(new Proposal(CLIENT_COMMAND, intent, 1))),
+        new Message.Propose(
+            List.of(
+                new Proposal(
+                    CommandBatch.of(new BatchOrigin(1, 2, 3), CLIENT_COMMAND, 4), intent, 1))),
         new Message.HeartbeatReply(
             1,
             2,

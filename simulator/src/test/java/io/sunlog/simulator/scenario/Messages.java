@@ -34,7 +34,12 @@ final class Messages {
   }
 
   static Predicate<Envelope> carriesEntry(Predicate<LogEntry> condition) {
-    return hasType(Append.class, append -> append.entries().stream().anyMatch(condition));
+    return hasType(
+        Append.class,
+        append ->
+            append.entries().stream()
+                .flatMap(entry -> entry.expandCommands().stream())
+                .anyMatch(condition));
   }
 
   static Predicate<Envelope> announcesCommitOf(long index) {
