@@ -4,6 +4,8 @@ import io.sunlog.core.apply.AppliedState;
 import io.sunlog.core.apply.Applier;
 import io.sunlog.core.apply.StateImage;
 import io.sunlog.core.apply.StateLoader;
+import io.sunlog.core.catchup.CatchUp;
+import io.sunlog.core.catchup.LogChunkSender;
 import io.sunlog.core.clock.ClockReading;
 import io.sunlog.core.clock.ReplicaTime;
 import io.sunlog.core.disk.DiskEvent;
@@ -81,6 +83,8 @@ public final class Replica {
   private final SnapshotSender snapshotSender;
   private final SnapshotReceiver snapshotReceiver;
   private final Follower follower;
+  private final LogChunkSender logChunkSender;
+  private final CatchUp catchUp;
   private final Leases leases;
   private final LeaseHolder holder;
   private final ScopeMeter scopeMeter;
@@ -127,6 +131,8 @@ public final class Replica {
     snapshotSender = new SnapshotSender(context);
     snapshotReceiver = new SnapshotReceiver(context, local.log(), loader);
     follower = new Follower(context, local, recovery, applier);
+    logChunkSender = new LogChunkSender(context, local, snapshotter, snapshotSender);
+    catchUp = new CatchUp(context, local, follower, snapshotReceiver);
     LoadMeter loadMeter = new LoadMeter(context);
     tuner = new Tuner(context, local, applier, loadMeter, controller);
     scopeMeter = new ScopeMeter(context, applier);
@@ -200,13 +206,18 @@ public final class Replica {
       case DiskEvent.Written(long sequence) -> local.disk().completeWrites(sequence);
       case DiskEvent.FeedAppended(long lastIndex) ->
           local.disk().getFeed().completeWrites(lastIndex);
-      case DiskEvent.EntriesRead read when replicator != null -> replicator.completeRead(read);
-      case DiskEvent.EntriesRead _ -> {}
+      case DiskEvent.EntriesRead read -> {
+        if (!logChunkSender.completeRead(read) && replicator != null) {
+          replicator.completeRead(read);
+        }
+      }
       case DiskEvent.SnapshotSaved saved ->
           snapshotter.completeSave(
               saved,
               snapshotSender.getNeededIndexes(),
-              replicator == null ? Long.MAX_VALUE : replicator.getNeededIndex());
+              Math.min(
+                  logChunkSender.getNeededIndex(),
+                  replicator == null ? Long.MAX_VALUE : replicator.getNeededIndex()));
       case DiskEvent.ChunkRead read -> snapshotSender.completeRead(read);
       case DiskEvent.ChunkWritten(int sizeBytes) -> snapshotReceiver.completeChunkWrite(sizeBytes);
       case DiskEvent.HistoryEvent completed -> feedHistory.completeDiskRequest(completed);
@@ -255,7 +266,7 @@ public final class Replica {
       candidate.advanceTime();
       follower.advanceTime();
     }
-    snapshotReceiver.advanceTime();
+    catchUp.advanceTime();
     feedHistory.advanceTime();
     reads.advanceTime();
     gateway.advanceTime();
@@ -286,6 +297,7 @@ public final class Replica {
     flushDisk();
     applier.applyCommitted();
     follower.sendAcknowledgements();
+    catchUp.flush();
     holder.flush();
     reads.flush();
     administrator.advanceChanges();
@@ -417,7 +429,24 @@ public final class Replica {
         if (enterTerm(offer.term()) && commitGuard.admitsSnapshot(sender, offer.term())) {
           offerGate.deferOffer(
               offer.snapshot().position(),
-              () -> snapshotReceiver.handleOffer(sender, offer.snapshot()));
+              () -> catchUp.handleSnapshotOffer(sender, offer.snapshot()));
+        }
+      }
+      case Message.CatchUpRequest request -> {
+        if (enterTerm(request.term())) {
+          catchUp.handleRequest(request);
+        }
+      }
+      case Message.CatchUpReply reply -> {
+        Replicator replicator = findReplicator(reply.term());
+        if (replicator != null) {
+          replicator.handleCatchUpReply(sender, senderBootId, reply);
+        }
+      }
+      case Message.LogChunkRequest request -> logChunkSender.handleRequest(sender, request);
+      case Message.LogChunk chunk -> {
+        if (enterTerm(chunk.term()) && commitGuard.admitsSnapshot(sender, chunk.term())) {
+          catchUp.handleLogChunk(sender, chunk);
         }
       }
       case Message.DemandReport report -> tuner.receiveScopeDemand(sender, report.demand());
@@ -438,7 +467,7 @@ public final class Replica {
       case Message.FeedMessage feed -> feedHistory.handleMessage(sender, feed);
       case Message.ProxyReply reply -> gateway.handleProxyReply(reply);
       case Message.SnapshotChunkRequest request -> snapshotSender.handleRequest(sender, request);
-      case Message.SnapshotChunk chunk -> snapshotReceiver.handleChunk(sender, chunk);
+      case Message.SnapshotChunk chunk -> catchUp.handleSnapshotChunk(sender, chunk);
     }
   }
 

@@ -22,7 +22,8 @@ public sealed interface Message {
   default Lane getLane() {
     return switch (this) {
       case Heartbeat _, HeartbeatReply _, VoteRequest _, VoteReply _ -> Lane.CONTROL;
-      case SnapshotChunkRequest _, SnapshotChunk _, FeedMessage _ -> Lane.BULK;
+      case SnapshotChunkRequest _, SnapshotChunk _, LogChunkRequest _, LogChunk _, FeedMessage _ ->
+          Lane.BULK;
       default -> Lane.DATA;
     };
   }
@@ -209,10 +210,40 @@ public sealed interface Message {
 
   record ProxyReply(long requesterBootId, long requestId, Outcome outcome) implements Message {}
 
-  /** Tells a follower that the entries it needs have been compacted into {@code snapshot}. */
+  /**
+   * Tells a follower that is far behind to fetch the committed entries from a peer of its choice.
+   *
+   * @param urgent whether commits wait for the follower
+   */
+  record CatchUpRequest(long term, boolean urgent) implements Message {}
+
+  /** Tells the leader that the sender has fetched all that its source had. */
+  record CatchUpReply(long term, long commitIndex) implements Message {}
+
+  /**
+   * Asks for a {@link LogChunk} of about {@code maxBytes} at most.
+   *
+   * @param commitIndex the sender's, after which the receiver should keep its log
+   * @param initial whether the sender has fetched nothing yet, and so prefers a smaller snapshot
+   */
+  record LogChunkRequest(
+      long commitIndex, long fromIndex, long throughIndex, int maxBytes, boolean initial)
+      implements Message {}
+
+  /**
+   * The consecutive committed entries that start in the range requested from {@code fromIndex}, or
+   * none if the sender lacks the first.
+   *
+   * @param availableIndex the sender's last entry that is committed and durable
+   */
+  record LogChunk(long term, long fromIndex, List<LogEntry> entries, long availableIndex)
+      implements Message {}
+
+  /** Answers a {@link LogChunkRequest} for entries that {@code snapshot} replaces. */
   record SnapshotOffer(long term, SnapshotDescriptor snapshot) implements Message {}
 
-  record SnapshotChunkRequest(SnapshotDescriptor snapshot, long offset) implements Message {}
+  record SnapshotChunkRequest(SnapshotDescriptor snapshot, long offset, int maxBytes)
+      implements Message {}
 
   /** Has empty {@code data} if the snapshot has been deleted. */
   record SnapshotChunk(SnapshotDescriptor snapshot, long offset, byte[] data) implements Message {}

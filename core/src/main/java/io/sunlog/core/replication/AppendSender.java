@@ -73,7 +73,10 @@ final class AppendSender {
         sendAppend(
             findFollowersAt(progress.nextIndex, this::needsCachedEntries),
             progress.nextIndex,
-            log.getEntries(progress.nextIndex, sendableIndex, context.getLimits().maxBatchBytes()));
+            log.getEntries(
+                progress.nextIndex,
+                Math.min(sendableIndex, getReleasedIndex(progress)),
+                context.getLimits().maxBatchBytes()));
       }
       readEntriesIfNeeded(progress);
     }
@@ -108,13 +111,20 @@ final class AppendSender {
     return lastReadSlow && followers.stream().anyMatch(progress -> progress.readingDisk);
   }
 
+  boolean isWindowOpen(FollowerProgress progress) {
+    return progress.isWindowOpen(context.getLimits().maxBacklogBytes() / 2);
+  }
+
   boolean isHeldOnlyByPacing(FollowerProgress progress) {
     return progress.lastBatchEndedLog && needsEntries(progress);
   }
 
   private boolean needsEntries(FollowerProgress progress) {
-    return progress.nextIndex <= log.getLastIndex()
-        && progress.isWindowOpen(context.getLimits().maxBacklogBytes() / 2);
+    return progress.nextIndex <= getReleasedIndex(progress) && isWindowOpen(progress);
+  }
+
+  private long getReleasedIndex(FollowerProgress progress) {
+    return log.getLastIndex() - progress.backlog.getHeldEntryCount();
   }
 
   private boolean needsCachedEntries(FollowerProgress progress) {
@@ -182,13 +192,15 @@ final class AppendSender {
         && !progress.readingDisk) {
       progress.readingDisk = true;
       progress.readStartNanos = context.getNowNanos();
-      // A slow disk may hold the only reachable copy, so each of its reads must fetch more.
+      // Commits may wait for this follower, and the disk may be slow, so a read fills the window.
       Limits limits = context.getLimits();
-      int maxBytes =
-          Math.max(limits.maxBatchBytes(), lastReadSlow ? limits.maxBacklogBytes() / 2 : 0);
+      int maxBytes = Math.max(limits.maxBatchBytes(), limits.maxBacklogBytes() / 2);
       context.submitDiskRequest(
           new DiskRequest.ReadEntries(
-              progress.follower, progress.nextIndex, log.getFirstCachedIndex() - 1, maxBytes));
+              progress.follower,
+              progress.nextIndex,
+              Math.min(log.getFirstCachedIndex() - 1, getReleasedIndex(progress)),
+              maxBytes));
     }
   }
 

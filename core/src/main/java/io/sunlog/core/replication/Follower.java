@@ -1,5 +1,7 @@
 package io.sunlog.core.replication;
 
+import static io.sunlog.core.support.Invariants.checkInvariant;
+
 import io.sunlog.core.apply.Applier;
 import io.sunlog.core.disk.DiskWriter;
 import io.sunlog.core.election.TermState;
@@ -81,8 +83,7 @@ public final class Follower {
       return;
     }
     // Entries beyond the memory bounds are treated as lost, and the leader sends them again.
-    List<LogEntry> entries =
-        disk.isBacklogFull() || applier.isBacklogFull() ? List.of() : append.entries();
+    List<LogEntry> entries = isBacklogFull() ? List.of() : append.entries();
     entries.forEach(this::acceptEntry);
     long lastIndex =
         entries.isEmpty() ? findEntryEnd(previous.index()) : entries.getLast().getLastIndex();
@@ -91,6 +92,25 @@ public final class Follower {
     if (append.replyRequested()) {
       repliesOwed |= ReplicaSets.of(sender);
     }
+  }
+
+  /**
+   * Appends and commits consecutive entries that a peer in the current term has committed. The
+   * first must not be beyond the entry after the commit index, up to which all logs agree.
+   */
+  public void acceptCommittedEntries(List<LogEntry> entries) {
+    checkInvariant(
+        entries.getFirst().getFirstIndex() <= log.getCommitIndex() + 1,
+        "committed entry %d does not continue commit index %d",
+        entries.getFirst().getFirstIndex(),
+        log.getCommitIndex());
+    entries.forEach(this::acceptEntry);
+    log.commitThrough(entries.getLast().getLastIndex());
+  }
+
+  /** Returns whether the entries that await an fsync or their execution fill their memory bound. */
+  public boolean isBacklogFull() {
+    return disk.isBacklogFull() || applier.isBacklogFull();
   }
 
   public void advanceTime() {

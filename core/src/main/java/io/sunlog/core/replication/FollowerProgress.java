@@ -20,6 +20,8 @@ final class FollowerProgress {
   final ReplicaContext.Stopwatch sinceAppend;
   final ReplicaContext.Stopwatch sinceCommitAnnouncement;
   final ReplicaContext.Stopwatch sinceEntries;
+  final ReplicaContext.Stopwatch sinceCatchUp;
+  final BacklogRelease backlog;
 
   /** The start of the follower to which the indexes belong. */
   long bootId;
@@ -37,8 +39,8 @@ final class FollowerProgress {
   /** While true, only empty appends go out, until one shows that the entry before them matches. */
   boolean probing;
 
-  /** Where the follower's log ended when it was last offered a snapshot, until it next matches. */
-  long snapshotOfferIndex = Long.MAX_VALUE;
+  /** Where the follower's log ended when it was last told to catch up, until it next matches. */
+  long catchUpIndex = Long.MAX_VALUE;
 
   boolean heartbeatDue = true;
 
@@ -60,6 +62,8 @@ final class FollowerProgress {
     sinceAppend = context.createStopwatch();
     sinceCommitAnnouncement = context.createStopwatch();
     sinceEntries = context.createStopwatch();
+    sinceCatchUp = context.createStopwatch();
+    backlog = new BacklogRelease(context);
   }
 
   /** Forgets the acknowledgements of another start, whose disk may be gone. */

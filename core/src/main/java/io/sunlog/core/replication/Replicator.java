@@ -1,7 +1,6 @@
 package io.sunlog.core.replication;
 
 import io.sunlog.core.disk.DiskEvent;
-import io.sunlog.core.disk.SnapshotDescriptor;
 import io.sunlog.core.host.LocalState;
 import io.sunlog.core.host.ReplicaContext;
 import io.sunlog.core.host.Timeouts;
@@ -23,6 +22,11 @@ import java.util.function.Predicate;
 public final class Replicator {
   /** How much longer than its round trip a caught-up follower may take to acknowledge. */
   private static final long CAUGHT_UP_SLACK = 300 * Timeouts.MILLISECOND;
+
+  /** A follower fetches committed entries itself if they exceed this part of the backlog limit. */
+  private static final int LONG_BACKLOG_DIVISOR = 16;
+
+  private static final long MIN_CATCH_UP_INTERVAL = 3000 * Timeouts.MILLISECOND;
 
   private final ReplicaContext context;
   private final LocalState local;
@@ -89,6 +93,7 @@ public final class Replicator {
 
   public void handleAccepted(int sender, long senderBootId, Message.AppendAccepted reply) {
     FollowerProgress progress = recordReply(sender, senderBootId);
+    boolean wasBlocked = !appendSender.isWindowOpen(progress);
     // After a handoff, a follower may report entries that the next leader wrote.
     long matchedIndex = Math.min(reply.matchedIndex(), log.getLastIndex());
     long durableIndex = Math.min(reply.durableIndex(), matchedIndex);
@@ -99,9 +104,16 @@ public final class Replicator {
       progress.sinceVoterReply.restart();
     }
     if (matchedIndex >= progress.nextIndex - 1) {
+      if (progress.probing && hasQuorumWithout(progress)) {
+        long entryCount = log.getLastIndex() - matchedIndex;
+        progress.backlog.startRelease(entryCount, log.estimateBytes(entryCount));
+      }
       progress.probing = false;
-      progress.snapshotOfferIndex = Long.MAX_VALUE;
+      progress.catchUpIndex = Long.MAX_VALUE;
       progress.nextIndex = matchedIndex + 1;
+    }
+    if (wasBlocked && !progress.probing && needsCatchUp(progress, progress.nextIndex - 1)) {
+      requestCatchUp(progress, matchedIndex);
     }
   }
 
@@ -118,12 +130,20 @@ public final class Replicator {
     if (obsolete) {
       return;
     }
-    long matchIndex = log.findLastPossibleMatch(reply.hint());
-    SnapshotDescriptor snapshot = snapshotter.getLatestSnapshot();
-    if (snapshot != null && isSnapshotNeeded(progress, matchIndex, snapshot)) {
-      context.sendMessage(sender, new Message.SnapshotOffer(term, snapshot));
-      progress.snapshotOfferIndex = matchIndex;
-      progress.startProbing(snapshot.position().index() + 1);
+    resumeAfter(progress, log.findLastPossibleMatch(reply.hint()));
+  }
+
+  public void handleCatchUpReply(int sender, long senderBootId, Message.CatchUpReply reply) {
+    FollowerProgress progress = recordReply(sender, senderBootId);
+    progress.sinceCatchUp.restart();
+    if (progress.probing) {
+      resumeAfter(progress, Math.min(reply.commitIndex(), log.getLastIndex()));
+    }
+  }
+
+  private void resumeAfter(FollowerProgress progress, long matchIndex) {
+    if (needsCatchUp(progress, matchIndex)) {
+      requestCatchUp(progress, matchIndex);
     } else {
       progress.heartbeatDue = true;
       progress.startProbing(matchIndex + 1);
@@ -131,16 +151,44 @@ public final class Replicator {
   }
 
   /**
-   * A snapshot replaces compacted entries, and also a far longer stretch of the log. A follower
-   * that has just installed one continues from the log, so that it does not fetch one after
-   * another.
+   * Returns whether the follower should fetch what follows {@code matchIndex} itself. One that has
+   * just done so gets the rest from this leader, or it would never reach a growing log's end.
    */
-  private boolean isSnapshotNeeded(
-      FollowerProgress progress, long matchIndex, SnapshotDescriptor snapshot) {
-    long replacedBytes = log.estimateBytes(snapshot.position().index() - matchIndex);
-    return matchIndex < log.getBase().index()
-        || (matchIndex <= progress.snapshotOfferIndex
-            && replacedBytes > snapshot.sizeBytes() + context.getLimits().maxBacklogBytes());
+  private boolean needsCatchUp(FollowerProgress progress, long matchIndex) {
+    if (matchIndex < log.getBase().index()) {
+      return true;
+    }
+    return hasLongBacklog(matchIndex)
+        && progress.sinceCatchUp.hasElapsed(MIN_CATCH_UP_INTERVAL)
+        && (hasQuorumWithout(progress) || snapshotter.isSmallerThanLogAfter(matchIndex));
+  }
+
+  private boolean hasLongBacklog(long index) {
+    return log.estimateBytes(log.getCommitIndex() - index)
+        > context.getLimits().maxBacklogBytes() / LONG_BACKLOG_DIVISOR;
+  }
+
+  /** The probe of the log's end fails, and repeats this request, until the follower is near. */
+  private void requestCatchUp(FollowerProgress progress, long matchIndex) {
+    context.sendMessage(
+        progress.follower, new Message.CatchUpRequest(term, !hasQuorumWithout(progress)));
+    progress.catchUpIndex = matchIndex;
+    progress.startProbing(log.getLastIndex() + 1);
+  }
+
+  /** Returns whether commits continue while {@code excluded} is behind. */
+  private boolean hasQuorumWithout(FollowerProgress excluded) {
+    long otherCount =
+        followers.stream()
+            .filter(
+                progress ->
+                    progress != excluded
+                        && !progress.probing
+                        && !hasLongBacklog(progress.nextIndex - 1)
+                        && !progress.sinceVoterReply.hasElapsed(Timeouts.CONTACT)
+                        && local.peers().isHealthy(progress.follower))
+            .count();
+    return 1 + otherCount >= log.getQuorums().replicationQuorum();
   }
 
   /** Returns the minimum interval between this replica's own writes of entries. */
@@ -162,6 +210,9 @@ public final class Replicator {
     }
     for (FollowerProgress progress : followers) {
       progress.heartbeatDue = true;
+      if (progress.backlog.getHeldEntryCount() > 0 && !hasQuorumWithout(progress)) {
+        progress.backlog.releaseAllEntries();
+      }
       if (!progress.probing && progress.sinceReply.hasElapsed(Timeouts.CHECK_QUORUM)) {
         progress.startProbing(progress.nextIndex);
       }
@@ -273,8 +324,8 @@ public final class Replicator {
   /** Returns the last index before what a responsive follower still has to be sent. */
   public long getNeededIndex() {
     return followers.stream()
-        .filter(progress -> !progress.probing)
-        .mapToLong(progress -> progress.nextIndex - 1)
+        .filter(progress -> !progress.sinceReply.hasElapsed(Timeouts.CHECK_QUORUM))
+        .mapToLong(progress -> progress.probing ? progress.catchUpIndex : progress.nextIndex - 1)
         .min()
         .orElse(Long.MAX_VALUE);
   }

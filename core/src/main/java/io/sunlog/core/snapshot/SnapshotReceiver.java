@@ -7,48 +7,36 @@ import io.sunlog.core.disk.DiskRequest;
 import io.sunlog.core.disk.SnapshotDescriptor;
 import io.sunlog.core.host.ProtocolEvent;
 import io.sunlog.core.host.ReplicaContext;
-import io.sunlog.core.host.Timeouts;
 import io.sunlog.core.log.ReplicatedLog;
 import io.sunlog.core.message.Message;
+import io.sunlog.core.transfer.TransferPacer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fetches an offered snapshot in chunks and installs it. The receiver sets the pace, with a window
- * that grows with each chunk and restarts after a timeout.
+ * Fetches an offered snapshot in chunks, as fast as a {@link TransferPacer} allows, and installs
+ * it.
  */
 public final class SnapshotReceiver {
-  static final int MAX_WINDOW_CHUNKS = 16;
-  private static final long MIN_CHUNK_TIMEOUT = 1000 * Timeouts.MILLISECOND;
-  private static final long MAX_CHUNK_TIMEOUT = 4000 * Timeouts.MILLISECOND;
-
-  /** A transfer without progress for this long gives way to the next offer. */
-  private static final long ABANDON_TIMEOUT = 3000 * Timeouts.MILLISECOND;
-
-  /**
-   * How long after an install offers are ignored. They answer rejections from before the install,
-   * and a leader that still lacks the next entries repeats its offer.
-   */
-  private static final long STALE_OFFER_PERIOD = 1000 * Timeouts.MILLISECOND;
+  /** No chunk is requested while this many of the largest size await the disk. */
+  private static final int MAX_UNWRITTEN_CHUNKS = 16;
 
   private static final class Transfer {
     final int source;
     final SnapshotDescriptor snapshot;
+    final TransferPacer pacer;
     long receivedBytes;
     long requestedBytes;
-    int windowChunks = 2;
 
-    Transfer(int source, SnapshotDescriptor snapshot) {
+    Transfer(int source, SnapshotDescriptor snapshot, TransferPacer pacer) {
       this.source = source;
       this.snapshot = snapshot;
+      this.pacer = pacer;
     }
   }
 
   private final ReplicaContext context;
   private final ReplicatedLog log;
   private final StateLoader loader;
-  private final ReplicaContext.Stopwatch sinceProgress;
-  private final ReplicaContext.Stopwatch sinceAttempt;
-  private final ReplicaContext.Stopwatch sinceInstall;
   private @Nullable Transfer transfer;
   private boolean installing;
   private long unwrittenBytes;
@@ -57,56 +45,57 @@ public final class SnapshotReceiver {
     this.context = context;
     this.log = log;
     this.loader = loader;
-    sinceProgress = context.createStopwatch();
-    sinceAttempt = context.createStopwatch();
-    sinceInstall = context.createStopwatch();
   }
 
-  public void handleOffer(int source, SnapshotDescriptor snapshot) {
-    if (installing || !sinceInstall.hasElapsed(STALE_OFFER_PERIOD) || !isUseful(snapshot)) {
-      return;
+  /** Does nothing if the log is already committed through {@code snapshot}. */
+  public void startTransfer(int source, SnapshotDescriptor snapshot, TransferPacer pacer) {
+    if (isUseful(snapshot)) {
+      context.reportEvent(
+          ProtocolEvent.SNAPSHOT_TRANSFER_STARTED,
+          "index " + snapshot.position().index() + " from " + context.getReplicaId(source));
+      transfer = new Transfer(source, snapshot, pacer);
     }
-    if (transfer != null
-        && (!sinceProgress.hasElapsed(ABANDON_TIMEOUT)
-            || (transfer.source == source && transfer.snapshot.equals(snapshot)))) {
-      return;
-    }
-    context.reportEvent(
-        ProtocolEvent.SNAPSHOT_TRANSFER_STARTED,
-        "index " + snapshot.position().index() + " from " + context.getReplicaId(source));
-    transfer = new Transfer(source, snapshot);
-    sinceProgress.restart();
-    sinceAttempt.restart();
-    requestChunks();
   }
 
-  public void handleChunk(int sender, Message.SnapshotChunk chunk) {
-    if (transfer == null
-        || transfer.source != sender
-        || !transfer.snapshot.equals(chunk.snapshot())
-        || transfer.receivedBytes != chunk.offset()) {
-      return;
+  public void cancelTransfer() {
+    transfer = null;
+  }
+
+  public boolean isFetching() {
+    return transfer != null && isUseful(transfer.snapshot);
+  }
+
+  public boolean isFetching(SnapshotDescriptor snapshot) {
+    return transfer != null && transfer.snapshot.equals(snapshot);
+  }
+
+  public boolean isInstalling() {
+    return installing;
+  }
+
+  /** Writes the next expected chunk of the present transfer, and returns its size; otherwise 0. */
+  public int handleChunk(Message.SnapshotChunk chunk) {
+    if (transfer == null) {
+      return 0;
     }
-    if (chunk.data().length == 0) {
-      transfer = null;
-      return;
+    int sizeBytes = chunk.data().length;
+    transfer.pacer.recordResponse(chunk.offset(), sizeBytes);
+    if (transfer.receivedBytes != chunk.offset()) {
+      return 0;
     }
-    sinceProgress.restart();
-    sinceAttempt.restart();
-    transfer.receivedBytes += chunk.data().length;
-    transfer.windowChunks = Math.min(transfer.windowChunks + 1, MAX_WINDOW_CHUNKS);
-    unwrittenBytes += chunk.data().length;
+    transfer.receivedBytes += sizeBytes;
+    unwrittenBytes += sizeBytes;
     context.submitDiskRequest(new DiskRequest.WriteSnapshotChunk(chunk.offset(), chunk.data()));
     if (transfer.receivedBytes >= transfer.snapshot.sizeBytes()) {
       context.submitDiskRequest(new DiskRequest.InstallSnapshot(transfer.snapshot, loader));
       installing = true;
       transfer = null;
     }
+    return sizeBytes;
   }
 
   public void completeChunkWrite(int sizeBytes) {
     unwrittenBytes -= sizeBytes;
-    requestChunks();
   }
 
   /** Returns the snapshot's state, or null if the file was invalid. */
@@ -115,48 +104,43 @@ public final class SnapshotReceiver {
     if (!event.valid()) {
       return null;
     }
-    sinceInstall.restart();
     context.reportEvent(
         ProtocolEvent.SNAPSHOT_INSTALLED, "index " + event.snapshot().position().index());
     return loader.takeState(event.snapshot());
   }
 
-  public void advanceTime() {
-    if (transfer == null) {
-      return;
-    }
-    if (!isUseful(transfer.snapshot)) {
-      transfer = null;
-    } else if (sinceAttempt.restartIfElapsed(getChunkTimeoutNanos())) {
+  /** Makes the next request start after the received bytes. */
+  public void cancelRequests() {
+    if (transfer != null) {
       transfer.requestedBytes = transfer.receivedBytes;
-      transfer.windowChunks = 1;
-      requestChunks();
     }
   }
 
-  /** The timeout doubles without progress, so that a slow link does not fill with duplicates. */
-  private long getChunkTimeoutNanos() {
-    long lastAttemptDelayNanos = sinceProgress.getElapsedNanos() - sinceAttempt.getElapsedNanos();
-    return Math.min(MIN_CHUNK_TIMEOUT + lastAttemptDelayNanos, MAX_CHUNK_TIMEOUT);
+  /** Sends the requests that the pacer allows. Call it during each flush. */
+  public void requestChunks() {
+    if (transfer == null) {
+      return;
+    }
+    if (!transfer.pacer.hasPendingRequests() || transfer.requestedBytes < transfer.receivedBytes) {
+      // Chunks arrived out of order, or in response to cancelled requests.
+      cancelRequests();
+    }
+    while (transfer.requestedBytes < transfer.snapshot.sizeBytes()
+        && unwrittenBytes
+            < (long) MAX_UNWRITTEN_CHUNKS * context.getLimits().snapshotChunkBytes()) {
+      int sizeBytes = transfer.pacer.getRequestBytes();
+      if (sizeBytes == 0) {
+        return;
+      }
+      context.sendMessage(
+          transfer.source,
+          new Message.SnapshotChunkRequest(transfer.snapshot, transfer.requestedBytes, sizeBytes));
+      transfer.pacer.recordRequest(transfer.requestedBytes, sizeBytes);
+      transfer.requestedBytes += sizeBytes;
+    }
   }
 
   private boolean isUseful(SnapshotDescriptor snapshot) {
     return snapshot.position().index() > log.getCommitIndex();
-  }
-
-  private void requestChunks() {
-    if (transfer == null) {
-      return;
-    }
-    int chunkBytes = context.getLimits().snapshotChunkBytes();
-    long windowEnd =
-        transfer.receivedBytes - unwrittenBytes + (long) transfer.windowChunks * chunkBytes;
-    transfer.requestedBytes = Math.max(transfer.requestedBytes, transfer.receivedBytes);
-    while (transfer.requestedBytes < Math.min(windowEnd, transfer.snapshot.sizeBytes())) {
-      context.sendMessage(
-          transfer.source,
-          new Message.SnapshotChunkRequest(transfer.snapshot, transfer.requestedBytes));
-      transfer.requestedBytes += chunkBytes;
-    }
   }
 }

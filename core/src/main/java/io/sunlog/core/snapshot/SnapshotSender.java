@@ -2,24 +2,27 @@ package io.sunlog.core.snapshot;
 
 import io.sunlog.core.disk.DiskEvent;
 import io.sunlog.core.disk.DiskRequest;
+import io.sunlog.core.disk.SnapshotDescriptor;
 import io.sunlog.core.host.ReplicaContext;
 import io.sunlog.core.host.Timeouts;
 import io.sunlog.core.message.Message;
+import io.sunlog.core.transfer.TransferPacer;
 import java.util.Arrays;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/** Serves chunks of snapshot files. A replica keeps serving a transfer after it stops leading. */
+/** Serves chunks of snapshot files. */
 public final class SnapshotSender {
   /**
    * How long after its last request a follower may still need the snapshot and the log after it.
    */
-  private static final long RETENTION = 10_000 * Timeouts.MILLISECOND;
+  public static final long RETENTION = 10_000 * Timeouts.MILLISECOND;
 
   private static final class Transfer {
     final ReplicaContext.Stopwatch sinceRequest;
     long snapshotIndex;
     int pendingReadCount;
+    long pendingReadBytes;
 
     Transfer(ReplicaContext.Stopwatch sinceRequest) {
       this.sinceRequest = sinceRequest;
@@ -35,24 +38,30 @@ public final class SnapshotSender {
     Arrays.setAll(transfers, _ -> new Transfer(context.createStopwatch()));
   }
 
+  /** Keeps {@code snapshot} and the log after it for {@code follower}. */
+  public void retainSnapshot(int follower, SnapshotDescriptor snapshot) {
+    transfers[follower].sinceRequest.restart();
+    transfers[follower].snapshotIndex = snapshot.position().index();
+  }
+
   public void handleRequest(int follower, Message.SnapshotChunkRequest request) {
+    retainSnapshot(follower, request.snapshot());
     Transfer transfer = transfers[follower];
-    transfer.sinceRequest.restart();
-    transfer.snapshotIndex = request.snapshot().position().index();
-    if (transfer.pendingReadCount < SnapshotReceiver.MAX_WINDOW_CHUNKS) {
+    if (transfer.pendingReadCount < TransferPacer.MAX_PENDING_REQUESTS
+        && transfer.pendingReadBytes < TransferPacer.MAX_PENDING_BYTES) {
+      int maxBytes = Math.min(request.maxBytes(), context.getLimits().snapshotChunkBytes());
       transfer.pendingReadCount++;
+      transfer.pendingReadBytes += maxBytes;
       context.submitDiskRequest(
           new DiskRequest.ReadSnapshotChunk(
-              follower,
-              request.snapshot(),
-              request.offset(),
-              context.getLimits().snapshotChunkBytes()));
+              follower, request.snapshot(), request.offset(), maxBytes));
     }
   }
 
   public void completeRead(DiskEvent.ChunkRead event) {
     DiskRequest.ReadSnapshotChunk request = event.request();
     transfers[request.follower()].pendingReadCount--;
+    transfers[request.follower()].pendingReadBytes -= request.maxBytes();
     context.sendMessage(
         request.follower(),
         new Message.SnapshotChunk(request.snapshot(), request.offset(), event.data()));

@@ -72,6 +72,14 @@ public final class Snapshotter {
     return requestedIndex > (checkpoints.isEmpty() ? 0 : checkpoints.getLast().getIndex());
   }
 
+  /** Returns whether the latest snapshot is far smaller than the log from {@code index} to it. */
+  public boolean isSmallerThanLogAfter(long index) {
+    SnapshotDescriptor snapshot = getLatestSnapshot();
+    return snapshot != null
+        && local.log().estimateBytes(snapshot.position().index() - index)
+            > snapshot.sizeBytes() + context.getLimits().maxBacklogBytes();
+  }
+
   /** Captures or saves a snapshot if one is due. The caller has just applied entries. */
   public void saveSnapshotIfDue() {
     if (captured == null && !saving && applier.isIdle() && isSnapshotDue()) {

@@ -2,6 +2,7 @@ package io.sunlog.core.transfer;
 
 import io.sunlog.core.host.Timeouts;
 import io.sunlog.core.support.WindowedMinimum;
+import java.util.Arrays;
 
 /** Detects a standing queue on a transfer's path from the response times of its requests. */
 final class QueueDetector {
@@ -12,7 +13,7 @@ final class QueueDetector {
     STANDING_QUEUE
   }
 
-  private static final long MIN_QUEUE_DELAY = 2 * Timeouts.MILLISECOND;
+  private static final long MIN_QUEUE_DELAY = Timeouts.MILLISECOND;
 
   /** A delay of up to this part of the base response time counts as jitter. */
   private static final int JITTER_DIVISOR = 20;
@@ -20,15 +21,23 @@ final class QueueDetector {
   /** A standing queue delays all requests of this period, and {@link #MIN_LATE_COUNT} or more. */
   private static final long MIN_LATE_PERIOD = 12 * Timeouts.MILLISECOND;
 
-  private static final int MIN_LATE_COUNT = 4;
+  private static final int MIN_LATE_COUNT = 10;
 
   /** A queue is draining if its delay falls by this part of the elapsed time. */
   private static final int DRAIN_DIVISOR = 16;
 
-  /** The base response time is the minimum of the last one to two such periods. */
+  /**
+   * The base response time is the lowest median of this many consecutive responses. The lowest
+   * single one is so rare on a busy machine that nearly every response would count as late.
+   */
+  private static final int MEDIAN_SAMPLE_COUNT = 15;
+
+  /** The base response time covers the last one to two such periods. */
   private static final long BASE_PERIOD = 5000 * Timeouts.MILLISECOND;
 
   private final WindowedMinimum base = new WindowedMinimum(BASE_PERIOD);
+  private final long[] samples = new long[MEDIAN_SAMPLE_COUNT];
+  private long sampleCount;
 
   // The present run of late responses.
   private int lateCount;
@@ -37,12 +46,16 @@ final class QueueDetector {
 
   /** Returns the response time without a queue, or 0 before the first response. */
   long getBaseNanos() {
-    return base.getMinimum();
+    return sampleCount < MEDIAN_SAMPLE_COUNT ? samples[0] : base.getMinimum();
   }
 
   /** Classifies a response that took {@code responseNanos} from {@code sentNanos}. */
   Verdict classifyResponse(long sentNanos, long responseNanos) {
-    base.recordSample(responseNanos, sentNanos);
+    samples[(int) (sampleCount++ % MEDIAN_SAMPLE_COUNT)] = responseNanos;
+    if (sampleCount % MEDIAN_SAMPLE_COUNT == 0) {
+      Arrays.sort(samples);
+      base.recordSample(samples[MEDIAN_SAMPLE_COUNT / 2], sentNanos);
+    }
     long baseNanos = getBaseNanos();
     if (responseNanos - baseNanos <= MIN_QUEUE_DELAY + baseNanos / JITTER_DIVISOR) {
       lateCount = 0;

@@ -35,7 +35,7 @@ public final class TransferPacer {
   private static final long WINDOW_MARGIN = 50 * Timeouts.MILLISECOND;
 
   /** The rate grows by a factor of e in this time plus {@link #GROWTH_ROUND_TRIPS}. */
-  private static final long MIN_GROWTH_TIME = 150 * Timeouts.MILLISECOND;
+  private static final long MIN_GROWTH_TIME = 200 * Timeouts.MILLISECOND;
 
   private static final int GROWTH_ROUND_TRIPS = 4;
 

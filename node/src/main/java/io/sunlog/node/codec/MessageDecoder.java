@@ -98,13 +98,41 @@ final class MessageDecoder {
               OutcomeCodec.readOutcome(reader));
       case MessageTags.SNAPSHOT_OFFER -> new Message.SnapshotOffer(readTerm(), readSnapshot());
       case MessageTags.SNAPSHOT_CHUNK_REQUEST ->
-          new Message.SnapshotChunkRequest(readSnapshot(), reader.readNonNegativeLong("offset"));
+          new Message.SnapshotChunkRequest(
+              readSnapshot(), reader.readNonNegativeLong("offset"), readMaxBytes());
+      case MessageTags.CATCH_UP_REQUEST ->
+          new Message.CatchUpRequest(readTerm(), reader.readBoolean("urgent"));
+      case MessageTags.CATCH_UP_REPLY ->
+          new Message.CatchUpReply(readTerm(), reader.readNonNegativeLong("commitIndex"));
+      case MessageTags.LOG_CHUNK_REQUEST ->
+          new Message.LogChunkRequest(
+              reader.readNonNegativeLong("commitIndex"),
+              reader.readNonNegativeLong("fromIndex"),
+              reader.readNonNegativeLong("throughIndex"),
+              readMaxBytes(),
+              reader.readBoolean("initial"));
+      case MessageTags.LOG_CHUNK -> readLogChunk();
       case MessageTags.SNAPSHOT_CHUNK ->
           new Message.SnapshotChunk(
               readSnapshot(), reader.readNonNegativeLong("offset"), reader.readBytes("data"));
       case MessageTags.FEED -> FeedCodec.readMessage(reader, this::readEntry);
       default -> throw new MalformedMessageException("unknown message tag " + tag);
     };
+  }
+
+  private Message readLogChunk() {
+    long term = readTerm();
+    long fromIndex = reader.readNonNegativeLong("fromIndex");
+    return new Message.LogChunk(
+        term,
+        fromIndex,
+        readEntries(new LogPosition(0, reader.readNonNegativeLong("previousIndex")), term),
+        reader.readNonNegativeLong("availableIndex"));
+  }
+
+  private int readMaxBytes() {
+    return (int)
+        checkRange("maxBytes", reader.readNonNegativeLong("maxBytes"), 1, Integer.MAX_VALUE);
   }
 
   private Message readHeartbeat() {

@@ -7,6 +7,7 @@ import io.sunlog.core.message.DiskMark;
 import io.sunlog.core.message.DiskReport;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.tuning.GatewayLoad;
+import java.util.List;
 
 /** Writes a message as its tag followed by its record components, in declaration order. */
 final class MessageEncoder {
@@ -90,7 +91,20 @@ final class MessageEncoder {
         writer.writeByte(MessageTags.SNAPSHOT_CHUNK_REQUEST);
         writeSnapshot(request.snapshot());
         writer.writeVarLong(request.offset());
+        writer.writeVarLong(request.maxBytes());
       }
+      case Message.CatchUpRequest request -> {
+        writer.writeByte(MessageTags.CATCH_UP_REQUEST);
+        writer.writeVarLong(request.term());
+        writer.writeBoolean(request.urgent());
+      }
+      case Message.CatchUpReply reply -> {
+        writer.writeByte(MessageTags.CATCH_UP_REPLY);
+        writer.writeVarLong(reply.term());
+        writer.writeVarLong(reply.commitIndex());
+      }
+      case Message.LogChunkRequest request -> writeLogChunkRequest(request);
+      case Message.LogChunk chunk -> writeLogChunk(chunk);
       case Message.FeedMessage feed -> {
         writer.writeByte(MessageTags.FEED);
         FeedCodec.writeMessage(feed, writer);
@@ -187,12 +201,35 @@ final class MessageEncoder {
     writer.writeBoolean(append.leading());
     writer.writeBoolean(append.replyRequested());
     writePosition(append.previous());
-    writer.writeVarLong(append.entries().size());
-    for (LogEntry entry : append.entries()) {
-      writer.writeBytes(entry.getEncoded());
-    }
+    writeEntries(append.entries());
     writer.writeVarLong(append.commitIndex());
     writer.writeVarLong(append.quorumReaders());
+  }
+
+  private void writeEntries(List<LogEntry> entries) {
+    writer.writeVarLong(entries.size());
+    for (LogEntry entry : entries) {
+      writer.writeBytes(entry.getEncoded());
+    }
+  }
+
+  private void writeLogChunkRequest(Message.LogChunkRequest request) {
+    writer.writeByte(MessageTags.LOG_CHUNK_REQUEST);
+    writer.writeVarLong(request.commitIndex());
+    writer.writeVarLong(request.fromIndex());
+    writer.writeVarLong(request.throughIndex());
+    writer.writeVarLong(request.maxBytes());
+    writer.writeBoolean(request.initial());
+  }
+
+  private void writeLogChunk(Message.LogChunk chunk) {
+    writer.writeByte(MessageTags.LOG_CHUNK);
+    writer.writeVarLong(chunk.term());
+    writer.writeVarLong(chunk.fromIndex());
+    writer.writeVarLong(
+        chunk.entries().isEmpty() ? 0 : chunk.entries().getFirst().getFirstIndex() - 1);
+    writeEntries(chunk.entries());
+    writer.writeVarLong(chunk.availableIndex());
   }
 
   private void writeAppendAccepted(Message.AppendAccepted accepted) {

@@ -24,6 +24,10 @@ final class MessageTags {
   static final int REGIONAL_READ = 20;
   static final int RELEASE_REQUEST = 21;
   static final int RELEASE = 22;
+  static final int CATCH_UP_REQUEST = 36;
+  static final int CATCH_UP_REPLY = 37;
+  static final int LOG_CHUNK_REQUEST = 38;
+  static final int LOG_CHUNK = 39;
   static final int FEED = 40;
 
   private MessageTags() {}

@@ -112,7 +112,16 @@ final class MessageGenerator {
             1 + nextReplica(),
             random.nextBoolean()),
         new Message.SnapshotOffer(nextCount(), nextSnapshot()),
-        new Message.SnapshotChunkRequest(nextSnapshot(), nextCount()),
+        new Message.SnapshotChunkRequest(nextSnapshot(), nextCount(), random.nextInt(1, 1 << 20)),
+        new Message.CatchUpRequest(nextCount(), random.nextBoolean()),
+        new Message.CatchUpReply(nextCount(), nextCount()),
+        new Message.LogChunkRequest(
+            nextCount(),
+            nextCount(),
+            nextCount(),
+            random.nextInt(1, 1 << 20),
+            random.nextBoolean()),
+        nextLogChunk(),
         new Message.FeedExtentRequest(nextRange()),
         new Message.FeedExtentReply(nextRange(), random.nextBoolean() ? null : nextExtent()),
         new Message.FeedChunkRequest(nextExtent(), nextSmallCount(), random.nextInt(1, 1 << 20)),
@@ -211,6 +220,11 @@ final class MessageGenerator {
         entries,
         nextCount(),
         random.nextInt() & ReplicaSets.ofAll(replicaCount));
+  }
+
+  private Message nextLogChunk() {
+    Message.Append append = (Message.Append) nextAppend();
+    return new Message.LogChunk(append.term(), nextCount(), append.entries(), nextCount());
   }
 
   private Message nextFeedReadReply() {

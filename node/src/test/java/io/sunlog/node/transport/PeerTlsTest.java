@@ -26,7 +26,7 @@ final class PeerTlsTest {
   private static final int A = 0;
   private static final int B = 1;
   private static final Message MESSAGE =
-      new Message.SnapshotChunkRequest(new SnapshotDescriptor(LogPosition.ORIGIN, 1), 0);
+      new Message.SnapshotChunkRequest(new SnapshotDescriptor(LogPosition.ORIGIN, 1), 0, 1);
 
   @TempDir Path directory;
   private X509Bundle authority;

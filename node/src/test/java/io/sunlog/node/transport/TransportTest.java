@@ -39,7 +39,7 @@ final class TransportTest {
   private static final Message CONTROL_MESSAGE = new Message.VoteReply(1, true, 2, DiskMark.NONE);
   private static final Message DATA_MESSAGE = createDataMessage(0);
   private static final Message BULK_MESSAGE =
-      new Message.SnapshotChunkRequest(new SnapshotDescriptor(LogPosition.ORIGIN, 1), 0);
+      new Message.SnapshotChunkRequest(new SnapshotDescriptor(LogPosition.ORIGIN, 1), 0, 1);
 
   private TransportFixture fixture;
   private Endpoint endpointA;

@@ -30,6 +30,8 @@ class CatchUpTest {
               leader, session.assignSequence(InventoryRequests.appendRecord(1000))));
     }
 
+    // The follower must catch up through the small window of appends.
+    cluster.getNetwork().dropMessages(envelope -> envelope.message() instanceof Message.LogChunk);
     cluster.getReplica((leader + 2) % 3).killProcess();
     cluster.getReplica((leader + 1) % 3).resumeProcess();
     cluster.getNetwork().healAllLinks();

@@ -5,6 +5,7 @@ import io.sunlog.core.message.Message;
 import io.sunlog.core.message.Message.Append;
 import io.sunlog.simulator.cluster.Envelope;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Predicate;
 
 /** Predicates for the simulated network's rules. */
@@ -34,12 +35,11 @@ final class Messages {
   }
 
   static Predicate<Envelope> carriesEntry(Predicate<LogEntry> condition) {
-    return hasType(
-        Append.class,
-        append ->
-            append.entries().stream()
-                .flatMap(entry -> entry.expandCommands().stream())
-                .anyMatch(condition));
+    Predicate<List<LogEntry>> hasMatch =
+        entries ->
+            entries.stream().flatMap(entry -> entry.expandCommands().stream()).anyMatch(condition);
+    return hasType(Append.class, append -> hasMatch.test(append.entries()))
+        .or(hasType(Message.LogChunk.class, chunk -> hasMatch.test(chunk.entries())));
   }
 
   static Predicate<Envelope> announcesCommitOf(long index) {

@@ -17,6 +17,7 @@ import io.sunlog.core.disk.DiskRequest;
 import io.sunlog.core.host.Limits;
 import io.sunlog.core.message.Message.Append;
 import io.sunlog.core.message.Message.HeartbeatReply;
+import io.sunlog.core.message.Message.LogChunk;
 import io.sunlog.core.message.Standing;
 import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
 import io.sunlog.simulator.cluster.SimulatedReplica;
@@ -71,6 +72,7 @@ class SlowDiskTest extends Scenario {
     // One read of the log takes 300 ms and yields 32 of the 1,500 entries.
     getReplica(TOKYO_1).slowDisk(ofMillis(300));
     network.dropMessages(isTo(TOKYO_1).and(not(isFrom(FRANKFURT_1, FRANKFURT_2))));
+    network.dropMessages(hasType(LogChunk.class));
     appends.releaseMessages();
 
     assertWritesResume(getReplicasExcept(TOKYO_1));

@@ -45,21 +45,20 @@ class SnapshotTest extends Scenario {
     startCluster();
     getReplica(FRANKFURT_1).killProcess();
     startRecordLoad(TOKYO_1, ofMillis(25), 1000);
-    awaitLeaderSnapshots(TOKYO_1, 6);
+    awaitSnapshots(TOKYO_1, 6);
 
-    network.delayOneWay(TOKYO_1, FRANKFURT_1, ofMillis(150));
+    Rule requests = network.holdMessages(hasType(SnapshotChunkRequest.class));
     getReplica(FRANKFURT_1).startProcess();
     cluster.awaitEvent(SNAPSHOT_TRANSFER_STARTED);
-    long earlierSnapshotCount = countSnapshots(TOKYO_1);
-    cluster.awaitEvent(SNAPSHOT_INSTALLED);
-    List<ObservedEvent> transfers = getEvents(SNAPSHOT_TRANSFER_STARTED);
-    assertThat(countSnapshots(TOKYO_1)).isGreaterThanOrEqualTo(earlierSnapshotCount + 2);
+    awaitSnapshots(FRANKFURT_2, (int) countSnapshots(FRANKFURT_2) + 2);
+    requests.releaseMessages();
     cluster.awaitReady();
 
-    // The first offer can name a snapshot that is deleted before the first chunk request arrives.
     assertThat(getEvents(SNAPSHOT_TRANSFER_STARTED))
-        .isEqualTo(transfers)
-        .hasSizeLessThanOrEqualTo(2);
+        .map(ObservedEvent::detail)
+        .singleElement()
+        .asString()
+        .endsWith("from frankfurt-2");
     assertLoadSucceeded(ofMillis(50));
     assertThat(getEvents(ELECTION_STARTED)).isEmpty();
     healAndCheckHistory();
@@ -71,7 +70,7 @@ class SnapshotTest extends Scenario {
     startCluster();
     network.isolateReplicas(FRANKFURT_1);
     startRecordLoad(TOKYO_1, ofMillis(25), 1000);
-    awaitLeaderSnapshots(TOKYO_1, 6);
+    awaitSnapshots(TOKYO_1, 6);
     stopLoad();
     controller.setReplicationQuorum(7);
     cluster.runFor(ofMillis(500));
@@ -95,12 +94,15 @@ class SnapshotTest extends Scenario {
     startCluster();
     getReplica(FRANKFURT_1).killProcess();
     startRecordLoad(TOKYO_1, ofMillis(25), 1000);
-    awaitLeaderSnapshots(TOKYO_1, 6);
+    awaitSnapshots(TOKYO_1, 6);
     network.dropMessages(hasType(SnapshotChunk.class));
+    for (int peer : getReplicasExcept(TOKYO_1, FRANKFURT_1)) {
+      network.cutLink(FRANKFURT_1, peer);
+    }
     getReplica(FRANKFURT_1).startProcess();
     cluster.awaitEvent(SNAPSHOT_TRANSFER_STARTED);
     network.dropMessages(hasType(SnapshotOffer.class));
-    awaitLeaderSnapshots(TOKYO_1, (int) countSnapshots(TOKYO_1) + 1);
+    awaitSnapshots(TOKYO_1, (int) countSnapshots(TOKYO_1) + 1);
     stopLoad();
 
     SimulatedReplica sender = getReplica(TOKYO_1);
@@ -165,7 +167,7 @@ class SnapshotTest extends Scenario {
   @Test
   void lateOlderSnapshotDoesNotMoveStateBackwards() {
     divergeOldLeader();
-    int firstSender = cluster.findLeader();
+    int firstSender = cluster.findLeader() == TOKYO_2 ? SEOUL : TOKYO_2;
     Rule olderSnapshot =
         network.holdMessages(
             isFrom(firstSender).and(hasType(SnapshotOffer.class).or(hasType(SnapshotChunk.class))));
@@ -198,15 +200,15 @@ class SnapshotTest extends Scenario {
     awaitOk(cluster.submitRequest(SEOUL, order));
     int leader = cluster.findLeader();
     startRecordLoad(leader, ofMillis(200), 8000);
-    awaitLeaderSnapshots(leader, 3);
+    awaitSnapshots(leader, 3);
     stopLoad();
     assertThat(cluster.getStatus(leader).snapshotIndex())
         .isLessThan(cluster.getStatus(TOKYO_1).lastIndex());
     return order;
   }
 
-  private void awaitLeaderSnapshots(int leader, int count) {
-    pollUntil(count + " snapshots", () -> countSnapshots(leader) >= count);
+  private void awaitSnapshots(int replica, int count) {
+    pollUntil(count + " snapshots", () -> countSnapshots(replica) >= count);
   }
 
   private long countSnapshots(int replica) {

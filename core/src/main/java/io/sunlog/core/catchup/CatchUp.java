@@ -1,0 +1,255 @@
+package io.sunlog.core.catchup;
+
+import io.sunlog.core.disk.SnapshotDescriptor;
+import io.sunlog.core.host.LocalState;
+import io.sunlog.core.host.ReplicaContext;
+import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.message.Message;
+import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.replication.Follower;
+import io.sunlog.core.snapshot.SnapshotReceiver;
+import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.transfer.TransferPacer;
+import io.sunlog.core.transfer.TransferSources;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Directs a follower's catch-up: selects a source, fetches its snapshot if it offers one and then
+ * its committed entries, and replaces a source that fails. The leader sends what is left.
+ */
+public final class CatchUp {
+  private static final long MIN_REQUEST_TIMEOUT = 1000 * Timeouts.MILLISECOND;
+  private static final long MAX_REQUEST_TIMEOUT = 4000 * Timeouts.MILLISECOND;
+
+  /** A source without progress for this long is replaced, if there is another. */
+  private static final long SOURCE_TIMEOUT = 3000 * Timeouts.MILLISECOND;
+
+  /** While commits wait, a source must send {@link #MIN_URGENT_CHUNKS} in this period. */
+  private static final long URGENT_PERIOD = 1500 * Timeouts.MILLISECOND;
+
+  private static final int MIN_URGENT_CHUNKS = 8;
+
+  private static final long CONNECT_PERIOD = 1000 * Timeouts.MILLISECOND;
+
+  private final ReplicaContext context;
+  private final LocalState local;
+  private final Follower follower;
+  private final SnapshotReceiver snapshotReceiver;
+  private final ReplicaContext.Stopwatch sinceProgress;
+  private final ReplicaContext.Stopwatch sinceAttempt;
+  private final ReplicaContext.Stopwatch sincePeriodStart;
+  private final ReplicaContext.Stopwatch sinceStart;
+  private int source = Membership.NO_REPLICA;
+  private int failedSources = ReplicaSets.EMPTY;
+  private TransferPacer pacer;
+
+  /** Null while no catch-up is in progress, or a snapshot is being fetched or installed. */
+  private @Nullable LogChunkReceiver logReceiver;
+
+  private boolean snapshotInstalled;
+  private boolean urgent;
+  private int slowSourceCount;
+  private long periodBytes;
+
+  public CatchUp(
+      ReplicaContext context,
+      LocalState local,
+      Follower follower,
+      SnapshotReceiver snapshotReceiver) {
+    this.context = context;
+    this.local = local;
+    this.follower = follower;
+    this.snapshotReceiver = snapshotReceiver;
+    sinceProgress = context.createStopwatch();
+    sinceAttempt = context.createStopwatch();
+    sincePeriodStart = context.createStopwatch();
+    sinceStart = context.startStopwatch();
+    pacer = new TransferPacer(context);
+  }
+
+  /** Starts a catch-up, unless one is in progress. */
+  public void handleRequest(Message.CatchUpRequest request) {
+    if (source == Membership.NO_REPLICA) {
+      failedSources = ReplicaSets.EMPTY;
+      snapshotInstalled = false;
+      slowSourceCount = 0;
+      urgent = request.urgent();
+      if (urgent || isEveryDistanceKnown() || findSource() != local.terms().getLeader()) {
+        switchSource(findSource());
+      }
+    } else if (urgent != request.urgent()) {
+      urgent = request.urgent();
+      startPeriod();
+    }
+  }
+
+  public void handleSnapshotOffer(int sender, SnapshotDescriptor snapshot) {
+    if (sender == source && logReceiver != null) {
+      // The pacer's base response time was that of other requests.
+      startTransfer();
+      snapshotReceiver.startTransfer(source, snapshot, pacer);
+    }
+  }
+
+  public void handleSnapshotChunk(int sender, Message.SnapshotChunk chunk) {
+    if (sender == source && snapshotReceiver.isFetching(chunk.snapshot())) {
+      if (chunk.data().length == 0) {
+        snapshotReceiver.cancelTransfer();
+        replaceSource();
+      } else {
+        recordProgress(snapshotReceiver.handleChunk(chunk));
+      }
+    }
+  }
+
+  /** Handles a chunk of the current term, whose leader therefore has all its entries. */
+  public void handleLogChunk(int sender, Message.LogChunk chunk) {
+    if (sender == source && logReceiver != null && !isLeader()) {
+      recordProgress(logReceiver.handleChunk(chunk));
+    }
+  }
+
+  public void advanceTime() {
+    if (source == Membership.NO_REPLICA) {
+      return;
+    }
+    if (snapshotReceiver.isInstalling()) {
+      startPeriod();
+    }
+    if (!pacer.hasPendingRequests()) {
+      // The transfer waits for this replica's disk, not for the source.
+      sinceProgress.restart();
+      sinceAttempt.restart();
+    }
+    if (sinceProgress.hasElapsed(SOURCE_TIMEOUT) || checkUrgentPeriod()) {
+      replaceSource();
+    }
+    if (sinceAttempt.restartIfElapsed(getRequestTimeoutNanos())) {
+      pacer.cancelRequests();
+      snapshotReceiver.cancelRequests();
+      if (logReceiver != null) {
+        logReceiver.cancelRequests();
+      }
+    }
+  }
+
+  /** Sends the requests that the pacer allows. */
+  public void flush() {
+    if (source == Membership.NO_REPLICA) {
+      return;
+    }
+    if (isLeader()) {
+      switchSource(Membership.NO_REPLICA);
+    } else if (snapshotReceiver.isInstalling()) {
+      snapshotInstalled = true;
+    } else if (snapshotReceiver.isFetching()) {
+      snapshotReceiver.requestChunks();
+    } else {
+      fetchLog();
+    }
+  }
+
+  private void fetchLog() {
+    if (logReceiver == null) {
+      startTransfer();
+      logReceiver =
+          new LogChunkReceiver(context, local.log(), follower, source, pacer, !snapshotInstalled);
+    }
+    if (!logReceiver.isComplete()) {
+      logReceiver.requestChunks();
+      return;
+    }
+    switchSource(Membership.NO_REPLICA);
+    int leader = local.terms().getLeader();
+    if (leader != Membership.NO_REPLICA) {
+      context.sendMessage(
+          leader, new Message.CatchUpReply(local.terms().getTerm(), local.log().getCommitIndex()));
+    }
+  }
+
+  /** Just after a start, the nearest follower may not have answered a heartbeat yet. */
+  private boolean isEveryDistanceKnown() {
+    return sinceStart.hasElapsed(CONNECT_PERIOD)
+        || local.peers().countPeers(local.peers()::isConnected) == context.getReplicaCount() - 1;
+  }
+
+  private boolean isLeader() {
+    return local.terms().getLeader() == context.getSelf();
+  }
+
+  private int findSource() {
+    int leader = local.terms().getLeader();
+    return TransferSources.findNearestSource(
+        local,
+        peer ->
+            !hasFailed(peer) && (peer == leader || local.peers().isConnected(peer, this::isAhead)));
+  }
+
+  private boolean isAhead(Message.Heartbeat heartbeat) {
+    return heartbeat.serving()
+        && !heartbeat.diskStalled()
+        && heartbeat.lastPosition().index() > local.log().getCommitIndex();
+  }
+
+  private boolean hasFailed(int peer) {
+    return ReplicaSets.contains(failedSources, peer);
+  }
+
+  private void replaceSource() {
+    failedSources |= ReplicaSets.of(source);
+    if (findSource() == Membership.NO_REPLICA) {
+      failedSources = ReplicaSets.of(source);
+    }
+    int nextSource = findSource();
+    if (nextSource != Membership.NO_REPLICA) {
+      switchSource(nextSource);
+    }
+  }
+
+  private void switchSource(int nextSource) {
+    source = nextSource;
+    startTransfer();
+  }
+
+  /** Ends the present transfer, of a snapshot or of entries, and resets the pacer and timers. */
+  private void startTransfer() {
+    snapshotReceiver.cancelTransfer();
+    logReceiver = null;
+    pacer = new TransferPacer(context);
+    sinceProgress.restart();
+    sinceAttempt.restart();
+    startPeriod();
+  }
+
+  private void startPeriod() {
+    pacer.setUrgent(urgent);
+    sincePeriodStart.restart();
+    periodBytes = 0;
+  }
+
+  /** Returns whether a period has just ended in which commits waited for a slow source. */
+  private boolean checkUrgentPeriod() {
+    if (!urgent || !sincePeriodStart.hasElapsed(URGENT_PERIOD)) {
+      return false;
+    }
+    boolean slow =
+        periodBytes < (long) MIN_URGENT_CHUNKS * context.getLimits().snapshotChunkBytes();
+    startPeriod();
+    // If more sources are slow than can be faulty, another would only restart the transfer.
+    return slow && slowSourceCount++ < context.getMembership().getToleratedFailures();
+  }
+
+  private void recordProgress(int sizeBytes) {
+    if (sizeBytes > 0) {
+      periodBytes += sizeBytes;
+      sinceProgress.restart();
+      sinceAttempt.restart();
+    }
+  }
+
+  /** The timeout doubles without progress, so that a slow link does not fill with duplicates. */
+  private long getRequestTimeoutNanos() {
+    long lastAttemptDelayNanos = sinceProgress.getElapsedNanos() - sinceAttempt.getElapsedNanos();
+    return Math.min(MIN_REQUEST_TIMEOUT + lastAttemptDelayNanos, MAX_REQUEST_TIMEOUT);
+  }
+}

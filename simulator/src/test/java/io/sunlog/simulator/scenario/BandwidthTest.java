@@ -1,0 +1,215 @@
+package io.sunlog.simulator.scenario;
+
+import static io.sunlog.core.host.ProtocolEvent.ELECTION_STARTED;
+import static io.sunlog.core.host.ProtocolEvent.SNAPSHOT_INSTALLED;
+import static io.sunlog.core.host.ProtocolEvent.SNAPSHOT_TRANSFER_STARTED;
+import static io.sunlog.simulator.scenario.Messages.hasType;
+import static io.sunlog.simulator.scenario.Messages.isFrom;
+import static io.sunlog.simulator.scenario.Messages.isTo;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sunlog.core.disk.DiskRequest;
+import io.sunlog.core.host.Limits;
+import io.sunlog.core.message.Lane;
+import io.sunlog.core.message.Message.LogChunk;
+import io.sunlog.simulator.cluster.Call;
+import io.sunlog.simulator.cluster.Envelope;
+import io.sunlog.simulator.cluster.ObservedEvent;
+import io.sunlog.simulator.cluster.SimulatedReplica;
+import io.sunlog.simulator.invariant.RareState;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Catch-up while each replica is capped at 100 Mbit/s, of which the leader needs 68. */
+class BandwidthTest extends Scenario {
+  private static final long CAP_BYTES_PER_SECOND = 12_500_000;
+  private static final Duration WRITE_INTERVAL = ofMillis(4);
+  private static final int RECORD_BYTES = 4100;
+  private static final Duration MAX_EXTRA_LATENCY = ofMillis(5);
+
+  @BeforeEach
+  void useLargeSegments() {
+    builder.setSegmentBytes(1 << 20);
+  }
+
+  @Test
+  void wipedDistantReplicaFetchesOneSnapshotFromItsNeighborAndDelaysNoCommit() {
+    useSnapshotInterval(1 << 20);
+    startCappedSale();
+    Duration usualLatency = measureWorstLatency(() -> cluster.runFor(ofSeconds(4)));
+
+    getReplica(VIRGINIA_2).wipeDisk();
+
+    assertThat(measureWorstLatency(() -> restartAndCatchUp(VIRGINIA_2)))
+        .isLessThan(usualLatency.plus(MAX_EXTRA_LATENCY));
+    assertThat(getEvents(SNAPSHOT_TRANSFER_STARTED))
+        .map(ObservedEvent::detail)
+        .singleElement()
+        .asString()
+        .endsWith("from virginia-1");
+    healAndCheckHistory();
+  }
+
+  @Test
+  void wipedNeighborOfTheLeaderDelaysCommitsNoMoreThanItsAbsence() {
+    startCappedSale();
+    cluster.runFor(ofSeconds(4));
+    getReplica(TOKYO_2).wipeDisk();
+    List<Envelope> chunks = recordMessages(hasType(LogChunk.class));
+    Duration latencyWithoutNeighbor = measureWorstLatency(() -> cluster.runFor(ofSeconds(1)));
+
+    assertThat(measureWorstLatency(() -> restartAndCatchUp(TOKYO_2)))
+        .isLessThan(latencyWithoutNeighbor.plus(MAX_EXTRA_LATENCY));
+    assertThat(chunks).map(Envelope::sender).containsOnly(SEOUL);
+    assertThat(getEvents(ELECTION_STARTED)).isEmpty();
+    healAndCheckHistory();
+  }
+
+  @Test
+  void transferFromTheLeaderTakesOnlyTheSpareBandwidth() {
+    startCappedSale();
+    getReplica(TOKYO_2).killProcess();
+    cluster.runFor(ofSeconds(1));
+    Duration latencyWithoutNeighbor = measureWorstLatency(() -> cluster.runFor(ofSeconds(4)));
+    for (int peer : getReplicasExcept(TOKYO_1, TOKYO_2)) {
+      network.cutLink(TOKYO_2, peer);
+    }
+    long startNanos = cluster.getNowNanos();
+
+    // The transfer finds the spare bandwidth by causing a short queue, here on the commits' path.
+    assertThat(measureWorstLatency(() -> restartAndCatchUp(TOKYO_2)))
+        .isLessThan(latencyWithoutNeighbor.plusMillis(10));
+    assertThat(Duration.ofNanos(cluster.getNowNanos() - startNanos)).isLessThan(ofSeconds(5));
+    healAndCheckHistory();
+  }
+
+  @Test
+  void followerThatCommitsWaitForCatchesUpAtFullSpeed() {
+    makeCommitsWaitForSnapshotOfSeoul();
+
+    network.healAllLinks();
+    network.delayOneWay(TOKYO_1, SEOUL, ofMillis(100));
+
+    assertThat(sellSeat(TOKYO_1, SEAT).getLatency()).isLessThan(ofSeconds(2));
+    assertThat(getReporters(SNAPSHOT_INSTALLED)).containsExactly(SEOUL);
+    healAndCheckHistory();
+  }
+
+  @Test
+  void sourceThatSendsNothingIsReplaced() {
+    startCappedSale();
+    getReplica(VIRGINIA_2).killProcess();
+    cluster.runFor(ofSeconds(2));
+    var chunks =
+        network.dropMessages(
+            isFrom(VIRGINIA_1)
+                .and(isTo(VIRGINIA_2))
+                .and(envelope -> envelope.message().getLane() == Lane.BULK));
+
+    restartAndCatchUp(VIRGINIA_2);
+
+    assertThat(chunks.getMatchCount()).isPositive();
+    healAndCheckHistory();
+  }
+
+  @Test
+  void slowDisksOfLeaderAndNearestSourceDoNotHoldBackAnUrgentCatchUp() {
+    makeCommitsWaitForSnapshotOfSeoul();
+    getReplica(TOKYO_1).hangDiskQueue(DiskRequest.Queue.READ);
+    getReplica(VIRGINIA_1).hangDiskQueue(DiskRequest.Queue.READ);
+    long startNanos = cluster.getNowNanos();
+
+    network.healAllLinks();
+
+    ObservedEvent transfer = cluster.awaitEvent(SNAPSHOT_TRANSFER_STARTED);
+    assertThat(Duration.ofNanos(transfer.timeNanos() - startNanos)).isLessThan(ofMillis(2500));
+    assertWritesResume(TOKYO_1);
+    healAndCheckHistory();
+  }
+
+  @Test
+  void leaderReadsAWholeWindowForAFollowerThatCommitsWaitFor() {
+    builder.setLimits(new Limits(256, 4, 1 << 20, 64, 1024, 128 << 10, 1024, 1L << 30, 128));
+    startCluster();
+    changeReplicationQuorum(7);
+    network.isolateReplicas(SEOUL);
+    network.dropMessages(envelope -> envelope.message().getLane() == Lane.BULK);
+    startRecordLoad(TOKYO_1, ofMillis(20), 2000);
+    cluster.runFor(ofSeconds(2));
+    stopLoad();
+    applyToReplicas(SimulatedReplica::killProcess, TOKYO_2, VIRGINIA_2);
+    getReplica(TOKYO_1).slowDisk(ofMillis(50));
+    cluster.runFor(ofMillis(600));
+
+    network.healAllLinks();
+
+    assertThat(sellSeat(TOKYO_1, SEAT).getLatency()).isLessThan(ofSeconds(1));
+    assertThat(getCount(RareState.ENTRIES_READ_FROM_DISK)).isPositive();
+    healAndCheckHistory();
+  }
+
+  /** Leaves seoul-1 isolated, and the seventh replica of a quorum of 7. */
+  private void makeCommitsWaitForSnapshotOfSeoul() {
+    useSnapshotInterval(3 << 20);
+    startCluster();
+    changeReplicationQuorum(7);
+    network.isolateReplicas(SEOUL);
+    startRecordLoad(TOKYO_1, ofMillis(40), 60_000);
+    cluster.runFor(ofSeconds(7));
+    long snapshotIndex = cluster.getStatus(TOKYO_1).snapshotIndex();
+    pollUntil("a snapshot", () -> cluster.getStatus(TOKYO_1).snapshotIndex() > snapshotIndex);
+    cluster.runFor(ofMillis(1800));
+    stopLoad();
+    applyToReplicas(SimulatedReplica::killProcess, TOKYO_2, VIRGINIA_2);
+    cluster.runFor(ofMillis(600));
+  }
+
+  private void useSnapshotInterval(long intervalBytes) {
+    Limits limits = Limits.DEFAULT;
+    builder.setLimits(
+        new Limits(
+            limits.sessionWindow(),
+            limits.maxSessionCount(),
+            limits.maxSessionBytes(),
+            limits.maxPendingRequests(),
+            limits.maxBatchBytes(),
+            limits.maxBacklogBytes(),
+            limits.logCacheBytes(),
+            intervalBytes,
+            limits.snapshotChunkBytes()));
+  }
+
+  private void startCappedSale() {
+    startCluster();
+    for (int replica : getAllReplicas()) {
+      network.capBandwidth(replica, CAP_BYTES_PER_SECOND, ofSeconds(1));
+    }
+    startRecordLoad(TOKYO_1, WRITE_INTERVAL, RECORD_BYTES);
+  }
+
+  /** Runs until the replica lacks only entries of the last 200 ms, and for one more second. */
+  private void restartAndCatchUp(int replica) {
+    getReplica(replica).startProcess();
+    pollUntil(
+        "the catch-up",
+        () ->
+            cluster.getStatus(TOKYO_1).lastIndex() - cluster.getStatus(replica).lastIndex()
+                < ofMillis(200).dividedBy(WRITE_INTERVAL));
+    cluster.runFor(ofSeconds(1));
+  }
+
+  /** Returns the worst latency of the writes that start during {@code script}. All must succeed. */
+  private Duration measureWorstLatency(Runnable script) {
+    int firstCall = loadCalls.size();
+    script.run();
+    List<Call> calls = List.copyOf(loadCalls.subList(firstCall, loadCalls.size()));
+    return calls.stream()
+        .map(call -> awaitOk(call).getLatency())
+        .max(Duration::compareTo)
+        .orElseThrow();
+  }
+}
