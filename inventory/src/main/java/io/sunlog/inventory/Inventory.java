@@ -25,13 +25,14 @@ import io.sunlog.statemachine.StateMachine;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -39,23 +40,24 @@ import org.jspecify.annotations.Nullable;
 public final class Inventory implements StateMachine {
   private static final int SNAPSHOT_VERSION = 2;
 
-  private final Map<String, Event> events = new HashMap<>();
+  private final Map<String, Event> events = new ConcurrentHashMap<>();
   private final NavigableMap<String, Event> sortedEvents = new TreeMap<>();
   private final EventImages images = new EventImages();
   private final ExpirySchedule schedule = new ExpirySchedule();
-  private final ByteReader scopeReader = new ByteReader();
-  private final ByteSlice scopeText = new ByteSlice();
+
+  /** Conflict tests read it during another event's command. An earlier value is safe for them. */
+  private final AtomicLong appliedIndex = new AtomicLong();
+
   private long totalSeatCount;
-  private long appliedIndex;
   private long modelledBytes;
   private long budgetBytes = Long.MAX_VALUE;
 
   @Override
   public byte[] apply(long index, long logTimeMillis, byte[] command) {
-    if (index <= appliedIndex) {
+    if (index <= appliedIndex.getPlain()) {
       throw new IllegalStateException("index " + index + " is not above " + appliedIndex);
     }
-    appliedIndex = index;
+    appliedIndex.setOpaque(index);
     Command decoded;
     try {
       decoded = CommandCodec.decodeCommand(command);
@@ -112,6 +114,11 @@ public final class Inventory implements StateMachine {
         });
   }
 
+  /** A scope is an event. Its queries change only that event's derived indexes. */
+  public boolean supportsConcurrentQueries() {
+    return true;
+  }
+
   @Override
   public long getCommandScope(byte[] command) {
     return computeScope(command);
@@ -134,7 +141,7 @@ public final class Inventory implements StateMachine {
 
   @Override
   public Snapshot captureSnapshot() {
-    long capturedIndex = appliedIndex;
+    long capturedIndex = getAppliedIndex();
     Supplier<List<Snapshot>> eventParts = images.captureEvents();
     return Snapshot.concatenateParts(
         () -> {
@@ -155,7 +162,7 @@ public final class Inventory implements StateMachine {
   }
 
   long getAppliedIndex() {
-    return appliedIndex;
+    return appliedIndex.getOpaque();
   }
 
   static Inventory restoreSnapshot(DataInputStream input, InventoryFactory.TaskRunner taskRunner)
@@ -166,7 +173,7 @@ public final class Inventory implements StateMachine {
           "the inventory snapshot has version " + version + ", expected " + SNAPSHOT_VERSION);
     }
     Inventory inventory = new Inventory();
-    inventory.appliedIndex = input.readLong();
+    inventory.appliedIndex.set(input.readLong());
     try {
       SnapshotPart kind = SnapshotPart.readKind(input);
       while (kind != SnapshotPart.END) {
@@ -270,7 +277,9 @@ public final class Inventory implements StateMachine {
   }
 
   /** Hashes the event id, which follows the header of every command and query. */
-  private long computeScope(byte[] message) {
+  private static long computeScope(byte[] message) {
+    ByteReader scopeReader = new ByteReader();
+    ByteSlice scopeText = new ByteSlice();
     try {
       scopeReader.startMessage(message);
       if (scopeReader.readSlice(scopeText).isEmpty()) {
