@@ -17,6 +17,7 @@ import io.sunlog.core.election.Voter;
 import io.sunlog.core.feed.FeedCoverage;
 import io.sunlog.core.feed.FeedHistory;
 import io.sunlog.core.feed.SnapshotOfferGate;
+import io.sunlog.core.gateway.AppliedCommands;
 import io.sunlog.core.gateway.Gateway;
 import io.sunlog.core.gateway.Router;
 import io.sunlog.core.host.BatchExecutor;
@@ -46,8 +47,8 @@ import io.sunlog.core.recovery.RecoveryTakeover;
 import io.sunlog.core.replication.Follower;
 import io.sunlog.core.replication.Replicator;
 import io.sunlog.core.request.Outcome;
+import io.sunlog.core.request.PendingResults;
 import io.sunlog.core.request.Request;
-import io.sunlog.core.session.SessionTable;
 import io.sunlog.core.snapshot.SnapshotReceiver;
 import io.sunlog.core.snapshot.SnapshotSender;
 import io.sunlog.core.snapshot.Snapshotter;
@@ -126,7 +127,7 @@ public final class Replica {
     commitGuard = new CommitGuard(context, local, recovery);
     local.log().addListener(recovery);
     applier =
-        new Applier(context, local, state, scopeMachine, batchExecutor, this::handleAppliedEntry);
+        new Applier(context, local, state, scopeMachine, batchExecutor, new ApplierListener());
     snapshotter = new Snapshotter(context, local, applier, snapshot);
     snapshotSender = new SnapshotSender(context);
     snapshotReceiver = new SnapshotReceiver(context, local.log(), loader);
@@ -289,7 +290,7 @@ public final class Replica {
   public long flush(ClockReading now) {
     context.advanceClocks(now);
     context.clearFlushRequest();
-    applier.pollBackgroundBatch();
+    applier.pollBackgroundWork();
     takeover.advanceTakeover();
     leaderRole.takeOverIfAddressed();
     gateway.flush();
@@ -498,14 +499,15 @@ public final class Replica {
     return enterTerm(term) ? leaderRole.getReplicator() : null;
   }
 
-  private void handleAppliedEntry(
-      LogEntry entry, Payload payload, SessionTable.Execution execution) {
-    if (payload instanceof Payload.ClientCommand command) {
+  private final class ApplierListener implements Applier.Listener {
+    @Override
+    public @Nullable PendingResults findResults(LogEntry entry) {
       // The end of a surviving log may be on this disk alone, so it is not acknowledged.
-      if (!takeover.isInProgress()) {
-        gateway.handleAppliedCommand(command, execution, entry.getLogTimeMillis());
-      }
-    } else {
+      return takeover.isInProgress() ? null : AppliedCommands.findResults(gateway, applier, entry);
+    }
+
+    @Override
+    public void handleProtocolEntry(LogEntry entry, Payload payload) {
       recovery.handleCommittedEntry(entry, payload);
     }
   }

@@ -115,6 +115,7 @@ public final class Inventory implements StateMachine {
   }
 
   /** A scope is an event. Its queries change only that event's derived indexes. */
+  @Override
   public boolean supportsConcurrentQueries() {
     return true;
   }

@@ -5,8 +5,9 @@ package io.sunlog.statemachine;
  * whether a query can be answered without waiting for them.
  *
  * <p>A set may hold commands of one scope or of many. It belongs to the {@link StateMachine} that
- * created it, and calls on the two never overlap. {@link StateMachine#apply} may run between any
- * two calls, for commands that are in the set or not.
+ * created it, and calls on the two overlap only as {@link StateMachine#supportsConcurrentQueries}
+ * allows. Calls on one set never overlap. {@link StateMachine#apply} may run between any two calls,
+ * for commands that are in the set or not.
  */
 public interface PendingCommands {
   /** The result of {@link #findConflict} that permits an immediate answer. */

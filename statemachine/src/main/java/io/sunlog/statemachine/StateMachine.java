@@ -5,9 +5,10 @@ import java.util.List;
 /**
  * The application state that a log replicates.
  *
- * <p>Calls on one instance never overlap, and each sees the effects of the earlier ones, but they
- * may come from different threads. No method may block, read a clock or modify its arguments.
- * Commands, queries and results are byte strings in the application's own encoding.
+ * <p>Calls on one instance never overlap, unless it {@link #supportsConcurrentQueries}, and each
+ * sees the effects of the earlier ones, but they may come from different threads. No method may
+ * block, read a clock or modify its arguments. Commands, queries and results are byte strings in
+ * the application's own encoding.
  */
 public interface StateMachine {
   /** The scope of a query that any command can affect, or of a command without a narrower one. */
@@ -52,6 +53,17 @@ public interface StateMachine {
 
   /** Answers {@code query} from the applied state, without changing it. */
   byte[] executeQuery(byte[] query);
+
+  /**
+   * Returns whether a busy replica may call {@link #executeQuery} and {@link
+   * PendingCommands#findConflict} on several threads, for queries that have a scope other than
+   * {@link #GLOBAL_SCOPE}. Such a call holds a lock on its scope, and so does each call that has a
+   * command of that scope. It may overlap with any other call, including {@link #getDueCommands},
+   * {@link #captureSnapshot} and a global query. The result must be constant.
+   */
+  default boolean supportsConcurrentQueries() {
+    return false;
+  }
 
   /**
    * Returns the scope of {@code command}, computed without state. A command affects only queries of

@@ -2,14 +2,13 @@ package io.sunlog.core.apply;
 
 import static io.sunlog.core.support.Invariants.checkInvariant;
 
+import io.sunlog.core.execution.ExecutionState;
 import io.sunlog.core.host.Limits;
-import io.sunlog.core.log.AppliedEntry;
 import io.sunlog.core.log.GrantTable;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.LogPrefix;
 import io.sunlog.core.log.Payload;
-import io.sunlog.core.memory.MemoryUse;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.quorum.QuorumConfiguration;
 import io.sunlog.core.session.SessionTable;
@@ -25,16 +24,16 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Everything that the committed entries up to one position determine: a snapshot's content. */
+/**
+ * Everything that the committed entries up to one position determine: a snapshot's content. Once a
+ * replica uses it, its {@link ExecutionState} belongs to the executor, and may be ahead of the
+ * rest.
+ */
 public final class AppliedState {
   /** Version 1 has no memory budget and no {@link ChangeHistory}. */
   private static final byte FORMAT_VERSION = 2;
 
-  private static final byte[] NO_RESULT = {};
-
-  private final StateMachine stateMachine;
-
-  private final SessionTable sessions;
+  private final ExecutionState executionState;
   private final GrantTable grants;
   private final Map<TuningPolicy.Setting, Payload.PolicyChange> policyChanges =
       new EnumMap<>(TuningPolicy.Setting.class);
@@ -44,17 +43,13 @@ public final class AppliedState {
   private long logTimeMillis;
   private QuorumConfiguration quorums;
 
-  /** It belongs to the sessions and the state machine, and changes on their thread. */
-  private Payload.@Nullable MemoryBudget budget;
-
   AppliedState(LogPrefix prefix, SessionTable sessions, StateMachine stateMachine) {
     this.index = prefix.position().index();
     this.term = prefix.position().term();
     this.logTimeMillis = prefix.logTimeMillis();
     this.quorums = prefix.quorums();
     this.grants = new GrantTable(term, prefix.grants());
-    this.sessions = sessions;
-    this.stateMachine = stateMachine;
+    executionState = new ExecutionState(sessions, stateMachine);
   }
 
   public long getIndex() {
@@ -77,8 +72,8 @@ public final class AppliedState {
     return changeHistory;
   }
 
-  StateMachine getStateMachine() {
-    return stateMachine;
+  ExecutionState getExecutionState() {
+    return executionState;
   }
 
   /** Returns {@code configured} with the operator's changes. */
@@ -92,63 +87,8 @@ public final class AppliedState {
     return policy;
   }
 
-  /** Makes applying {@code payloads} faster, and changes no state. */
-  void prefetchState(Payload[] payloads) {
-    sessions.prefetchSessions(payloads);
-  }
-
-  /**
-   * Applies {@code commandIndex} of {@code entry} to the sessions and the state machine, and uses
-   * no other field.
-   */
-  SessionTable.Execution executeEntry(LogEntry entry, long commandIndex, Payload payload) {
-    if (payload instanceof Payload.Recovery) {
-      sessions.expireThrough(commandIndex - 1);
-    }
-    if (payload instanceof Payload.ClientCommand client) {
-      return executeClientCommand(entry, commandIndex, client);
-    }
-    if (payload instanceof Payload.MemoryBudget newBudget) {
-      applyBudget(newBudget);
-    }
-    return payload instanceof Payload.ScheduledCommand(byte[] command)
-        ? new SessionTable.Execution(
-            AppliedEntry.Disposition.EXECUTED,
-            commandIndex,
-            executeCommand(entry, commandIndex, command))
-        : new SessionTable.Execution(AppliedEntry.Disposition.PROTOCOL, commandIndex, NO_RESULT);
-  }
-
-  private SessionTable.Execution executeClientCommand(
-      LogEntry entry, long commandIndex, Payload.ClientCommand client) {
-    SessionTable.Execution execution =
-        sessions.applyCommand(
-            commandIndex, client, () -> executeCommand(entry, commandIndex, client.command()));
-    if (execution.disposition() != AppliedEntry.Disposition.DUPLICATE) {
-      return execution;
-    }
-    return new SessionTable.Execution(
-        execution.disposition(),
-        execution.index(),
-        stateMachine.refreshResult(entry.getLogTimeMillis(), client.command(), execution.result()));
-  }
-
-  MemoryUse measureMemoryUse() {
-    return new MemoryUse(stateMachine.getModelledBytes(), sessions.getModelledBytes(), budget);
-  }
-
-  private void applyBudget(Payload.MemoryBudget newBudget) {
-    budget = newBudget;
-    stateMachine.setMemoryBudget(newBudget.stateBytes());
-    sessions.setMemoryBudget(newBudget.sessionBytes());
-  }
-
-  private byte[] executeCommand(LogEntry entry, long commandIndex, byte[] command) {
-    return stateMachine.apply(commandIndex, entry.getLogTimeMillis(), command);
-  }
-
-  /** Applies {@code entry} to the protocol's state, after {@link #executeEntry}. */
-  void observeEntry(LogEntry entry, Payload payload) {
+  /** Applies {@code entry} to the protocol's state. {@code payload} is null if it has commands. */
+  void observeEntry(LogEntry entry, @Nullable Payload payload) {
     checkInvariant(
         entry.getPreviousIndex() == index,
         "entry %d is applied after %d",
@@ -163,6 +103,9 @@ public final class AppliedState {
     term = entry.getTerm();
     logTimeMillis = entry.getLogTimeMillis();
     grants.observeEntry(entry);
+    if (payload == null) {
+      return;
+    }
     changeHistory.observeEntry(entry, payload);
     switch (payload) {
       case Payload.Configuration configuration -> quorums = configuration.quorums();
@@ -181,20 +124,22 @@ public final class AppliedState {
     }
   }
 
+  /** Captures a state that no replica uses yet. */
   Snapshot captureSnapshot() {
+    return createSnapshot(executionState.captureSnapshot());
+  }
+
+  /** Returns the snapshot of which {@code capture}, taken at this index, is a part. */
+  Snapshot createSnapshot(ExecutionState.Capture capture) {
     return concatenateSnapshots(
         List.of(
             captureProtocolState(
                 getPrefix(),
                 List.copyOf(policyChanges.values()),
-                budget,
+                capture.budget(),
                 changeHistory.captureSnapshot()),
-            sessions.captureSnapshot(),
-            stateMachine.captureSnapshot()));
-  }
-
-  long getLogTimeMillis() {
-    return logTimeMillis;
+            capture.sessions(),
+            capture.stateMachine()));
   }
 
   /**
@@ -280,7 +225,7 @@ public final class AppliedState {
             prefix, SessionTable.restoreSnapshot(input, limits), factory.restoreSnapshot(input));
     changes.forEach(change -> state.policyChanges.put(change.setting(), change));
     if (budget != null) {
-      state.applyBudget(budget);
+      state.executionState.applyBudget(budget);
     }
     state.changeHistory = history;
     return state;

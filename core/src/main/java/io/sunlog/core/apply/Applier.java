@@ -3,74 +3,68 @@ package io.sunlog.core.apply;
 import static io.sunlog.core.support.Invariants.checkInvariant;
 
 import io.sunlog.core.disk.FeedWriter;
+import io.sunlog.core.execution.CallbackQueue;
+import io.sunlog.core.execution.ExecutionState;
+import io.sunlog.core.execution.StateExecutor;
 import io.sunlog.core.host.BatchExecutor;
 import io.sunlog.core.host.LocalState;
 import io.sunlog.core.host.ReplicaContext;
-import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.log.FeedRecord;
 import io.sunlog.core.log.LogEntry;
+import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.log.LogPrefix;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.log.ReplicatedLog;
 import io.sunlog.core.memory.MemoryUse;
 import io.sunlog.core.peer.LogTimeBounds;
-import io.sunlog.core.request.PendingRead;
-import io.sunlog.core.session.SessionTable;
-import io.sunlog.core.tuning.ReadStrategy;
+import io.sunlog.core.request.PendingResults;
+import io.sunlog.core.request.ResultBatch;
+import io.sunlog.core.request.ResultSink;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.statemachine.Snapshot;
 import io.sunlog.statemachine.StateMachine;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Applies committed entries in order, adds them to the change feed, and answers reads.
- *
- * <p>It works in batches. A busy replica runs them on the host's {@link BatchExecutor}. While one
- * runs there, nothing else may use the state machine, and the applied index, grants and policy stay
- * those from before the batch.
+ * Queues committed entries and other work for the {@link StateExecutor}, and publishes each entry
+ * once that has applied it: to the applied index, grants and policy, and to the change feed.
  */
 public final class Applier {
-  /** Bounds the time for which a backlog keeps the protocol thread from its messages. */
-  private static final int MAX_BATCH_INDEX_COUNT = 4096;
+  /** Bounds the time for which a backlog delays reads, or the protocol thread if it runs there. */
+  private static final int MAX_QUEUED_INDEX_COUNT = 4096;
 
-  /** This many reads take less time than handing them to another thread. */
-  private static final int MAX_INLINE_READ_COUNT = 16;
-
-  private static final long RATE_INTERVAL = 100 * Timeouts.MILLISECOND;
-
-  /** Observes each entry after it has been applied. */
-  @FunctionalInterface
+  /** Connects the applier with the rest of the replica, on the protocol thread. */
   public interface Listener {
-    void onApplied(LogEntry entry, Payload payload, SessionTable.Execution execution);
+    /** Returns what takes the outcomes of the commands of {@code entry}, or null. */
+    default @Nullable PendingResults findResults(LogEntry entry) {
+      return null;
+    }
+
+    /** Observes an applied entry that has no commands. */
+    default void handleProtocolEntry(LogEntry entry, Payload payload) {}
   }
-
-  /** What the protocol thread keeps of a batch, to publish its results. */
-  private record PreparedBatch(ExecutionBatch execution, ReadBatch reads, long logTimeMillis) {}
-
-  private record BackgroundBatch(PreparedBatch prepared, BatchExecutor.RunningBatch running) {}
 
   private final ReplicaContext context;
   private final ReplicatedLog log;
   private final FeedWriter feed;
-  private final LogTimeBounds logTimes;
-  private final BatchExecutor executor;
   private final Listener listener;
-  private final ReplicaContext.Stopwatch sinceRateSample;
-  private final ReplicaContext.Stopwatch sinceBatchStart;
+  private final CallbackQueue callbacks = new CallbackQueue();
+  private final ExecutionQueue queue;
+  private final QueryScheduler queries;
 
-  /** An empty instance, which can compute scopes while a batch uses the real one. */
+  /** Only tasks of {@link #queue} may use it. */
+  private final StateExecutor executor;
+
+  /** An empty instance, which computes scopes on the protocol thread. */
   private final StateMachine scopeMachine;
 
   private AppliedState state;
+  private LogPosition queuedPosition;
   private TuningPolicy policy;
   private MemoryUse memoryUse;
-  private ReadBatch queuedReads = new ReadBatch(0);
-  private @Nullable BackgroundBatch backgroundBatch;
-
-  /** Stays true if the state machine throws. Callbacks still run while the replica stops. */
-  private boolean inlineBatchUnfinished;
-
-  private boolean usesExecutor;
-  private long sampledOperationCount;
   private long appliedBytes;
 
   public Applier(
@@ -78,28 +72,47 @@ public final class Applier {
       LocalState local,
       AppliedState state,
       StateMachine scopeMachine,
-      BatchExecutor executor,
+      BatchExecutor batchExecutor,
       Listener listener) {
     this.context = context;
     this.log = local.log();
     this.feed = local.disk().getFeed();
     this.state = state;
-    logTimes = local.peers().getLogTimes();
-    memoryUse = state.measureMemoryUse();
     this.scopeMachine = scopeMachine;
-    this.executor = executor;
     this.listener = listener;
-    sinceRateSample = context.startStopwatch();
-    sinceBatchStart = context.createStopwatch();
+    LogPrefix prefix = state.getPrefix();
+    queuedPosition = prefix.position();
+    memoryUse = state.getExecutionState().measureMemoryUse();
     policy = state.overridePolicy(context.getConfiguredPolicy());
+    executor = new StateExecutor(state.getExecutionState(), prefix, callbacks);
+    queue = new ExecutionQueue(context, batchExecutor, callbacks);
+    LogTimeBounds logTimes = local.peers().getLogTimes();
+    queries =
+        new QueryScheduler(
+            context,
+            queue,
+            executor,
+            callbacks,
+            () ->
+                logTimes.getUpperBoundMillis(
+                    local.log().getLogTimeMillis(), context.getNowNanos()));
   }
 
   public AppliedState getState() {
     return state;
   }
 
+  public QueryScheduler getQueries() {
+    return queries;
+  }
+
   public long getAppliedIndex() {
     return state.getIndex();
+  }
+
+  /** Returns the last entry that is applied before any work that is queued now. */
+  public LogPosition getQueuedPosition() {
+    return queuedPosition;
   }
 
   /** Returns the configured policy with the operator's committed changes. */
@@ -125,43 +138,56 @@ public final class Applier {
     return scopeMachine.getQueryScope(query);
   }
 
-  /** Returns whether the state machine may be used: no batch runs in the background. */
-  public boolean isIdle() {
-    return backgroundBatch == null;
+  /** Returns a sink that passes results to {@code consumer} during a flush. */
+  public ResultSink createProtocolSink(Consumer<ResultBatch> consumer) {
+    return results -> callbacks.addCallback(() -> consumer.accept(results));
   }
 
-  public StateMachine getStateMachine() {
-    return getIdleState().getStateMachine();
+  /** Passes a snapshot to {@code callback}, while its index is the applied index. */
+  public void captureSnapshot(Consumer<Snapshot> callback) {
+    queue.addTask(
+        _ -> {
+          long index = executor.getIndex();
+          ExecutionState.Capture capture = executor.getState().captureSnapshot();
+          callbacks.addCallback(
+              () -> {
+                checkInvariant(
+                    index == state.getIndex(),
+                    "a capture at index %d is published at %d",
+                    index,
+                    state.getIndex());
+                callback.accept(state.createSnapshot(capture));
+              });
+        });
   }
 
-  public Snapshot captureSnapshot() {
-    return getIdleState().captureSnapshot();
+  /** Passes the commands that are due at {@code logTimeMillis}, if any, to {@code callback}. */
+  public void requestDueCommands(long logTimeMillis, Consumer<List<byte[]>> callback) {
+    queue.addTask(
+        _ -> {
+          List<byte[]> commands = executor.getState().getDueCommands(logTimeMillis);
+          if (!commands.isEmpty()) {
+            callbacks.addCallback(
+                () -> {
+                  callback.accept(commands);
+                  context.requestFlushBy(context.getNowNanos());
+                });
+          }
+        });
   }
 
-  /** Captures the state machine after the background batch, whose results it does not publish. */
+  /** Waits for the started work, and captures the state machine. It publishes nothing. */
   public StateImage captureStateMachine() {
-    checkInvariant(!inlineBatchUnfinished, "the state machine holds a part of a failed batch");
-    LogEntry last = null;
-    if (backgroundBatch != null) {
-      backgroundBatch.running().awaitCompletion();
-      List<LogEntry> entries = backgroundBatch.prepared().execution().getEntries();
-      last = entries.isEmpty() ? null : entries.getLast();
-    }
-    Snapshot snapshot = state.getStateMachine().captureSnapshot();
-    return last == null
-        ? new StateImage(state.getIndex(), state.getLogTimeMillis(), snapshot)
-        : new StateImage(last.getLastIndex(), last.getLogTimeMillis(), snapshot);
+    queue.awaitStartedTasks();
+    return new StateImage(
+        executor.getIndex(),
+        executor.getLogTimeMillis(),
+        executor.getState().captureStateMachine());
   }
 
-  /** Answers {@code read} from exactly the present state, with the next batch. */
-  public void queueRead(PendingRead read, ReadStrategy strategy) {
-    checkInvariant(isIdle(), "a read is queued while a batch changes the state");
-    queuedReads.addRead(read, strategy);
-  }
-
-  /** Returns whether another flush would apply anything. */
+  /** Returns whether another flush would queue any entry. */
   public boolean hasWork() {
-    return isIdle() && state.getIndex() < log.getCommitIndex() && !feed.isBacklogFull();
+    return queuedPosition.index() < getQueueLimit() && !feed.isBacklogFull();
   }
 
   /** Returns whether the committed entries that have yet to be applied are at their bound. */
@@ -170,126 +196,89 @@ public final class Applier {
         >= 2L * context.getLimits().maxBacklogBytes();
   }
 
-  /**
-   * Publishes the background batch if it is done. It waits for a late one, so that a state machine
-   * that hangs stops the heartbeats, and the replica's duties fail over.
-   */
-  public void pollBackgroundBatch() {
-    if (backgroundBatch != null
-        && (backgroundBatch.running().isDone() || sinceBatchStart.hasElapsed(Timeouts.CONTACT))) {
-      awaitBackgroundBatch();
-    }
+  /** Publishes the work that has been done in the background. */
+  public void pollBackgroundWork() {
+    queue.pollTasks();
   }
 
-  /**
-   * Applies committed entries on this thread, unless {@link #executeQueuedWork} will hand them
-   * over.
-   */
+  /** Starts applying the next committed entries. */
   public void applyCommitted() {
-    long elapsedNanos = sinceRateSample.getElapsedNanos();
-    if (sinceRateSample.restartIfElapsed(RATE_INTERVAL)) {
-      usesExecutor = executor.acceptsBatches((long) (sampledOperationCount * 1e9 / elapsedNanos));
-      sampledOperationCount = 0;
-    }
-    if (!usesExecutor && hasWork()) {
-      executeInline(takeCommittedEntries());
+    if (hasWork()) {
+      startEntries(log.getEntries(queuedPosition.index() + 1, getQueueLimit(), Long.MAX_VALUE));
     }
   }
 
-  /** Answers the queued reads, or starts a background batch. It ends a flush's use of the state. */
+  /** Starts the work that has been queued since {@link #applyCommitted}. */
   public void executeQueuedWork() {
-    if (usesExecutor && (hasWork() || queuedReads.getQueries().size() > MAX_INLINE_READ_COUNT)) {
-      PreparedBatch prepared = prepareBatch(hasWork() ? takeCommittedEntries() : List.of());
-      backgroundBatch = new BackgroundBatch(prepared, executor.startBatch(prepared.execution()));
-      sinceBatchStart.restart();
-    } else {
-      answerQueuedReads();
-    }
+    queue.startTasks();
   }
 
   /** Applies the first entry of a new index range, after the whole log. */
   public void applyRecoveryEntry(LogEntry entry) {
-    executeInline(List.of(entry));
+    startEntries(List.of(entry));
+    finishQueuedWork();
   }
 
   /** Replaces the state with that of a snapshot, unless that would move it backwards. */
   public void installState(AppliedState installed) {
-    awaitBackgroundBatch();
-    answerQueuedReads();
+    finishQueuedWork();
     if (installed.getIndex() > state.getIndex()) {
-      log.acceptSnapshot(installed.getPrefix());
+      LogPrefix prefix = installed.getPrefix();
+      log.acceptSnapshot(prefix);
       state = installed;
-      memoryUse = state.measureMemoryUse();
+      queuedPosition = prefix.position();
+      memoryUse = state.getExecutionState().measureMemoryUse();
       policy = state.overridePolicy(context.getConfiguredPolicy());
+      queue.addTask(_ -> executor.installState(installed.getExecutionState(), prefix));
     }
   }
 
-  private AppliedState getIdleState() {
-    checkInvariant(isIdle(), "the state machine is used while a batch changes it");
-    return state;
+  void addTask(ExecutionQueue.Task task) {
+    queue.addTask(task);
   }
 
-  private List<LogEntry> takeCommittedEntries() {
-    long throughIndex = Math.min(log.getCommitIndex(), state.getIndex() + MAX_BATCH_INDEX_COUNT);
-    return log.getEntries(state.getIndex() + 1, throughIndex, Long.MAX_VALUE);
+  private long getQueueLimit() {
+    return Math.min(log.getCommitIndex(), state.getIndex() + MAX_QUEUED_INDEX_COUNT);
   }
 
-  private PreparedBatch prepareBatch(List<LogEntry> entries) {
-    ReadBatch reads = queuedReads;
-    queuedReads = new ReadBatch(2 * reads.getQueries().size());
-    sampledOperationCount += reads.getQueries().size() + ExecutionBatch.countIndexes(entries);
-    return new PreparedBatch(
-        new ExecutionBatch(getIdleState(), reads.getQueries(), entries),
-        reads,
-        logTimes.getUpperBoundMillis(log.getLogTimeMillis(), context.getNowNanos()));
+  private void finishQueuedWork() {
+    queue.startTasks();
+    queue.awaitStartedTasks();
+    queue.pollTasks();
   }
 
-  private void answerQueuedReads() {
-    if (!queuedReads.getQueries().isEmpty()) {
-      executeInline(List.of());
-    }
-  }
-
-  private void executeInline(List<LogEntry> entries) {
-    PreparedBatch prepared = prepareBatch(entries);
-    inlineBatchUnfinished = true;
-    prepared.execution().run();
-    inlineBatchUnfinished = false;
-    publishResults(prepared);
-  }
-
-  private void awaitBackgroundBatch() {
-    if (backgroundBatch != null) {
-      PreparedBatch prepared = backgroundBatch.prepared();
-      backgroundBatch.running().awaitCompletion();
-      backgroundBatch = null;
-      prepared.execution().prefetchResults();
-      publishResults(prepared);
-    }
-  }
-
-  private void publishResults(PreparedBatch prepared) {
-    ExecutionBatch batch = prepared.execution();
-    prepared.reads().completeReads(batch, state.getIndex(), prepared.logTimeMillis());
-    List<LogEntry> entries = batch.getEntries();
-    if (entries.isEmpty()) {
-      return;
-    }
-    long sizeBytes = 0;
-    int offset = 0;
+  private void startEntries(List<LogEntry> entries) {
+    List<@Nullable PendingResults> recipients = new ArrayList<>(entries.size());
     for (LogEntry entry : entries) {
-      Payload payload = batch.getPayload(offset);
+      recipients.add(entry.hasCommands() ? listener.findResults(entry) : null);
+    }
+    queuedPosition = entries.getLast().getPosition();
+    queue.addTask(
+        _ -> {
+          List<FeedRecord> records = new ArrayList<>(entries.size());
+          for (int offset = 0; offset < entries.size(); offset++) {
+            records.add(executor.applyEntry(entries.get(offset), recipients.get(offset)));
+          }
+          MemoryUse newMemoryUse = executor.getState().measureMemoryUse();
+          callbacks.addCallback(() -> publishRecords(records, newMemoryUse));
+        });
+    queue.startTasks();
+  }
+
+  private void publishRecords(List<FeedRecord> records, MemoryUse newMemoryUse) {
+    for (FeedRecord record : records) {
+      LogEntry entry = record.entry();
+      Payload payload = entry.hasCommands() ? null : entry.decodePayload();
       state.observeEntry(entry, payload);
+      appliedBytes += entry.getEncoded().length;
       if (payload instanceof Payload.PolicyChange) {
         policy = state.overridePolicy(context.getConfiguredPolicy());
       }
-      sizeBytes += entry.getEncoded().length;
-      for (int end = offset + entry.getIndexCount(); offset < end; offset++) {
-        listener.onApplied(entry, batch.getPayload(offset), batch.getExecution(offset));
+      if (payload != null) {
+        listener.handleProtocolEntry(entry, payload);
       }
     }
-    appliedBytes += sizeBytes;
-    memoryUse = state.measureMemoryUse();
-    feed.appendRecords(batch.getFeedRecords());
+    memoryUse = newMemoryUse;
+    feed.appendRecords(records);
   }
 }

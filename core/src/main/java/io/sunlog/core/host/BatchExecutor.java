@@ -1,37 +1,45 @@
 package io.sunlog.core.host;
 
 /**
- * The host's second thread, on which a busy replica runs its state machine. A replica has at most
- * one batch there at a time.
+ * Runs the work that uses a replica's state machine, on the thread of the host's choice. Batches
+ * run one at a time and in order, and each sees the effects of the earlier ones.
  */
+@FunctionalInterface
 public interface BatchExecutor {
-  /** For a host without a second thread. */
+  /** Runs every batch on the protocol thread. */
   BatchExecutor NONE =
-      new BatchExecutor() {
-        @Override
-        public boolean acceptsBatches(long operationsPerSecond) {
-          return false;
-        }
-
-        @Override
-        public RunningBatch startBatch(Runnable batch) {
-          throw new IllegalStateException("this host accepts no batches");
-        }
+      batch -> {
+        batch.runBatch(false);
+        return RunningBatch.DONE;
       };
+
+  /** Work for the state machine. */
+  @FunctionalInterface
+  interface Batch {
+    /** {@code inBackground} is false if this call runs within {@link #startBatch}. */
+    void runBatch(boolean inBackground);
+  }
 
   /** A batch that has been started. */
   interface RunningBatch {
+    /** A batch that ran on the protocol thread. */
+    RunningBatch DONE =
+        new RunningBatch() {
+          @Override
+          public boolean isDone() {
+            return true;
+          }
+
+          @Override
+          public void awaitCompletion() {}
+        };
+
     boolean isDone();
 
     /** Blocks until the batch has run, makes its writes visible, and throws what it threw. */
     void awaitCompletion();
   }
 
-  /**
-   * Returns whether a replica that executes this many commands and queries should hand them over.
-   */
-  boolean acceptsBatches(long operationsPerSecond);
-
-  /** Starts {@code batch}. The host flushes the replica when it is done. */
-  RunningBatch startBatch(Runnable batch);
+  /** Runs {@code batch} now, or in the background and then flushes the replica. */
+  RunningBatch startBatch(Batch batch);
 }

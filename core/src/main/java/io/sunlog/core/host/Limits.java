@@ -14,7 +14,7 @@ package io.sunlog.core.host;
  * @param snapshotIntervalBytes the least growth of the log between snapshots, and the part of the
  *     log that is kept before a snapshot
  * @param snapshotChunkBytes the size of one message of a snapshot transfer
- * @param backgroundOperationsPerSecond the rate of commands and queries from which a node runs them
+ * @param busyExecutionPercent the percentage of time in the state machine from which a node runs it
  *     on a second thread
  * @param heapBytes the heap that this replica may use, or {@link #UNKNOWN_HEAP}. The smallest of
  *     all replicas' decides the memory budget
@@ -29,20 +29,20 @@ public record Limits(
     int logCacheBytes,
     long snapshotIntervalBytes,
     int snapshotChunkBytes,
-    int backgroundOperationsPerSecond,
+    int busyExecutionPercent,
     long heapBytes) {
   /** The {@code heapBytes} of a replica that does not limit the memory budget. */
   public static final long UNKNOWN_HEAP = 0;
 
-  /** Below this rate, the second thread's wake-ups cost more than it saves. */
-  private static final int DEFAULT_BACKGROUND_OPERATIONS_PER_SECOND = 100_000;
+  /** Below this load, the second thread's wake-ups cost more than it saves. */
+  private static final int DEFAULT_BUSY_EXECUTION_PERCENT = 30;
 
   /** The first three limits shape the replicated state, so all replicas must agree on them. */
   public static final Limits DEFAULT =
       new Limits(
           1024, 1 << 20, 256L << 20, 1 << 17, 256 << 10, 16 << 20, 8 << 20, 16L << 20, 512 << 10);
 
-  /** Uses the default {@code backgroundOperationsPerSecond}, and reports no heap. */
+  /** Uses the default {@code busyExecutionPercent}, and reports no heap. */
   public Limits(
       int sessionWindow,
       int maxSessionCount,
@@ -63,7 +63,7 @@ public record Limits(
         logCacheBytes,
         snapshotIntervalBytes,
         snapshotChunkBytes,
-        DEFAULT_BACKGROUND_OPERATIONS_PER_SECOND,
+        DEFAULT_BUSY_EXECUTION_PERCENT,
         UNKNOWN_HEAP);
   }
 
@@ -78,7 +78,7 @@ public record Limits(
         logCacheBytes,
         snapshotIntervalBytes,
         snapshotChunkBytes,
-        backgroundOperationsPerSecond,
+        busyExecutionPercent,
         newHeapBytes);
   }
 }

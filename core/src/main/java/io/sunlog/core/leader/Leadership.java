@@ -19,7 +19,6 @@ import io.sunlog.core.peer.PeerTable;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.quorum.QuorumChanger;
 import io.sunlog.core.replication.Replicator;
-import io.sunlog.statemachine.StateMachine;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -213,25 +212,31 @@ final class Leadership {
 
   /** A scheduled command passes through its scope's lease holder, like any other. */
   void proposeDueCommands(ProposalQueue proposals) {
-    if (!schedulingDue || !applier.isIdle()) {
+    if (!schedulingDue) {
       return;
     }
     schedulingDue = false;
-    StateMachine stateMachine = applier.getStateMachine();
     scheduledScopes
         .values()
         .removeIf(sinceProposal -> sinceProposal.hasElapsed(Timeouts.RESEND_INTERVAL));
     Set<Long> scopesInFlight = Set.copyOf(scheduledScopes.keySet());
-    List<Payload.Command> commands = new ArrayList<>();
     // Log times are rounded down, so the last full millisecond is the one that has surely passed.
-    for (byte[] command : stateMachine.getDueCommands(log.getLogTimeMillis() - 1)) {
-      long scope = stateMachine.getCommandScope(command);
+    applier.requestDueCommands(
+        log.getLogTimeMillis() - 1,
+        dueCommands -> proposeCommands(dueCommands, scopesInFlight, proposals));
+  }
+
+  private void proposeCommands(
+      List<byte[]> dueCommands, Set<Long> scopesInFlight, ProposalQueue proposals) {
+    List<Payload.Command> commands = new ArrayList<>();
+    for (byte[] command : dueCommands) {
+      long scope = applier.getCommandScope(command);
       if (!scopesInFlight.contains(scope)) {
         scheduledScopes.put(scope, context.startStopwatch());
         commands.add(new Payload.ScheduledCommand(command));
       }
     }
-    proposals.addCommands(commands, stateMachine::getCommandScope, 0);
+    proposals.addCommands(commands, applier::getCommandScope, 0);
   }
 
   /** The applied budget is the log's last once {@link #lastBudgetIndex} is applied. */

@@ -1,6 +1,8 @@
 package io.sunlog.core.lease;
 
 import io.sunlog.core.apply.Applier;
+import io.sunlog.core.apply.ConflictWaits;
+import io.sunlog.core.execution.SelectedQueries;
 import io.sunlog.core.host.LocalState;
 import io.sunlog.core.host.ReplicaContext;
 import io.sunlog.core.host.Timeouts;
@@ -10,9 +12,7 @@ import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.message.Proposal;
 import io.sunlog.core.quorum.Membership;
-import io.sunlog.core.request.PendingRead;
 import io.sunlog.core.tuning.LoadMeter;
-import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,8 +28,6 @@ import org.jspecify.annotations.Nullable;
  * committed.
  */
 public final class LeaseHolder {
-  private record DeferredRead(PendingRead read, byte[] query, LogPosition grant) {}
-
   private final ReplicaContext context;
   private final LocalState local;
   private final Applier applier;
@@ -40,13 +38,8 @@ public final class LeaseHolder {
   /** Entries are made on demand, and removed once the grant has ended permanently. */
   private final Map<LogPosition, HeldGrant> heldGrants = new LinkedHashMap<>();
 
-  /** The reads that arrived while the state machine was in use. */
-  private final ArrayDeque<DeferredRead> deferredReads = new ArrayDeque<>();
-
   private int observedLeader = Membership.NO_REPLICA;
-  private long observedAppliedIndex;
   private long intentBytes;
-  private int waitingReadCount;
 
   public LeaseHolder(
       ReplicaContext context,
@@ -86,25 +79,16 @@ public final class LeaseHolder {
   }
 
   /**
-   * Answers {@code read} if this replica can confirm {@code grant} too, and otherwise leaves it to
-   * another strategy. Another replica has confirmed the grant since the read arrived.
+   * Answers {@code reads} if this replica can confirm {@code grant} too, and otherwise leaves them
+   * to another strategy. Another replica has confirmed the grant since they arrived.
    */
-  public void executeRead(PendingRead read, byte[] query, LogPosition grant) {
-    if (!applier.isIdle()) {
-      if (deferredReads.size() < context.getLimits().maxPendingRequests()) {
-        deferredReads.addLast(new DeferredRead(read, query, grant));
-      }
-      return;
-    }
+  public void offerReads(SelectedQueries reads, LogPosition grant) {
     HeldGrant held = findHeldGrant(grant);
     if (held != null
         && !held.isReleased()
         && hasAppliedActivation(grant)
-        && leases.confirmsGrant(grant)
-        && waitingReadCount < context.getLimits().maxPendingRequests()) {
-      boolean waiting = held.executeRead(read, query);
-      waitingReadCount += waiting ? 1 : 0;
-      loadMeter.recordRegionalRead(waiting);
+        && leases.confirmsGrant(grant)) {
+      held.offerReads(reads);
     }
   }
 
@@ -150,23 +134,14 @@ public final class LeaseHolder {
       held.resendIntents(
           Objects.requireNonNull(findOwnGrant(held.getPosition())), leaderChanged, output);
     }
-    updateTotals();
+    updateIntentBytes();
     announceReleases();
   }
 
   /** Drops the applied intents, and answers the reads that waited for them. */
   public void flush() {
-    if (!applier.isIdle()) {
-      return;
-    }
-    if (observedAppliedIndex != applier.getAppliedIndex() && intentBytes > 0) {
-      observedAppliedIndex = applier.getAppliedIndex();
-      heldGrants.values().forEach(HeldGrant::dropAppliedIntents);
-      updateTotals();
-    }
-    for (DeferredRead next = deferredReads.poll(); next != null; next = deferredReads.poll()) {
-      executeRead(next.read(), next.query(), next.grant());
-    }
+    heldGrants.values().forEach(HeldGrant::dropAppliedIntents);
+    updateIntentBytes();
   }
 
   private boolean hasAppliedActivation(LogPosition grant) {
@@ -174,12 +149,10 @@ public final class LeaseHolder {
     return applied != null && applied.isActive();
   }
 
-  private void updateTotals() {
+  private void updateIntentBytes() {
     intentBytes = 0;
-    waitingReadCount = 0;
     for (HeldGrant held : heldGrants.values()) {
       intentBytes += held.getSizeBytes();
-      waitingReadCount += held.getWaitingReadCount();
     }
   }
 
@@ -199,7 +172,14 @@ public final class LeaseHolder {
   private @Nullable HeldGrant findHeldGrant(LogPosition position) {
     return findOwnGrant(position) == null
         ? null
-        : heldGrants.computeIfAbsent(position, _ -> new HeldGrant(context, applier, position));
+        : heldGrants.computeIfAbsent(
+            position,
+            _ ->
+                new HeldGrant(
+                    context,
+                    applier,
+                    position,
+                    ConflictWaits.Meter.repeat(loadMeter::recordRegionalRead)));
   }
 
   private @Nullable Grant findOwnGrant(LogPosition position) {

@@ -194,10 +194,16 @@ public sealed interface Message {
   record GrantConfirmation(long holderBootId, long round, long[] grants) implements ReadMessage {}
 
   /**
-   * Asks a holder for a {@link ProxyReply}. The sender has confirmed {@code grant} since the read
-   * arrived.
+   * Asks a holder for {@link RegionalReply} messages. The sender has confirmed {@code grant} since
+   * the {@code queries} arrived.
    */
-  record RegionalRead(long requestId, LogPosition grant, byte[] query) implements ReadMessage {}
+  record RegionalRead(long requestId, LogPosition grant, List<byte[]> queries)
+      implements ReadMessage {}
+
+  /** Has one of {@code answers} for each of {@code offsets} in a {@link RegionalRead}'s queries. */
+  record RegionalReply(
+      long gatewayBootId, long requestId, int[] offsets, List<Outcome.Answered> answers)
+      implements ReadMessage {}
 
   /** Asks a holder to release the grants of {@code term}. */
   record ReleaseRequest(long term, long[] grants) implements Message {}

@@ -1,114 +1,73 @@
 package io.sunlog.core.read;
 
 import io.sunlog.core.apply.Applier;
+import io.sunlog.core.apply.ConflictWaits;
+import io.sunlog.core.execution.SelectedQueries;
 import io.sunlog.core.log.CommandBatch;
-import io.sunlog.core.log.CommandCursor;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogListener;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.ReplicatedLog;
-import io.sunlog.statemachine.PendingCommands;
-import io.sunlog.statemachine.StateMachine;
-import org.jspecify.annotations.Nullable;
+import io.sunlog.core.tuning.ReadStrategy;
 
 /**
  * The log's unapplied commands as a pending set, under their indexes. It is built on demand, so it
  * is free without quorum reads.
  */
 final class ConflictIndex implements LogListener {
-  static final long NO_CONFLICT = PendingCommands.NO_CONFLICT;
-
-  /**
-   * The tests between two calls of {@link #renewBudget}. After an outage, every pending read would
-   * otherwise be tested against a long backlog, and stop the protocol thread.
-   */
-  private static final int TEST_BUDGET = 4096;
-
   private final ReplicatedLog log;
   private final Applier applier;
+  private final ConflictWaits.Meter meter;
+  private ConflictWaits waits;
+  private long lastAddedIndex;
 
-  /** The state machine that created {@link #commands}. A snapshot install replaces it. */
-  private StateMachine stateMachine;
-
-  /** The commands with an index above {@link #lastRemoved} and up to {@link #lastAdded}. */
-  private PendingCommands commands;
-
-  private long lastRemoved;
-  private long lastAdded;
-  private int remainingTests;
-
-  /** Whether the log has lost entries. The set is cleared later, when the applier is idle. */
-  private boolean outdated;
-
-  ConflictIndex(ReplicatedLog log, Applier applier) {
+  ConflictIndex(ReplicatedLog log, Applier applier, ConflictWaits.Meter meter) {
     this.log = log;
     this.applier = applier;
-    stateMachine = applier.getStateMachine();
-    commands = stateMachine.createPendingCommands();
-  }
-
-  void renewBudget() {
-    remainingTests = TEST_BUDGET;
-    removeAppliedCommands();
+    this.meter = meter;
+    waits = new ConflictWaits(applier, ReadStrategy.QUORUM, meter);
   }
 
   /**
-   * Returns an unapplied index up to {@code throughIndex} to wait for, or {@link #NO_CONFLICT} if
-   * those entries cannot change the answer to {@code query}. Without budget it assumes a conflict.
+   * Answers each of {@code queries} once no entry up to {@code throughIndex} can change its answer,
+   * if the replica has the capacity and the log is not truncated first.
    */
-  long findLastConflict(byte @Nullable [] query, long throughIndex) {
-    removeAppliedCommands();
-    if (query == null
-        || remainingTests == 0
-        || stateMachine.getQueryScope(query) == StateMachine.GLOBAL_SCOPE) {
-      return throughIndex;
-    }
-    remainingTests--;
+  void offerReads(SelectedQueries queries, long throughIndex) {
     addCommandsThrough(throughIndex);
-    return commands.findConflict(query, throughIndex);
+    if (!waits.offerReads(queries, throughIndex)) {
+      meter.recordTests(queries.batch().getCount(), queries.batch().getCount());
+    }
+  }
+
+  /** Removes the entries that the applier has queued, and tests the reads that waited for them. */
+  void removeQueuedEntries() {
+    waits.removeThrough(applier.getQueuedPosition().index());
   }
 
   @Override
   public void onTruncated(long fromIndex) {
-    outdated = true;
+    clearCommands();
   }
 
   @Override
   public void onReset(LogPosition base) {
-    outdated = true;
+    clearCommands();
   }
 
   private void clearCommands() {
-    stateMachine = applier.getStateMachine();
-    commands = stateMachine.createPendingCommands();
-    lastRemoved = 0;
-    lastAdded = 0;
-    outdated = false;
-  }
-
-  @SuppressWarnings("ReferenceEquality") // A pending set belongs to one instance.
-  private void removeAppliedCommands() {
-    if (outdated || stateMachine != applier.getStateMachine()) {
-      clearCommands();
-    }
-    long appliedIndex = applier.getAppliedIndex();
-    while (lastRemoved < Math.min(appliedIndex, lastAdded)) {
-      commands.removeCommand(++lastRemoved);
-    }
-    lastRemoved = appliedIndex;
-    lastAdded = Math.max(lastAdded, appliedIndex);
+    waits = new ConflictWaits(applier, ReadStrategy.QUORUM, meter);
+    lastAddedIndex = 0;
   }
 
   private void addCommandsThrough(long throughIndex) {
-    while (lastAdded < throughIndex) {
-      LogEntry entry = log.getEntry(lastAdded + 1);
+    lastAddedIndex = Math.max(lastAddedIndex, applier.getQueuedPosition().index());
+    while (lastAddedIndex < throughIndex) {
+      LogEntry entry = log.getEntry(lastAddedIndex + 1);
       CommandBatch batch = entry.getBatch();
       if (batch != null) {
-        for (CommandCursor cursor = batch.openCursor(); cursor.moveToNext(); ) {
-          commands.addCommand(entry.getFirstIndex() + cursor.getOrdinal(), cursor.copyCommand());
-        }
+        waits.addCommands(entry.getFirstIndex(), batch);
       }
-      lastAdded = entry.getLastIndex();
+      lastAddedIndex = entry.getLastIndex();
     }
   }
 }

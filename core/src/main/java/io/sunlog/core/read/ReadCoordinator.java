@@ -1,6 +1,7 @@
 package io.sunlog.core.read;
 
 import io.sunlog.core.apply.Applier;
+import io.sunlog.core.execution.SelectedQueries;
 import io.sunlog.core.host.LocalState;
 import io.sunlog.core.host.ReplicaContext;
 import io.sunlog.core.host.Timeouts;
@@ -12,6 +13,7 @@ import io.sunlog.core.message.Message;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.recovery.Recovery;
 import io.sunlog.core.request.PendingRead;
+import io.sunlog.core.request.QueryBatch;
 import io.sunlog.core.tuning.LoadMeter;
 import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.core.tuning.TuningPolicy;
@@ -43,6 +45,8 @@ public final class ReadCoordinator {
   private final ProbeTargets targets;
   private final Leases leases;
   private final RegionalReads regionalReads;
+  private final NeighborReads neighborReads;
+  private final ReadCollector collector;
   private final ReplicaContext.Stopwatch sinceRound;
   private final ReplicaContext.Stopwatch sinceWideRound;
 
@@ -80,7 +84,9 @@ public final class ReadCoordinator {
     this.applier = applier;
     this.leases = leases;
     targets = new ProbeTargets(context, local, applier);
-    regionalReads = new RegionalReads(context, local, applier, leases, holder);
+    neighborReads = new NeighborReads(context, applier, holder);
+    regionalReads = new RegionalReads(context, local, applier, leases, holder, neighborReads);
+    collector = new ReadCollector(applier, this::addBatch);
     executor = new ReadExecutor(local.log(), applier, loadMeter);
     responder =
         new ProbeResponder(
@@ -94,20 +100,25 @@ public final class ReadCoordinator {
     sinceWideRound = context.createStopwatch();
   }
 
-  public void addRead(PendingRead read) {
-    TuningPolicy policy = applier.getPolicy();
-    if (policy.getLeaderReadStrategy(context.getMembership()) == ReadStrategy.LEASE
-        && leases.confirmsTermAsGateway(read.getCallerTime(), policy.leaseMode())) {
-      newReads.leased().add(read);
-    } else {
-      newReads.clockFree().add(read);
-    }
-  }
-
-  /** Adds the gateway's request {@code requestId}, which a lease holder may answer sooner. */
   public void addRequest(long requestId, PendingRead read) {
     addRead(read);
-    regionalReads.offerRead(requestId, read, leasedRoundNanos);
+  }
+
+  public void addRead(PendingRead read) {
+    collector.addRead(read);
+  }
+
+  /** Adds {@code batch} to the next round. A lease holder may answer some of its queries sooner. */
+  public void addBatch(QueryBatch batch) {
+    SelectedQueries reads = new SelectedQueries(batch, null);
+    TuningPolicy policy = applier.getPolicy();
+    if (policy.getLeaderReadStrategy(context.getMembership()) == ReadStrategy.LEASE
+        && leases.confirmsTermAsGateway(batch.getCallerTime(), policy.leaseMode())) {
+      newReads.leased().add(reads);
+    } else {
+      newReads.clockFree().add(reads);
+    }
+    regionalReads.offerBatch(batch, leasedRoundNanos);
   }
 
   public void handleMessage(int sender, long senderBootId, Message.ReadMessage message) {
@@ -116,7 +127,8 @@ public final class ReadCoordinator {
       case Message.ProbeReply reply -> handleReply(sender, reply);
       case Message.GrantProbe probe -> regionalReads.handleProbe(sender, senderBootId, probe);
       case Message.GrantConfirmation confirmation -> regionalReads.handleConfirmation(confirmation);
-      case Message.RegionalRead read -> regionalReads.handlePeerRead(sender, senderBootId, read);
+      case Message.RegionalRead read -> neighborReads.handleReads(sender, senderBootId, read);
+      case Message.RegionalReply reply -> neighborReads.handleReply(reply);
     }
   }
 
@@ -214,7 +226,9 @@ public final class ReadCoordinator {
     if (oldestUnserved != null && nowNanos - oldestUnserved.getValue().lateNanos >= 0) {
       wideRoundDue |= sinceWideRound.restartIfElapsed(WIDE_ROUND_INTERVAL);
     }
+    collector.dropCompletedBatches();
     executor.dropCompletedReads();
+    neighborReads.dropCompletedReads();
     regionalReads.advanceTime();
     leasedRoundNanos = targets.estimateRoundNanos(targets.choosePeers(true));
     clockFreeRoundNanos = targets.estimateRoundNanos(targets.choosePeers(false));
@@ -222,6 +236,7 @@ public final class ReadCoordinator {
 
   /** Starts a round for the reads that have arrived, and answers the reads that are ready. */
   public void flush() {
+    collector.flushBatch();
     responder.answerDeferredProbes();
     long usualRoundNanos = newReads.areAllLeased() ? leasedRoundNanos : clockFreeRoundNanos;
     if (wideRoundDue

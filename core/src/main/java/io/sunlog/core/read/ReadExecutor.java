@@ -1,155 +1,136 @@
 package io.sunlog.core.read;
 
-import io.sunlog.core.apply.AppliedState;
 import io.sunlog.core.apply.Applier;
+import io.sunlog.core.apply.ConflictWaits;
+import io.sunlog.core.execution.SelectedQueries;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.ReplicatedLog;
-import io.sunlog.core.request.PendingRead;
 import io.sunlog.core.tuning.LoadMeter;
 import io.sunlog.core.tuning.ReadStrategy;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
-import org.jspecify.annotations.Nullable;
 
-/**
- * Holds the reads of completed rounds until the applied state is recent enough, and answers them.
- */
+/** Holds the reads of completed rounds until the state is recent enough, and then queues them. */
 final class ReadExecutor {
-
-  /**
-   * Reads that wait for the log to contain a quorum's most up-to-date entry.
-   *
-   * @param retest whether they have already waited for a conflicting entry
-   */
-  private record LogWait(List<PendingRead> reads, LogPosition position, boolean retest) {}
+  /** Reads that wait for the log to contain a quorum's most up-to-date entry. */
+  private record LogWait(List<SelectedQueries> reads, LogPosition position) {}
 
   /**
    * Reads that wait for {@code index} to be applied.
    *
-   * @param quorumPosition the most up-to-date entry under the quorum rule, and otherwise null
+   * @param lastTerm an applied entry of a later term ends the wait, as it shows that {@code index}
+   *     may never be reached
    */
   private record ApplyWait(
-      List<PendingRead> reads,
-      long index,
-      ReadStrategy strategy,
-      @Nullable LogPosition quorumPosition) {
-    /** An applied entry of a later term shows that {@code index} may never be reached. */
-    boolean isSupersededBy(long appliedTerm) {
-      return quorumPosition != null && quorumPosition.term() < appliedTerm;
-    }
-  }
+      SelectedQueries reads, long index, long lastTerm, ReadStrategy strategy) {}
 
   private final ReplicatedLog log;
   private final Applier applier;
-  private final LoadMeter loadMeter;
+  private final ConflictWaits.Meter meter;
   private final ConflictIndex conflicts;
   private final ArrayDeque<LogWait> logWaits = new ArrayDeque<>();
   private final PriorityQueue<ApplyWait> applyWaits =
       new PriorityQueue<>(Comparator.comparingLong(ApplyWait::index));
+
+  /** The waits that have ended, and need only capacity in the applier's queue. */
+  private final ArrayDeque<ApplyWait> endedWaits = new ArrayDeque<>();
+
   private long observedTerm;
 
   ReadExecutor(ReplicatedLog log, Applier applier, LoadMeter loadMeter) {
     this.log = log;
     this.applier = applier;
-    this.loadMeter = loadMeter;
-    conflicts = new ConflictIndex(log, applier);
+    meter = ConflictWaits.Meter.repeat(loadMeter::recordConflictTest);
+    conflicts = new ConflictIndex(log, applier, meter);
     log.addListener(conflicts);
   }
 
   /** Answers {@code reads} once the committed {@code index} is applied. */
-  void executeAtIndex(List<PendingRead> reads, long index, ReadStrategy strategy) {
-    if (!reads.isEmpty()) {
-      applyWaits.add(new ApplyWait(reads, index, strategy, null));
+  void executeAtIndex(List<SelectedQueries> reads, long index, ReadStrategy strategy) {
+    for (SelectedQueries queries : reads) {
+      addWait(new ApplyWait(queries, index, Long.MAX_VALUE, strategy));
     }
   }
 
   /**
-   * Answers each read once the entries up to {@code position} that conflict with it are applied.
+   * Answers each read once the entries up to {@code position} are applied, or sooner if a test
+   * shows that the rest of them do not conflict with it.
    */
-  void executeAfterConflicts(List<PendingRead> reads, LogPosition position) {
+  void executeAfterConflicts(List<SelectedQueries> reads, LogPosition position) {
     if (!reads.isEmpty()) {
-      logWaits.addLast(new LogWait(reads, position, false));
+      logWaits.addLast(new LogWait(reads, position));
     }
   }
 
   void answerReadyReads() {
-    if (!applier.isIdle()) {
-      return;
+    LogPosition queued = applier.getQueuedPosition();
+    if (queued.term() != observedTerm) {
+      observedTerm = queued.term();
+      applyWaits.stream().filter(wait -> wait.lastTerm() < observedTerm).forEach(endedWaits::add);
+      applyWaits.removeIf(wait -> wait.lastTerm() < observedTerm);
     }
-    conflicts.renewBudget();
-    AppliedState state = applier.getState();
-    if (state.getTerm() != observedTerm) {
-      observedTerm = state.getTerm();
-      List<ApplyWait> superseded =
-          applyWaits.stream().filter(wait -> wait.isSupersededBy(observedTerm)).toList();
-      applyWaits.removeIf(wait -> wait.isSupersededBy(observedTerm));
-      superseded.forEach(wait -> resolveApplyWait(wait, state));
+    while (!applyWaits.isEmpty() && applyWaits.element().index() <= queued.index()) {
+      endedWaits.addLast(applyWaits.remove());
     }
-    while (!applyWaits.isEmpty() && applyWaits.element().index() <= state.getIndex()) {
-      resolveApplyWait(applyWaits.remove(), state);
-    }
-    while (!logWaits.isEmpty() && resolveLogWait(logWaits.getFirst(), state)) {
+    // These reads get the queue's capacity before the optional tests do.
+    queueEndedWaits();
+    conflicts.removeQueuedEntries();
+    while (!logWaits.isEmpty() && resolveLogWait(logWaits.getFirst(), queued)) {
       logWaits.removeFirst();
     }
+    queueEndedWaits();
   }
 
   /** Frees the waits whose reads have timed out, which a cut-off replica would otherwise keep. */
   void dropCompletedReads() {
-    while (!logWaits.isEmpty() && areCompleted(logWaits.getFirst().reads())) {
+    while (!logWaits.isEmpty()
+        && logWaits.getFirst().reads().stream().allMatch(SelectedQueries::isCompleted)) {
       logWaits.removeFirst();
     }
-    while (!applyWaits.isEmpty() && areCompleted(applyWaits.element().reads())) {
+    while (!applyWaits.isEmpty() && applyWaits.element().reads().isCompleted()) {
       applyWaits.remove();
     }
   }
 
-  private static boolean areCompleted(List<PendingRead> reads) {
-    return reads.stream().allMatch(PendingRead::isCompleted);
+  private void addWait(ApplyWait wait) {
+    if (wait.index() <= applier.getQueuedPosition().index()) {
+      endedWaits.addLast(wait);
+    } else if (!wait.reads().isCompleted()) {
+      applyWaits.add(wait);
+    }
+  }
+
+  private void queueEndedWaits() {
+    while (!endedWaits.isEmpty() && applier.getQueries().hasCapacity()) {
+      ApplyWait wait = endedWaits.removeFirst();
+      if (!wait.reads().isCompleted()) {
+        applier.getQueries().queueReads(wait.reads(), wait.strategy());
+      }
+    }
   }
 
   /** Returns false if the log does not yet contain the awaited entry. */
-  private boolean resolveLogWait(LogWait wait, AppliedState state) {
+  private boolean resolveLogWait(LogWait wait, LogPosition queued) {
     LogPosition position = wait.position();
-    boolean applied = state.getIndex() >= position.index() || state.getTerm() > position.term();
-    if (!applied && !log.contains(position)) {
+    boolean reached = queued.index() >= position.index() || queued.term() > position.term();
+    if (!reached && !log.contains(position)) {
       return false;
     }
-    for (PendingRead read : wait.reads()) {
-      if (read.isCompleted()) {
+    for (SelectedQueries reads : wait.reads()) {
+      if (reads.isCompleted()) {
         continue;
       }
-      long conflictIndex =
-          applied
-              ? ConflictIndex.NO_CONFLICT
-              : conflicts.findLastConflict(read.getQuery(), position.index());
-      if (!wait.retest()) {
-        loadMeter.recordConflictTest(conflictIndex != ConflictIndex.NO_CONFLICT);
-      }
-      if (conflictIndex == ConflictIndex.NO_CONFLICT) {
-        applier.queueRead(read, ReadStrategy.QUORUM);
+      addWait(
+          new ApplyWait(
+              reads, reached ? 0 : position.index(), position.term(), ReadStrategy.QUORUM));
+      if (reached) {
+        meter.recordTests(reads.batch().getCount(), 0);
       } else {
-        applyWaits.add(new ApplyWait(List.of(read), conflictIndex, ReadStrategy.QUORUM, position));
+        conflicts.offerReads(reads, position.index());
       }
     }
     return true;
-  }
-
-  private void resolveApplyWait(ApplyWait wait, AppliedState state) {
-    LogPosition position = wait.quorumPosition();
-    if (position == null) {
-      for (PendingRead read : wait.reads()) {
-        if (!read.isCompleted()) {
-          applier.queueRead(read, wait.strategy());
-        }
-      }
-      return;
-    }
-    // A conflict test may rest on the applied state, which the conflicting entry has changed.
-    LogWait retest = new LogWait(wait.reads(), position, true);
-    if (!resolveLogWait(retest, state)) {
-      logWaits.addLast(retest);
-    }
   }
 }

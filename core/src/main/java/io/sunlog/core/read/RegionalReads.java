@@ -1,6 +1,7 @@
 package io.sunlog.core.read;
 
 import io.sunlog.core.apply.Applier;
+import io.sunlog.core.execution.SelectedQueries;
 import io.sunlog.core.host.LocalState;
 import io.sunlog.core.host.ReplicaContext;
 import io.sunlog.core.host.Timeouts;
@@ -11,13 +12,16 @@ import io.sunlog.core.log.GrantTable;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.quorum.Membership;
-import io.sunlog.core.request.Outcome;
-import io.sunlog.core.request.PendingRead;
+import io.sunlog.core.request.QueryBatch;
 import io.sunlog.core.tuning.ReadStrategy;
+import io.sunlog.statemachine.StateMachine;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Offers reads of granted scopes to their holders, where that is faster than a round.
@@ -32,32 +36,9 @@ final class RegionalReads {
 
   private static final int MAX_ROUND_COUNT = 1024;
 
-  private record OwnRead(PendingRead read, byte[] query, LogPosition grant) {}
-
-  private record OutgoingRead(int holder, Message.RegionalRead message) {}
+  private record OwnRead(SelectedQueries queries, LogPosition grant) {}
 
   private record Round(long number, long startNanos, List<OwnRead> reads) {}
-
-  /** A peer's read, which is answered at most once. */
-  private record PeerRead(
-      ReplicaContext context, int gateway, long gatewayBootId, Message.RegionalRead message)
-      implements PendingRead {
-    @Override
-    public byte[] getQuery() {
-      return message.query();
-    }
-
-    @Override
-    public boolean isCompleted() {
-      return false;
-    }
-
-    @Override
-    public void complete(Outcome outcome) {
-      context.sendMessage(
-          gateway, new Message.ProxyReply(gatewayBootId, message.requestId(), outcome));
-    }
-  }
 
   private final ReplicaContext context;
   private final LocalState local;
@@ -65,7 +46,7 @@ final class RegionalReads {
   private final Leases leases;
   private final LeaseHolder holder;
   private final ArrayDeque<Round> rounds = new ArrayDeque<>();
-  private final List<OutgoingRead> outgoingReads = new ArrayList<>();
+  private final NeighborReads neighborReads;
   private List<OwnRead> newReads = new ArrayList<>();
   private long lastRound;
 
@@ -74,29 +55,41 @@ final class RegionalReads {
       LocalState local,
       Applier applier,
       Leases leases,
-      LeaseHolder holder) {
+      LeaseHolder holder,
+      NeighborReads neighborReads) {
     this.context = context;
     this.local = local;
     this.applier = applier;
     this.leases = leases;
     this.holder = holder;
+    this.neighborReads = neighborReads;
   }
 
-  /** Offers the gateway's request {@code requestId}, whose round takes {@code roundNanos}. */
-  void offerRead(long requestId, PendingRead read, long roundNanos) {
-    byte[] query = read.getQuery();
+  /** Offers the queries of {@code batch}, whose round takes {@code roundNanos}. */
+  void offerBatch(QueryBatch batch, long roundNanos) {
     GrantTable grants = local.log().getGrants();
     long term = local.terms().getTerm();
-    if (query == null
-        || grants.getGrants(term).isEmpty()
-        || !applier.getPolicy().allowsStrategy(ReadStrategy.REGIONAL)) {
+    if (grants.getGrants(term).isEmpty()
+        || !applier.getPolicy().allowsStrategy(ReadStrategy.REGIONAL)
+        || !applier.getQueries().acceptsOptionalWork()) {
       return;
     }
-    Grant grant = grants.findByScope(term, applier.getQueryScope(query));
-    if (grant == null
-        || !holder.canReachHolder(grant)
+    Map<Grant, BitSet> slotsByGrant = new LinkedHashMap<>();
+    for (int slot = 0; slot < batch.getScopeCount(); slot++) {
+      long scope = batch.getScope(slot);
+      Grant grant = scope == StateMachine.GLOBAL_SCOPE ? null : grants.findByScope(term, scope);
+      if (grant != null) {
+        slotsByGrant.computeIfAbsent(grant, _ -> new BitSet()).set(slot);
+      }
+    }
+    slotsByGrant.forEach(
+        (grant, slots) -> offerReads(new SelectedQueries(batch, slots), grant, roundNanos));
+  }
+
+  private void offerReads(SelectedQueries reads, Grant grant, long roundNanos) {
+    if (!holder.canReachHolder(grant)
         || !leases.confirmsGrantAsGateway(
-            grant.getPosition(), read.getCallerTime(), applier.getPolicy().leaseMode())) {
+            grant.getPosition(), reads.batch().getCallerTime(), applier.getPolicy().leaseMode())) {
       return;
     }
     boolean own = holder.isOwnGrant(grant);
@@ -107,17 +100,13 @@ final class RegionalReads {
       return;
     }
     if (own) {
-      newReads.add(new OwnRead(read, query, grant.getPosition()));
+      newReads.add(new OwnRead(reads, grant.getPosition()));
     } else {
-      outgoingReads.add(
-          new OutgoingRead(
-              partner, new Message.RegionalRead(requestId, grant.getPosition(), query)));
+      neighborReads.sendReads(partner, grant.getPosition(), reads);
     }
   }
 
   void flush() {
-    outgoingReads.forEach(read -> context.sendMessage(read.holder(), read.message()));
-    outgoingReads.clear();
     if (!newReads.isEmpty()) {
       startRound();
     }
@@ -167,15 +156,10 @@ final class RegionalReads {
       for (OwnRead read : round.reads()) {
         if (round.number() == confirmation.round()
             && Arrays.binarySearch(confirmation.grants(), read.grant().index()) >= 0) {
-          holder.executeRead(read.read(), read.query(), read.grant());
+          holder.offerReads(read.queries(), read.grant());
         }
       }
     }
-  }
-
-  void handlePeerRead(int sender, long senderBootId, Message.RegionalRead message) {
-    holder.executeRead(
-        new PeerRead(context, sender, senderBootId, message), message.query(), message.grant());
   }
 
   void advanceTime() {

@@ -1,6 +1,6 @@
 package io.sunlog.core.read;
 
-import io.sunlog.core.request.PendingRead;
+import io.sunlog.core.execution.SelectedQueries;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -10,7 +10,7 @@ import java.util.List;
  * @param leased those for which the gateway has confirmed its term lease
  * @param clockFree those that only a rule without clocks may serve
  */
-record RoundReads(List<PendingRead> leased, List<PendingRead> clockFree) {
+record RoundReads(List<SelectedQueries> leased, List<SelectedQueries> clockFree) {
   RoundReads() {
     this(new ArrayList<>(), new ArrayList<>());
   }

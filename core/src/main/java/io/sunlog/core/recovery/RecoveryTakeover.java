@@ -101,7 +101,7 @@ public final class RecoveryTakeover {
   private void applyRecoveryEntry() {
     if (local.terms().getTerm() != term) {
       step = Step.NONE;
-    } else if (applier.isIdle() && applier.getAppliedIndex() == log.getLastIndex()) {
+    } else if (applier.getAppliedIndex() == log.getLastIndex()) {
       LogPosition last = log.getLastPosition();
       applier.applyRecoveryEntry(
           LogEntry.create(

@@ -17,7 +17,8 @@ public interface ResultSink {
 
   /**
    * Returns a function that queues a task on the thread that consumes the outcomes, or null. A busy
-   * replica executes the batch's queries there, if the state machine allows it.
+   * replica executes the batch's queries there, if the state machine allows it. The function must
+   * not throw.
    */
   default @Nullable Consumer<Runnable> getQueryRunner() {
     return null;

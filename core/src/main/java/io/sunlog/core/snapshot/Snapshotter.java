@@ -82,17 +82,18 @@ public final class Snapshotter {
 
   /** Captures or saves a snapshot if one is due. The caller has just applied entries. */
   public void saveSnapshotIfDue() {
-    if (captured == null && !saving && applier.isIdle() && isSnapshotDue()) {
-
-      captured =
-          new DiskRequest.SaveSnapshot(
-              applier.getState().getPrefix().position(), applier.captureSnapshot());
-      capturedAppliedBytes = applier.getAppliedBytes();
+    if (!saving && isSnapshotDue()) {
+      saving = true;
+      applier.captureSnapshot(
+          snapshot -> {
+            captured =
+                new DiskRequest.SaveSnapshot(applier.getState().getPrefix().position(), snapshot);
+            capturedAppliedBytes = applier.getAppliedBytes();
+          });
     }
     if (captured != null && local.disk().getFeed().isWrittenThrough(captured.position().index())) {
       context.submitDiskRequest(captured);
       captured = null;
-      saving = true;
     }
   }
 

@@ -20,6 +20,11 @@ import java.util.SplittableRandom;
 /** The empty log and the applier of a replica that has no peers and no disk. */
 public record ApplierFixture(ReplicaContext context, ReplicatedLog log, Applier applier) {
   public static ApplierFixture createFixture(EchoStateMachine stateMachine) {
+    return createFixture(stateMachine, BatchExecutor.NONE);
+  }
+
+  public static ApplierFixture createFixture(
+      EchoStateMachine stateMachine, BatchExecutor executor) {
     Membership membership = new Membership(List.of(new Membership.Member("only-1", "only")));
     ReplicaOptions options =
         new ReplicaOptions(membership, 0, 1, TuningPolicy.AUTOMATIC, Limits.DEFAULT);
@@ -31,7 +36,7 @@ public record ApplierFixture(ReplicaContext context, ReplicatedLog log, Applier 
     return new ApplierFixture(
         context,
         local.log(),
-        new Applier(context, local, state, stateMachine, BatchExecutor.NONE, (_, _, _) -> {}));
+        new Applier(context, local, state, stateMachine, executor, new Applier.Listener() {}));
   }
 
   private static final class IgnoredEffects implements Effects {

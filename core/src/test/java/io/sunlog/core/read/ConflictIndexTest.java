@@ -2,15 +2,22 @@ package io.sunlog.core.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sunlog.core.apply.Applier;
 import io.sunlog.core.apply.ApplierFixture;
 import io.sunlog.core.apply.EchoStateMachine;
+import io.sunlog.core.apply.ManualExecutor;
+import io.sunlog.core.clock.ClockReading;
+import io.sunlog.core.execution.SelectedQueries;
+import io.sunlog.core.host.Timeouts;
 import io.sunlog.core.log.Payload;
+import io.sunlog.core.request.QueryBatch;
+import io.sunlog.core.request.ResultSink;
 import io.sunlog.statemachine.PendingCommands;
 import org.junit.jupiter.api.Test;
 
 class ConflictIndexTest {
   private static final int BACKLOG_ENTRY_COUNT = 10_000;
-  private static final int READ_COUNT = 100_000;
+  private static final int BATCH_SIZE = 100;
   private static final byte[] QUERY = {};
 
   /** Counts its conflict tests, which all find none. */
@@ -36,27 +43,74 @@ class ConflictIndexTest {
     }
   }
 
-  @Test
-  void manyReadsOfALongBacklogTakeBoundedWorkAndAreTreatedAsConflicting() {
-    CountingStateMachine stateMachine = new CountingStateMachine();
-    ApplierFixture fixture = ApplierFixture.createFixture(stateMachine);
+  private final CountingStateMachine stateMachine = new CountingStateMachine();
+  private final ManualExecutor executor = new ManualExecutor();
+  private final ApplierFixture fixture = ApplierFixture.createFixture(stateMachine, executor);
+  private final Applier applier = fixture.applier();
+  private final ConflictIndex conflicts = new ConflictIndex(fixture.log(), applier, (_, _) -> {});
+
+  ConflictIndexTest() {
     for (int count = 0; count < BACKLOG_ENTRY_COUNT; count++) {
       fixture.log().appendNew(1, new Payload.ScheduledCommand(new byte[1]));
     }
-    ConflictIndex conflicts = new ConflictIndex(fixture.log(), fixture.applier());
+  }
 
-    conflicts.renewBudget();
-    assertThat(conflicts.findLastConflict(QUERY, BACKLOG_ENTRY_COUNT))
-        .isEqualTo(ConflictIndex.NO_CONFLICT);
-    for (int count = 0; count < READ_COUNT; count++) {
-      conflicts.findLastConflict(QUERY, BACKLOG_ENTRY_COUNT);
+  @Test
+  void manyReadsOfALongBacklogTakeBoundedWorkAndAreTreatedAsConflicting() {
+    SelectedQueries first = offerReads();
+    for (int count = 0; count < 1000; count++) {
+      offerReads();
     }
-    assertThat(conflicts.findLastConflict(QUERY, BACKLOG_ENTRY_COUNT))
-        .isEqualTo(BACKLOG_ENTRY_COUNT);
-    assertThat(stateMachine.testCount).isLessThan(READ_COUNT / 10);
+    SelectedQueries last = offerReads();
+    finishQueuedWork();
 
-    conflicts.renewBudget();
-    assertThat(conflicts.findLastConflict(QUERY, BACKLOG_ENTRY_COUNT))
-        .isEqualTo(ConflictIndex.NO_CONFLICT);
+    assertThat(first.isCompleted()).isTrue();
+    assertThat(last.isCompleted()).isFalse();
+    assertThat(stateMachine.testCount).isLessThan(100 * BATCH_SIZE);
+
+    SelectedQueries later = offerReads();
+    finishQueuedWork();
+    assertThat(later.isCompleted()).isTrue();
+  }
+
+  @Test
+  void delayInTheQueueSuspendsTestsTemporarily() {
+    offerReads();
+    applier.executeQueuedWork();
+    setTimeMillis(60);
+    SelectedQueries duringDelay = offerReads();
+    finishQueuedWork();
+    SelectedQueries afterDelay = offerReads();
+    finishQueuedWork();
+
+    assertThat(duringDelay.isCompleted()).isFalse();
+    assertThat(afterDelay.isCompleted()).isFalse();
+    assertThat(stateMachine.testCount).isEqualTo(BATCH_SIZE);
+
+    setTimeMillis(300);
+    SelectedQueries later = offerReads();
+    finishQueuedWork();
+    assertThat(later.isCompleted()).isTrue();
+  }
+
+  private SelectedQueries offerReads() {
+    QueryBatch.Builder builder = new QueryBatch.Builder();
+    for (int count = 0; count < BATCH_SIZE; count++) {
+      builder.addQuery(QUERY, stateMachine.getQueryScope(QUERY));
+    }
+    SelectedQueries reads = new SelectedQueries(builder.buildBatch(null, ResultSink.NONE), null);
+    conflicts.offerReads(reads, BACKLOG_ENTRY_COUNT);
+    return reads;
+  }
+
+  private void finishQueuedWork() {
+    applier.executeQueuedWork();
+    executor.runBatches();
+    applier.pollBackgroundWork();
+  }
+
+  private void setTimeMillis(long millis) {
+    long nanos = millis * Timeouts.MILLISECOND;
+    fixture.context().advanceClocks(new ClockReading(nanos, nanos));
   }
 }

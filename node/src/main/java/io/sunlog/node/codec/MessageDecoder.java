@@ -81,7 +81,10 @@ final class MessageDecoder {
               LeaseCodec.readGrantIndexes(reader));
       case MessageTags.REGIONAL_READ ->
           new Message.RegionalRead(
-              reader.readVarLong("requestId"), readPosition(), reader.readBytes("query"));
+              reader.readVarLong("requestId"),
+              readPosition(),
+              RegionalReadCodec.readQueries(reader));
+      case MessageTags.REGIONAL_REPLY -> RegionalReadCodec.readReply(reader);
       case MessageTags.RELEASE_REQUEST ->
           new Message.ReleaseRequest(readTerm(), LeaseCodec.readGrantIndexes(reader));
       case MessageTags.RELEASE ->

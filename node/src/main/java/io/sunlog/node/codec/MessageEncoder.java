@@ -46,7 +46,11 @@ final class MessageEncoder {
         writer.writeByte(MessageTags.REGIONAL_READ);
         writer.writeVarLong(read.requestId());
         writePosition(read.grant());
-        writer.writeBytes(read.query());
+        RegionalReadCodec.writeQueries(read.queries(), writer);
+      }
+      case Message.RegionalReply reply -> {
+        writer.writeByte(MessageTags.REGIONAL_REPLY);
+        RegionalReadCodec.writeReply(reply, writer);
       }
       case Message.ReleaseRequest request -> {
         writer.writeByte(MessageTags.RELEASE_REQUEST);

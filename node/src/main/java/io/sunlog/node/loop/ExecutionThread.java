@@ -1,40 +1,77 @@
 package io.sunlog.node.loop;
 
 import io.sunlog.core.host.BatchExecutor;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
 
-/** Runs a busy replica's state machine beside the protocol thread. See journal/capacity.md. */
+/** Runs a busy replica's state machine beside the protocol thread, and any other's on it. */
 final class ExecutionThread implements BatchExecutor, AutoCloseable {
+  private static final long INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
+
+  private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
   private final ExecutorService executor =
       Executors.newSingleThreadExecutor(
           Thread.ofPlatform().name("sunlog-execution").daemon().factory());
-  private final long minOperationsPerSecond;
+  private final ExecutionPlacement placement;
   private final Runnable completionListener;
+  private final AtomicLong backgroundNanos = new AtomicLong();
+  private RunningBatch lastBatch = RunningBatch.DONE;
+  private long inlineNanos;
+  private long intervalStartNanos = System.nanoTime();
+  private long intervalStartCpuNanos;
 
-  ExecutionThread(long minOperationsPerSecond, Runnable completionListener) {
-    this.minOperationsPerSecond = minOperationsPerSecond;
+  ExecutionThread(int busyExecutionPercent, Runnable completionListener) {
+    placement = new ExecutionPlacement(busyExecutionPercent);
     this.completionListener = completionListener;
   }
 
   @Override
-  public boolean acceptsBatches(long operationsPerSecond) {
-    return operationsPerSecond >= minOperationsPerSecond;
-  }
-
-  @Override
-  public RunningBatch startBatch(Runnable batch) {
-    CompletableFuture<Void> completion = CompletableFuture.runAsync(batch, executor);
+  public RunningBatch startBatch(Batch batch) {
+    long startNanos = System.nanoTime();
+    if (startNanos - intervalStartNanos >= INTERVAL_NANOS) {
+      finishInterval(startNanos);
+    }
+    if (!placement.isInBackground() && lastBatch.isDone()) {
+      lastBatch.awaitCompletion();
+      batch.runBatch(false);
+      inlineNanos += System.nanoTime() - startNanos;
+      return RunningBatch.DONE;
+    }
+    CompletableFuture<Void> completion =
+        CompletableFuture.runAsync(() -> runInBackground(batch), executor);
     var _ = completion.whenComplete((_, _) -> completionListener.run());
-    return new SubmittedBatch(completion);
+    lastBatch = new SubmittedBatch(completion);
+    return lastBatch;
   }
 
-  /** Waits for the running batch, and ends the thread. */
+  /** Waits for the queued batches, and ends the thread. */
   @Override
   public void close() {
     executor.close();
+  }
+
+  private void runInBackground(Batch batch) {
+    long startNanos = System.nanoTime();
+    batch.runBatch(true);
+    backgroundNanos.addAndGet(System.nanoTime() - startNanos);
+  }
+
+  private void finishInterval(long nowNanos) {
+    long cpuNanos = threads.getCurrentThreadCpuTime();
+    long batchNanos = backgroundNanos.getAndSet(0);
+    placement.recordInterval(
+        nowNanos - intervalStartNanos,
+        inlineNanos + batchNanos,
+        cpuNanos - intervalStartCpuNanos + batchNanos);
+    inlineNanos = 0;
+    intervalStartNanos = nowNanos;
+    intervalStartCpuNanos = cpuNanos;
   }
 
   private record SubmittedBatch(CompletableFuture<Void> completion) implements RunningBatch {

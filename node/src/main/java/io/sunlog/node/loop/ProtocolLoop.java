@@ -120,8 +120,7 @@ public final class ProtocolLoop {
             return !stopping && !flushRequested && diskEvents.isEmpty() && requests.isEmpty();
           }
         };
-    this.executionThread =
-        new ExecutionThread(limits.backgroundOperationsPerSecond(), this::requestFlush);
+    this.executionThread = new ExecutionThread(limits.busyExecutionPercent(), this::requestFlush);
     Ports ports = new Ports();
     this.transport = new Transport(options, eventLoop, ports, lastFlushNanos);
     try {

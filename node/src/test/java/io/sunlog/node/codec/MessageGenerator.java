@@ -98,7 +98,14 @@ final class MessageGenerator {
                 random.ints(3, 0, 999).toArray())),
         new Message.GrantProbe(nextCount(), nextCount(), nextIndexes()),
         new Message.GrantConfirmation(random.nextLong(), nextCount(), nextIndexes()),
-        new Message.RegionalRead(nextCount(), nextPosition(), nextBytes()),
+        new Message.RegionalRead(nextCount(), nextPosition(), List.of(nextBytes(), nextBytes())),
+        new Message.RegionalReply(
+            random.nextLong(),
+            nextCount(),
+            new int[] {random.nextInt(1024)},
+            List.of(
+                new Outcome.Answered(
+                    nextCount(), ReadStrategy.REGIONAL, nextCount(), nextBytes()))),
         new Message.ReleaseRequest(nextCount(), nextIndexes()),
         new Message.Release(nextCount(), nextIndexes()),
         new Message.ReadProbe(

@@ -25,6 +25,7 @@ final class ClockFaults {
           Message.GrantProbe.class,
           Message.GrantConfirmation.class,
           Message.RegionalRead.class,
+          Message.RegionalReply.class,
           Message.ReleaseRequest.class,
           Message.Propose.class);
 

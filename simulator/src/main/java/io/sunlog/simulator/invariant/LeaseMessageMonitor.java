@@ -2,8 +2,6 @@ package io.sunlog.simulator.invariant;
 
 import io.sunlog.core.host.ProtocolEvent;
 import io.sunlog.core.message.Message;
-import io.sunlog.core.request.Outcome;
-import io.sunlog.core.tuning.ReadStrategy;
 
 /** Passes what one start of a replica does with leases to the monitors that span replicas. */
 final class LeaseMessageMonitor {
@@ -52,12 +50,8 @@ final class LeaseMessageMonitor {
           propose.proposals().forEach(proposal -> grants.observeProposal(self, bootId, proposal));
       case Message.Release release ->
           grants.observeReleases(self, bootId, release.term(), release.grants());
-      case Message.ProxyReply reply ->
-          coverage.countState(
-              reply.outcome() instanceof Outcome.Answered answer
-                      && answer.strategy() == ReadStrategy.REGIONAL
-                  ? RareState.REGIONAL_READ_THROUGH_NEIGHBOR
-                  : RareState.REQUEST_PROXIED);
+      case Message.RegionalReply _ -> coverage.countState(RareState.REGIONAL_READ_THROUGH_NEIGHBOR);
+      case Message.ProxyReply _ -> coverage.countState(RareState.REQUEST_PROXIED);
       default -> {}
     }
   }

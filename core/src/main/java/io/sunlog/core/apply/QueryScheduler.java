@@ -1,0 +1,108 @@
+package io.sunlog.core.apply;
+
+import io.sunlog.core.execution.CallbackQueue;
+import io.sunlog.core.execution.ConflictTest;
+import io.sunlog.core.execution.QueryTask;
+import io.sunlog.core.execution.SelectedQueries;
+import io.sunlog.core.execution.StateExecutor;
+import io.sunlog.core.host.ReplicaContext;
+import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.tuning.ReadStrategy;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Queues reads behind the entries that the {@link Applier} has queued, bounds their number, and
+ * tells when there is no capacity for optional work. See journal/execution-queue.md.
+ */
+public final class QueryScheduler {
+  /** Bounds the time for which reads delay entries, or the protocol thread if they run there. */
+  private static final int MAX_QUEUED_QUERY_COUNT = 8192;
+
+  /** A replica whose tasks take longer than this, from queueing to callback, is overloaded. */
+  private static final long MAX_DELAY_NANOS = 20 * Timeouts.MILLISECOND;
+
+  /** Optional work stays suspended for this long after such a delay. */
+  private static final long SUSPENSION_NANOS = 200 * Timeouts.MILLISECOND;
+
+  private final ReplicaContext context;
+  private final ExecutionQueue queue;
+  private final StateExecutor executor;
+  private final CallbackQueue callbacks;
+  private final LongSupplier logTimeBound;
+  private final ReplicaContext.Stopwatch sinceDelay;
+  private int queuedQueryCount;
+
+  QueryScheduler(
+      ReplicaContext context,
+      ExecutionQueue queue,
+      StateExecutor executor,
+      CallbackQueue callbacks,
+      LongSupplier logTimeBound) {
+    this.context = context;
+    this.queue = queue;
+    this.executor = executor;
+    this.callbacks = callbacks;
+    this.logTimeBound = logTimeBound;
+    sinceDelay = context.createStopwatch();
+  }
+
+  public boolean hasCapacity() {
+    return queuedQueryCount < MAX_QUEUED_QUERY_COUNT;
+  }
+
+  /** Returns whether to do work that only saves a read some latency, such as a conflict test. */
+  public boolean acceptsOptionalWork() {
+    recordDelay(queue.getDelayNanos());
+    return hasCapacity() && sinceDelay.hasElapsed(SUSPENSION_NANOS);
+  }
+
+  /** Answers {@code queries} from a state that has at least the queued entries. */
+  public void queueReads(SelectedQueries queries, ReadStrategy strategy) {
+    queueTask(queries, strategy, null, () -> {});
+  }
+
+  /** As {@link #queueReads}, for the queries that pass {@code test}. */
+  void queueTest(
+      SelectedQueries queries, ReadStrategy strategy, ConflictTest test, Runnable callback) {
+    queueTask(queries, strategy, test, callback);
+  }
+
+  private void queueTask(
+      SelectedQueries queries,
+      ReadStrategy strategy,
+      @Nullable ConflictTest test,
+      Runnable callback) {
+    long queueNanos = context.getNowNanos();
+    QueryTask.Permit permit =
+        new QueryTask.Permit(
+            queries,
+            strategy,
+            logTimeBound.getAsLong(),
+            test,
+            () -> {
+              recordDelay(context.getNowNanos() - queueNanos);
+              callback.run();
+            });
+    int queryCount = queries.batch().getCount();
+    queuedQueryCount += queryCount;
+    queue.addTask(
+        inBackground -> {
+          executor.answerQueries(permit, inBackground);
+          callbacks.addCallback(() -> releaseCapacity(queryCount));
+        });
+  }
+
+  private void releaseCapacity(int queryCount) {
+    if (!hasCapacity()) {
+      context.requestFlushBy(context.getNowNanos());
+    }
+    queuedQueryCount -= queryCount;
+  }
+
+  private void recordDelay(long delayNanos) {
+    if (delayNanos > MAX_DELAY_NANOS) {
+      sinceDelay.restart();
+    }
+  }
+}

@@ -1,0 +1,87 @@
+package io.sunlog.core.execution;
+
+import io.sunlog.core.log.CommandBatch;
+import io.sunlog.core.log.CommandCursor;
+import io.sunlog.statemachine.PendingCommands;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Commands that may be applied later, under ascending ids: a log's tail, or one grant's intents.
+ * They are indexed on demand, so a set without conflict tests costs nothing for each command. Only
+ * the owner of the {@link ExecutionState} uses it.
+ */
+public final class PendingSet {
+  private record NumberedBatch(long firstId, CommandBatch commands) {
+    long getLastId() {
+      return firstId + commands.getCommandCount() - 1;
+    }
+  }
+
+  private final ArrayDeque<NumberedBatch> indexedBatches = new ArrayDeque<>();
+  private final ArrayDeque<NumberedBatch> newBatches = new ArrayDeque<>();
+
+  /** The state to which {@link #commandsByStripe} belongs. A snapshot install replaces it. */
+  private @Nullable ExecutionState indexedState;
+
+  private @Nullable PendingCommands[] commandsByStripe = {};
+
+  /** Adds the commands of {@code batch} under consecutive ids from {@code firstId}. */
+  public void addBatch(long firstId, CommandBatch batch) {
+    newBatches.addLast(new NumberedBatch(firstId, batch));
+  }
+
+  /** Removes the batches that end at or before {@code throughId}. */
+  public void removeThrough(long throughId) {
+    while (!indexedBatches.isEmpty() && indexedBatches.getFirst().getLastId() <= throughId) {
+      removeCommands(Objects.requireNonNull(indexedState), indexedBatches.removeFirst());
+    }
+    while (!newBatches.isEmpty() && newBatches.getFirst().getLastId() <= throughId) {
+      newBatches.removeFirst();
+    }
+  }
+
+  /**
+   * Returns the commands for each stripe of {@code state}, with null for none. A stripe's lock
+   * guards its element.
+   */
+  @Nullable PendingCommands[] indexCommands(ExecutionState state) {
+    if (!state.equals(indexedState)) {
+      indexedState = state;
+      commandsByStripe = new PendingCommands[state.getLocks().getStripeCount()];
+      indexedBatches.reversed().forEach(newBatches::addFirst);
+      indexedBatches.clear();
+    }
+    for (NumberedBatch batch = newBatches.poll(); batch != null; batch = newBatches.poll()) {
+      addCommands(state, batch);
+      indexedBatches.addLast(batch);
+    }
+    return commandsByStripe;
+  }
+
+  private void addCommands(ExecutionState state, NumberedBatch batch) {
+    for (CommandCursor cursor = batch.commands().openCursor(); cursor.moveToNext(); ) {
+      byte[] command = cursor.copyCommand();
+      ScopeLocks.Stripe stripe = state.findStripe(batch.commands(), cursor);
+      synchronized (stripe) {
+        PendingCommands commands = commandsByStripe[stripe.number];
+        if (commands == null) {
+          commands = state.getStateMachine().createPendingCommands();
+          commandsByStripe[stripe.number] = commands;
+        }
+        commands.addCommand(batch.firstId() + cursor.getOrdinal(), command);
+      }
+    }
+  }
+
+  private void removeCommands(ExecutionState state, NumberedBatch batch) {
+    for (CommandCursor cursor = batch.commands().openCursor(); cursor.moveToNext(); ) {
+      ScopeLocks.Stripe stripe = state.findStripe(batch.commands(), cursor);
+      synchronized (stripe) {
+        Objects.requireNonNull(commandsByStripe[stripe.number])
+            .removeCommand(batch.firstId() + cursor.getOrdinal());
+      }
+    }
+  }
+}

@@ -1,0 +1,155 @@
+package io.sunlog.core.execution;
+
+import static io.sunlog.core.support.Invariants.checkInvariant;
+import static io.sunlog.statemachine.PendingCommands.NO_CONFLICT;
+
+import io.sunlog.core.request.Outcome;
+import io.sunlog.core.request.QueryBatch;
+import io.sunlog.core.request.ResultBatch;
+import io.sunlog.core.tuning.ReadStrategy;
+import io.sunlog.statemachine.PendingCommands;
+import io.sunlog.statemachine.StateMachine;
+import java.util.BitSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers queries from a state that is recent enough for them, or from any later one. The state's
+ * owner creates and starts it.
+ */
+public final class QueryTask {
+  private static final byte[] NO_RESULT = {};
+
+  /**
+   * Permission to answer {@code queries}, apart from those that fail {@code test}.
+   *
+   * @param logTimeMillis as in {@link Outcome.Answered}
+   * @param callback runs on the protocol thread after the task
+   */
+  public record Permit(
+      SelectedQueries queries,
+      ReadStrategy strategy,
+      long logTimeMillis,
+      @Nullable ConflictTest test,
+      Runnable callback) {}
+
+  private final Permit permit;
+  private final QueryBatch batch;
+  private final ExecutionState state;
+  private final long startIndex;
+  private final CallbackQueue callbacks;
+  private final @Nullable PendingCommands[] commandsByStripe;
+  private final BitSet positions;
+  private final ResultBatch results;
+
+  /** {@code appliedIndex} is the last index that {@code state} has applied. */
+  public QueryTask(
+      Permit permit, ExecutionState state, long appliedIndex, CallbackQueue callbacks) {
+    this.permit = permit;
+    this.state = state;
+    this.callbacks = callbacks;
+    startIndex = appliedIndex;
+    batch = permit.queries().batch();
+    ConflictTest test = permit.test();
+    commandsByStripe =
+        test != null && test.hasPendingCommands()
+            ? test.getCommands().indexCommands(state)
+            : new PendingCommands[0];
+    positions = batch.getResults().copyUnansweredPositions();
+    results = new ResultBatch(positions.cardinality());
+  }
+
+  /**
+   * Runs the task. If {@code mayDelegate}, and the state machine and the batch's sink allow it, it
+   * passes the queries that have a scope to the sink's thread.
+   */
+  public void startTask(boolean mayDelegate) {
+    Consumer<Runnable> runner =
+        mayDelegate && !positions.isEmpty() && state.getStateMachine().supportsConcurrentQueries()
+            ? batch.getResults().getSink().getQueryRunner()
+            : null;
+    if (runner == null) {
+      answerRemainingQueries();
+      return;
+    }
+    answerGlobalQueries();
+    runner.accept(
+        () -> {
+          try {
+            answerRemainingQueries();
+          } catch (RuntimeException | Error e) {
+            callbacks.addCallback(
+                () -> {
+                  throw e;
+                });
+          }
+        });
+  }
+
+  private void answerGlobalQueries() {
+    for (int slot = 0; slot < batch.getScopeCount(); slot++) {
+      if (batch.getScope(slot) != StateMachine.GLOBAL_SCOPE) {
+        continue;
+      }
+      for (int position = 0; position < batch.getCount(); position++) {
+        if (batch.getScopeSlot(position) == slot && positions.get(position)) {
+          positions.clear(position);
+          answerQuery(position);
+        }
+      }
+    }
+  }
+
+  private void answerRemainingQueries() {
+    for (int position = positions.nextSetBit(0);
+        position >= 0;
+        position = positions.nextSetBit(position + 1)) {
+      answerQuery(position);
+    }
+    batch.getResults().deliverResults(results);
+    callbacks.addCallback(permit.callback());
+  }
+
+  private void answerQuery(int position) {
+    ConflictTest test = permit.test();
+    if (!permit.queries().containsPosition(position)
+        || (test != null && test.retainConflict(position))) {
+      return;
+    }
+    byte[] query = batch.getQuery(position);
+    long scope = batch.getScope(batch.getScopeSlot(position));
+    ScopeLocks.Stripe stripe = state.getLocks().getStripe(scope);
+    long conflictId;
+    long index;
+    byte[] result = NO_RESULT;
+    // The verdict, the result and its index must all come from the same state.
+    synchronized (stripe) {
+      checkInvariant(
+          stripe.lastIndex != ScopeLocks.INCOMPLETE, "a query's scope has a failed command");
+      conflictId = findConflict(query, scope, stripe);
+      if (conflictId == NO_CONFLICT && query != null) {
+        result = state.getStateMachine().executeQuery(query);
+      }
+      index = Math.max(startIndex, stripe.lastIndex);
+    }
+    if (test != null) {
+      test.recordVerdict(position, batch.getCount(), conflictId);
+    }
+    if (conflictId == NO_CONFLICT) {
+      results.addOutcome(
+          position, new Outcome.Answered(index, permit.strategy(), permit.logTimeMillis(), result));
+    }
+  }
+
+  private long findConflict(byte @Nullable [] query, long scope, ScopeLocks.Stripe stripe) {
+    ConflictTest test = permit.test();
+    if (test == null || !test.hasPendingCommands()) {
+      return NO_CONFLICT;
+    }
+    if (query == null || scope == StateMachine.GLOBAL_SCOPE) {
+      return test.getThroughId();
+    }
+    PendingCommands commands = commandsByStripe[stripe.number];
+    return commands == null ? NO_CONFLICT : commands.findConflict(query, test.getThroughId());
+  }
+}

@@ -1,0 +1,116 @@
+package io.sunlog.core.read;
+
+import io.sunlog.core.apply.Applier;
+import io.sunlog.core.execution.SelectedQueries;
+import io.sunlog.core.host.ReplicaContext;
+import io.sunlog.core.lease.LeaseHolder;
+import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.message.Message;
+import io.sunlog.core.request.Outcome;
+import io.sunlog.core.request.QueryBatch;
+import io.sunlog.core.request.ResultBatch;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.SequencedMap;
+import org.agrona.collections.IntArrayList;
+
+/** Carries regional reads from a gateway to another replica that holds their grant, and back. */
+final class NeighborReads {
+  /** Exceeds the encoded size of a query or an answer, without its bytes. */
+  private static final int OVERHEAD_BYTES = 32;
+
+  /** {@code positions} has the position in {@code batch} of each query of the message. */
+  private record SentReads(QueryBatch batch, int[] positions) {}
+
+  private final ReplicaContext context;
+  private final Applier applier;
+  private final LeaseHolder holder;
+  private final SequencedMap<Long, SentReads> sentReads = new LinkedHashMap<>();
+  private long lastRequestId;
+
+  NeighborReads(ReplicaContext context, Applier applier, LeaseHolder holder) {
+    this.context = context;
+    this.applier = applier;
+    this.holder = holder;
+  }
+
+  /** Sends {@code reads} to {@code peer}. This replica has confirmed {@code grant} for them. */
+  void sendReads(int peer, LogPosition grant, SelectedQueries reads) {
+    QueryBatch batch = reads.batch();
+    for (int position = 0; position < batch.getCount(); ) {
+      IntArrayList positions = new IntArrayList();
+      List<byte[]> queries = new ArrayList<>();
+      for (int sizeBytes = 0;
+          position < batch.getCount() && sizeBytes < context.getLimits().maxBatchBytes();
+          position++) {
+        if (reads.containsPosition(position)) {
+          byte[] query = Objects.requireNonNull(batch.getQuery(position));
+          positions.addInt(position);
+          queries.add(query);
+          sizeBytes += OVERHEAD_BYTES + query.length;
+        }
+      }
+      if (!queries.isEmpty()) {
+        sentReads.put(++lastRequestId, new SentReads(batch, positions.toIntArray()));
+        context.sendMessage(peer, new Message.RegionalRead(lastRequestId, grant, queries));
+      }
+    }
+  }
+
+  void handleReads(int sender, long senderBootId, Message.RegionalRead message) {
+    QueryBatch.Builder builder = new QueryBatch.Builder();
+    for (byte[] query : message.queries()) {
+      builder.addQuery(query, applier.getQueryScope(query));
+    }
+    QueryBatch batch =
+        builder.buildBatch(
+            null,
+            applier.createProtocolSink(
+                results -> sendAnswers(sender, senderBootId, message.requestId(), results)));
+    holder.offerReads(new SelectedQueries(batch, null), message.grant());
+  }
+
+  void handleReply(Message.RegionalReply reply) {
+    SentReads sent =
+        reply.gatewayBootId() == context.getBootId() ? sentReads.get(reply.requestId()) : null;
+    if (sent == null) {
+      return;
+    }
+    ResultBatch results = new ResultBatch(reply.offsets().length);
+    for (int answer = 0; answer < reply.offsets().length; answer++) {
+      if (reply.offsets()[answer] >= sent.positions().length) {
+        return;
+      }
+      results.addOutcome(sent.positions()[reply.offsets()[answer]], reply.answers().get(answer));
+    }
+    sent.batch().getResults().deliverResults(results);
+  }
+
+  /** Every batch is completed within the request timeout, which bounds the sent reads. */
+  void dropCompletedReads() {
+    while (!sentReads.isEmpty()
+        && sentReads.firstEntry().getValue().batch().getResults().isCompleted()) {
+      sentReads.pollFirstEntry();
+    }
+  }
+
+  private void sendAnswers(int gateway, long gatewayBootId, long requestId, ResultBatch results) {
+    for (int next = 0; next < results.getCount(); ) {
+      IntArrayList offsets = new IntArrayList();
+      List<Outcome.Answered> answers = new ArrayList<>();
+      for (int sizeBytes = 0;
+          next < results.getCount() && sizeBytes < context.getLimits().maxBatchBytes();
+          next++) {
+        Outcome.Answered answer = (Outcome.Answered) results.getOutcome(next);
+        offsets.addInt(results.getPosition(next));
+        answers.add(answer);
+        sizeBytes += OVERHEAD_BYTES + answer.result().length;
+      }
+      context.sendMessage(
+          gateway,
+          new Message.RegionalReply(gatewayBootId, requestId, offsets.toIntArray(), answers));
+    }
+  }
+}
