@@ -8,8 +8,10 @@ import io.sunlog.bench.topology.Topology;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** Cuts, delays, caps and heals the links of a running local cluster, through its relay. */
@@ -71,6 +73,21 @@ public final class LinkControl {
   /** Returns the relay's traffic and lateness. */
   public RelayStatistics getRelayStatistics() throws IOException {
     return relay.getStatistics();
+  }
+
+  /** Returns the TCP payload that replicas have sent to replicas of other regions so far. */
+  public long countBytesBetweenRegions() throws IOException {
+    Map<String, String> regionById = new HashMap<>();
+    topology.replicas().forEach(replica -> regionById.put(replica.id(), replica.region()));
+    long byteCount = 0;
+    for (RelayStatistics.Traffic traffic : relay.getStatistics().traffic()) {
+      String senderRegion = regionById.get(traffic.sender());
+      String receiverRegion = regionById.get(traffic.receiver());
+      if (senderRegion != null && receiverRegion != null && !senderRegion.equals(receiverRegion)) {
+        byteCount += traffic.byteCount();
+      }
+    }
+    return byteCount;
   }
 
   /** Starts a new interval for {@link RelayStatistics#sinceReset}. */

@@ -156,8 +156,14 @@ final class DelayRelay implements AutoCloseable {
     connections.forEach(RelayConnection::resumeForwarding);
   }
 
-  RelayStatistics getStatistics() {
-    return LatenessRecorder.combineStatistics(recorders.values(), connections.size());
+  synchronized RelayStatistics getStatistics() {
+    List<RelayStatistics.Traffic> traffic = new ArrayList<>();
+    links.forEach(
+        (direction, link) ->
+            traffic.add(
+                new RelayStatistics.Traffic(
+                    direction.sender(), direction.receiver(), link.getSentBytes())));
+    return LatenessRecorder.combineStatistics(recorders.values(), connections.size(), traffic);
   }
 
   void resetStatistics() {

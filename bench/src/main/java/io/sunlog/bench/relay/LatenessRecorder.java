@@ -1,6 +1,7 @@
 package io.sunlog.bench.relay;
 
 import java.util.Collection;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.HdrHistogram.Histogram;
@@ -29,12 +30,15 @@ final class LatenessRecorder {
   }
 
   static RelayStatistics combineStatistics(
-      Collection<LatenessRecorder> recorders, int connectionCount) {
+      Collection<LatenessRecorder> recorders,
+      int connectionCount,
+      List<RelayStatistics.Traffic> traffic) {
     return new RelayStatistics(
         combineLateness(recorders, recorder -> recorder.total),
         combineLateness(recorders, recorder -> recorder.sinceReset),
         recorders.stream().mapToLong(LatenessRecorder::getByteCount).sum(),
-        connectionCount);
+        connectionCount,
+        traffic);
   }
 
   private static RelayStatistics.Lateness combineLateness(

@@ -2,11 +2,13 @@ package io.sunlog.bench.relay;
 
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.LongAdder;
 
 /** One direction between two parties. The control thread writes it and the event loops read it. */
 final class Link {
   private final long baseDelayNanos;
   private final double jitterFraction;
+  private final LongAdder sentBytes = new LongAdder();
   private volatile boolean cut;
   private volatile long extraDelayNanos;
   private volatile List<TransmitQueue> transmitQueues = List.of();
@@ -31,11 +33,16 @@ final class Link {
 
   /** Queues {@code byteCount} bytes at each capped end, and returns the longest queueing delay. */
   long enqueueBytes(int byteCount) {
+    sentBytes.add(byteCount);
     long delayNanos = 0;
     for (TransmitQueue queue : transmitQueues) {
       delayNanos = Math.max(delayNanos, queue.enqueueBytes(byteCount, System.nanoTime()));
     }
     return delayNanos;
+  }
+
+  long getSentBytes() {
+    return sentBytes.sum();
   }
 
   long drawDelayNanos() {

@@ -1,5 +1,7 @@
 package io.sunlog.bench.relay;
 
+import java.util.List;
+
 /**
  * The relay's traffic and precision.
  *
@@ -7,7 +9,14 @@ package io.sunlog.bench.relay;
  * @param sinceReset since the last reset
  */
 public record RelayStatistics(
-    Lateness total, Lateness sinceReset, long byteCount, int connectionCount) {
+    Lateness total,
+    Lateness sinceReset,
+    long byteCount,
+    int connectionCount,
+    List<Traffic> traffic) {
+  /** The bytes that one party has sent to another since the relay started. */
+  public record Traffic(String sender, String receiver, long byteCount) {}
+
   /**
    * How long after its due time the relay forwarded each chunk (the bytes of one socket read).
    * Chunks that a cut or a receiver's backpressure held back are not counted.

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param clockStartNanoTime the {@link System#nanoTime} value at which the first phase started
  * @param relayLateness null if the cluster is not local
  * @param serverCpuTime null if the cluster is not local
+ * @param bytesBetweenRegions null if the cluster is not local
  * @param errors failures outside the history, such as a replica that did not catch up
  * @param clockOffset the largest difference between the clocks of the load processes
  */
@@ -26,5 +27,6 @@ public record Measurements(
     Latency generatorLateness,
     RelayStatistics.@Nullable Lateness relayLateness,
     @Nullable Duration serverCpuTime,
+    @Nullable Long bytesBetweenRegions,
     List<String> errors,
     Duration clockOffset) {}

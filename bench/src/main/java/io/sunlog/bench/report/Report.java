@@ -28,6 +28,8 @@ public record Report(
     long leaderMoves,
     long quorumChanges,
     @JsonProperty("server_cpu_s_per_million_ops") @Nullable Double serverCpuSecondsPerMillionOps,
+    @Nullable Long bytesBetweenRegionsPerS,
+    @Nullable Long bytesBetweenRegionsPerWrite,
     double worstSecondP99Ms,
     List<HandoffReport> handoffs,
     List<FaultReport> faults,

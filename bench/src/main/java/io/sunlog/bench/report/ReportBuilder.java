@@ -95,6 +95,9 @@ public final class ReportBuilder {
         phases.stream().mapToLong(PhaseReport::leaderMoves).sum(),
         phases.stream().mapToLong(PhaseReport::quorumChanges).sum(),
         getCpuSecondsPerMillion(operationCount - unknownCount - failedCount),
+        divideBytesBetweenRegions(phases.stream().mapToDouble(PhaseReport::durationS).sum()),
+        divideBytesBetweenRegions(
+            phases.stream().mapToDouble(phase -> (double) phase.writes().count()).sum()),
         phases.stream().mapToDouble(PhaseReport::worstSecondP99Ms).max().orElse(0),
         buildHandoffs(),
         buildFaults(seconds),
@@ -131,6 +134,11 @@ public final class ReportBuilder {
       return null;
     }
     return Math.round(cpuTime.toMillis() * 1e4 / (double) answeredCount) / 10.0;
+  }
+
+  private @Nullable Long divideBytesBetweenRegions(double divisor) {
+    Long byteCount = measurements.bytesBetweenRegions();
+    return byteCount == null || divisor == 0 ? null : Math.round(byteCount.doubleValue() / divisor);
   }
 
   private List<FaultReport> buildFaults(List<Second> seconds) {

@@ -74,6 +74,8 @@ public final class ReportFiles {
     if (report.get("parameters") instanceof ObjectNode parameters) {
       parameters.putIfAbsent("without_clock_tokens", parameters.booleanNode(false));
     }
+    report.putIfAbsent("bytes_between_regions_per_s", report.nullNode());
+    report.putIfAbsent("bytes_between_regions_per_write", report.nullNode());
     DoubleNode unmeasured = DoubleNode.valueOf(Double.NaN);
     for (JsonNode latency : report.findParents("p99_ms")) {
       ((ObjectNode) latency).putIfAbsent("p999_ms", unmeasured);

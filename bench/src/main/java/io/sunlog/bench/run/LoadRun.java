@@ -217,6 +217,7 @@ final class LoadRun {
     if (local != null) {
       local.getLinks().resetRelayStatistics();
     }
+    long initialBytes = local == null ? 0 : local.getLinks().countBytesBetweenRegions();
     Duration initialCpuTime = cpuMeter == null ? Duration.ZERO : cpuMeter.getCpuTime();
     long clockStartNanoTime =
         regionalStart == null
@@ -247,6 +248,8 @@ final class LoadRun {
     }
     load.awaitCompletion();
     Duration cpuTime = cpuMeter == null ? null : cpuMeter.getCpuTime().minus(initialCpuTime);
+    Long bytesBetweenRegions =
+        local == null ? null : local.getLinks().countBytesBetweenRegions() - initialBytes;
     var relayLateness = local == null ? null : local.getLinks().getRelayStatistics().sinceReset();
     List<String> errors = new ArrayList<>(faults == null ? List.of() : faults.getErrors());
     errors.addAll(announcer.getErrors());
@@ -276,6 +279,7 @@ final class LoadRun {
         load.getLateness(),
         relayLateness,
         cpuTime,
+        bytesBetweenRegions,
         errors,
         Duration.ZERO);
   }

@@ -133,6 +133,7 @@ public final class PartMerger {
             .orElseThrow(),
         null,
         null,
+        null,
         parts.stream().flatMap(part -> part.errors().stream()).toList(),
         clockOffset);
   }

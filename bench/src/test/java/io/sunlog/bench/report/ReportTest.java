@@ -182,6 +182,17 @@ class ReportTest {
   }
 
   @Test
+  void dividesTheBytesBetweenRegionsByTheWrites() throws IOException {
+    recordOperation(OperationClass.READ, 40, 1, Completion.OK);
+    assertThat(buildReport(0.1).bytesBetweenRegionsPerWrite()).isNull();
+
+    recordOperation(OperationClass.SALE_WRITE, 40, 33, Completion.OK);
+    recordOperation(OperationClass.OTHER_WRITE, 40, 33, Completion.OK);
+
+    assertThat(buildReport(0.1).bytesBetweenRegionsPerWrite()).isEqualTo(2500);
+  }
+
+  @Test
   void separatesP999FromP99AndTheMaximum() throws IOException {
     for (int count = 0; count < 2000; count++) {
       int millis = count == 0 ? 900 : count < 10 ? 500 : 100;
@@ -282,7 +293,9 @@ class ReportTest {
     Files.writeString(
         file,
         Files.readString(file)
-            .replaceAll("\"(p999_ms|home_region|worst_second_(write|read)_p99_ms)\".*", ""));
+            .replaceAll(
+                "\"(p999_ms|bytes_between_regions_per_(s|write)|home_region|worst_second_(write|read)_p99_ms)\".*",
+                ""));
 
     Report report = ReportFiles.readReport(directory);
 
@@ -356,6 +369,7 @@ class ReportTest {
             lateness,
             null,
             Duration.ofSeconds(1),
+            5000L,
             List.of(),
             Duration.ZERO);
     return new ReportBuilder(workload, Topology.loadDefault(), measurements)

@@ -24,6 +24,14 @@ abstract class Connection extends ByteToMessageDecoder {
   static final Duration IDLE_TIMEOUT = Duration.ofSeconds(3);
   private static final long KEEPALIVE_INTERVAL_NANOS = Duration.ofMillis(750).toNanos();
 
+  /**
+   * The additional connections of distant links are many and mostly idle. Their keepalives are
+   * rarer, and all leave in the same tick, which wakes each peer once.
+   */
+  private static final long ADDITIONAL_KEEPALIVE_INTERVAL_NANOS = Duration.ofMillis(2500).toNanos();
+
+  private static final Duration ADDITIONAL_IDLE_TIMEOUT = Duration.ofSeconds(5);
+
   private enum State {
     CONNECTING,
     AWAITING_HANDSHAKE,
@@ -40,6 +48,7 @@ abstract class Connection extends ByteToMessageDecoder {
   private long timerStartNanos;
   private long lastSendNanos;
   private boolean handshakeSent;
+  private boolean additional;
   private @Nullable ChannelFuture lastWrite;
 
   /**
@@ -82,6 +91,11 @@ abstract class Connection extends ByteToMessageDecoder {
     return state != State.CONNECTING && state != State.CLOSED;
   }
 
+  /** Records that this is not the first connection of its link. */
+  final void markAdditional() {
+    additional = true;
+  }
+
   /** Returns why the peer's certificate is not that of {@code replicaId}, or null. */
   final @Nullable String findCertificateMismatch(String replicaId) {
     return authenticator == null ? null : authenticator.findMismatch(replicaId);
@@ -116,13 +130,11 @@ abstract class Connection extends ByteToMessageDecoder {
     switch (state) {
       case CONNECTING -> checkTimeout(CONNECT_TIMEOUT, "not connected");
       case AWAITING_HANDSHAKE, REFUSED -> checkTimeout(HANDSHAKE_TIMEOUT, "no valid handshake");
-      case ESTABLISHED -> checkTimeout(IDLE_TIMEOUT, "nothing received");
+      case ESTABLISHED ->
+          checkTimeout(additional ? ADDITIONAL_IDLE_TIMEOUT : IDLE_TIMEOUT, "nothing received");
       case CLOSED -> {}
     }
-    if (handshakeSent
-        && isOpen()
-        && !hasIncompleteWrite()
-        && context.getRunningNanos() - lastSendNanos >= KEEPALIVE_INTERVAL_NANOS) {
+    if (handshakeSent && isOpen() && !hasIncompleteWrite() && isKeepaliveDue()) {
       writeFrames(Frames.createKeepalive());
     }
   }
@@ -224,6 +236,14 @@ abstract class Connection extends ByteToMessageDecoder {
     } catch (MalformedMessageException e) {
       abort("malformed input: " + e.getMessage());
     }
+  }
+
+  private boolean isKeepaliveDue() {
+    long nowNanos = context.getRunningNanos();
+    return additional
+        ? nowNanos / ADDITIONAL_KEEPALIVE_INTERVAL_NANOS
+            > lastSendNanos / ADDITIONAL_KEEPALIVE_INTERVAL_NANOS
+        : nowNanos - lastSendNanos >= KEEPALIVE_INTERVAL_NANOS;
   }
 
   private void checkTimeout(Duration timeout, String problem) {

@@ -1,6 +1,7 @@
 package io.sunlog.node.transport;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -35,6 +36,7 @@ final class ConnectionGroup {
   private final Runnable closeListener;
   private final DuplicationPolicy duplication;
   private final SendStream stream;
+  private final DeltaCodec deltaCodec = new DeltaCodec();
   private final List<OutboundConnection> connections = new ArrayList<>();
   private long peerBootId;
   private boolean distant;
@@ -73,9 +75,17 @@ final class ConnectionGroup {
     return !connections.isEmpty() && connections.getFirst().isOpen();
   }
 
-  /** Queues a copy of {@code frame}, or returns false if the send buffer is full. */
-  boolean offerFrame(ByteBuf frame) {
-    return stream.offerFrame(frame);
+  /** Queues a copy of the encoded {@code message}, or returns false if the send buffer is full. */
+  boolean offerMessage(ByteBuf message) {
+    if (handshake.lane() != Lane.CONTROL) {
+      return stream.offerFrame(message);
+    }
+    byte[] bytes = ByteBufUtil.getBytes(message);
+    boolean queued = stream.offerFrame(deltaCodec.encodeDelta(bytes));
+    if (queued) {
+      deltaCodec.recordMessage(bytes);
+    }
+    return queued;
   }
 
   void writeQueuedFrames() {
@@ -175,6 +185,9 @@ final class ConnectionGroup {
       super(context, channel, handshake.receiverId());
       this.channel = channel;
       this.first = first;
+      if (!first) {
+        markAdditional();
+      }
     }
 
     @Override
@@ -184,7 +197,7 @@ final class ConnectionGroup {
       }
       TcpState state = distant ? TcpState.readFrom(channel) : null;
       if (state == null) {
-        return Frames.MAX_BODY_BYTES;
+        return MessageFrames.MAX_BODY_BYTES;
       }
       if (first) {
         // The others may be idle, and then report an old round trip.
@@ -196,7 +209,7 @@ final class ConnectionGroup {
       retransmissionCount = state.retransmissionCount();
       // The headers of segments and TLS records must fit in the window too.
       long headerBytes = 64 + state.freeWindowBytes() / 256;
-      return Math.clamp(state.freeWindowBytes() - headerBytes, 0, Frames.MAX_BODY_BYTES);
+      return Math.clamp(state.freeWindowBytes() - headerBytes, 0, MessageFrames.MAX_BODY_BYTES);
     }
 
     @Override

@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Frames {
   static final int HEADER_BYTES = 2 * Integer.BYTES;
-  static final int MAX_BODY_BYTES = 4 << 20;
 
   private Frames() {}
 

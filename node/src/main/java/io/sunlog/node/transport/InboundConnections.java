@@ -109,6 +109,8 @@ final class InboundConnections {
       if (other.hasSameStream(connection)) {
         siblingCount++;
         connection.stream = other.stream;
+        connection.deltaCodec = other.deltaCodec;
+        connection.markAdditional();
       } else if (other.hasSameLink(connection) || (newBoot && other.peer == peer)) {
         other.disconnect();
       }
@@ -129,6 +131,7 @@ final class InboundConnections {
     private Lane lane = Lane.CONTROL;
     private long bootId;
     private long streamNumber;
+    private DeltaCodec deltaCodec = new DeltaCodec();
 
     /** Null until the handshake has arrived. */
     private @Nullable ReceiveStream stream;
@@ -206,7 +209,8 @@ final class InboundConnections {
     }
 
     private void deliverMessage(ByteBuf body) {
-      Message message = context.codec.decodeMessage(body);
+      Message message =
+          context.codec.decodeMessage(lane == Lane.CONTROL ? deltaCodec.decodeDelta(body) : body);
       if (message.getLane() != lane) {
         throw new MalformedMessageException(
             "a " + message.getLane() + " message arrived on the " + lane + " lane");

@@ -54,9 +54,9 @@ final class OutboundLink {
     };
   }
 
-  /** Queues a copy of {@code frame}, or drops it if the link is disconnected or full. */
-  void sendFrame(ByteBuf frame) {
-    if (group != null && group.isOpen() && !group.offerFrame(frame)) {
+  /** Queues a copy of {@code message}, or drops it if the link is disconnected or full. */
+  void sendMessage(ByteBuf message) {
+    if (group != null && group.isOpen() && !group.offerMessage(message)) {
       context.reportWarning(overflowWarning);
     }
   }

@@ -41,17 +41,31 @@ final class ReceiveStream {
       bufferSegment(offset, body);
       return;
     }
+    if (offset == nextOffset && outOfOrder.isEmpty() && !contiguous.getBytes().isReadable()) {
+      // The usual case needs no copy, except of an incomplete last frame.
+      nextOffset += body.readableBytes();
+      try {
+        deliverFrames(body, frameHandler);
+      } finally {
+        contiguous.appendBytes(body);
+      }
+      return;
+    }
     appendNewBytes(offset, body);
     while (!outOfOrder.isEmpty() && outOfOrder.element().offset() <= nextOffset) {
       Segment segment = outOfOrder.remove();
       outOfOrderBytes -= segment.payload().readableBytes() + SEGMENT_OVERHEAD_BYTES;
       appendNewBytes(segment.offset(), segment.payload());
     }
+    deliverFrames(contiguous.getBytes(), frameHandler);
+    contiguous.discardReadBytes();
+  }
+
+  private static void deliverFrames(ByteBuf bytes, Consumer<ByteBuf> frameHandler) {
     ByteBuf frameBody;
-    while ((frameBody = Frames.readFrame(contiguous.getBytes(), Frames.MAX_BODY_BYTES)) != null) {
+    while ((frameBody = MessageFrames.readFrame(bytes)) != null) {
       frameHandler.accept(frameBody);
     }
-    contiguous.discardReadBytes();
   }
 
   private void bufferSegment(long offset, ByteBuf payload) {

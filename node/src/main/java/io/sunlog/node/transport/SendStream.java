@@ -37,12 +37,13 @@ final class SendStream {
     stripes.add(stripe);
   }
 
-  /** Copies the readable bytes of {@code frame}, or returns false if they exceed the capacity. */
-  boolean offerFrame(ByteBuf frame) {
-    if (frame.readableBytes() > capacityBytes - queue.getBytes().readableBytes()) {
+  /** Queues a frame with a copy of {@code body}, or returns false if it exceeds the capacity. */
+  boolean offerFrame(ByteBuf body) {
+    int frameBytes = MessageFrames.HEADER_BYTES + body.readableBytes();
+    if (frameBytes > capacityBytes - queue.getBytes().readableBytes()) {
       return false;
     }
-    queue.appendBytes(frame);
+    MessageFrames.writeFrame(body, queue.getBytes());
     return true;
   }
 

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * may use it.
  */
 public final class Transport implements AutoCloseable {
-  private static final int INITIAL_FRAME_BUFFER_BYTES = 64 << 10;
+  private static final int INITIAL_MESSAGE_BUFFER_BYTES = 64 << 10;
 
   private final TransportContext context;
   private final ManualIoEventLoop eventLoop;
@@ -34,7 +34,8 @@ public final class Transport implements AutoCloseable {
   private final InboundConnections inboundConnections;
   private final List<OutboundLink> links = new ArrayList<>();
   private final List<Map<Lane, OutboundLink>> linksByPeer = new ArrayList<>();
-  private final ByteBuf frameBuffer = ByteBufAllocator.DEFAULT.ioBuffer(INITIAL_FRAME_BUFFER_BYTES);
+  private final ByteBuf messageBuffer =
+      ByteBufAllocator.DEFAULT.ioBuffer(INITIAL_MESSAGE_BUFFER_BYTES);
 
   /** Each link has at most one lookup outstanding, which bounds the threads. */
   private final ExecutorService resolverExecutor =
@@ -107,16 +108,14 @@ public final class Transport implements AutoCloseable {
     if (recipients == ReplicaSets.EMPTY) {
       return;
     }
-    int headerIndex = Frames.beginFrame(frameBuffer.clear());
-    context.codec.encodeMessage(message, frameBuffer);
-    if (frameBuffer.readableBytes() - Frames.HEADER_BYTES > Frames.MAX_BODY_BYTES) {
+    context.codec.encodeMessage(message, messageBuffer.clear());
+    if (messageBuffer.readableBytes() > MessageFrames.MAX_BODY_BYTES) {
       context.reportWarning(
           "dropping a %s: it exceeds the frame limit of %d bytes"
-              .formatted(message.getClass().getSimpleName(), Frames.MAX_BODY_BYTES));
-      frameBuffer.clear().capacity(INITIAL_FRAME_BUFFER_BYTES);
+              .formatted(message.getClass().getSimpleName(), MessageFrames.MAX_BODY_BYTES));
+      messageBuffer.clear().capacity(INITIAL_MESSAGE_BUFFER_BYTES);
       return;
     }
-    Frames.endFrame(frameBuffer, headerIndex);
     Lane lane = message.getLane();
     for (int remaining = recipients; remaining != 0; remaining &= remaining - 1) {
       OutboundLink link = linksByPeer.get(Integer.numberOfTrailingZeros(remaining)).get(lane);
@@ -124,7 +123,7 @@ public final class Transport implements AutoCloseable {
         throw new IllegalArgumentException(
             "recipients of a " + message.getClass().getSimpleName() + " include the sender");
       }
-      link.sendFrame(frameBuffer);
+      link.sendMessage(messageBuffer);
     }
   }
 
@@ -152,7 +151,7 @@ public final class Transport implements AutoCloseable {
     links.forEach(OutboundLink::close);
     inboundConnections.close();
     resolverExecutor.shutdownNow();
-    frameBuffer.release();
+    messageBuffer.release();
   }
 
   private void handlePeerContact(int peer, long bootId, boolean restarted) {

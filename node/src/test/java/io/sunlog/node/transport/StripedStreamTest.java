@@ -128,7 +128,7 @@ final class StripedStreamTest {
       if (step % 8000 < 4000) {
         duplication.recordLoss();
       }
-      sendFrame(step % 5000 == 0 ? 200_000 : random.nextInt(Frames.HEADER_BYTES, 1200));
+      sendFrame(step % 5000 == 0 ? 200_000 : random.nextInt(MessageFrames.HEADER_BYTES, 1200));
       FakeStripe stripe = stripes.get(random.nextInt(stripes.size()));
       stripe.deliverSegments();
       stripe.freeBytes = random.nextInt(50) == 0 ? 150_000 : random.nextInt(2000);
@@ -160,12 +160,9 @@ final class StripedStreamTest {
   }
 
   private void sendFrame(int frameBytes) {
-    byte[] body = new byte[frameBytes - Frames.HEADER_BYTES];
+    byte[] body = new byte[frameBytes - MessageFrames.HEADER_BYTES];
     random.nextBytes(body);
-    ByteBuf frame = Unpooled.buffer();
-    int headerIndex = Frames.beginFrame(frame);
-    Frames.endFrame(frame.writeBytes(body), headerIndex);
-    assertThat(sender.offerFrame(frame)).isTrue();
+    assertThat(sender.offerFrame(Unpooled.wrappedBuffer(body))).isTrue();
     sender.writeQueuedBytes();
     sentBodies.add(ByteBufUtil.hexDump(body));
   }

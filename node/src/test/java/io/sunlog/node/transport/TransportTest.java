@@ -280,7 +280,7 @@ final class TransportTest {
     Endpoint endpointB = startConnectedEndpoint(B, 200);
 
     endpointA.transport.sendMessage(
-        ReplicaSets.of(B), new Message.ControllerState(1, new byte[Frames.MAX_BODY_BYTES]));
+        ReplicaSets.of(B), new Message.ControllerState(1, new byte[MessageFrames.MAX_BODY_BYTES]));
 
     assertThat(sendUntilReceived(endpointA, B, endpointB, DATA_MESSAGE))
         .containsOnly(new Delivery(A, 100, DATA_MESSAGE));
@@ -289,12 +289,12 @@ final class TransportTest {
 
   @Test
   void closesAConnectionThatSendsAMalformedFrame() {
-    ByteBuf corrupted = encodeFrame(DATA_MESSAGE);
-    corrupted.setByte(Frames.HEADER_BYTES + 1, 0x55);
+    ByteBuf corrupted = encodeSegment(0, encodeFrame(DATA_MESSAGE));
+    corrupted.setByte(corrupted.writerIndex() - 1, 0x55);
 
-    assertFrameRejected(corrupted, "checksum");
+    assertSegmentRejected(corrupted, "checksum");
     assertFrameRejected(
-        Unpooled.buffer().writeInt(Frames.MAX_BODY_BYTES + 1).writeInt(0), "exceeds the limit");
+        Unpooled.buffer().writeMedium(MessageFrames.MAX_BODY_BYTES + 1), "exceeds the limit");
     assertFrameRejected(encodeFrame(CONTROL_MESSAGE), "CONTROL message arrived on the DATA lane");
     assertFrameRejected(encodeFrame(new Message.ReadProbe(3, 1, 1, false, 0)), "gateway");
   }
@@ -358,9 +358,9 @@ final class TransportTest {
 
   private static ByteBuf encodeFrame(Message message) {
     ByteBuf frame = Unpooled.buffer();
-    int headerIndex = Frames.beginFrame(frame);
-    new MessageCodec(MEMBERSHIP.getReplicaCount()).encodeMessage(message, frame);
-    Frames.endFrame(frame, headerIndex);
+    ByteBuf body = Unpooled.buffer();
+    new MessageCodec(MEMBERSHIP.getReplicaCount()).encodeMessage(message, body);
+    MessageFrames.writeFrame(body, frame);
     return frame;
   }
 
@@ -463,8 +463,14 @@ final class TransportTest {
   }
 
   private void assertFrameRejected(ByteBuf frame, String expectedWarning) {
+    assertSegmentRejected(
+        encodeSegment(0, Unpooled.wrappedBuffer(frame, encodeFrame(DATA_MESSAGE))),
+        expectedWarning);
+  }
+
+  private void assertSegmentRejected(ByteBuf segment, String expectedWarning) {
     RawSocket socket = connectAsB(200, Lane.DATA);
-    socket.sendBytes(encodeSegment(0, Unpooled.wrappedBuffer(frame, encodeFrame(DATA_MESSAGE))));
+    socket.sendBytes(segment);
 
     fixture.waitUntil(socket::isClosed);
     assertThat(endpointA.warnings).anyMatch(text -> text.contains(expectedWarning));

@@ -38,8 +38,7 @@ public final class ConnectionFuzzTarget implements FuzzTarget {
 
   private static byte[] createStream(byte[] message) {
     ByteBuf frame = Unpooled.buffer();
-    int headerIndex = Frames.beginFrame(frame);
-    Frames.endFrame(frame.writeBytes(message), headerIndex);
+    MessageFrames.writeFrame(new DeltaCodec().encodeDelta(message), frame);
     ByteBuf output = HANDSHAKE.encode().writeBytes(Frames.createKeepalive());
     for (int offset : new int[] {frame.readableBytes() / 2, 0}) {
       ByteBuf segments =
@@ -71,6 +70,7 @@ public final class ConnectionFuzzTarget implements FuzzTarget {
         return false;
       }
       var _ = handshake.findMismatch(HANDSHAKE);
+      DeltaCodec deltaCodec = new DeltaCodec();
       ReceiveStream receiveStream = new ReceiveStream(4096);
       while (stream.isReadable()) {
         int startIndex = stream.readerIndex();
@@ -80,7 +80,8 @@ public final class ConnectionFuzzTarget implements FuzzTarget {
           return false;
         }
         if (body.isReadable()) {
-          receiveStream.receiveSegment(body, codec::decodeMessage);
+          receiveStream.receiveSegment(
+              body, delta -> codec.decodeMessage(deltaCodec.decodeDelta(delta)));
         }
       }
       return true;
