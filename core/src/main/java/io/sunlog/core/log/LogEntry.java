@@ -51,10 +51,11 @@ public final class LogEntry {
   /** Creates an entry for a command that was registered as {@code intent}, if that is not null. */
   public static LogEntry create(
       long index, long term, long logTimeMillis, Payload payload, @Nullable IntentId intent) {
-    ByteBuffer buffer =
-        encodeHeader(index, term, logTimeMillis, intent, PayloadCodec.getEncodedSize(payload));
-    PayloadCodec.encodePayload(payload, buffer);
-    return new LogEntry(buffer.array(), 1);
+    byte[] encoded =
+        allocateEntry(index, term, logTimeMillis, intent, PayloadCodec.getEncodedSize(payload));
+    PayloadCodec.encodePayload(
+        payload, ByteBuffer.wrap(encoded).position(getPayloadOffset(encoded)));
+    return new LogEntry(encoded, 1);
   }
 
   /** Creates an entry for a batch that was registered as {@code intent}, if that is not null. */
@@ -64,12 +65,13 @@ public final class LogEntry {
       long logTimeMillis,
       CommandBatch batch,
       @Nullable IntentId intent) {
-    ByteBuffer buffer =
-        encodeHeader(firstIndex, term, logTimeMillis, intent, 1 + batch.getSizeBytes());
-    buffer
-        .put(PayloadCodec.COMMAND_BATCH)
-        .put(batch.getArray(), batch.getStartOffset(), batch.getSizeBytes());
-    return new LogEntry(buffer.array(), batch.getCommandCount());
+    byte[] encoded =
+        allocateEntry(firstIndex, term, logTimeMillis, intent, 1 + batch.getSizeBytes());
+    int offset = getPayloadOffset(encoded);
+    encoded[offset] = PayloadCodec.COMMAND_BATCH;
+    System.arraycopy(
+        batch.getArray(), batch.getStartOffset(), encoded, offset + 1, batch.getSizeBytes());
+    return new LogEntry(encoded, batch.getCommandCount());
   }
 
   /**
@@ -236,7 +238,8 @@ public final class LogEntry {
     return encoded[getPayloadOffset(encoded)];
   }
 
-  private static ByteBuffer encodeHeader(
+  /** Returns an array with the header, and {@code payloadBytes} unwritten bytes after it. */
+  private static byte[] allocateEntry(
       long firstIndex, long term, long logTimeMillis, @Nullable IntentId intent, int payloadBytes) {
     ByteBuffer buffer =
         ByteBuffer.allocate(HEADER_BYTES + (intent == null ? 0 : INTENT_BYTES) + payloadBytes);
@@ -244,7 +247,7 @@ public final class LogEntry {
     if (intent != null) {
       buffer.put(INTENT_MARKER).putLong(intent.grant().index()).putLong(intent.number());
     }
-    return buffer;
+    return buffer.array();
   }
 
   private static int getPayloadOffset(byte[] encoded) {

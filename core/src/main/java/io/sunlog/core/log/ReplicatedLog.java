@@ -259,12 +259,15 @@ public final class ReplicatedLog {
     listeners.forEach(listener -> listener.onReset(prefix.position()));
   }
 
-  /** Forgets the entries up to {@code index}, which are durable and in a snapshot. */
+  /**
+   * Forgets the entries up to {@code index}, which are durable and in a snapshot. The new base may
+   * be inside a batch, where a divergent follower's log ends.
+   */
   public void compactThrough(long index) {
     base = getPosition(index);
     termStarts.removeIf(start -> start.index() <= index);
-    cache.checkEntryStart(Math.max(index + 1, cache.getFirstIndex()));
-    while (cache.getFirstIndex() <= index) {
+    long firstKeptIndex = cache.findEntryStart(Math.max(index + 1, cache.getFirstIndex()));
+    while (cache.getFirstIndex() < firstKeptIndex) {
       cache.removeFirst();
     }
   }
