@@ -157,11 +157,20 @@ public final class AdaptiveController implements Controller {
     announcements.cancelHoldingSales();
     manualLeader = target;
     manualSeconds = MANUAL_MOVE_SECONDS;
+    recordExternalMove(target, "manual move");
+  }
+
+  @Override
+  public void recordSlowLeaderMove(int target) {
+    recordExternalMove(target, "slow leader");
+  }
+
+  private void recordExternalMove(int target, String reason) {
     transition = null;
     timers.resetTimers();
     if (latest != null && target != latest.present().leader()) {
       int quorum = latest.present().replicationQuorum();
-      recordDecision(latest, latest.costs().evaluatePlan(target, quorum), "manual move");
+      recordDecision(latest, latest.costs().evaluatePlan(target, quorum), reason);
     }
   }
 

@@ -51,6 +51,7 @@ record Constraints(int leaders, int minQuorum, int maxQuorum) {
   /** Returns the set of replicas that may receive a grant. */
   static int findHolders(Observation observation, FailureTracker failures) {
     return findReplicas(observation, ReplicaObservation::healthy)
+        & ~observation.slowReplicas()
         & ~failures.getAvoidedReplicas(FailureTracker.RECOVERY_SECONDS);
   }
 

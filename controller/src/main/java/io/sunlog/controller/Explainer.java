@@ -42,7 +42,9 @@ record Explainer(
         latest == null ? null : latest.costs().describePlan(latest.best(), quorumReaders),
         latest == null ? List.of() : observeRegions(latest.observation().grants()),
         waitingFor,
-        getReplicaIds(failures.getAvoidedReplicas(FailureTracker.RECOVERY_SECONDS)),
+        getReplicaIds(
+            failures.getAvoidedReplicas(FailureTracker.RECOVERY_SECONDS)
+                | (latest == null ? ReplicaSets.EMPTY : latest.observation().slowReplicas())),
         announcements.listSales(nowNanos).stream()
             .map(sale -> new AnnouncedSale(regions.getName(sale.region()), sale.remainingSeconds()))
             .toList(),

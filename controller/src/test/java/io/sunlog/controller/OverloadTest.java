@@ -40,6 +40,7 @@ class OverloadTest {
                       MEMBERSHIP.getInitialConfiguration(),
                       TuningPolicy.AUTOMATIC,
                       replicas,
+                      /* slowReplicas= */ 0,
                       List.of()))
               .leader();
     }

@@ -209,6 +209,7 @@ final class Simulation {
         quorums,
         policy,
         replicas,
+        ReplicaSets.EMPTY,
         scopes == null ? List.of() : scopes.listGrants());
   }
 

@@ -194,7 +194,8 @@ public final class Replica {
     if (message instanceof Message.Heartbeat heartbeat) {
       handleHeartbeat(sender, senderBootId, heartbeat);
     } else if (senderBootId == local.peers().getBootId(sender)
-        && peerMarks.acceptsMessage(sender, message)) {
+        && peerMarks.acceptsMessage(sender, message)
+        && (!local.peers().isExcluded(sender) || message instanceof Message.HeartbeatReply)) {
       // Only a heartbeat shows that a start of a peer is not fenced.
       dispatchMessage(sender, senderBootId, message);
     }
@@ -262,6 +263,9 @@ public final class Replica {
     if (local.drain().isStarted()) {
       advanceDrain();
     }
+    local
+        .slowReplicas()
+        .advanceTime(terms.getLeader(), recovery.isVoter() && !local.disk().isStalled());
     leaderRole.advanceTime();
     if (!leaderRole.isLeading()) {
       candidate.advanceTime();

@@ -63,6 +63,7 @@ record Reporter(
         candidate.getCandidacy().leaderDistanceMillis(),
         local.peers().findBestCandidacy(Message.Heartbeat::electable),
         local.peers().getAllRoundTripsMicros(),
+        local.peers().getAllJittersMillis(),
         local.disk().getSyncMicros(),
         loadMeter.sampleLoad(),
         leases.holdsTermLease(),

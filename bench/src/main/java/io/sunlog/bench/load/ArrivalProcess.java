@@ -1,8 +1,10 @@
 package io.sunlog.bench.load;
 
+import io.sunlog.bench.workload.Bursts;
 import io.sunlog.bench.workload.Schedule;
 import io.sunlog.bench.workload.ScheduledPhase;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Poisson arrivals of one region during one phase. The varying rate of the ramp is produced by
@@ -18,6 +20,7 @@ final class ArrivalProcess {
   private final SplittableRandom random;
   private final double rampRateBound;
   private final double steadyRate;
+  private final @Nullable Bursts bursts;
   private long timeNanos;
 
   /** Creates a process that produces {@code fraction} of the region's arrivals. */
@@ -28,11 +31,19 @@ final class ArrivalProcess {
     this.random = random;
     this.rampRateBound = phase.getRampRateBound(region);
     this.steadyRate = phase.getRegionRate(region, phase.endNanos());
+    this.bursts = phase.phase().getBursts(region);
     this.timeNanos = phase.startNanos();
   }
 
   /** Returns the time of the next arrival, or {@link #END} after the phase's last. */
   long drawArrivalNanos() {
+    long steadyNanos = drawSteadyArrivalNanos();
+    return bursts == null || steadyNanos == END
+        ? steadyNanos
+        : phase.startNanos() + bursts.moveIntoBurst(steadyNanos - phase.startNanos());
+  }
+
+  private long drawSteadyArrivalNanos() {
     while (advanceTime(rampRateBound, phase.rampEndNanos())) {
       if (random.nextDouble() * rampRateBound < phase.getRegionRate(region, timeNanos)) {
         return timeNanos;

@@ -1,7 +1,9 @@
 package io.sunlog.bench.workload;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One entry of a workload's phase list.
@@ -10,6 +12,7 @@ import java.util.Map;
  * @param regionShares the share of operations that starts in each region; the values sum to 1
  * @param sales the names of the event groups on sale
  * @param announced whether the sales that it opens are announced to the controller
+ * @param bursts the pattern of the busiest region's arrivals, or null if they are steady
  */
 public record Phase(
     String name,
@@ -20,10 +23,16 @@ public record Phase(
     Map<String, Double> regionShares,
     List<String> sales,
     boolean announced,
-    RequestMix mix) {
+    RequestMix mix,
+    @Nullable Bursts bursts) {
 
   public double getRegionShare(String region) {
     return regionShares.getOrDefault(region, 0.0);
+  }
+
+  /** Returns null if the arrivals of {@code region} are steady. */
+  public @Nullable Bursts getBursts(String region) {
+    return getRegionShare(region) >= Collections.max(regionShares.values()) ? bursts : null;
   }
 
   Phase applyScales(double timeScale, double rateScale) {
@@ -36,11 +45,21 @@ public record Phase(
         regionShares,
         sales,
         announced,
-        mix);
+        mix,
+        bursts);
   }
 
   Phase withRegionShares(Map<String, Double> newShares) {
     return new Phase(
-        name, durationSeconds, rampSeconds, rate, readFraction, newShares, sales, announced, mix);
+        name,
+        durationSeconds,
+        rampSeconds,
+        rate,
+        readFraction,
+        newShares,
+        sales,
+        announced,
+        mix,
+        bursts);
   }
 }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Parses a workload's phase list. A phase inherits each key that it omits, as a whole. */
 final class PhaseParser {
@@ -49,6 +50,7 @@ final class PhaseParser {
         "regions",
         "sale",
         "announce",
+        "bursts",
         "sale_share",
         "foreign_share",
         "zipf",
@@ -70,7 +72,20 @@ final class PhaseParser {
         parseShares(getValue(phase, "regions")),
         sales,
         values.containsKey("announce") && getValue(phase, "announce").asBoolean(),
-        parseMix(phase, !sales.isEmpty()));
+        parseMix(phase, !sales.isEmpty()),
+        parseBursts());
+  }
+
+  private @Nullable Bursts parseBursts() {
+    YamlValue bursts = values.get("bursts");
+    if (bursts == null || bursts.isNull()) {
+      return null;
+    }
+    bursts.allowKeys("period_s", "duration_s");
+    double period = bursts.getValue("period_s").asDouble(0.001, Schedule.MAX_DURATION_SECONDS);
+    return new Bursts(
+        Schedule.toNanos(period),
+        Schedule.toNanos(bursts.getValue("duration_s").asDouble(0, period)));
   }
 
   private RequestMix parseMix(YamlValue phase, boolean saleOpen) {

@@ -32,7 +32,7 @@ public final class WarmUp {
         new Workload.OrderSettings(
             orders.holdTtlSeconds(), orders.maxSeatsPerOrder(), orders.bestAvailableShare(), 0),
         List.of(
-            new Phase("idle", 0, 0, 0, READ_FRACTION, shares, List.of(), false, mix),
+            new Phase("idle", 0, 0, 0, READ_FRACTION, shares, List.of(), false, mix, null),
             new Phase(
                 "warm-up",
                 seconds,
@@ -42,7 +42,8 @@ public final class WarmUp {
                 shares,
                 List.of(),
                 false,
-                mix)),
+                mix,
+                null)),
         List.of());
   }
 }

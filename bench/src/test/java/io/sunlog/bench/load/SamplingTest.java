@@ -46,6 +46,22 @@ class SamplingTest {
   }
 
   @Test
+  void movesOnlyTheBusiestRegionsArrivalsIntoBursts() throws IOException {
+    ScheduledPhase phase = Schedule.create(readSample("bursts")).phases().getLast();
+    // Virginia has 25 s at 32,000 a second less the ramp; Tokyo 30% of 25 s at 2,000 a second.
+    for (var expected : Map.of("virginia", 770_000, "tokyo", 15_000).entrySet()) {
+      ArrivalProcess arrivals = new ArrivalProcess(phase, expected.getKey(), 1, random);
+      int countInBursts = 0;
+      for (long time = arrivals.drawArrivalNanos();
+          time != ArrivalProcess.END;
+          time = arrivals.drawArrivalNanos()) {
+        countInBursts += (time - phase.startNanos()) % 5_000_000_000L < 1_500_000_000 ? 1 : 0;
+      }
+      assertThat(countInBursts).isCloseTo(expected.getValue(), withinPercentage(3));
+    }
+  }
+
+  @Test
   void producesNoArrivalInRegionWithoutShare() throws IOException {
     ScheduledPhase phase = Schedule.create(readSample("follow-the-sun")).phases().get(1);
     assertThat(new ArrivalProcess(phase, "absent", 1, random).drawArrivalNanos())

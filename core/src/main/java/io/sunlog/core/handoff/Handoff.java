@@ -36,6 +36,9 @@ public final class Handoff implements LogListener {
     if (!peers.isHealthy(target)) {
       return "is a learner or has a stalled disk";
     }
+    if (local.slowReplicas().isSlow(target)) {
+      return "responds much more slowly than its peers";
+    }
     if (!peers.isConnected(target, Message.Heartbeat::electable)) {
       return "does not reach an election quorum";
     }

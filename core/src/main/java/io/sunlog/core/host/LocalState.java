@@ -7,6 +7,7 @@ import io.sunlog.core.election.TermState;
 import io.sunlog.core.log.LogPrefix;
 import io.sunlog.core.log.ReplicatedLog;
 import io.sunlog.core.peer.PeerTable;
+import io.sunlog.core.peer.SlowReplicas;
 
 /** The state that most parts of one replica read. */
 public record LocalState(
@@ -15,6 +16,7 @@ public record LocalState(
     DiskWriter disk,
     TermState terms,
     PeerTable peers,
+    SlowReplicas slowReplicas,
     Drain drain) {
   /** Builds the state from what storage recovered; {@code prefix} is that of its snapshot. */
   public static LocalState recover(
@@ -34,12 +36,14 @@ public record LocalState(
     log.commitThrough(metadata.getCommitIndex());
     DiskWriter disk = new DiskWriter(context, log, metadata);
     log.addListener(disk);
+    PeerTable peers = new PeerTable(context);
     return new LocalState(
         log,
         metadata,
         disk,
         new TermState(context, metadata),
-        new PeerTable(context),
+        peers,
+        new SlowReplicas(context, peers),
         new Drain(context));
   }
 }

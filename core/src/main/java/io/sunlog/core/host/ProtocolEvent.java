@@ -9,6 +9,11 @@ public enum ProtocolEvent {
   HANDOFF_COMPLETED,
   /** A term ended before the old leader heard from the target of its handoff. */
   HANDOFF_INTERRUPTED,
+  /** This replica's peers measure much longer response times for it than for its alternatives. */
+  SLOWNESS_DETECTED,
+  SLOWNESS_ENDED,
+  /** This replica ignores a slow leader that has not handed off, so that an election starts. */
+  SLOW_LEADER_EXCLUDED,
   QUORUM_CHANGE_APPENDED,
   QUORUM_CHANGE_TRUNCATED,
   GRANT_APPENDED,

@@ -267,13 +267,29 @@ public final class LeaderRole {
       if (target != Membership.NO_REPLICA) {
         handOff(replicator, target, "the leader is still replaying its log");
       }
-    } else if (replicator.isEstablished()) {
+    } else if (!handOffIfSlow(replicator, isEligible) && replicator.isEstablished()) {
       active.appendDueEntries();
       active.getGrantor().advanceTime();
       if (!local.drain().isStarted() || !handOffForDrain(active, isEligible)) {
         followPlan(active, isEligible);
       }
     }
+  }
+
+  /** Returns whether it has handed off. Neither the controller nor a pin can prevent that. */
+  private boolean handOffIfSlow(Replicator replicator, IntPredicate isEligible) {
+    int successors = local.slowReplicas().findSuccessors(context.getSelf());
+    int target =
+        local
+            .peers()
+            .findNearestPeer(
+                peer -> ReplicaSets.contains(successors, peer) && isEligible.test(peer));
+    if (target == Membership.NO_REPLICA) {
+      return false;
+    }
+    tuner.recordSlowLeaderMove(target);
+    handOff(replicator, target, "the leader responds slowly");
+    return true;
   }
 
   /** Returns false if the handoff is not possible yet. */

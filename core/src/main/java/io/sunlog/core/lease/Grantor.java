@@ -177,7 +177,8 @@ public final class Grantor {
     return replica == context.getSelf()
         ? !local.drain().isStarted()
         : local.peers().isConnected(replica, Message.Heartbeat::serving)
-            && replicator.isCaughtUp(replica);
+            && replicator.isCaughtUp(replica)
+            && !local.slowReplicas().isSlow(replica);
   }
 
   private void appendGrant(GrantRequest request) {

@@ -47,6 +47,8 @@ public sealed interface Message {
    * @param bestPeer the best of the electable peers that the sender is connected to
    * @param roundTripMicros the sender's round trip to each replica, or {@link
    *     io.sunlog.core.tuning.Observation#UNREACHABLE}
+   * @param jitterMillis for each replica, by how much its slowest reply of the last 2 s exceeded
+   *     that round trip
    * @param termLease for monitoring only: whether the sender holds a term lease
    * @param strategyReadCounts for monitoring only: the reads that it answered, for each {@link
    *     ReadStrategy} in order
@@ -65,6 +67,7 @@ public sealed interface Message {
       int leaderDistanceMillis,
       Candidacy bestPeer,
       int[] roundTripMicros,
+      int[] jitterMillis,
       int syncMicros,
       GatewayLoad load,
       boolean termLease,

@@ -23,6 +23,7 @@ public final class PeerTable {
   private static final class Peer {
     final ReplicaContext.Stopwatch sinceReply;
     final int[] samplesMicros = new int[ROUND_TRIP_SAMPLE_COUNT];
+    final ResponseWindow responses = new ResponseWindow();
     int nextSample;
     int roundTripMicros = Integer.MAX_VALUE;
     long bootId;
@@ -41,6 +42,7 @@ public final class PeerTable {
   private final RequestRates requestRates;
   private final LogTimeBounds logTimes;
   private final ReportedHeaps heaps;
+  private int excludedPeers = ReplicaSets.EMPTY;
 
   public PeerTable(ReplicaContext context) {
     this.context = context;
@@ -88,6 +90,7 @@ public final class PeerTable {
     peer.leaderContactNanos = sentNanos + reply.withholdingNanos() - Timeouts.VOTE_WITHHOLDING;
     peer.samplesMicros[peer.nextSample] =
         Math.clamp((context.getNowNanos() - sentNanos) / 1000, 0, Integer.MAX_VALUE);
+    peer.responses.recordResponse(peer.samplesMicros[peer.nextSample], context.getNowNanos());
     peer.nextSample = (peer.nextSample + 1) % ROUND_TRIP_SAMPLE_COUNT;
     peer.roundTripMicros = Integer.MAX_VALUE;
     for (int sample : peer.samplesMicros) {
@@ -105,8 +108,21 @@ public final class PeerTable {
     return peers[peer].heartbeat;
   }
 
-  /** Returns whether messages have recently passed to {@code peer} and back. */
+  /** Returns whether only the heartbeats of {@code peer} and their replies are handled. */
+  public boolean isExcluded(int peer) {
+    return ReplicaSets.contains(excludedPeers, peer);
+  }
+
+  void setExcludedPeers(int replicas) {
+    excludedPeers = replicas;
+  }
+
+  /** Returns whether {@code peer} has replied recently, and is not excluded. */
   public boolean isConnected(int peer) {
+    return hasRecentReply(peer) && !isExcluded(peer);
+  }
+
+  private boolean hasRecentReply(int peer) {
     return !peers[peer].sinceReply.hasElapsed(Timeouts.CONTACT);
   }
 
@@ -179,13 +195,23 @@ public final class PeerTable {
     if (replica == context.getSelf()) {
       return 0;
     }
-    return isConnected(replica) ? peers[replica].roundTripMicros : Observation.UNREACHABLE;
+    return hasRecentReply(replica) ? peers[replica].roundTripMicros : Observation.UNREACHABLE;
   }
 
   public int[] getAllRoundTripsMicros() {
     int[] roundTrips = new int[peers.length];
     Arrays.setAll(roundTrips, this::getRoundTripMicros);
     return roundTrips;
+  }
+
+  /** See {@link Message.Heartbeat#jitterMillis}. */
+  public int[] getAllJittersMillis() {
+    int[] jitters = new int[peers.length];
+    for (int peer : peersByDistance) {
+      int slowestMicros = peers[peer].responses.getMaximumMicros(context.getNowNanos());
+      jitters[peer] = Math.max(0, slowestMicros - peers[peer].roundTripMicros) / 1000;
+    }
+    return jitters;
   }
 
   /** Returns the longest round trip to a connected member of the set {@code replicas}. */

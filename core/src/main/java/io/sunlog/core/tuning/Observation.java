@@ -10,6 +10,7 @@ import java.util.List;
  * @param leader the observing replica
  * @param quorums the newest configuration in the log, which may be half of a change
  * @param replicas one element for each replica, by index
+ * @param slowReplicas the set of replicas that respond too slowly to lead or to hold a grant
  * @param grants the open grants, oldest first
  */
 public record Observation(
@@ -18,6 +19,7 @@ public record Observation(
     QuorumConfiguration quorums,
     TuningPolicy policy,
     List<ReplicaObservation> replicas,
+    int slowReplicas,
     List<OpenGrant> grants) {
   /** The round-trip time of a link without two-way contact. */
   public static final int UNREACHABLE = -1;

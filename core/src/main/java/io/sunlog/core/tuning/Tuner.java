@@ -85,6 +85,7 @@ public final class Tuner {
                 local.log().getQuorums(),
                 applier.getPolicy(),
                 replicas,
+                local.slowReplicas().getSlowSet(),
                 grants.get()));
     if (sinceStateSent.restartIfElapsed(STATE_INTERVAL)) {
       sendState(context.getPeerSet());
@@ -150,6 +151,10 @@ public final class Tuner {
     controller.recordManualMove(target, context.getNowNanos());
   }
 
+  public void recordSlowLeaderMove(int target) {
+    controller.recordSlowLeaderMove(target);
+  }
+
   public byte[] explainPlan() {
     return controller.explainPlan(context.getNowNanos());
   }
@@ -182,7 +187,7 @@ public final class Tuner {
     return new Observation.ReplicaObservation(
         peers.getBootId(peer),
         peers.isHealthy(peer),
-        eligibleLeader,
+        eligibleLeader && !local.slowReplicas().hasLateResponses(peer),
         heartbeat.roundTripMicros(),
         heartbeat.syncMicros(),
         heartbeat.load());

@@ -156,6 +156,7 @@ final class MessageDecoder {
             readPosition(),
             readLeaderDistance()),
         readRoundTrips(),
+        readJitters(),
         reader.readSignedInt("syncMicros"),
         readLoad(),
         reader.readBoolean("termLease"),
@@ -182,6 +183,14 @@ final class MessageDecoder {
       checkRange("roundTripMicros", micros[replica], Observation.UNREACHABLE, Integer.MAX_VALUE);
     }
     return micros;
+  }
+
+  private int[] readJitters() {
+    int[] millis = new int[replicaCount];
+    for (int replica = 0; replica < millis.length; replica++) {
+      millis[replica] = reader.readInt("jitterMillis", 0, Integer.MAX_VALUE);
+    }
+    return millis;
   }
 
   private GatewayLoad readLoad() {

@@ -142,6 +142,9 @@ final class MessageEncoder {
     for (int micros : heartbeat.roundTripMicros()) {
       writer.writeSigned(micros);
     }
+    for (int millis : heartbeat.jitterMillis()) {
+      writer.writeVarLong(millis);
+    }
     writer.writeSigned(heartbeat.syncMicros());
     writeLoad(heartbeat.load());
     writer.writeBoolean(heartbeat.termLease());

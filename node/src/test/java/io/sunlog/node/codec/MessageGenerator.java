@@ -186,6 +186,7 @@ final class MessageGenerator {
             ? Candidacy.NONE
             : new Candidacy(random.nextInt(replicaCount), nextPosition(), random.nextInt(1000)),
         IntStream.generate(() -> nextSmallCount() - 1).limit(replicaCount).toArray(),
+        IntStream.generate(this::nextSmallCount).limit(replicaCount).toArray(),
         nextSmallCount(),
         new GatewayLoad(
             random.nextLong(),

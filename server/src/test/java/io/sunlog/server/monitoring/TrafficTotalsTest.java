@@ -67,6 +67,7 @@ class TrafficTotalsTest {
         Candidacy.UNKNOWN_DISTANCE,
         Candidacy.NONE,
         new int[1],
+        new int[1],
         0,
         load,
         true,

@@ -205,7 +205,13 @@ final class ModelCluster {
               reportedLoads[source]));
     }
     return new Observation(
-        readClock(), leader, quorums, TuningPolicy.AUTOMATIC, replicas, grants.listGrants());
+        readClock(),
+        leader,
+        quorums,
+        TuningPolicy.AUTOMATIC,
+        replicas,
+        /* slowReplicas= */ 0,
+        grants.listGrants());
   }
 
   private void followPlan(Plan plan, Conditions conditions) {

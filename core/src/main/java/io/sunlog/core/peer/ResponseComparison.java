@@ -1,0 +1,193 @@
+package io.sunlog.core.peer;
+
+import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.tuning.Observation;
+import java.util.Arrays;
+import java.util.function.IntToLongFunction;
+
+/**
+ * Compares the replicas' response times at one instant, as their peers report them. It uses no
+ * earlier measurement as a baseline, so the result does not depend on how gradually they changed.
+ * journal/slow-replicas.md has the measurements behind the thresholds.
+ */
+final class ResponseComparison {
+  /** A replica is slow if its time exceeds this multiple of another's, plus a margin. */
+  private static final int SLOWDOWN_FACTOR = 2;
+
+  private static final long DELAY_MARGIN_MICROS = 10_000;
+  private static final long QUORUM_MARGIN_MICROS = 500_000;
+
+  /** The least delay that justifies the outage of an election. */
+  private static final long SEVERE_DELAY_MICROS = 100_000;
+
+  /** Round trips to the replicas of one region may differ by this fraction through their routes. */
+  private static final int ROUTE_TOLERANCE_DIVISOR = 20;
+
+  private static final long UNKNOWN = -1;
+
+  private final Membership membership;
+  private final int[] regionSets;
+  private final int healthyReplicas;
+  private final int[][] roundTripMicros;
+  private final int[][] jitterMillis;
+
+  /** For each replica, the part of its response time that distance does not explain. */
+  private final long[] delaysMicros;
+
+  private final long medianDelayMicros;
+  private final int distantReplicas;
+  private final int unresponsiveReplicas;
+
+  /**
+   * Both matrices have a row for each observer. Only the rows of {@code healthyReplicas} are read.
+   *
+   * @param regionSets for each replica, the set of the replicas in its region
+   */
+  ResponseComparison(
+      Membership membership,
+      int[] regionSets,
+      int healthyReplicas,
+      int[][] roundTripMicros,
+      int[][] jitterMillis) {
+    this.membership = membership;
+    this.regionSets = regionSets;
+    this.healthyReplicas = healthyReplicas;
+    this.roundTripMicros = roundTripMicros;
+    this.jitterMillis = jitterMillis;
+    delaysMicros = new long[regionSets.length];
+    Arrays.setAll(delaysMicros, this::computeDelayMicros);
+    long[] delays = sortValues(healthyReplicas, replica -> delaysMicros[replica]);
+    medianDelayMicros = delays.length == 0 ? 0 : delays[delays.length / 2];
+    distantReplicas = findQuorumOutliers(/* includesJitter= */ false);
+    unresponsiveReplicas = distantReplicas | findQuorumOutliers(/* includesJitter= */ true);
+  }
+
+  /** Returns the set of replicas that would be much better leaders than {@code replica}. */
+  int findBetterReplicas(int replica) {
+    if (ReplicaSets.contains(unresponsiveReplicas, replica)) {
+      return healthyReplicas & ~unresponsiveReplicas;
+    }
+    // A delay that the nearest replicas share comes from the region's load or network.
+    int neighbours = healthyReplicas & regionSets[replica] & ~ReplicaSets.of(replica);
+    long marginMicros = DELAY_MARGIN_MICROS;
+    if (neighbours == ReplicaSets.EMPTY) {
+      int nearest = findNearestObserver(replica);
+      if (nearest == Membership.NO_REPLICA) {
+        return ReplicaSets.EMPTY;
+      }
+      neighbours = healthyReplicas & regionSets[nearest];
+      marginMicros += roundTripMicros[nearest][replica];
+    }
+    int better = ReplicaSets.EMPTY;
+    for (int other = 0; other < regionSets.length; other++) {
+      long usualMicros = Math.max(delaysMicros[other], medianDelayMicros);
+      if (ReplicaSets.contains(neighbours, other)
+          && delaysMicros[replica] > SLOWDOWN_FACTOR * usualMicros + marginMicros) {
+        better |= ReplicaSets.of(other);
+      }
+    }
+    return better;
+  }
+
+  /** Returns whether even the fastest responses of {@code replica} are far too slow. */
+  boolean isDistant(int replica) {
+    return ReplicaSets.contains(distantReplicas, replica);
+  }
+
+  boolean isSeverelyDelayed(int replica) {
+    return ReplicaSets.contains(unresponsiveReplicas, replica)
+        || delaysMicros[replica] >= SEVERE_DELAY_MICROS;
+  }
+
+  long getDelayMicros(int replica) {
+    return delaysMicros[replica];
+  }
+
+  /** Returns the delay that half of the observers, and at least two, measure. */
+  private long computeDelayMicros(int replica) {
+    long[] delays =
+        sortValues(
+            findObservers(replica),
+            observer ->
+                1000L * jitterMillis[observer][replica] + computeExcessMicros(observer, replica));
+    return delays.length < 2 ? 0 : delays[Math.min(delays.length / 2, delays.length - 2)];
+  }
+
+  /** Returns how far the round trip to {@code replica} exceeds the shortest one to its region. */
+  private long computeExcessMicros(int observer, int replica) {
+    int[] row = roundTripMicros[observer];
+    long shortestMicros = row[replica];
+    for (int others = regionSets[replica]; others != 0; others &= others - 1) {
+      int other = Integer.numberOfTrailingZeros(others);
+      if (other != observer && row[other] != Observation.UNREACHABLE) {
+        shortestMicros = Math.min(shortestMicros, row[other]);
+      }
+    }
+    return Math.max(0, row[replica] - shortestMicros - shortestMicros / ROUTE_TOLERANCE_DIVISOR);
+  }
+
+  /** Returns the set of replicas that answer an election quorum far later than the best one. */
+  private int findQuorumOutliers(boolean includesJitter) {
+    long[] timesMicros = new long[regionSets.length];
+    long bestMicros = Integer.MAX_VALUE;
+    for (int replica = 0; replica < timesMicros.length; replica++) {
+      timesMicros[replica] = computeQuorumMicros(replica, includesJitter);
+      if (timesMicros[replica] != UNKNOWN && ReplicaSets.contains(healthyReplicas, replica)) {
+        bestMicros = Math.min(bestMicros, timesMicros[replica]);
+      }
+    }
+    int outliers = ReplicaSets.EMPTY;
+    for (int replica = 0; replica < timesMicros.length; replica++) {
+      if (timesMicros[replica] > SLOWDOWN_FACTOR * bestMicros + QUORUM_MARGIN_MICROS) {
+        outliers |= ReplicaSets.of(replica);
+      }
+    }
+    return outliers;
+  }
+
+  private long computeQuorumMicros(int replica, boolean includesJitter) {
+    long[] times =
+        sortValues(
+            findObservers(replica),
+            observer ->
+                roundTripMicros[observer][replica]
+                    + (includesJitter ? 1000L * jitterMillis[observer][replica] : 0));
+    int peerCount = membership.getElectionQuorum() - 1;
+    return peerCount == 0 || times.length < peerCount ? UNKNOWN : times[peerCount - 1];
+  }
+
+  private int findObservers(int replica) {
+    int observers = ReplicaSets.EMPTY;
+    for (int observer = 0; observer < regionSets.length; observer++) {
+      if (observer != replica
+          && ReplicaSets.contains(healthyReplicas, observer)
+          && roundTripMicros[observer][replica] != Observation.UNREACHABLE) {
+        observers |= ReplicaSets.of(observer);
+      }
+    }
+    return observers;
+  }
+
+  private int findNearestObserver(int replica) {
+    int nearest = Membership.NO_REPLICA;
+    for (int observers = findObservers(replica); observers != 0; observers &= observers - 1) {
+      int observer = Integer.numberOfTrailingZeros(observers);
+      if (nearest == Membership.NO_REPLICA
+          || roundTripMicros[observer][replica] < roundTripMicros[nearest][replica]) {
+        nearest = observer;
+      }
+    }
+    return nearest;
+  }
+
+  private static long[] sortValues(int replicas, IntToLongFunction getValue) {
+    long[] values = new long[ReplicaSets.countMembers(replicas)];
+    int count = 0;
+    for (int remaining = replicas; remaining != 0; remaining &= remaining - 1) {
+      values[count++] = getValue.applyAsLong(Integer.numberOfTrailingZeros(remaining));
+    }
+    Arrays.sort(values);
+    return values;
+  }
+}

@@ -1,0 +1,170 @@
+package io.sunlog.core.peer;
+
+import io.sunlog.core.host.ProtocolEvent;
+import io.sunlog.core.host.ReplicaContext;
+import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.message.Message;
+import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.support.ReplicaSets;
+import java.util.Arrays;
+import java.util.function.IntPredicate;
+
+/**
+ * Tracks which replicas respond much more slowly than their alternatives. Every replica derives
+ * this from the same heartbeats, so a new leader needs no state from its predecessor.
+ */
+public final class SlowReplicas {
+  private static final long COMPARISON_INTERVAL = 100 * Timeouts.MILLISECOND;
+
+  /** A pause of this replica counts as at most this much evidence. */
+  private static final long MAX_EVIDENCE_STEP = 500 * Timeouts.MILLISECOND;
+
+  /** A single stall cannot raise the minimum round trips, so those need less time as evidence. */
+  private static final int DISTANT_EVIDENCE_FACTOR = 4;
+
+  /** How long a severely slow leader has for its handoff. */
+  private static final long HANDOFF_TIMEOUT = 2000 * Timeouts.MILLISECOND;
+
+  /** An exclusion that leads to no election ends after this time. */
+  private static final long MAX_EXCLUSION_DURATION = 3000 * Timeouts.MILLISECOND;
+
+  private static final long MIN_EXCLUSION_INTERVAL = 20_000 * Timeouts.MILLISECOND;
+
+  private final ReplicaContext context;
+  private final PeerTable peers;
+  private final int[] regionSets;
+  private final SlownessHistory[] histories;
+
+  /** For each replica, the set of those that were much better in the latest comparison. */
+  private final int[] betterReplicas;
+
+  private final ReplicaContext.Stopwatch sinceComparison;
+  private final ReplicaContext.Stopwatch sinceAcceptableLeader;
+  private final ReplicaContext.Stopwatch sinceExclusion;
+
+  public SlowReplicas(ReplicaContext context, PeerTable peers) {
+    this.context = context;
+    this.peers = peers;
+    Membership membership = context.getMembership();
+    regionSets = new int[context.getReplicaCount()];
+    Arrays.setAll(regionSets, replica -> membership.findReplicas(membership.getRegion(replica)));
+    histories = new SlownessHistory[regionSets.length];
+    Arrays.setAll(histories, _ -> new SlownessHistory());
+    betterReplicas = new int[regionSets.length];
+    sinceComparison = context.startStopwatch();
+    sinceAcceptableLeader = context.startStopwatch();
+    sinceExclusion = context.createStopwatch();
+  }
+
+  /** Returns whether {@code replica} has responded late repeatedly, and has not recovered. */
+  public boolean isSlow(int replica) {
+    return histories[replica].isSlow();
+  }
+
+  /** Returns whether {@code replica} responded late in the last 2 s, if only in a single stall. */
+  public boolean hasLateResponses(int replica) {
+    return betterReplicas[replica] != ReplicaSets.EMPTY;
+  }
+
+  public int getSlowSet() {
+    return findReplicas(this::isSlow);
+  }
+
+  /** Returns the set of replicas that should replace {@code leader}; empty unless it is slow. */
+  public int findSuccessors(int leader) {
+    return isSlow(leader) ? betterReplicas[leader] & ~getSlowSet() : ReplicaSets.EMPTY;
+  }
+
+  /**
+   * Repeats the comparison if it is due.
+   *
+   * @param leader the known leader, or {@link Membership#NO_REPLICA}
+   * @param healthy whether this replica is a voter with a working disk
+   */
+  public void advanceTime(int leader, boolean healthy) {
+    long elapsedNanos = Math.min(sinceComparison.getElapsedNanos(), MAX_EVIDENCE_STEP);
+    if (!sinceComparison.restartIfElapsed(COMPARISON_INTERVAL)) {
+      return;
+    }
+    int healthyReplicas =
+        findReplicas(replica -> replica == context.getSelf() ? healthy : peers.isHealthy(replica));
+    ResponseComparison comparison = compareResponses(healthyReplicas);
+    for (int replica = 0; replica < histories.length; replica++) {
+      betterReplicas[replica] = comparison.findBetterReplicas(replica);
+      if (ReplicaSets.contains(healthyReplicas, replica)) {
+        updateHistory(replica, comparison, elapsedNanos);
+      }
+    }
+    updateExclusion(leader, comparison, healthyReplicas);
+  }
+
+  private ResponseComparison compareResponses(int healthyReplicas) {
+    int[][] roundTripMicros = new int[histories.length][];
+    int[][] jitterMillis = new int[histories.length][];
+    for (int peer = 0; peer < histories.length; peer++) {
+      Message.Heartbeat heartbeat = peers.getLastHeartbeat(peer);
+      if (heartbeat != null) {
+        roundTripMicros[peer] = heartbeat.roundTripMicros();
+        jitterMillis[peer] = heartbeat.jitterMillis();
+      }
+    }
+    roundTripMicros[context.getSelf()] = peers.getAllRoundTripsMicros();
+    jitterMillis[context.getSelf()] = peers.getAllJittersMillis();
+    return new ResponseComparison(
+        context.getMembership(), regionSets, healthyReplicas, roundTripMicros, jitterMillis);
+  }
+
+  private void updateHistory(int replica, ResponseComparison comparison, long elapsedNanos) {
+    boolean wasSlow = isSlow(replica);
+    if (hasLateResponses(replica)) {
+      histories[replica].recordLatePeriod(
+          comparison.isDistant(replica) ? DISTANT_EVIDENCE_FACTOR * elapsedNanos : elapsedNanos);
+    } else {
+      histories[replica].recordNormalPeriod(elapsedNanos);
+    }
+    if (replica == context.getSelf() && isSlow(replica) != wasSlow) {
+      context.reportEvent(
+          wasSlow ? ProtocolEvent.SLOWNESS_ENDED : ProtocolEvent.SLOWNESS_DETECTED,
+          "its peers measure a response delay of "
+              + comparison.getDelayMicros(replica) / 1000
+              + " ms");
+    }
+  }
+
+  /**
+   * Treats a severely slow leader that does not hand off as disconnected, which causes an election.
+   * To the protocol this is message loss, so it cannot affect safety.
+   */
+  private void updateExclusion(int leader, ResponseComparison comparison, int healthyReplicas) {
+    if (sinceExclusion.hasElapsed(MAX_EXCLUSION_DURATION)
+        || (leader != Membership.NO_REPLICA && !peers.isExcluded(leader))) {
+      peers.setExcludedPeers(ReplicaSets.EMPTY);
+    }
+    // A slow follower with the longest log would delay the election, and might win it.
+    int excluded = findReplicas(peer -> isSlow(peer) && comparison.isSeverelyDelayed(peer));
+    if (leader == Membership.NO_REPLICA
+        || !ReplicaSets.contains(excluded & context.getPeerSet(), leader)
+        || findSuccessors(leader) == ReplicaSets.EMPTY
+        || ReplicaSets.countMembers(healthyReplicas & ~excluded)
+            < context.getMembership().getElectionQuorum()) {
+      sinceAcceptableLeader.restart();
+      return;
+    }
+    // A distant leader's handoff would take longer than an election.
+    if ((comparison.isDistant(leader) || sinceAcceptableLeader.hasElapsed(HANDOFF_TIMEOUT))
+        && sinceExclusion.restartIfElapsed(MIN_EXCLUSION_INTERVAL)) {
+      peers.setExcludedPeers(excluded & context.getPeerSet());
+      context.reportEvent(
+          ProtocolEvent.SLOW_LEADER_EXCLUDED,
+          context.getReplicaId(leader) + " responds slowly and has not handed off");
+    }
+  }
+
+  private int findReplicas(IntPredicate condition) {
+    int found = ReplicaSets.EMPTY;
+    for (int replica = 0; replica < histories.length; replica++) {
+      found |= condition.test(replica) ? ReplicaSets.of(replica) : ReplicaSets.EMPTY;
+    }
+    return found;
+  }
+}

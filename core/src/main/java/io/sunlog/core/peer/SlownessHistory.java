@@ -1,0 +1,52 @@
+package io.sunlog.core.peer;
+
+import io.sunlog.core.host.Timeouts;
+
+/** Decides, from successive comparisons, for how long one replica counts as slow. */
+final class SlownessHistory {
+  /** Exceeds the time for which a single stall stays in a {@link ResponseWindow}. */
+  private static final long REQUIRED_EVIDENCE =
+      ResponseWindow.DURATION + 800 * Timeouts.MILLISECOND;
+
+  /** A period with late responses outweighs a period without that is this many times as long. */
+  private static final int LATE_PERIOD_WEIGHT = 4;
+
+  private static final long MIN_RECOVERY_TIME = 5000 * Timeouts.MILLISECOND;
+  private static final long MAX_RECOVERY_TIME = 32 * MIN_RECOVERY_TIME;
+
+  /** A replica that becomes slow again within this time needs twice as long to recover. */
+  private static final long RECURRENCE_PERIOD = 60_000 * Timeouts.MILLISECOND;
+
+  private long evidenceNanos;
+  private long recoveryNanos = MIN_RECOVERY_TIME;
+  private long remainingRecoveryNanos;
+  private long remainingRecurrenceNanos;
+
+  boolean isSlow() {
+    return remainingRecoveryNanos > 0;
+  }
+
+  void recordLatePeriod(long durationNanos) {
+    evidenceNanos = Math.min(REQUIRED_EVIDENCE, evidenceNanos + durationNanos);
+    if (isSlow()) {
+      remainingRecoveryNanos =
+          Math.min(recoveryNanos, remainingRecoveryNanos + LATE_PERIOD_WEIGHT * durationNanos);
+    } else if (evidenceNanos == REQUIRED_EVIDENCE) {
+      recoveryNanos =
+          remainingRecurrenceNanos > 0
+              ? Math.min(MAX_RECOVERY_TIME, 2 * recoveryNanos)
+              : MIN_RECOVERY_TIME;
+      remainingRecoveryNanos = recoveryNanos;
+      remainingRecurrenceNanos = RECURRENCE_PERIOD;
+    }
+  }
+
+  void recordNormalPeriod(long durationNanos) {
+    evidenceNanos = Math.max(0, evidenceNanos - durationNanos / LATE_PERIOD_WEIGHT);
+    if (isSlow()) {
+      remainingRecoveryNanos = Math.max(0, remainingRecoveryNanos - durationNanos);
+    } else {
+      remainingRecurrenceNanos = Math.max(0, remainingRecurrenceNanos - durationNanos);
+    }
+  }
+}

@@ -1,0 +1,228 @@
+package io.sunlog.simulator.scenario;
+
+import static io.sunlog.core.host.ProtocolEvent.ELECTION_WON;
+import static io.sunlog.core.host.ProtocolEvent.GRANT_APPENDED;
+import static io.sunlog.core.host.ProtocolEvent.HANDOFF_COMPLETED;
+import static io.sunlog.simulator.scenario.Messages.hasType;
+import static io.sunlog.simulator.scenario.Messages.isFrom;
+import static io.sunlog.simulator.scenario.Messages.isTo;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sunlog.controller.AdaptiveController;
+import io.sunlog.controller.Explanation;
+import io.sunlog.core.message.Message.AppendAccepted;
+import io.sunlog.core.request.Outcome;
+import io.sunlog.core.request.Request;
+import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.tuning.TuningPolicy;
+import io.sunlog.simulator.cluster.ProcessThrottle;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SlowLeaderTest extends GrantScenario {
+  private boolean throttling = true;
+
+  @ParameterizedTest(name = "controller {0}, pinned {1}")
+  @CsvSource({"true, false", "true, true", "false, false"})
+  void leaderDelayedInThreeStepsIsReplacedOnce(boolean controllerEnabled, boolean pinned) {
+    startAdaptiveCluster(controllerEnabled, pinned ? ReplicaSets.of(TOKYO_1) : ReplicaSets.EMPTY);
+
+    for (int step = 1; step <= 3; step++) {
+      delayReplicas(1000 * step, TOKYO_1);
+      cluster.runFor(ofSeconds(1));
+    }
+    cluster.runFor(ofSeconds(4));
+    loadCalls.clear();
+    cluster.runFor(ofSeconds(20));
+
+    assertThat(listNewLeaders()).isNotEmpty().doesNotContain(TOKYO_1);
+    assertThat(getEvents(ELECTION_WON)).hasSizeLessThanOrEqualTo(1);
+    assertLoadSucceeded(ofMillis(600));
+    healAndCheckHistory();
+  }
+
+  @Test
+  void pinnedLeaderThatSlowsGraduallyHandsOffAndReturnsAfterItsRecovery() {
+    startAdaptiveCluster(true, ReplicaSets.of(TOKYO_1));
+
+    for (int delayMillis = 2; delayMillis <= 40; delayMillis += 2) {
+      delayReplicas(delayMillis, TOKYO_1);
+      cluster.runFor(ofSeconds(1));
+    }
+    cluster.runFor(ofSeconds(15));
+
+    assertThat(listNewLeaders()).startsWith(TOKYO_2).doesNotContain(TOKYO_1);
+    assertThat(explainPlan().avoidedReplicas()).containsExactly("tokyo-1");
+    assertThat(explainPlan().decisions()).anyMatch(move -> move.reason().equals("slow leader"));
+    assertRefused(cluster.submitRequest(SEOUL, new Request.MoveLeader(TOKYO_1)), "more slowly");
+    network.healAllLinks();
+    cluster.runFor(ofSeconds(10));
+    assertThat(cluster.findLeader()).isEqualTo(TOKYO_1);
+    assertLoadSucceeded(ofMillis(600));
+    healAndCheckHistory();
+  }
+
+  @ParameterizedTest(name = "{0} ms after each {1} ms")
+  @CsvSource({"31, 6", "150, 850", "150, 2850"})
+  void leaderThatStallsRepeatedlyHandsOffToItsNeighbour(int stallMillis, int runMillis) {
+    startCluster();
+    startLoad(getAllReplicas());
+
+    throttleReplica(TOKYO_1, stallMillis, runMillis);
+    cluster.runFor(ofMillis(4500));
+    assertThat(cluster.findLeader()).isEqualTo(TOKYO_2);
+    controller.setLeader(TOKYO_1);
+    cluster.runFor(ofSeconds(15));
+
+    assertThat(listNewLeaders()).containsExactly(TOKYO_2);
+    assertLoadSucceeded(ofMillis(600));
+    throttling = false;
+    healAndCheckHistory();
+  }
+
+  @Test
+  void leaderLeavesRegionWhoseReplicasAreBothUnresponsive() {
+    startCluster();
+    startLoad(getReplicasExcept(TOKYO_1, TOKYO_2));
+
+    increaseDelay(2000, TOKYO_1, TOKYO_2);
+    cluster.runFor(ofSeconds(3));
+    loadCalls.clear();
+    cluster.runFor(ofSeconds(5));
+
+    assertThat(listNewLeaders()).hasSize(1).doesNotContain(TOKYO_1, TOKYO_2);
+    assertLoadSucceeded(ofMillis(600));
+    healAndCheckHistory();
+  }
+
+  @Test
+  void followersReplaceSlowLeaderThatCannotHandOff() {
+    startCluster();
+    startLoad(getReplicasExcept(TOKYO_1));
+    network.dropMessages(isFrom(TOKYO_2).and(isTo(TOKYO_1)).and(hasType(AppendAccepted.class)));
+
+    increaseDelay(400, TOKYO_1);
+    cluster.runFor(ofSeconds(7));
+    loadCalls.clear();
+    cluster.runFor(ofSeconds(10));
+
+    assertThat(listNewLeaders()).hasSize(1).isEqualTo(getReporters(ELECTION_WON));
+    assertThat(cluster.findLeader()).isNotEqualTo(TOKYO_1);
+    assertLoadSucceeded(ofMillis(600));
+    healAndCheckHistory();
+  }
+
+  @Test
+  void slowLeaderIsNotExcludedWithoutAnElectionQuorumOfOthers() {
+    startCluster();
+    applyToReplicas(replica -> replica.killProcess(), LONDON_1, LONDON_2);
+    startLoad(SEOUL, VIRGINIA_1);
+    network.dropMessages(isFrom(TOKYO_2).and(hasType(AppendAccepted.class)));
+
+    increaseDelay(200, TOKYO_1);
+    cluster.runFor(ofSeconds(12));
+
+    assertThat(listNewLeaders()).isEmpty();
+    assertLoadSucceeded(ofSeconds(1));
+    healAndCheckHistory();
+  }
+
+  @Test
+  void slowHolderLosesItsGrantAndGetsNoOther() {
+    startClusterWithGrant();
+
+    throttleReplica(HOLDER, 150, 850);
+    cluster.runFor(ofSeconds(6));
+    controller.requestGrant(HOLDER, SCOPE);
+    cluster.runFor(ofMillis(2500));
+
+    assertThat(getEvents(GRANT_APPENDED)).hasSize(1);
+    assertNoRegionalRead();
+    throttling = false;
+    healAndCheckHistory();
+  }
+
+  @Test
+  void isolatedStallsCauseNoMove() {
+    startCluster();
+
+    throttleReplica(TOKYO_1, 150, 12_000);
+    cluster.runFor(ofSeconds(40));
+
+    assertThat(listNewLeaders()).isEmpty();
+  }
+
+  @ParameterizedTest(name = "{0} replicas")
+  @ValueSource(ints = {2, REPLICA_COUNT})
+  void stallsThatTheNeighbourSharesCauseNoMove(int replicaCount) {
+    startCluster();
+
+    for (int replica = 0; replica < replicaCount; replica++) {
+      throttleReplica(replica, replica == TOKYO_1 ? 61 : 37, 10 + replica);
+    }
+    cluster.runFor(ofSeconds(20));
+
+    assertThat(listNewLeaders()).isEmpty();
+  }
+
+  @Test
+  void longerRoutesToTheLeadersRegionCauseNoMove() {
+    startCluster();
+
+    increaseDelay(300, TOKYO_1, TOKYO_2);
+    cluster.runFor(ofSeconds(10));
+
+    assertThat(listNewLeaders()).isEmpty();
+  }
+
+  private void startAdaptiveCluster(boolean controllerEnabled, int pinnedLeaders) {
+    builder
+        .setControllerFactory(AdaptiveController::new)
+        .setPolicy(
+            new TuningPolicy(
+                controllerEnabled, pinnedLeaders, TuningPolicy.UNPINNED, null, true, true));
+    startCluster();
+    startLoad(getReplicasExcept(TOKYO_1));
+  }
+
+  /** Sets the extra round trip between {@code replicas} and the others. */
+  private void delayReplicas(int extraMillis, int... replicas) {
+    for (int replica : replicas) {
+      for (int other : getReplicasExcept(replicas)) {
+        network.delayOneWay(replica, other, ofMillis(extraMillis).dividedBy(2));
+        network.delayOneWay(other, replica, ofMillis(extraMillis).dividedBy(2));
+      }
+    }
+  }
+
+  /** Increases the delay in steps that are too small to start an election. */
+  private void increaseDelay(int finalMillis, int... replicas) {
+    for (int extraMillis = 50; extraMillis <= finalMillis; extraMillis += 50) {
+      delayReplicas(extraMillis, replicas);
+      cluster.runFor(ofMillis(100));
+    }
+  }
+
+  private void throttleReplica(int replica, int stallMillis, int runMillis) {
+    new ProcessThrottle(
+            cluster, replica, ofMillis(stallMillis), ofMillis(runMillis), () -> throttling)
+        .startStalls();
+  }
+
+  private List<Integer> listNewLeaders() {
+    return Stream.concat(
+            getReporters(ELECTION_WON).stream(), getReporters(HANDOFF_COMPLETED).stream())
+        .toList();
+  }
+
+  private Explanation explainPlan() {
+    Outcome outcome = awaitOutcome(cluster.submitRequest(SEOUL, new Request.ExplainPlan()));
+    return Explanation.decode(((Outcome.Completed) outcome).detail());
+  }
+}
