@@ -9,23 +9,28 @@ import java.nio.ByteBuffer;
 
 /** A counter. A command adds its 8-byte value, and any other command is a failure. */
 final class CounterMachine implements StateMachine {
-  static final StateMachineFactory FACTORY =
-      new StateMachineFactory() {
-        @Override
-        public StateMachine createEmpty() {
-          return new CounterMachine(0);
-        }
+  static final StateMachineFactory FACTORY = createFactory(() -> {});
 
-        @Override
-        public StateMachine restoreSnapshot(DataInputStream input) throws IOException {
-          return new CounterMachine(input.readLong());
-        }
-      };
-
+  private final Runnable beforeCommand;
   private long total;
 
-  private CounterMachine(long total) {
+  private CounterMachine(long total, Runnable beforeCommand) {
     this.total = total;
+    this.beforeCommand = beforeCommand;
+  }
+
+  static StateMachineFactory createFactory(Runnable beforeCommand) {
+    return new StateMachineFactory() {
+      @Override
+      public StateMachine createEmpty() {
+        return new CounterMachine(0, beforeCommand);
+      }
+
+      @Override
+      public StateMachine restoreSnapshot(DataInputStream input) throws IOException {
+        return new CounterMachine(input.readLong(), beforeCommand);
+      }
+    };
   }
 
   static byte[] encodeValue(long value) {
@@ -41,6 +46,7 @@ final class CounterMachine implements StateMachine {
 
   @Override
   public byte[] apply(long index, long logTimeMillis, byte[] command) {
+    beforeCommand.run();
     total += decodeValue(command);
     return encodeValue(total);
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.core.apply.StateImage;
 import io.sunlog.core.host.Limits;
+import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.node.backup.Backup;
 import java.io.ByteArrayOutputStream;
@@ -14,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -66,6 +68,36 @@ final class ExecutionThreadTest {
     assertThat(node.getTerminationFuture().exceptionNow())
         .hasStackTraceContaining("a counter value cannot have 3 bytes")
         .hasStackTraceContaining("ThreadPoolExecutor");
+  }
+
+  @Test
+  void stateMachineThatHangsOnTheLeaderCausesAFailover() throws IOException {
+    cluster = new InProcessCluster(directory, 3, LIMITS);
+    AtomicInteger hungReplica = new AtomicInteger(Membership.NO_REPLICA);
+    CompletableFuture<Void> endOfHang = new CompletableFuture<>();
+    for (int replica : List.of(0, 1, 2)) {
+      cluster.startNode(
+          replica,
+          CounterMachine.createFactory(
+              () -> {
+                if (hungReplica.get() == replica) {
+                  endOfHang.join();
+                }
+              }));
+    }
+    cluster.waitUntilReady();
+    int leader = cluster.waitForLeader();
+    int gateway = (leader + 1) % 3;
+    long term = cluster.getNode(leader).getStatus().term();
+
+    hungReplica.set(leader);
+    try {
+      assertThat(cluster.addToCounter(gateway, 1)).isEqualTo(1);
+      cluster.waitUntil(() -> cluster.getNode(gateway).getStatus().term() > term);
+      assertThat(cluster.addToCounter(gateway, 1)).isEqualTo(2);
+    } finally {
+      endOfHang.complete(null);
+    }
   }
 
   private SunlogNode startCluster() throws IOException {

@@ -11,6 +11,7 @@ import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.node.storage.FeedRetention;
+import io.sunlog.statemachine.StateMachineFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -62,8 +63,11 @@ final class InProcessCluster implements AutoCloseable {
   }
 
   SunlogNode startNode(int replica) throws IOException {
-    SunlogNode node =
-        SunlogNode.start(createConfiguration("test", replica), CounterMachine.FACTORY);
+    return startNode(replica, CounterMachine.FACTORY);
+  }
+
+  SunlogNode startNode(int replica, StateMachineFactory factory) throws IOException {
+    SunlogNode node = SunlogNode.start(createConfiguration("test", replica), factory);
     nodes.put(replica, node);
     return node;
   }

@@ -1,0 +1,125 @@
+package io.sunlog.core.read;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.sunlog.core.apply.ManualExecutor;
+import io.sunlog.core.read.ReadFixture.Answer;
+import io.sunlog.core.tuning.ReadStrategy;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ReadExecutorTest {
+  private final ManualExecutor executor = new ManualExecutor();
+  private final List<Runnable> delegatedTasks = new ArrayList<>();
+  private ReadFixture fixture = new ReadFixture(new ScopedCounters(), executor);
+
+  @Test
+  void readWaitsForCommittedEntriesThatExceedTheQueue() {
+    for (int count = 0; count < 10_000; count++) {
+      fixture.appendCommands(1, 1);
+    }
+    fixture.log.commitThrough(10_000);
+
+    fixture.reads.executeAtIndex(fixture.createReads(Runnable::run, 1), 10_000, ReadStrategy.LEASE);
+    runUntilIdle();
+
+    assertThat(fixture.answers).containsExactly(new Answer(1, 10_000, 10_000, 10_000));
+  }
+
+  @Test
+  void readsThatExceedTheQueueAreAnsweredByLaterFlushes() {
+    for (int count = 0; count < 200; count++) {
+      fixture.reads.executeAtIndex(
+          fixture.createReads(Runnable::run, new int[100]), 0, ReadStrategy.LEASE);
+    }
+
+    fixture.flushReplica();
+    fixture.flushReplica();
+    executor.runBatches();
+    assertThat(fixture.answers).hasSizeBetween(1, 10_000);
+
+    runUntilIdle();
+    assertThat(fixture.answers).hasSize(20_000);
+  }
+
+  @Test
+  void quorumReadIsTestedAgainstTheEntriesThatReplaceTruncatedOnes() {
+    fixture.appendCommands(1, 1);
+    submitQuorumRead(1);
+    fixture.log.truncateFrom(1);
+    fixture.appendCommands(2, 2);
+    submitQuorumRead(2);
+    assertThat(fixture.answers).isEmpty();
+
+    fixture.log.commitThrough(1);
+    runUntilIdle();
+
+    assertThat(fixture.answers)
+        .containsExactlyInAnyOrder(new Answer(1, 1, 1, 0), new Answer(2, 1, 1, 1));
+  }
+
+  @Test
+  void delegatedQueryNamesTheIndexOfItsScopeAndGlobalQueryIsNotDelegated() {
+    fixture.reads.executeAtIndex(
+        fixture.createReads(delegatedTasks::add, 0, 1, 2), 0, ReadStrategy.LEASE);
+    runUntilIdle();
+    fixture.appendCommands(1, 1, 3);
+    fixture.log.commitThrough(2);
+    runUntilIdle();
+
+    delegatedTasks.forEach(Runnable::run);
+
+    assertThat(fixture.answers)
+        .containsExactly(new Answer(0, 0, 0, 0), new Answer(1, 0, 1, 1), new Answer(2, 0, 0, 0));
+  }
+
+  @Test
+  void delegatedQueryDoesNotSeeAPartOfAFailedCommand() {
+    fixture =
+        new ReadFixture(
+            new ScopedCounters() {
+              @Override
+              void interruptCommand() {
+                throw new ArithmeticException("the command fails");
+              }
+            },
+            executor);
+    fixture.reads.executeAtIndex(
+        fixture.createReads(delegatedTasks::add, 1), 0, ReadStrategy.LEASE);
+    runUntilIdle();
+    fixture.appendCommands(1, 1);
+    fixture.log.commitThrough(1);
+    assertThatThrownBy(this::runUntilIdle).isInstanceOf(ArithmeticException.class);
+
+    delegatedTasks.getFirst().run();
+
+    assertThat(fixture.answers).isEmpty();
+  }
+
+  @Test
+  void exceptionOfDelegatedQueryStopsTheReplica() {
+    int unknownScope = ScopedCounters.MAX_SCOPE + 1;
+    fixture.reads.executeAtIndex(
+        fixture.createReads(delegatedTasks::add, unknownScope), 0, ReadStrategy.LEASE);
+    runUntilIdle();
+
+    delegatedTasks.getFirst().run();
+
+    assertThatThrownBy(fixture::flushReplica).isInstanceOf(ArrayIndexOutOfBoundsException.class);
+  }
+
+  private void submitQuorumRead(int scope) {
+    fixture.reads.executeAfterConflicts(
+        fixture.createReads(Runnable::run, scope), fixture.log.getLastPosition());
+    runUntilIdle();
+  }
+
+  private void runUntilIdle() {
+    for (int count = 0; count < 5; count++) {
+      fixture.flushReplica();
+      executor.runBatches();
+    }
+  }
+}

@@ -1,0 +1,21 @@
+# The load of tools/distant_leader.sh: a sale whose requests all reach one gateway.
+seed: 17
+clients: 30000
+events:
+  - {name: tokyo-sale, region: tokyo, count: 48, seats: 60000}
+catalog: {events_per_region: 400, seats: 2000}
+phases:
+  - name: presale
+    duration_s: 8
+    rate: 60000
+    read_fraction: 0.8
+    regions: {tokyo: 1}
+    sale: tokyo-sale
+    sale_share: {hot: 0.9, other: 0.3}
+    zipf: 0.99
+    reads: {seat: 0.6, range: 0.35, summary: 0.05}
+    writes: {hold: 0.5, purchase: 0.35, release: 0.13, refund: 0.02}
+  - name: sale
+    duration_s: 42
+    ramp_s: 5
+    rate: 300000
