@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Checks sunlog.pml exhaustively at several sizes, and checks that removing any one rule fails.
+# Checks the models exhaustively at several sizes, and checks that removing any one rule fails.
 #
 # Usage: models/check.sh [PATTERN]   runs the cases whose name matches the regular expression
 # Environment: JOB_COUNT (default 2) cases run at once, with up to 4 GiB each. OUTPUT_DIRECTORY
@@ -9,8 +9,8 @@ set -euo pipefail
 model_directory=$(cd "$(dirname "$0")" && pwd)
 
 # name, N, F, MAX_TERM, MAX_ENTRIES, MAX_CRASHES, reader, removed rule, expected violation
-list_cases() {
-  cat <<'CASES'
+list_log_cases() {
+  sed 's/$/ sunlog.pml/' <<'CASES'
 majority-election   5 1 2 3 0 NO_READS     MAJORITY_ELECTION         committedEntryIsInLaterTerm
 one-step-change     4 1 2 4 1 QUORUM_READS ONE_STEP_QUORUM_CHANGE    readIsFresh
 uncommitted-change  4 1 2 4 1 QUORUM_READS UNCOMMITTED_QUORUM_CHANGE readIsFresh
@@ -28,6 +28,26 @@ long-term           4 1 1 5 1 QUORUM_READS NONE                      none
 CASES
 }
 
+# As above, with a fault or the number of candidates in each term in place of the reader
+list_lease_cases() {
+  sed 's/$/ leases.pml/' <<'CASES'
+lease-small-quorum  5 2 2 0 1 CANDIDATE_COUNT=1 SMALL_FAST_QUORUM            leaseReadIsFresh
+lease-one-confirmer 5 2 2 0 1 CANDIDATE_COUNT=1 ONE_LEASE_CONFIRMATION       leaseReadIsFresh
+lease-new-term      5 2 2 0 1 CANDIDATE_COUNT=1 NEW_TERM_ENDS_WITHHOLDING    leaseReadIsFresh
+lease-after-term    5 2 2 0 1 CANDIDATE_COUNT=1 LEASE_OUTLASTS_TERM          leaseReadIsFresh
+lease-mixed-votes   5 2 2 0 1 CANDIDATE_COUNT=1 FAST_VOTE_COUNTS_AS_ORDINARY leaseReadIsFresh
+lease-no-fsync      5 2 2 0 1 CANDIDATE_COUNT=1 VOTE_BEFORE_FSYNC            leaseReadIsFresh
+lease-restart       5 2 2 0 1 CANDIDATE_COUNT=1 RESTART_ENDS_WITHHOLDING     leaseReadIsFresh
+lease-no-boot-ids   5 2 2 0 1 ROLLBACKS         FAST_VOTE_WITHOUT_BOOT_IDS   leaseReadIsFresh
+lease-vote-unspent  4 1 2 0 1 CANDIDATE_COUNT=2 FAST_VOTE_NOT_SPENT          termHasOneWinner
+lease-crash         5 2 2 0 1 CANDIDATE_COUNT=1 NONE                         none
+lease-terms         4 1 3 0 0 CANDIDATE_COUNT=1 NONE                         none
+lease-candidates    4 1 2 0 1 CANDIDATE_COUNT=2 NONE                         none
+lease-frozen-clocks 5 2 2 0 1 FROZEN_CLOCKS     NONE                         none
+lease-rollback      5 2 2 0 1 ROLLBACKS         NONE                         none
+CASES
+}
+
 run_case() {
   set -euo pipefail
   local name=$1 expected=$9 actual
@@ -35,7 +55,7 @@ run_case() {
   mkdir -p "$output_directory/$name"
   cd "$output_directory/$name"
   cp "$model_directory"/*.pml .
-  spin "${options[@]}" -a sunlog.pml
+  spin "${options[@]}" -a "${10}"
   gcc -O2 -w -DSAFETY -DNOREDUCE -DMEMLIM=4000 -o pan pan.c
   # -b makes reaching the depth limit an error, so no search is cut off silently.
   ./pan -b -m100000 -w25 -n > pan.txt
@@ -59,7 +79,7 @@ run_case() {
 for program in spin gcc; do
   command -v "$program" > /dev/null || { echo "$program is not installed" >&2; exit 2; }
 done
-cases=$(list_cases | awk -v pattern="${1:-}" '$1 ~ pattern')
+cases=$({ list_log_cases; list_lease_cases; } | awk -v pattern="${1:-}" '$1 ~ pattern')
 [[ -n $cases ]] || { echo "no case name matches \"${1:-}\"" >&2; exit 2; }
 if [[ -n ${OUTPUT_DIRECTORY:-} ]]; then
   output_directory=$(realpath -m "$OUTPUT_DIRECTORY")
