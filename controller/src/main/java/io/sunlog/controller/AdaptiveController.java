@@ -25,9 +25,6 @@ public final class AdaptiveController implements Controller {
   /** A pause of the leader counts as at most this much evidence. */
   private static final double MAX_EVIDENCE_STEP_SECONDS = 0.3;
 
-  /** Under overload, only a move into a dominant region is considered, and this much slower. */
-  private static final double OVERLOAD_EVIDENCE_FACTOR = 0.1;
-
   private final Membership membership;
   private final DecisionRule rule;
   private final Regions regions;
@@ -35,6 +32,7 @@ public final class AdaptiveController implements Controller {
   private DemandEstimator estimator;
   private List<LeaseShareMeter> leaseShareMeters;
   private FailureTracker failures;
+  private RegionOutages outages;
   private OverloadTracker overload;
   private DecisionTimers timers;
   private DecisionHistory history;
@@ -59,7 +57,7 @@ public final class AdaptiveController implements Controller {
     grants = new GrantPlanner(membership.getReplicaCount(), regions);
     failover = new Failover(regions, Membership.NO_REPLICA, /* handoff= */ false);
     restoreState(
-        ControllerState.createInitial(membership.getReplicaCount(), regions.getCount()), 0);
+        ControllerState.createInitial(membership.getReplicaCount(), regions.getCount()), 0, 0);
   }
 
   @Override
@@ -68,7 +66,7 @@ public final class AdaptiveController implements Controller {
     ControllerState state =
         ControllerState.decodeOrCreate(
             inheritedState, membership.getReplicaCount(), regions.getCount());
-    restoreState(handoff ? state : state.discardVolatileState(), nowNanos - stateAgeNanos);
+    restoreState(handoff ? state : state.discardVolatileState(), stateAgeNanos, nowNanos);
     failover = new Failover(regions, state.leader(), handoff);
   }
 
@@ -81,7 +79,9 @@ public final class AdaptiveController implements Controller {
     double evidenceSeconds = Math.min(elapsed, MAX_EVIDENCE_STEP_SECONDS);
     var latencies = new LatencyModel(membership, observation, measureLeaseShares(observation));
     overload.recordLoad(observation, latencies, evidenceSeconds);
-    failures.recordHealth(observation, evidenceSeconds, overload.isOverloaded());
+    failures.recordHealth(
+        observation, evidenceSeconds, overload.isOverloaded(), failover.getDeposedLeader());
+    outages.recordHealth(failures, evidenceSeconds);
     Demand demand = estimator.estimateDemand(observation, elapsed, overload.isOverloaded());
     history.advanceTime(elapsed, demand.measuredLatencyMs());
 
@@ -108,7 +108,9 @@ public final class AdaptiveController implements Controller {
             membership,
             observation,
             failures,
-            failover.findAvoidedLeaders(failures),
+            outages.removeRecoveredReplicas(failover.findAvoidedLeaders(failures), failures),
+            outages.removeRecoveredReplicas(
+                failures.getAvoidedReplicas(FailureTracker.PINNED_RECOVERY_SECONDS), failures),
             isManualLeader(leader),
             saleReplicas);
     var search = new PlanSearch(costs, regions, constraints, leader);
@@ -190,6 +192,7 @@ public final class AdaptiveController implements Controller {
             latest == null ? failover.getFormerLeader() : latest.observation().leader(),
             estimator.exportState(),
             failures.exportState(),
+            outages.exportState(),
             overload.exportState(),
             timers.exportState(),
             transition,
@@ -224,13 +227,14 @@ public final class AdaptiveController implements Controller {
     return shares;
   }
 
-  private void restoreState(ControllerState state, long exportNanos) {
-    announcements = new Announcements(state.sales(), exportNanos);
+  private void restoreState(ControllerState state, long stateAgeNanos, long nowNanos) {
+    announcements = new Announcements(state.sales(), nowNanos - stateAgeNanos);
     saleRegion = Regions.NO_REGION;
-    estimator = new DemandEstimator(state.demand());
+    estimator = new DemandEstimator(state.demand(), Math.max(0, stateAgeNanos) / 1e9);
     leaseShareMeters =
         Stream.generate(LeaseShareMeter::new).limit(membership.getReplicaCount()).toList();
     failures = new FailureTracker(state.failures());
+    outages = new RegionOutages(regions, state.outages());
     overload = new OverloadTracker(state.overload());
     timers = new DecisionTimers(rule, state.timers());
     history = new DecisionHistory(state.decisions());
@@ -256,19 +260,16 @@ public final class AdaptiveController implements Controller {
   private @Nullable Transition followDemand(
       Evaluation evaluation, PlanSearch search, double elapsedSeconds) {
     Candidate present = evaluation.present();
-    Candidate best = evaluation.best();
-    int region = regions.getRegionOf(best.leader());
-    boolean towardSale =
-        evaluation.costs().getWeights().isDominant(region)
-            && region != regions.getRegionOf(present.leader());
-    if (overload.isOverloaded() && !towardSale) {
+    Candidate best =
+        overload.isOverloaded() ? findMoveToSale(evaluation, search) : evaluation.best();
+    if (best == null) {
       timers.resetTimers();
       return null;
     }
-    double step =
-        overload.isOverloaded() ? OVERLOAD_EVIDENCE_FACTOR * elapsedSeconds : elapsedSeconds;
+    int region = regions.getRegionOf(best.leader());
     boolean newDemand = history.isNewDemand(evaluation.demand().describeRegions(regions));
-    timers.advanceTimers(present, search, evaluation.demand().arrivalCount(), newDemand, step);
+    timers.advanceTimers(
+        present, search, evaluation.demand().arrivalCount(), newDemand, elapsedSeconds);
     String reason =
         timers.findDueReason(present, best, region, failover.allowsImmediateMove(best.leader()));
     if (reason == null
@@ -280,6 +281,18 @@ public final class AdaptiveController implements Controller {
         regions.getRegionOf(present.leader()), region, present.costMs() - best.costMs());
     recordDecision(evaluation, best, reason);
     return Transition.planSteps(evaluation.costs(), present, best);
+  }
+
+  /**
+   * Returns the best plan in a dominant region other than the leader's, or null. No other gain is
+   * credible under overload, and the leader's distance may be its cause.
+   */
+  private @Nullable Candidate findMoveToSale(Evaluation evaluation, PlanSearch search) {
+    int region = evaluation.costs().getWeights().getDominantRegion();
+    return region == Regions.NO_REGION
+            || region == regions.getRegionOf(evaluation.present().leader())
+        ? null
+        : search.getBestInRegion(region);
   }
 
   /** Changes only the parts of the present plan that {@code constraints} forbids. */

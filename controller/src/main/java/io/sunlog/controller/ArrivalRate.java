@@ -18,7 +18,7 @@ final class ArrivalRate {
   private static final double LOG_2 = StrictMath.log(2);
 
   /** The arrivals of one period. */
-  private record Window(double readCount, double writeCount, double seconds) {
+  record Window(double readCount, double writeCount, double seconds) {
     static final Window EMPTY = new Window(0, 0, 0);
 
     Window add(Window other, double ownScale) {
@@ -64,8 +64,8 @@ final class ArrivalRate {
     return window.seconds();
   }
 
-  void recordArrivals(long readCount, long writeCount, double seconds) {
-    var sample = new Window((double) readCount, (double) writeCount, seconds);
+  void recordArrivals(Window sample) {
+    double seconds = sample.seconds();
     double rate = window.getCount() / window.seconds();
     doubled = doubled.add(sample.getCount() * LOG_2 - rate * seconds, sample);
     halved = halved.add(rate * seconds / 2 - sample.getCount() * LOG_2, sample);

@@ -19,13 +19,15 @@ record Constraints(int leaders, int minQuorum, int maxQuorum) {
       Observation observation,
       FailureTracker failures,
       int avoidedLeaders,
+      int avoidedPinnedLeaders,
       boolean manual,
       int saleReplicas) {
     int healthy = findReplicas(observation, ReplicaObservation::healthy);
     int healthyCount = ReplicaSets.countMembers(healthy);
     int eligible = healthy & findReplicas(observation, ReplicaObservation::eligibleLeader);
     int leaders =
-        findLeaders(observation, eligible, failures, avoidedLeaders, manual, saleReplicas);
+        findLeaders(
+            observation, eligible, avoidedLeaders, avoidedPinnedLeaders, manual, saleReplicas);
     TuningPolicy policy = observation.policy();
     int min = policy.getLowestReplicationQuorum(membership);
     int max = membership.getMaxReplicationQuorum();
@@ -75,8 +77,8 @@ record Constraints(int leaders, int minQuorum, int maxQuorum) {
   private static int findLeaders(
       Observation observation,
       int eligible,
-      FailureTracker failures,
       int avoidedLeaders,
+      int avoidedPinnedLeaders,
       boolean manual,
       int saleReplicas) {
     int present = ReplicaSets.of(observation.leader());
@@ -84,8 +86,7 @@ record Constraints(int leaders, int minQuorum, int maxQuorum) {
     if ((pinned & present) != 0) {
       return present;
     }
-    int available =
-        pinned & eligible & ~failures.getAvoidedReplicas(FailureTracker.PINNED_RECOVERY_SECONDS);
+    int available = pinned & eligible & ~avoidedPinnedLeaders;
     if (available != 0) {
       return available;
     }

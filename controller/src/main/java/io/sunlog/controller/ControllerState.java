@@ -16,6 +16,7 @@ record ControllerState(
     int leader,
     DemandEstimator.State demand,
     List<FailureTracker.History> failures,
+    List<RegionOutages.History> outages,
     OverloadTracker.State overload,
     DecisionTimers.State timers,
     @Nullable Transition transition,
@@ -24,11 +25,13 @@ record ControllerState(
     int quorumReaders,
     List<Announcements.Sale> sales,
     List<Decision> decisions) {
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
   private static final int MAX_ENCODED_BYTES = 64 * 1024;
 
   ControllerState {
     Objects.requireNonNull(demand.gateways());
+    Objects.requireNonNull(demand.bursts());
+    outages = List.copyOf(outages);
     failures = List.copyOf(failures);
     sales = List.copyOf(sales);
     decisions = List.copyOf(decisions);
@@ -39,6 +42,7 @@ record ControllerState(
         Membership.NO_REPLICA,
         DemandEstimator.createInitialState(replicaCount),
         FailureTracker.createInitialState(replicaCount),
+        RegionOutages.createInitialState(regionCount),
         OverloadTracker.createInitialState(replicaCount),
         DecisionTimers.createInitialState(regionCount),
         null,
@@ -59,7 +63,9 @@ record ControllerState(
     }
     boolean compatible =
         state.demand.gateways().size() == replicaCount
+            && state.demand.bursts().size() == replicaCount
             && state.failures.size() == replicaCount
+            && state.outages.size() == regionCount
             && state.leader >= Membership.NO_REPLICA
             && state.leader < replicaCount
             && state.overload.baselinesMs().size() == replicaCount * replicaCount
@@ -74,8 +80,9 @@ record ControllerState(
   ControllerState discardVolatileState() {
     return new ControllerState(
         leader,
-        DemandEstimator.createInitialState(failures.size()),
+        demand.discardRates(),
         failures,
+        outages,
         overload,
         DecisionTimers.createInitialState(timers.regions().size()),
         null,
@@ -97,6 +104,7 @@ record ControllerState(
             leader,
             demand,
             failures,
+            outages,
             overload,
             timers,
             transition,

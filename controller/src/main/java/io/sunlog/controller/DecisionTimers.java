@@ -40,7 +40,7 @@ final class DecisionTimers {
   private static final double REVERSAL_EVIDENCE_SECONDS = 0.5;
 
   /** One arrival advances a timer by at most this much, so that idle time is no evidence. */
-  private static final double MAX_SECONDS_PER_ARRIVAL = 0.1;
+  static final double MAX_SECONDS_PER_ARRIVAL = 0.1;
 
   private static final String LARGE_GAIN = "large gain";
   private static final String MODERATE_GAIN = "moderate gain";

@@ -7,6 +7,7 @@ import io.sunlog.core.tuning.Observation;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Estimates each gateway's offered load, and how often quorum reads conflict with writes. */
@@ -39,7 +40,20 @@ final class DemandEstimator {
   private static final double CONFLICT_PRIOR_TIME_CONSTANT_SECONDS = 300;
 
   /** The part of the estimator that a successor inherits. */
-  record State(List<Rates> gateways, double closedLoopScore, double conflictsPerPendingWrite) {}
+  record State(
+      List<Rates> gateways,
+      List<BurstTracker.State> bursts,
+      double closedLoopScore,
+      double conflictsPerPendingWrite) {
+    /** Keeps only the bursts, which expire by themselves and take two periods to learn. */
+    State discardRates() {
+      return new State(
+          Collections.nCopies(gateways.size(), Rates.ZERO),
+          bursts,
+          0,
+          PRIOR_CONFLICTS_PER_PENDING_WRITE);
+    }
+  }
 
   private final List<GatewayMeter> meters;
   private double closedLoopScore;
@@ -48,20 +62,31 @@ final class DemandEstimator {
   private long conflictingReadCount;
   private double conflictSampleSeconds;
 
-  DemandEstimator(State state) {
-    meters = state.gateways().stream().map(GatewayMeter::new).toList();
+  DemandEstimator(State state, double stateAgeSeconds) {
+    meters =
+        IntStream.range(0, state.gateways().size())
+            .mapToObj(
+                gateway ->
+                    new GatewayMeter(
+                        state.gateways().get(gateway),
+                        state.bursts().get(gateway).advanceTime(stateAgeSeconds)))
+            .toList();
     closedLoopScore = state.closedLoopScore();
     conflictsPerPendingWrite = state.conflictsPerPendingWrite();
   }
 
   static State createInitialState(int replicaCount) {
     return new State(
-        Collections.nCopies(replicaCount, Rates.ZERO), 0, PRIOR_CONFLICTS_PER_PENDING_WRITE);
+        Collections.nCopies(replicaCount, Rates.ZERO),
+        Collections.nCopies(replicaCount, BurstTracker.State.INITIAL),
+        0,
+        PRIOR_CONFLICTS_PER_PENDING_WRITE);
   }
 
   State exportState() {
     return new State(
         meters.stream().map(GatewayMeter::getRates).toList(),
+        meters.stream().map(GatewayMeter::exportBurstState).toList(),
         closedLoopScore,
         conflictsPerPendingWrite);
   }

@@ -59,6 +59,11 @@ final class DemandWeights {
     return dominantRegion != Regions.NO_REGION;
   }
 
+  /** Returns {@link Regions#NO_REGION} if no region dominates. */
+  int getDominantRegion() {
+    return dominantRegion;
+  }
+
   boolean isDominant(int region) {
     return region == dominantRegion;
   }

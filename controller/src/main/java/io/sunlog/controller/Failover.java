@@ -25,6 +25,11 @@ final class Failover {
     remainingSeconds = Math.max(0, remainingSeconds - elapsedSeconds);
   }
 
+  /** Returns the former leader at the first observation after an election, or else no replica. */
+  int getDeposedLeader() {
+    return remainingSeconds == DURATION_SECONDS ? formerLeader : Membership.NO_REPLICA;
+  }
+
   int getFormerLeader() {
     return formerLeader;
   }

@@ -20,7 +20,7 @@ final class FailureTracker {
 
   private static final double MIN_OUTAGE_SECONDS = 0.5;
   private static final double MIN_UPTIME_SECONDS = 0.5;
-  private static final double FAILURE_RETENTION_SECONDS = 300;
+  static final double FAILURE_RETENTION_SECONDS = 300;
 
   /** Silence can precede the recognition of the overload that caused it by this long. */
   private static final double PROVISIONAL_SECONDS = 5;
@@ -53,15 +53,22 @@ final class FailureTracker {
     return List.copyOf(histories);
   }
 
-  /** Missed heartbeats are no failure while the cluster is {@code overloaded}; a restart is. */
-  void recordHealth(Observation observation, double elapsedSeconds, boolean overloaded) {
+  /**
+   * Missed heartbeats are no failure while the cluster is {@code overloaded}; a restart is.
+   *
+   * @param deposedLeader the leader that an election has just replaced, which counts as a failure
+   *     however short its outage was, or no replica
+   */
+  void recordHealth(
+      Observation observation, double elapsedSeconds, boolean overloaded, int deposedLeader) {
     for (int replica = 0; replica < histories.size(); replica++) {
       History history = histories.get(replica);
       ReplicaObservation report = observation.replicas().get(replica);
       long bootId = report.bootId() == 0 ? history.bootId() : report.bootId();
       double outage = report.healthy() || overloaded ? 0 : history.outageSeconds() + elapsedSeconds;
       boolean restarted = history.bootId() != 0 && bootId != history.bootId();
-      boolean failed = history.running() && (restarted || outage >= MIN_OUTAGE_SECONDS);
+      boolean deposed = replica == deposedLeader && replica != observation.leader();
+      boolean failed = history.running() && (restarted || deposed || outage >= MIN_OUTAGE_SECONDS);
       double healthy = report.healthy() && !failed ? history.healthySeconds() + elapsedSeconds : 0;
       boolean cancelled = overloaded && !restarted && history.provisionalSeconds() > 0;
       int change = (failed ? 1 : 0) - (cancelled ? 1 : 0);
@@ -106,10 +113,13 @@ final class FailureTracker {
   }
 
   private int findFailedReplicas(Predicate<History> condition) {
+    return findReplicas(history -> history.failureCount() > 0 && condition.test(history));
+  }
+
+  int findReplicas(Predicate<History> condition) {
     int found = 0;
     for (int replica = 0; replica < histories.size(); replica++) {
-      History history = histories.get(replica);
-      if (history.failureCount() > 0 && condition.test(history)) {
+      if (condition.test(histories.get(replica))) {
         found |= ReplicaSets.of(replica);
       }
     }

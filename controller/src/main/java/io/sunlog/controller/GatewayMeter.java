@@ -19,6 +19,11 @@ final class GatewayMeter {
   private static final double MAX_ANSWER_TIME_CONSTANT_SECONDS = 1;
 
   /**
+   * Operations that arrive together are evidence for at most this long, or for a burst's period.
+   */
+  private static final double MAX_CARRY_OVER_SECONDS = 1;
+
+  /**
    * Smoothed rates per second.
    *
    * @param readSeconds the latency of the answered reads, summed
@@ -39,7 +44,11 @@ final class GatewayMeter {
     }
   }
 
-  /** The increase of the counters between two reports. */
+  /**
+   * The increase of the counters between two reports.
+   *
+   * @param arrivals is 1 instead of 0 while operations of an earlier burst carry over
+   */
   record Increment(long arrivals, long testedReads, long conflictingReads) {
     static final Increment NONE = new Increment(0, 0, 0);
   }
@@ -50,10 +59,17 @@ final class GatewayMeter {
   private double reportAgeSeconds;
   private double lostRate;
   private ArrivalRate arrivals;
+  private BurstTracker bursts;
+  private long carryOverCount;
 
-  GatewayMeter(Rates rates) {
+  GatewayMeter(Rates rates, BurstTracker.State burstState) {
+    bursts = new BurstTracker(burstState);
     this.rates = rates;
     arrivals = new ArrivalRate(rates.reads(), rates.writes());
+  }
+
+  BurstTracker.State exportBurstState() {
+    return bursts.exportState();
   }
 
   Rates getRates() {
@@ -94,7 +110,18 @@ final class GatewayMeter {
     double writeSeconds = (load.writeLatencySumMicros() - previous.writeLatencySumMicros()) / 1e6;
     long answeredReads = load.answeredReadCount() - previous.answeredReadCount();
     long answeredWrites = load.answeredWriteCount() - previous.answeredWriteCount();
-    arrivals.recordArrivals(reads, writes, interval);
+    var sample = new ArrivalRate.Window((double) reads, (double) writes, interval);
+    arrivals.recordArrivals(sample);
+    bursts.recordArrivals(sample);
+    BurstTracker.Estimate periodic = bursts.estimateRates();
+    long arrivalCount = Math.max(reads + writes, Math.min(1, carryOverCount));
+    double carryOverSeconds =
+        Math.max(MAX_CARRY_OVER_SECONDS, periodic == null ? 0 : periodic.periodSeconds());
+    carryOverCount =
+        Math.clamp(
+            carryOverCount + reads + writes - 1,
+            0,
+            Math.round(carryOverSeconds / DecisionTimers.MAX_SECONDS_PER_ARRIVAL));
     double answerConstant =
         Math.clamp(
             arrivals.getWindowSeconds(),
@@ -102,15 +129,15 @@ final class GatewayMeter {
             MAX_ANSWER_TIME_CONSTANT_SECONDS);
     rates =
         new Rates(
-            arrivals.getReadRate(),
-            arrivals.getWriteRate(),
+            periodic == null ? arrivals.getReadRate() : periodic.readRate(),
+            periodic == null ? arrivals.getWriteRate() : periodic.writeRate(),
             smoothRate(rates.answeredReads(), (double) answeredReads, interval, answerConstant),
             smoothRate(rates.readSeconds(), readSeconds, interval, answerConstant),
             smoothRate(rates.answeredWrites(), (double) answeredWrites, interval, answerConstant),
             smoothRate(rates.writeSeconds(), writeSeconds, interval, answerConstant));
     var increment =
         new Increment(
-            reads + writes,
+            arrivalCount,
             Math.max(0, load.quorumReadCount() - previous.quorumReadCount()),
             Math.max(0, load.conflictingReadCount() - previous.conflictingReadCount()));
     reportAgeSeconds = 0;

@@ -6,6 +6,7 @@ import io.sunlog.controller.Simulation.Result;
 import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.core.tuning.TuningPolicy;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -62,16 +63,41 @@ final class ConstraintTest {
   }
 
   @Test
-  void returnsToFailedRegionAfterItsRecoveryTime() {
+  void returnsSoonAfterFirstFailureOfRegionAndLateAfterSecond() {
     runSale(5);
-    setTokyoRunning(false);
-    simulation.electLeader("london-1");
-    runSale(5);
-    setTokyoRunning(true);
-    runSale(18);
+    restartTokyo();
+    runSale(3);
     assertThat(simulation.getLeaderRegion()).isNotEqualTo("tokyo");
-    runSale(7);
+    runSale(2);
     assertThat(simulation.getLeaderRegion()).isEqualTo("tokyo");
+
+    restartTokyo();
+    runSale(38);
+    assertThat(simulation.getLeaderRegion()).isNotEqualTo("tokyo");
+    runSale(12);
+    assertThat(simulation.getLeaderRegion()).isEqualTo("tokyo");
+  }
+
+  @Test
+  void returnsSoonToRegionWhoseReplicasHadOnlyFailedSeparately() {
+    for (String replica : List.of("tokyo-2", "tokyo-1", "tokyo-2")) {
+      runSale(10);
+      simulation.setRunning(replica, true);
+    }
+    runSale(10);
+    restartTokyo();
+    runSale(5);
+    assertThat(simulation.getLeaderRegion()).isEqualTo("tokyo");
+  }
+
+  @Test
+  void doesNotReturnAtOnceToPinnedLeaderThatLostAnElection() {
+    simulation.policy = new TuningPolicy(true, findReplicas("tokyo-1"), 0, null, true, true);
+    runSale(5);
+    simulation.electLeader("tokyo-2");
+    assertThat(runSale(4).changes()).isEmpty();
+    runSale(2);
+    assertThat(simulation.getLeaderId()).isEqualTo("tokyo-1");
   }
 
   @Test
@@ -175,6 +201,13 @@ final class ConstraintTest {
 
   private int findReplicas(String name) {
     return simulation.membership.findReplicas(name);
+  }
+
+  private void restartTokyo() {
+    setTokyoRunning(false);
+    simulation.electLeader("london-1");
+    runSale(5);
+    setTokyoRunning(true);
   }
 
   private void setTokyoRunning(boolean running) {

@@ -73,11 +73,10 @@ class OverloadTest {
   }
 
   @Test
-  void theLeaderStaysWhileLoadIsShedAndMovesAfterwards() {
+  void saleThatOverloadsItsGatewayAttractsTheLeaderWithoutDelay() {
     controller.startLeadership(new byte[0], 0, false, 0);
 
-    assertThat(runSteps(100, 500)).isZero();
-    assertThat(MEMBERSHIP.getRegion(runSteps(50, 0))).isEqualTo("east");
+    assertThat(MEMBERSHIP.getRegion(runSteps(16, 500))).isEqualTo("east");
   }
 
   @Test

@@ -86,7 +86,7 @@ final class QueueingOverloadTest {
   void reachesSaleWhoseDistanceCausesTheQueue() {
     simulation.electLeader("london-1");
     simulation.queueingMs = 700;
-    runSale(15);
+    runSale(2);
     assertThat(simulation.getLeaderRegion()).isEqualTo("tokyo");
   }
 

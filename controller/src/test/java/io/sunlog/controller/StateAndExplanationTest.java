@@ -65,7 +65,7 @@ final class StateAndExplanationTest {
     byte[] otherVersion = RecordCodec.encodeRecord(99, ControllerState.decodeOrCreate(state, 9, 5));
     assertThat(restoreAndExport(otherVersion)).isEqualTo(initial);
     assertThat(restoreAndExport(ControllerState.createInitial(3, 3).encode())).isEqualTo(initial);
-    assertThat(restoreAndExport(RecordCodec.encodeRecord(2, simulation.explainPlan())))
+    assertThat(restoreAndExport(RecordCodec.encodeRecord(state[0], simulation.explainPlan())))
         .isEqualTo(initial);
   }
 
