@@ -112,7 +112,7 @@ final class AppendSender {
   }
 
   boolean isWindowOpen(FollowerProgress progress) {
-    return progress.isWindowOpen(context.getLimits().maxBacklogBytes() / 2);
+    return progress.isWindowOpen(context.getLimits().getMaxUnacknowledgedBytes());
   }
 
   boolean isHeldOnlyByPacing(FollowerProgress progress) {
@@ -194,7 +194,7 @@ final class AppendSender {
       progress.readStartNanos = context.getNowNanos();
       // Commits may wait for this follower, and the disk may be slow, so a read fills the window.
       Limits limits = context.getLimits();
-      int maxBytes = Math.max(limits.maxBatchBytes(), limits.maxBacklogBytes() / 2);
+      int maxBytes = Math.max(limits.maxBatchBytes(), limits.getMaxUnacknowledgedBytes());
       context.submitDiskRequest(
           new DiskRequest.ReadEntries(
               progress.follower,

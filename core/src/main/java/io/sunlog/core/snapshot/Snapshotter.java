@@ -55,7 +55,7 @@ public final class Snapshotter {
     if (recovered != null) {
       addCheckpoint(new Checkpoint(recovered, applier.getAppliedBytes()));
     }
-    scheduleNextSnapshot(0);
+    scheduleNextSnapshot();
   }
 
   public @Nullable SnapshotDescriptor getLatestSnapshot() {
@@ -110,7 +110,7 @@ public final class Snapshotter {
         "index %d, %d bytes, %d changed"
             .formatted(snapshot.position().index(), snapshot.sizeBytes(), saved.changedBytes()));
     addCheckpoint(new Checkpoint(snapshot, capturedAppliedBytes));
-    scheduleNextSnapshot(saved.changedBytes());
+    scheduleNextSnapshot();
 
     Checkpoint latest = checkpoints.getLast();
     long sizeBytes = latest.snapshot().sizeBytes();
@@ -134,7 +134,7 @@ public final class Snapshotter {
   /** Records a snapshot that came from a peer. */
   public void completeInstall(SnapshotDescriptor snapshot) {
     addCheckpoint(new Checkpoint(snapshot, applier.getAppliedBytes()));
-    scheduleNextSnapshot(0);
+    scheduleNextSnapshot();
     checkpoints.subList(0, checkpoints.size() - 1).clear();
     context.submitDiskRequest(
         new DiskRequest.DeleteSnapshots(checkpoints.getLast().getIndex(), Set.of()));
@@ -175,12 +175,11 @@ public final class Snapshotter {
   }
 
   /**
-   * The interval grows with what the last snapshot had to write, but little: a restart replays it,
-   * which bounds how soon writes resume. A random part keeps the replicas from saving together.
+   * A restart replays the interval, which so bounds how soon writes resume. A random part keeps the
+   * replicas from saving together.
    */
-  private void scheduleNextSnapshot(long changedBytes) {
-    long minBytes = context.getLimits().snapshotIntervalBytes();
-    long intervalBytes = Math.max(minBytes, Math.min(changedBytes / 2, 2 * minBytes));
+  private void scheduleNextSnapshot() {
+    long intervalBytes = context.getLimits().snapshotIntervalBytes();
     nextSnapshotBytes =
         applier.getAppliedBytes()
             + intervalBytes

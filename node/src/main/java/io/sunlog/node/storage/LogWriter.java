@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * fsync makes a whole batch durable, and a crash keeps all of it or none.
  */
 final class LogWriter implements Closeable {
+  /** The next segment is complete this many calls of {@link #prepareWrites} before its use. */
+  private static final int ALLOCATION_LEAD_CALLS = 10;
+
   /** The end of the durable log. */
   record Tail(long segment, long offset) {}
 
@@ -90,7 +93,12 @@ final class LogWriter implements Closeable {
   void prepareWrites() throws IOException {
     Tail current = tail;
     // Filling at twice the log's rate spreads the writes of replicas that roll at the same time.
-    allocator.fillSegment(current.segment() + 1, 2 * current.offset());
+    long growthBytes =
+        current.offset()
+            - (current.segment() == observedTail.segment() ? observedTail.offset() : 0);
+    allocator.fillSegment(
+        current.segment() + 1,
+        Math.max(2 * current.offset(), current.offset() + ALLOCATION_LEAD_CALLS * growthBytes));
     if (current.equals(observedTail) && !current.equals(syncedTail)) {
       // A separate descriptor, so that this call cannot consume an error meant for the log thread.
       try (FileSystem.File segment = fileSystem.openFile(FileKind.LOG.getName(current.segment()))) {
