@@ -1,6 +1,7 @@
 package io.sunlog.core.catchup;
 
 import io.sunlog.core.host.ReplicaContext;
+import io.sunlog.core.host.Timeouts;
 import io.sunlog.core.log.ReplicatedLog;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.replication.Follower;
@@ -12,6 +13,10 @@ final class LogChunkReceiver {
   /** A response may be this many times its estimated size before the source shortens it. */
   static final int SIZE_TOLERANCE = 3;
 
+  /** The transfer is at least this many times as fast as the source's log grows, so it ends. */
+  private static final int MIN_RATE_FACTOR = 2;
+
+  private static final long GROWTH_PERIOD = 1000 * Timeouts.MILLISECOND;
   private static final long UNKNOWN_INDEX = -1;
 
   private final ReplicaContext context;
@@ -28,6 +33,12 @@ final class LogChunkReceiver {
 
   private boolean endRequested;
 
+  // The present period of the measurement of the source's growth.
+  private final ReplicaContext.Stopwatch sincePeriodStart;
+  private long periodStartIndex;
+  private long periodIndexCount;
+  private long periodBytes;
+
   /** See {@link Message.LogChunkRequest} for {@code initial}. */
   LogChunkReceiver(
       ReplicaContext context,
@@ -42,6 +53,7 @@ final class LogChunkReceiver {
     this.source = source;
     this.pacer = pacer;
     this.initial = initial;
+    sincePeriodStart = context.createStopwatch();
   }
 
   boolean isComplete() {
@@ -94,6 +106,7 @@ final class LogChunkReceiver {
       long indexCount =
           chunk.entries().getLast().getLastIndex() - chunk.entries().getFirst().getFirstIndex() + 1;
       bytesPerIndex = Math.ceilDiv(sizeBytes, indexCount);
+      updateMinRate(chunk.availableIndex(), indexCount, sizeBytes);
       follower.acceptCommittedEntries(chunk.entries());
     }
     if (log.getCommitIndex() < throughIndex) {
@@ -105,6 +118,22 @@ final class LogChunkReceiver {
   /** Makes the next request start after the commit index. */
   void cancelRequests() {
     pendingRequests.clear();
+  }
+
+  private void updateMinRate(long availableIndex, long indexCount, int sizeBytes) {
+    if (periodIndexCount == 0) {
+      sincePeriodStart.restart();
+      periodStartIndex = availableIndex;
+    }
+    periodIndexCount += indexCount;
+    periodBytes += sizeBytes;
+    if (sincePeriodStart.hasElapsed(GROWTH_PERIOD)) {
+      double growthBytes =
+          (double) (availableIndex - periodStartIndex) * periodBytes / periodIndexCount;
+      pacer.setMinRate(MIN_RATE_FACTOR * growthBytes * 1e9 / sincePeriodStart.getElapsedNanos());
+      periodIndexCount = 0;
+      periodBytes = 0;
+    }
   }
 
   private boolean hasRangeToRequest() {

@@ -35,9 +35,20 @@ final class QueueDetector {
   /** The base response time covers the last one to two such periods. */
   private static final long BASE_PERIOD = 5000 * Timeouts.MILLISECOND;
 
+  private static final long MAX_NOISE = 25 * Timeouts.MILLISECOND;
+  private static final long JUMP_DECAY_TIME = 500 * Timeouts.MILLISECOND;
+
   private final WindowedMinimum base = new WindowedMinimum(BASE_PERIOD);
   private final long[] samples = new long[MEDIAN_SAMPLE_COUNT];
   private long sampleCount;
+  private long lastSentNanos;
+  private long lastResponseNanos;
+
+  /** The largest recent rise of the response time from one request to the next. */
+  private long jumpNanos;
+
+  /** The second largest, so that one pause does not count. */
+  private long repeatedJumpNanos;
 
   // The present run of late responses.
   private int lateCount;
@@ -56,8 +67,12 @@ final class QueueDetector {
       Arrays.sort(samples);
       base.recordSample(samples[MEDIAN_SAMPLE_COUNT / 2], sentNanos);
     }
+    updateJump(sentNanos, responseNanos);
     long baseNanos = getBaseNanos();
-    if (responseNanos - baseNanos <= MIN_QUEUE_DELAY + baseNanos / JITTER_DIVISOR) {
+    if (responseNanos - baseNanos
+        <= Math.max(
+            MIN_QUEUE_DELAY + baseNanos / JITTER_DIVISOR,
+            Math.min(2 * repeatedJumpNanos, MAX_NOISE))) {
       lateCount = 0;
       return Verdict.NO_QUEUE;
     }
@@ -73,5 +88,22 @@ final class QueueDetector {
     return responseNanos < firstLateResponseNanos - periodNanos / DRAIN_DIVISOR
         ? Verdict.UNDECIDED
         : Verdict.STANDING_QUEUE;
+  }
+
+  /**
+   * A paced transfer builds a queue gradually. A sudden rise comes from a burst or a busy machine,
+   * and a lower rate would not remove a delay of its size.
+   */
+  private void updateJump(long sentNanos, long responseNanos) {
+    if (sampleCount > 1) {
+      long elapsedNanos = Math.clamp(sentNanos - lastSentNanos, 0, JUMP_DECAY_TIME);
+      jumpNanos -= jumpNanos * elapsedNanos / JUMP_DECAY_TIME;
+      repeatedJumpNanos -= repeatedJumpNanos * elapsedNanos / JUMP_DECAY_TIME;
+      long riseNanos = Math.min(responseNanos - lastResponseNanos, MAX_NOISE);
+      repeatedJumpNanos = Math.max(repeatedJumpNanos, Math.min(riseNanos, jumpNanos));
+      jumpNanos = Math.max(jumpNanos, riseNanos);
+    }
+    lastSentNanos = sentNanos;
+    lastResponseNanos = responseNanos;
   }
 }

@@ -24,7 +24,7 @@ public final class TransferPacer {
   public static final int MAX_PENDING_BYTES = 8 << 20;
 
   private static final double NANOS_PER_SECOND = 1e9;
-  private static final double MIN_BYTES_PER_SECOND = 64 << 10;
+  private static final double MIN_BYTES_PER_SECOND = 128 << 10;
   private static final double INITIAL_BYTES_PER_SECOND = 1 << 20;
   private static final double MAX_BYTES_PER_SECOND = 1 << 30;
   private static final double DECREASE_FACTOR = 0.75;
@@ -57,6 +57,7 @@ public final class TransferPacer {
 
   private long pendingBytes;
   private double bytesPerSecond = INITIAL_BYTES_PER_SECOND;
+  private double minBytesPerSecond = MIN_BYTES_PER_SECOND;
   private double congestedBytesPerSecond;
   private long nextRequestNanos;
   private long lastDecreaseNanos;
@@ -73,6 +74,13 @@ public final class TransferPacer {
   /** An urgent transfer, for which commits wait, is limited only by a window of requests. */
   public void setUrgent(boolean urgent) {
     this.urgent = urgent;
+  }
+
+  /** Sets a rate that is kept despite a queue, for a transfer that would never end below it. */
+  public void setMinRate(double requiredBytesPerSecond) {
+    minBytesPerSecond =
+        Math.clamp(requiredBytesPerSecond, MIN_BYTES_PER_SECOND, MAX_BYTES_PER_SECOND);
+    bytesPerSecond = Math.max(bytesPerSecond, minBytesPerSecond);
   }
 
   /**
@@ -188,6 +196,6 @@ public final class TransferPacer {
   private void decreaseRate() {
     lastDecreaseNanos = context.getNowNanos();
     congestedBytesPerSecond = bytesPerSecond;
-    bytesPerSecond = Math.max(bytesPerSecond * DECREASE_FACTOR, MIN_BYTES_PER_SECOND);
+    bytesPerSecond = Math.max(bytesPerSecond * DECREASE_FACTOR, minBytesPerSecond);
   }
 }

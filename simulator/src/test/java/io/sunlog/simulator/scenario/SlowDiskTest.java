@@ -64,14 +64,15 @@ class SlowDiskTest extends Scenario {
   void leaderThatHearsOnlyLaggingFollowersStepsDown() {
     builder.setLimits(new Limits(256, 4, 1 << 20, 64, 1, 128 << 10, 8 << 10, 1L << 30, 128));
     startCluster();
-    Rule appends = network.dropMessages(isTo(FRANKFURT_1, FRANKFURT_2).and(hasType(Append.class)));
+    Rule appends =
+        network.dropMessages(isTo(FRANKFURT_1, FRANKFURT_2, LONDON_1).and(hasType(Append.class)));
     startRecordLoad(TOKYO_1, ofMillis(10), 2000);
     cluster.runFor(ofSeconds(15));
     stopLoad();
 
     // One read of the log takes 300 ms and yields 32 of the 1,500 entries.
     getReplica(TOKYO_1).slowDisk(ofMillis(300));
-    network.dropMessages(isTo(TOKYO_1).and(not(isFrom(FRANKFURT_1, FRANKFURT_2))));
+    network.dropMessages(isTo(TOKYO_1).and(not(isFrom(FRANKFURT_1, FRANKFURT_2, LONDON_1))));
     network.dropMessages(hasType(LogChunk.class));
     appends.releaseMessages();
 

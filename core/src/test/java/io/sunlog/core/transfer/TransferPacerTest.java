@@ -1,0 +1,98 @@
+package io.sunlog.core.transfer;
+
+import static io.sunlog.core.host.Timeouts.MILLISECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sunlog.core.clock.ClockReading;
+import io.sunlog.core.disk.DiskRequest;
+import io.sunlog.core.host.Effects;
+import io.sunlog.core.host.Limits;
+import io.sunlog.core.host.ProtocolEvent;
+import io.sunlog.core.host.ReplicaContext;
+import io.sunlog.core.host.ReplicaOptions;
+import io.sunlog.core.message.Message;
+import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.tuning.TuningPolicy;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.LongUnaryOperator;
+import org.junit.jupiter.api.Test;
+
+/** Runs a transfer for 20 s of simulated time over one FIFO link. */
+final class TransferPacerTest implements Effects {
+  private static final int DURATION_SECONDS = 20;
+
+  private record Response(long key, int sizeBytes, long arrivalNanos) {}
+
+  private record Result(double megabytesPerSecond, double maxQueueMillis) {}
+
+  private final SplittableRandom random = new SplittableRandom(1);
+
+  @Test
+  void usesMostOfACappedLinkWithAShortQueue() {
+    Result result = runTransfer(12.5, _ -> MILLISECOND);
+
+    assertThat(result.megabytesPerSecond()).isGreaterThan(10);
+    assertThat(result.maxQueueMillis()).isLessThan(6);
+  }
+
+  @Test
+  void isFastOnAFastLink() {
+    assertThat(runTransfer(1250, _ -> 30 * MILLISECOND).megabytesPerSecond()).isGreaterThan(200);
+  }
+
+  @Test
+  void doesNotMistakeABusySourceForAQueue() {
+    // The source is undisturbed for 100 ms of each second, and otherwise up to 20 ms late.
+    Result result =
+        runTransfer(
+            12.5,
+            nowNanos ->
+                nowNanos / MILLISECOND % 1000 < 100
+                    ? MILLISECOND
+                    : random.nextLong(3 * MILLISECOND, 20 * MILLISECOND));
+
+    assertThat(result.megabytesPerSecond()).isGreaterThan(2);
+  }
+
+  private Result runTransfer(double linkMegabytesPerSecond, LongUnaryOperator getRoundTripNanos) {
+    Membership membership = new Membership(List.of(new Membership.Member("only-1", "only")));
+    ReplicaContext context =
+        new ReplicaContext(
+            new ReplicaOptions(membership, 0, 1, TuningPolicy.AUTOMATIC, Limits.DEFAULT),
+            random,
+            this,
+            new ClockReading(0, 0));
+    TransferPacer pacer = new TransferPacer(context);
+    ArrayDeque<Response> responses = new ArrayDeque<>();
+    long requestedBytes = 0;
+    long busyUntilNanos = 0;
+    long maxQueueNanos = 0;
+    for (long nowNanos = 0; nowNanos < DURATION_SECONDS * 1000 * MILLISECOND; nowNanos += 100_000) {
+      context.advanceClocks(new ClockReading(nowNanos, nowNanos));
+      while (!responses.isEmpty() && responses.getFirst().arrivalNanos() <= nowNanos) {
+        Response response = responses.removeFirst();
+        pacer.recordResponse(response.key(), response.sizeBytes());
+      }
+      for (int sizeBytes; (sizeBytes = pacer.getRequestBytes()) > 0; requestedBytes += sizeBytes) {
+        maxQueueNanos = Math.max(maxQueueNanos, busyUntilNanos - nowNanos);
+        busyUntilNanos =
+            Math.max(busyUntilNanos, nowNanos) + (long) (1e3 * sizeBytes / linkMegabytesPerSecond);
+        long arrivalNanos = busyUntilNanos + getRoundTripNanos.applyAsLong(nowNanos);
+        responses.addLast(new Response(requestedBytes, sizeBytes, arrivalNanos));
+        pacer.recordRequest(requestedBytes, sizeBytes);
+      }
+    }
+    return new Result(requestedBytes / 1e6 / DURATION_SECONDS, maxQueueNanos / 1e6);
+  }
+
+  @Override
+  public void sendMessage(int recipients, Message message) {}
+
+  @Override
+  public void submitDiskRequest(DiskRequest request) {}
+
+  @Override
+  public void reportEvent(ProtocolEvent event, String detail) {}
+}
