@@ -32,20 +32,20 @@ pin_choice() {
   "${sunlog[@]}" controller pin --dir "$cluster_directory" "$@" >/dev/null
 }
 
-pin_choice --leader tokyo-2 --replication-quorum 3
+pin_choice --leader tokyo-1 --replication-quorum 3
 progress_log=$output_directory/progress.log
 "${sunlog[@]}" bench --endpoints "$(get_replica_field tokyo-1 grpc)" \
   --workload "$PWD/workloads/one-gateway.yaml" --out "$output_directory/bench" "$@" 2>"$progress_log" &
 bench_pid=$!
-until grep -qsw sale "$progress_log" || ! kill -0 $bench_pid; do
+until grep -qs "running the load" "$progress_log" || ! kill -0 $bench_pid; do
   sleep 0.2
 done
-sleep 6
+sleep 9
 pin_choice --leader virginia
-sleep 4
+sleep 2
 pin_choice --replication-quorum 7
-sleep 16
+sleep 11
 pin_choice --replication-quorum 3
-sleep 3
-pin_choice --leader tokyo-2
+sleep 2
+pin_choice --leader tokyo-1
 wait $bench_pid

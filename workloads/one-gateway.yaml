@@ -2,11 +2,11 @@
 seed: 17
 clients: 30000
 events:
-  - {name: tokyo-sale, region: tokyo, count: 48, seats: 60000}
+  - {name: tokyo-sale, region: tokyo, count: 48, seats: 200000}
 catalog: {events_per_region: 400, seats: 2000}
 phases:
   - name: presale
-    duration_s: 8
+    duration_s: 4
     rate: 60000
     read_fraction: 0.8
     regions: {tokyo: 1}
@@ -16,6 +16,6 @@ phases:
     reads: {seat: 0.6, range: 0.35, summary: 0.05}
     writes: {hold: 0.5, purchase: 0.35, release: 0.13, refund: 0.02}
   - name: sale
-    duration_s: 42
+    duration_s: 31
     ramp_s: 5
     rate: 300000

@@ -35,6 +35,6 @@ final class ScopeLocks {
   }
 
   Stripe getStripe(long scope) {
-    return stripes[(int) (scope * HASH_MULTIPLIER >>> Integer.SIZE) & (stripes.length - 1)];
+    return stripes[(int) ((scope * HASH_MULTIPLIER) >>> Integer.SIZE) & (stripes.length - 1)];
   }
 }

@@ -185,7 +185,7 @@ public final class CommandBatch {
 
   @Override
   public int hashCode() {
-    return Objects.hash(origin, commandCount, getSizeBytes());
+    return Arrays.hashCode(Arrays.copyOfRange(array, startOffset, array.length));
   }
 
   @Override
