@@ -14,6 +14,7 @@ import io.sunlog.inventory.Command.ReleaseHold;
 import io.sunlog.inventory.Command.SetOnSale;
 import io.sunlog.inventory.SeatSelection.BestAvailable;
 import io.sunlog.inventory.SeatSelection.Named;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The binary form of a {@link Command}: version, type, the event id (empty for a record), then the
@@ -112,6 +113,15 @@ public final class CommandCodec {
           case APPEND_RECORD -> new AppendRecord(reader.readBytes());
           default -> throw new IllegalArgumentException("unknown command type " + type);
         });
+  }
+
+  /** Decodes {@code bytes}, or returns null if they are malformed. */
+  static @Nullable Command decodeIfValid(byte[] bytes) {
+    try {
+      return decodeCommand(bytes);
+    } catch (IllegalArgumentException malformed) {
+      return null;
+    }
   }
 
   private static ByteWriter startCommand(int type, EventCommand command) {

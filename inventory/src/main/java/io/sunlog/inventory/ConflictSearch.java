@@ -22,8 +22,6 @@ import io.sunlog.inventory.Query.GetSeatRange;
 import io.sunlog.inventory.Query.ListReservations;
 import io.sunlog.inventory.SeatSelection.BestAvailable;
 import io.sunlog.inventory.SeatSelection.Named;
-import java.util.Deque;
-import java.util.Iterator;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -38,20 +36,45 @@ import org.jspecify.annotations.Nullable;
  * refund, which does.
  */
 final class ConflictSearch {
+  /** A record, because the replica's compiler options make a capturing lambda slow to allocate. */
+  private record NamedSeatTest(ObservedRange range) implements Predicate<EventCommand> {
+    @Override
+    public boolean test(EventCommand command) {
+      return range.canTakeNamedSeats(((Named) ((SeatRequest) command).selection()).seats());
+    }
+  }
+
   /** The writes that one search examines before it assumes a conflict. */
   private static final int MAX_EXAMINED_WRITES = 1024;
 
   /** A longer range is tested as the whole event, because its seats are examined one by one. */
   private static final int MAX_EXAMINED_SEATS = 2048;
 
-  private final EventWrites writes;
-  private final long throughId;
-  private long lastConflict = NO_CONFLICT;
-  private int remainingWrites = MAX_EXAMINED_WRITES;
+  /** Skipping a write by its link's seat bits costs this many times less than examining it. */
+  private static final int LINKS_PER_WRITE = 8;
 
-  ConflictSearch(EventWrites writes, long throughId) {
+  /** Equal selections have one verdict, which costs as much as examining this many writes. */
+  private static final int WRITES_PER_SELECTION = 32;
+
+  private static final long NO_WRITE = -1;
+  private static final long ALL_SEATS = -1L;
+
+  private final PendingWrites pending;
+  private final EventWrites writes;
+  private final WriteLists lists;
+  private final long throughNumber;
+  private long lastConflictNumber = NO_WRITE;
+  private int remainingLinks = MAX_EXAMINED_WRITES * LINKS_PER_WRITE;
+
+  /**
+   * Searches those of {@code writes} whose number in {@code pending} is up to {@code
+   * throughNumber}.
+   */
+  ConflictSearch(PendingWrites pending, EventWrites writes, long throughNumber) {
+    this.pending = pending;
     this.writes = writes;
-    this.throughId = throughId;
+    this.throughNumber = throughNumber;
+    lists = writes.getLists();
   }
 
   /** Every pending write will get an index above {@code appliedIndex}. */
@@ -68,11 +91,11 @@ final class ConflictSearch {
         case ListReservations list -> searchAll(command -> canChangeList(event, list, command));
       }
     }
-    if (remainingWrites < 0) {
-      Long lastId = writes.getWrites().floorKey(throughId);
-      return lastId == null ? NO_CONFLICT : lastId;
+    if (remainingLinks < 0) {
+      long lastNumber = lists.getWriteNumber(writes.getAllWrites());
+      return pending.findIdThrough(Math.min(lastNumber, throughNumber));
     }
-    return lastConflict;
+    return lastConflictNumber == NO_WRITE ? NO_CONFLICT : pending.getId(lastConflictNumber);
   }
 
   private void searchSeats(Event event, int from, int count) {
@@ -85,47 +108,64 @@ final class ConflictSearch {
       searchAll(command -> changesSummary(event, command));
       return;
     }
-    boolean canSell = event.isOnSale() || !writes.getSettingWrites().isEmpty();
-    ObservedRange range = new ObservedRange(seats, writes, from, to);
+    boolean canSell = event.isOnSale() || !lists.isEmpty(writes.getSettingWrites());
+    ObservedRange range = new ObservedRange(seats, pending, writes, from, to);
     boolean hasFreeSeat = false;
-    for (SectionSeats section : seats.getSections(from, to)) {
-      boolean sectionHasFreeSeat = false;
-      long previousOwner = 0;
-      int end = Math.min(to, section.getEndSeat());
-      for (int seat = Math.max(from, section.getFirstSeat()); seat < end; seat++) {
-        long owner = section.getOwner(seat);
-        if (owner == 0 && canSell) {
-          sectionHasFreeSeat = true;
-          searchList(writes.findWritesOfSeat(seat), range::canTakeNamedSeats);
-        } else if (owner != 0 && owner != previousOwner) {
-          searchList(writes.findWritesOfOwner(owner), command -> !(command instanceof ExtendHold));
-        }
-        previousOwner = owner;
-      }
-      if (sectionHasFreeSeat) {
+    for (int word = from / Long.SIZE; word * Long.SIZE < to; word++) {
+      long rangeBits = SeatMap.getRangeBits(word, from, to);
+      long takenBits = rangeBits & seats.getTakenBits(word);
+      searchOwners(
+          seats, word, writes.hasRefunds() ? takenBits : takenBits & ~seats.getSoldBits(word));
+      if (canSell && takenBits != rangeBits) {
         hasFreeSeat = true;
-        searchDemand(writes.findDemand(section.getName()), range);
+        searchList(writes.findWritesOfWord(word), rangeBits & ~takenBits, new NamedSeatTest(range));
       }
     }
     if (hasFreeSeat) {
-      searchDemand(writes.findDemand(""), range);
+      searchDemands(range);
     }
   }
 
-  private void searchDemand(EventWrites.@Nullable SectionDemand demand, ObservedRange range) {
+  /** Searches the writes on the owners of the seats {@code seatBits} in {@code word}. */
+  private void searchOwners(SeatMap seats, int word, long seatBits) {
+    long previousOwner = 0;
+    for (long rest = seatBits; rest != 0; rest &= rest - 1) {
+      long owner = seats.getOwner(word * Long.SIZE + Long.numberOfTrailingZeros(rest));
+      if (owner != previousOwner) {
+        searchList(writes.findWritesOfOwner(owner), command -> !(command instanceof ExtendHold));
+      }
+      previousOwner = owner;
+    }
+  }
+
+  private void searchDemands(ObservedRange range) {
+    SeatLayout layout = range.seats().getLayout();
+    for (int section = layout.getSectionOfBlock(layout.findBlock(range.from()));
+        layout.getSectionStart(section) < range.to();
+        section++) {
+      int start = layout.getSectionStart(section);
+      int end = layout.getSectionStart(section + 1);
+      if (range.seats().hasFreeSeat(Math.max(start, range.from()), Math.min(end, range.to()))) {
+        searchDemand(layout.getSections().get(section).name(), start, end, range);
+      }
+    }
+    searchDemand("", 0, layout.getSeatCount(), range);
+  }
+
+  private void searchDemand(String section, int start, int end, ObservedRange range) {
+    SectionDemand demand = writes.findDemand(section);
     if (demand == null) {
       return;
     }
-    demand.writesBySelection.forEach(
-        (selection, list) -> {
-          // Equal selections have one verdict, which is expensive: it counts as many writes.
-          remainingWrites -= MAX_EXAMINED_WRITES / 32;
-          if (remainingWrites >= 0
-              && list.getLast().id() > lastConflict
-              && range.canTakeBestSeats(selection)) {
-            searchList(list, _ -> true);
-          }
-        });
+    for (int selection = 0; selection < demand.getSelectionCount(); selection++) {
+      long list = demand.getList(selection);
+      if (!lists.isEmpty(list)
+          && (lastConflictNumber == NO_WRITE || lists.getWriteNumber(list) > lastConflictNumber)
+          && countExaminedWrites(WRITES_PER_SELECTION)
+          && range.canTakeBestSeats(demand, selection, start, end)) {
+        searchList(list, _ -> true);
+      }
+    }
   }
 
   private void searchReservation(GetReservation query, long appliedIndex) {
@@ -174,8 +214,8 @@ final class ConflictSearch {
   }
 
   private boolean hasMatchingHold(EventCommand command, LongPredicate test) {
-    for (long holdId : EventWrites.getOwners(command)) {
-      if (--remainingWrites < 0 || test.test(holdId)) {
+    for (long holdId : EventWrites.getHoldIds(command)) {
+      if (!countExaminedWrites(1) || test.test(holdId)) {
         return true;
       }
     }
@@ -188,27 +228,41 @@ final class ConflictSearch {
         : command instanceof CreateOrder || command instanceof PurchaseHold;
   }
 
+  /** Returns whether the search may examine {@code writeCount} more writes, and counts them. */
+  private boolean countExaminedWrites(int writeCount) {
+    remainingLinks = Math.max(remainingLinks - writeCount * LINKS_PER_WRITE, -1);
+    return remainingLinks >= 0;
+  }
+
   private void searchAll(Predicate<EventCommand> conflicts) {
-    searchWrites(
-        writes.getWrites().headMap(throughId, true).descendingMap().values().iterator(), conflicts);
+    searchList(writes.getAllWrites(), conflicts);
   }
 
-  private void searchList(@Nullable Deque<PendingWrite> list, Predicate<EventCommand> conflicts) {
-    if (list != null && !list.isEmpty()) {
-      searchWrites(list.descendingIterator(), conflicts);
+  private void searchList(long list, Predicate<EventCommand> conflicts) {
+    if (!lists.isEmpty(list)) {
+      searchList(list, ALL_SEATS, conflicts);
     }
   }
 
-  private void searchWrites(Iterator<PendingWrite> newestFirst, Predicate<EventCommand> conflicts) {
-    while (newestFirst.hasNext() && --remainingWrites >= 0) {
-      PendingWrite write = newestFirst.next();
-      if (write.id() <= lastConflict) {
+  private void searchList(long list, long seatBits, Predicate<EventCommand> conflicts) {
+    for (long link = list;
+        !lists.isEmpty(link) && --remainingLinks >= 0;
+        link = lists.getNextLink(link)) {
+      long number = lists.getWriteNumber(link);
+      if (number <= lastConflictNumber) {
         return;
       }
-      if (write.id() <= throughId && conflicts.test(write.command())) {
-        lastConflict = write.id();
+      if (number <= throughNumber
+          && (lists.getSeatBits(link) & seatBits) != 0
+          && isConflicting(pending.findWrite(number), conflicts)) {
+        lastConflictNumber = number;
         return;
       }
     }
+  }
+
+  private boolean isConflicting(@Nullable PendingWrite write, Predicate<EventCommand> conflicts) {
+    remainingLinks -= LINKS_PER_WRITE - 1;
+    return write != null && write.event().equals(writes) && conflicts.test(write.command());
   }
 }

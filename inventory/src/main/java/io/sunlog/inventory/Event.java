@@ -8,6 +8,7 @@ import io.sunlog.inventory.Command.ExtendHold;
 import io.sunlog.inventory.Command.PurchaseHold;
 import io.sunlog.inventory.Command.RefundOrder;
 import io.sunlog.inventory.Command.ReleaseHold;
+import io.sunlog.inventory.Command.SeatRequest;
 import io.sunlog.inventory.Query.EventQuery;
 import io.sunlog.inventory.Query.GetEvent;
 import io.sunlog.inventory.Query.GetReservation;
@@ -32,11 +33,12 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The state and the rules of one event. */
 final class Event {
-  private final CreateEvent definition;
+  private final String id;
+  private final int maxSeatsPerBuyer;
   private final long definitionBytes;
   private final ExpirySchedule schedule;
   private final SeatMap seats;
@@ -49,13 +51,14 @@ final class Event {
   /** The snapshot part with the definition and {@link #onSale}. */
   private Snapshot settingsPart;
 
-  Event(CreateEvent definition, ExpirySchedule schedule) {
-    this.definition = definition;
+  Event(CreateEvent definition, SeatLayout layout, ExpirySchedule schedule) {
+    id = definition.eventId();
+    maxSeatsPerBuyer = definition.maxSeatsPerBuyer();
     this.schedule = schedule;
     definitionBytes = MemoryModel.computeEventBytes(definition);
-    seats = new SeatMap(definition.sections());
+    seats = new SeatMap(layout);
     onSale = definition.onSale();
-    settingsPart = createSettingsPart(definition, onSale);
+    settingsPart = createSettingsPart();
   }
 
   /** Notes a change, and returns whether it is the first after {@code captureCount} captures. */
@@ -97,20 +100,23 @@ final class Event {
   /** Derives the seats and buyer indexes after {@link #restoreParts}. It uses no shared state. */
   void indexRestoredParts() {
     holds.indexRestoredPages(seats::setOwner);
-    orders.indexRestoredPages((sold, id) -> seats.setOwner(sold, -id));
+    orders.indexRestoredPages((sold, orderId) -> seats.setOwner(sold, -orderId));
   }
 
-  private static Snapshot createSettingsPart(CreateEvent created, boolean onSale) {
+  private Snapshot createSettingsPart() {
+    String eventId = id;
+    List<Section> sections = seats.getLayout().getSections();
+    int seatLimit = maxSeatsPerBuyer;
+    boolean capturedOnSale = onSale;
     return output ->
         SnapshotPart.EVENT.writePart(
             output,
             CommandCodec.encodeCommand(
-                new CreateEvent(
-                    created.eventId(), created.sections(), created.maxSeatsPerBuyer(), onSale)));
+                new CreateEvent(eventId, sections, seatLimit, capturedOnSale)));
   }
 
   String getId() {
-    return definition.eventId();
+    return id;
   }
 
   boolean isOnSale() {
@@ -139,7 +145,7 @@ final class Event {
 
   Result setOnSale(boolean newOnSale) {
     onSale = newOnSale;
-    settingsPart = createSettingsPart(definition, onSale);
+    settingsPart = createSettingsPart();
     return new Done();
   }
 
@@ -148,65 +154,73 @@ final class Event {
     holds.forEachReservation(schedule::removeHold);
   }
 
-  Result createHold(long index, long timeMillis, CreateHold command, boolean mayGrow) {
-    return takeSeats(
-        command.buyer(),
-        command.selection(),
-        mayGrow,
-        selected -> {
-          long deadlineMillis = timeMillis + 1000L * command.ttlSeconds();
-          Reservation hold = new Reservation(index, command.buyer(), selected, deadlineMillis, "");
-          holds.addReservation(hold);
-          seats.setOwner(selected, index);
-          schedule.addHold(getId(), hold);
-          return new Held(index, selected, command.ttlSeconds());
-        });
-  }
-
-  Result createOrder(long index, CreateOrder command, boolean mayGrow) {
-    return takeSeats(
-        command.buyer(),
-        command.selection(),
-        mayGrow,
-        selected -> addOrder(index, command.buyer(), selected, command.paymentReference()));
+  /** Creates the hold or the order that {@code request} asks for. */
+  Result takeSeats(long index, long timeMillis, SeatRequest request, boolean mayGrow) {
+    if (!onSale) {
+      return new Rejected(Rejection.EVENT_CLOSED);
+    }
+    int[] selected;
+    switch (request.selection()) {
+      case Named named -> {
+        int[] sorted = Named.sortSeats(named.seats());
+        if (sorted[sorted.length - 1] >= seats.getSeatCount()) {
+          return new Rejected(Rejection.SEAT_NOT_FOUND);
+        }
+        selected = seats.areAllFree(sorted) ? sorted : null;
+      }
+      case BestAvailable best -> {
+        selected = seats.findBestAvailable(best);
+        if (selected == null
+            && !best.section().isEmpty()
+            && seats.getLayout().findSection(best.section()) == SeatLayout.NO_SECTION) {
+          return new Rejected(Rejection.SECTION_NOT_FOUND);
+        }
+      }
+    }
+    if (exceedsBuyerLimit(request)) {
+      return new Rejected(Rejection.BUYER_LIMIT);
+    }
+    if (selected == null) {
+      return new Rejected(Rejection.SEAT_UNAVAILABLE);
+    }
+    return mayGrow
+        ? addReservation(index, timeMillis, request, selected)
+        : new Rejected(Rejection.MEMORY_BUDGET_EXCEEDED);
   }
 
   Result purchaseHold(long index, PurchaseHold command) {
-    return modifyHold(
-        command.holdId(),
-        command.buyer(),
-        hold -> {
-          // The seats pass straight to the order: freeing them would reset the search bounds.
-          holds.removeReservation(hold);
-          schedule.removeHold(hold);
-          return addOrder(index, hold.buyer(), hold.seats(), command.paymentReference());
-        });
+    Reservation hold = findHold(command.holdId(), command.buyer());
+    if (hold == null) {
+      return rejectHoldCommand(command.holdId());
+    }
+    // The seats pass straight to the order: freeing them would reset the search bounds.
+    holds.removeReservation(hold);
+    schedule.removeHold(hold);
+    return addOrder(index, hold.buyer(), hold.seats(), command.paymentReference());
   }
 
   Result releaseHold(ReleaseHold command) {
-    return modifyHold(
-        command.holdId(),
-        command.buyer(),
-        hold -> {
-          freeHold(hold);
-          return new Done();
-        });
+    Reservation hold = findHold(command.holdId(), command.buyer());
+    if (hold == null) {
+      return rejectHoldCommand(command.holdId());
+    }
+    freeHold(hold);
+    return new Done();
   }
 
   Result extendHold(long timeMillis, ExtendHold command) {
-    return modifyHold(
-        command.holdId(),
-        command.buyer(),
-        hold -> {
-          long deadlineMillis =
-              Math.max(hold.deadlineMillis(), timeMillis + 1000L * command.ttlSeconds());
-          Reservation extended =
-              new Reservation(hold.id(), hold.buyer(), hold.seats(), deadlineMillis, "");
-          holds.replaceReservation(extended);
-          schedule.removeHold(hold);
-          schedule.addHold(getId(), extended);
-          return new Held(hold.id(), hold.seats(), extended.getRemainingSeconds(timeMillis));
-        });
+    Reservation hold = findHold(command.holdId(), command.buyer());
+    if (hold == null) {
+      return rejectHoldCommand(command.holdId());
+    }
+    long deadlineMillis =
+        Math.max(hold.deadlineMillis(), timeMillis + 1000L * command.ttlSeconds());
+    Reservation extended =
+        new Reservation(hold.id(), hold.buyer(), hold.seats(), deadlineMillis, "");
+    holds.replaceReservation(extended);
+    schedule.removeHold(hold);
+    schedule.addHold(getId(), extended);
+    return new Held(hold.id(), hold.seats(), extended.getRemainingSeconds(timeMillis));
   }
 
   Result refundOrder(RefundOrder command) {
@@ -240,53 +254,48 @@ final class Event {
     return switch (query) {
       case GetSeat get -> getSeat(get.seat());
       case GetSeatRange get -> getSeatRange(get.from(), get.count());
-      case GetEvent _ ->
-          new EventSummary(getId(), onSale, definition.maxSeatsPerBuyer(), seats.getSummaries());
+      case GetEvent _ -> new EventSummary(getId(), onSale, maxSeatsPerBuyer, seats.getSummaries());
       case GetReservation get -> getReservation(get.kind(), get.id());
       case ListReservations list -> listReservations(list);
     };
   }
 
-  private Result takeSeats(
-      String buyer, SeatSelection selection, boolean mayGrow, Function<int[], Result> action) {
-    if (!onSale) {
-      return new Rejected(Rejection.EVENT_CLOSED);
-    }
-    int[] selected;
-    switch (selection) {
-      case Named named -> {
-        int[] sorted = Named.sortSeats(named.seats());
-        if (sorted[sorted.length - 1] >= seats.getSeatCount()) {
-          return new Rejected(Rejection.SEAT_NOT_FOUND);
-        }
-        selected = seats.areAllFree(sorted) ? sorted : null;
-      }
-      case BestAvailable best -> {
-        if (!best.section().isEmpty() && seats.getSections(best.section()).isEmpty()) {
-          return new Rejected(Rejection.SECTION_NOT_FOUND);
-        }
-        selected = seats.findBestAvailable(best);
-      }
-    }
-    int limit = definition.maxSeatsPerBuyer();
-    if (limit != 0
-        && holds.countSeatsOfBuyer(buyer) + orders.countSeatsOfBuyer(buyer) + selection.count()
-            > limit) {
-      return new Rejected(Rejection.BUYER_LIMIT);
-    }
-    if (selected == null) {
-      return new Rejected(Rejection.SEAT_UNAVAILABLE);
-    }
-    return mayGrow ? action.apply(selected) : new Rejected(Rejection.MEMORY_BUDGET_EXCEEDED);
+  private boolean exceedsBuyerLimit(SeatRequest request) {
+    return maxSeatsPerBuyer != 0
+        && holds.countSeatsOfBuyer(request.buyer())
+                + orders.countSeatsOfBuyer(request.buyer())
+                + request.selection().count()
+            > maxSeatsPerBuyer;
   }
 
-  private Result modifyHold(long holdId, String buyer, Function<Reservation, Result> action) {
+  private Result addReservation(long index, long timeMillis, SeatRequest request, int[] selected) {
+    return switch (request) {
+      case CreateHold hold -> addHold(index, timeMillis, hold, selected);
+      case CreateOrder order -> addOrder(index, order.buyer(), selected, order.paymentReference());
+    };
+  }
+
+  private Result addHold(long index, long timeMillis, CreateHold command, int[] selected) {
+    long deadlineMillis = timeMillis + 1000L * command.ttlSeconds();
+    Reservation hold = new Reservation(index, command.buyer(), selected, deadlineMillis, "");
+    holds.addReservation(hold);
+    seats.setOwner(selected, index);
+    schedule.addHold(getId(), hold);
+    return new Held(index, selected, command.ttlSeconds());
+  }
+
+  private @Nullable Reservation findHold(long holdId, String buyer) {
     Reservation hold = holds.findReservation(holdId);
-    if (hold == null) {
-      return new Rejected(
-          expiredHolds.containsId(holdId) ? Rejection.HOLD_EXPIRED : Rejection.HOLD_NOT_FOUND);
+    return hold != null && hold.buyer().equals(buyer) ? hold : null;
+  }
+
+  /** Returns why {@link #findHold} did not find {@code holdId}. */
+  private Result rejectHoldCommand(long holdId) {
+    if (holds.containsId(holdId)) {
+      return new Rejected(Rejection.WRONG_BUYER);
     }
-    return hold.buyer().equals(buyer) ? action.apply(hold) : new Rejected(Rejection.WRONG_BUYER);
+    return new Rejected(
+        expiredHolds.containsId(holdId) ? Rejection.HOLD_EXPIRED : Rejection.HOLD_NOT_FOUND);
   }
 
   private void freeHold(Reservation hold) {

@@ -2,6 +2,7 @@ package io.sunlog.inventory;
 
 import io.sunlog.inventory.Command.CreateEvent;
 import io.sunlog.inventory.Command.DeleteEvent;
+import io.sunlog.inventory.Command.EventCommand;
 import io.sunlog.inventory.Command.ExpireHolds;
 import io.sunlog.inventory.Command.ExtendHold;
 import io.sunlog.inventory.Command.PurchaseHold;
@@ -11,42 +12,42 @@ import io.sunlog.inventory.Command.SeatRequest;
 import io.sunlog.inventory.Command.SetOnSale;
 import io.sunlog.inventory.SeatSelection.BestAvailable;
 import io.sunlog.inventory.SeatSelection.Named;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Objects;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The pending writes of one event, indexed by what they name. No index depends on the applied
- * state, so none goes stale. Each list is in ascending order of id.
+ * The pending writes of one event, in {@link WriteLists} by what they name. No list depends on the
+ * applied state, so none goes stale.
  */
 final class EventWrites {
-  /** The best-available writes of one section, or of the whole event. */
-  static final class SectionDemand {
-    final Map<BestAvailable, Deque<PendingWrite>> writesBySelection = new HashMap<>();
-    long seatCount;
+  /** The lists of all events of one pending set. */
+  record Tables(
+      WriteLists lists, WriteListTable bySeatWord, WriteListTable byHold, WriteListTable byOrder) {
+    Tables(WriteLists lists) {
+      this(lists, new WriteListTable(lists), new WriteListTable(lists), new WriteListTable(lists));
+    }
   }
 
   private final String eventId;
-  private final NavigableMap<Long, PendingWrite> writes = new TreeMap<>();
+  private final Tables tables;
 
-  /** The writes that create, delete, open or close the event. */
-  private final Deque<PendingWrite> settingWrites = new ArrayDeque<>(1);
+  /** The key of this event's first word of seats in {@link Tables#bySeatWord}. */
+  private final long firstWordKey;
 
-  private final Map<Integer, Deque<PendingWrite>> writesByNamedSeat = new HashMap<>();
-
-  /** The writes that act on a reservation, under its value as a seat's owner. */
-  private final Map<Long, Deque<PendingWrite>> writesByOwner = new HashMap<>();
-
-  private final Map<String, SectionDemand> demandsBySection = new HashMap<>();
+  private final Map<String, SectionDemand> demandsBySection = new HashMap<>(4);
+  private @Nullable SectionDemand eventDemand;
   private long bestAvailableSeatCount;
+  private int writeCount;
+  private long allWrites = WriteLists.EMPTY;
+  private long settingWrites = WriteLists.EMPTY;
+  private long refunds = WriteLists.EMPTY;
 
-  EventWrites(String eventId) {
+  /** {@code eventNumber} distinguishes the events that share {@code tables}. */
+  EventWrites(String eventId, long eventNumber, Tables tables) {
     this.eventId = eventId;
+    this.tables = tables;
+    firstWordKey = eventNumber * (Integer.MAX_VALUE / Long.SIZE + 1);
   }
 
   String getEventId() {
@@ -54,109 +55,127 @@ final class EventWrites {
   }
 
   boolean isEmpty() {
-    return writes.isEmpty();
+    return writeCount == 0;
   }
 
-  NavigableMap<Long, PendingWrite> getWrites() {
-    return writes;
+  WriteLists getLists() {
+    return tables.lists();
   }
 
-  Deque<PendingWrite> getSettingWrites() {
+  long getAllWrites() {
+    return allWrites;
+  }
+
+  /** Returns the writes that create, delete, open or close the event. */
+  long getSettingWrites() {
     return settingWrites;
   }
 
-  @Nullable Deque<PendingWrite> findWritesOfSeat(int seat) {
-    return writesByNamedSeat.get(seat);
+  boolean hasRefunds() {
+    return !getLists().isEmpty(refunds);
   }
 
-  /** Returns the writes on {@code owner}: a hold id, or a negated order id. */
-  @Nullable Deque<PendingWrite> findWritesOfOwner(long owner) {
-    return writesByOwner.get(owner);
+  /** Returns the writes that name a seat of {@code word}, each with the bits of those seats. */
+  long findWritesOfWord(int word) {
+    return tables.bySeatWord().getList(firstWordKey + word);
+  }
+
+  /** Returns the writes of any event on {@code owner}: a hold id, or a negated order id. */
+  long findWritesOfOwner(long owner) {
+    return owner > 0 ? tables.byHold().getList(owner) : tables.byOrder().getList(-owner);
   }
 
   /** Returns the demand for {@code section}, or for any section if that is empty. */
   @Nullable SectionDemand findDemand(String section) {
-    return demandsBySection.get(section);
+    if (bestAvailableSeatCount == 0) {
+      return null;
+    }
+    return section.isEmpty() ? eventDemand : demandsBySection.get(section);
   }
 
-  /** Returns the most seats that best-available writes can take in {@code section}, or in any. */
-  long countBestAvailableSeats(String section) {
-    return section.isEmpty() ? bestAvailableSeatCount : countDemand(section) + countDemand("");
+  /** Returns the most seats that best-available writes can take where {@code demand} searches. */
+  long countCompetingSeats(SectionDemand demand) {
+    if (eventDemand == null) {
+      return demand.getSeatCount();
+    }
+    return demand.equals(eventDemand)
+        ? bestAvailableSeatCount
+        : demand.getSeatCount() + eventDemand.getSeatCount();
   }
 
-  void addWrite(PendingWrite write) {
-    writes.put(write.id(), write);
-    updateIndexes(write, true);
+  PendingWrite addWrite(long number, EventCommand command) {
+    writeCount++;
+    allWrites = getLists().prependWrite(allWrites, number);
+    switch (command) {
+      case SeatRequest request -> {
+        switch (request.selection()) {
+          case Named named -> addNamedSeats(number, Named.sortSeats(named.seats()));
+          case BestAvailable best -> {
+            return new PendingWrite(command, this, addDemand(number, best), best.count());
+          }
+        }
+      }
+      case PurchaseHold _, ReleaseHold _, ExtendHold _, ExpireHolds _ -> {
+        for (long holdId : getHoldIds(command)) {
+          tables.byHold().prependWrite(holdId, number, -1L);
+        }
+      }
+      case RefundOrder refund -> {
+        refunds = getLists().prependWrite(refunds, number);
+        tables.byOrder().prependWrite(refund.orderId(), number, -1L);
+      }
+      case CreateEvent _, DeleteEvent _, SetOnSale _ ->
+          settingWrites = getLists().prependWrite(settingWrites, number);
+    }
+    return new PendingWrite(command, this, null, 0);
   }
 
-  void removeWrite(long id) {
-    updateIndexes(Objects.requireNonNull(writes.remove(id)), false);
+  /** Updates the counts. The lists lose {@code write} by {@link WriteLists#removeWritesBelow}. */
+  void removeWrite(PendingWrite write) {
+    writeCount--;
+    SectionDemand demand = write.demand();
+    if (demand != null) {
+      bestAvailableSeatCount -= write.demandedSeatCount();
+      demand.removeSeats(write.demandedSeatCount());
+      if (demand.getSeatCount() == 0) {
+        demandsBySection.remove(demand.getSection());
+      }
+    }
   }
 
-  /** Returns the reservations that {@code command} acts on, as a seat's owner values. */
-  static long[] getOwners(Command command) {
+  /** Returns the holds that {@code command} acts on. */
+  static long[] getHoldIds(Command command) {
     return switch (command) {
       case PurchaseHold purchase -> new long[] {purchase.holdId()};
       case ReleaseHold release -> new long[] {release.holdId()};
       case ExtendHold extend -> new long[] {extend.holdId()};
-      case RefundOrder refund -> new long[] {-refund.orderId()};
       case ExpireHolds expire -> expire.holdIds();
       default -> new long[0];
     };
   }
 
-  private long countDemand(String section) {
-    SectionDemand demand = demandsBySection.get(section);
-    return demand == null ? 0 : demand.seatCount;
-  }
-
-  private void updateIndexes(PendingWrite write, boolean adding) {
-    switch (write.command()) {
-      case CreateEvent _, DeleteEvent _, SetOnSale _ -> updateList(settingWrites, write, adding);
-      case SeatRequest request -> {
-        switch (request.selection()) {
-          case Named named -> {
-            for (int seat : named.seats()) {
-              updateIndex(writesByNamedSeat, seat, write, adding);
-            }
-          }
-          case BestAvailable best -> updateDemand(best, write, adding);
-        }
-      }
-      case PurchaseHold _, ReleaseHold _, ExtendHold _, RefundOrder _, ExpireHolds _ -> {
-        for (long owner : getOwners(write.command())) {
-          updateIndex(writesByOwner, owner, write, adding);
-        }
+  private void addNamedSeats(long number, int[] sortedSeats) {
+    long seatBits = 0;
+    for (int i = 0; i < sortedSeats.length; i++) {
+      int word = sortedSeats[i] / Long.SIZE;
+      seatBits |= 1L << sortedSeats[i];
+      if (i + 1 == sortedSeats.length || sortedSeats[i + 1] / Long.SIZE != word) {
+        tables.bySeatWord().prependWrite(firstWordKey + word, number, seatBits);
+        seatBits = 0;
       }
     }
   }
 
-  private void updateDemand(BestAvailable best, PendingWrite write, boolean adding) {
-    SectionDemand demand =
-        demandsBySection.computeIfAbsent(best.section(), _ -> new SectionDemand());
-    updateIndex(demand.writesBySelection, best, write, adding);
-    int change = adding ? best.count() : -best.count();
-    demand.seatCount += change;
-    bestAvailableSeatCount += change;
-    if (demand.seatCount == 0) {
-      demandsBySection.remove(best.section());
-    }
-  }
-
-  private static <K> void updateIndex(
-      Map<K, Deque<PendingWrite>> index, K key, PendingWrite write, boolean adding) {
-    Deque<PendingWrite> list = index.computeIfAbsent(key, _ -> new ArrayDeque<>(1));
-    updateList(list, write, adding);
-    if (list.isEmpty()) {
-      index.remove(key);
-    }
-  }
-
-  private static void updateList(Deque<PendingWrite> list, PendingWrite write, boolean adding) {
-    if (adding) {
-      list.addLast(write);
+  private SectionDemand addDemand(long number, BestAvailable best) {
+    SectionDemand demand;
+    if (best.section().isEmpty()) {
+      demand = eventDemand == null ? new SectionDemand("") : eventDemand;
+      eventDemand = demand;
     } else {
-      list.removeFirstOccurrence(write);
+      demand = demandsBySection.computeIfAbsent(best.section(), SectionDemand::new);
     }
+    demand.addWrite(best, number, getLists());
+    bestAvailableSeatCount += best.count();
+    return demand;
   }
 }

@@ -2,8 +2,6 @@ package io.sunlog.inventory;
 
 import io.sunlog.inventory.Command.AppendRecord;
 import io.sunlog.inventory.Command.CreateEvent;
-import io.sunlog.inventory.Command.CreateHold;
-import io.sunlog.inventory.Command.CreateOrder;
 import io.sunlog.inventory.Command.DeleteEvent;
 import io.sunlog.inventory.Command.EventCommand;
 import io.sunlog.inventory.Command.ExpireHolds;
@@ -11,6 +9,7 @@ import io.sunlog.inventory.Command.ExtendHold;
 import io.sunlog.inventory.Command.PurchaseHold;
 import io.sunlog.inventory.Command.RefundOrder;
 import io.sunlog.inventory.Command.ReleaseHold;
+import io.sunlog.inventory.Command.SeatRequest;
 import io.sunlog.inventory.Command.SetOnSale;
 import io.sunlog.inventory.Query.EventQuery;
 import io.sunlog.inventory.Query.ListEvents;
@@ -42,6 +41,7 @@ public final class Inventory implements StateMachine {
 
   private final Map<String, Event> events = new ConcurrentHashMap<>();
   private final NavigableMap<String, Event> sortedEvents = new TreeMap<>();
+  private final SeatLayouts layouts = new SeatLayouts();
   private final EventImages images = new EventImages();
   private final ExpirySchedule schedule = new ExpirySchedule();
 
@@ -223,8 +223,7 @@ public final class Inventory implements StateMachine {
       case CreateEvent _ -> new Rejected(Rejection.EVENT_EXISTS);
       case SetOnSale set -> event.setOnSale(set.onSale());
       case DeleteEvent delete -> deleteEvent(event, delete.force());
-      case CreateHold hold -> event.createHold(index, timeMillis, hold, isBelowBudget());
-      case CreateOrder order -> event.createOrder(index, order, isBelowBudget());
+      case SeatRequest request -> event.takeSeats(index, timeMillis, request, isBelowBudget());
       case PurchaseHold purchase -> event.purchaseHold(index, purchase);
       case ReleaseHold release -> event.releaseHold(release);
       case ExtendHold extend -> event.extendHold(timeMillis, extend);
@@ -245,7 +244,7 @@ public final class Inventory implements StateMachine {
     if (!isBelowBudget()) {
       return new Rejected(Rejection.MEMORY_BUDGET_EXCEEDED);
     }
-    Event event = new Event(command, schedule);
+    Event event = new Event(command, layouts.acquireLayout(command.sections()), schedule);
     modelledBytes += event.getModelledBytes();
     events.put(event.getId(), event);
     sortedEvents.put(event.getId(), event);
@@ -263,6 +262,7 @@ public final class Inventory implements StateMachine {
     events.remove(event.getId());
     sortedEvents.remove(event.getId());
     images.removeEvent(event);
+    layouts.releaseLayout(event.getSeats().getLayout());
     totalSeatCount -= event.getSeats().getSeatCount();
     return new Done();
   }

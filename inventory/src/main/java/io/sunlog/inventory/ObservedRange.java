@@ -1,96 +1,108 @@
 package io.sunlog.inventory;
 
-import io.sunlog.inventory.Command.SeatRequest;
-import io.sunlog.inventory.SeatSelection.BestAvailable;
-import io.sunlog.inventory.SeatSelection.Named;
-import java.util.List;
-
 /**
  * The seats [{@code from}, {@code to}) that a query reads. It decides whether a pending write can
  * take one of them while they are all unchanged, after any of the other pending {@code writes}.
  */
-record ObservedRange(SeatMap seats, EventWrites writes, int from, int to) {
+record ObservedRange(SeatMap seats, PendingWrites pending, EventWrites writes, int from, int to) {
   /** The free runs that one test looks at, before it assumes that a write can reach the range. */
   private static final int MAX_RUN_COUNT = 512;
 
-  /** Returns whether {@code command}, which names a free seat of the range, can succeed. */
-  boolean canTakeNamedSeats(Command command) {
-    for (int seat : ((Named) ((SeatRequest) command).selection()).seats()) {
-      if (seat >= seats.getSeatCount() || !canBeFree(seat, seats.getOwner(seat))) {
+  /** With more pending writes than this on a word of seats, all its seats count as named. */
+  private static final int MAX_WRITES_PER_WORD = 128;
+
+  /** Returns whether a write of {@code namedSeats}, one of them free in the range, can succeed. */
+  boolean canTakeNamedSeats(int[] namedSeats) {
+    for (int seat : namedSeats) {
+      if (seat >= seats.getSeatCount() || !canBeFree(seat)) {
         return false;
       }
     }
     return true;
   }
 
-  /** Returns whether a write of {@code best} can take one of the range's free seats. */
-  boolean canTakeBestSeats(BestAvailable best) {
-    return !hasEnoughLowerSeats(best) && (!best.adjacent() || hasRunInRange(best));
-  }
-
   /**
-   * Best available takes the lowest seats that fit. This counts disjoint free runs below the range
-   * that no write names. Each seat that another best-available write takes breaks at most one of
-   * them, so with more runs than those seats, one remains and the write stays below the range.
+   * Returns whether a write of {@code selection} in {@code demand}, which searches the seats
+   * [{@code searchStart}, {@code searchEnd}), can take one of the range's free seats.
    */
-  private boolean hasEnoughLowerSeats(BestAvailable best) {
-    int runLength = best.adjacent() ? best.count() : 1;
-    long otherSeatCount = writes.countBestAvailableSeats(best.section()) - best.count();
-    long missingRunCount = otherSeatCount + best.count() / runLength;
+  boolean canTakeBestSeats(SectionDemand demand, int selection, int searchStart, int searchEnd) {
+    int count = demand.getRequestedSeatCount(selection);
+    int runLength = demand.isAdjacent(selection) ? count : 1;
+    // Best available takes the lowest seats that fit. Each seat that another such write takes
+    // breaks at most one free run, so with more runs below the range than those seats, the write
+    // stays below it.
+    long neededRunCount = writes.countCompetingSeats(demand) - count + count / runLength;
+    return !hasLowerRuns(searchStart, runLength, neededRunCount)
+        && (runLength == 1 || hasRunInRange(runLength, searchStart, searchEnd));
+  }
+
+  /** Counts the disjoint free runs from {@code searchStart} to the range that no write names. */
+  private boolean hasLowerRuns(int searchStart, int runLength, long neededRunCount) {
+    long missingRunCount = neededRunCount;
     int remainingRunCount = MAX_RUN_COUNT;
-    for (SectionSeats section : getCandidates(best, 0, from)) {
-      int start = section.findFreeRun(section.getFirstSeat(), runLength);
-      while (start != SectionSeats.NOT_FOUND) {
-        if (start + runLength > from || missingRunCount > remainingRunCount--) {
-          return false;
-        }
-        if (!hasNamedSeat(start, start + runLength) && --missingRunCount == 0) {
-          return true;
-        }
-        start = section.findFreeRun(start + runLength, runLength);
+    int lastWord = -1;
+    long namedBits = 0;
+    int start = searchStart;
+    while (missingRunCount <= remainingRunCount-- && start + missingRunCount * runLength <= from) {
+      start = seats.findFreeRun(start, from - runLength + 1, runLength);
+      if (start == SeatMap.NOT_FOUND) {
+        return false;
       }
+      int end = start + runLength;
+      boolean named = false;
+      for (int word = start / Long.SIZE; word * Long.SIZE < end; word++) {
+        if (word != lastWord) {
+          lastWord = word;
+          namedBits = collectNamedBits(word);
+        }
+        named |= (namedBits & SeatMap.getRangeBits(word, start, end)) != 0;
+      }
+      if (!named && --missingRunCount == 0) {
+        return true;
+      }
+      start = end;
     }
     return false;
   }
 
-  /** Returns whether enough adjacent seats, one of them in the range, can be free together. */
-  private boolean hasRunInRange(BestAvailable best) {
-    int reach = best.count() - 1;
-    for (SectionSeats section : getCandidates(best, from, to)) {
-      int end = Math.min(to + reach, section.getEndSeat());
-      int runLength = 0;
-      for (int seat = Math.max(from - reach, section.getFirstSeat()); seat < end; seat++) {
-        if (!canBeFree(seat, section.getOwner(seat))) {
-          runLength = 0;
-        } else {
-          runLength = section.isRowStart(seat) ? 1 : runLength + 1;
-        }
-        if (runLength == best.count()) {
-          return true;
-        }
+  /** Returns whether {@code count} adjacent seats, one in the range, can be free together. */
+  private boolean hasRunInRange(int count, int searchStart, int searchEnd) {
+    SeatLayout layout = seats.getLayout();
+    int end = Math.min(to + count - 1, searchEnd);
+    int rowEnd = 0;
+    int runLength = 0;
+    for (int seat = Math.max(from - count + 1, searchStart); seat < end; seat++) {
+      if (seat >= rowEnd) {
+        rowEnd = layout.findRowEnd(layout.getSectionOfBlock(layout.findBlock(seat)), seat);
+        runLength = 0;
       }
-    }
-    return false;
-  }
-
-  /** Returns the section that {@code best} names, or else those with a seat in the given range. */
-  private List<SectionSeats> getCandidates(BestAvailable best, int firstSeat, int endSeat) {
-    return best.section().isEmpty()
-        ? seats.getSections(firstSeat, endSeat)
-        : seats.getSections(best.section());
-  }
-
-  private boolean hasNamedSeat(int firstSeat, int endSeat) {
-    for (int seat = firstSeat; seat < endSeat; seat++) {
-      if (writes.findWritesOfSeat(seat) != null) {
+      runLength = canBeFree(seat) ? runLength + 1 : 0;
+      if (runLength == count) {
         return true;
       }
     }
     return false;
   }
 
+  private long collectNamedBits(int word) {
+    WriteLists lists = writes.getLists();
+    long namedBits = 0;
+    int writeCount = 0;
+    for (long link = writes.findWritesOfWord(word);
+        !lists.isEmpty(link) && namedBits != -1L;
+        link = lists.getNextLink(link)) {
+      if (++writeCount > MAX_WRITES_PER_WORD) {
+        return -1L;
+      }
+      namedBits |= pending.isRemoved(lists.getWriteNumber(link)) ? 0 : lists.getSeatBits(link);
+    }
+    return namedBits;
+  }
+
   /** A taken seat can become free only by a write on its owner, and not within the range. */
-  private boolean canBeFree(int seat, long owner) {
-    return owner == 0 || ((seat < from || seat >= to) && writes.findWritesOfOwner(owner) != null);
+  private boolean canBeFree(int seat) {
+    return seats.isFree(seat)
+        || ((seat < from || seat >= to)
+            && !writes.getLists().isEmpty(writes.findWritesOfOwner(seats.getOwner(seat))));
   }
 }

@@ -25,10 +25,16 @@ public sealed interface SeatSelection {
       return seats.length;
     }
 
+    /** Returns {@code seats} itself if it is ascending, and otherwise a sorted copy. */
     static int[] sortSeats(int[] seats) {
-      int[] sorted = seats.clone();
-      Arrays.sort(sorted);
-      return sorted;
+      for (int i = 1; i < seats.length; i++) {
+        if (seats[i] < seats[i - 1]) {
+          int[] sorted = seats.clone();
+          Arrays.sort(sorted);
+          return sorted;
+        }
+      }
+      return seats;
     }
   }
 

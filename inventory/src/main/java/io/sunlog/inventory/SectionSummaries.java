@@ -4,6 +4,7 @@ import io.sunlog.inventory.Result.SectionSummary;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** The sections of an event summary, held in the form in which they are encoded. */
 final class SectionSummaries extends AbstractList<SectionSummary> {
@@ -13,24 +14,27 @@ final class SectionSummaries extends AbstractList<SectionSummary> {
   /** For each section, its held and then its sold seats. */
   private final int[] counts;
 
-  /** Returns summaries with no seat taken. */
-  SectionSummaries(List<Section> sections) {
+  SectionSummaries(List<Section> sections, byte[] encodedSections, int[] counts) {
     this.sections = sections;
+    this.encodedSections = encodedSections;
+    this.counts = counts;
+  }
+
+  static byte[] encodeSections(List<Section> sections) {
     ByteWriter writer = new ByteWriter();
-    encodedSections = writer.writeList(sections, section -> section.writeTo(writer)).toByteArray();
-    counts = new int[2 * sections.size()];
+    return writer.writeList(sections, section -> section.writeTo(writer)).toByteArray();
   }
 
   static SectionSummaries convertList(List<SectionSummary> items) {
     if (items instanceof SectionSummaries summaries) {
       return summaries;
     }
-    SectionSummaries copy =
-        new SectionSummaries(items.stream().map(SectionSummary::section).toList());
-    for (int index = 0; index < items.size(); index++) {
-      copy.addCounts(index, items.get(index).heldCount(), items.get(index).soldCount());
-    }
-    return copy;
+    List<Section> sections = items.stream().map(SectionSummary::section).toList();
+    int[] counts =
+        items.stream()
+            .flatMapToInt(item -> IntStream.of(item.heldCount(), item.soldCount()))
+            .toArray();
+    return new SectionSummaries(sections, encodeSections(sections), counts);
   }
 
   static List<SectionSummary> readFrom(ByteReader reader) {
@@ -49,11 +53,6 @@ final class SectionSummaries extends AbstractList<SectionSummary> {
       writer.writeNumber(count);
     }
     return writer;
-  }
-
-  void addCounts(int sectionIndex, int heldChange, int soldChange) {
-    counts[2 * sectionIndex] += heldChange;
-    counts[2 * sectionIndex + 1] += soldChange;
   }
 
   @Override

@@ -4,124 +4,129 @@ import io.sunlog.core.log.ClientId;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One client's recent results. It is immutable, so that a snapshot can share it.
- *
- * @param lastUsedIndex the index of the client's last entry, which orders evictions
- * @param firstKeptSequence a lower sequence is never executed
- * @param results in increasing order of sequence
- * @param lastSequence that of the last result, or 0
- * @param resultBytes the counted size of the results. With these two, a write that follows only
- *     answered ones reads no earlier result, which would be a cache miss.
- */
-record Session(
-    ClientId clientId,
-    long lastUsedIndex,
-    long firstKeptSequence,
-    Result[] results,
-    long lastSequence,
-    long resultBytes) {
+/** One client's recent results. A session that a snapshot has captured is never modified. */
+final class Session {
   /** The memory of a result besides its bytes. It is part of the replicated eviction rule. */
   private static final int RESULT_OVERHEAD_BYTES = 64;
 
   /** What executing one command at {@code index} returned. */
   record Result(long sequence, long commandHash, long index, byte[] bytes) {}
 
-  private Session(ClientId clientId, long lastUsedIndex, long firstKeptSequence, Result[] results) {
-    this(
-        clientId,
-        lastUsedIndex,
-        firstKeptSequence,
-        results,
-        results.length == 0 ? 0 : results[results.length - 1].sequence(),
-        Arrays.stream(results).mapToLong(Session::getCountedBytes).sum());
+  private final long issueIndex;
+  private final long randomBits;
+
+  /** The number of the table's captures before this object was created. */
+  private final long captureCount;
+
+  /** The index of the client's last entry, which orders evictions. */
+  private long lastUsedIndex;
+
+  /** A lower sequence is never executed. */
+  private long firstKeptSequence = 1;
+
+  /** In [{@link #firstSlot}, {@link #endSlot}), in increasing order of sequence. */
+  private @Nullable Result[] results;
+
+  private int firstSlot;
+  private int endSlot;
+
+  // The sequence of the last result, or 0, and the counted size of all. With these two, a write
+  // that follows only answered ones reads no earlier result, which would be a cache miss.
+  private long lastSequence;
+  private long resultBytes;
+
+  Session(ClientId clientId, long captureCount) {
+    this(clientId.issueIndex(), clientId.randomBits(), captureCount, new Result[1]);
   }
 
-  static Session createEmpty(ClientId clientId) {
-    return new Session(clientId, 0, 1, new Result[0]);
+  private Session(long issueIndex, long randomBits, long captureCount, @Nullable Result[] results) {
+    this.issueIndex = issueIndex;
+    this.randomBits = randomBits;
+    this.captureCount = captureCount;
+    this.results = results;
+  }
+
+  Session copySession(long newCaptureCount) {
+    Session copy =
+        new Session(issueIndex, randomBits, newCaptureCount, copyResults(results.length));
+    copy.lastUsedIndex = lastUsedIndex;
+    copy.firstKeptSequence = firstKeptSequence;
+    copy.endSlot = getResultCount();
+    copy.lastSequence = lastSequence;
+    copy.resultBytes = resultBytes;
+    return copy;
+  }
+
+  ClientId getClientId() {
+    return new ClientId(issueIndex, randomBits);
+  }
+
+  long getCaptureCount() {
+    return captureCount;
+  }
+
+  long getLastUsedIndex() {
+    return lastUsedIndex;
+  }
+
+  void setLastUsedIndex(long index) {
+    lastUsedIndex = index;
+  }
+
+  long getFirstKeptSequence() {
+    return firstKeptSequence;
+  }
+
+  long getResultBytes() {
+    return resultBytes;
+  }
+
+  /** Reads the memory that {@link #addResult} changes, and returns an arbitrary value. */
+  long prefetchResults() {
+    return captureCount + resultBytes + results.length;
   }
 
   @Nullable Result findResult(long sequence) {
-    if (sequence > lastSequence) {
-      return null;
-    }
     int slot = findSlot(sequence);
-    return slot < results.length && results[slot].sequence() == sequence ? results[slot] : null;
-  }
-
-  Session withUse(long index) {
-    return new Session(clientId, index, firstKeptSequence, results, lastSequence, resultBytes);
+    return slot < endSlot && getResult(slot).sequence() == sequence ? results[slot] : null;
   }
 
   /** Adds {@code result}, and drops those below {@code minSequence}, which does not exceed it. */
-  Session withResult(Result result, long minSequence) {
-    long firstKept = Math.max(firstKeptSequence, minSequence);
-    long keptBytes = resultBytes - getResultBytesBelow(firstKept) + getCountedBytes(result);
-    long newLastSequence = Math.max(lastSequence, result.sequence());
-    if (firstKept > lastSequence) {
-      return new Session(
-          clientId, result.index(), firstKept, new Result[] {result}, newLastSequence, keptBytes);
+  void addResult(Result result, long minSequence) {
+    if (minSequence > firstKeptSequence) {
+      dropResultsBelow(minSequence);
     }
-    int firstSlot = findSlot(firstKept);
-    int newSlot = findSlot(result.sequence());
-    Result[] kept = new Result[results.length - firstSlot + 1];
-    System.arraycopy(results, firstSlot, kept, 0, newSlot - firstSlot);
-    kept[newSlot - firstSlot] = result;
-    System.arraycopy(results, newSlot, kept, newSlot - firstSlot + 1, results.length - newSlot);
-    return new Session(clientId, result.index(), firstKept, kept, newLastSequence, keptBytes);
+    reserveSlot();
+    int slot = findSlot(result.sequence());
+    if (slot < endSlot) {
+      System.arraycopy(results, slot, results, slot + 1, endSlot - slot);
+    }
+    fillSlot(slot, result);
   }
 
   /** Returns the index of the result with the lowest sequence, or {@link Long#MAX_VALUE}. */
   long getFirstResultIndex() {
-    return results.length == 0 ? Long.MAX_VALUE : results[0].index();
+    return firstSlot == endSlot ? Long.MAX_VALUE : getResult(firstSlot).index();
   }
 
   /** Drops the leading results that were executed up to {@code index}. */
-  Session withoutResultsThrough(long index) {
-    int dropCount = 0;
-    long keptBytes = resultBytes;
-    while (dropCount < results.length && results[dropCount].index() <= index) {
-      keptBytes -= getCountedBytes(results[dropCount++]);
+  void dropResultsThrough(long index) {
+    while (firstSlot < endSlot && getResult(firstSlot).index() <= index) {
+      dropResults(firstSlot + 1, getResult(firstSlot).sequence() + 1);
     }
-    return dropCount == 0
-        ? this
-        : new Session(
-            clientId,
-            lastUsedIndex,
-            results[dropCount - 1].sequence() + 1,
-            Arrays.copyOfRange(results, dropCount, results.length),
-            dropCount == results.length ? 0 : lastSequence,
-            keptBytes);
-  }
-
-  /** Returns the counted size of the results below {@code sequence}. */
-  long getResultBytesBelow(long sequence) {
-    if (sequence > lastSequence) {
-      return resultBytes;
-    }
-    long sizeBytes = 0;
-    for (int slot = findSlot(sequence) - 1; slot >= 0; slot--) {
-      sizeBytes += getCountedBytes(results[slot]);
-    }
-    return sizeBytes;
-  }
-
-  static long getCountedBytes(Result result) {
-    return RESULT_OVERHEAD_BYTES + (long) result.bytes().length;
   }
 
   void writeTo(DataOutputStream output) throws IOException {
-    output.writeLong(clientId.issueIndex());
-    output.writeLong(clientId.randomBits());
+    output.writeLong(issueIndex);
+    output.writeLong(randomBits);
     output.writeLong(lastUsedIndex);
     output.writeLong(firstKeptSequence);
-    output.writeInt(results.length);
-    for (Result result : results) {
+    output.writeInt(getResultCount());
+    for (int slot = firstSlot; slot < endSlot; slot++) {
+      Result result = getResult(slot);
       output.writeLong(result.sequence());
       output.writeLong(result.commandHash());
       output.writeLong(result.index());
@@ -130,36 +135,100 @@ record Session(
     }
   }
 
+  /** Reads a session of a table that has not been captured. */
   static Session readFrom(DataInputStream input) throws IOException {
-    ClientId clientId = new ClientId(input.readLong(), input.readLong());
-    long lastUsedIndex = input.readLong();
-    long firstKeptSequence = input.readLong();
-    List<Result> results = new ArrayList<>();
+    Session session = new Session(new ClientId(input.readLong(), input.readLong()), 0);
+    session.lastUsedIndex = input.readLong();
+    session.firstKeptSequence = input.readLong();
     for (int remaining = input.readInt(); remaining > 0; remaining--) {
-      results.add(
+      session.reserveSlot();
+      session.fillSlot(
+          session.endSlot,
           new Result(
               input.readLong(),
               input.readLong(),
               input.readLong(),
               input.readNBytes(input.readInt())));
     }
-    return new Session(clientId, lastUsedIndex, firstKeptSequence, results.toArray(Result[]::new));
+    return session;
+  }
+
+  private void dropResultsBelow(long sequence) {
+    dropResults(findSlot(sequence), sequence);
+  }
+
+  private void dropResults(int newFirstSlot, long newFirstKeptSequence) {
+    boolean dropsAll = newFirstSlot == endSlot;
+    for (; firstSlot < newFirstSlot; firstSlot++) {
+      resultBytes = dropsAll ? 0 : resultBytes - getCountedBytes(getResult(firstSlot));
+      results[firstSlot] = null;
+    }
+    firstKeptSequence = newFirstKeptSequence;
+    if (dropsAll) {
+      firstSlot = 0;
+      endSlot = 0;
+      lastSequence = 0;
+    }
+    if (results.length > 3 * getResultCount() + 4) {
+      reallocateResults();
+    }
+  }
+
+  private void reserveSlot() {
+    if (endSlot == results.length) {
+      reallocateResults();
+    }
+  }
+
+  private void fillSlot(int slot, Result result) {
+    results[slot] = result;
+    endSlot++;
+    lastSequence = Math.max(lastSequence, result.sequence());
+    resultBytes += getCountedBytes(result);
+  }
+
+  private void reallocateResults() {
+    int count = getResultCount();
+    results = copyResults(count + count / 2 + 1);
+    firstSlot = 0;
+    endSlot = count;
+  }
+
+  private @Nullable Result[] copyResults(int capacity) {
+    @Nullable Result[] copy = new Result[capacity];
+    System.arraycopy(results, firstSlot, copy, 0, getResultCount());
+    return copy;
+  }
+
+  private int getResultCount() {
+    return endSlot - firstSlot;
+  }
+
+  private Result getResult(int slot) {
+    return Objects.requireNonNull(results[slot]);
+  }
+
+  private static long getCountedBytes(Result result) {
+    return RESULT_OVERHEAD_BYTES + (long) result.bytes().length;
   }
 
   /** Returns the slot of the first result whose sequence is at least {@code sequence}. */
   private int findSlot(long sequence) {
     if (sequence > lastSequence) {
-      return results.length;
+      return endSlot;
+    }
+    if (sequence <= firstKeptSequence) {
+      return firstSlot;
     }
     // Without gaps in the sequences no result is read, each of which would be a cache miss.
-    if (sequence <= firstKeptSequence || lastSequence - firstKeptSequence + 1 == results.length) {
-      return (int) Math.max(0, sequence - firstKeptSequence);
+    if (lastSequence - firstKeptSequence + 1 == getResultCount()) {
+      return firstSlot + (int) (sequence - firstKeptSequence);
     }
-    int low = 0;
-    int high = results.length;
+    int low = firstSlot;
+    int high = endSlot;
     while (low < high) {
       int middle = (low + high) >>> 1;
-      if (results[middle].sequence() < sequence) {
+      if (getResult(middle).sequence() < sequence) {
         low = middle + 1;
       } else {
         high = middle;

@@ -19,6 +19,11 @@ final class SessionSlots {
   private final List<Snapshot> parts = new ArrayList<>();
   private final BitSet uncapturedPages = new BitSet();
   private int slotCount;
+  private long captureCount;
+
+  long getCaptureCount() {
+    return captureCount;
+  }
 
   int getSlotCount() {
     return slotCount;
@@ -26,6 +31,16 @@ final class SessionSlots {
 
   @Nullable Session findSession(int slot) {
     return pages.get(slot / PAGE_SLOTS)[slot % PAGE_SLOTS];
+  }
+
+  /** Returns the session in {@code slot}, after replacing it by a copy if it has been captured. */
+  Session getWritableSession(int slot) {
+    Session session = Objects.requireNonNull(findSession(slot));
+    if (session.getCaptureCount() != captureCount) {
+      session = session.copySession(captureCount);
+      setSession(slot, session);
+    }
+    return session;
   }
 
   Stream<Session> streamSessions() {
@@ -55,6 +70,7 @@ final class SessionSlots {
 
   /** Returns parts that write each slot for {@link #readSlot}. */
   List<Snapshot> capturePages() {
+    captureCount++;
     uncapturedPages.clear();
     return new ArrayList<>(parts);
   }

@@ -94,8 +94,7 @@ public final class SessionTable {
         int slot = slotsById.getFirstCandidate(command.clientId());
         Session session = slot == SessionIndex.NO_SLOT ? null : slots.findSession(slot);
         if (session != null) {
-          sum +=
-              slotsById.prefetchRecords(slot) + session.lastSequence() + session.results().length;
+          sum += slotsById.prefetchRecords(slot) + session.prefetchResults();
         }
       }
     }
@@ -110,22 +109,22 @@ public final class SessionTable {
       if (command.clientId().issueIndex() <= highestEvictedIssueIndex) {
         return new Execution(AppliedEntry.Disposition.SESSION_EXPIRED, index, NO_RESULT);
       }
-      slot = addSession(Session.createEmpty(command.clientId()));
+      slot = addSession(new Session(command.clientId(), slots.getCaptureCount()));
     }
-    Session session = Objects.requireNonNull(slots.findSession(slot));
+    Session session = slots.getWritableSession(slot);
+    session.setLastUsedIndex(index);
     long commandHash = hashCommand(command.command());
     Execution execution = findEarlierExecution(session, index, command.sequence(), commandHash);
-    if (execution != null) {
-      slots.setSession(slot, session.withUse(index));
-    } else {
+    if (execution == null) {
       Session.Result result =
           new Session.Result(command.sequence(), commandHash, index, executor.get());
       long minSequence =
           Math.max(
               command.sequence() - limits.sessionWindow() + 1,
               Math.min(command.firstUnansweredSequence(), command.sequence()));
-      resultBytes += Session.getCountedBytes(result) - session.getResultBytesBelow(minSequence);
-      slots.setSession(slot, session.withResult(result, minSequence));
+      resultBytes -= session.getResultBytes();
+      session.addResult(result, minSequence);
+      resultBytes += session.getResultBytes();
       execution = new Execution(AppliedEntry.Disposition.EXECUTED, index, result.bytes());
     }
     // One abandoned write keeps all of its session's later results. Trimming them here, a few at a
@@ -173,14 +172,14 @@ public final class SessionTable {
     for (int remaining = input.readInt(); remaining > 0; remaining--) {
       Session session = SessionSlots.readSlot(input);
       freeSlotCount += session == null ? 1 : 0;
-      table.addSession(session == null ? Session.createEmpty(PLACEHOLDER_ID) : session);
+      table.addSession(session == null ? new Session(PLACEHOLDER_ID, 0) : session);
     }
     table
         .slots
         .streamSessions()
-        .filter(session -> session.lastUsedIndex() > 0)
-        .sorted(Comparator.comparingLong(Session::lastUsedIndex))
-        .forEachOrdered(session -> table.slotsById.useId(session.clientId()));
+        .filter(session -> session.getLastUsedIndex() > 0)
+        .sorted(Comparator.comparingLong(Session::getLastUsedIndex))
+        .forEachOrdered(session -> table.slotsById.useId(session.getClientId()));
     // The placeholders were not used, so they are the oldest.
     for (; freeSlotCount > 0; freeSlotCount--) {
       table.slots.setSession(table.slotsById.removeOldest(), null);
@@ -191,7 +190,7 @@ public final class SessionTable {
   /** Returns null if the sequence is new, and so may be executed. */
   private static @Nullable Execution findEarlierExecution(
       Session session, long index, long sequence, long commandHash) {
-    if (sequence < session.firstKeptSequence()) {
+    if (sequence < session.getFirstKeptSequence()) {
       return new Execution(AppliedEntry.Disposition.SESSION_EXPIRED, index, NO_RESULT);
     }
     Session.Result earlier = session.findResult(sequence);
@@ -204,9 +203,9 @@ public final class SessionTable {
   }
 
   private int addSession(Session session) {
-    int slot = slotsById.addId(session.clientId());
+    int slot = slotsById.addId(session.getClientId());
     slots.setSession(slot, session);
-    resultBytes += session.resultBytes();
+    resultBytes += session.getResultBytes();
     return slot;
   }
 
@@ -215,9 +214,9 @@ public final class SessionTable {
       int slot = slotsById.removeOldest();
       Session evicted = Objects.requireNonNull(slots.findSession(slot));
       slots.setSession(slot, null);
-      resultBytes -= evicted.resultBytes();
+      resultBytes -= evicted.getResultBytes();
       highestEvictedIssueIndex =
-          Math.max(highestEvictedIssueIndex, evicted.clientId().issueIndex());
+          Math.max(highestEvictedIssueIndex, evicted.getClientId().issueIndex());
     }
   }
 
@@ -237,9 +236,10 @@ public final class SessionTable {
   private void dropResultsThrough(int slot, long index) {
     Session session = slots.findSession(slot);
     if (session != null && session.getFirstResultIndex() <= index) {
-      Session trimmed = session.withoutResultsThrough(index);
-      resultBytes -= session.resultBytes() - trimmed.resultBytes();
-      slots.setSession(slot, trimmed);
+      Session trimmed = slots.getWritableSession(slot);
+      resultBytes -= trimmed.getResultBytes();
+      trimmed.dropResultsThrough(index);
+      resultBytes += trimmed.getResultBytes();
     }
   }
 
