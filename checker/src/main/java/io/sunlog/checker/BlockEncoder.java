@@ -1,7 +1,6 @@
 package io.sunlog.checker;
 
 import com.google.protobuf.CodedOutputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.function.Consumer;
@@ -9,13 +8,14 @@ import java.util.function.Consumer;
 /** Encodes records into uncompressed blocks. Not thread-safe. */
 final class BlockEncoder<T> {
   private static final int TARGET_BLOCK_BYTES = 128 << 10;
+  private static final byte[] NO_BYTES = new byte[0];
 
-  /** Encoded records, with the range of their keys. */
-  record Block(byte[] bytes, int recordCount, long minKey, long maxKey) {}
+  /** Encoded records in the first {@code byteCount} bytes, with the range of their keys. */
+  record Block(byte[] bytes, int byteCount, int recordCount, long minKey, long maxKey) {}
 
   private final RecordCodec<T> codec;
   private final Consumer<Block> blockSink;
-  private final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+  private byte[] bytes = NO_BYTES;
   private CodedOutputStream output = CodedOutputStream.newInstance(bytes);
   private int recordCount;
   private long minKey = Long.MAX_VALUE;
@@ -27,6 +27,11 @@ final class BlockEncoder<T> {
   }
 
   void appendRecord(T record) {
+    int byteCount = codec.computeSize(record);
+    if (byteCount > output.spaceLeft()) {
+      flushBlock();
+      startBlock(new byte[Math.max(byteCount, TARGET_BLOCK_BYTES)]);
+    }
     try {
       codec.encode(record, output);
     } catch (IOException e) {
@@ -36,26 +41,22 @@ final class BlockEncoder<T> {
     minKey = Math.min(minKey, key);
     maxKey = Math.max(maxKey, key);
     recordCount++;
-    if (output.getTotalBytesWritten() >= TARGET_BLOCK_BYTES) {
-      flushBlock();
-    }
   }
 
   void flushBlock() {
     if (recordCount == 0) {
       return;
     }
-    try {
-      output.flush();
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot encode a block in memory", e);
-    }
-    Block block = new Block(bytes.toByteArray(), recordCount, minKey, maxKey);
-    bytes.reset();
-    output = CodedOutputStream.newInstance(bytes);
+    Block block = new Block(bytes, output.getTotalBytesWritten(), recordCount, minKey, maxKey);
+    startBlock(NO_BYTES);
+    blockSink.accept(block);
+  }
+
+  private void startBlock(byte[] buffer) {
+    bytes = buffer;
+    output = CodedOutputStream.newInstance(buffer);
     recordCount = 0;
     minKey = Long.MAX_VALUE;
     maxKey = Long.MIN_VALUE;
-    blockSink.accept(block);
   }
 }

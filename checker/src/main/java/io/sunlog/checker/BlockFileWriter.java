@@ -1,5 +1,6 @@
 package io.sunlog.checker;
 
+import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import java.io.Closeable;
 import java.io.IOException;
@@ -12,6 +13,7 @@ import java.nio.file.StandardOpenOption;
 final class BlockFileWriter implements Closeable {
   private final FileChannel channel;
   private final ZstdCompressCtx compressor = new ZstdCompressCtx().setLevel(1).setChecksum(true);
+  private byte[] frame = new byte[0];
 
   BlockFileWriter(Path file) throws IOException {
     channel = FileChannel.open(file, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
@@ -20,17 +22,21 @@ final class BlockFileWriter implements Closeable {
   }
 
   void writeBlock(BlockEncoder.Block block) throws IOException {
-    int sizeBytes = block.bytes().length;
+    int sizeBytes = block.byteCount();
     if (sizeBytes > BlockHeader.MAX_BLOCK_BYTES) {
       throw new IOException(
           "a block of " + sizeBytes + " bytes exceeds " + BlockHeader.MAX_BLOCK_BYTES);
     }
-    byte[] frame = compressor.compress(block.bytes());
+    int maxFrameBytes = (int) Zstd.compressBound(sizeBytes);
+    if (frame.length < maxFrameBytes) {
+      frame = new byte[maxFrameBytes];
+    }
+    int frameBytes =
+        compressor.compressByteArray(frame, 0, frame.length, block.bytes(), 0, sizeBytes);
     writeFully(
-        new BlockHeader(
-                block.recordCount(), sizeBytes, frame.length, block.minKey(), block.maxKey())
+        new BlockHeader(block.recordCount(), sizeBytes, frameBytes, block.minKey(), block.maxKey())
             .encode());
-    writeFully(ByteBuffer.wrap(frame));
+    writeFully(ByteBuffer.wrap(frame, 0, frameBytes));
   }
 
   /** Writes the end marker. Without it the file reads as truncated. */

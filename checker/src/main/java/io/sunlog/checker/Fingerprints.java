@@ -16,6 +16,12 @@ final class Fingerprints {
     return hashBytes(OFFSET_BASIS, normalizedWrite.toByteArray());
   }
 
+  /** Sequences of one client never collide. */
+  static long hashIdentity(String clientId, long sequence) {
+    return hashBytes(OFFSET_BASIS, clientId.getBytes(StandardCharsets.UTF_8))
+        + sequence * 0x9e3779b97f4a7c15L;
+  }
+
   /** Hashes the reason and the result, without {@code expires_in_s}, which a resend updates. */
   static long hashResult(Response response) {
     long hash = (OFFSET_BASIS ^ response.getResultCase().getNumber()) * PRIME;

@@ -16,23 +16,22 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
  * Streams a history directory, decoding a bounded number of blocks ahead on other threads. The
  * iterators throw {@link UncheckedIOException} at a damaged block.
  */
-final class HistoryReader implements AutoCloseable {
-  private static final int MAX_THREADS = 6;
-  private static final int PREFETCHED_BLOCKS = 12;
+final class HistoryReader {
+  private static final int PREFETCHED_BLOCKS = 32;
 
   private final List<Block> feedBlocks;
   private final List<Block> operationBlocks = new ArrayList<>();
-  private final ExecutorService executor;
+  private final Executor executor;
 
-  HistoryReader(Path directory) throws IOException {
+  HistoryReader(Path directory, Executor executor) throws IOException {
     if (!Files.isDirectory(directory)) {
       throw new HistoryFormatException(
           directory, Files.exists(directory) ? "is not a history directory" : "does not exist");
@@ -47,10 +46,7 @@ final class HistoryReader implements AutoCloseable {
       operationBlocks.addAll(BlockFile.listBlocks(part));
     }
     operationBlocks.sort(Comparator.comparingLong(block -> block.header().minKey()));
-    executor =
-        Executors.newFixedThreadPool(
-            Math.min(MAX_THREADS, Runtime.getRuntime().availableProcessors()),
-            Thread.ofPlatform().daemon().name("history-reader-", 0).factory());
+    this.executor = executor;
   }
 
   private static List<Path> listParts(Path directory) throws IOException {
@@ -70,12 +66,15 @@ final class HistoryReader implements AutoCloseable {
     }
   }
 
-  /** Returns the feed's entries in recorded order. */
-  Iterator<LogEntry> readFeed() {
-    Prefetcher<LogEntry> blocks =
-        new Prefetcher<>(feedBlocks, block -> BlockFile.readRecords(block, RecordCodec.FEED));
+  /** Returns the feed's entries in recorded order. The decoding threads run {@code converter}. */
+  <T> Iterator<T> readFeed(Function<LogEntry, T> converter) {
+    Prefetcher<T> blocks =
+        new Prefetcher<>(
+            feedBlocks,
+            block ->
+                BlockFile.readRecords(block, RecordCodec.FEED).stream().map(converter).toList());
     return new Iterator<>() {
-      private Iterator<LogEntry> entries = Collections.emptyIterator();
+      private Iterator<T> entries = Collections.emptyIterator();
 
       @Override
       public boolean hasNext() {
@@ -86,28 +85,22 @@ final class HistoryReader implements AutoCloseable {
       }
 
       @Override
-      public LogEntry next() {
-        return (hasNext() ? entries : Collections.<LogEntry>emptyIterator()).next();
+      public T next() {
+        return (hasNext() ? entries : Collections.<T>emptyIterator()).next();
       }
     };
   }
 
   /** Returns the operations of all parts in invocation order. */
-  Iterator<Operation> readOperations() {
+  Iterator<RoutedOperation> readOperations() {
     return new InvocationOrderMerge(
         new Prefetcher<>(
             operationBlocks,
             block -> {
               List<Operation> operations = BlockFile.readRecords(block, RecordCodec.OPERATIONS);
               operations.sort(Comparator.comparingLong(Operation::invokeNanos));
-              return operations;
+              return operations.stream().map(RoutedOperation::createFrom).toList();
             }));
-  }
-
-  @Override
-  public void close() {
-    executor.shutdownNow();
-    executor.close();
   }
 
   private interface BlockDecoder<T> {
@@ -156,12 +149,13 @@ final class HistoryReader implements AutoCloseable {
   }
 
   /** A k-way merge that opens each sorted block when the output reaches its smallest key. */
-  private static final class InvocationOrderMerge implements Iterator<Operation> {
-    private final Prefetcher<Operation> blocks;
+  private static final class InvocationOrderMerge implements Iterator<RoutedOperation> {
+    private final Prefetcher<RoutedOperation> blocks;
     private final Queue<Cursor> cursors =
-        new PriorityQueue<>(Comparator.comparingLong(cursor -> cursor.head.invokeNanos()));
+        new PriorityQueue<>(
+            (left, right) -> Long.compare(left.head.invokeNanos(), right.head.invokeNanos()));
 
-    InvocationOrderMerge(Prefetcher<Operation> blocks) {
+    InvocationOrderMerge(Prefetcher<RoutedOperation> blocks) {
       this.blocks = blocks;
     }
 
@@ -171,13 +165,13 @@ final class HistoryReader implements AutoCloseable {
     }
 
     @Override
-    public Operation next() {
+    public RoutedOperation next() {
       while (blocks.hasNext()
           && (cursors.isEmpty() || blocks.getNextMinKey() < cursors.element().head.invokeNanos())) {
         cursors.add(new Cursor(blocks.takeRecords().iterator()));
       }
       Cursor cursor = cursors.remove();
-      Operation operation = cursor.head;
+      RoutedOperation operation = cursor.head;
       if (cursor.tail.hasNext()) {
         cursor.head = cursor.tail.next();
         cursors.add(cursor);
@@ -187,10 +181,10 @@ final class HistoryReader implements AutoCloseable {
   }
 
   private static final class Cursor {
-    final Iterator<Operation> tail;
-    Operation head;
+    final Iterator<RoutedOperation> tail;
+    RoutedOperation head;
 
-    Cursor(Iterator<Operation> operations) {
+    Cursor(Iterator<RoutedOperation> operations) {
       head = operations.next();
       tail = operations;
     }

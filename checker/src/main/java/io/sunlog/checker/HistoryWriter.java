@@ -25,7 +25,7 @@ public final class HistoryWriter<T> implements Closeable {
 
   private static final Pattern PART_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,99}");
   private static final int MAX_QUEUED_BLOCKS = 512;
-  private static final BlockEncoder.Block END = new BlockEncoder.Block(new byte[0], 0, 0, 0);
+  private static final BlockEncoder.Block END = new BlockEncoder.Block(new byte[0], 0, 0, 0, 0);
 
   private final Path file;
   private final BlockingQueue<BlockEncoder.Block> queue =

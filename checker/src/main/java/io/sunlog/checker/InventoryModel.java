@@ -92,6 +92,10 @@ public final class InventoryModel {
     return event == null ? createRejection("event_not_found") : ModelReads.readEvent(event, read);
   }
 
+  static boolean isWithinCapacity(long eventCount, long seatCount) {
+    return eventCount <= MAX_EVENTS && seatCount <= MAX_TOTAL_SEATS;
+  }
+
   @Nullable EventModel findEvent(String eventId) {
     return events.get(eventId);
   }
@@ -138,7 +142,7 @@ public final class InventoryModel {
     if (events.containsKey(request.getEventId())) {
       return createRejection("event_exists");
     }
-    if (events.size() == MAX_EVENTS || totalSeatCount + seatCount > MAX_TOTAL_SEATS) {
+    if (!isWithinCapacity(events.size() + 1L, totalSeatCount + seatCount)) {
       return createRejection("capacity_exceeded");
     }
     if (modelledBytes >= budgetBytes) {

@@ -13,6 +13,7 @@ import io.sunlog.api.v1.WriteEntry;
 import io.sunlog.checker.HoldLifetimes.Lifetime;
 import io.sunlog.checker.Violation.Kind;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
@@ -31,6 +32,7 @@ final class LogReplay {
   private final PendingReads pendingReads = new PendingReads(model);
   private final HoldLifetimes holdLifetimes = new HoldLifetimes();
   private final boolean isPartial;
+  private final boolean hasAllEvents;
 
   /** In a partial feed, the events that the history created; no other event is replayed. */
   private final Set<String> ownEventIds = new HashSet<>();
@@ -44,8 +46,27 @@ final class LogReplay {
     this.writes = writes;
     this.violations = violations;
     nextEntry = feed.hasNext() ? feed.next() : null;
-    appliedIndex = nextEntry == null ? 0 : Math.max(0, getPreviousIndex(nextEntry));
+    appliedIndex = getInitialIndex(nextEntry);
     isPartial = appliedIndex > 0;
+    hasAllEvents = !isPartial;
+  }
+
+  /** Creates a replay without a feed, to which {@link #applyEntry} gives some events' entries. */
+  LogReplay(long initialIndex, WriteMatcher writes, ViolationLog violations) {
+    this.feed = Collections.emptyIterator();
+    this.writes = writes;
+    this.violations = violations;
+    appliedIndex = initialIndex;
+    isPartial = initialIndex > 0;
+    hasAllEvents = false;
+  }
+
+  static long getInitialIndex(@Nullable LogEntry firstEntry) {
+    return firstEntry == null ? 0 : Math.max(0, firstEntry.getIndex() - 1);
+  }
+
+  long getModelledBytes() {
+    return model.getModelledBytes();
   }
 
   PendingReads getPendingReads() {
@@ -101,6 +122,10 @@ final class LogReplay {
         return;
       }
     }
+    applyEntry(entry, expiryListener);
+  }
+
+  void applyEntry(LogEntry entry, Consumer<Lifetime> expiryListener) {
     appliedIndex = entry.getIndex();
     changedSeats.clear();
     if (entry.hasWrite()) {
@@ -112,7 +137,7 @@ final class LogReplay {
     }
   }
 
-  private static long getPreviousIndex(LogEntry entry) {
+  static long getPreviousIndex(LogEntry entry) {
     return entry.hasRecovery() ? entry.getRecovery().getLastKeptIndex() : entry.getIndex() - 1;
   }
 
@@ -136,7 +161,7 @@ final class LogReplay {
       return;
     }
     checkSoldSeats(entry, eventId);
-    if (isPartial) {
+    if (!hasAllEvents) {
       // The size of the events that are not replayed is unknown, so either verdict is valid.
       model.setMemoryBudget(
           write.getResult().getReason().equals(InventoryModel.BUDGET_REASON) ? 0 : Long.MAX_VALUE);

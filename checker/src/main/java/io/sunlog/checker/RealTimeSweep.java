@@ -20,7 +20,9 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Visits invocations and completions in time order, and replays the log only as far as completed
@@ -76,28 +78,60 @@ final class RealTimeSweep {
       long completeNanos, PendingRead read, LowerBound bound, LowerBound writeBound)
       implements Completion {}
 
-  private RealTimeSweep(Iterator<LogEntry> feed, CheckOptions options) {
+  private RealTimeSweep(
+      BiFunction<WriteMatcher, ViolationLog, LogReplay> replayFactory, CheckOptions options) {
     clockOffsetNanos = options.clockOffset().toNanos();
     violations = new ViolationLog(options.maxReportedViolations());
     writes = new WriteMatcher(violations);
-    replay = new LogReplay(feed, writes, violations);
+    replay = replayFactory.apply(writes, violations);
     bound = new LowerBound(replay.getAppliedIndex(), null);
     writeBound = bound;
   }
 
   /** Checks {@code operations}, which are in invocation order, against {@code feed}. */
   static CheckResult checkHistory(
-      Iterator<Operation> operations, Iterator<LogEntry> feed, CheckOptions options) {
-    RealTimeSweep sweep = new RealTimeSweep(feed, options);
-    operations.forEachRemaining(sweep::invokeOperation);
+      Iterator<RoutedOperation> operations, Iterator<LogEntry> feed, CheckOptions options) {
+    RealTimeSweep sweep =
+        new RealTimeSweep((writes, violations) -> new LogReplay(feed, writes, violations), options);
+    operations.forEachRemaining(routed -> sweep.invokeOperation(routed.operation()));
     return sweep.finishCheck();
   }
 
-  private void invokeOperation(Operation operation) {
-    long certainlyPastNanos = operation.invokeNanos() - clockOffsetNanos;
-    while (!completions.isEmpty() && completions.element().completeNanos() < certainlyPastNanos) {
+  /** Creates a sweep that never searches: only {@link #applyEntry} advances its replay. */
+  static RealTimeSweep createForPartition(long initialIndex, CheckOptions options) {
+    return new RealTimeSweep(
+        (writes, violations) -> new LogReplay(initialIndex, writes, violations), options);
+  }
+
+  /**
+   * Applies {@code entry} at the completion of {@code cause}, or after all operations if that is
+   * null. Returns the change to the modelled size.
+   */
+  long applyEntry(LogEntry entry, @Nullable Operation cause) {
+    if (cause == null) {
+      completeAllOperations();
+    } else {
+      completeOperationsBefore(cause.completeNanos());
+    }
+    long previousBytes = replay.getModelledBytes();
+    replay.applyEntry(entry, expiryListener);
+    raiseBound(new LowerBound(entry.getIndex(), cause));
+    expiredLifetimes.clear();
+    return replay.getModelledBytes() - previousBytes;
+  }
+
+  boolean hasViolation() {
+    return !violations.counts.isEmpty();
+  }
+
+  private void completeOperationsBefore(long timeNanos) {
+    while (!completions.isEmpty() && completions.element().completeNanos() < timeNanos) {
       completeOperation(completions.remove());
     }
+  }
+
+  void invokeOperation(Operation operation) {
+    completeOperationsBefore(operation.invokeNanos() - clockOffsetNanos);
     Response response = operation.response();
     if (response == null || !(Responses.isDecided(response) || Responses.isInvalid(response))) {
       unknownCount++;
@@ -289,10 +323,14 @@ final class RealTimeSweep {
                 + explanation);
   }
 
-  private CheckResult finishCheck() {
+  private void completeAllOperations() {
     while (!completions.isEmpty()) {
       completeOperation(completions.remove());
     }
+  }
+
+  CheckResult finishCheck() {
+    completeAllOperations();
     while (replay.hasNextEntry()) {
       replay.applyNextEntry(_ -> {});
     }

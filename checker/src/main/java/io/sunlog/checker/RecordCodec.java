@@ -26,6 +26,9 @@ interface RecordCodec<T> {
    */
   boolean isOutlier(T record);
 
+  /** Returns the number of bytes that {@link #encode} writes. */
+  int computeSize(T record);
+
   void encode(T record, CodedOutputStream output) throws IOException;
 
   T decode(CodedInputStream input) throws IOException;
@@ -40,6 +43,17 @@ interface RecordCodec<T> {
     @Override
     public boolean isOutlier(Operation operation) {
       return operation.completeNanos() - operation.invokeNanos() > SLOW_OPERATION_NANOS;
+    }
+
+    @Override
+    public int computeSize(Operation operation) {
+      Response response = operation.response();
+      return Long.BYTES
+          + CodedOutputStream.computeUInt64SizeNoTag(
+              operation.completeNanos() - operation.invokeNanos())
+          + CodedOutputStream.computeMessageSizeNoTag(operation.request())
+          + CodedOutputStream.computeBoolSizeNoTag(response != null)
+          + (response == null ? 0 : CodedOutputStream.computeMessageSizeNoTag(response));
     }
 
     @Override
@@ -75,6 +89,11 @@ interface RecordCodec<T> {
     @Override
     public boolean isOutlier(LogEntry entry) {
       return false;
+    }
+
+    @Override
+    public int computeSize(LogEntry entry) {
+      return CodedOutputStream.computeMessageSizeNoTag(entry);
     }
 
     @Override

@@ -42,9 +42,9 @@ final class HistoryFileTest {
     assertThat(BlockFile.listBlocks(directory.resolve("odd.operations"))).hasSizeGreaterThan(3);
 
     List<Operation> actual = new ArrayList<>();
-    try (HistoryReader reader = new HistoryReader(directory)) {
-      reader.readOperations().forEachRemaining(actual::add);
-    }
+    new HistoryReader(directory, Runnable::run)
+        .readOperations()
+        .forEachRemaining(routed -> actual.add(routed.operation()));
     history.operations.sort(Comparator.comparingLong(Operation::invokeNanos));
     assertThat(actual).isEqualTo(history.operations);
     CheckResult result = HistoryChecker.checkHistory(directory, CheckOptions.DEFAULT);

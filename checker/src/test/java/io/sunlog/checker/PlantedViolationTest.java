@@ -13,6 +13,7 @@ import io.sunlog.checker.Violation.Kind;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -71,6 +72,8 @@ final class PlantedViolationTest {
     assertThat(result.violations())
         .allSatisfy(violation -> assertThat(violation.message()).hasLineCount(1));
     assertThat(result.linearizable()).isEqualTo(expected.length == 0);
+    assertThat(ParallelCheckTest.verifyHistory(operations, feed, CheckOptions.DEFAULT))
+        .isIn(Optional.empty(), Optional.of(result));
     return result;
   }
 
@@ -285,6 +288,52 @@ final class PlantedViolationTest {
     editLastEntry(entry -> entry.getMemoryBudgetBuilder().setInventoryBytes(3000));
     assertViolations();
     runRequest(createSale(0), 10, 20);
+    assertViolations(Kind.WRONG_RESULT);
+  }
+
+  private Request createSecondEvent() {
+    return createWrite("create_event {event_id: 'f' sections {name: 'a' seats: 4}}");
+  }
+
+  @Test
+  void rejectsSequenceThatExecutedInTwoEvents() {
+    Request sale = createSale(0);
+    runRequest(sale, 10, 20);
+    runRequest(WriteIdentity.readFrom(sale).applyTo(createSecondEvent()), 30, 40);
+
+    assertViolations(Kind.LOST_WRITE, Kind.DUPLICATE_WRITE);
+  }
+
+  @Test
+  void rejectsReadInversionAcrossEvents() {
+    recordOperation(GET_SEAT, executeRequest(GET_SEAT), 40, 50);
+    runRequest(createSale(0), 10, 20_000);
+    runRequest(createSecondEvent(), 10, 20_000);
+    runRequest(parseRequest("get_seat {event_id: 'f' seat: 1}"), 20, 30);
+
+    assertViolations(Kind.READ_INVERSION);
+  }
+
+  @Test
+  void rejectsSaleAtAMemoryBudgetThatOnlyTwoEventsReach() {
+    runRequest(createSecondEvent(), 2, 3);
+    server.skipDuplicate(createSale(0), 0);
+    editLastEntry(entry -> entry.getMemoryBudgetBuilder().setInventoryBytes(6000));
+    runRequest(createSale(0), 10, 20);
+
+    assertViolations(Kind.WRONG_RESULT);
+  }
+
+  @Test
+  void rejectsBudgetRejectionBelowTheBudget() {
+    Request sale = createSale(0);
+    Response rejection =
+        Responses.createRejection(InventoryModel.BUDGET_REASON).toBuilder()
+            .setIndex(executeRequest(sale).getIndex())
+            .build();
+    editLastEntry(entry -> entry.getWriteBuilder().setResult(rejection));
+    recordOperation(sale, rejection, 10, 20);
+
     assertViolations(Kind.WRONG_RESULT);
   }
 

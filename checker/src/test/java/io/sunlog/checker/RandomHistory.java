@@ -25,10 +25,17 @@ final class RandomHistory {
   private final SequentialServer server = new SequentialServer(feed::add);
   private final SplittableRandom random;
   private final int eventCount;
+  private final boolean hasExactIndexes;
   private final List<String> holdIds = new ArrayList<>(List.of("unknown"));
   private final List<String> orderIds = new ArrayList<>(List.of("unknown"));
 
   RandomHistory(long seed, int operationCount, int eventCount) {
+    this(seed, operationCount, eventCount, false);
+  }
+
+  /** With {@code hasExactIndexes}, each read's index is that of the state that it saw. */
+  RandomHistory(long seed, int operationCount, int eventCount, boolean hasExactIndexes) {
+    this.hasExactIndexes = hasExactIndexes;
     random = new SplittableRandom(seed);
     this.eventCount = eventCount;
     for (int step = 0; step < operationCount; step++) {
@@ -71,7 +78,7 @@ final class RandomHistory {
       operations.add(new Operation(request, timeout, invokeNanos, invokeNanos));
       return;
     }
-    if (!isWrite && random.nextBoolean()) {
+    if (!isWrite && !hasExactIndexes && random.nextBoolean()) {
       // A quorum read names a state before its position.
       response = response.toBuilder().setIndex(random.nextLong(server.getIndex() + 1)).build();
     }

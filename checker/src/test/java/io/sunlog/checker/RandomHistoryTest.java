@@ -51,7 +51,7 @@ final class RandomHistoryTest {
   }
 
   /** Gives a read the answer of a random state, or moves an operation by whole steps. */
-  private static void mutateOperation(RandomHistory history, SplittableRandom random) {
+  static void mutateOperation(RandomHistory history, SplittableRandom random) {
     int index = random.nextInt(history.operations.size());
     Operation original = history.operations.get(index);
     Operation mutated;

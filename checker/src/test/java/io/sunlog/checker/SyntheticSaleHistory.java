@@ -14,16 +14,18 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 
 /**
- * Writes a valid history shaped like three consecutive sales at 40,000 operations a second, to
- * measure the checker. Arguments: the output directory and the operation count.
+ * Writes a valid history shaped like three consecutive sales, to measure the checker. Arguments:
+ * the output directory, the operation count, and optionally the operations a second (40,000) and
+ * the events of a sale (24).
  */
 final class SyntheticSaleHistory {
-  private static final long STEP_NANOS = 25_000;
-  private static final int SALE_EVENTS = 72;
   private static final int CATALOG_EVENTS = 2000;
   private static final int TTL_SECONDS = 30;
 
   private final SplittableRandom random = new SplittableRandom(1);
+  private final long stepNanos;
+  private final int eventsPerSale;
+  private final int saleEventCount;
   private final SequentialServer server;
   private final HistoryWriter<Operation> part;
   private final long[] sequences = new long[30_000];
@@ -36,22 +38,29 @@ final class SyntheticSaleHistory {
 
   private record Reservation(String eventId, String id, long createdNanos) {}
 
-  private SyntheticSaleHistory(HistoryWriter<Operation> part, HistoryWriter<LogEntry> feed) {
+  private SyntheticSaleHistory(
+      HistoryWriter<Operation> part, HistoryWriter<LogEntry> feed, int rate, int eventsPerSale) {
+    stepNanos = 1_000_000_000L / rate;
+    this.eventsPerSale = eventsPerSale;
+    saleEventCount = 3 * eventsPerSale;
     this.part = part;
     server = new SequentialServer(feed::append);
   }
 
   public static void main(String[] arguments) throws IOException {
     Path directory = Path.of(arguments[0]);
+    int rate = arguments.length > 2 ? Integer.parseInt(arguments[2]) : 40_000;
+    int eventsPerSale = arguments.length > 3 ? Integer.parseInt(arguments[3]) : 24;
     try (HistoryWriter<Operation> part = HistoryWriter.createPart(directory, "synthetic");
         HistoryWriter<LogEntry> feed = HistoryWriter.createFeed(directory)) {
-      new SyntheticSaleHistory(part, feed).writeOperations(Long.parseLong(arguments[1]));
+      new SyntheticSaleHistory(part, feed, rate, eventsPerSale)
+          .writeOperations(Long.parseLong(arguments[1]));
       System.out.println("append blocked for " + part.getBlockedNanos() / 1_000_000 + " ms");
     }
   }
 
   private void writeOperations(long operationCount) {
-    for (int event = 0; event < SALE_EVENTS + CATALOG_EVENTS; event++) {
+    for (int event = 0; event < saleEventCount + CATALOG_EVENTS; event++) {
       Request.Builder request = Request.newBuilder();
       for (int section = 0; section < getSeatCount(event) / 1000; section++) {
         request
@@ -61,12 +70,12 @@ final class SyntheticSaleHistory {
       }
       executeRequest(request.build());
     }
-    for (long i = SALE_EVENTS + CATALOG_EVENTS; i < operationCount; i++) {
+    for (long i = saleEventCount + CATALOG_EVENTS; i < operationCount; i++) {
       int sale = (int) (3 * i / operationCount);
       int event =
           random.nextDouble() < 0.78
-              ? 24 * sale + drawZipf(24)
-              : SALE_EVENTS + drawZipf(CATALOG_EVENTS);
+              ? eventsPerSale * sale + drawZipf(eventsPerSale)
+              : saleEventCount + drawZipf(CATALOG_EVENTS);
       int block = 100 * drawZipf(getSeatCount(event) / 100);
       executeRequest(
           random.nextInt(5) == 0
@@ -80,8 +89,8 @@ final class SyntheticSaleHistory {
     inFlight.forEach(part::append);
   }
 
-  private static int getSeatCount(int event) {
-    return event < SALE_EVENTS ? 60_000 : 2000;
+  private int getSeatCount(int event) {
+    return event < saleEventCount ? 60_000 : 2000;
   }
 
   private int drawZipf(int bound) {
@@ -136,7 +145,7 @@ final class SyntheticSaleHistory {
   }
 
   private void executeRequest(Request body) {
-    nowNanos += STEP_NANOS;
+    nowNanos += stepNanos;
     Request request = body;
     if (WriteIdentity.isWrite(body)) {
       int client = random.nextInt(sequences.length);

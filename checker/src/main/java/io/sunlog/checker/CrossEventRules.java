@@ -1,0 +1,70 @@
+package io.sunlog.checker;
+
+import io.sunlog.api.v1.Request;
+import io.sunlog.api.v1.Section;
+import io.sunlog.api.v1.WriteEntry;
+import java.util.Arrays;
+import java.util.stream.LongStream;
+
+/**
+ * Verifies the rules that no {@link EventPartition} can: one execution of each {@code (client_id,
+ * sequence)}, the memory budget and the inventory's capacity.
+ */
+final class CrossEventRules {
+  private final boolean isPartial;
+  private final LongStream.Builder identityHashes = LongStream.builder();
+  private long modelledBytes;
+  private long budgetBytes = Long.MAX_VALUE;
+  private boolean hasWrongBudgetVerdict;
+  private long createdEventCount;
+  private long createdSeatCount;
+
+  CrossEventRules(boolean isPartial) {
+    this.isPartial = isPartial;
+  }
+
+  /** Adds the next entry of the feed, after its partition has applied it. */
+  void addEntry(RoutedEntry routed) {
+    if (routed.entry.hasMemoryBudget()) {
+      budgetBytes = routed.entry.getMemoryBudget().getInventoryBytes();
+    } else if (routed.entry.hasWrite()) {
+      addWrite(routed.entry.getWrite());
+    }
+    modelledBytes += routed.addedBytes;
+  }
+
+  private void addWrite(WriteEntry write) {
+    identityHashes.add(Fingerprints.hashIdentity(write.getClientId(), write.getSequence()));
+    Request request = write.getRequest();
+    boolean isBudgetReached = modelledBytes >= budgetBytes;
+    if (!Responses.isOk(write.getResult())) {
+      hasWrongBudgetVerdict |=
+          !isBudgetReached && write.getResult().getReason().equals(InventoryModel.BUDGET_REASON);
+      return;
+    }
+    hasWrongBudgetVerdict |=
+        isBudgetReached
+            && (request.hasCreateEvent() || request.hasCreateHold() || request.hasCreateOrder());
+    if (request.hasCreateEvent()) {
+      createdEventCount++;
+      createdSeatCount +=
+          request.getCreateEvent().getSectionsList().stream().mapToLong(Section::getSeats).sum();
+    }
+  }
+
+  /**
+   * Returns true only if all rules hold. It can return false although they do: hashes can collide,
+   * and deleted events count toward the capacity. Call it once.
+   */
+  boolean areSatisfied() {
+    long[] hashes = identityHashes.build().toArray();
+    Arrays.sort(hashes);
+    for (int i = 1; i < hashes.length; i++) {
+      if (hashes[i] == hashes[i - 1]) {
+        return false;
+      }
+    }
+    return (isPartial || !hasWrongBudgetVerdict)
+        && InventoryModel.isWithinCapacity(createdEventCount, createdSeatCount);
+  }
+}

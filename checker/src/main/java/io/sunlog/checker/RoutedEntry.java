@@ -1,0 +1,25 @@
+package io.sunlog.checker;
+
+import io.sunlog.api.v1.LogEntry;
+import org.jspecify.annotations.Nullable;
+
+/** A log entry in a {@link ParallelCheck}. Each stage sets its field and passes the entry on. */
+final class RoutedEntry implements EventPartition.Step {
+  final LogEntry entry;
+  final int eventHash;
+
+  /** The first operation to complete with this index or a higher one, if any. */
+  @Nullable Operation cause;
+
+  /** The entry's change to the size that the memory budget limits. */
+  long addedBytes;
+
+  RoutedEntry(LogEntry entry) {
+    this.entry = entry;
+    String eventId =
+        entry.hasWrite()
+            ? Requests.getEventId(entry.getWrite().getRequest())
+            : entry.getExpiry().getEventId();
+    eventHash = eventId.hashCode();
+  }
+}
