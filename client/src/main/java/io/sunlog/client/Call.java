@@ -46,6 +46,9 @@ final class Call {
 
   @Nullable Call next;
 
+  /** The successor in the {@link AttemptTable}. */
+  @Nullable Call nextInBucket;
+
   Call(Request request, ResponseCallback callback) {
     this.request = request;
     this.callback = callback;

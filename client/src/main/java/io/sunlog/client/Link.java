@@ -6,18 +6,13 @@ import io.sunlog.api.v1.Response;
 import io.sunlog.client.ClockTokens.Timestamp;
 import io.sunlog.client.transport.Connection;
 import io.sunlog.client.transport.Responses;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One connection to a gateway and the attempts that it carries. Owned by the event loop. */
 final class Link implements Connection.Listener {
   private final Dispatcher dispatcher;
   private final Gateway gateway;
-  private final Map<Long, Call> attempts = new HashMap<>();
+  private final AttemptTable attempts = new AttemptTable();
   private @Nullable Connection connection;
   private long lastRequestId;
   private long highestAnsweredRequestId;
@@ -37,7 +32,7 @@ final class Link implements Connection.Listener {
   void sendAttempt(Call call) {
     call.link = this;
     call.attemptId = sendRequest(call.request);
-    attempts.put(call.attemptId, call);
+    attempts.addCall(call);
     gateway.attemptCount++;
   }
 
@@ -54,7 +49,7 @@ final class Link implements Connection.Listener {
     if (connection == null) {
       connection = gateway.openConnection(this);
     }
-    connection.sendRequest(request.toBuilder().setRequestId(++lastRequestId).build());
+    connection.sendRequest(++lastRequestId, request);
     if (!flushScheduled) {
       flushScheduled = true;
       dispatcher.scheduleFlush(this);
@@ -71,7 +66,7 @@ final class Link implements Connection.Listener {
 
   /** Forgets the attempt of {@code call}, whose response is then ignored. */
   void removeAttempt(Call call) {
-    attempts.remove(call.attemptId);
+    attempts.removeCall(call);
     call.link = null;
     gateway.attemptCount--;
   }
@@ -83,9 +78,7 @@ final class Link implements Connection.Listener {
 
   /** Ends the attempts with {@code response}. Pinned ones stay unless the link is closed. */
   void abandonAttempts(Response response) {
-    List<Call> calls = new ArrayList<>(attempts.values());
-    calls.sort(Comparator.comparingLong(call -> call.attemptId));
-    for (Call call : calls) {
+    for (Call call : attempts.listCalls()) {
       if (closed || call.pinnedGateway == null) {
         dispatcher.finishAttempt(call, response);
       }
@@ -105,7 +98,7 @@ final class Link implements Connection.Listener {
 
   @Override
   public boolean isPending(long requestId) {
-    return requestId == probeRequestId || attempts.containsKey(requestId);
+    return requestId == probeRequestId || attempts.findCall(requestId) != null;
   }
 
   @Override
@@ -123,7 +116,7 @@ final class Link implements Connection.Listener {
       gateway.recordProbeResponse(response);
       return;
     }
-    Call call = attempts.get(requestId);
+    Call call = attempts.findCall(requestId);
     if (call != null) {
       dispatcher.finishAttempt(call, removeClockToken(response));
     }
@@ -149,7 +142,7 @@ final class Link implements Connection.Listener {
       close();
       gateway.recordRefusal(refusal);
       // Another replica may accept the credentials, so only a pinned call ends here.
-      for (Call call : List.copyOf(attempts.values())) {
+      for (Call call : attempts.listCalls()) {
         dispatcher.finishAttempt(
             call,
             call.pinnedGateway == null

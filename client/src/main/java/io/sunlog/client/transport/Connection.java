@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  * receives every event, and no event is delivered from inside a call.
  */
 public interface Connection {
-  /** Queues {@code request}, whose request_id is unique on this connection. */
-  void sendRequest(Request request);
+  /** Queues {@code request} under {@code requestId}, which is unique on this connection. */
+  void sendRequest(long requestId, Request request);
 
   /** Starts the transmission of the queued requests. */
   void flushRequests();

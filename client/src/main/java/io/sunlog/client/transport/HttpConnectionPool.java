@@ -68,7 +68,8 @@ public final class HttpConnectionPool implements Connection {
   }
 
   @Override
-  public void sendRequest(Request request) {
+  public void sendRequest(long requestId, Request body) {
+    Request request = body.toBuilder().setRequestId(requestId).build();
     if (request.hasGetStatus()) {
       unsentRequests.addFirst(request);
     } else {

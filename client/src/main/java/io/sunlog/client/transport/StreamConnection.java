@@ -6,13 +6,12 @@ import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import io.netty.channel.EventLoop;
-import io.sunlog.api.ClockFields;
 import io.sunlog.api.v1.Request;
-import io.sunlog.api.v1.RequestBatch;
 import io.sunlog.api.v1.Response;
 import io.sunlog.api.v1.ResponseBatch;
-import io.sunlog.api.v1.SunlogGrpc;
 import io.sunlog.client.security.Credentials;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One Execute stream. It batches the queued requests, and holds them while it is not writable. */
@@ -23,7 +22,7 @@ public final class StreamConnection implements Connection {
   private final UnsentRequests unsentRequests;
   private final Listener listener;
   private final ManagedChannel channel;
-  private final ClientCall<RequestBatch, ResponseBatch> call;
+  private final ClientCall<byte[], ResponseBatch> call;
   private boolean closed;
 
   /** Connects to {@code host:port}. I/O and events both run on {@code loop}. */
@@ -32,14 +31,14 @@ public final class StreamConnection implements Connection {
     this.listener = listener;
     unsentRequests = new UnsentRequests(listener);
     channel = Sockets.createGrpcChannel(host, port, credentials, loop, loop);
-    call = channel.newCall(SunlogGrpc.getExecuteMethod(), CallOptions.DEFAULT);
+    call = channel.newCall(BatchEncoder.EXECUTE_METHOD, CallOptions.DEFAULT);
     call.start(new StreamListener(), new Metadata());
     call.request(PREFETCHED_BATCH_COUNT);
   }
 
   @Override
-  public void sendRequest(Request request) {
-    unsentRequests.addRequest(request);
+  public void sendRequest(long requestId, Request request) {
+    unsentRequests.addRequest(requestId, request);
   }
 
   @Override
@@ -54,24 +53,20 @@ public final class StreamConnection implements Connection {
     }
   }
 
-  private RequestBatch takeBatch() {
-    RequestBatch.Builder batch = RequestBatch.newBuilder();
+  private byte[] takeBatch() {
+    List<UnsentRequests.Entry> batch = new ArrayList<>();
     int batchBytes = 0;
-    for (Request next = unsentRequests.peekRequest();
+    for (var next = unsentRequests.peekRequest();
         next != null;
         next = unsentRequests.peekRequest()) {
-      batchBytes += next.getSerializedSize();
-      if (batchBytes > MAX_BATCH_BYTES && batch.getRequestsCount() > 0) {
+      batchBytes += next.request().getSerializedSize();
+      if (batchBytes > MAX_BATCH_BYTES && !batch.isEmpty()) {
         break;
       }
-      batch.addRequests(next);
+      batch.add(next);
       unsentRequests.removeRequest();
     }
-    ClockFields clockFields = listener.selectClockFields();
-    if (clockFields != null) {
-      clockFields.applyTo(batch);
-    }
-    return batch.build();
+    return BatchEncoder.encodeBatch(batch, listener.selectClockFields());
   }
 
   @Override

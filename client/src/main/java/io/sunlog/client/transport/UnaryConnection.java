@@ -63,8 +63,8 @@ public final class UnaryConnection implements Connection {
   }
 
   @Override
-  public void sendRequest(Request request) {
-    unsentRequests.addRequest(request);
+  public void sendRequest(long requestId, Request request) {
+    unsentRequests.addRequest(requestId, request);
   }
 
   @Override
@@ -72,11 +72,11 @@ public final class UnaryConnection implements Connection {
     return unsentRequests.getDelayNanos(nowNanos);
   }
 
-  private void startCall(Request request) {
+  private void startCall(long requestId, Request request) {
     activeCallCount++;
     Operation operation = Objects.requireNonNull(OPERATIONS.get(request.getOperationCase()));
     ClientCall<Object, Response> call = channel.newCall(operation.method(), CallOptions.DEFAULT);
-    call.start(new CallListener(request.getRequestId()), new Metadata());
+    call.start(new CallListener(requestId), new Metadata());
     call.request(1);
     call.sendMessage(listener.addClockFields(request).getField(operation.field()));
     call.halfClose();
@@ -85,15 +85,15 @@ public final class UnaryConnection implements Connection {
   @Override
   public void flushRequests() {
     // gRPC coalesces the writes of concurrent calls.
-    for (Request next = unsentRequests.peekRequest();
+    for (var next = unsentRequests.peekRequest();
         next != null;
         next = unsentRequests.peekRequest()) {
       // The last call is reserved for a liveness probe.
-      if (activeCallCount >= MAX_CONCURRENT_CALLS - (next.hasGetStatus() ? 0 : 1)) {
+      if (activeCallCount >= MAX_CONCURRENT_CALLS - (next.request().hasGetStatus() ? 0 : 1)) {
         return;
       }
       unsentRequests.removeRequest();
-      startCall(next);
+      startCall(next.requestId(), next.request());
     }
   }
 

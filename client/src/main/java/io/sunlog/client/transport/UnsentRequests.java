@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * whose responses are no longer awaited.
  */
 final class UnsentRequests {
-  private record Entry(Request request, long queuedNanos) {}
+  record Entry(long requestId, Request request, long queuedNanos) {}
 
   private final ArrayDeque<Entry> entries = new ArrayDeque<>();
   private final Connection.Listener listener;
@@ -18,14 +18,14 @@ final class UnsentRequests {
     this.listener = listener;
   }
 
-  void addRequest(Request request) {
+  void addRequest(long requestId, Request request) {
     if (request.hasGetStatus()) {
       // A liveness probe must not wait behind a backlog.
       Entry oldest = entries.peek();
       entries.addFirst(
-          new Entry(request, oldest == null ? System.nanoTime() : oldest.queuedNanos()));
+          new Entry(requestId, request, oldest == null ? System.nanoTime() : oldest.queuedNanos()));
     } else {
-      entries.addLast(new Entry(request, System.nanoTime()));
+      entries.addLast(new Entry(requestId, request, System.nanoTime()));
     }
   }
 
@@ -36,11 +36,10 @@ final class UnsentRequests {
   }
 
   /** Returns the first request that is still pending, or null, and drops those before it. */
-  @Nullable Request peekRequest() {
-    while (!entries.isEmpty()) {
-      Request request = entries.element().request();
-      if (listener.isPending(request.getRequestId())) {
-        return request;
+  @Nullable Entry peekRequest() {
+    for (Entry entry = entries.peek(); entry != null; entry = entries.peek()) {
+      if (listener.isPending(entry.requestId())) {
+        return entry;
       }
       entries.remove();
     }

@@ -68,7 +68,7 @@ class HttpConnectionPoolTest implements Connection.Listener {
     var read = GetSeatRequest.newBuilder().setEventId("e").setSeat(seat);
     loop.execute(
         () -> {
-          pool.sendRequest(Request.newBuilder().setRequestId(seat).setGetSeat(read).build());
+          pool.sendRequest(seat, Request.newBuilder().setGetSeat(read).build());
           pool.flushRequests();
         });
   }

@@ -108,7 +108,7 @@ class UnaryConnectionTest implements Connection.Listener {
   private void sendRequest(Request.Builder request) {
     loop.execute(
         () -> {
-          connection.sendRequest(request.build());
+          connection.sendRequest(request.getRequestId(), request.build());
           connection.flushRequests();
         });
   }

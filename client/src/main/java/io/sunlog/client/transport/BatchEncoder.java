@@ -1,0 +1,96 @@
+package io.sunlog.client.transport;
+
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.WireFormat;
+import io.grpc.Drainable;
+import io.grpc.KnownLength;
+import io.grpc.MethodDescriptor;
+import io.sunlog.api.ClockFields;
+import io.sunlog.api.v1.Request;
+import io.sunlog.api.v1.RequestBatch;
+import io.sunlog.api.v1.ResponseBatch;
+import io.sunlog.api.v1.SunlogGrpc;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes a {@link RequestBatch} without a copy of each request. The request id follows a request's
+ * own fields, and so replaces any id among them.
+ */
+final class BatchEncoder {
+  /** The Execute method, for encoded batches. */
+  static final MethodDescriptor<byte[], ResponseBatch> EXECUTE_METHOD =
+      SunlogGrpc.getExecuteMethod().toBuilder(
+              new BytesMarshaller(), SunlogGrpc.getExecuteMethod().getResponseMarshaller())
+          .build();
+
+  private BatchEncoder() {}
+
+  static byte[] encodeBatch(List<UnsentRequests.Entry> entries, @Nullable ClockFields clockFields) {
+    RequestBatch.Builder builder = RequestBatch.newBuilder();
+    if (clockFields != null) {
+      clockFields.applyTo(builder);
+    }
+    RequestBatch header = builder.build();
+    int byteCount = header.getSerializedSize();
+    for (UnsentRequests.Entry entry : entries) {
+      int requestBytes = computeRequestSize(entry);
+      byteCount +=
+          CodedOutputStream.computeUInt32Size(RequestBatch.REQUESTS_FIELD_NUMBER, requestBytes)
+              + requestBytes;
+    }
+    byte[] bytes = new byte[byteCount];
+    CodedOutputStream output = CodedOutputStream.newInstance(bytes);
+    try {
+      header.writeTo(output);
+      for (UnsentRequests.Entry entry : entries) {
+        output.writeTag(RequestBatch.REQUESTS_FIELD_NUMBER, WireFormat.WIRETYPE_LENGTH_DELIMITED);
+        output.writeUInt32NoTag(computeRequestSize(entry));
+        entry.request().writeTo(output);
+        output.writeInt64(Request.REQUEST_ID_FIELD_NUMBER, entry.requestId());
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot encode a batch of " + byteCount + " bytes", e);
+    }
+    output.checkNoSpaceLeft();
+    return bytes;
+  }
+
+  private static int computeRequestSize(UnsentRequests.Entry entry) {
+    return entry.request().getSerializedSize()
+        + CodedOutputStream.computeInt64Size(Request.REQUEST_ID_FIELD_NUMBER, entry.requestId());
+  }
+
+  private static final class BytesMarshaller implements MethodDescriptor.Marshaller<byte[]> {
+    @Override
+    public InputStream stream(byte[] bytes) {
+      return new DrainableStream(bytes);
+    }
+
+    @Override
+    public byte[] parse(InputStream input) {
+      throw new UnsupportedOperationException("a client receives no RequestBatch");
+    }
+  }
+
+  /** gRPC copies any other stream through a new buffer. */
+  private static final class DrainableStream extends ByteArrayInputStream
+      implements Drainable, KnownLength {
+    DrainableStream(byte[] bytes) {
+      super(bytes);
+    }
+
+    @Override
+    public int drainTo(OutputStream output) throws IOException {
+      int byteCount = count - pos;
+      output.write(buf, pos, byteCount);
+      pos = count;
+      return byteCount;
+    }
+  }
+}
