@@ -4,6 +4,7 @@ import io.sunlog.bench.workload.Bursts;
 import io.sunlog.bench.workload.Schedule;
 import io.sunlog.bench.workload.ScheduledPhase;
 import java.util.SplittableRandom;
+import java.util.function.DoubleUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,18 +17,25 @@ final class ArrivalProcess {
 
   private final ScheduledPhase phase;
   private final String region;
-  private final double fraction;
+  private final DoubleUnaryOperator fractionByRate;
   private final SplittableRandom random;
   private final double rampRateBound;
   private final double steadyRate;
   private final @Nullable Bursts bursts;
   private long timeNanos;
 
-  /** Creates a process that produces {@code fraction} of the region's arrivals. */
-  ArrivalProcess(ScheduledPhase phase, String region, double fraction, SplittableRandom random) {
+  /**
+   * Creates a process that produces a fraction, which depends on their rate, of the region's
+   * arrivals.
+   */
+  ArrivalProcess(
+      ScheduledPhase phase,
+      String region,
+      DoubleUnaryOperator fractionByRate,
+      SplittableRandom random) {
     this.phase = phase;
     this.region = region;
-    this.fraction = fraction;
+    this.fractionByRate = fractionByRate;
     this.random = random;
     this.rampRateBound = phase.getRampRateBound(region);
     this.steadyRate = phase.getRegionRate(region, phase.endNanos());
@@ -57,9 +65,10 @@ final class ArrivalProcess {
     if (timeNanos >= limitNanos) {
       return false;
     }
+    double ownRate = rate * fractionByRate.applyAsDouble(rate);
     double intervalNanos =
-        rate > 0
-            ? Math.rint(random.nextExponential() * Schedule.NANOS_PER_SECOND / (rate * fraction))
+        ownRate > 0
+            ? Math.rint(random.nextExponential() * Schedule.NANOS_PER_SECOND / ownRate)
             : Double.POSITIVE_INFINITY;
     if (intervalNanos >= (double) (limitNanos - timeNanos)) {
       timeNanos = limitNanos;

@@ -1,6 +1,12 @@
 package io.sunlog.bench.load;
 
 import com.google.common.io.Closer;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import io.sunlog.bench.load.ConnectionPlan.RegionClients;
 import io.sunlog.bench.load.LoadProtocol.Assignment;
 import io.sunlog.bench.statistics.PhaseStatistics;
@@ -42,6 +48,7 @@ public final class ClientPool implements Closeable {
   private final Path historyDirectory;
   private final @Nullable Credentials credentials;
   private final long historyOffsetNanos;
+  private @Nullable EventLoopGroup eventLoops;
 
   /** The history has {@link System#nanoTime} values plus {@code historyOffsetNanos}. */
   public ClientPool(
@@ -81,9 +88,15 @@ public final class ClientPool implements Closeable {
 
   /** Connects the clients of {@code regions} in this process, and takes their ids. */
   void connectRegions(List<RegionClients> regions) throws IOException, InterruptedException {
+    EventLoopGroup group =
+        new MultiThreadIoEventLoopGroup(
+            regions.stream().mapToInt(RegionClients::shardCount).sum(),
+            new DefaultThreadFactory("sunlog-client", true),
+            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    eventLoops = group;
     for (RegionClients region : regions) {
       for (int shardIndex = 0; shardIndex < region.shardCount(); shardIndex++) {
-        addShard(region, shardIndex);
+        addShard(region, shardIndex, group.next());
       }
     }
     acquireClientIds();
@@ -102,6 +115,9 @@ public final class ClientPool implements Closeable {
   @Override
   public void close() throws IOException {
     shards.forEach(shard -> shard.client().close());
+    if (eventLoops != null) {
+      var _ = eventLoops.shutdownGracefully();
+    }
     try (Closer closer = Closer.create()) {
       shards.forEach(shard -> closer.register(shard.history()));
       childProcesses.forEach(closer::register);
@@ -120,7 +136,8 @@ public final class ClientPool implements Closeable {
         regions);
   }
 
-  private void addShard(RegionClients region, int shardIndex) throws IOException {
+  private void addShard(RegionClients region, int shardIndex, EventLoopGroup eventLoop)
+      throws IOException {
     int shardNumber = region.firstShardNumber() + shardIndex;
     int sessionCount =
         ConnectionPlan.getPartSize(region.clientCount(), region.shardCount(), shardIndex);
@@ -128,6 +145,7 @@ public final class ClientPool implements Closeable {
     ClientOptions options =
         new ClientOptions(region.route().addresses())
             .setTransport(transport)
+            .setEventLoopGroup(eventLoop)
             .setClockTokensEnabled(clockTokens)
             .setCredentials(credentials)
             .setTimeout(Duration.ofNanos(PhaseStatistics.TIMEOUT_NANOS))
@@ -144,7 +162,6 @@ public final class ClientPool implements Closeable {
     shards.add(
         new ClientShard(
             region.region(),
-            1.0 / region.shardCount(),
             client,
             Stream.generate(client::createSession).limit(sessionCount).toList(),
             IntStream.range(0, sessionCount).mapToObj(index -> buyerPrefix + index).toList(),

@@ -13,13 +13,11 @@ import java.util.List;
 /**
  * A part of one region's clients, with its own connections, event loop and history file.
  *
- * @param fraction the part of the region's load that this shard generates
  * @param buyers the buyer name of each session
  * @param historyOffsetNanos what is added to a {@link System#nanoTime} value in the history
  */
 record ClientShard(
     String region,
-    double fraction,
     SunlogClient client,
     List<Session> sessions,
     List<String> buyers,

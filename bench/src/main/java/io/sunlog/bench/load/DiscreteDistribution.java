@@ -8,9 +8,16 @@ import java.util.stream.IntStream;
 final class DiscreteDistribution {
   private final double[] cumulativeWeights;
 
+  /** For each of equal parts of the total weight, the index at which a search starts. */
+  private final int[] startIndexes;
+
   DiscreteDistribution(double[] weights) {
     cumulativeWeights = weights.clone();
     Arrays.parallelPrefix(cumulativeWeights, Double::sum);
+    startIndexes = new int[2 * Integer.highestOneBit(weights.length)];
+    for (int part = 1; part < startIndexes.length; part++) {
+      startIndexes[part] = findIndex(startIndexes[part - 1], (double) part / startIndexes.length);
+    }
   }
 
   /** Returns the distribution in which index i has weight 1 / (i + 1)^exponent. */
@@ -20,17 +27,17 @@ final class DiscreteDistribution {
   }
 
   int drawIndex(SplittableRandom random) {
-    int low = 0;
-    int high = cumulativeWeights.length - 1;
-    double value = random.nextDouble() * cumulativeWeights[high];
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      if (value < cumulativeWeights[middle]) {
-        high = middle;
-      } else {
-        low = middle + 1;
-      }
+    double fraction = random.nextDouble();
+    return findIndex(startIndexes[(int) (fraction * startIndexes.length)], fraction);
+  }
+
+  private int findIndex(int startIndex, double fraction) {
+    int lastIndex = cumulativeWeights.length - 1;
+    double value = fraction * cumulativeWeights[lastIndex];
+    int index = startIndex;
+    while (index < lastIndex && value >= cumulativeWeights[index]) {
+      index++;
     }
-    return low;
+    return index;
   }
 }

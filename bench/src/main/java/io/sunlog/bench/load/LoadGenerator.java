@@ -151,8 +151,9 @@ public final class LoadGenerator implements AutoCloseable {
     SplittableRandom regionRandom = random.split();
     List<ClientShard> shards =
         clients.getShards().stream().filter(shard -> shard.region().equals(name)).toList();
-    for (ClientShard shard : shards) {
-      generators.add(new ShardGenerator(shard, region, regionRandom.split()));
+    for (int index = 0; index < shards.size(); index++) {
+      var rotation = new ShardRotation(index, shards.size(), schedule.getPeakRate(name));
+      generators.add(new ShardGenerator(shards, rotation, region, regionRandom.split()));
     }
   }
 }

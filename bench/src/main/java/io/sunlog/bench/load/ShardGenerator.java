@@ -19,8 +19,9 @@ import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends one shard's operations at their scheduled times, whether or not earlier ones have
- * completed. It parks between sends instead of spinning, to leave the cores to a local cluster.
+ * Sends a part of one region's operations at their scheduled times, whether or not earlier ones
+ * have completed. It parks between sends instead of spinning, to leave the cores to a local
+ * cluster.
  */
 final class ShardGenerator {
   /**
@@ -42,7 +43,8 @@ final class ShardGenerator {
 
   private static final long MAX_MIN_SLEEP_NANOS = 500_000;
 
-  private final ClientShard shard;
+  private final List<ClientShard> shards;
+  private final ShardRotation rotation;
   private final Region region;
   private final SplittableRandom arrivalRandom;
   private final SplittableRandom requestRandom;
@@ -53,8 +55,10 @@ final class ShardGenerator {
   private volatile @Nullable RuntimeException failure;
   private long clockStartNanoTime;
 
-  ShardGenerator(ClientShard shard, Region region, SplittableRandom random) {
-    this.shard = shard;
+  ShardGenerator(
+      List<ClientShard> shards, ShardRotation rotation, Region region, SplittableRandom random) {
+    this.shards = shards;
+    this.rotation = rotation;
     this.region = region;
     // How many values a request draws depends on earlier responses. Separate streams keep the
     // arrival times and operation types a function of the seed alone.
@@ -99,7 +103,8 @@ final class ShardGenerator {
     OperationSampler sampler = region.samplers().get(phase.index() % region.samplers().size());
     PhaseStatistics statistics = region.statistics().phases().get(phase.index());
     ArrivalProcess arrivals =
-        new ArrivalProcess(phase, shard.region(), shard.fraction(), arrivalRandom);
+        new ArrivalProcess(
+            phase, region.statistics().region(), rotation::getFraction, arrivalRandom);
     long minSleepNanos =
         Math.clamp(
             (long) ((phase.phase().rate() - MAX_UNBATCHED_RATE) * MIN_SLEEP_NANOS_PER_RATE),
@@ -123,6 +128,7 @@ final class ShardGenerator {
       OperationSampler sampler,
       PhaseStatistics statistics,
       long scheduledNanos) {
+    ClientShard shard = shards.get(rotation.getShardIndex(scheduledNanos));
     int drawnIndex = requestRandom.nextInt(shard.sessions().size());
     // A read uses nothing of its session, so it takes one that is in the processor's cache.
     int sessionIndex = type.isRead() ? 0 : drawnIndex;
@@ -143,7 +149,8 @@ final class ShardGenerator {
         .get(sessionIndex)
         .submitRequest(
             request,
-            new PendingOperation(statistics, operationClass, set, scheduledNanos, sentNanos));
+            new PendingOperation(
+                shard, statistics, operationClass, set, scheduledNanos, sentNanos));
   }
 
   /** Returns false if the load was cancelled. */
@@ -161,6 +168,7 @@ final class ShardGenerator {
   }
 
   private final class PendingOperation implements ResponseCallback {
+    private final ClientShard shard;
     private final PhaseStatistics statistics;
     private final OperationClass operationClass;
     private final EventSet set;
@@ -168,11 +176,13 @@ final class ShardGenerator {
     private final long sentNanos;
 
     PendingOperation(
+        ClientShard shard,
         PhaseStatistics statistics,
         OperationClass operationClass,
         EventSet set,
         long scheduledNanos,
         long sentNanos) {
+      this.shard = shard;
       this.statistics = statistics;
       this.operationClass = operationClass;
       this.set = set;

@@ -91,9 +91,10 @@ final class LoadRun {
   }
 
   Measurements measureCluster(int socketLimit) throws IOException, InterruptedException {
-    try (StatusMonitor monitor =
-        StatusMonitor.start(
-            target.monitorAddresses(), target.monitorTransport(), target.credentials())) {
+    try (HeapLimit _ = new HeapLimit();
+        StatusMonitor monitor =
+            StatusMonitor.start(
+                target.monitorAddresses(), target.monitorTransport(), target.credentials())) {
       ReplicaStatus leader = monitor.awaitLeader(LEADER_TIMEOUT);
       if (regionalStart != null) {
         measureFirstClockOffset(monitor);

@@ -10,11 +10,9 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ForkJoinPool;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,10 +38,26 @@ public final class PhaseStatistics {
       Completion completion,
       @Nullable String readStrategy) {}
 
-  /** Event loops only queue samples, as resizing or packing a histogram takes milliseconds. */
-  private final Queue<Sample> queuedSamples = new ConcurrentLinkedQueue<>();
+  /** The samples of one thread, so that event loops share no cache line. */
+  private static final class SampleQueue {
+    private List<Sample> samples = new ArrayList<>();
 
-  private final AtomicInteger queuedCount = new AtomicInteger();
+    /** Returns the number of queued samples. */
+    synchronized int addSample(Sample sample) {
+      samples.add(sample);
+      return samples.size();
+    }
+
+    synchronized List<Sample> takeSamples() {
+      List<Sample> taken = samples;
+      samples = new ArrayList<>();
+      return taken;
+    }
+  }
+
+  /** Event loops only queue samples, as resizing or packing a histogram takes milliseconds. */
+  private final Map<Thread, SampleQueue> queuesByThread = new ConcurrentHashMap<>();
+
   private final long startNanos;
   private final LatencySet unsettled = new LatencySet(LatencyHistogram::createPrecise);
   private final LatencySet settled = new LatencySet(LatencyHistogram::createPrecise);
@@ -64,27 +78,28 @@ public final class PhaseStatistics {
       @Nullable String readStrategy) {
     long latencyNanos =
         completion.isAcknowledged() ? completedNanos - scheduledNanos : TIMEOUT_NANOS;
-    queuedSamples.add(
+    Sample sample =
         new Sample(
-            operationClass, scheduledNanos - startNanos, latencyNanos, completion, readStrategy));
-    // No other thread meets this condition until the count is reset.
-    if (queuedCount.incrementAndGet() == SAMPLE_BATCH_SIZE) {
-      ForkJoinPool.commonPool()
-          .execute(
-              () -> {
-                addQueuedSamples();
-                queuedCount.set(0);
-              });
+            operationClass, scheduledNanos - startNanos, latencyNanos, completion, readStrategy);
+    SampleQueue queue = queuesByThread.get(Thread.currentThread());
+    if (queue == null) {
+      queue = new SampleQueue();
+      queuesByThread.put(Thread.currentThread(), queue);
+    }
+    if (queue.addSample(sample) == SAMPLE_BATCH_SIZE) {
+      ForkJoinPool.commonPool().execute(this::addQueuedSamples);
     }
   }
 
   private synchronized void addQueuedSamples() {
-    for (Sample sample = queuedSamples.poll(); sample != null; sample = queuedSamples.poll()) {
-      addLatency(sample.operationClass(), sample.offsetNanos(), sample.latencyNanos());
-      completionCounts.computeIfAbsent(sample.completion(), _ -> new long[1])[0]++;
-      if (sample.readStrategy() != null) {
-        readStrategyCounts.computeIfAbsent(sample.readStrategy(), _ -> new long[1])[0]++;
-      }
+    queuesByThread.values().forEach(queue -> queue.takeSamples().forEach(this::addSample));
+  }
+
+  private void addSample(Sample sample) {
+    addLatency(sample.operationClass(), sample.offsetNanos(), sample.latencyNanos());
+    completionCounts.computeIfAbsent(sample.completion(), _ -> new long[1])[0]++;
+    if (sample.readStrategy() != null) {
+      readStrategyCounts.computeIfAbsent(sample.readStrategy(), _ -> new long[1])[0]++;
     }
   }
 

@@ -13,9 +13,11 @@ import io.sunlog.bench.workload.WorkloadReader;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class SamplingTest {
@@ -27,7 +29,7 @@ class SamplingTest {
   void followsRampWithPoissonArrivals() throws IOException {
     ScheduledPhase phase =
         Schedule.create(readSample("follow-the-sun").applyScales(1, 0.5)).phases().get(2);
-    ArrivalProcess arrivals = new ArrivalProcess(phase, "frankfurt", 0.5, random);
+    ArrivalProcess arrivals = new ArrivalProcess(phase, "frankfurt", _ -> 0.5, random);
     int[] countBySecond = new int[180];
     long longIntervalCount = 0;
     long previousNanos = phase.startNanos();
@@ -50,7 +52,7 @@ class SamplingTest {
     ScheduledPhase phase = Schedule.create(readSample("bursts")).phases().getLast();
     // Virginia has 25 s at 32,000 a second less the ramp; Tokyo 30% of 25 s at 2,000 a second.
     for (var expected : Map.of("virginia", 770_000, "tokyo", 15_000).entrySet()) {
-      ArrivalProcess arrivals = new ArrivalProcess(phase, expected.getKey(), 1, random);
+      ArrivalProcess arrivals = new ArrivalProcess(phase, expected.getKey(), _ -> 1, random);
       int countInBursts = 0;
       for (long time = arrivals.drawArrivalNanos();
           time != ArrivalProcess.END;
@@ -64,8 +66,22 @@ class SamplingTest {
   @Test
   void producesNoArrivalInRegionWithoutShare() throws IOException {
     ScheduledPhase phase = Schedule.create(readSample("follow-the-sun")).phases().get(1);
-    assertThat(new ArrivalProcess(phase, "absent", 1, random).drawArrivalNanos())
+    assertThat(new ArrivalProcess(phase, "absent", _ -> 1, random).drawArrivalNanos())
         .isEqualTo(ArrivalProcess.END);
+  }
+
+  @Test
+  void usesAsFewGeneratorsAsTheRateNeedsAndEveryShardEqually() {
+    List<ShardRotation> rotations =
+        IntStream.range(0, 4).mapToObj(index -> new ShardRotation(index, 4, 400)).toList();
+
+    assertThat(rotations).map(each -> each.getFraction(20)).containsExactly(1.0, 0.0, 0.0, 0.0);
+    assertThat(rotations).map(each -> each.getFraction(101)).containsExactly(0.5, 0.5, 0.0, 0.0);
+    assertThat(rotations).map(each -> each.getFraction(900)).containsOnly(0.25);
+    assertThat(rotations).map(each -> each.getShardIndex(123_456_789)).doesNotHaveDuplicates();
+    assertThat(measureShares(() -> rotations.getFirst().getShardIndex(random.nextLong(1L << 40))))
+        .hasSize(4)
+        .allSatisfy((_, share) -> assertThat(share).isCloseTo(0.25, within(0.005)));
   }
 
   @Test
