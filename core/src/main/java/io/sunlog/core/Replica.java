@@ -17,8 +17,13 @@ import io.sunlog.core.election.Voter;
 import io.sunlog.core.feed.FeedCoverage;
 import io.sunlog.core.feed.FeedHistory;
 import io.sunlog.core.feed.SnapshotOfferGate;
-import io.sunlog.core.gateway.AppliedCommands;
+import io.sunlog.core.gateway.ChannelHost;
+import io.sunlog.core.gateway.ControlRequests;
 import io.sunlog.core.gateway.Gateway;
+import io.sunlog.core.gateway.GatewayIntake;
+import io.sunlog.core.gateway.PendingBatch;
+import io.sunlog.core.gateway.PendingCommandBatch;
+import io.sunlog.core.gateway.RequestChannel;
 import io.sunlog.core.gateway.Router;
 import io.sunlog.core.host.BatchExecutor;
 import io.sunlog.core.host.Effects;
@@ -97,6 +102,8 @@ public final class Replica {
   private final ReadCoordinator reads;
   private final Administrator administrator;
   private final Gateway gateway;
+  private final ControlRequests controlRequests;
+  private final StateLoader loader;
   private final FeedHistory feedHistory;
   private final SnapshotOfferGate offerGate;
   private final Reporter reporter;
@@ -114,6 +121,7 @@ public final class Replica {
       BatchExecutor batchExecutor,
       ClockReading now) {
     context = new ReplicaContext(options, random, effects, now);
+    this.loader = loader;
     StateMachine scopeMachine = loader.createEmptyStateMachine();
     SnapshotDescriptor snapshot = recovered.snapshot();
     AppliedState state =
@@ -149,13 +157,22 @@ public final class Replica {
             context, local, recovery, applier, leaderRole, leases, holder, loadMeter);
     administrator = new Administrator(context, local.log(), applier, leaderRole, tuner);
     Router router = new Router(context, local, recovery, applier, leaderRole);
-    Gateway.Executors executors =
-        new Gateway.Executors(
-            leaderRole.getProposals(),
-            reads,
+    controlRequests =
+        new ControlRequests(
+            context,
+            terms,
+            router,
             administrator,
             new DisasterRecovery(context, local, recovery, candidate));
-    gateway = new Gateway(context, local, recovery, router, executors, loadMeter);
+    gateway =
+        new Gateway(
+            context,
+            local,
+            recovery,
+            router,
+            leaderRole.getProposals(),
+            reads,
+            new GatewayIntake(context, loadMeter, scopeMeter));
     offerGate = new SnapshotOfferGate(local, applier::getAppliedIndex);
     feedHistory = new FeedHistory(context, local, router::isServing);
     reporter =
@@ -176,14 +193,33 @@ public final class Replica {
     sinceHeartbeat = context.createStopwatch();
   }
 
-  /** Takes a request. {@code callback} is called once, on this thread, and must not call back. */
-  public void submitRequest(Request request, Consumer<Outcome> callback, ClockReading now) {
+  /** Opens an entrance for requests. Any thread may call it. */
+  public RequestChannel openChannel(ChannelHost host) {
+    return new RequestChannel(gateway.getIntake(), loader.createEmptyStateMachine(), host);
+  }
+
+  /** Takes a batch from a {@link RequestChannel}. */
+  public void submitBatch(PendingBatch batch, ClockReading now) {
     context.advanceClocks(now);
-    scopeMeter.recordArrival(request);
-    gateway.submitRequest(request, callback);
-    if (request instanceof Request.Write) {
+    gateway.submitBatch(batch);
+    if (batch instanceof PendingCommandBatch) {
       recordProposals(context.getSelf());
     }
+  }
+
+  /** Takes a request. {@code callback} is called once, on this thread, and must not call back. */
+  public void submitControlRequest(
+      Request.Control request, Consumer<Outcome> callback, ClockReading now) {
+    context.advanceClocks(now);
+    controlRequests.submitRequest(request, callback);
+  }
+
+  /**
+   * Gives {@code outcome} to all pending requests. It is the last call, also after an exception.
+   */
+  public void abortRequests(Outcome outcome) {
+    gateway.abortBatches(outcome);
+    controlRequests.abortRequests(outcome);
   }
 
   public void receiveMessage(int sender, long senderBootId, Message message, ClockReading now) {
@@ -275,6 +311,7 @@ public final class Replica {
     feedHistory.advanceTime();
     reads.advanceTime();
     gateway.advanceTime();
+    controlRequests.advanceTime();
     if (sinceHeartbeat.restartIfElapsed(Timeouts.HEARTBEAT_INTERVAL)) {
       Message.Heartbeat heartbeat = reporter.createHeartbeat();
       context.multicastMessage(context.getPeerSet(), heartbeat);
@@ -309,6 +346,7 @@ public final class Replica {
     snapshotter.saveSnapshotIfDue();
     applier.executeQueuedWork();
     offerGate.flush();
+    gateway.collectResults();
     feedHistory.flush();
     recovery.promoteIfEligible();
     flushDisk();
@@ -322,7 +360,7 @@ public final class Replica {
   }
 
   public ReplicaStatus getStatus() {
-    return reporter.createStatus(gateway.getPendingCount());
+    return reporter.createStatus(gateway.getPendingCount() + controlRequests.getPendingCount());
   }
 
   /** A leader does not wait for a handoff if no peer could take over, as when all are stopping. */
@@ -468,9 +506,10 @@ public final class Replica {
         }
       }
       case Message.ProxyRequest request ->
-          gateway.handleProxyRequest(sender, senderBootId, request);
+          controlRequests.handleProxyRequest(sender, senderBootId, request);
       case Message.FeedMessage feed -> feedHistory.handleMessage(sender, feed);
-      case Message.ProxyReply reply -> gateway.handleProxyReply(reply);
+      case Message.ProxyReply reply -> controlRequests.handleProxyReply(reply);
+      case Message.ProxyBatchMessage batch -> gateway.handleMessage(sender, senderBootId, batch);
       case Message.SnapshotChunkRequest request -> snapshotSender.handleRequest(sender, request);
       case Message.SnapshotChunk chunk -> catchUp.handleSnapshotChunk(sender, chunk);
     }
@@ -507,7 +546,9 @@ public final class Replica {
     @Override
     public @Nullable PendingResults findResults(LogEntry entry) {
       // The end of a surviving log may be on this disk alone, so it is not acknowledged.
-      return takeover.isInProgress() ? null : AppliedCommands.findResults(gateway, applier, entry);
+      return takeover.isInProgress()
+          ? null
+          : gateway.findResults(Objects.requireNonNull(entry.getBatch()));
     }
 
     @Override
@@ -522,7 +563,7 @@ public final class Replica {
       applier.installState(state);
       feedHistory.skipThrough(event.snapshot().position().index());
       snapshotter.completeInstall(event.snapshot());
-      gateway.resendAllRequests();
+      gateway.handleSnapshotInstall();
     }
   }
 }

@@ -25,6 +25,7 @@ import io.sunlog.core.request.Request;
 import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.node.codec.MessageCodec;
+import io.sunlog.node.loop.DirectChannel;
 import io.sunlog.statemachine.Snapshot;
 import io.sunlog.statemachine.StateMachine;
 import io.sunlog.statemachine.StateMachineFactory;
@@ -78,6 +79,8 @@ final class LeaderWarmUp {
           .toList();
   private final List<Replica> replicas =
       IntStream.range(0, membership.getReplicaCount()).mapToObj(this::createReplica).toList();
+  private final DirectChannel readChannel = openChannel(READER);
+  private final DirectChannel writeChannel = openChannel(WRITER);
   private long nowNanos;
   private long lastSequence;
 
@@ -129,9 +132,17 @@ final class LeaderWarmUp {
     CallerTime callerTime =
         new CallerTime(
             new ClockToken(getBootId(READER), nowNanos - TOKEN_AGE_NANOS), TOKEN_AGE_NANOS);
-    replicas.get(READER).submitRequest(new Request.Read(query, callerTime), _ -> {}, readClocks());
+    readChannel.submitRequest(new Request.Read(query, callerTime), _ -> {});
     var write = new Payload.ClientCommand(new ClientId(1, 1), ++lastSequence, 0, command);
-    replicas.get(WRITER).submitRequest(new Request.Write(write), _ -> {}, readClocks());
+    writeChannel.submitRequest(new Request.Write(write), _ -> {});
+  }
+
+  private DirectChannel openChannel(int replica) {
+    return new DirectChannel(
+        replicas.get(replica),
+        this::readClocks,
+        immediateDeliveries::addLast,
+        immediateDeliveries::addLast);
   }
 
   private ClockReading readClocks() {

@@ -12,6 +12,7 @@ import io.sunlog.core.host.ReplicaStatus;
 import io.sunlog.core.log.AppliedEntry;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
+import io.sunlog.core.request.RequestSubmitter;
 import io.sunlog.node.backup.Backup;
 import io.sunlog.node.loop.BackgroundLogger;
 import io.sunlog.node.loop.DiskWorkers;
@@ -143,12 +144,12 @@ final class RunningNode implements SunlogNode {
 
   @Override
   public void submit(Request request, Consumer<Outcome> callback) {
-    loop.getIntake().submitRequest(request, callback);
+    loop.submitRequest(request, callback);
   }
 
   @Override
   public RequestSubmitter createSubmitter(Executor eventLoop) {
-    return loop.getIntake().createSubmitter(eventLoop)::accept;
+    return loop.createSubmitter(eventLoop);
   }
 
   @Override

@@ -4,6 +4,7 @@ import io.sunlog.core.clock.ClockToken;
 import io.sunlog.core.host.ReplicaStatus;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
+import io.sunlog.core.request.RequestSubmitter;
 import io.sunlog.node.backup.Backup;
 import io.sunlog.node.metrics.NodeCounters;
 import io.sunlog.node.storage.FeedUsage;
@@ -38,14 +39,15 @@ public interface SunlogNode extends AutoCloseable {
   /**
    * Returns a cheaper form of {@link #submit} that only the one thread of {@code eventLoop} may
    * use. Requests reach the replica in batches, at the latest through a task of {@code eventLoop}.
-   * Most callbacks run there too, but any may run on another thread.
+   * The listeners run there too.
    */
   RequestSubmitter createSubmitter(Executor eventLoop);
 
   /**
    * Returns the status without blocking. It is at most about 10 ms old, and is published at once
-   * when the leader, the handoff target or the quorums change. A callback sees a status that is at
-   * least as new as its outcome.
+   * when the leader, the handoff target or the quorums change. A callback of {@link #submit} sees a
+   * status from after this replica learned of the commit that its outcome needed. An outcome from a
+   * proxy can be ahead of the status.
    */
   ReplicaStatus getStatus();
 

@@ -8,10 +8,11 @@ import io.sunlog.core.message.Standing;
 import io.sunlog.core.metrics.Measurements;
 import io.sunlog.core.quorum.QuorumConfiguration;
 import io.sunlog.core.request.Outcome;
+import io.sunlog.core.request.OutcomeListener;
 import io.sunlog.core.request.Request;
+import io.sunlog.core.request.RequestSubmitter;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.node.FeedPage;
-import io.sunlog.node.RequestSubmitter;
 import io.sunlog.node.SunlogNode;
 import io.sunlog.node.backup.Backup;
 import io.sunlog.node.loop.ProtocolClock;
@@ -32,6 +33,7 @@ final class ManualNode implements SunlogNode {
   record Submission(Request request, Consumer<Outcome> callback) {}
 
   final BlockingQueue<Submission> submissions = new LinkedBlockingQueue<>();
+  volatile boolean hasCredit = true;
 
   @Override
   public void submit(Request request, Consumer<Outcome> callback) {
@@ -40,7 +42,19 @@ final class ManualNode implements SunlogNode {
 
   @Override
   public RequestSubmitter createSubmitter(Executor eventLoop) {
-    return this::submit;
+    return new RequestSubmitter() {
+      @Override
+      public boolean checkCredit(boolean write) {
+        return hasCredit;
+      }
+
+      @Override
+      public void submitRequest(Request request, OutcomeListener listener, long requestId) {
+        submit(
+            request,
+            outcome -> eventLoop.execute(() -> listener.handleOutcome(requestId, 0, outcome)));
+      }
+    };
   }
 
   @Override

@@ -7,7 +7,6 @@ import io.sunlog.core.log.CommandBatch;
 import io.sunlog.core.tuning.ReadStrategy;
 import java.util.Comparator;
 import java.util.PriorityQueue;
-import java.util.function.Consumer;
 
 /**
  * Answers reads as soon as no pending command conflicts with them. The commands have ascending ids,
@@ -23,14 +22,6 @@ public final class ConflictWaits {
   @FunctionalInterface
   public interface Meter {
     void recordTests(int testCount, int conflictCount);
-
-    static Meter repeat(Consumer<Boolean> recordTest) {
-      return (testCount, conflictCount) -> {
-        for (int test = 0; test < testCount; test++) {
-          recordTest.accept(test < conflictCount);
-        }
-      };
-    }
   }
 
   private record Wait(SelectedQueries queries, ConflictTest test) {}

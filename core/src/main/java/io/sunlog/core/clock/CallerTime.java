@@ -15,4 +15,18 @@ public record CallerTime(ClockToken token, long elapsedNanos) {
   public boolean isUsableBy(long bootId) {
     return token.bootId() == bootId && elapsedNanos >= 0 && elapsedNanos <= MAX_ELAPSED_NANOS;
   }
+
+  /**
+   * Returns a time at which a lease holds only if it holds at both this time and {@code other}.
+   * Both must be usable by the same start.
+   */
+  public CallerTime combineWith(CallerTime other) {
+    long tokenGapNanos = token.issueNanos() - other.token.issueNanos();
+    if (tokenGapNanos < 0) {
+      return other.combineWith(this);
+    }
+    long otherElapsedNanos =
+        other.elapsedNanos - tokenGapNanos / 100 * ReplicaTime.MIN_RATE_PERCENT;
+    return otherElapsedNanos <= elapsedNanos ? this : new CallerTime(token, otherElapsedNanos);
+  }
 }

@@ -1,356 +1,312 @@
 package io.sunlog.core.gateway;
 
-import io.sunlog.core.election.TermState;
+import static io.sunlog.core.support.Invariants.checkInvariant;
+
 import io.sunlog.core.host.LocalState;
 import io.sunlog.core.host.ReplicaContext;
 import io.sunlog.core.host.Timeouts;
-import io.sunlog.core.leader.Administrator;
 import io.sunlog.core.leader.ProposalQueue;
-import io.sunlog.core.log.ClientId;
-import io.sunlog.core.log.Payload;
-import io.sunlog.core.log.Ticket;
+import io.sunlog.core.log.CommandBatch;
+import io.sunlog.core.log.GrantTable;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.read.ReadCoordinator;
-import io.sunlog.core.recovery.DisasterRecovery;
 import io.sunlog.core.recovery.Recovery;
 import io.sunlog.core.request.Outcome;
-import io.sunlog.core.request.Request;
-import io.sunlog.core.session.SessionTable;
-import io.sunlog.core.tuning.LoadMeter;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
+import io.sunlog.core.request.PendingResults;
+import io.sunlog.core.request.ResultBatch;
+import io.sunlog.core.request.ResultSink;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Holds each request until it has an outcome, and repeats it along whichever route works. */
+/**
+ * Holds each batch until all its requests have an outcome, and sends it along whichever route
+ * works.
+ *
+ * <p>An unanswered batch is sent again when its {@link ResendTimer} expires. The leader appends a
+ * batch number once, and a proxy admits a batch once, so a needless copy on the same route costs
+ * only its bytes.
+ */
 public final class Gateway {
+  static final long SCAN_INTERVAL_NANOS = 100 * Timeouts.MILLISECOND;
+
+  /** The resend timeout's allowance for queueing, beyond two round trips to the farthest peer. */
+  private static final long RESEND_ALLOWANCE_NANOS = 300 * Timeouts.MILLISECOND;
+
   private final ReplicaContext context;
-  private final TermState terms;
+  private final LocalState local;
   private final Recovery recovery;
   private final Router router;
-  private final WriteTracker writes;
   private final ReadCoordinator reads;
-  private final Administrator administrator;
-  private final DisasterRecovery disasterRecovery;
-  private final LoadMeter loadMeter;
-  private final AdmissionControl admission;
-  private final ResendPolicy resends;
-  private final BiConsumer<PendingRequest, Outcome> onCompletion = this::finishRequest;
+  private final GatewayIntake intake;
+  private final CommandProposer proposer;
+  private final CreditController creditController;
   private final ReplicaContext.Stopwatch sinceScan;
+  private final Mailbox<PendingBatch.Delivery> deliveries = new Mailbox<>();
 
-  private final RequestTable pendingRequests = new RequestTable();
-  private final Map<PendingRequest.Origin, PendingRequest> proxiedRequests = new HashMap<>();
+  /** In the order of arrival, so the overdue batches come first. */
+  private final SequencedMap<Long, PendingBatch> batchesById = new LinkedHashMap<>();
 
-  private int observedLeader = Membership.NO_REPLICA;
-  private long lastRequestId;
+  private final Set<ProxyOrigin> proxyOrigins = new HashSet<>();
+
+  /** Two for each executor: for its command batches, and for its query batches. */
+  private final ResendTimer[] resendTimers;
+
+  private long lastBatchId;
+  private long publishedGrantChangeCount;
   private Router.Route route;
-
-  /** The parts of a replica that execute requests. */
-  public record Executors(
-      ProposalQueue proposals,
-      ReadCoordinator reads,
-      Administrator administrator,
-      DisasterRecovery disasterRecovery) {}
 
   public Gateway(
       ReplicaContext context,
       LocalState local,
       Recovery recovery,
       Router router,
-      Executors executors,
-      LoadMeter loadMeter) {
+      ProposalQueue proposals,
+      ReadCoordinator reads,
+      GatewayIntake intake) {
     this.context = context;
-    this.terms = local.terms();
+    this.local = local;
     this.recovery = recovery;
     this.router = router;
-    this.loadMeter = loadMeter;
-    admission = new AdmissionControl(context, local.peers());
-    writes = new WriteTracker(local, executors.proposals(), executors.reads());
-    reads = executors.reads();
-    administrator = executors.administrator();
-    disasterRecovery = executors.disasterRecovery();
-    resends = new ResendPolicy(context, router);
+    this.reads = reads;
+    this.intake = intake;
+    proposer = new CommandProposer(intake, local.terms(), proposals, reads);
+    creditController = new CreditController(context, intake.credits);
     sinceScan = context.startStopwatch();
+    resendTimers = new ResendTimer[2 * context.getReplicaCount()];
+    Arrays.setAll(resendTimers, _ -> new ResendTimer(context.getNowNanos()));
     route = router.getRoute();
   }
 
+  public GatewayIntake getIntake() {
+    return intake;
+  }
+
   public int getPendingCount() {
-    return pendingRequests.getRequestCount();
+    return intake.credits.getUsedCount();
   }
 
-  /** Admits a request from this replica's own client. */
-  public void submitRequest(Request request, Consumer<Outcome> callback) {
-    loadMeter.recordArrival(request);
-    if (request instanceof Request.Change change
-        && !(change instanceof Request.Recover recover && !recover.confirmed())) {
-      submitChange(change, callback);
-    } else {
-      admitRequest(request, callback, null, context.getNowNanos());
+  /** Takes a batch whose credits have been acquired. */
+  public void submitBatch(PendingBatch batch) {
+    batch.id = ++lastBatchId;
+    batch.arrivalNanos = context.getNowNanos();
+    batch.deliveries = deliveries;
+    batchesById.put(batch.id, batch);
+    sendBatch(batch, chooseExecutor(batch));
+  }
+
+  public void handleMessage(int sender, long senderBootId, Message.ProxyBatchMessage message) {
+    ProxyOrigin origin = new ProxyOrigin(sender, senderBootId, message.batchId());
+    switch (message) {
+      case Message.ProxyResults reply -> {
+        PendingBatch batch = batchesById.get(reply.batchId());
+        if (batch != null && reply.requesterBootId() == context.getBootId()) {
+          batch.getResults().deliverResults(ProxyReplies.readResults(reply));
+        }
+      }
+      case Message.ProxyBatchMessage _ when proxyOrigins.contains(origin) -> {}
+      // The peer's own entry may already be applied here, so this replica needs another.
+      case Message.ProxyCommands proxied ->
+          admitProxiedBatch(
+              origin,
+              new PendingCommandBatch(
+                  proxied.commands().withOrigin(intake.createOrigin()),
+                  proxied.maxIssueIndex(),
+                  ResultSink.NONE));
+      case Message.ProxyQueries proxied ->
+          admitProxiedBatch(origin, PendingQueryBatch.createFromMessage(proxied));
     }
   }
 
-  /** The steps are separate requests, so a late reply to the first cannot answer the second. */
-  private void submitChange(Request.Change change, Consumer<Outcome> callback) {
-    long arrivalNanos = context.getNowNanos();
-    Consumer<Outcome> executeChange =
-        outcome -> {
-          if (outcome instanceof Outcome.TicketIssued(Ticket ticket)) {
-            long delayMillis = (context.getNowNanos() - arrivalNanos) / Timeouts.MILLISECOND;
-            admitRequest(
-                new Request.ExecuteChange(change, ticket.subtractDelay(delayMillis)),
-                callback,
-                null,
-                arrivalNanos);
-          } else {
-            callback.accept(outcome);
-          }
-        };
-    admitRequest(new Request.PrepareChange(change), executeChange, null, arrivalNanos);
+  /**
+   * Returns the receiver of the outcomes of the committed {@code commands}, or null if none waits.
+   */
+  public @Nullable PendingResults findResults(CommandBatch commands) {
+    return proposer.findResults(commands);
   }
 
-  public void handleProxyRequest(int sender, long senderBootId, Message.ProxyRequest message) {
-    PendingRequest.Origin origin =
-        new PendingRequest.Origin(sender, senderBootId, message.requestId());
-    PendingRequest earlier = proxiedRequests.get(origin);
-    if (earlier == null) {
-      admitRequest(
-          message.request(),
-          outcome ->
-              context.sendMessage(
-                  sender, new Message.ProxyReply(senderBootId, message.requestId(), outcome)),
-          origin,
-          context.getNowNanos());
-    } else if (earlier.request instanceof Request.Administration
-        || (earlier.request instanceof Request.Write && router.isServing())) {
-      attemptRequest(earlier);
+  /** Proposes the local command batches under new numbers, as a snapshot may hide their entries. */
+  public void handleSnapshotInstall() {
+    for (PendingBatch batch : batchesById.values()) {
+      if (batch instanceof PendingCommandBatch commands && batch.startedLocally) {
+        proposer.renumberBatch(commands);
+        if (batch.attemptExecutor == context.getSelf()) {
+          sendBatch(batch, chooseExecutor(batch));
+        }
+      }
     }
-  }
-
-  public void handleProxyReply(Message.ProxyReply reply) {
-    PendingRequest pending =
-        reply.requesterBootId() == context.getBootId()
-            ? pendingRequests.findRequest(reply.requestId())
-            : null;
-    if (pending != null) {
-      pending.complete(reply.outcome());
-    }
-  }
-
-  public void handleAppliedCommand(
-      Payload.ClientCommand command, SessionTable.Execution execution, long logTimeMillis) {
-    writes.handleAppliedCommand(command, execution, logTimeMillis);
-  }
-
-  /** Repeats the requests that this replica executes, as a snapshot may hide their entries. */
-  public void resendAllRequests() {
-    pendingRequests
-        .selectRequests(pending -> chooseExecutor(pending) == context.getSelf())
-        .forEach(this::repeatRequest);
   }
 
   public void advanceTime() {
     router.advanceTime();
-    resends.advanceTime();
-    observeLeaderChange();
-    if (sinceScan.restartIfElapsed(Timeouts.HEARTBEAT_INTERVAL)) {
-      pendingRequests.selectRequests(this::isOverdue).forEach(this::handleOverdueRequest);
-      PendingRequest oldest = pendingRequests.findOldestRequest();
-      long oldestAgeNanos = oldest == null ? 0 : context.getNowNanos() - oldest.arrivalNanos;
-      admission.updateLimit(
-          pendingRequests.getRequestCount() - proxiedRequests.size(),
-          oldestAgeNanos,
-          isLeaderReachable());
+    GrantTable grants = local.log().getGrants();
+    if (grants.getChangeCount() != publishedGrantChangeCount) {
+      publishedGrantChangeCount = grants.getChangeCount();
+      intake.publishGrants(grants.getGrants(local.terms().getTerm()));
     }
+    if (sinceScan.restartIfElapsed(SCAN_INTERVAL_NANOS)) {
+      long roundTripNanos = local.peers().getLongestRoundTripNanos(context.getPeerSet());
+      intake.minTokenAgeNanos = roundTripNanos + 3 * Timeouts.HEARTBEAT_INTERVAL;
+      handleOverdueBatches(
+          Math.min(2 * roundTripNanos + RESEND_ALLOWANCE_NANOS, Timeouts.RESEND_INTERVAL));
+      collectResults();
+      long oldestAgeNanos =
+          batchesById.isEmpty()
+              ? 0
+              : context.getNowNanos() - batchesById.firstEntry().getValue().arrivalNanos;
+      creditController.sampleLoad(
+          2 * roundTripNanos,
+          oldestAgeNanos,
+          intake.loadMeter.getRefusedCount(),
+          router.isLeaderReachable());
+    }
+    creditController.updateLimit(router.isLeaderReachable());
   }
 
+  /** Sends the batches that a new route, or a higher commit index, lets proceed. */
   public void flush() {
     Router.Route newRoute = router.getRoute();
     if (!newRoute.equals(route)) {
-      boolean repeatsOthers =
-          newRoute.executor() != route.executor()
-              || (newRoute.leaderReachable() && newRoute.executor() == context.getSelf());
       route = newRoute;
-      pendingRequests
-          .selectRequests(
-              pending ->
-                  pending.request instanceof Request.Write
-                      ? needsRerouting(pending)
-                      : repeatsOthers)
-          .forEach(this::repeatRequest);
-    }
-    writes.proposeHeldWrites();
-  }
-
-  private void observeLeaderChange() {
-    int leader = terms.getLeader();
-    if (router.isAwaitingHandoff()
-        || (leader != observedLeader
-            && observedLeader != Membership.NO_REPLICA
-            && leader != Membership.NO_REPLICA)) {
-      admission.recordLeaderChange();
-    }
-    observedLeader = leader == Membership.NO_REPLICA ? observedLeader : leader;
-  }
-
-  private void admitRequest(
-      Request request,
-      Consumer<Outcome> callback,
-      PendingRequest.@Nullable Origin origin,
-      long arrivalNanos) {
-    String violation = findViolatedLimit(request);
-    if (violation != null) {
-      callback.accept(new Outcome.Refused(violation));
-    } else if (!admission.tryAdmit(request)) {
-      loadMeter.recordRefusal();
-      callback.accept(new Outcome.Unknown(Outcome.Reason.OVERLOADED));
-    } else {
-      PendingRequest pending =
-          new PendingRequest(
-              ++lastRequestId, request, callback, arrivalNanos, origin, onCompletion);
-      pendingRequests.addRequest(pending);
-      if (origin != null) {
-        proxiedRequests.put(origin, pending);
-      }
-      attemptRequest(pending);
-    }
-  }
-
-  private static @Nullable String findViolatedLimit(Request request) {
-    int maxBytes = Payload.ClientCommand.MAX_COMMAND_BYTES;
-    return switch (request) {
-      case Request.Write write when write.command().sequence() < 1 ->
-          "sequence must be at least 1, not " + write.command().sequence();
-      case Request.Write write when write.command().command().length > maxBytes ->
-          "the command exceeds " + maxBytes + " bytes";
-      case Request.Read read when read.query().length > maxBytes ->
-          "the query exceeds " + maxBytes + " bytes";
-      default -> null;
-    };
-  }
-
-  /** A peer repeats its own administrative request, so a copy here need not be repeated. */
-  private void repeatRequest(PendingRequest pending) {
-    if (pending.origin == null || !(pending.request instanceof Request.Administration)) {
-      attemptRequest(pending);
-    }
-  }
-
-  private void attemptRequest(PendingRequest pending) {
-    pending.attemptLeader = terms.getLeader();
-    int executor = chooseExecutor(pending);
-    resends.recordAttempt(pending, executor, route.term());
-    if (executor == context.getSelf()) {
-      executeLocally(pending);
-    } else if (executor != Membership.NO_REPLICA) {
-      long ageNanos = context.getNowNanos() - pending.arrivalNanos;
-      context.sendMessage(
-          executor,
-          new Message.ProxyRequest(
-              pending.id, router.adjustDelay(pending.request, ageNanos, executor)));
-    }
-  }
-
-  /** A write that cannot reach the leader stays unsent, so that it leaves as soon as it can. */
-  private int chooseExecutor(PendingRequest pending) {
-    int executor =
-        pending.origin == null
-            ? chooseExecutorForClient(pending.request)
-            : chooseExecutorAsProxy(pending.request, pending.origin.sender());
-    return executor == context.getSelf()
-            && pending.request instanceof Request.Write
-            && !route.leaderReachable()
-        ? Membership.NO_REPLICA
-        : executor;
-  }
-
-  private int chooseExecutorForClient(Request request) {
-    return switch (request) {
-      case Request.Administration _ when DisasterRecovery.isRecovery(request) ->
-          disasterRecovery.findBestSurvivor();
-      case Request.Administration _ when route.executor() == context.getSelf() -> terms.getLeader();
-      default -> route.executor();
-    };
-  }
-
-  /** A proxy executes requests itself, except those that only the leader can. */
-  private int chooseExecutorAsProxy(Request request, int sender) {
-    return request instanceof Request.Administration
-            && !DisasterRecovery.isRecovery(request)
-            && router.isServing()
-            && terms.getLeader() != sender
-        ? terms.getLeader()
-        : context.getSelf();
-  }
-
-  private void executeLocally(PendingRequest pending) {
-    switch (pending.request) {
-      case Request.Write write -> writes.proposeWrite(pending, write.command());
-      case Request.ReadRequest _ -> {
-        if (!pending.registered && recovery.isVoter()) {
-          pending.registered = true;
-          reads.addRequest(pending.id, pending);
-        }
-      }
-      case Request.IssueClientId _ -> {
-        if (router.isServing()) {
-          pending.complete(
-              new Outcome.ClientIdIssued(
-                  new ClientId(terms.getHeardCommitIndex(), context.getRandom().nextLong())));
-        }
-      }
-      case Request.Administration request when !DisasterRecovery.isRecovery(request) ->
-          administrator.executeRequest(request, pending::complete);
-      case Request.Administration request -> {
-        Outcome outcome = disasterRecovery.executeRequest(request);
-        if (outcome != null) {
-          pending.complete(outcome);
+      for (PendingBatch batch : batchesById.values()) {
+        int executor = chooseExecutor(batch);
+        if (isAttemptObsolete(batch, executor)) {
+          sendBatch(batch, executor);
         }
       }
     }
+    proposer.observeCommitIndex();
   }
 
-  private boolean isOverdue(PendingRequest pending) {
-    return context.getNowNanos() - pending.arrivalNanos >= Timeouts.REQUEST
-        || (pending.request instanceof Request.Write && needsRerouting(pending))
-        || resends.isDueAfterInterval(pending, admission.getResendIntervalNanos())
-        || (pending.request instanceof Request.Administration
-            && pending.attemptLeader != terms.getLeader())
-        || (pending.request instanceof Request.IssueClientId && router.isServing());
+  /** Accounts for the results that any thread has delivered, and frees the completed batches. */
+  public void collectResults() {
+    for (PendingBatch.Delivery delivery : deliveries.takeItems()) {
+      PendingBatch batch = delivery.batch();
+      recordResults(batch, delivery.results());
+      if (batch.proxyOrigin != null) {
+        ProxyReplies.sendResults(context, batch.proxyOrigin, delivery.results());
+      }
+      batch.outcomeCount += delivery.results().getCount();
+      checkInvariant(
+          batch.outcomeCount <= batch.getRequestCount(),
+          "a batch of %d requests has %d outcomes",
+          batch.getRequestCount(),
+          batch.outcomeCount);
+      if (batch.outcomeCount == batch.getRequestCount()) {
+        removeBatch(batch);
+      }
+    }
   }
 
-  private boolean needsRerouting(PendingRequest write) {
-    return resends.needsRerouting(write, chooseExecutor(write), route.term());
+  /** Gives {@code outcome} to every unanswered request, as the replica has stopped. */
+  public void abortBatches(Outcome outcome) {
+    batchesById.values().forEach(batch -> batch.getResults().completeRemaining(outcome));
   }
 
-  private void handleOverdueRequest(PendingRequest pending) {
-    if (context.getNowNanos() - pending.arrivalNanos < Timeouts.REQUEST) {
-      repeatRequest(pending);
+  private void admitProxiedBatch(ProxyOrigin origin, PendingBatch batch) {
+    if (intake.credits.hasCredit(0, 0)) {
+      intake.credits.acquireCredits(batch);
+      batch.proxyOrigin = origin;
+      proxyOrigins.add(origin);
+      submitBatch(batch);
     } else {
-      pending.complete(
-          new Outcome.Unknown(
-              isLeaderReachable() ? Outcome.Reason.TIMEOUT : Outcome.Reason.NO_LEADER));
+      ProxyReplies.sendResults(
+          context, origin, batch.getResults().completeRemaining(RequestChannel.OVERLOADED));
     }
   }
 
-  private boolean isLeaderReachable() {
-    return terms.hasRecentLeaderMessage() || router.getProxy() != Membership.NO_REPLICA;
+  private void handleOverdueBatches(long resendTimeoutNanos) {
+    long nowNanos = context.getNowNanos();
+    for (PendingBatch batch : batchesById.values()) {
+      long ageNanos = nowNanos - batch.arrivalNanos;
+      if (ageNanos < resendTimeoutNanos) {
+        return;
+      }
+      if (ageNanos >= Timeouts.REQUEST) {
+        batch.getResults().completeRemaining(router.createTimeoutOutcome());
+      } else if (batch.attemptCount == 0
+          || getResendTimer(batch).getElapsedNanos(batch, nowNanos) >= resendTimeoutNanos) {
+        // Another executor makes another entry, so an intact route gets a second attempt.
+        boolean keepsRoute =
+            batch.attemptCount == 1 && router.isPathToLeaderIntact(batch.attemptExecutor);
+        sendBatch(batch, keepsRoute ? batch.attemptExecutor : chooseExecutor(batch));
+      }
+    }
   }
 
-  private void finishRequest(PendingRequest pending, Outcome outcome) {
-    pendingRequests.removeRequest(pending);
-    admission.recordCompletion(pending.request, outcome);
-    resends.recordCompletion(pending, outcome);
-    if (pending.registered && pending.request instanceof Request.Write write) {
-      writes.forgetWrite(pending, write.command());
+  /** A new leader may lack a command batch. A copy of a query batch costs no entry. */
+  private boolean isAttemptObsolete(PendingBatch batch, int executor) {
+    return batch instanceof PendingCommandBatch
+        ? batch.attemptCount == 0 || batch.attemptTerm != route.term()
+        : batch.attemptExecutor != executor;
+  }
+
+  /** A batch that cannot proceed has no executor, so that it leaves as soon as it has one. */
+  private int chooseExecutor(PendingBatch batch) {
+    int executor = batch.proxyOrigin == null ? route.executor() : context.getSelf();
+    boolean executable =
+        batch instanceof PendingCommandBatch ? route.leaderReachable() : recovery.isVoter();
+    return executor == context.getSelf() && !executable ? Membership.NO_REPLICA : executor;
+  }
+
+  private void sendBatch(PendingBatch batch, int executor) {
+    if (executor == Membership.NO_REPLICA || batch.getResults().isCompleted()) {
+      return;
     }
-    if (pending.origin != null) {
-      proxiedRequests.remove(pending.origin);
-    } else {
-      loadMeter.recordAnswer(
-          pending.request, outcome, context.getNowNanos() - pending.arrivalNanos);
+    batch.attemptCount++;
+    batch.attemptNanos = context.getNowNanos();
+    batch.attemptExecutor = executor;
+    batch.attemptTerm = route.term();
+    if (executor != context.getSelf()) {
+      context.sendMessage(executor, batch.createProxyMessage());
+      return;
     }
-    pending.callback.accept(outcome);
+    if (batch instanceof PendingCommandBatch commands) {
+      proposer.proposeBatch(commands, batch.startedLocally);
+    } else if (batch instanceof PendingQueryBatch queries && !batch.startedLocally) {
+      reads.addBatch(queries.queries);
+    }
+    batch.startedLocally = true;
+  }
+
+  /** The first outcome is representative: {@code results} come from one entry, round or timeout. */
+  private void recordResults(PendingBatch batch, ResultBatch results) {
+    Outcome outcome = results.getOutcome(0);
+    if (outcome instanceof Outcome.Unknown) {
+      return;
+    }
+    long latencyNanos = context.getNowNanos() - batch.arrivalNanos;
+    creditController.recordAnswers(results.getCount(), latencyNanos);
+    if (batch.attemptCount > 0) {
+      getResendTimer(batch).recordAnswer(batch, context.getNowNanos());
+    }
+    if (batch.proxyOrigin != null) {
+      return;
+    }
+    if (!(batch instanceof PendingQueryBatch queries)) {
+      intake.loadMeter.recordAnsweredWrites(results.getCount(), latencyNanos);
+    } else if (queries.queries.getBarrierCount() == 0
+        && outcome instanceof Outcome.Answered answer) {
+      intake.loadMeter.recordAnsweredReads(results.getCount(), answer.strategy(), latencyNanos);
+    }
+  }
+
+  private ResendTimer getResendTimer(PendingBatch batch) {
+    return resendTimers[2 * batch.attemptExecutor + (batch instanceof PendingCommandBatch ? 0 : 1)];
+  }
+
+  private void removeBatch(PendingBatch batch) {
+    batchesById.remove(batch.id);
+    intake.credits.releaseCredits(batch);
+    if (batch.proxyOrigin != null) {
+      proxyOrigins.remove(batch.proxyOrigin);
+    }
+    if (batch instanceof PendingCommandBatch commands) {
+      proposer.removeBatch(commands);
+    }
   }
 }

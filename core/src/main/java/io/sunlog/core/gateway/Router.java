@@ -10,6 +10,7 @@ import io.sunlog.core.log.Ticket;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.recovery.Recovery;
+import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
 import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.tuning.Observation;
@@ -77,6 +78,16 @@ public final class Router {
     return new Route(executor, local.terms().getTerm(), leaderReachable);
   }
 
+  /** Returns whether this replica hears a leader, directly or through its proxy. */
+  boolean isLeaderReachable() {
+    return local.terms().hasRecentLeaderMessage() || proxy != Membership.NO_REPLICA;
+  }
+
+  Outcome createTimeoutOutcome() {
+    return new Outcome.Unknown(
+        isLeaderReachable() ? Outcome.Reason.TIMEOUT : Outcome.Reason.NO_LEADER);
+  }
+
   /** Returns whether {@code executor} is connected to the leader, and this replica to it. */
   boolean isPathToLeaderIntact(int executor) {
     int leader = local.terms().getLeader();
@@ -94,7 +105,7 @@ public final class Router {
   }
 
   /** Subtracts from an announcement's delay its age on arrival at {@code executor}. */
-  Request adjustDelay(Request request, long ageNanos, int executor) {
+  Request.Control adjustDelay(Request.Control request, long ageNanos, int executor) {
     if (!(request instanceof Request.ExecuteChange(Request.AnnounceSale sale, Ticket ticket))
         || !sale.hasValidDelay()) {
       return request;
@@ -126,7 +137,7 @@ public final class Router {
   /**
    * Every replica waits for a handoff's target, so a proxy would only receive a copy of the queue.
    */
-  boolean isAwaitingHandoff() {
+  private boolean isAwaitingHandoff() {
     return recovery.isVoter() && leaderRole.isHandoffInProgress();
   }
 
@@ -156,7 +167,8 @@ public final class Router {
   }
 
   private boolean canProxy(int peer) {
-    return local.peers().isConnected(peer, Message.Heartbeat::serving);
+    return local.peers().isConnected(peer, Message.Heartbeat::serving)
+        && !local.slowReplicas().isSlow(peer);
   }
 
   private void updateLag() {

@@ -10,8 +10,7 @@ package io.sunlog.core.host;
  * @param maxPendingRequests the requests that a gateway holds before it answers "overloaded"
  * @param maxBatchBytes the size of the entries in one message, which one entry may exceed
  * @param maxBacklogBytes the bound on each of: the leader's unapplied entries, the entries not yet
- *     fsynced or not yet in the change feed, a queue of proposals, a holder's intents, and a
- *     gateway's pending requests
+ *     fsynced or not yet in the change feed, a queue of proposals, and a holder's intents
  * @param logCacheBytes the applied entries kept in memory for followers
  * @param snapshotIntervalBytes the least growth of the log between snapshots, and the part of the
  *     log that is kept before a snapshot
@@ -51,10 +50,13 @@ public record Limits(
   /** A restart replays up to 1.5 intervals, about as fast as they were written. */
   private static final long SNAPSHOT_INTERVAL_SECONDS = 2;
 
+  /** 2.6 s at the 400,000 requests a second of a sale's gateway: longer than any election. */
+  private static final int DEFAULT_MAX_PENDING_REQUESTS = 1 << 20;
+
   private static final int DEFAULT_SESSION_WINDOW = 1024;
   private static final int DEFAULT_MAX_SESSION_COUNT = 1 << 20;
   private static final long DEFAULT_MAX_SESSION_BYTES = 256L << 20;
-  private static final int DEFAULT_MAX_PENDING_REQUESTS = 1 << 17;
+
   private static final int DEFAULT_MAX_BATCH_BYTES = 256 << 10;
   private static final int DEFAULT_SNAPSHOT_CHUNK_BYTES = 512 << 10;
 
@@ -94,6 +96,13 @@ public record Limits(
         snapshotChunkBytes,
         DEFAULT_BUSY_EXECUTION_PERCENT,
         UNKNOWN_HEAP);
+  }
+
+  /**
+   * Returns the bound on a gateway's pending commands and queries, for {@link #maxPendingRequests}.
+   */
+  public long getMaxPendingBytes() {
+    return 2L * maxBacklogBytes;
   }
 
   /** Returns a follower's window. By default it lasts for two of the longest round trips. */

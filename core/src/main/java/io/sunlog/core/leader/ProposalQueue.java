@@ -20,10 +20,6 @@ public final class ProposalQueue {
   private final ArrayDeque<Proposal> proposals = new ArrayDeque<>();
   private long sizeBytes;
 
-  /** Single commands by hop count, which {@link #collectCommands} turns into batches. */
-  private final List<List<Payload.Command>> commands =
-      List.of(new ArrayList<>(), new ArrayList<>());
-
   ProposalQueue(ReplicaContext context) {
     this.context = context;
   }
@@ -33,22 +29,6 @@ public final class ProposalQueue {
     if (sizeBytes < context.getLimits().maxBacklogBytes() && proposal.hopCount() <= MAX_HOP_COUNT) {
       proposals.addLast(proposal);
       sizeBytes += Proposal.getSizeBytes(proposal.batch());
-    }
-  }
-
-  /** Queues {@code command}, whose {@code hopCount} is 0 or 1, for the next batch. */
-  public void addCommand(Payload.ClientCommand command, int hopCount) {
-    if (commands.get(hopCount).size() < context.getLimits().maxPendingRequests()) {
-      commands.get(hopCount).add(command);
-    }
-  }
-
-  void collectCommands(ToLongFunction<byte[]> scopes) {
-    for (int hopCount = 0; hopCount < commands.size(); hopCount++) {
-      if (!commands.get(hopCount).isEmpty()) {
-        addCommands(commands.get(hopCount), scopes, hopCount);
-        commands.get(hopCount).clear();
-      }
     }
   }
 

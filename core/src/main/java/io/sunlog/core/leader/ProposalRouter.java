@@ -85,7 +85,7 @@ final class ProposalRouter {
   }
 
   private void requeueProposals() {
-    incoming.collectCommands(applier::getCommandScope);
+
     holder.resendIntents(incoming::addProposal);
     long changeCount = local.log().getGrants().getChangeCount();
     if (sinceRetry.restartIfElapsed(Timeouts.HEARTBEAT_INTERVAL)

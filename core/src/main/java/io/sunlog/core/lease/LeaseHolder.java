@@ -1,7 +1,6 @@
 package io.sunlog.core.lease;
 
 import io.sunlog.core.apply.Applier;
-import io.sunlog.core.apply.ConflictWaits;
 import io.sunlog.core.execution.SelectedQueries;
 import io.sunlog.core.host.LocalState;
 import io.sunlog.core.host.ReplicaContext;
@@ -174,12 +173,7 @@ public final class LeaseHolder {
         ? null
         : heldGrants.computeIfAbsent(
             position,
-            _ ->
-                new HeldGrant(
-                    context,
-                    applier,
-                    position,
-                    ConflictWaits.Meter.repeat(loadMeter::recordRegionalRead)));
+            _ -> new HeldGrant(context, applier, position, loadMeter::recordRegionalReads));
   }
 
   private @Nullable Grant findOwnGrant(LogPosition position) {

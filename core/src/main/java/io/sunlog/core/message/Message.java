@@ -5,6 +5,7 @@ import io.sunlog.core.feed.FeedCoverage;
 import io.sunlog.core.feed.FeedExtent;
 import io.sunlog.core.feed.IndexSet;
 import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.log.CommandBatch;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.request.Outcome;
@@ -215,9 +216,29 @@ public sealed interface Message {
   record Release(long term, long[] grants) implements Message {}
 
   /** A whole request for the receiver to execute. */
-  record ProxyRequest(long requestId, Request request) implements Message {}
+  record ProxyRequest(long requestId, Request.Control request) implements Message {}
 
   record ProxyReply(long requesterBootId, long requestId, Outcome outcome) implements Message {}
+
+  /** A message about a batch that its gateway has passed to a proxy. */
+  sealed interface ProxyBatchMessage extends Message {
+    long batchId();
+  }
+
+  /** {@code maxIssueIndex} is the highest issue index of the client ids in {@code commands}. */
+  record ProxyCommands(long batchId, CommandBatch commands, long maxIssueIndex)
+      implements ProxyBatchMessage {}
+
+  record ProxyQueries(long batchId, List<Query> queries) implements ProxyBatchMessage {
+    /** {@code encoded} is null for a barrier. */
+    public record Query(byte @Nullable [] encoded, long scope) {}
+  }
+
+  /** The outcomes of some positions of a proxied batch. */
+  record ProxyResults(long requesterBootId, long batchId, List<Result> results)
+      implements ProxyBatchMessage {
+    public record Result(int position, Outcome outcome) {}
+  }
 
   /**
    * Tells a follower that is far behind to fetch the committed entries from a peer of its choice.

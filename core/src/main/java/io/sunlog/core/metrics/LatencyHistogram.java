@@ -33,10 +33,14 @@ public final class LatencyHistogram {
   }
 
   public void recordLatency(long latencyNanos) {
+    recordLatencies(1, latencyNanos);
+  }
+
+  public void recordLatencies(int count, long latencyNanos) {
     long micros = latencyNanos / 1000;
     int found = Arrays.binarySearch(UPPER_BOUNDS_MICROS, micros);
-    bucketCounts[found >= 0 ? found : -found - 1]++;
-    sumMicros += micros;
+    bucketCounts[found >= 0 ? found : -found - 1] += count;
+    sumMicros += count * micros;
   }
 
   public Sample takeSample() {

@@ -28,13 +28,13 @@ public final class RequestLatencies {
     Arrays.setAll(reads, _ -> new LatencyHistogram());
   }
 
-  public void recordWrite(long latencyNanos) {
-    writes.recordLatency(latencyNanos);
+  public void recordWrites(int count, long latencyNanos) {
+    writes.recordLatencies(count, latencyNanos);
   }
 
   @SuppressWarnings("EnumOrdinal") // The index never leaves the process.
-  public void recordRead(ReadStrategy strategy, long latencyNanos) {
-    reads[strategy.ordinal()].recordLatency(latencyNanos);
+  public void recordReads(int count, ReadStrategy strategy, long latencyNanos) {
+    reads[strategy.ordinal()].recordLatencies(count, latencyNanos);
   }
 
   public Sample takeSample() {

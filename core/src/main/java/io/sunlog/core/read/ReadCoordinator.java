@@ -12,7 +12,6 @@ import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.recovery.Recovery;
-import io.sunlog.core.request.PendingRead;
 import io.sunlog.core.request.QueryBatch;
 import io.sunlog.core.tuning.LoadMeter;
 import io.sunlog.core.tuning.ReadStrategy;
@@ -46,7 +45,7 @@ public final class ReadCoordinator {
   private final Leases leases;
   private final RegionalReads regionalReads;
   private final NeighborReads neighborReads;
-  private final ReadCollector collector;
+
   private final ReplicaContext.Stopwatch sinceRound;
   private final ReplicaContext.Stopwatch sinceWideRound;
 
@@ -86,7 +85,7 @@ public final class ReadCoordinator {
     targets = new ProbeTargets(context, local, applier);
     neighborReads = new NeighborReads(context, applier, holder);
     regionalReads = new RegionalReads(context, local, applier, leases, holder, neighborReads);
-    collector = new ReadCollector(applier, this::addBatch);
+
     executor = new ReadExecutor(local.log(), applier, loadMeter);
     responder =
         new ProbeResponder(
@@ -98,14 +97,6 @@ public final class ReadCoordinator {
             reply -> handleReply(context.getSelf(), reply));
     sinceRound = context.createStopwatch();
     sinceWideRound = context.createStopwatch();
-  }
-
-  public void addRequest(long requestId, PendingRead read) {
-    addRead(read);
-  }
-
-  public void addRead(PendingRead read) {
-    collector.addRead(read);
   }
 
   /** Adds {@code batch} to the next round. A lease holder may answer some of its queries sooner. */
@@ -226,7 +217,7 @@ public final class ReadCoordinator {
     if (oldestUnserved != null && nowNanos - oldestUnserved.getValue().lateNanos >= 0) {
       wideRoundDue |= sinceWideRound.restartIfElapsed(WIDE_ROUND_INTERVAL);
     }
-    collector.dropCompletedBatches();
+
     executor.dropCompletedReads();
     neighborReads.dropCompletedReads();
     regionalReads.advanceTime();
@@ -236,7 +227,7 @@ public final class ReadCoordinator {
 
   /** Starts a round for the reads that have arrived, and answers the reads that are ready. */
   public void flush() {
-    collector.flushBatch();
+
     responder.answerDeferredProbes();
     long usualRoundNanos = newReads.areAllLeased() ? leasedRoundNanos : clockFreeRoundNanos;
     if (wideRoundDue

@@ -42,7 +42,7 @@ final class ReadExecutor {
   ReadExecutor(ReplicatedLog log, Applier applier, LoadMeter loadMeter) {
     this.log = log;
     this.applier = applier;
-    meter = ConflictWaits.Meter.repeat(loadMeter::recordConflictTest);
+    meter = loadMeter::recordConflictTests;
     conflicts = new ConflictIndex(log, applier, meter);
     log.addListener(conflicts);
   }

@@ -6,17 +6,8 @@ import io.sunlog.core.tuning.ReadStrategy;
 
 /** The answer to a {@link Request}. Any request may get {@link Unknown} or {@link Refused}. */
 public sealed interface Outcome {
-  /**
-   * The command was executed at {@code index}, by this attempt or an earlier one.
-   *
-   * @param ageMillis an upper bound on the log time from the entry that gave {@code result} to this
-   *     attempt's arrival. It is about 0 unless an earlier attempt's entry answers this one
-   */
-  record Written(long index, byte[] result, long ageMillis) implements Outcome {
-    public Written(long index, byte[] result) {
-      this(index, result, 0);
-    }
-  }
+  /** The command was executed at {@code index}, by this attempt or an earlier one. */
+  record Written(long index, byte[] result) implements Outcome {}
 
   /** Another command was executed under the same client id and sequence. */
   record SequenceReused() implements Outcome {}

@@ -44,11 +44,14 @@ public sealed interface Request {
     }
   }
 
+  /** A request that is neither a read nor a write, and is not batched. */
+  sealed interface Control extends Request {}
+
   /** Gives {@link Outcome.ClientIdIssued}. */
-  record IssueClientId() implements Request {}
+  record IssueClientId() implements Control {}
 
   /** An operator's request. The leader executes it, unless it concerns a {@link Recover}. */
-  sealed interface Administration extends Request {}
+  sealed interface Administration extends Control {}
 
   /**
    * Changes the cluster, and gives {@link Outcome.Completed}. A gateway executes it as a {@link

@@ -1,15 +1,16 @@
 package io.sunlog.core.tuning;
 
-import io.sunlog.core.clock.CallerTime;
 import io.sunlog.core.host.ReplicaContext;
 import io.sunlog.core.host.Timeouts;
-import io.sunlog.core.log.Payload;
+import io.sunlog.core.log.CommandBatch;
+import io.sunlog.core.log.CommandCursor;
 import io.sunlog.core.metrics.RequestLatencies;
-import io.sunlog.core.request.Outcome;
-import io.sunlog.core.request.Request;
 import java.util.BitSet;
 
-/** Measures one gateway's {@link GatewayLoad}. Demand is counted as it arrives. */
+/**
+ * Measures one gateway's {@link GatewayLoad}. Any thread may call the synchronized methods, which
+ * count demand as it arrives.
+ */
 public final class LoadMeter {
   private static final long CLIENT_WINDOW = 1000 * Timeouts.MILLISECOND;
 
@@ -33,54 +34,64 @@ public final class LoadMeter {
   private long regionalReadCount;
   private long waitingRegionalReadCount;
   private long tokenReadCount;
+  private boolean lastReadHadToken;
 
   public LoadMeter(ReplicaContext context) {
     this.context = context;
     sinceWindowStart = context.startStopwatch();
   }
 
-  public void recordArrival(Request request) {
-    if (request instanceof Request.Read read) {
-      readCount++;
-      CallerTime callerTime = read.callerTime();
-      tokenReadCount += callerTime != null && callerTime.isUsableBy(context.getBootId()) ? 1 : 0;
-    } else if (request instanceof Request.Write(Payload.ClientCommand command)) {
-      writeCount++;
-      clientBitmap.set((int) command.clientId().randomBits() & (CLIENT_BITMAP_BITS - 1));
+  public synchronized void recordReads(int count, boolean hasToken) {
+    readCount += count;
+    tokenReadCount += hasToken ? count : 0;
+    lastReadHadToken = hasToken;
+  }
+
+  public synchronized void recordWrites(CommandBatch commands) {
+    writeCount += commands.getCommandCount();
+    for (CommandCursor cursor = commands.openCursor(); cursor.moveToNext(); ) {
+      clientBitmap.set((int) cursor.getRandomBits() & (CLIENT_BITMAP_BITS - 1));
     }
   }
 
-  public void recordAnswer(Request request, Outcome outcome, long latencyNanos) {
-    if (outcome instanceof Outcome.Written) {
-      latencies.recordWrite(latencyNanos);
-      answeredWriteCount++;
-      writeLatencySumMicros += latencyNanos / 1000;
-    } else if (outcome instanceof Outcome.Answered answer && request instanceof Request.Read) {
-      latencies.recordRead(answer.strategy(), latencyNanos);
-      answeredReadCount++;
-      readLatencySumMicros += latencyNanos / 1000;
-    }
+  /** Counts refused requests as demand. Their tokens were not parsed, so those are estimated. */
+  public synchronized void recordRefusals(int refusedReadCount, int refusedWriteCount) {
+    recordReads(refusedReadCount, lastReadHadToken);
+    writeCount += refusedWriteCount;
+    refusedCount += refusedReadCount + refusedWriteCount;
   }
 
-  public void recordRefusal() {
-    refusedCount++;
+  public synchronized long getRefusedCount() {
+    return refusedCount;
   }
 
-  public void recordConflictTest(boolean conflicting) {
-    quorumReadCount++;
-    conflictingReadCount += conflicting ? 1 : 0;
+  public void recordAnsweredWrites(int count, long latencyNanos) {
+    latencies.recordWrites(count, latencyNanos);
+    answeredWriteCount += count;
+    writeLatencySumMicros += count * (latencyNanos / 1000);
+  }
+
+  public void recordAnsweredReads(int count, ReadStrategy strategy, long latencyNanos) {
+    latencies.recordReads(count, strategy, latencyNanos);
+    answeredReadCount += count;
+    readLatencySumMicros += count * (latencyNanos / 1000);
+  }
+
+  public void recordConflictTests(int count, int conflictCount) {
+    quorumReadCount += count;
+    conflictingReadCount += conflictCount;
   }
 
   public RequestLatencies.Sample sampleLatencies() {
     return latencies.takeSample();
   }
 
-  public void recordRegionalRead(boolean waiting) {
-    regionalReadCount++;
-    waitingRegionalReadCount += waiting ? 1 : 0;
+  public void recordRegionalReads(int count, int conflictCount) {
+    regionalReadCount += count;
+    waitingRegionalReadCount += conflictCount;
   }
 
-  public GatewayLoad sampleLoad() {
+  public synchronized GatewayLoad sampleLoad() {
     if (sinceWindowStart.restartIfElapsed(CLIENT_WINDOW)) {
       double clearShare =
           Math.max(CLIENT_BITMAP_BITS - clientBitmap.cardinality(), 1)

@@ -1,9 +1,10 @@
 package io.sunlog.core.tuning;
 
 import io.sunlog.core.apply.Applier;
-import io.sunlog.core.clock.CallerTime;
 import io.sunlog.core.host.ReplicaContext;
-import io.sunlog.core.request.Request;
+import io.sunlog.core.log.CommandBatch;
+import io.sunlog.core.log.CommandCursor;
+import io.sunlog.core.request.QueryBatch;
 import io.sunlog.statemachine.StateMachine;
 import org.agrona.collections.IntArrayList;
 import org.agrona.collections.Long2LongHashMap;
@@ -12,36 +13,43 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Counts a gateway's arrivals for each scope, and reports them to the leader. It omits the reads
- * that may not use a lease, as no grant would serve them.
+ * that may not use a lease, as no grant would serve them. Any thread may record arrivals.
  */
 public final class ScopeMeter {
   private static final long NO_SLOT = -1;
 
-  private final long bootId;
   private final Applier applier;
   private final ReplicaContext.Stopwatch sinceReport;
   private final Long2LongHashMap slotsByScope = new Long2LongHashMap(NO_SLOT);
   private final LongArrayList scopes = new LongArrayList();
   private final IntArrayList readCounts = new IntArrayList();
   private final IntArrayList writeCounts = new IntArrayList();
+  private TuningPolicy policy;
 
   public ScopeMeter(ReplicaContext context, Applier applier) {
-    bootId = context.getBootId();
+    policy = applier.getPolicy();
     this.applier = applier;
     sinceReport = context.startStopwatch();
   }
 
-  public void recordArrival(Request request) {
-    if (!applier.getPolicy().allowsStrategy(ReadStrategy.REGIONAL)) {
-      return;
+  public synchronized void recordReads(QueryBatch queries, boolean hasToken) {
+    if (policy.allowsStrategy(ReadStrategy.REGIONAL)
+        && (hasToken || policy.leaseMode() == LeaseMode.ALWAYS)) {
+      for (int slot = 0; slot < queries.getScopeCount(); slot++) {
+        addCount(readCounts, queries.getScope(slot), queries.getQueryCount(slot));
+      }
     }
+  }
 
-    long scope =
-        switch (request) {
-          case Request.Read read when mayUseLease(read) -> applier.getQueryScope(read.query());
-          case Request.Write write -> applier.getCommandScope(write.command().command());
-          default -> StateMachine.GLOBAL_SCOPE;
-        };
+  public synchronized void recordWrites(CommandBatch commands) {
+    if (policy.allowsStrategy(ReadStrategy.REGIONAL)) {
+      for (CommandCursor cursor = commands.openCursor(); cursor.moveToNext(); ) {
+        addCount(writeCounts, cursor.getScope(), 1);
+      }
+    }
+  }
+
+  private void addCount(IntArrayList counts, long scope, int count) {
     if (scope == StateMachine.GLOBAL_SCOPE) {
       return;
     }
@@ -56,18 +64,12 @@ public final class ScopeMeter {
       readCounts.addInt(0);
       writeCounts.addInt(0);
     }
-    IntArrayList counts = request instanceof Request.Read ? readCounts : writeCounts;
-    counts.setInt(slot, counts.getInt(slot) + 1);
-  }
-
-  private boolean mayUseLease(Request.Read read) {
-    CallerTime callerTime = read.callerTime();
-    return applier.getPolicy().leaseMode() == LeaseMode.ALWAYS
-        || (callerTime != null && callerTime.isUsableBy(bootId));
+    counts.setInt(slot, counts.getInt(slot) + count);
   }
 
   /** Returns the arrivals since the last report, or null if there are none or it is too early. */
-  public @Nullable ScopeDemand takeDemandIfDue() {
+  public synchronized @Nullable ScopeDemand takeDemandIfDue() {
+    policy = applier.getPolicy();
     if (!sinceReport.restartIfElapsed(ScopeDemand.INTERVAL_NANOS) || scopes.isEmpty()) {
       return null;
     }

@@ -2,11 +2,10 @@ package io.sunlog.core.tuning;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.apply.ApplierFixture;
-import io.sunlog.core.apply.EchoStateMachine;
 import io.sunlog.core.clock.CallerTime;
 import io.sunlog.core.clock.ClockReading;
 import io.sunlog.core.clock.ClockToken;
+import io.sunlog.core.gateway.ChannelFixture;
 import io.sunlog.core.request.Request;
 import org.junit.jupiter.api.Test;
 
@@ -15,19 +14,18 @@ class ScopeMeterTest {
 
   @Test
   void countsOnlyTheReadsThatMayUseALease() {
-    ApplierFixture fixture = ApplierFixture.createFixture(new EchoStateMachine());
-    var meter = new ScopeMeter(fixture.context(), fixture.applier());
-    var ownToken = new ClockToken(fixture.context().getBootId(), 0);
+    ChannelFixture fixture = new ChannelFixture();
+    var ownToken = new ClockToken(fixture.context.getBootId(), 0);
     var foreignToken = new ClockToken(ownToken.bootId() + 1, 0);
 
-    meter.recordArrival(new Request.Read(QUERY, new CallerTime(ownToken, 1)));
-    meter.recordArrival(new Request.Read(QUERY));
-    meter.recordArrival(new Request.Read(QUERY, new CallerTime(foreignToken, 1)));
-    meter.recordArrival(new Request.Read(QUERY, new CallerTime(ownToken, Long.MAX_VALUE)));
-    fixture
-        .context()
-        .advanceClocks(new ClockReading(ScopeDemand.INTERVAL_NANOS, ScopeDemand.INTERVAL_NANOS));
+    fixture.addRequest(new Request.Read(QUERY, new CallerTime(ownToken, 1)));
+    fixture.addRequest(new Request.Read(QUERY));
+    fixture.addRequest(new Request.Read(QUERY, new CallerTime(foreignToken, 1)));
+    fixture.addRequest(new Request.Read(QUERY, new CallerTime(ownToken, Long.MAX_VALUE)));
+    fixture.channel.flushBatches();
+    fixture.context.advanceClocks(
+        new ClockReading(ScopeDemand.INTERVAL_NANOS, ScopeDemand.INTERVAL_NANOS));
 
-    assertThat(meter.takeDemandIfDue().readCounts()).containsExactly(1);
+    assertThat(fixture.scopeMeter.takeDemandIfDue().readCounts()).containsExactly(1);
   }
 }

@@ -91,6 +91,7 @@ final class MessageDecoder {
           new Message.Release(readTerm(), LeaseCodec.readGrantIndexes(reader));
       case MessageTags.READ_PROBE -> readReadProbe();
       case MessageTags.PROBE_REPLY -> readProbeReply();
+      case MessageTags.PROXY_BATCH -> ProxyBatchCodec.readMessage(reader, replicaCount);
       case MessageTags.PROXY_REQUEST ->
           new Message.ProxyRequest(
               reader.readVarLong("requestId"), RequestCodec.readRequest(reader, replicaCount));

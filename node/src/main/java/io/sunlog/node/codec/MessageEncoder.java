@@ -75,6 +75,7 @@ final class MessageEncoder {
         writer.writeVarLong(state.term());
         writer.writeBytes(state.state());
       }
+      case Message.ProxyBatchMessage batch -> ProxyBatchCodec.writeMessage(batch, writer);
       case Message.ProxyRequest request -> {
         writer.writeByte(MessageTags.PROXY_REQUEST);
         writer.writeVarLong(request.requestId());

@@ -29,6 +29,7 @@ final class MessageTags {
   static final int LOG_CHUNK_REQUEST = 38;
   static final int LOG_CHUNK = 39;
   static final int FEED = 40;
+  static final int PROXY_BATCH = 60;
   static final int REGIONAL_REPLY = 70;
 
   private MessageTags() {}

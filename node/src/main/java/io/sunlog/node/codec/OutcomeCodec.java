@@ -27,7 +27,6 @@ final class OutcomeCodec {
         writer.writeByte(WRITTEN);
         writer.writeVarLong(written.index());
         writer.writeBytes(written.result());
-        writer.writeVarLong(written.ageMillis());
       }
       case Outcome.SequenceReused _ -> writer.writeByte(SEQUENCE_REUSED);
       case Outcome.SessionExpired _ -> writer.writeByte(SESSION_EXPIRED);
@@ -66,10 +65,7 @@ final class OutcomeCodec {
     int tag = reader.readByte("outcome tag");
     return switch (tag) {
       case WRITTEN ->
-          new Outcome.Written(
-              reader.readNonNegativeLong("index"),
-              reader.readBytes("result"),
-              reader.readNonNegativeLong("ageMillis"));
+          new Outcome.Written(reader.readNonNegativeLong("index"), reader.readBytes("result"));
       case SEQUENCE_REUSED -> new Outcome.SequenceReused();
       case SESSION_EXPIRED -> new Outcome.SessionExpired();
       case ANSWERED ->

@@ -1,9 +1,7 @@
 package io.sunlog.node.codec;
 
-import static io.sunlog.core.log.Payload.ClientCommand.MAX_COMMAND_BYTES;
 
 import io.sunlog.core.log.ClientId;
-import io.sunlog.core.log.Payload;
 import io.sunlog.core.log.Ticket;
 import io.sunlog.core.request.Request;
 import io.sunlog.core.tuning.TuningPolicy;
@@ -13,9 +11,6 @@ import java.util.Map;
 /** Encodes a proxied {@link Request} as a tag followed by its record components. */
 final class RequestCodec {
 
-  private static final int WRITE = 1;
-  private static final int READ = 2;
-  private static final int READ_BARRIER = 3;
   private static final int ISSUE_CLIENT_ID = 4;
   private static final int MOVE_LEADER = 5;
   private static final int CHANGE_POLICY = 6;
@@ -28,17 +23,8 @@ final class RequestCodec {
 
   private RequestCodec() {}
 
-  static void writeRequest(Request request, WireWriter writer) {
+  static void writeRequest(Request.Control request, WireWriter writer) {
     switch (request) {
-      case Request.Write write -> {
-        writer.writeByte(WRITE);
-        writeCommand(write.command(), writer);
-      }
-      case Request.Read read -> {
-        writer.writeByte(READ);
-        writer.writeBytes(read.query());
-      }
-      case Request.ReadBarrier _ -> writer.writeByte(READ_BARRIER);
       case Request.IssueClientId _ -> writer.writeByte(ISSUE_CLIENT_ID);
       case Request.MoveLeader move -> {
         writer.writeByte(MOVE_LEADER);
@@ -82,12 +68,9 @@ final class RequestCodec {
     }
   }
 
-  static Request readRequest(WireReader reader, int replicaCount) {
+  static Request.Control readRequest(WireReader reader, int replicaCount) {
     int tag = reader.readByte("request tag");
     return switch (tag) {
-      case WRITE -> new Request.Write(readCommand(reader));
-      case READ -> new Request.Read(reader.readBytes("query"));
-      case READ_BARRIER -> new Request.ReadBarrier();
       case ISSUE_CLIENT_ID -> new Request.IssueClientId();
       case EXPLAIN_PLAN -> new Request.ExplainPlan();
       case PREPARE_CHANGE ->
@@ -135,22 +118,6 @@ final class RequestCodec {
         reader.readVarLong("ticket.term"),
         reader.readVarLong("ticket.logTimeMillis"),
         reader.readFixedLong("ticket.randomBits"));
-  }
-
-  static void writeCommand(Payload.ClientCommand command, WireWriter writer) {
-    writeClientId(command.clientId(), writer);
-    writer.writeVarLong(command.sequence());
-    writer.writeVarLong(command.firstUnansweredSequence());
-    writer.writeBytes(command.command());
-  }
-
-  /** Accepts any id and sequence: clients choose them, and must not be able to break a link. */
-  static Payload.ClientCommand readCommand(WireReader reader) {
-    return new Payload.ClientCommand(
-        readClientId(reader),
-        reader.readVarLong("sequence"),
-        reader.readVarLong("firstUnansweredSequence"),
-        reader.readBytes("command", MAX_COMMAND_BYTES));
   }
 
   static void writeClientId(ClientId clientId, WireWriter writer) {

@@ -17,6 +17,8 @@ import io.sunlog.core.host.ProtocolEvent;
 import io.sunlog.core.host.ReplicaStatus;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.request.Outcome;
+import io.sunlog.core.request.Request;
+import io.sunlog.core.request.RequestSubmitter;
 import io.sunlog.node.metrics.NodeCounters;
 import io.sunlog.node.transport.Sockets;
 import io.sunlog.node.transport.Transport;
@@ -24,10 +26,9 @@ import io.sunlog.node.transport.TransportListener;
 import io.sunlog.node.transport.TransportOptions;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -41,10 +42,9 @@ import org.slf4j.event.Level;
  * The one thread that owns the {@link Replica} and the sockets to its peers, so that a message goes
  * from socket to replica to socket without a hand-off.
  *
- * <p>An iteration reads the sockets, the disk's completions and a bounded number of requests. It
- * then flushes the replica once, writes each socket once, and delivers the outcomes. Batches
- * therefore grow with the load. The replica gets a clock reading from after each input was
- * dequeued.
+ * <p>An iteration reads the sockets, the disk's completions and a bounded number of batches. It
+ * then flushes the replica once, and writes each socket once. Batches therefore grow with the load.
+ * The replica gets a clock reading from after each input was dequeued.
  */
 public final class ProtocolLoop {
   private static final long TICK_NANOS = Duration.ofMillis(10).toNanos();
@@ -58,16 +58,16 @@ public final class ProtocolLoop {
   /** For this long, it is no warning that the peers of a new replica do not run yet. */
   private static final long FIRST_START_NANOS = Duration.ofSeconds(60).toNanos();
 
-  private static final int MAX_REQUESTS_PER_ITERATION = 1024;
+  private static final int MAX_SUBMISSIONS_PER_ITERATION = 1024;
 
   private final long startNanos = ProtocolClock.readNanos();
   private final BackgroundLogger logger;
   private final NodeCounters counters = new NodeCounters();
   private final Consumer<DiskRequest> diskRequestSink;
   private final FeedAccess feedAccess;
-  private final RequestIntake intake;
-  private final RequestQueue requests;
-  private final PendingRequests pendingRequests = new PendingRequests(this::deliverOutcome);
+  private final SubmissionQueue submissions = new SubmissionQueue();
+  private final QueueingHost.Ports channelPorts;
+  private final SharedChannel sharedChannel;
   private final Queue<DiskEvent> diskEvents = new ConcurrentLinkedQueue<>();
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
   private final AtomicBoolean callbackFailureLogged = new AtomicBoolean();
@@ -101,23 +101,13 @@ public final class ProtocolLoop {
     this.logger = logger;
     this.diskRequestSink = diskRequestSink;
     this.feedAccess = feedAccess;
-    this.intake =
-        new RequestIntake(
-            options.replica().membership().getReplicaCount(),
-            this::submitBatch,
-            this::deliverOutcome);
-    this.requests =
-        new RequestQueue(
-            limits.maxPendingRequests(),
-            limits.maxBacklogBytes(),
-            ProtocolClock::readNanos,
-            this::deliverOutcome);
+
     this.eventLoop =
         new ManualIoEventLoop(null, Sockets.createIoHandlerFactory()) {
           // Netty asks this after it has announced its sleep, so no wake-up is lost.
           @Override
           protected boolean canBlock() {
-            return !stopping && !flushRequested && diskEvents.isEmpty() && requests.isEmpty();
+            return !stopping && !flushRequested && diskEvents.isEmpty() && !hasRequestWork();
           }
         };
     this.executionThread = new ExecutionThread(limits.busyExecutionPercent(), this::requestFlush);
@@ -130,6 +120,14 @@ public final class ProtocolLoop {
       closeSockets();
       throw e;
     }
+    channelPorts =
+        new QueueingHost.Ports(
+            replica::openChannel,
+            submissions,
+            eventLoop::wakeup,
+            counters,
+            this::logCallbackFailure);
+    sharedChannel = new SharedChannel(channelPorts);
     this.bootId = options.replica().bootId();
     this.status = replica.getStatus();
     this.replicaTime = replica.getTime();
@@ -154,21 +152,23 @@ public final class ProtocolLoop {
   /** Closes the sockets and answers every pending request. */
   public void close() {
     stopping = true;
-    requests.close();
-    pendingRequests.close();
+    submissions.close();
+    replica.abortRequests(SubmissionQueue.STOPPED);
+    sharedChannel.close();
     feedAccess.close();
     closeSockets();
     executionThread.close();
+    // That thread may have claimed results just before the abort.
+    sharedChannel.deliverResults();
   }
 
-  public RequestIntake getIntake() {
-    return intake;
+  /** Queues {@code request}. Any thread may call it. */
+  public void submitRequest(Request request, Consumer<Outcome> callback) {
+    sharedChannel.submitRequest(request, callback);
   }
 
-  private void submitBatch(RequestBatch batch) {
-    requests.offerBatch(batch);
-    // Only the first call after the thread has gone to sleep makes a system call.
-    eventLoop.wakeup();
+  public RequestSubmitter createSubmitter(Executor clientLoop) {
+    return new EventLoopChannel(channelPorts, clientLoop);
   }
 
   /** Queues {@code event}. Any thread may call it. */
@@ -243,7 +243,7 @@ public final class ProtocolLoop {
       eventLoop.runNow();
     }
     drainDiskEvents();
-    requests.drainRequests(MAX_REQUESTS_PER_ITERATION, this::passBatchToReplica);
+    drainSubmissions();
     long nowNanos = ProtocolClock.readNanos();
     if (nowNanos - lastFlushNanos > PAUSE_NANOS) {
       readInputAfterPause();
@@ -269,11 +269,15 @@ public final class ProtocolLoop {
         nowNanos + Math.min(replica.flush(now), nextTickNanos + TICK_SLACK_NANOS - nowNanos);
     lastFlushNanos = nowNanos;
     transport.writeQueuedMessages();
-    if (statusDue || pendingRequests.needsCurrentStatus()) {
+    // Callbacks run last, so that they delay no message and see the new status.
+    boolean deliveryDue = sharedChannel.isDeliveryDue();
+    if (statusDue || deliveryDue) {
       statusDue = false;
       status = replica.getStatus();
     }
-    pendingRequests.deliverOutcomes();
+    if (deliveryDue) {
+      sharedChannel.deliverResults();
+    }
   }
 
   /** Shows the replica what arrived during a pause, before its timeouts see the elapsed time. */
@@ -293,27 +297,26 @@ public final class ProtocolLoop {
     }
   }
 
-  private void passBatchToReplica(RequestBatch batch, long nowNanos) {
-    ClockReading now = new ClockReading(nowNanos, ProtocolClock.readRawNanos());
-    batch.prefetchRequests();
-    // All are tracked first, so that they are answered even if the replica fails on one.
-    List<Consumer<Outcome>> callbacks = new ArrayList<>(batch.getRequestCount());
-    for (Consumer<Outcome> callback : batch.getCallbacks()) {
-      callbacks.add(pendingRequests.trackRequest(callback, batch.getCallbackExecutor()));
+  private boolean hasRequestWork() {
+    return !submissions.isEmpty() || sharedChannel.isFlushDue() || sharedChannel.isDeliveryDue();
+  }
+
+  private void drainSubmissions() {
+    if (sharedChannel.isFlushDue()) {
+      sharedChannel.flushBatches();
     }
-    for (int index = 0; index < callbacks.size() && !stopping; index++) {
-      replica.submitRequest(batch.getRequest(index), callbacks.get(index), now);
+    if (!stopping) {
+      submissions.drainSubmissions(
+          MAX_SUBMISSIONS_PER_ITERATION,
+          batch -> replica.submitBatch(batch, ProtocolClock.readClocks()),
+          (request, callback) ->
+              replica.submitControlRequest(request, callback, ProtocolClock.readClocks()));
     }
   }
 
-  private void deliverOutcome(Consumer<Outcome> callback, Outcome outcome) {
-    counters.recordOutcome(outcome);
-    try {
-      callback.accept(outcome);
-    } catch (RuntimeException e) {
-      if (!callbackFailureLogged.getAndSet(true)) {
-        logger.logFailure("a request's callback failed; further such failures are not logged", e);
-      }
+  private void logCallbackFailure(RuntimeException cause) {
+    if (!callbackFailureLogged.getAndSet(true)) {
+      logger.logFailure("a request's callback failed; further such failures are not logged", cause);
     }
   }
 

@@ -43,7 +43,7 @@ final class MessageCodecTest {
 
     assertThat(generatedTypes)
         .containsExactlyInAnyOrderElementsOf(
-            Stream.<Class<?>>of(Message.class, Request.class, Outcome.class)
+            Stream.<Class<?>>of(Message.class, Request.Control.class, Outcome.class)
                 .flatMap(MessageCodecTest::listConcreteTypes)
                 .toList());
   }

@@ -106,6 +106,21 @@ final class MessageGenerator {
             List.of(
                 new Outcome.Answered(
                     nextCount(), ReadStrategy.REGIONAL, nextCount(), nextBytes()))),
+        new Message.ProxyCommands(
+            nextCount(),
+            CommandBatch.of(BatchOrigin.NONE, nextCommand(), random.nextLong()),
+            random.nextLong()),
+        new Message.ProxyQueries(
+            nextCount(),
+            List.of(
+                new Message.ProxyQueries.Query(nextBytes(), random.nextLong()),
+                new Message.ProxyQueries.Query(null, 0))),
+        new Message.ProxyResults(
+            random.nextLong(),
+            nextCount(),
+            generateOutcomes().stream()
+                .map(outcome -> new Message.ProxyResults.Result(random.nextInt(1024), outcome))
+                .toList()),
         new Message.ReleaseRequest(nextCount(), nextIndexes()),
         new Message.Release(nextCount(), nextIndexes()),
         new Message.ReadProbe(
@@ -139,11 +154,8 @@ final class MessageGenerator {
         new Message.SnapshotChunk(nextSnapshot(), nextCount(), nextBytes()));
   }
 
-  private List<Request> generateRequests() {
+  private List<Request.Control> generateRequests() {
     return List.of(
-        new Request.Write(nextCommand()),
-        new Request.Read(nextBytes()),
-        new Request.ReadBarrier(),
         new Request.IssueClientId(),
         new Request.MoveLeader(nextReplica()),
         new Request.ChangePolicy(nextElement(TuningPolicy.Setting.values()), random.nextInt()),
@@ -157,7 +169,7 @@ final class MessageGenerator {
 
   private List<Outcome> generateOutcomes() {
     return List.of(
-        new Outcome.Written(nextCount(), nextBytes(), nextCount()),
+        new Outcome.Written(nextCount(), nextBytes()),
         new Outcome.SequenceReused(),
         new Outcome.SessionExpired(),
         new Outcome.Answered(

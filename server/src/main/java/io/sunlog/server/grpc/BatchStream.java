@@ -3,14 +3,14 @@ package io.sunlog.server.grpc;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
-import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.RequestBatch;
 import io.sunlog.api.v1.Response;
 import io.sunlog.api.v1.ResponseBatch;
-import io.sunlog.server.service.ReplyQueue;
-import io.sunlog.server.service.RequestExecutor;
+import io.sunlog.server.service.ResponseQueue;
+import io.sunlog.server.service.ResponseSink;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
@@ -21,9 +21,9 @@ final class BatchStream implements StreamObserver<RequestBatch> {
   private static final int MAX_IN_FLIGHT = 32_768;
   private static final int TARGET_BATCH_BYTES = 256 << 10;
 
-  private final Function<RequestBatch, RequestExecutor> executorFactory;
+  private final Consumer<RequestBatch> executor;
   private final ServerCallStreamObserver<ResponseBatch> call;
-  private final ReplyQueue replies;
+  private final ResponseQueue responses;
   private final Executor eventLoop;
   private final Set<BatchStream> openStreams;
   private int inFlightCount;
@@ -34,15 +34,16 @@ final class BatchStream implements StreamObserver<RequestBatch> {
 
   /** The stream is in the thread-safe set {@code openStreams} until it has ended. */
   BatchStream(
-      Function<RequestBatch, RequestExecutor> executorFactory,
+      Function<ResponseSink, Consumer<RequestBatch>> executorFactory,
       ServerCallStreamObserver<ResponseBatch> call,
       Executor eventLoop,
       Set<BatchStream> openStreams) {
     this.eventLoop = eventLoop;
     this.openStreams = openStreams;
-    this.executorFactory = executorFactory;
+
     this.call = call;
-    replies = new ReplyQueue(eventLoop, this::sendResponses);
+    responses = new ResponseQueue(eventLoop, this::sendResponses);
+    executor = executorFactory.apply(responses);
     call.disableAutoRequest();
     call.setOnReadyHandler(this::sendResponses);
     call.setOnCancelHandler(this::markClosed);
@@ -68,11 +69,7 @@ final class BatchStream implements StreamObserver<RequestBatch> {
     }
     batchRequested = false;
     inFlightCount += batch.getRequestsCount();
-    RequestExecutor executor = executorFactory.apply(batch);
-    for (Request request : batch.getRequestsList()) {
-      long requestId = request.getRequestId();
-      executor.executeRequest(request, reply -> replies.addReply(requestId, reply));
-    }
+    executor.accept(batch);
     requestBatch();
   }
 
@@ -115,7 +112,7 @@ final class BatchStream implements StreamObserver<RequestBatch> {
     ResponseBatch.Builder batch = ResponseBatch.newBuilder();
     int byteCount = 0;
     while (byteCount < TARGET_BATCH_BYTES) {
-      Response response = replies.pollResponse();
+      Response response = responses.pollResponse();
       if (response == null) {
         break;
       }

@@ -19,14 +19,12 @@ import io.sunlog.server.network.ClientNetwork;
 import io.sunlog.server.security.Caller;
 import io.sunlog.server.security.Role;
 import io.sunlog.server.service.FeedService;
-import io.sunlog.server.service.RequestExecutor;
+import io.sunlog.server.service.RequestHandler;
 import io.sunlog.server.service.RequestService;
+import io.sunlog.server.service.ResponseSink;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the {@code Sunlog} service. Each unary method runs as the matching {@link Request}. */
@@ -51,7 +49,7 @@ final class SunlogService implements BindableService {
         ServerCalls.asyncBidiStreamingCall(
             call ->
                 new BatchStream(
-                    createExecutorFactory(),
+                    this::createBatchExecutor,
                     (ServerCallStreamObserver<ResponseBatch>) call,
                     network.getCurrentEventLoop(),
                     openStreams)));
@@ -72,13 +70,10 @@ final class SunlogService implements BindableService {
     openStreams.forEach(BatchStream::startDrain);
   }
 
-  private RequestExecutor createExecutor() {
-    return AuthenticationInterceptor.getCaller().restrictExecutor(service::executeRequest);
-  }
-
-  private Function<RequestBatch, RequestExecutor> createExecutorFactory() {
+  private Consumer<RequestBatch> createBatchExecutor(ResponseSink sink) {
     Caller caller = AuthenticationInterceptor.getCaller();
-    return batch -> caller.restrictExecutor(service.createBatchExecutor(batch));
+    RequestHandler handler = service.createHandler(sink);
+    return batch -> handler.executeBatch(caller, batch);
   }
 
   private void streamLog(ReadLogRequest request, StreamObserver<Response> call) {
@@ -133,20 +128,11 @@ final class SunlogService implements BindableService {
   private void executeUnaryCall(Request request, StreamObserver<Response> call) {
     // With a handler set, a response to a cancelled call is dropped instead of throwing.
     ((ServerCallStreamObserver<Response>) call).setOnCancelHandler(() -> {});
-    Executor eventLoop = network.getCurrentEventLoop();
-    createExecutor()
-        .executeRequest(
-            request,
-            reply -> {
-              try {
-                eventLoop.execute(
-                    () -> {
-                      call.onNext(reply.builder().get().build());
-                      call.onCompleted();
-                    });
-              } catch (RejectedExecutionException stopped) {
-                // The server is stopping and has closed the connection.
-              }
-            });
+    ResponseSink sink =
+        response -> {
+          call.onNext(response);
+          call.onCompleted();
+        };
+    service.createHandler(sink).executeRequest(AuthenticationInterceptor.getCaller(), request, 0);
   }
 }

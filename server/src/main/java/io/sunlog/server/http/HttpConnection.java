@@ -23,8 +23,9 @@ import io.sunlog.api.v1.Response;
 import io.sunlog.inventory.Limits;
 import io.sunlog.server.network.ConnectionLimiter;
 import io.sunlog.server.security.Caller;
-import io.sunlog.server.service.ReplyQueue;
+import io.sunlog.server.service.RequestHandler;
 import io.sunlog.server.service.RequestService;
+import io.sunlog.server.service.ResponseQueue;
 import io.sunlog.server.translation.InvalidRequestException;
 import io.sunlog.server.translation.Responses;
 import java.io.ByteArrayOutputStream;
@@ -50,7 +51,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private static final int MAX_IN_FLIGHT = 128;
   private static final byte[] EMPTY_BODY = {};
 
-  private final RequestService service;
+  private final RequestHandler handler;
   private final Map<String, HttpResource> resources;
   private final HttpAccessControl accessControl;
   private final Channel channel;
@@ -59,7 +60,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   /** Why API requests are refused, on a connection beyond the cap. */
   private final @Nullable String capRefusal;
 
-  private final ReplyQueue replies;
+  private final ResponseQueue responses;
 
   /** The unanswered requests, oldest first. The first {@code startedCount} have been started. */
   private final List<Exchange> exchanges = new ArrayList<>();
@@ -117,10 +118,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             ? limiter.describeRefusal()
             : null;
     this.accessControl = accessControl;
-    this.service = service;
+
     this.resources = resources;
     this.channel = channel;
-    replies = new ReplyQueue(channel.eventLoop(), this::advanceExchanges);
+    responses = new ResponseQueue(channel.eventLoop(), this::advanceExchanges);
+    handler = service.createHandler(responses);
   }
 
   @Override
@@ -238,9 +240,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void advanceExchanges() {
-    for (Response response = replies.pollResponse();
+    for (Response response = responses.pollResponse();
         response != null;
-        response = replies.pollResponse()) {
+        response = responses.pollResponse()) {
       exchanges.get((int) (response.getRequestId() - answeredCount)).response = response;
     }
     boolean written = false;
@@ -301,11 +303,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       } else if (capRefusal != null) {
         exchange.response = Responses.createUnknown(Responses.OVERLOADED, capRefusal).build();
       } else {
-        Objects.requireNonNull(exchange.caller)
-            .restrictExecutor(service::executeRequest)
-            .executeRequest(
-                HttpRoutes.parseRequest(exchange.getMethod(), exchange.url, body),
-                reply -> replies.addReply(requestId, reply));
+        handler.executeRequest(
+            Objects.requireNonNull(exchange.caller),
+            HttpRoutes.parseRequest(exchange.getMethod(), exchange.url, body),
+            requestId);
       }
     } catch (IllegalArgumentException invalid) {
       exchange.response = Responses.createInvalid(invalid).build();

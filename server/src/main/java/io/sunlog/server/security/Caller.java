@@ -4,8 +4,6 @@ import com.google.common.util.concurrent.RateLimiter;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Request.OperationCase;
 import io.sunlog.api.v1.Response;
-import io.sunlog.server.service.Reply;
-import io.sunlog.server.service.RequestExecutor;
 import io.sunlog.server.translation.Responses;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -31,18 +29,6 @@ public final class Caller {
   /** Returns whether the token was removed, or given other permissions, since it was presented. */
   public boolean isRevoked() {
     return revoked;
-  }
-
-  /** Returns an executor that passes to {@code executor} only what this caller may run. */
-  public RequestExecutor restrictExecutor(RequestExecutor executor) {
-    return (request, callback) -> {
-      Response.Builder refusal = admitRequest(request);
-      if (refusal == null) {
-        executor.executeRequest(request, callback);
-      } else {
-        callback.accept(Reply.wrapResponse(refusal));
-      }
-    };
   }
 
   /** Counts one {@link Request} toward the rate, and returns its refusal or null. */
@@ -78,7 +64,8 @@ public final class Caller {
                 grant.role().getName()));
   }
 
-  private Response.@Nullable Builder admitRequest(Request request) {
+  /** Counts {@code request} toward the rate, and returns its refusal or null. */
+  public Response.@Nullable Builder admitRequest(Request request) {
     Response.Builder refusal =
         request.getDeleteEvent().getForce()
             ? requireRole(Role.ADMIN, "delete_event with force")

@@ -3,13 +3,14 @@ package io.sunlog.server.service;
 import io.sunlog.api.ClockFields;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.RequestBatch;
+import io.sunlog.api.v1.Response;
 import io.sunlog.core.clock.CallerTime;
 import io.sunlog.core.clock.ClockToken;
 import io.sunlog.core.host.ReplicaStatus;
 import io.sunlog.core.host.Timeouts;
 import io.sunlog.node.SunlogNode;
 import io.sunlog.server.translation.ClockTokenCodec;
-import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,28 +47,21 @@ final class BatchClock {
         : batchTime;
   }
 
-  /** Like {@link #attachToken}, unless another reply of this batch gets a token. */
-  Consumer<Reply> attachTokenOnce(Consumer<Reply> callback) {
-    return tokenIssued ? callback : attachToken(callback);
+  boolean hasIssuedToken() {
+    return tokenIssued;
   }
 
   /**
-   * Returns a callback that adds a token to its reply. The token has the time of this call: a later
-   * one would deduct the request's latency from the leases of the reads that return it.
+   * Returns a function that adds a token to a response. The token has the time of this call: a
+   * later one would deduct the request's latency from the leases of the reads that return it.
    */
-  Consumer<Reply> attachToken(Consumer<Reply> callback) {
+  UnaryOperator<Response.Builder> issueToken() {
     tokenIssued = true;
     ClockToken token = node.issueClockToken();
-    return reply ->
-        callback.accept(
-            new Reply(
-                reply.byteCount(),
-                () ->
-                    reply
-                        .builder()
-                        .get()
-                        .setClockToken(ClockTokenCodec.formatToken(token))
-                        .setClockMinAgeMs(computeMinAgeMillis(node.getStatus()))));
+    return response ->
+        response
+            .setClockToken(ClockTokenCodec.formatToken(token))
+            .setClockMinAgeMs(computeMinAgeMillis(node.getStatus()));
   }
 
   private static int computeMinAgeMillis(ReplicaStatus status) {

@@ -59,20 +59,15 @@ public final class FeedService implements AutoCloseable {
   }
 
   /** Replies with one page, or throws {@link IllegalArgumentException}. */
-  void readPage(ReadLogRequest request, Consumer<Reply> callback) {
+  void readPage(ReadLogRequest request, Consumer<Response.Builder> callback) {
     ReadLogRequest validated = validateRequest(request);
     try {
-      readThreads.execute(
-          () -> {
-            Response response = reader.readPage(validated);
-            callback.accept(new Reply(response.getSerializedSize(), response::toBuilder));
-          });
+      readThreads.execute(() -> callback.accept(reader.readPage(validated).toBuilder()));
     } catch (RejectedExecutionException full) {
       callback.accept(
-          Reply.wrapResponse(
-              Responses.createUnknown(
-                  Responses.OVERLOADED,
-                  "the replica already serves " + MAX_CONCURRENT_READS + " feed reads")));
+          Responses.createUnknown(
+              Responses.OVERLOADED,
+              "the replica already serves " + MAX_CONCURRENT_READS + " feed reads"));
     }
   }
 

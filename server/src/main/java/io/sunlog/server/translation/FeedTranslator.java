@@ -137,7 +137,7 @@ public final class FeedTranslator {
               .setRequest(
                   CommandTranslator.formatCommand(CommandCodec.decodeCommand(client.command())));
       if (applied != null) {
-        write.setResult(ResultTranslator.formatWriteResult(entry.getIndex(), applied.result(), 0));
+        write.setResult(ResultTranslator.formatResult(entry.getIndex(), applied.result(), 0));
       }
       entry.setWrite(write);
     } else {

@@ -62,18 +62,26 @@ public final class RequestTranslator {
    * barrier or an administrative request.
    */
   public Response.Builder translateOutcome(Request request, Outcome outcome) {
+    if (request instanceof Request.ReadBarrier && outcome instanceof Outcome.Answered answered) {
+      return Responses.createOk()
+          .setIndex(answered.index())
+          .setReadStrategyBytes(STRATEGY_NAMES.get(answered.strategy()));
+    }
+    return translateOutcome(
+        request instanceof Request.Write write ? write.command().sequence() : 0, outcome);
+  }
+
+  /**
+   * Returns the response to a request other than a barrier. {@code sequence} is that of a write.
+   */
+  public Response.Builder translateOutcome(long sequence, Outcome outcome) {
     return switch (outcome) {
       case Outcome.Written written ->
-          ResultTranslator.formatWriteResult(
-              written.index(), written.result(), written.ageMillis());
-      case Outcome.Answered answered -> {
-        Response.Builder response =
-            request instanceof Request.ReadBarrier
-                ? Responses.createOk().setIndex(answered.index())
-                : ResultTranslator.formatReadResult(
-                    answered.index(), answered.result(), answered.logTimeMillis());
-        yield response.setReadStrategyBytes(STRATEGY_NAMES.get(answered.strategy()));
-      }
+          ResultTranslator.formatResult(written.index(), written.result(), 0);
+      case Outcome.Answered answered ->
+          ResultTranslator.formatResult(
+                  answered.index(), answered.result(), answered.logTimeMillis())
+              .setReadStrategyBytes(STRATEGY_NAMES.get(answered.strategy()));
       case Outcome.ClientIdIssued issued ->
           Responses.createOk()
               .setIndex(issued.clientId().issueIndex())
@@ -86,12 +94,12 @@ public final class RequestTranslator {
       case Outcome.SequenceReused _ ->
           Responses.createInvalid(
               Responses.SEQUENCE_REUSED,
-              describeSequence(request) + " of this client_id was used for a different write");
+              "sequence " + sequence + " of this client_id was used for a different write");
       case Outcome.SessionExpired _ ->
           Responses.createUnknown(
               Responses.SESSION_EXPIRED,
-              "the result of "
-                  + describeSequence(request)
+              "the result of sequence "
+                  + sequence
                   + " is no longer kept, and it will never run again; look up the buyer's holds and"
                   + " orders, then take a new client id");
       case Outcome.Unknown unknown ->
@@ -114,11 +122,5 @@ public final class RequestTranslator {
                     "the replica has no contact with a leader; resend the request unchanged");
           };
     };
-  }
-
-  private static String describeSequence(Request request) {
-    return request instanceof Request.Write write
-        ? "sequence " + write.command().sequence()
-        : "the sequence";
   }
 }

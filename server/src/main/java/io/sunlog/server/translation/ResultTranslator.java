@@ -23,28 +23,14 @@ import io.sunlog.inventory.ResultCodec;
 
 /** Converts inventory results to API responses. */
 final class ResultTranslator {
-  /** A result's age is an upper bound, which exceeds 0 by the network's jitter for a new write. */
-  private static final long AGE_TOLERANCE_MILLIS = 250;
 
   private ResultTranslator() {}
 
   /**
-   * Returns the response for a command's result, which is {@code ageMillis} older than the request.
-   */
-  static Response.Builder formatWriteResult(long index, byte[] result, long ageMillis) {
-    return formatResult(index, result, ageMillis > AGE_TOLERANCE_MILLIS ? ageMillis : 0, 0);
-  }
-
-  /**
-   * Returns the response for a query's result, with holds' remaining times at {@code
+   * Returns the response for {@code result}. A query's holds get their remaining times at {@code
    * logTimeMillis}.
    */
-  static Response.Builder formatReadResult(long index, byte[] result, long logTimeMillis) {
-    return formatResult(index, result, 0, logTimeMillis);
-  }
-
-  private static Response.Builder formatResult(
-      long index, byte[] result, long ageMillis, long logTimeMillis) {
+  static Response.Builder formatResult(long index, byte[] result, long logTimeMillis) {
     Response.Builder response = Responses.createOk().setIndex(index);
     return switch (ResultCodec.decodeResult(result)) {
       case Result.Done _ -> response;
@@ -55,8 +41,7 @@ final class ResultTranslator {
               HoldResult.newBuilder()
                   .setHoldId(ReservationIds.HOLD.formatId(held.holdId()))
                   .addAllSeats(CommandTranslator.listSeats(held.seats()))
-                  .setExpiresInS(
-                      (int) Math.max(0, held.expiresInSeconds() - Math.ceilDiv(ageMillis, 1000))));
+                  .setExpiresInS(held.expiresInSeconds()));
       case Result.Sold sold ->
           response.setOrderResult(
               OrderResult.newBuilder()

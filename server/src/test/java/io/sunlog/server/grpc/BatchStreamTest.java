@@ -65,7 +65,7 @@ class BatchStreamTest {
         ServerCalls.asyncBidiStreamingCall(
             responses ->
                 new BatchStream(
-                    _ -> (_, _) -> {},
+                    _ -> _ -> {},
                     (ServerCallStreamObserver<ResponseBatch>) responses,
                     Runnable::run,
                     openStreams));

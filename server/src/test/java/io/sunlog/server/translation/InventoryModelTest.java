@@ -51,7 +51,7 @@ class InventoryModelTest {
         result =
             inventory.executeQuery(QueryCodec.encodeQuery(QueryTranslator.parseQuery(request)));
       }
-      assertThat(ResultTranslator.formatReadResult(0, result, Long.MAX_VALUE).build())
+      assertThat(ResultTranslator.formatResult(0, result, Long.MAX_VALUE).build())
           .as("step %d: %s", step, request)
           .isEqualTo(expected);
       reasons.add(expected.getReason());

@@ -75,15 +75,31 @@ final class Workload {
     ClientSession session = sessions[client];
     if (session == null || choices.drawBoolean(0.02)) {
       requestSession(client);
+    } else if (choices.drawBoolean(0.08)) {
+      sendBurst();
     } else if (choices.drawBoolean(0.4)) {
       sendRead(requests.drawRead());
     } else {
       Request write = session.assignSequence(requests.drawWrite());
-      sendWrite(client, write, 1);
+      sendWrite(client, drawGateway(), write, 1);
       if (choices.drawBoolean(0.01)) {
         // Another body under the same sequence.
-        sendWrite(client, WriteIdentity.readFrom(write).applyTo(requests.drawWrite()), 1);
+        sendWrite(
+            client, drawGateway(), WriteIdentity.readFrom(write).applyTo(requests.drawWrite()), 1);
       }
+    }
+  }
+
+  /** Sends requests of several clients and callers to one gateway, where they share batches. */
+  private void sendBurst() {
+    int gateway = drawGateway();
+    for (int remaining = 2 + choices.drawIndex(5); remaining > 0; remaining--) {
+      int client = choices.drawIndex(sessions.length);
+      ClientSession session = sessions[client];
+      if (session != null) {
+        sendWrite(client, gateway, session.assignSequence(requests.drawWrite()), 1);
+      }
+      cluster.submitRequest(choices.drawElement(callers), gateway, requests.drawRead());
     }
   }
 
@@ -116,8 +132,8 @@ final class Workload {
         });
   }
 
-  private void sendWrite(int client, Request write, int attemptCount) {
-    Call call = cluster.submitRequest(drawGateway(), write);
+  private void sendWrite(int client, int gateway, Request write, int attemptCount) {
+    Call call = cluster.submitRequest(gateway, write);
     call.setCallback(
         () -> {
           if (call.getOutcome() instanceof Outcome.SessionExpired) {
@@ -138,7 +154,7 @@ final class Workload {
           () -> {
             boolean unknown = !call.isDone() || call.getOutcome() instanceof Outcome.Unknown;
             if (!stopped && choices.drawBoolean(unknown ? 0.6 : 0.05)) {
-              sendWrite(client, write, attemptCount + 1);
+              sendWrite(client, drawGateway(), write, attemptCount + 1);
             }
           });
     }

@@ -18,6 +18,7 @@ import io.sunlog.core.log.AppliedEntry;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
+import io.sunlog.node.loop.DirectChannel;
 import io.sunlog.node.storage.FeedPage;
 import io.sunlog.node.storage.Storage;
 import io.sunlog.simulator.invariant.ProcessMonitor;
@@ -61,6 +62,7 @@ final class ReplicaProcess implements Effects {
 
   private Storage storage;
   private Replica replica;
+  private DirectChannel channel;
   private boolean stopped;
   private boolean paused;
   private boolean flushScheduled;
@@ -104,6 +106,7 @@ final class ReplicaProcess implements Effects {
                     this::scheduleAction,
                     this::requestFlush),
             readClocks());
+    channel = openChannel();
     scheduleAction(environment.random.nextLong(options.tickNanos), this::runTick);
     scheduleAction(MAINTENANCE_INTERVAL, this::runMaintenance);
   }
@@ -144,6 +147,7 @@ final class ReplicaProcess implements Effects {
     snapshot.effects.setTarget(this);
     storage = snapshot.storage;
     replica = snapshot.replica;
+    channel = openChannel();
     monitor.observeRevert(snapshot.monitor);
   }
 
@@ -190,19 +194,37 @@ final class ReplicaProcess implements Effects {
           if (environment.isTracing()) {
             environment.traceLine(self, formatValue(request) + " gave " + formatValue(outcome));
           }
+          if (outcome instanceof Outcome.Written written
+              && written.index() > environment.logs.getCommitIndex()) {
+            environment.logs.observeUnpublishedCommit(replica.getStatus());
+          }
           environment.logs.observeOutcome(outcome);
           checkAnswer.accept(outcome);
           callback.accept(outcome);
         };
     runAction(
         () -> {
-          replica.submitRequest(
-              request,
-              outcome ->
-                  environment.scheduler.scheduleAction(0, () -> deliverOutcome.accept(outcome)),
-              readClocks());
-          requestFlush();
+          channel.submitRequest(request, deliverOutcome);
+          if (request instanceof Request.Control) {
+            requestFlush();
+          }
         });
+  }
+
+  /** A batch has the requests of one instant, or of a random part of the flush delay. */
+  private DirectChannel openChannel() {
+    long maxDelayNanos = environment.options.maxFlushDelayNanos;
+    return new DirectChannel(
+        replica,
+        this::readClocks,
+        task ->
+            scheduleAction(
+                maxDelayNanos == 0 ? 0 : environment.random.nextLong(maxDelayNanos),
+                () -> {
+                  task.run();
+                  requestFlush();
+                }),
+        delivery -> environment.scheduler.scheduleAction(0, delivery));
   }
 
   FeedCoverage getFeedCoverage() {

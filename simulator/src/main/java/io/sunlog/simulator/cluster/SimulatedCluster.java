@@ -38,6 +38,8 @@ import org.jspecify.annotations.Nullable;
  * of {@link #getReplica} and {@link #getNetwork}. End a script with {@link #checkHistory}.
  */
 public final class SimulatedCluster {
+  private static final int MAX_FEED_DELAY_MILLIS = 100;
+
   private static final Duration AWAIT_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration TOKEN_POLL_INTERVAL = Duration.ofMillis(100);
 
@@ -304,8 +306,28 @@ public final class SimulatedCluster {
     environment.logs.discardCommitsAfter(index);
   }
 
+  /** A result can reach its client before the protocol thread adds its entry to the feed. */
+  private void waitForAnsweredEntries() {
+    long answeredIndex =
+        history.stream()
+            .map(RecordedCall::call)
+            .filter(call -> call.isDone() && !isLostInRecovery(call))
+            .mapToLong(call -> call.getResponse().getIndex())
+            .max()
+            .orElse(0);
+    for (int waitedMillis = 0;
+        waitedMillis < MAX_FEED_DELAY_MILLIS
+            && answeredIndex > 0
+            && (getAppliedEntries().isEmpty()
+                || getAppliedEntries().getLast().entry().getIndex() < answeredIndex);
+        waitedMillis++) {
+      runFor(Duration.ofMillis(1));
+    }
+  }
+
   /** Checks all recorded calls against the applied entries, and throws at a violation. */
   public CheckResult checkHistory() {
+    waitForAnsweredEntries();
     operators.checkEntries(getAppliedEntries());
     FeedTranslator feed = new FeedTranslator(Environment.CLUSTER_ID, environment.membership);
     CheckResult result =

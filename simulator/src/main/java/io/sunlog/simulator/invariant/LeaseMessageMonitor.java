@@ -48,6 +48,7 @@ final class LeaseMessageMonitor {
       case Message.GrantConfirmation confirmation -> observeConfirmation(confirmation);
       case Message.Propose propose ->
           propose.proposals().forEach(proposal -> grants.observeProposal(self, bootId, proposal));
+      case Message.ProxyResults _ -> coverage.countState(RareState.REQUEST_PROXIED);
       case Message.Release release ->
           grants.observeReleases(self, bootId, release.term(), release.grants());
       case Message.RegionalReply _ -> coverage.countState(RareState.REGIONAL_READ_THROUGH_NEIGHBOR);

@@ -1,5 +1,6 @@
 package io.sunlog.simulator.invariant;
 
+import io.sunlog.core.host.ReplicaStatus;
 import io.sunlog.core.log.AppliedEntry;
 import io.sunlog.core.log.CommandBatch;
 import io.sunlog.core.log.LogEntry;
@@ -107,6 +108,19 @@ public final class LogMonitor {
 
   public boolean isDiscarded(long index) {
     return discardedIndexes.contains(index);
+  }
+
+  /**
+   * Checks a commit whose results the execution thread delivers before any other output shows it.
+   */
+  public void observeUnpublishedCommit(ReplicaStatus status) {
+    for (long term = status.term(); term > 0; term--) {
+      EntryNode node = nodes.get(new LogPosition(term, status.commitIndex()));
+      if (node != null) {
+        observeCommit(node, status.commitIndex(), status.quorums());
+        return;
+      }
+    }
   }
 
   /** Checks an outcome that a client has received. */

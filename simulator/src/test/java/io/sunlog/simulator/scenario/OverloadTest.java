@@ -28,8 +28,8 @@ class OverloadTest extends Scenario {
   private static final Outcome OVERLOADED = new Outcome.Unknown(Outcome.Reason.OVERLOADED);
   private static final int RECORD_BYTES = 100;
 
-  /** Carries about 1,850 entries of {@link #RECORD_BYTES} a second. */
-  private static final int LINK_BYTES_PER_SECOND = 330_000;
+  /** Carries about 1,850 writes of {@link #RECORD_BYTES} a second. */
+  private static final int LINK_BYTES_PER_SECOND = 200_000;
 
   @BeforeEach
   void startClusterWithSlowLinks() {

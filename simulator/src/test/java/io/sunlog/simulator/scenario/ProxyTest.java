@@ -8,7 +8,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.core.message.Message.Propose;
-import io.sunlog.core.message.Message.ProxyRequest;
+import io.sunlog.core.message.Message.ProxyBatchMessage;
 import io.sunlog.core.request.Request.ChangePolicy;
 import io.sunlog.core.request.Request.MoveLeader;
 import io.sunlog.core.tuning.TuningPolicy.Setting;
@@ -30,7 +30,8 @@ class ProxyTest extends Scenario {
   @Test
   void repeatedProxyRequestIsAdmittedOnce() {
     Rule lostProposals = network.dropMessages(hasType(Propose.class));
-    List<Envelope> proxyRequests = recordMessages(hasType(ProxyRequest.class).and(isTo(LONDON_2)));
+    List<Envelope> proxyRequests =
+        recordMessages(hasType(ProxyBatchMessage.class).and(isTo(LONDON_2)));
 
     Call sale = submitOrder(LONDON_1, SEAT);
     pollUntil("two repetitions of the request", () -> proxyRequests.size() == 3);
@@ -69,7 +70,7 @@ class ProxyTest extends Scenario {
     startCluster();
     startLoad(getReplicasExcept(TOKYO_1));
     cluster.runFor(ofSeconds(1));
-    List<Envelope> proxyRequests = recordMessages(hasType(ProxyRequest.class));
+    List<Envelope> proxyRequests = recordMessages(hasType(ProxyBatchMessage.class));
 
     getReplica(TOKYO_1).killProcess();
     awaitElection();

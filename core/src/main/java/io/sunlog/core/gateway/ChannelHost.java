@@ -1,0 +1,34 @@
+package io.sunlog.core.gateway;
+
+import io.sunlog.core.request.Outcome;
+import io.sunlog.core.request.Request;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Connects a {@link RequestChannel} with its own thread and the protocol thread. */
+public interface ChannelHost {
+  /** Arranges a later call of {@link RequestChannel#flushBatches}. */
+  void scheduleFlush();
+
+  /** Arranges a later call of {@link RequestChannel#deliverResults}. Any thread may call it. */
+  void scheduleDelivery();
+
+  /** Passes {@code batch} to the replica, or completes it if the replica has stopped. */
+  void submitBatch(PendingBatch batch);
+
+  /** Passes {@code request} to the replica, or answers it if the replica has stopped. */
+  void submitControlRequest(Request.Control request, Consumer<Outcome> callback);
+
+  /** Returns the {@link ResultSink#getQueryRunner} of the channel's batches. */
+  default @Nullable Consumer<Runnable> getQueryRunner() {
+    return null;
+  }
+
+  /** Counts a request that ended with {@code outcome}. */
+  default void recordUnknownOutcome(Outcome.Unknown outcome) {}
+
+  /** Handles an exception from an {@link OutcomeListener}. */
+  default void handleListenerFailure(RuntimeException failure) {
+    throw failure;
+  }
+}

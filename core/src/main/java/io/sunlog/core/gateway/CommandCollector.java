@@ -1,0 +1,85 @@
+package io.sunlog.core.gateway;
+
+import io.sunlog.core.log.CommandBatch;
+import io.sunlog.core.log.CommandBatchBuilder;
+import io.sunlog.core.log.Payload;
+import io.sunlog.core.request.OutcomeListener;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes a channel's writes into one batch for each route to the log. */
+final class CommandCollector {
+  /** Bounds the linear search for a route's batch. */
+  private static final int MAX_OPEN_BATCH_COUNT = 16;
+
+  private static final class OpenBatch {
+    final long route;
+    final CommandBatchBuilder builder;
+    final Waiters waiters;
+    long maxIssueIndex = Long.MIN_VALUE;
+
+    OpenBatch(long route, CommandBatchBuilder builder, Waiters waiters) {
+      this.route = route;
+      this.builder = builder;
+      this.waiters = waiters;
+    }
+  }
+
+  private final GatewayIntake intake;
+  private final ResultDispatcher dispatcher;
+  private final List<OpenBatch> openBatches = new ArrayList<>();
+
+  /** The reusable builder for each index of {@link #openBatches}. */
+  private final List<CommandBatchBuilder> builders = new ArrayList<>();
+
+  CommandCollector(GatewayIntake intake, ResultDispatcher dispatcher) {
+    this.intake = intake;
+    this.dispatcher = dispatcher;
+  }
+
+  /** Adds {@code command}, or returns false if the open batches must be closed first. */
+  boolean tryAddCommand(
+      Payload.ClientCommand command, long scope, OutcomeListener listener, long requestId) {
+    long issueIndex = command.clientId().issueIndex();
+    // The gateway holds a batch until it has heard of maxIssueIndex, which must delay no other id.
+    OpenBatch batch =
+        findOrOpenBatch(
+            issueIndex > intake.heardCommitIndex ? -issueIndex : intake.getRoute(scope));
+    if (batch == null || !batch.builder.hasCapacityFor(command.command().length)) {
+      return false;
+    }
+    batch.builder.addCommand(command, scope);
+    batch.waiters.addWaiter(listener, requestId, command.sequence());
+    batch.maxIssueIndex = Math.max(batch.maxIssueIndex, issueIndex);
+    return true;
+  }
+
+  void closeBatches(Consumer<PendingBatch> sink) {
+    for (OpenBatch batch : openBatches) {
+      CommandBatch commands = batch.builder.build(intake.createOrigin());
+      intake.loadMeter.recordWrites(commands);
+      intake.scopeMeter.recordWrites(commands);
+      sink.accept(new PendingCommandBatch(commands, batch.maxIssueIndex, batch.waiters));
+    }
+    openBatches.clear();
+  }
+
+  private @Nullable OpenBatch findOrOpenBatch(long route) {
+    for (OpenBatch batch : openBatches) {
+      if (batch.route == route) {
+        return batch;
+      }
+    }
+    if (openBatches.size() == MAX_OPEN_BATCH_COUNT) {
+      return null;
+    }
+    if (builders.size() == openBatches.size()) {
+      builders.add(new CommandBatchBuilder());
+    }
+    openBatches.add(
+        new OpenBatch(route, builders.get(openBatches.size()), new Waiters(dispatcher)));
+    return openBatches.getLast();
+  }
+}

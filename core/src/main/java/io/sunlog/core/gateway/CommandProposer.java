@@ -1,0 +1,122 @@
+package io.sunlog.core.gateway;
+
+import io.sunlog.core.election.TermState;
+import io.sunlog.core.leader.ProposalQueue;
+import io.sunlog.core.log.BatchOrigin;
+import io.sunlog.core.log.CommandBatch;
+import io.sunlog.core.log.CommandCursor;
+import io.sunlog.core.message.Proposal;
+import io.sunlog.core.read.ReadCoordinator;
+import io.sunlog.core.request.Outcome;
+import io.sunlog.core.request.PendingResults;
+import io.sunlog.core.request.QueryBatch;
+import io.sunlog.core.request.ResultBatch;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Proposes the command batches that a gateway executes itself, and recognizes their entries. */
+final class CommandProposer {
+  private final GatewayIntake intake;
+  private final TermState terms;
+  private final ProposalQueue proposals;
+  private final ReadCoordinator reads;
+  private final Long2ObjectHashMap<PendingCommandBatch> batchesByNumber =
+      new Long2ObjectHashMap<>();
+
+  /**
+   * The batches whose {@code maxIssueIndex} exceeds the known commit index. Evicting such a session
+   * would expire every valid id with a lower {@code issueIndex}.
+   */
+  private final Set<PendingCommandBatch> heldBatches = new LinkedHashSet<>();
+
+  CommandProposer(
+      GatewayIntake intake, TermState terms, ProposalQueue proposals, ReadCoordinator reads) {
+    this.intake = intake;
+    this.terms = terms;
+    this.proposals = proposals;
+    this.reads = reads;
+  }
+
+  /** A {@code repeated} batch counts as forwarded, as the link to a lease holder may be down. */
+  void proposeBatch(PendingCommandBatch batch, boolean repeated) {
+    batchesByNumber.put(batch.commands.getOrigin().number(), batch);
+    if (batch.maxIssueIndex <= terms.getHeardCommitIndex()) {
+      proposals.addProposal(new Proposal(batch.commands, null, repeated ? 1 : 0));
+    } else if (!heldBatches.add(batch) && batch.barrier == null) {
+      verifyIssueIndexes(batch);
+    }
+  }
+
+  /** Publishes the known commit index, and proposes the held batches that it has reached. */
+  void observeCommitIndex() {
+    long commitIndex = terms.getHeardCommitIndex();
+    if (commitIndex == intake.heardCommitIndex) {
+      return;
+    }
+    intake.heardCommitIndex = commitIndex;
+    for (Iterator<PendingCommandBatch> held = heldBatches.iterator(); held.hasNext(); ) {
+      PendingCommandBatch batch = held.next();
+      if (batch.maxIssueIndex <= commitIndex) {
+        held.remove();
+        proposeBatch(batch, false);
+      }
+    }
+  }
+
+  /** Gives {@code batch} a new number, so that the leader appends it again. */
+  void renumberBatch(PendingCommandBatch batch) {
+    batchesByNumber.remove(batch.commands.getOrigin().number());
+    batch.commands = batch.commands.withOrigin(intake.createOrigin());
+  }
+
+  void removeBatch(PendingCommandBatch batch) {
+    batchesByNumber.remove(batch.commands.getOrigin().number());
+    if (!heldBatches.isEmpty()) {
+      heldBatches.remove(batch);
+    }
+    if (batch.barrier != null) {
+      batch.barrier.getResults().completeRemaining(new Outcome.Unknown(Outcome.Reason.TIMEOUT));
+    }
+  }
+
+  @Nullable PendingResults findResults(CommandBatch commands) {
+    BatchOrigin origin = commands.getOrigin();
+    PendingCommandBatch batch =
+        origin.bootId() == intake.bootId ? batchesByNumber.get(origin.number()) : null;
+    // A machine that was reverted with its memory uses a number twice.
+    return batch != null && batch.commands.containsBatch(commands) ? batch.getResults() : null;
+  }
+
+  /**
+   * A barrier that begins after {@code batch} has arrived covers the {@code issueIndex} of every id
+   * from this log. An id beyond it comes from a log that a recovery has truncated.
+   */
+  private void verifyIssueIndexes(PendingCommandBatch batch) {
+    CommandBatch commands = batch.commands;
+    QueryBatch.Builder barrier = new QueryBatch.Builder();
+    barrier.addBarrier();
+    QueryBatch queries =
+        barrier.buildBatch(
+            null,
+            results -> {
+              if (results.getOutcome(0) instanceof Outcome.Answered answer) {
+                batch.getResults().deliverResults(expireSessionsAfter(answer.index(), commands));
+              }
+            });
+    batch.barrier = queries;
+    reads.addBatch(queries);
+  }
+
+  private static ResultBatch expireSessionsAfter(long index, CommandBatch commands) {
+    ResultBatch results = new ResultBatch(1);
+    for (CommandCursor cursor = commands.openCursor(); cursor.moveToNext(); ) {
+      if (cursor.getIssueIndex() > index) {
+        results.addOutcome(cursor.getPosition(), new Outcome.SessionExpired());
+      }
+    }
+    return results;
+  }
+}

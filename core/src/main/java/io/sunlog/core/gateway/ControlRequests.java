@@ -1,0 +1,257 @@
+package io.sunlog.core.gateway;
+
+import io.sunlog.core.election.TermState;
+import io.sunlog.core.host.ReplicaContext;
+import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.leader.Administrator;
+import io.sunlog.core.log.ClientId;
+import io.sunlog.core.log.Ticket;
+import io.sunlog.core.message.Message;
+import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.recovery.DisasterRecovery;
+import io.sunlog.core.request.Outcome;
+import io.sunlog.core.request.Request;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds operators' requests and requests for client ids until they have an outcome. They need no
+ * credit: clients use all credits during an outage, which an operator's request may have to end.
+ */
+public final class ControlRequests {
+  private static final int MAX_CLIENT_ID_REQUEST_COUNT = 1 << 17;
+  private static final int MAX_OPERATOR_REQUEST_COUNT = 1024;
+
+  private static final class PendingRequest {
+    final long id;
+    final Request.Control request;
+    final Consumer<Outcome> callback;
+    final long arrivalNanos;
+
+    /** Null for a request from this replica's own client. */
+    final @Nullable ProxyOrigin origin;
+
+    long attemptNanos;
+
+    PendingRequest(
+        long id,
+        Request.Control request,
+        Consumer<Outcome> callback,
+        long arrivalNanos,
+        @Nullable ProxyOrigin origin) {
+      this.id = id;
+      this.request = request;
+      this.callback = callback;
+      this.arrivalNanos = arrivalNanos;
+      this.origin = origin;
+    }
+  }
+
+  /** What decides where a request goes, and whether it can be executed there. */
+  private record Routing(Router.Route route, int leader, boolean serving) {}
+
+  private final ReplicaContext context;
+  private final TermState terms;
+  private final Router router;
+  private final Administrator administrator;
+  private final DisasterRecovery disasterRecovery;
+  private final Map<Long, PendingRequest> requestsById = new LinkedHashMap<>();
+  private final Map<ProxyOrigin, PendingRequest> requestsByOrigin = new HashMap<>();
+  private final ReplicaContext.Stopwatch sinceScan;
+  private @Nullable Routing routing;
+  private int operatorRequestCount;
+  private long lastRequestId;
+
+  public ControlRequests(
+      ReplicaContext context,
+      TermState terms,
+      Router router,
+      Administrator administrator,
+      DisasterRecovery disasterRecovery) {
+    this.context = context;
+    this.terms = terms;
+    this.router = router;
+    this.administrator = administrator;
+    this.disasterRecovery = disasterRecovery;
+    sinceScan = context.startStopwatch();
+  }
+
+  public int getPendingCount() {
+    return requestsById.size();
+  }
+
+  /** Admits a request from this replica's own client. */
+  public void submitRequest(Request.Control request, Consumer<Outcome> callback) {
+    if (request instanceof Request.Change change
+        && !(change instanceof Request.Recover recover && !recover.confirmed())) {
+      submitChange(change, callback);
+    } else {
+      admitRequest(request, callback, null, context.getNowNanos());
+    }
+  }
+
+  public void handleProxyRequest(int sender, long senderBootId, Message.ProxyRequest message) {
+    ProxyOrigin origin = new ProxyOrigin(sender, senderBootId, message.requestId());
+    PendingRequest earlier = requestsByOrigin.get(origin);
+    if (earlier != null) {
+      attemptRequest(earlier);
+      return;
+    }
+    admitRequest(
+        message.request(),
+        outcome ->
+            context.sendMessage(
+                sender, new Message.ProxyReply(senderBootId, message.requestId(), outcome)),
+        origin,
+        context.getNowNanos());
+  }
+
+  public void handleProxyReply(Message.ProxyReply reply) {
+    PendingRequest pending = requestsById.get(reply.requestId());
+    if (pending != null && reply.requesterBootId() == context.getBootId()) {
+      completeRequest(pending, reply.outcome());
+    }
+  }
+
+  public void advanceTime() {
+    Routing newRouting = new Routing(router.getRoute(), terms.getLeader(), router.isServing());
+    boolean rerouted = !newRouting.equals(routing);
+    routing = newRouting;
+    if (!rerouted && !sinceScan.restartIfElapsed(Gateway.SCAN_INTERVAL_NANOS)) {
+      return;
+    }
+    long nowNanos = context.getNowNanos();
+    for (PendingRequest pending : List.copyOf(requestsById.values())) {
+      // A peer repeats its own operator's request, so a copy here need not be repeated.
+      boolean repeatable =
+          pending.origin == null || pending.request instanceof Request.IssueClientId;
+      if (nowNanos - pending.arrivalNanos >= Timeouts.REQUEST) {
+        completeRequest(pending, router.createTimeoutOutcome());
+      } else if (repeatable
+          && (rerouted || nowNanos - pending.attemptNanos >= Timeouts.RESEND_INTERVAL)) {
+        attemptRequest(pending);
+      }
+    }
+  }
+
+  /** Gives {@code outcome} to this replica's own clients, as the replica has stopped. */
+  public void abortRequests(Outcome outcome) {
+    for (PendingRequest pending : List.copyOf(requestsById.values())) {
+      if (pending.origin == null) {
+        completeRequest(pending, outcome);
+      }
+    }
+  }
+
+  /** The steps are separate requests, so a late reply to the first cannot answer the second. */
+  private void submitChange(Request.Change change, Consumer<Outcome> callback) {
+    long arrivalNanos = context.getNowNanos();
+    Consumer<Outcome> executeChange =
+        outcome -> {
+          if (outcome instanceof Outcome.TicketIssued(Ticket ticket)) {
+            long delayMillis = (context.getNowNanos() - arrivalNanos) / Timeouts.MILLISECOND;
+            admitRequest(
+                new Request.ExecuteChange(change, ticket.subtractDelay(delayMillis)),
+                callback,
+                null,
+                arrivalNanos);
+          } else {
+            callback.accept(outcome);
+          }
+        };
+    admitRequest(new Request.PrepareChange(change), executeChange, null, arrivalNanos);
+  }
+
+  private void admitRequest(
+      Request.Control request,
+      Consumer<Outcome> callback,
+      @Nullable ProxyOrigin origin,
+      long arrivalNanos) {
+    boolean fromOperator = request instanceof Request.Administration;
+    if (fromOperator
+        ? operatorRequestCount >= MAX_OPERATOR_REQUEST_COUNT
+        : requestsById.size() >= MAX_CLIENT_ID_REQUEST_COUNT) {
+      callback.accept(RequestChannel.OVERLOADED);
+      return;
+    }
+    var pending = new PendingRequest(++lastRequestId, request, callback, arrivalNanos, origin);
+    requestsById.put(pending.id, pending);
+    operatorRequestCount += fromOperator ? 1 : 0;
+    if (origin != null) {
+      requestsByOrigin.put(origin, pending);
+    }
+    attemptRequest(pending);
+  }
+
+  private void attemptRequest(PendingRequest pending) {
+    pending.attemptNanos = context.getNowNanos();
+    int executor =
+        pending.origin == null
+            ? chooseExecutorForClient(pending.request)
+            : chooseExecutorAsProxy(pending.request, pending.origin.sender());
+    if (executor == context.getSelf()) {
+      executeLocally(pending);
+    } else if (executor != Membership.NO_REPLICA) {
+      long ageNanos = context.getNowNanos() - pending.arrivalNanos;
+      context.sendMessage(
+          executor,
+          new Message.ProxyRequest(
+              pending.id, router.adjustDelay(pending.request, ageNanos, executor)));
+    }
+  }
+
+  private int chooseExecutorForClient(Request.Control request) {
+    if (DisasterRecovery.isRecovery(request)) {
+      return disasterRecovery.findBestSurvivor();
+    }
+    int executor = router.getRoute().executor();
+    return request instanceof Request.Administration && executor == context.getSelf()
+        ? terms.getLeader()
+        : executor;
+  }
+
+  /** A proxy executes requests itself, except those that only the leader can. */
+  private int chooseExecutorAsProxy(Request.Control request, int sender) {
+    return request instanceof Request.Administration
+            && !DisasterRecovery.isRecovery(request)
+            && router.isServing()
+            && terms.getLeader() != sender
+        ? terms.getLeader()
+        : context.getSelf();
+  }
+
+  private void executeLocally(PendingRequest pending) {
+    switch (pending.request) {
+      case Request.IssueClientId _ -> {
+        if (router.isServing()) {
+          var clientId = new ClientId(terms.getHeardCommitIndex(), context.getRandom().nextLong());
+          completeRequest(pending, new Outcome.ClientIdIssued(clientId));
+        }
+      }
+      case Request.Administration request when !DisasterRecovery.isRecovery(request) ->
+          administrator.executeRequest(request, outcome -> completeRequest(pending, outcome));
+      case Request.Administration request -> {
+        Outcome outcome = disasterRecovery.executeRequest(request);
+        if (outcome != null) {
+          completeRequest(pending, outcome);
+        }
+      }
+    }
+  }
+
+  /** Several attempts may offer an outcome, and the first is taken. */
+  private void completeRequest(PendingRequest pending, Outcome outcome) {
+    if (requestsById.remove(pending.id) == null) {
+      return;
+    }
+    operatorRequestCount -= pending.request instanceof Request.Administration ? 1 : 0;
+    if (pending.origin != null) {
+      requestsByOrigin.remove(pending.origin);
+    }
+    pending.callback.accept(outcome);
+  }
+}

@@ -1,0 +1,120 @@
+package io.sunlog.core.gateway;
+
+import io.sunlog.core.host.ReplicaContext;
+import io.sunlog.core.host.Timeouts;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sets a gateway's credit limit. See journal/credit-limit.md.
+ *
+ * <p>A queue that outlasts its clients' timeouts does only wasted work. A gateway is overloaded if
+ * it answers late while a long queue does not shrink, and then holds only what it can answer in
+ * time. An election or a pause gives no answers, and its backlog shrinks, so it sheds nothing.
+ */
+final class CreditController {
+  /** The queueing delay of an overloaded gateway, beyond two round trips to its farthest peer. */
+  private static final long QUEUEING_ALLOWANCE_NANOS = 150 * Timeouts.MILLISECOND;
+
+  /** The least time over which late answers measure the capacity. */
+  private static final long MIN_SAMPLE_NANOS = 300 * Timeouts.MILLISECOND;
+
+  /**
+   * An overload starts with a queue of this duration, and ends this long after the last refusal.
+   */
+  private static final long OVERLOAD_NANOS = 2000 * Timeouts.MILLISECOND;
+
+  private static final int MIN_LIMIT = 1024;
+
+  /** The weight of the latest interval in {@link #answersPerNano}. */
+  private static final double RATE_SMOOTHING = 0.25;
+
+  private record Sample(long nanos, long answerCount, int pendingCount, long refusedCount) {
+    double computeRateSince(Sample earlier) {
+      return (double) (answerCount - earlier.answerCount) / Math.max(1, nanos - earlier.nanos);
+    }
+  }
+
+  private final ReplicaContext context;
+  private final Credits credits;
+  private final ReplicaContext.Stopwatch sinceOverload;
+  private final ReplicaContext.Stopwatch sinceLeaderReachable;
+  private long latencyTargetNanos = QUEUEING_ALLOWANCE_NANOS;
+  private long answerCount;
+  private boolean answeredLate;
+  private double answersPerNano;
+  private Sample previous;
+
+  /** The sample since which the oldest batch has been late, or null. */
+  private @Nullable Sample firstLate;
+
+  CreditController(ReplicaContext context, Credits credits) {
+    this.context = context;
+    this.credits = credits;
+    sinceOverload = context.createStopwatch();
+    sinceLeaderReachable = context.startStopwatch();
+    previous = new Sample(context.getNowNanos(), 0, 0, 0);
+  }
+
+  boolean isOverloaded() {
+    return !sinceOverload.hasElapsed(OVERLOAD_NANOS);
+  }
+
+  void recordAnswers(int count, long latencyNanos) {
+    answerCount += count;
+    answeredLate |= latencyNanos > latencyTargetNanos;
+  }
+
+  /**
+   * Ends a measuring interval.
+   *
+   * @param floorNanos the latency that the network alone can cause
+   * @param refusedCount the number of refusals since the start
+   */
+  void sampleLoad(
+      long floorNanos, long oldestAgeNanos, long refusedCount, boolean leaderReachable) {
+    latencyTargetNanos = floorNanos + QUEUEING_ALLOWANCE_NANOS;
+    Sample sample =
+        new Sample(context.getNowNanos(), answerCount, credits.getUsedCount(), refusedCount);
+    if (!leaderReachable || isOverloaded() || oldestAgeNanos <= latencyTargetNanos) {
+      firstLate = null;
+    } else if (answeredLate) {
+      detectOverload(sample);
+    }
+    if (leaderReachable && isOverloaded()) {
+      answersPerNano += RATE_SMOOTHING * (sample.computeRateSince(previous) - answersPerNano);
+      if (refusedCount != previous.refusedCount()) {
+        sinceOverload.restart();
+      }
+    }
+    previous = sample;
+    answeredLate = false;
+  }
+
+  /** Sets the limit. Once requests time out for lack of a leader, clients should go elsewhere. */
+  void updateLimit(boolean leaderReachable) {
+    if (leaderReachable) {
+      sinceLeaderReachable.restart();
+    }
+    long limit = Long.MAX_VALUE;
+    if (sinceLeaderReachable.hasElapsed(Timeouts.REQUEST)) {
+      limit = MIN_LIMIT;
+    } else if (isOverloaded()) {
+      limit = Math.max(MIN_LIMIT, (long) (answersPerNano * latencyTargetNanos));
+    }
+    credits.setLimit(limit);
+  }
+
+  private void detectOverload(Sample sample) {
+    Sample start = firstLate;
+    if (start != null && sample.nanos() - start.nanos() < MIN_SAMPLE_NANOS) {
+      return;
+    }
+    firstLate = sample;
+    if (start != null && sample.pendingCount() >= start.pendingCount()) {
+      answersPerNano = sample.computeRateSince(start);
+      if (sample.pendingCount() > answersPerNano * OVERLOAD_NANOS) {
+        sinceOverload.restart();
+      }
+    }
+  }
+}

@@ -1,0 +1,57 @@
+package io.sunlog.core.gateway;
+
+import static io.sunlog.core.support.Invariants.checkInvariant;
+
+import io.sunlog.core.host.Limits;
+
+/**
+ * Counts a gateway's pending requests against its one limit. It is thread-safe. A channel tests it
+ * for each request but adds only whole batches, so each channel can exceed the limit by the batches
+ * that it has open.
+ */
+final class Credits {
+
+  /** A pending request retains about a tenth of this, beside its command or query. */
+  private static final int HEAP_BYTES_PER_REQUEST = 1024;
+
+  private final int maxLimit;
+  private final long maxBytes;
+  private volatile int limit;
+  private volatile int usedCount;
+  private volatile long usedBytes;
+
+  Credits(Limits limits) {
+    maxLimit =
+        limits.heapBytes() == Limits.UNKNOWN_HEAP
+            ? limits.maxPendingRequests()
+            : Math.clamp(
+                limits.heapBytes() / HEAP_BYTES_PER_REQUEST, 1, limits.maxPendingRequests());
+    maxBytes = limits.getMaxPendingBytes();
+    limit = maxLimit;
+  }
+
+  /** Returns whether a request may join {@code openCount} requests that are not counted yet. */
+  boolean hasCredit(int openCount, long openBytes) {
+    return usedCount + openCount < limit && usedBytes + openBytes < maxBytes;
+  }
+
+  synchronized void acquireCredits(PendingBatch batch) {
+    usedCount += batch.getRequestCount();
+    usedBytes += batch.getSizeBytes();
+  }
+
+  synchronized void releaseCredits(PendingBatch batch) {
+    usedCount -= batch.getRequestCount();
+    usedBytes -= batch.getSizeBytes();
+    checkInvariant(
+        usedCount >= 0, "usedCount is %d after the release of batch %d", usedCount, batch.id);
+  }
+
+  int getUsedCount() {
+    return usedCount;
+  }
+
+  void setLimit(long newLimit) {
+    limit = (int) Math.min(newLimit, maxLimit);
+  }
+}

@@ -1,0 +1,57 @@
+package io.sunlog.core.gateway;
+
+import io.sunlog.core.host.ReplicaContext;
+import io.sunlog.core.log.BatchOrigin;
+import io.sunlog.core.log.Grant;
+import io.sunlog.core.tuning.LoadMeter;
+import io.sunlog.core.tuning.ScopeMeter;
+import java.util.Collection;
+import org.agrona.collections.Long2LongHashMap;
+
+/** The state that a gateway shares with its {@link RequestChannel}s. It is thread-safe. */
+public final class GatewayIntake {
+  /** The route of the scopes that no grant has. */
+  static final long DIRECT_ROUTE = 0;
+
+  final long bootId;
+  final int replicaCount;
+  final Credits credits;
+  final LoadMeter loadMeter;
+  final ScopeMeter scopeMeter;
+
+  // The protocol thread publishes these. A stale value only groups requests less well.
+  volatile long heardCommitIndex;
+  volatile long minTokenAgeNanos;
+  private volatile Long2LongHashMap grantIndexesByScope = new Long2LongHashMap(DIRECT_ROUTE);
+
+  private final int self;
+  private long lastBatchNumber;
+
+  public GatewayIntake(ReplicaContext context, LoadMeter loadMeter, ScopeMeter scopeMeter) {
+    this.loadMeter = loadMeter;
+    this.scopeMeter = scopeMeter;
+    self = context.getSelf();
+    bootId = context.getBootId();
+    replicaCount = context.getReplicaCount();
+    credits = new Credits(context.getLimits());
+  }
+
+  synchronized BatchOrigin createOrigin() {
+    return new BatchOrigin(self, bootId, ++lastBatchNumber);
+  }
+
+  /** Returns the index of the grant that has {@code scope}, or {@link #DIRECT_ROUTE}. */
+  long getRoute(long scope) {
+    return grantIndexesByScope.get(scope);
+  }
+
+  void publishGrants(Collection<Grant> grants) {
+    Long2LongHashMap routes = new Long2LongHashMap(DIRECT_ROUTE);
+    for (Grant grant : grants) {
+      for (long scope : grant.getScopes()) {
+        routes.put(scope, grant.getIndex());
+      }
+    }
+    grantIndexesByScope = routes;
+  }
+}

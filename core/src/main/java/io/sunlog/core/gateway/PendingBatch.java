@@ -1,0 +1,65 @@
+package io.sunlog.core.gateway;
+
+import io.sunlog.core.message.Message;
+import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.request.PendingResults;
+import io.sunlog.core.request.ResultBatch;
+import io.sunlog.core.request.ResultSink;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A batch that a gateway holds until each of its requests has an outcome. A {@link RequestChannel}
+ * creates it, the protocol thread owns it, and any thread may deliver its results.
+ */
+public abstract sealed class PendingBatch implements ResultSink
+    permits PendingCommandBatch, PendingQueryBatch {
+  private final ResultSink clientSink;
+
+  // Set at the admission, before another thread can have a result.
+  long id;
+  long arrivalNanos;
+  @Nullable Mailbox<Delivery> deliveries;
+
+  /** Null for a batch of this replica's own clients. */
+  @Nullable ProxyOrigin proxyOrigin;
+
+  int attemptCount;
+  long attemptNanos;
+  long attemptTerm;
+  int attemptExecutor = Membership.NO_REPLICA;
+
+  /** Whether this replica has started to execute the batch itself. */
+  boolean startedLocally;
+
+  /** The number of outcomes that the protocol thread has seen. */
+  int outcomeCount;
+
+  /** Tells the protocol thread that {@code results} were delivered. */
+  record Delivery(PendingBatch batch, ResultBatch results) {}
+
+  PendingBatch(ResultSink clientSink) {
+    this.clientSink = clientSink;
+  }
+
+  public abstract PendingResults getResults();
+
+  public abstract int getRequestCount();
+
+  abstract long getSizeBytes();
+
+  abstract Message createProxyMessage();
+
+  @Override
+  public final void acceptResults(ResultBatch results) {
+    if (deliveries != null) {
+      deliveries.addItem(new Delivery(this, results));
+    }
+    clientSink.acceptResults(results);
+  }
+
+  @Override
+  public final @Nullable Consumer<Runnable> getQueryRunner() {
+    return clientSink.getQueryRunner();
+  }
+}

@@ -1,0 +1,51 @@
+package io.sunlog.core.gateway;
+
+import io.sunlog.core.log.CommandBatch;
+import io.sunlog.core.message.Message;
+import io.sunlog.core.request.PendingResults;
+import io.sunlog.core.request.QueryBatch;
+import io.sunlog.core.request.ResultSink;
+import org.jspecify.annotations.Nullable;
+
+/** Writes that take one route to the log. */
+public final class PendingCommandBatch extends PendingBatch {
+  /** The highest {@link ClientId#issueIndex} of the commands. */
+  final long maxIssueIndex;
+
+  /** Replaced by a copy with a new number when the gateway needs another entry. */
+  CommandBatch commands;
+
+  /** The barrier that verifies {@link #maxIssueIndex}, or null. */
+  @Nullable QueryBatch barrier;
+
+  private final PendingResults results;
+  private final int sizeBytes;
+
+  PendingCommandBatch(CommandBatch commands, long maxIssueIndex, ResultSink clientSink) {
+    super(clientSink);
+    this.commands = commands;
+    this.maxIssueIndex = maxIssueIndex;
+    sizeBytes = commands.getSizeBytes();
+    results = new PendingResults(commands.getCommandCount(), this);
+  }
+
+  @Override
+  public PendingResults getResults() {
+    return results;
+  }
+
+  @Override
+  public int getRequestCount() {
+    return commands.getCommandCount();
+  }
+
+  @Override
+  long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  @Override
+  Message createProxyMessage() {
+    return new Message.ProxyCommands(id, commands, maxIssueIndex);
+  }
+}

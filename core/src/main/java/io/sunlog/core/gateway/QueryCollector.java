@@ -1,0 +1,121 @@
+package io.sunlog.core.gateway;
+
+import io.sunlog.core.clock.CallerTime;
+import io.sunlog.core.clock.ReplicaTime;
+import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.request.OutcomeListener;
+import io.sunlog.core.request.QueryBatch;
+import io.sunlog.core.request.Request;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects a channel's reads into batches. A batch can use a lease only if all its reads can, so
+ * reads share one only if their caller times are similar.
+ */
+final class QueryCollector {
+  /**
+   * Bounds the results that one batch holds at a time, and the reads that one conflict test sees.
+   */
+  static final int MAX_QUERY_COUNT = 256;
+
+  private static final int TARGET_BYTES = 64 << 10;
+
+  /** Bounds the linear search for a read's batch. */
+  private static final int MAX_OPEN_BATCH_COUNT = 16;
+
+  /** How far a read's required end of the lease may be from that of its batch's first read. */
+  private static final long MAX_LEASE_END_DIFFERENCE_NANOS = 40 * Timeouts.MILLISECOND;
+
+  private static final class OpenBatch {
+    final QueryBatch.Builder builder = new QueryBatch.Builder();
+    final Waiters waiters;
+
+    /** Barriers have their own batches, as they are not counted as reads. */
+    final boolean barriers;
+
+    final @Nullable CallerTime firstTime;
+    @Nullable CallerTime combinedTime;
+
+    OpenBatch(Waiters waiters, boolean barriers, @Nullable CallerTime firstTime) {
+      this.waiters = waiters;
+      this.barriers = barriers;
+      this.firstTime = firstTime;
+      combinedTime = firstTime;
+    }
+  }
+
+  private final GatewayIntake intake;
+  private final ResultDispatcher dispatcher;
+  private final List<OpenBatch> openBatches = new ArrayList<>();
+
+  QueryCollector(GatewayIntake intake, ResultDispatcher dispatcher) {
+    this.intake = intake;
+    this.dispatcher = dispatcher;
+  }
+
+  /** Adds {@code request}, or returns false if the open batches must be closed first. */
+  boolean tryAddRead(
+      Request.ReadRequest request, long scope, OutcomeListener listener, long requestId) {
+    CallerTime time = request.callerTime();
+    if (time != null && !time.isUsableBy(intake.bootId)) {
+      time = null;
+    }
+    OpenBatch batch = findOrOpenBatch(request instanceof Request.ReadBarrier, time);
+    if (batch == null
+        || batch.builder.getCount() == MAX_QUERY_COUNT
+        || batch.builder.getSizeBytes() >= TARGET_BYTES) {
+      return false;
+    }
+    if (time != null && batch.combinedTime != null) {
+      batch.combinedTime = batch.combinedTime.combineWith(time);
+    }
+    if (request instanceof Request.Read read) {
+      batch.builder.addQuery(read.query(), scope);
+    } else {
+      batch.builder.addBarrier();
+    }
+    batch.waiters.addWaiter(listener, requestId, 0);
+    return true;
+  }
+
+  void closeBatches(Consumer<PendingBatch> sink) {
+    for (OpenBatch batch : openBatches) {
+      var pending = new PendingQueryBatch(batch.builder, batch.combinedTime, batch.waiters);
+      if (!batch.barriers) {
+        boolean hasToken = batch.combinedTime != null;
+        intake.loadMeter.recordReads(pending.getRequestCount(), hasToken);
+        intake.scopeMeter.recordReads(pending.queries, hasToken);
+      }
+      sink.accept(pending);
+    }
+    openBatches.clear();
+  }
+
+  private @Nullable OpenBatch findOrOpenBatch(boolean barrier, @Nullable CallerTime time) {
+    for (OpenBatch batch : openBatches) {
+      if (batch.barriers == barrier
+          && (batch.firstTime == null
+              ? time == null
+              : time != null && areSimilar(batch.firstTime, time))) {
+        return batch;
+      }
+    }
+    if (openBatches.size() == MAX_OPEN_BATCH_COUNT) {
+      return null;
+    }
+    openBatches.add(new OpenBatch(new Waiters(dispatcher), barrier, time));
+    return openBatches.getLast();
+  }
+
+  private boolean areSimilar(CallerTime first, CallerTime second) {
+    long leaseEndDifferenceNanos =
+        (first.token().issueNanos() - second.token().issueNanos())
+            + (first.elapsedNanos() - second.elapsedNanos()) * 100 / ReplicaTime.MIN_RATE_PERCENT;
+    return Math.abs(leaseEndDifferenceNanos) <= MAX_LEASE_END_DIFFERENCE_NANOS
+        && (first.token().equals(second.token())
+            || Math.min(first.elapsedNanos(), second.elapsedNanos()) >= intake.minTokenAgeNanos);
+  }
+}

@@ -1,0 +1,170 @@
+package io.sunlog.core.gateway;
+
+import static io.sunlog.core.support.Invariants.checkInvariant;
+
+import io.sunlog.core.log.Payload;
+import io.sunlog.core.request.Outcome;
+import io.sunlog.core.request.OutcomeListener;
+import io.sunlog.core.request.Request;
+import io.sunlog.core.request.ResultBatch;
+import io.sunlog.statemachine.StateMachine;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The entrance to a gateway for one thread. It admits and validates requests, encodes them into
+ * batches, and passes their outcomes to listeners, so the protocol thread sees only batches.
+ *
+ * <p>Calls must not overlap, except that {@link #deliverResults} is independent of the others.
+ */
+public final class RequestChannel {
+  static final Outcome.Unknown OVERLOADED = new Outcome.Unknown(Outcome.Reason.OVERLOADED);
+
+  private static final int MAX_REQUEST_BYTES = Payload.ClientCommand.MAX_COMMAND_BYTES;
+
+  private final GatewayIntake intake;
+  private final StateMachine scopeMachine;
+  private final ChannelHost host;
+  private final ResultDispatcher dispatcher;
+  private final CommandCollector commands;
+  private final QueryCollector queries;
+
+  // These count the requests since the batches were last closed.
+  private int openCount;
+  private long openBytes;
+  private int refusedReadCount;
+  private int refusedWriteCount;
+
+  private boolean flushScheduled;
+
+  /** {@code scopeMachine} is an instance that only this channel uses. */
+  public RequestChannel(GatewayIntake intake, StateMachine scopeMachine, ChannelHost host) {
+    this.intake = intake;
+    this.scopeMachine = scopeMachine;
+    this.host = host;
+    dispatcher = new ResultDispatcher(host);
+    commands = new CommandCollector(intake, dispatcher);
+    queries = new QueryCollector(intake, dispatcher);
+  }
+
+  /**
+   * Returns whether the gateway has a credit for another read or {@code write}, and otherwise
+   * counts a refusal. A caller may use this to refuse a request before it translates it.
+   */
+  public boolean checkCredit(boolean write) {
+    scheduleFlush();
+    if (intake.credits.hasCredit(openCount, openBytes)) {
+      return true;
+    }
+    refusedWriteCount += write ? 1 : 0;
+    refusedReadCount += write ? 0 : 1;
+    host.recordUnknownOutcome(OVERLOADED);
+    return false;
+  }
+
+  /**
+   * Returns the outcome of a request that is invalid or has no credit. Otherwise it returns null,
+   * and {@link #deliverResults} later calls {@code listener} exactly once.
+   */
+  public @Nullable Outcome addRequest(Request request, OutcomeListener listener, long requestId) {
+    int sizeBytes = getSizeBytes(request);
+    String violation = findViolatedLimit(request, sizeBytes);
+    if (violation != null) {
+      return new Outcome.Refused(violation);
+    }
+    if (request instanceof Request.Control control) {
+      submitControlRequest(control, listener, requestId);
+      return null;
+    }
+    if (!checkCredit(request instanceof Request.Write)) {
+      return OVERLOADED;
+    }
+    if (!tryCollectRequest(request, listener, requestId)) {
+      closeBatches();
+      checkInvariant(tryCollectRequest(request, listener, requestId), "an empty batch is full");
+    }
+    openCount++;
+    openBytes += sizeBytes;
+    return null;
+  }
+
+  /** Submits the requests since the last call. */
+  public void flushBatches() {
+    flushScheduled = false;
+    closeBatches();
+    if (refusedReadCount + refusedWriteCount > 0) {
+      intake.loadMeter.recordRefusals(refusedReadCount, refusedWriteCount);
+      refusedReadCount = 0;
+      refusedWriteCount = 0;
+    }
+  }
+
+  /** Calls the listeners of the outcomes that have arrived. */
+  public void deliverResults() {
+    dispatcher.deliverResults();
+  }
+
+  private void scheduleFlush() {
+    if (!flushScheduled) {
+      flushScheduled = true;
+      host.scheduleFlush();
+    }
+  }
+
+  private boolean tryCollectRequest(Request request, OutcomeListener listener, long requestId) {
+    if (request instanceof Request.Write(Payload.ClientCommand command)) {
+      return commands.tryAddCommand(
+          command, scopeMachine.getCommandScope(command.command()), listener, requestId);
+    }
+    long scope =
+        request instanceof Request.Read read
+            ? scopeMachine.getQueryScope(read.query())
+            : StateMachine.GLOBAL_SCOPE;
+    return queries.tryAddRead((Request.ReadRequest) request, scope, listener, requestId);
+  }
+
+  private void closeBatches() {
+    commands.closeBatches(this::submitBatch);
+    queries.closeBatches(this::submitBatch);
+    openCount = 0;
+    openBytes = 0;
+  }
+
+  private void submitBatch(PendingBatch batch) {
+    intake.credits.acquireCredits(batch);
+    host.submitBatch(batch);
+  }
+
+  private void submitControlRequest(
+      Request.Control request, OutcomeListener listener, long requestId) {
+    Waiters waiters = new Waiters(dispatcher);
+    waiters.addWaiter(listener, requestId, 0);
+    host.submitControlRequest(
+        request,
+        outcome -> {
+          ResultBatch results = new ResultBatch(1);
+          results.addOutcome(0, outcome);
+          waiters.acceptResults(results);
+        });
+  }
+
+  private static int getSizeBytes(Request request) {
+    if (request instanceof Request.Read read) {
+      return read.query().length;
+    }
+    return request instanceof Request.Write write ? write.command().command().length : 0;
+  }
+
+  private @Nullable String findViolatedLimit(Request request, int sizeBytes) {
+    if (sizeBytes > MAX_REQUEST_BYTES) {
+      return "a command or query may have " + MAX_REQUEST_BYTES + " bytes, not " + sizeBytes;
+    }
+    if (request instanceof Request.Write write && write.command().sequence() < 1) {
+      return "sequence must be at least 1, not " + write.command().sequence();
+    }
+    if (request instanceof Request.MoveLeader(int target)
+        && (target < 0 || target >= intake.replicaCount)) {
+      return "target must be from 0 to " + (intake.replicaCount - 1) + ", not " + target;
+    }
+    return null;
+  }
+}

@@ -1,0 +1,51 @@
+package io.sunlog.core.gateway;
+
+import io.sunlog.core.request.Outcome;
+import io.sunlog.core.request.OutcomeListener;
+import io.sunlog.core.request.ResultBatch;
+import io.sunlog.core.request.ResultSink;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The listeners of one batch, by position. */
+final class Waiters implements ResultSink {
+  private static final int INITIAL_CAPACITY = 4;
+
+  private final ResultDispatcher dispatcher;
+  private OutcomeListener[] listeners = new OutcomeListener[INITIAL_CAPACITY];
+
+  /** The request id and then the sequence of each position. */
+  private long[] identifiers = new long[2 * INITIAL_CAPACITY];
+
+  private int count;
+
+  Waiters(ResultDispatcher dispatcher) {
+    this.dispatcher = dispatcher;
+  }
+
+  void addWaiter(OutcomeListener listener, long requestId, long sequence) {
+    if (count == listeners.length) {
+      listeners = Arrays.copyOf(listeners, 4 * count);
+      identifiers = Arrays.copyOf(identifiers, 2 * listeners.length);
+    }
+    identifiers[2 * count] = requestId;
+    identifiers[2 * count + 1] = sequence;
+    listeners[count++] = listener;
+  }
+
+  void notifyWaiter(int position, Outcome outcome) {
+    listeners[position].handleOutcome(
+        identifiers[2 * position], identifiers[2 * position + 1], outcome);
+  }
+
+  @Override
+  public void acceptResults(ResultBatch results) {
+    dispatcher.queueResults(this, results);
+  }
+
+  @Override
+  public @Nullable Consumer<Runnable> getQueryRunner() {
+    return dispatcher.getQueryRunner();
+  }
+}

@@ -1,0 +1,13 @@
+package io.sunlog.core.request;
+
+/** Passes the requests of one event loop to a replica, in batches. Only that loop may call it. */
+public interface RequestSubmitter {
+  /**
+   * Returns whether the replica has a credit for another read or {@code write}. If not, it counts a
+   * refusal, and the caller should answer "overloaded" without translating the request.
+   */
+  boolean checkCredit(boolean write);
+
+  /** Queues {@code request}. {@code listener} is called exactly once, on the event loop. */
+  void submitRequest(Request request, OutcomeListener listener, long requestId);
+}

@@ -1,0 +1,43 @@
+package io.sunlog.core.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sunlog.core.apply.ApplierFixture;
+import io.sunlog.core.apply.EchoStateMachine;
+import io.sunlog.core.host.ReplicaContext;
+import io.sunlog.core.request.Outcome;
+import io.sunlog.core.request.Request;
+import io.sunlog.core.tuning.LoadMeter;
+import io.sunlog.core.tuning.ScopeMeter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** A channel whose batches the test receives. */
+public final class ChannelFixture implements ChannelHost {
+  private final ApplierFixture replica = ApplierFixture.createFixture(new EchoStateMachine());
+  public final ReplicaContext context = replica.context();
+  public final ScopeMeter scopeMeter = new ScopeMeter(context, replica.applier());
+  final GatewayIntake intake = new GatewayIntake(context, new LoadMeter(context), scopeMeter);
+  public final RequestChannel channel = new RequestChannel(intake, new EchoStateMachine(), this);
+  final List<PendingBatch> batches = new ArrayList<>();
+  final List<Outcome> outcomes = new ArrayList<>();
+
+  public void addRequest(Request request) {
+    assertThat(channel.addRequest(request, (_, _, outcome) -> outcomes.add(outcome), 0)).isNull();
+  }
+
+  @Override
+  public void scheduleFlush() {}
+
+  @Override
+  public void scheduleDelivery() {}
+
+  @Override
+  public void submitBatch(PendingBatch batch) {
+    batches.add(batch);
+  }
+
+  @Override
+  public void submitControlRequest(Request.Control request, Consumer<Outcome> callback) {}
+}

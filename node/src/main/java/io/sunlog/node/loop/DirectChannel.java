@@ -1,0 +1,69 @@
+package io.sunlog.node.loop;
+
+import io.sunlog.core.Replica;
+import io.sunlog.core.clock.ClockReading;
+import io.sunlog.core.gateway.ChannelHost;
+import io.sunlog.core.gateway.PendingBatch;
+import io.sunlog.core.gateway.RequestChannel;
+import io.sunlog.core.request.Outcome;
+import io.sunlog.core.request.Request;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** The channel of a host that runs a replica and its clients on one thread, in simulated time. */
+public final class DirectChannel implements ChannelHost {
+  private final Replica replica;
+  private final Supplier<ClockReading> clocks;
+  private final Executor taskScheduler;
+  private final Executor deliveryScheduler;
+  private final RequestChannel channel;
+
+  /**
+   * Both schedulers must defer their tasks. The replica needs a flush after each of {@code
+   * taskScheduler}.
+   */
+  public DirectChannel(
+      Replica replica,
+      Supplier<ClockReading> clocks,
+      Executor taskScheduler,
+      Executor deliveryScheduler) {
+    this.replica = replica;
+    this.clocks = clocks;
+    this.taskScheduler = taskScheduler;
+    this.deliveryScheduler = deliveryScheduler;
+    channel = replica.openChannel(this);
+  }
+
+  public void submitRequest(Request request, Consumer<Outcome> callback) {
+    Outcome refusal = channel.addRequest(request, (_, _, outcome) -> callback.accept(outcome), 0);
+    if (refusal != null) {
+      deliveryScheduler.execute(() -> callback.accept(refusal));
+    }
+  }
+
+  @Override
+  public void scheduleFlush() {
+    taskScheduler.execute(channel::flushBatches);
+  }
+
+  @Override
+  public void scheduleDelivery() {
+    deliveryScheduler.execute(channel::deliverResults);
+  }
+
+  @Override
+  public Consumer<Runnable> getQueryRunner() {
+    return taskScheduler::execute;
+  }
+
+  @Override
+  public void submitBatch(PendingBatch batch) {
+    replica.submitBatch(batch, clocks.get());
+  }
+
+  @Override
+  public void submitControlRequest(Request.Control request, Consumer<Outcome> callback) {
+    replica.submitControlRequest(request, callback, clocks.get());
+  }
+}

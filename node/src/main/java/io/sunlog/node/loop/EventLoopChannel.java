@@ -1,0 +1,63 @@
+package io.sunlog.node.loop;
+
+import io.sunlog.core.request.OutcomeListener;
+import io.sunlog.core.request.Request;
+import io.sunlog.core.request.RequestSubmitter;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Consumer;
+
+/**
+ * The channel of one event loop. It collects requests until the loop runs its tasks, and calls the
+ * listeners there. Outcomes are dropped once the loop has stopped.
+ */
+final class EventLoopChannel extends QueueingHost implements RequestSubmitter {
+  private final Executor eventLoop;
+  private final Runnable flushTask = this::flushBatches;
+  private final Runnable deliveryTask = channel::deliverResults;
+
+  EventLoopChannel(Ports ports, Executor eventLoop) {
+    super(ports);
+    this.eventLoop = eventLoop;
+  }
+
+  @Override
+  public boolean checkCredit(boolean write) {
+    return channel.checkCredit(write);
+  }
+
+  @Override
+  public void submitRequest(Request request, OutcomeListener listener, long requestId) {
+    deliverRefusal(channel.addRequest(request, listener, requestId), listener, requestId);
+  }
+
+  @Override
+  public void scheduleFlush() {
+    scheduleTask(flushTask);
+  }
+
+  @Override
+  public void scheduleDelivery() {
+    scheduleTask(deliveryTask);
+  }
+
+  @Override
+  public Consumer<Runnable> getQueryRunner() {
+    return this::scheduleTask;
+  }
+
+  private void flushBatches() {
+    channel.flushBatches();
+    if (!ports.submissions().isEmpty()) {
+      ports.wakeUp().run();
+    }
+  }
+
+  private void scheduleTask(Runnable task) {
+    try {
+      eventLoop.execute(task);
+    } catch (RejectedExecutionException stopped) {
+      // The loop has closed its connections, so no listener remains.
+    }
+  }
+}

@@ -1,0 +1,137 @@
+package io.sunlog.server.service;
+
+import io.sunlog.api.WriteIdentity;
+import io.sunlog.api.v1.RequestBatch;
+import io.sunlog.api.v1.Response;
+import io.sunlog.core.request.Outcome;
+import io.sunlog.core.request.OutcomeListener;
+import io.sunlog.core.request.Request;
+import io.sunlog.core.request.RequestSubmitter;
+import io.sunlog.server.network.ClientNetwork;
+import io.sunlog.server.security.Caller;
+import io.sunlog.server.translation.RequestTranslator;
+import io.sunlog.server.translation.Responses;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+
+/**
+ * Admits and translates the requests of one connection or call, and their outcomes, on its event
+ * loop.
+ */
+public final class RequestHandler {
+  private final RequestService service;
+  private final RequestSubmitter submitter;
+  private final RequestTranslator translator;
+  private final ClientNetwork network;
+  private final ResponseSink sink;
+  private final OutcomeListener listener =
+      (requestId, sequence, outcome) -> sendResponse(requestId, finishRequest(sequence, outcome));
+
+  RequestHandler(
+      RequestService service,
+      RequestSubmitter submitter,
+      RequestTranslator translator,
+      ClientNetwork network,
+      ResponseSink sink) {
+    this.service = service;
+    this.submitter = submitter;
+    this.translator = translator;
+    this.network = network;
+    this.sink = sink;
+  }
+
+  /**
+   * Gives the sink exactly one response for each request of {@code batch}, which has just arrived.
+   */
+  public void executeBatch(Caller caller, RequestBatch batch) {
+    BatchClock clock = service.createClock(batch);
+    for (io.sunlog.api.v1.Request request : batch.getRequestsList()) {
+      executeRequest(caller, request, request.getRequestId(), clock);
+    }
+  }
+
+  /** Gives the sink exactly one response, which has {@code requestId}. */
+  public void executeRequest(Caller caller, io.sunlog.api.v1.Request request, long requestId) {
+    executeRequest(
+        caller, request, requestId, service.createClock(RequestBatch.getDefaultInstance()));
+  }
+
+  private void executeRequest(
+      Caller caller, io.sunlog.api.v1.Request request, long requestId, BatchClock clock) {
+    Response.Builder refusal = caller.admitRequest(request);
+    if (refusal != null) {
+      sendResponse(requestId, refusal);
+      return;
+    }
+    try {
+      switch (request.getOperationCase()) {
+        case GET_STATUS ->
+            sendResponse(requestId, clock.issueToken().apply(service.createStatus()));
+        case READ_LOG, MOVE_LEADER, SET_POLICY, ANNOUNCE_SALE, RECOVER, EXPLAIN_CONTROLLER ->
+            service.executeUnbatched(request, createThreadSafeCallback(requestId));
+        default -> submitRequest(request, requestId, clock);
+      }
+    } catch (IllegalArgumentException invalid) {
+      sendResponse(requestId, Responses.createInvalid(invalid));
+    }
+  }
+
+  private void submitRequest(io.sunlog.api.v1.Request request, long requestId, BatchClock clock) {
+    if (!request.hasCreateClient() && !submitter.checkCredit(WriteIdentity.isWrite(request))) {
+      sendResponse(
+          requestId,
+          translator.translateOutcome(0, new Outcome.Unknown(Outcome.Reason.OVERLOADED)));
+      return;
+    }
+    Request translated = translator.translateRequest(request);
+    OutcomeListener outcomeListener = listener;
+    if (translated instanceof Request.Read read) {
+      translated = new Request.Read(read.query(), clock.parseCallerTime(request));
+      if (!clock.hasIssuedToken()) {
+        UnaryOperator<Response.Builder> addToken = clock.issueToken();
+        outcomeListener =
+            (id, sequence, outcome) ->
+                sendResponse(id, addToken.apply(finishRequest(sequence, outcome)));
+      }
+    }
+    network.getReadPacer().recordRequest();
+    submitter.submitRequest(translated, outcomeListener, requestId);
+  }
+
+  private Response.Builder finishRequest(long sequence, Outcome outcome) {
+    network.getReadPacer().recordReply();
+    if (outcome instanceof Outcome.Answered && sink.isFull()) {
+      return createBacklogRefusal();
+    }
+    return translator.translateOutcome(sequence, outcome);
+  }
+
+  private Consumer<Response.Builder> createThreadSafeCallback(long requestId) {
+    Executor eventLoop = network.getCurrentEventLoop();
+    return response -> {
+      try {
+        eventLoop.execute(
+            () ->
+                sendResponse(
+                    requestId,
+                    response.hasLogPage() && sink.isFull() ? createBacklogRefusal() : response));
+      } catch (RejectedExecutionException stopped) {
+        // The server is stopping and has closed the connection.
+      }
+    };
+  }
+
+  private void sendResponse(long requestId, Response.Builder response) {
+    sink.addResponse(response.setRequestId(requestId).build());
+  }
+
+  private static Response.Builder createBacklogRefusal() {
+    return Responses.createUnknown(
+        Responses.OVERLOADED,
+        "this connection has more than "
+            + ResponseQueue.MAX_QUEUED_BYTES
+            + " bytes of unread responses");
+  }
+}
