@@ -3,6 +3,7 @@ package io.sunlog.core.replication;
 import static io.sunlog.core.support.Invariants.checkInvariant;
 
 import io.sunlog.core.host.ReplicaContext;
+import io.sunlog.core.host.Timeouts;
 import io.sunlog.core.log.LogEntry;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -13,6 +14,11 @@ final class FollowerProgress {
 
   private final ArrayDeque<SentBatch> unacknowledged = new ArrayDeque<>();
   private long unacknowledgedBytes;
+
+  // The first batch after the latest probe.
+  private final ReplicaContext.Stopwatch sinceResumption;
+  private long resumedIndex;
+  private boolean resuming;
 
   final int follower;
   final ReplicaContext.Stopwatch sinceReply;
@@ -63,6 +69,7 @@ final class FollowerProgress {
     sinceCommitAnnouncement = context.createStopwatch();
     sinceEntries = context.createStopwatch();
     sinceCatchUp = context.createStopwatch();
+    sinceResumption = context.createStopwatch();
     backlog = new BacklogRelease(context);
   }
 
@@ -83,6 +90,11 @@ final class FollowerProgress {
     long firstIndex = entries.getFirst().getFirstIndex();
     checkInvariant(
         firstIndex == nextIndex, "entry %d is sent in place of entry %d", firstIndex, nextIndex);
+    if (resuming) {
+      resuming = false;
+      resumedIndex = Math.max(resumedIndex, nextIndex);
+      sinceResumption.restart();
+    }
     nextIndex = entries.getLast().getLastIndex() + 1;
     sinceEntries.restart();
     unacknowledged.addLast(new SentBatch(nextIndex - 1, sizeBytes, nowNanos));
@@ -97,14 +109,20 @@ final class FollowerProgress {
 
   void startProbing(long newNextIndex) {
     probing = true;
+    resuming = true;
     lastBatchEndedLog = false;
     nextIndex = newNextIndex;
     unacknowledged.clear();
     unacknowledgedBytes = 0;
   }
 
+  /** The same entries are sent again at most once in each heartbeat interval. */
   boolean isWindowOpen(long maxBytes) {
-    return !probing && unacknowledgedBytes < maxBytes;
+    boolean repeatsTooSoon =
+        resuming
+            && nextIndex <= resumedIndex
+            && !sinceResumption.hasElapsed(Timeouts.HEARTBEAT_INTERVAL);
+    return !probing && !repeatsTooSoon && unacknowledgedBytes < maxBytes;
   }
 
   long getOldestUnacknowledgedAgeNanos(long nowNanos) {

@@ -3,6 +3,7 @@ package io.sunlog.simulator.scenario;
 import static io.sunlog.core.host.ProtocolEvent.ELECTION_STARTED;
 import static io.sunlog.core.host.ProtocolEvent.SNAPSHOT_INSTALLED;
 import static io.sunlog.core.host.ProtocolEvent.SNAPSHOT_TRANSFER_STARTED;
+import static io.sunlog.simulator.scenario.Messages.carriesEntry;
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static io.sunlog.simulator.scenario.Messages.isFrom;
 import static io.sunlog.simulator.scenario.Messages.isTo;
@@ -13,6 +14,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sunlog.core.disk.DiskRequest;
 import io.sunlog.core.host.Limits;
 import io.sunlog.core.message.Lane;
+import io.sunlog.core.message.Message.Append;
 import io.sunlog.core.message.Message.LogChunk;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.Envelope;
@@ -169,6 +171,24 @@ class BandwidthTest extends Scenario {
 
     assertThat(sellSeat(TOKYO_1, SEAT).getLatency()).isLessThan(ofSeconds(1));
     assertThat(getCount(RareState.ENTRIES_READ_FROM_DISK)).isPositive();
+    healAndCheckHistory();
+  }
+
+  @Test
+  void leaderRepeatsRejectedEntriesOnceInEachHeartbeatInterval() {
+    builder.setLimits(SmallLimits.LIMITS);
+    startCluster();
+    long lostIndex = cluster.getStatus(TOKYO_1).lastIndex() + 1;
+    var attempts =
+        network.dropMessages(
+            isTo(TOKYO_2)
+                .and(hasType(Append.class))
+                .and(carriesEntry(entry -> entry.getFirstIndex() == lostIndex)));
+    startRecordLoad(TOKYO_1, ofMillis(50), 10);
+
+    cluster.runFor(ofSeconds(1));
+
+    assertThat(attempts.getMatchCount()).isBetween(2, 12);
     healAndCheckHistory();
   }
 
