@@ -12,6 +12,8 @@ import io.sunlog.core.disk.DiskEvent;
 import io.sunlog.core.disk.RecoveredState;
 import io.sunlog.core.disk.SnapshotDescriptor;
 import io.sunlog.core.election.Candidate;
+import io.sunlog.core.election.FastElection;
+import io.sunlog.core.election.LeaderSuspicion;
 import io.sunlog.core.election.TermState;
 import io.sunlog.core.election.Voter;
 import io.sunlog.core.feed.FeedCoverage;
@@ -35,11 +37,13 @@ import io.sunlog.core.host.Timeouts;
 import io.sunlog.core.leader.Administrator;
 import io.sunlog.core.leader.LeaderRole;
 import io.sunlog.core.lease.Grantor;
+import io.sunlog.core.lease.LeaseDuration;
 import io.sunlog.core.lease.LeaseHolder;
 import io.sunlog.core.lease.Leases;
 import io.sunlog.core.log.AppliedEntry;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.Payload;
+import io.sunlog.core.message.LinkEvent;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.metrics.LatestReport;
 import io.sunlog.core.peer.PeerTable;
@@ -99,6 +103,8 @@ public final class Replica {
   private final Voter voter;
   private final RecoveryTakeover takeover;
   private final Candidate candidate;
+  private final LeaderSuspicion suspicion;
+  private final FastElection fastElection;
   private final ReadCoordinator reads;
   private final Administrator administrator;
   private final Gateway gateway;
@@ -150,8 +156,12 @@ public final class Replica {
     leaderRole = new LeaderRole(context, local, recovery, applier, snapshotter, tuner, holder);
     voter = new Voter(context, local, recovery);
     takeover = new RecoveryTakeover(context, local, applier, snapshotter);
+    suspicion = new LeaderSuspicion(context, local, recovery, leaderRole::getHandoffTarget);
     candidate =
-        new Candidate(context, local, recovery, voter, takeover, leaderRole::startAfterElection);
+        new Candidate(
+            context, local, recovery, voter, suspicion, takeover, leaderRole::startAfterElection);
+    fastElection =
+        new FastElection(context, local, recovery, takeover, suspicion, voter, candidate);
     reads =
         new ReadCoordinator(
             context, local, recovery, applier, leaderRole, leases, holder, loadMeter);
@@ -183,6 +193,7 @@ public final class Replica {
             applier,
             snapshotter,
             candidate,
+            fastElection,
             leaderRole,
             reads,
             router,
@@ -235,6 +246,12 @@ public final class Replica {
       // Only a heartbeat shows that a start of a peer is not fenced.
       dispatchMessage(sender, senderBootId, message);
     }
+  }
+
+  /** Takes what the transport has observed on its links with {@code peer}. */
+  public void handleLinkEvent(int peer, LinkEvent event, ClockReading now) {
+    context.advanceClocks(now);
+    suspicion.recordLinkEvent(peer, event);
   }
 
   public void completeDiskRequest(DiskEvent event, ClockReading now) {
@@ -303,6 +320,7 @@ public final class Replica {
         .slowReplicas()
         .advanceTime(terms.getLeader(), recovery.isVoter() && !local.disk().isStalled());
     leaderRole.advanceTime();
+    suspicion.advanceTime();
     if (!leaderRole.isLeading()) {
       candidate.advanceTime();
       follower.advanceTime();
@@ -312,11 +330,8 @@ public final class Replica {
     reads.advanceTime();
     gateway.advanceTime();
     controlRequests.advanceTime();
-    if (sinceHeartbeat.restartIfElapsed(Timeouts.HEARTBEAT_INTERVAL)) {
-      Message.Heartbeat heartbeat = reporter.createHeartbeat();
-      context.multicastMessage(context.getPeerSet(), heartbeat);
-      local.peers().getRequestRates().recordLoad(context.getSelf(), heartbeat.load());
-      leases.recordHeartbeat(leaderRole.getRenewedGrants());
+    if (sinceHeartbeat.hasElapsed(Timeouts.HEARTBEAT_INTERVAL)) {
+      sendHeartbeat();
     }
     ScopeDemand demand = scopeMeter.takeDemandIfDue();
     if (demand != null) {
@@ -334,6 +349,7 @@ public final class Replica {
     applier.pollBackgroundWork();
     takeover.advanceTakeover();
     leaderRole.takeOverIfAddressed();
+    advanceElections();
     gateway.flush();
     leaderRole.flush();
     flushDisk();
@@ -378,6 +394,28 @@ public final class Replica {
     return applier.captureStateMachine();
   }
 
+  private void sendHeartbeat() {
+    sinceHeartbeat.restart();
+    terms.setLeaseNanos(
+        LeaseDuration.computeNanos(local.peers().getLongestRoundTripNanos(context.getPeerSet())));
+    Message.Heartbeat heartbeat = reporter.createHeartbeat();
+    context.multicastMessage(context.getPeerSet(), heartbeat);
+    local.peers().getRequestRates().recordLoad(context.getSelf(), heartbeat.load());
+    leases.recordHeartbeat(leaderRole.getRenewedGrants());
+  }
+
+  private void advanceElections() {
+    fastElection.flush(leaderRole.isLeading());
+    candidate.flush();
+    if (!takeover.isReplacingLog()) {
+      voter.flush();
+    }
+    Message.Heartbeat lastHeartbeat = reporter.latest().getHeartbeat();
+    if (lastHeartbeat != null && fastElection.hasChangedSince(lastHeartbeat)) {
+      sendHeartbeat();
+    }
+  }
+
   private void flushDisk() {
     Replicator replicator = leaderRole.getReplicator();
     local
@@ -395,7 +433,11 @@ public final class Replica {
     boolean newStart = local.peers().getBootId(sender) != senderBootId;
     peerMarks.recordHeartbeat(sender, senderBootId, heartbeat);
     if (peerMarks.acceptsMessage(sender, heartbeat)) {
+      if (heartbeat.election().fastTerm()) {
+        terms.observeFastTerm(heartbeat.term());
+      }
       terms.observeTerm(heartbeat.term());
+      suspicion.recordHeartbeat(sender);
       local.peers().recordHeartbeat(sender, senderBootId, heartbeat);
     }
 
@@ -417,6 +459,7 @@ public final class Replica {
             peerMarks.createReport(sender, heartbeat),
             terms.getTerm(),
             leases.getWithholdingNanos(),
+            terms.getLeaseNanos(),
             leaderRole.getRenewedGrants()));
   }
 
@@ -442,6 +485,10 @@ public final class Replica {
       case Message.VoteReply reply -> {
         peerMarks.recordMark(sender, reply.mark());
         candidate.handleReply(sender, reply);
+      }
+      case Message.FastVote vote -> {
+        peerMarks.recordMark(sender, vote.mark());
+        fastElection.handleVote(sender, vote.ballot());
       }
       case Message.Append append -> {
         if (enterTerm(append.term())

@@ -3,6 +3,7 @@ package io.sunlog.core;
 import io.sunlog.core.apply.Applier;
 import io.sunlog.core.disk.SnapshotDescriptor;
 import io.sunlog.core.election.Candidate;
+import io.sunlog.core.election.FastElection;
 import io.sunlog.core.feed.FeedHistory;
 import io.sunlog.core.gateway.Router;
 import io.sunlog.core.host.LocalState;
@@ -32,6 +33,7 @@ record Reporter(
     Applier applier,
     Snapshotter snapshotter,
     Candidate candidate,
+    FastElection fastElection,
     LeaderRole leaderRole,
     ReadCoordinator reads,
     Router router,
@@ -62,6 +64,7 @@ record Reporter(
         isOfferingService(),
         candidate.getCandidacy().leaderDistanceMillis(),
         local.peers().findBestCandidacy(Message.Heartbeat::electable),
+        fastElection.getState(),
         local.peers().getAllRoundTripsMicros(),
         local.peers().getAllJittersMillis(),
         local.disk().getSyncMicros(),

@@ -6,6 +6,7 @@ import io.sunlog.core.host.LocalState;
 import io.sunlog.core.host.ProtocolEvent;
 import io.sunlog.core.host.ReplicaContext;
 import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.message.Candidacy;
 import io.sunlog.core.message.Message;
@@ -53,9 +54,11 @@ public final class Candidate {
   private final PeerTable peers;
   private final Recovery recovery;
   private final Voter voter;
+  private final LeaderSuspicion suspicion;
   private final RecoveryTakeover takeover;
   private final Consumer<Payload> startLeadership;
   private final ReplicaContext.Stopwatch sinceResend;
+  private final ReplicaContext.Stopwatch sinceUnelectable;
   private final ReplicaContext.Stopwatch sinceRecoveryConsent;
   private @Nullable Ballot preVote;
   private @Nullable Ballot vote;
@@ -70,6 +73,7 @@ public final class Candidate {
       LocalState local,
       Recovery recovery,
       Voter voter,
+      LeaderSuspicion suspicion,
       RecoveryTakeover takeover,
       Consumer<Payload> startLeadership) {
     this.context = context;
@@ -78,9 +82,11 @@ public final class Candidate {
     this.peers = local.peers();
     this.recovery = recovery;
     this.voter = voter;
+    this.suspicion = suspicion;
     this.takeover = takeover;
     this.startLeadership = startLeadership;
     sinceResend = context.createStopwatch();
+    sinceUnelectable = context.startStopwatch();
     sinceRecoveryConsent = context.createStopwatch();
   }
 
@@ -109,6 +115,9 @@ public final class Candidate {
   }
 
   public void advanceTime() {
+    if (!isElectable()) {
+      sinceUnelectable.restart();
+    }
     updateLeaderDistance();
     voter.observeElectionStart();
     dropObsoleteBallots();
@@ -130,6 +139,28 @@ public final class Candidate {
     }
   }
 
+  /**
+   * Starts the vote when the withholding ends, if an election quorum suspects the leader. Those
+   * suspicions are as good as a pre-vote, which would end later than a short lease.
+   */
+  public void flush() {
+    Candidacy best =
+        suspicion.findAgreedCandidacy(this, context.getMembership().getElectionQuorum());
+    if (best != null
+        && best.replica() == context.getSelf()
+        && !takeover.isInProgress()
+        && terms.allowsVoteOrRequestsFlush()) {
+      startVote(
+          new Message.VoteRequest(
+              terms.getTerm() + 1, true, best.lastPosition(), List.of(), false));
+    }
+  }
+
+  void winFastElection() {
+    reportWin(terms.getTerm());
+    startLeadership.accept(new Payload.NoOp(context.getSelf()));
+  }
+
   public void handleReply(int sender, Message.VoteReply reply) {
     dropObsoleteBallots();
     Ballot ballot = reply.preVote() ? preVote : vote;
@@ -145,6 +176,7 @@ public final class Candidate {
     int leader = terms.getLeader();
     if (leader != Membership.NO_REPLICA
         && terms.getLeaderSilenceNanos() < Timeouts.HEARTBEAT_INTERVAL
+        && terms.getSuspect() == Membership.NO_REPLICA
         && peers.isConnected(leader)) {
       leaderDistanceMillis = peers.getRoundTripMicros(leader) / 1000;
     }
@@ -175,12 +207,11 @@ public final class Candidate {
       return null;
     }
     int rank = countBetterCandidates(unanimous);
-    long delayNanos =
-        Timeouts.VOTE_WITHHOLDING
-            + jitterNanos
-            + (rank == 0 ? 0 : LOWER_RANK_DELAY + rank * RANK_DELAY);
+    long rankDelayNanos = rank == 0 ? 0 : LOWER_RANK_DELAY + rank * RANK_DELAY;
+    long delayNanos = Timeouts.VOTE_WITHHOLDING + jitterNanos + rankDelayNanos;
     if (!terms.isLeaderSilentFor(rank == 0 ? delayNanos - PRE_VOTE_LEAD : delayNanos)
-        || voter.isAwaitingElection(delayNanos)) {
+        || voter.isAwaitingElection(delayNanos)
+        || !(unanimous || hasBeenElectableFor(rankDelayNanos))) {
       return null;
     }
     return new Message.VoteRequest(
@@ -189,6 +220,16 @@ public final class Candidate {
         local.log().getLastPosition(),
         unanimous ? getBootIds() : List.of(),
         unanimous && consented);
+  }
+
+  /**
+   * The voter that completes an election quorum makes all replicas electable at once. Each ranks
+   * itself first until the others' heartbeats have reported that.
+   */
+  private boolean hasBeenElectableFor(long rankDelayNanos) {
+    long reportNanos =
+        peers.getLongestRoundTripNanos(context.getPeerSet()) + 2 * Timeouts.HEARTBEAT_INTERVAL;
+    return sinceUnelectable.hasElapsed(reportNanos + rankDelayNanos);
   }
 
   /**
@@ -213,7 +254,7 @@ public final class Candidate {
     return ReplicaSets.countMembers(better & context.getPeerSet());
   }
 
-  private List<Long> getBootIds() {
+  List<Long> getBootIds() {
     return IntStream.range(0, context.getReplicaCount())
         .mapToObj(
             replica ->
@@ -239,7 +280,8 @@ public final class Candidate {
             ? context.getMembership().getElectionQuorum()
             : context.getReplicaCount();
     if (ReplicaSets.countMembers(ballot.grants) < requiredCount
-        || !mayCountOwnVote(ballot.request)) {
+        || (ballot.request.bootIds().isEmpty()
+            && !mayCountOwnVote(ballot.request.lastPosition()))) {
       return;
     }
     if (!ballot.request.preVote()) {
@@ -250,18 +292,18 @@ public final class Candidate {
   }
 
   /** A peer's reply can expose a rollback during the election. */
-  private boolean mayCountOwnVote(Message.VoteRequest request) {
-    return !request.bootIds().isEmpty()
-        || (recovery.isVoter() && recovery.mayElectLog(request.lastPosition()));
+  boolean mayCountOwnVote(LogPosition lastPosition) {
+    return recovery.isVoter() && recovery.mayElectLog(lastPosition);
   }
 
   private void startVote(Message.VoteRequest granted) {
     preVote = null;
     jitterNanos = context.getRandom().nextLong(MAX_JITTER);
-    terms.observeTerm(granted.term());
+    // A fast ballot may be spending the votes of the next term.
+    terms.observeTerm(granted.term() + (suspicion.hasSuspectedInCurrentTerm() ? 1 : 0));
     Message.VoteRequest request =
         new Message.VoteRequest(
-            granted.term(),
+            terms.getTerm(),
             false,
             local.log().getLastPosition(),
             granted.bootIds(),
@@ -281,10 +323,14 @@ public final class Candidate {
     }
   }
 
-  private void winElection(Message.VoteRequest request) {
+  private void reportWin(long term) {
     vote = null;
     preVote = null;
-    context.reportEvent(ProtocolEvent.ELECTION_WON, "term " + request.term());
+    context.reportEvent(ProtocolEvent.ELECTION_WON, "term " + term);
+  }
+
+  private void winElection(Message.VoteRequest request) {
+    reportWin(request.term());
     if (request.bootIds().isEmpty()) {
       startLeadership.accept(new Payload.NoOp(context.getSelf()));
     } else {

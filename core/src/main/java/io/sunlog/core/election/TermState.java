@@ -10,20 +10,31 @@ import io.sunlog.core.tuning.Plan;
 public final class TermState {
   private static final long PRE_VOTE_TIMEOUT = 600 * Timeouts.MILLISECOND;
 
+  private final ReplicaContext context;
   private final Metadata metadata;
   private final ReplicaContext.Stopwatch sinceStart;
   private final ReplicaContext.Stopwatch sinceLeaderMessage;
   private final ReplicaContext.MinimumWait withholdingAfterStart;
   private final ReplicaContext.MinimumWait withholdingAfterLeaderMessage;
+  private final ReplicaContext.Stopwatch sinceFastTerm;
+  private final ReplicaContext.Stopwatch sinceTermStart;
+  private long leaseNanos = Timeouts.VOTE_WITHHOLDING;
+  private long leaderMessageCount;
+  private long lastFastTerm = -1;
   private int leader = Membership.NO_REPLICA;
+  private int suspect = Membership.NO_REPLICA;
+  private int votedCandidate = Membership.NO_REPLICA;
   private long leaderTakeoverIndex;
   private long heardCommitIndex;
   private int quorumReaders;
 
   public TermState(ReplicaContext context, Metadata metadata) {
+    this.context = context;
     this.metadata = metadata;
     sinceStart = context.startStopwatch();
     sinceLeaderMessage = context.createStopwatch();
+    sinceFastTerm = context.createStopwatch();
+    sinceTermStart = context.createStopwatch();
     withholdingAfterStart = context.startMinimumWait(Timeouts.VOTE_WITHHOLDING);
     withholdingAfterLeaderMessage = context.startMinimumWait(0);
   }
@@ -36,9 +47,29 @@ public final class TermState {
   public void observeTerm(long term) {
     if (term > getTerm()) {
       metadata.raiseTerm(term);
+      sinceTermStart.restart();
+      suspect = Membership.NO_REPLICA;
+      votedCandidate = Membership.NO_REPLICA;
       leader = Membership.NO_REPLICA;
       leaderTakeoverIndex = 0;
     }
+  }
+
+  /** Like {@link #observeTerm}, for a {@code term} that a fast ballot began. */
+  public void observeFastTerm(long term) {
+    observeTerm(term);
+    if (term > lastFastTerm) {
+      lastFastTerm = term;
+      sinceFastTerm.restart();
+    }
+  }
+
+  boolean isFastTerm() {
+    return lastFastTerm == getTerm();
+  }
+
+  boolean hasEnteredFastTermWithin(long intervalNanos) {
+    return !sinceFastTerm.hasElapsed(intervalNanos);
   }
 
   /** Returns where requests for the leader should go, or {@link Membership#NO_REPLICA}. */
@@ -59,6 +90,39 @@ public final class TermState {
     return true;
   }
 
+  /** Returns the leader of the current term that this replica considers failed, or no replica. */
+  int getSuspect() {
+    return suspect;
+  }
+
+  void setSuspect(int suspect) {
+    this.suspect = suspect;
+  }
+
+  void recordVote(int candidate) {
+    votedCandidate = candidate;
+  }
+
+  /** Returns whether the current term is new, and its leader's first message may be on its way. */
+  public boolean isElectionInProgress() {
+    return leaderTakeoverIndex == 0 && !sinceTermStart.hasElapsed(Timeouts.CONTACT);
+  }
+
+  /**
+   * Returns the leader, or the candidate that this replica has just voted for, or no replica.
+   * Writes that wait at the winner are committed with its first entry.
+   */
+  public int getExpectedLeader() {
+    return isElectionInProgress() ? votedCandidate : leader;
+  }
+
+  /** Returns whether this replica keeps proposals, because it may be about to win an election. */
+  public boolean holdsProposals() {
+    return suspect != Membership.NO_REPLICA
+        || (isElectionInProgress()
+            && (votedCandidate == Membership.NO_REPLICA || votedCandidate == context.getSelf()));
+  }
+
   public void forgetLeader() {
     leader = Membership.NO_REPLICA;
   }
@@ -66,7 +130,21 @@ public final class TermState {
   /** Records that a message was sent in the leader role, by or to this replica. */
   public void recordLeaderMessage() {
     sinceLeaderMessage.restart();
-    withholdingAfterLeaderMessage.restart(Timeouts.VOTE_WITHHOLDING);
+    leaderMessageCount++;
+    withholdingAfterLeaderMessage.extendTo(leaseNanos);
+  }
+
+  long getLeaderMessageCount() {
+    return leaderMessageCount;
+  }
+
+  /** Returns the duration of this replica's new promises and renewals. */
+  public long getLeaseNanos() {
+    return leaseNanos;
+  }
+
+  public void setLeaseNanos(long leaseNanos) {
+    this.leaseNanos = leaseNanos;
   }
 
   /** Returns the time since a leader's message, or {@link Long#MAX_VALUE} if there was none. */
@@ -98,6 +176,14 @@ public final class TermState {
   /** Returns whether the promises of this start of the replica, and of earlier ones, have ended. */
   public boolean allowsVote() {
     return withholdingAfterLeaderMessage.hasEnded() && withholdingAfterStart.hasEnded();
+  }
+
+  /** Like {@link #allowsVote}, and otherwise requests a flush for the end of the withholding. */
+  boolean allowsVoteOrRequestsFlush() {
+    if (getWithholdingNanos() > 0) {
+      context.requestFlushBy(context.getNowNanos() + getWithholdingNanos());
+    }
+    return allowsVote();
   }
 
   /** Returns how much longer a leader's last message makes this replica withhold its vote. */

@@ -5,15 +5,21 @@ import io.sunlog.core.disk.Metadata;
 import io.sunlog.core.host.LocalState;
 import io.sunlog.core.host.ReplicaContext;
 import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.ReplicatedLog;
+import io.sunlog.core.message.FastBallot;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.recovery.Recovery;
+import org.jspecify.annotations.Nullable;
 
 /** Decides whether to grant a vote or a pre-vote. */
 public final class Voter {
   private static final long BACKOFF_STEP = 500 * Timeouts.MILLISECOND;
   private static final int MAX_BACKOFF_STEPS = 4;
+
+  private record DeferredRequest(
+      int candidate, long candidateBootId, Message.VoteRequest request) {}
 
   private final ReplicaContext context;
   private final TermState terms;
@@ -29,6 +35,9 @@ public final class Voter {
   /** The earlier terms in a row in which no leader was heard. */
   private int failedElectionCount;
 
+  /** The last vote request that arrived while this replica withheld its vote. */
+  private @Nullable DeferredRequest deferred;
+
   public Voter(ReplicaContext context, LocalState local, Recovery recovery) {
     this.context = context;
     this.terms = local.terms();
@@ -43,6 +52,9 @@ public final class Voter {
   }
 
   public void handleRequest(int candidate, long candidateBootId, Message.VoteRequest request) {
+    if (!request.preVote() && request.term() == terms.getTerm() && !terms.allowsVote()) {
+      deferred = new DeferredRequest(candidate, candidateBootId, request);
+    }
     if (!isAcceptable(request)) {
       return;
     }
@@ -65,6 +77,36 @@ public final class Voter {
     }
   }
 
+  /** Answers a request when the withholding ends, which may be later than at its candidate. */
+  public void flush() {
+    DeferredRequest due = deferred;
+    if (due == null) {
+      return;
+    }
+    if (due.request().term() != terms.getTerm() || terms.getLeader() != Membership.NO_REPLICA) {
+      deferred = null;
+    } else if (terms.allowsVoteOrRequestsFlush()) {
+      deferred = null;
+      handleRequest(due.candidate(), due.candidateBootId(), due.request());
+    }
+  }
+
+  /**
+   * Spends the vote in the current term on {@code ballot}, if it meets every condition of an
+   * ordinary vote but the end of the withholding.
+   */
+  boolean castFastVote(FastBallot ballot) {
+    if (votedTerm >= ballot.term()
+        || !acceptsLog(ballot.lastPosition())
+        || !mayVoteAsVoter(ballot.term(), ballot.lastPosition())) {
+      return false;
+    }
+    votedTerm = ballot.term();
+    terms.recordVote(ballot.candidate());
+    votedFor = Membership.NO_REPLICA;
+    return true;
+  }
+
   /** Votes for {@code candidate}, unless the term is another or its vote is spent. */
   boolean castVote(int candidate, Message.VoteRequest request) {
     if (request.term() != terms.getTerm()) {
@@ -75,6 +117,7 @@ public final class Voter {
     }
     votedTerm = request.term();
     votedFor = candidate;
+    terms.recordVote(candidate);
     observeElectionStart();
     sinceElectionStart.restart();
     if (!request.bootIds().isEmpty()) {
@@ -85,10 +128,11 @@ public final class Voter {
 
   /**
    * Starts the timeout of a new term's election. Heartbeats announce the term before its candidate
-   * has finished its fsync and asks for votes, and another candidate must wait from then on.
+   * has finished its fsync and asks for votes, and another candidate must wait from then on. A fast
+   * ballot delays no other election.
    */
   void observeElectionStart() {
-    if (observedTerm != terms.getTerm()) {
+    if (observedTerm != terms.getTerm() && !terms.isFastTerm()) {
       observedTerm = terms.getTerm();
       failedElectionCount =
           terms.isLeaderSilentFor(sinceElectionStart.getElapsedNanos())
@@ -110,11 +154,18 @@ public final class Voter {
 
   private boolean isAcceptable(Message.VoteRequest request) {
     return (request.preVote() ? terms.allowsPreVote() : terms.allowsVote())
-        && !disk.isStalled()
-        && !log.getLastPosition().isAfter(request.lastPosition())
+        && acceptsLog(request.lastPosition())
         && (request.bootIds().isEmpty()
-            ? recovery.mayVoteIn(request.term()) && recovery.mayElectLog(request.lastPosition())
+            ? mayVoteAsVoter(request.term(), request.lastPosition())
             : mayVoteUnanimously(request));
+  }
+
+  private boolean acceptsLog(LogPosition lastPosition) {
+    return !disk.isStalled() && !log.getLastPosition().isAfter(lastPosition);
+  }
+
+  private boolean mayVoteAsVoter(long term, LogPosition lastPosition) {
+    return recovery.mayVoteIn(term) && recovery.mayElectLog(lastPosition);
   }
 
   /**

@@ -69,7 +69,7 @@ public final class Router {
 
   Route getRoute() {
     int executor = proxy == Membership.NO_REPLICA && recovery.isVoter() ? context.getSelf() : proxy;
-    int leader = local.terms().getLeader();
+    int leader = local.terms().getExpectedLeader();
     boolean leaderReachable =
         leader != Membership.NO_REPLICA
             && (leader == context.getSelf()
@@ -122,7 +122,9 @@ public final class Router {
     int earlierProxy = proxy;
     if (isServing() || local.terms().getLeader() == context.getSelf()) {
       proxy = Membership.NO_REPLICA;
-    } else if (proxy == Membership.NO_REPLICA ? !isAwaitingHandoff() : !isPreferredProxy(proxy)) {
+    } else if (proxy == Membership.NO_REPLICA
+        ? !isAwaitingHandoff() && !isAwaitingElection()
+        : !isPreferredProxy(proxy)) {
       proxy = chooseProxy();
     }
     if (proxy != earlierProxy) {
@@ -139,6 +141,11 @@ public final class Router {
    */
   private boolean isAwaitingHandoff() {
     return recovery.isVoter() && leaderRole.isHandoffInProgress();
+  }
+
+  /** A fast election ends before the peers' heartbeats have stopped offering service. */
+  private boolean isAwaitingElection() {
+    return recovery.isVoter() && local.terms().isElectionInProgress();
   }
 
   private int chooseProxy() {

@@ -3,6 +3,8 @@ package io.sunlog.core.host;
 /** The infrequent events of the protocol. */
 public enum ProtocolEvent {
   ELECTION_STARTED,
+  /** This replica has voted in a fast election. */
+  FAST_VOTE_CAST,
   ELECTION_WON,
   LEADER_STEPPED_DOWN,
   HANDOFF_STARTED,

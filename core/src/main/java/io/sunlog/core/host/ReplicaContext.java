@@ -93,6 +93,11 @@ public final class ReplicaContext {
       endNanos = time.cappedNanos() + durationNanos;
     }
 
+    /** Restarts the wait, unless more than {@code durationNanos} remain. */
+    public void extendTo(long durationNanos) {
+      restart(Math.max(durationNanos, getRemainingNanos()));
+    }
+
     public long getRemainingNanos() {
       return Math.max(0, endNanos - time.cappedNanos());
     }

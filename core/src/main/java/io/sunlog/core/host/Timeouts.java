@@ -13,10 +13,13 @@ public final class Timeouts {
   public static final long CONTACT = 500 * MILLISECOND;
 
   /**
-   * The duration of all leases, on which the replicas must agree. A replica withholds its vote for
-   * this long after a leader's message, and after its own start.
+   * The longest duration of a promise or renewal, on which the replicas must agree. A replica that
+   * does not know which are outstanding, after its start or a takeover, waits this long.
    */
   public static final long VOTE_WITHHOLDING = 1000 * MILLISECOND;
+
+  /** The shortest duration of a promise or renewal. */
+  public static final long MIN_LEASE = CONTACT;
 
   /** The silence after which a follower no longer counts toward the leader's quorum check. */
   public static final long CHECK_QUORUM = 2000 * MILLISECOND;

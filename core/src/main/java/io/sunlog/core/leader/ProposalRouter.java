@@ -68,7 +68,7 @@ final class ProposalRouter {
   /** Routes the queued batches on a replica that does not lead. */
   void forwardProposals() {
     requeueProposals();
-    while (!incoming.isEmpty()) {
+    while (!incoming.isEmpty() && !local.terms().holdsProposals()) {
       forwardProposal(incoming.removeFirst());
     }
   }
@@ -209,7 +209,7 @@ final class ProposalRouter {
 
   /** Drops {@code batch} if no leader is known. */
   private void sendToLeader(CommandBatch batch, @Nullable IntentId intent, int hopCount) {
-    int leader = local.terms().getLeader();
+    int leader = local.terms().getExpectedLeader();
     if (leader != Membership.NO_REPLICA) {
       outgoing[leader].addProposal(new Proposal(batch, intent, hopCount + 1));
     }

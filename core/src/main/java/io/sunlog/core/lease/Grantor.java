@@ -33,10 +33,6 @@ public final class Grantor {
   /** Beyond the holder's round trip, the time for which the grant and a proposal may be paced. */
   private static final long ACTIVATION_SLACK = 20 * Timeouts.MILLISECOND;
 
-  /** A revocation rests on one clock, so it also allows for a step that the capped clock counts. */
-  private static final long REVOCATION_WAIT =
-      Timeouts.VOTE_WITHHOLDING + ReplicaTime.MAX_STEP_NANOS;
-
   private final ReplicaContext context;
   private final LocalState local;
   private final Applier applier;
@@ -50,6 +46,9 @@ public final class Grantor {
    * may have renewed any grant until its handoff, so its revocations start again.
    */
   private final Map<Long, ReplicaContext.MinimumWait> revocations = new HashMap<>();
+
+  /** Lasts until all renewals so far have expired. A predecessor's may have any duration. */
+  private final ReplicaContext.MinimumWait renewalWait;
 
   /** The inactive grants, by index, with the time since this leader first saw them. */
   private final Map<Long, ReplicaContext.Stopwatch> inactiveGrants = new HashMap<>();
@@ -69,12 +68,14 @@ public final class Grantor {
     this.replicator = replicator;
     this.ownHolder = ownHolder;
     sinceScan = context.createStopwatch();
+    renewalWait = context.startMinimumWait(Timeouts.VOTE_WITHHOLDING);
     sinceInSync = new ReplicaContext.Stopwatch[context.getReplicaCount()];
     Arrays.setAll(sinceInSync, _ -> context.startStopwatch());
   }
 
-  /** Returns the ascending indexes of the grants that are renewed at this instant. */
+  /** Renews the grants for the present lease duration, and returns their ascending indexes. */
   public long[] getRenewedGrants() {
+    renewalWait.extendTo(local.terms().getLeaseNanos());
     return getGrants().stream()
         .filter(grant -> !isRevoking(grant))
         .mapToLong(Grant::getIndex)
@@ -228,7 +229,9 @@ public final class Grantor {
   }
 
   private void startRevocation(Grant grant) {
-    revocations.computeIfAbsent(grant.getIndex(), _ -> context.startMinimumWait(REVOCATION_WAIT));
+    // A revocation rests on one clock, so it also allows for a step that the capped clock counts.
+    long waitNanos = renewalWait.getRemainingNanos() + ReplicaTime.MAX_STEP_NANOS;
+    revocations.computeIfAbsent(grant.getIndex(), _ -> context.startMinimumWait(waitNanos));
     ownHolder.releaseGrant(grant.getPosition());
   }
 

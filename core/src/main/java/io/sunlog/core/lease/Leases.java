@@ -66,7 +66,7 @@ public final class Leases {
     while (now.leaseNanos() - heartbeatTimes.getLast().leaseNanos() > Timeouts.VOTE_WITHHOLDING) {
       heartbeatTimes.removeLast();
     }
-    recordRenewal(terms.getTerm(), now, ownRenewals);
+    recordRenewal(terms.getTerm(), now, terms.getLeaseNanos(), ownRenewals);
   }
 
   /** Records a reply to a heartbeat of this start of the replica. */
@@ -81,7 +81,7 @@ public final class Leases {
       withheldVotes[sender] = promise;
       rankPromises();
     }
-    recordRenewal(reply.term(), requestTime, reply.renewedGrants());
+    recordRenewal(reply.term(), requestTime, reply.leaseNanos(), reply.renewedGrants());
   }
 
   /** Returns whether a majority of voters in this replica's term still withhold their votes. */
@@ -162,8 +162,9 @@ public final class Leases {
   }
 
   /** Records that the leader renewed the ascending {@code grants} after {@code requestTime}. */
-  private void recordRenewal(long term, ReplicaTime requestTime, long[] grants) {
-    Promise promise = new Promise(term, Lease.fromPromise(requestTime, Timeouts.VOTE_WITHHOLDING));
+  private void recordRenewal(
+      long term, ReplicaTime requestTime, long durationNanos, long[] grants) {
+    Promise promise = new Promise(term, Lease.fromPromise(requestTime, durationNanos));
     if (grants.length > 0 && promise.supersedes(renewal)) {
       renewal = promise;
       renewedGrants = grants;

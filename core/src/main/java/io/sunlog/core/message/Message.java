@@ -22,9 +22,9 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Message {
   default Lane getLane() {
     return switch (this) {
-      case Heartbeat _, HeartbeatReply _, VoteRequest _, VoteReply _ -> Lane.CONTROL;
       case SnapshotChunkRequest _, SnapshotChunk _, LogChunkRequest _, LogChunk _, FeedMessage _ ->
           Lane.BULK;
+      case Heartbeat _, HeartbeatReply _, VoteRequest _, VoteReply _, FastVote _ -> Lane.CONTROL;
       default -> Lane.DATA;
     };
   }
@@ -67,6 +67,7 @@ public sealed interface Message {
       boolean serving,
       int leaderDistanceMillis,
       Candidacy bestPeer,
+      ElectionState election,
       int[] roundTripMicros,
       int[] jitterMillis,
       int syncMicros,
@@ -86,6 +87,7 @@ public sealed interface Message {
    * @param logTimeMillis the replier's log time
    * @param heapBytes see {@link io.sunlog.core.host.Limits#heapBytes}
    * @param withholdingNanos how much longer the replier withholds its vote; 0 for a learner
+   * @param leaseNanos the duration of the renewals, and of a withholding that begins now
    * @param renewedGrants the ascending indexes of the grants that the replier renews as the leader
    */
   record HeartbeatReply(
@@ -96,6 +98,7 @@ public sealed interface Message {
       DiskReport disk,
       long term,
       long withholdingNanos,
+      long leaseNanos,
       long[] renewedGrants)
       implements Message {
     public DiskMark knownMark() {
@@ -117,6 +120,9 @@ public sealed interface Message {
   /** Grants a vote. A refusal is not sent. */
   record VoteReply(long term, boolean preVote, long candidateBootId, DiskMark mark)
       implements Message {}
+
+  /** Announces a durable vote in a fast election to all replicas. */
+  record FastVote(FastBallot ballot, DiskMark mark) implements Message {}
 
   /**
    * Replicates entries and announces the commit index.

@@ -87,7 +87,7 @@ public final class PeerTable {
     peer.sinceReply.restart();
     logTimes.recordReply(sender, reply.sentNanos(), reply.logTimeMillis());
     heaps.recordHeap(sender, reply.heapBytes());
-    peer.leaderContactNanos = sentNanos + reply.withholdingNanos() - Timeouts.VOTE_WITHHOLDING;
+    peer.leaderContactNanos = sentNanos + reply.withholdingNanos() - reply.leaseNanos();
     peer.samplesMicros[peer.nextSample] =
         Math.clamp((context.getNowNanos() - sentNanos) / 1000, 0, Integer.MAX_VALUE);
     peer.responses.recordResponse(peer.samplesMicros[peer.nextSample], context.getNowNanos());

@@ -91,6 +91,11 @@ public record Membership(List<Member> members) {
     return Math.min(2, members.size());
   }
 
+  /** Returns the number of votes that leaves too few replicas to confirm an earlier lease. */
+  public int getFastElectionQuorum() {
+    return Math.max(getElectionQuorum(), members.size() - getLeaseConfirmationQuorum() + 1);
+  }
+
   /** Returns the configuration with {@code replicationQuorum} and the smallest safe read quorum. */
   public QuorumConfiguration getStableConfiguration(int replicationQuorum) {
     return new QuorumConfiguration(replicationQuorum, members.size() - replicationQuorum + 1);

@@ -331,13 +331,21 @@ public final class Replicator {
   }
 
   /**
-   * A follower most likely holds the committed entries. Starting there lets a new leader pipeline
-   * at once, even to a follower that the old leader's last entries have not reached yet.
+   * After a handoff, the predecessor's committed entries are still on their way to each follower.
+   * After an election they may be lost, and a rejection would cost two round trips, so a follower
+   * starts at the index that it has reported.
    */
   private long estimateNextIndex(int follower) {
     Message.Heartbeat heartbeat = local.peers().getLastHeartbeat(follower);
     long reportedIndex =
         heartbeat == null ? 0 : log.findLastPossibleMatch(heartbeat.lastPosition());
+    boolean elected = log.getLastPosition().term() < term;
+    if (elected
+        && local.peers().isConnected(follower)
+        && reportedIndex + 1 >= log.getFirstCachedIndex()
+        && reportedIndex >= log.getBase().index()) {
+      return log.findEntryStart(reportedIndex + 1);
+    }
     return log.findEntryStart(Math.max(log.getCommitIndex(), reportedIndex) + 1);
   }
 

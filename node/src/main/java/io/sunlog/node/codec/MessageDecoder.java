@@ -11,8 +11,11 @@ import io.sunlog.core.log.Payload;
 import io.sunlog.core.message.Candidacy;
 import io.sunlog.core.message.DiskMark;
 import io.sunlog.core.message.DiskReport;
+import io.sunlog.core.message.ElectionState;
+import io.sunlog.core.message.FastBallot;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.message.Standing;
+import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.quorum.QuorumConfiguration;
 import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.tuning.GatewayLoad;
@@ -48,11 +51,8 @@ final class MessageDecoder {
               reader.readNonNegativeLong("heapBytes"),
               readDiskReport(),
               readTerm(),
-              checkRange(
-                  "withholdingNanos",
-                  reader.readVarLong("withholdingNanos"),
-                  0,
-                  Timeouts.VOTE_WITHHOLDING),
+              readLeaseDuration("withholdingNanos"),
+              readLeaseDuration("leaseNanos"),
               LeaseCodec.readGrantIndexes(reader));
       case MessageTags.VOTE_REQUEST -> readVoteRequest();
       case MessageTags.VOTE_REPLY ->
@@ -61,6 +61,7 @@ final class MessageDecoder {
               reader.readBoolean("preVote"),
               reader.readFixedLong("candidateBootId"),
               readMark());
+      case MessageTags.FAST_VOTE -> new Message.FastVote(readFastBallot(), readMark());
       case MessageTags.APPEND -> readAppend();
       case MessageTags.APPEND_ACCEPTED -> readAppendAccepted();
       case MessageTags.APPEND_REJECTED ->
@@ -156,6 +157,7 @@ final class MessageDecoder {
             reader.readInt("bestPeer", 0, Candidacy.NONE.replica()),
             readPosition(),
             readLeaderDistance()),
+        readElectionState(),
         readRoundTrips(),
         readJitters(),
         reader.readSignedInt("syncMicros"),
@@ -163,6 +165,24 @@ final class MessageDecoder {
         reader.readBoolean("termLease"),
         readStrategyCounts(),
         FeedCodec.readCoverage(reader));
+  }
+
+  private long readLeaseDuration(String field) {
+    return checkRange(field, reader.readVarLong(field), 0, Timeouts.VOTE_WITHHOLDING);
+  }
+
+  private ElectionState readElectionState() {
+    int suspect = reader.readSignedInt("suspect");
+    checkRange("suspect", suspect, Membership.NO_REPLICA, replicaCount - 1);
+    return new ElectionState(suspect, reader.readBoolean("fastTerm"));
+  }
+
+  private FastBallot readFastBallot() {
+    return new FastBallot(
+        readTerm(),
+        reader.readInt("candidate", 0, replicaCount - 1),
+        readPosition(),
+        readBootIds(replicaCount));
   }
 
   private int readLeaderDistance() {
@@ -226,6 +246,10 @@ final class MessageDecoder {
     if (count != 0) {
       checkRange("bootIds.size", count, replicaCount, replicaCount);
     }
+    return readBootIds(count);
+  }
+
+  private List<Long> readBootIds(int count) {
     List<Long> bootIds = new ArrayList<>(count);
     for (int replica = 0; replica < count; replica++) {
       bootIds.add(reader.readFixedLong("bootIds"));

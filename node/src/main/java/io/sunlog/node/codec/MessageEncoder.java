@@ -5,6 +5,7 @@ import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.message.DiskMark;
 import io.sunlog.core.message.DiskReport;
+import io.sunlog.core.message.FastBallot;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.tuning.GatewayLoad;
 import java.util.List;
@@ -64,6 +65,7 @@ final class MessageEncoder {
       case Message.HeartbeatReply reply -> writeHeartbeatReply(reply);
       case Message.VoteRequest request -> writeVoteRequest(request);
       case Message.VoteReply reply -> writeVoteReply(reply);
+      case Message.FastVote vote -> writeFastVote(vote);
       case Message.AppendRejected rejected -> {
         writer.writeByte(MessageTags.APPEND_REJECTED);
         writer.writeVarLong(rejected.term());
@@ -139,6 +141,8 @@ final class MessageEncoder {
     writer.writeVarLong(heartbeat.bestPeer().replica());
     writePosition(heartbeat.bestPeer().lastPosition());
     writer.writeVarLong(heartbeat.bestPeer().leaderDistanceMillis());
+    writer.writeSigned(heartbeat.election().suspect());
+    writer.writeBoolean(heartbeat.election().fastTerm());
     writer.writeVarLong(heartbeat.roundTripMicros().length);
     for (int micros : heartbeat.roundTripMicros()) {
       writer.writeSigned(micros);
@@ -181,6 +185,7 @@ final class MessageEncoder {
     writeDiskReport(reply.disk());
     writer.writeVarLong(reply.term());
     writer.writeVarLong(reply.withholdingNanos());
+    writer.writeVarLong(reply.leaseNanos());
     LeaseCodec.writeGrantIndexes(reply.renewedGrants(), writer);
   }
 
@@ -200,6 +205,16 @@ final class MessageEncoder {
     writer.writeBoolean(reply.preVote());
     writer.writeFixedLong(reply.candidateBootId());
     writeMark(reply.mark());
+  }
+
+  private void writeFastVote(Message.FastVote vote) {
+    FastBallot ballot = vote.ballot();
+    writer.writeByte(MessageTags.FAST_VOTE);
+    writer.writeVarLong(ballot.term());
+    writer.writeVarLong(ballot.candidate());
+    writePosition(ballot.lastPosition());
+    ballot.bootIds().forEach(writer::writeFixedLong);
+    writeMark(vote.mark());
   }
 
   private void writeAppend(Message.Append append) {

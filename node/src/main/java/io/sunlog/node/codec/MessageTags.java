@@ -28,6 +28,7 @@ final class MessageTags {
   static final int CATCH_UP_REPLY = 37;
   static final int LOG_CHUNK_REQUEST = 38;
   static final int LOG_CHUNK = 39;
+  static final int FAST_VOTE = 30;
   static final int FEED = 40;
   static final int PROXY_BATCH = 60;
   static final int REGIONAL_REPLY = 70;

@@ -15,6 +15,7 @@ import io.sunlog.core.host.Effects;
 import io.sunlog.core.host.Limits;
 import io.sunlog.core.host.ProtocolEvent;
 import io.sunlog.core.host.ReplicaStatus;
+import io.sunlog.core.message.LinkEvent;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
@@ -349,6 +350,13 @@ public final class ProtocolLoop {
       } catch (RuntimeException | Error e) {
         // Netty would only close the connection, and keep a broken replica running.
         reportFailure(e);
+      }
+    }
+
+    @Override
+    public void reportLinkEvent(int peer, LinkEvent event) {
+      if (!stopping) {
+        replica.handleLinkEvent(peer, event, ProtocolClock.readClocks());
       }
     }
 

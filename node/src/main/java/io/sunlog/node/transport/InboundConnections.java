@@ -3,6 +3,7 @@ package io.sunlog.node.transport;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.sunlog.core.message.Lane;
+import io.sunlog.core.message.LinkEvent;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.node.codec.MalformedMessageException;
@@ -112,6 +113,7 @@ final class InboundConnections {
         connection.deltaCodec = other.deltaCodec;
         connection.markAdditional();
       } else if (other.hasSameLink(connection) || (newBoot && other.peer == peer)) {
+        other.replaced = true;
         other.disconnect();
       }
     }
@@ -132,6 +134,9 @@ final class InboundConnections {
     private long bootId;
     private long streamNumber;
     private DeltaCodec deltaCodec = new DeltaCodec();
+
+    /** Whether this end closes it, because the peer has opened a later stream. */
+    private boolean replaced;
 
     /** Null until the handshake has arrived. */
     private @Nullable ReceiveStream stream;
@@ -221,7 +226,12 @@ final class InboundConnections {
     @Override
     void handleClose() {
       unidentified.remove(this);
-      identified.remove(this);
+      if (identified.remove(this)
+          && lane == Lane.DATA
+          && !replaced
+          && identified.stream().noneMatch(this::hasSameLink)) {
+        context.listener.reportLinkEvent(peer, LinkEvent.DATA_STREAM_CLOSED);
+      }
     }
   }
 }

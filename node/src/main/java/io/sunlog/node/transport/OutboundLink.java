@@ -2,6 +2,7 @@ package io.sunlog.node.transport;
 
 import io.netty.buffer.ByteBuf;
 import io.sunlog.core.message.Lane;
+import io.sunlog.core.message.LinkEvent;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.time.Duration;
@@ -137,11 +138,19 @@ final class OutboundLink {
   }
 
   private void handleClose() {
-    if (group != null && group.getPeerBootId() != 0) {
+    boolean established = group != null && group.getPeerBootId() != 0;
+    group = null;
+    if (established) {
       backoffNanos = MIN_BACKOFF_NANOS;
     }
-    group = null;
     scheduleNextAttempt();
+    if (lane == Lane.DATA && established) {
+      // An election may wait for the result of the next attempt.
+      nextAttemptNanos = context.getRunningNanos();
+    } else if (lane == Lane.DATA) {
+      context.listener.reportLinkEvent(
+          context.membership.findReplica(peerId), LinkEvent.CONNECT_FAILED);
+    }
   }
 
   /** It omits the lane, so that one warning stands for the three links to a peer. */

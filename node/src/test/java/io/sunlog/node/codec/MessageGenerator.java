@@ -18,6 +18,8 @@ import io.sunlog.core.log.Ticket;
 import io.sunlog.core.message.Candidacy;
 import io.sunlog.core.message.DiskMark;
 import io.sunlog.core.message.DiskReport;
+import io.sunlog.core.message.ElectionState;
+import io.sunlog.core.message.FastBallot;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.message.Proposal;
 import io.sunlog.core.message.Standing;
@@ -77,6 +79,7 @@ final class MessageGenerator {
                 nextPosition()),
             nextCount(),
             random.nextLong(Timeouts.VOTE_WITHHOLDING),
+            random.nextLong(Timeouts.VOTE_WITHHOLDING),
             nextIndexes()),
         new Message.VoteRequest(
             nextCount(),
@@ -85,6 +88,8 @@ final class MessageGenerator {
             random.nextBoolean() ? List.of() : nextBootIds(),
             random.nextBoolean()),
         new Message.VoteReply(nextCount(), random.nextBoolean(), random.nextLong(), nextMark()),
+        new Message.FastVote(
+            new FastBallot(nextCount(), nextReplica(), nextPosition(), nextBootIds()), nextMark()),
         nextAppend(),
         new Message.AppendAccepted(
             nextCount(), nextCount(), nextCount(), random.nextBoolean(), nextMark()),
@@ -197,6 +202,7 @@ final class MessageGenerator {
         random.nextBoolean()
             ? Candidacy.NONE
             : new Candidacy(random.nextInt(replicaCount), nextPosition(), random.nextInt(1000)),
+        new ElectionState(random.nextInt(-1, replicaCount), random.nextBoolean()),
         IntStream.generate(() -> nextSmallCount() - 1).limit(replicaCount).toArray(),
         IntStream.generate(this::nextSmallCount).limit(replicaCount).toArray(),
         nextSmallCount(),

@@ -13,6 +13,7 @@ import io.netty.channel.ManualIoEventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.sunlog.core.host.Limits;
 import io.sunlog.core.host.ReplicaOptions;
+import io.sunlog.core.message.LinkEvent;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.tuning.TuningPolicy;
@@ -37,15 +38,23 @@ final class TransportFixture implements AutoCloseable {
 
   record Delivery(int sender, long bootId, Message message) {}
 
+  record ObservedLinkEvent(int peer, LinkEvent event, int earlierDeliveryCount) {}
+
   /** A transport with what it has received and reported. */
   static final class Endpoint implements TransportListener {
     final List<Delivery> deliveries = new ArrayList<>();
     final List<String> warnings = new ArrayList<>();
+    final List<ObservedLinkEvent> linkEvents = new ArrayList<>();
     Transport transport;
 
     @Override
     public void receiveMessage(int sender, long senderBootId, Message message) {
       deliveries.add(new Delivery(sender, senderBootId, message));
+    }
+
+    @Override
+    public void reportLinkEvent(int peer, LinkEvent event) {
+      linkEvents.add(new ObservedLinkEvent(peer, event, deliveries.size()));
     }
 
     @Override

@@ -6,6 +6,7 @@ import io.sunlog.core.feed.FeedCoverage;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.message.Candidacy;
 import io.sunlog.core.message.DiskMark;
+import io.sunlog.core.message.ElectionState;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.message.Standing;
 import io.sunlog.core.tuning.GatewayLoad;
@@ -66,6 +67,7 @@ class TrafficTotalsTest {
         true,
         Candidacy.UNKNOWN_DISTANCE,
         Candidacy.NONE,
+        ElectionState.NONE,
         new int[1],
         new int[1],
         0,

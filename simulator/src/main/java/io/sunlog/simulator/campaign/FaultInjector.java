@@ -51,6 +51,7 @@ final class FaultInjector {
     for (ProtocolEvent event : ProtocolEvent.values()) {
       boolean frequent =
           event == ProtocolEvent.ROUTE_CHANGED
+              || event == ProtocolEvent.FAST_VOTE_CAST
               || event == ProtocolEvent.SNAPSHOT_SAVED
               || event == ProtocolEvent.GRANT_APPENDED
               || event == ProtocolEvent.GRANT_RELEASED;
@@ -108,6 +109,7 @@ final class FaultInjector {
         network::cutRandomLinks,
         network::partitionLaggingReplica,
         network::delayLinks,
+        network::resetConnections,
         network::blockMessages,
         network::capBandwidth,
         machines::throttleReplica,
@@ -137,6 +139,7 @@ final class FaultInjector {
         target ->
             network.partitionNetwork(
                 ReplicaSets.of(target) | choices.drawReplicaSet(replicaCount, 0.3)),
+        network::resetConnections,
         network::cutRandomLinks);
   }
 

@@ -1,5 +1,6 @@
 package io.sunlog.simulator.campaign;
 
+import io.sunlog.core.host.ProtocolEvent;
 import io.sunlog.core.message.Lane;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.quorum.Membership;
@@ -69,6 +70,28 @@ final class NetworkFaults {
               network::cutOneWay);
           rule.releaseMessages();
         });
+  }
+
+  /**
+   * Closes the streams of {@code target} and refuses new ones for a while, as a firewall does. Its
+   * process continues, so a leader is replaced while it holds its leases.
+   */
+  void resetConnections(int target) {
+    boolean receives = choices.drawBoolean(0.5);
+    Predicate<Envelope> predicate =
+        envelope -> envelope.sender() == target || (!receives && envelope.recipient() == target);
+    SimulatedNetwork.Rule rule =
+        choices.drawBoolean(0.5)
+            ? network.holdMessages(predicate)
+            : network.dropMessages(predicate);
+    network.closeStreams(target, true);
+    scheduler.scheduleAction(choices.drawDuration(20, 2000), rule::releaseMessages);
+    if (choices.drawBoolean(0.5)) {
+      // The leader's entries then race the ballot.
+      cluster.runOnNextEvent(
+          ProtocolEvent.FAST_VOTE_CAST,
+          _ -> scheduler.scheduleAction(Duration.ZERO, rule::releaseMessages));
+    }
   }
 
   void cutRandomLinks(int target) {

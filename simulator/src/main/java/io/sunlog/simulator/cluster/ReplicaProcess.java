@@ -15,6 +15,7 @@ import io.sunlog.core.host.ReplicaOptions;
 import io.sunlog.core.host.ReplicaStatus;
 import io.sunlog.core.host.Timeouts;
 import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.message.LinkEvent;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
@@ -158,6 +159,15 @@ final class ReplicaProcess implements Effects {
   void retryBlockedActions() {
     blockedActions.forEach(action -> scheduleAction(0, action));
     blockedActions.clear();
+  }
+
+  void receiveLinkEvent(int peer, LinkEvent event) {
+    runAction(
+        () -> {
+          environment.traceLine(self, event + " of " + environment.membership.getId(peer));
+          replica.handleLinkEvent(peer, event, readClocks());
+          requestFlush();
+        });
   }
 
   void receiveMessage(Envelope envelope) {

@@ -62,6 +62,7 @@ public final class SimulatedCluster {
     for (int index = 0; index < environment.membership.getReplicaCount(); index++) {
       replicas.add(new SimulatedReplica(environment, network, index));
     }
+    replicas.forEach(network::addReplica);
     replicas.forEach(SimulatedReplica::startProcess);
     pollClockTokens();
   }

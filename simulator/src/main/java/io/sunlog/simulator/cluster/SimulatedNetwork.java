@@ -3,6 +3,7 @@ package io.sunlog.simulator.cluster;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.sunlog.core.message.Lane;
+import io.sunlog.core.message.LinkEvent;
 import io.sunlog.core.message.Message;
 import io.sunlog.node.codec.MessageCodec;
 import java.time.Duration;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /**
  * The links between replicas. Each lane of a link keeps its order, unless {@link Noise} reorders
@@ -72,10 +74,12 @@ public final class SimulatedNetwork {
   private final boolean[][] cut;
   private final long[][] extraDelayNanos;
   private final Map<Lane, long[][]> lastArrivalNanos = new EnumMap<>(Lane.class);
+  private final List<SimulatedReplica> replicas = new ArrayList<>();
   private final List<Rule> rules = new ArrayList<>();
   private final List<Trigger> triggers = new ArrayList<>();
   private final BandwidthCaps caps = new BandwidthCaps();
   private Noise noise = Noise.NONE;
+  private UnaryOperator<Message> rewriter = UnaryOperator.identity();
   private long transmitNanosPerByte;
 
   SimulatedNetwork(Environment environment, Consumer<Envelope> receiver) {
@@ -177,8 +181,50 @@ public final class SimulatedNetwork {
     triggers.add(new Trigger(predicate, action));
   }
 
+  /** Replaces each message that reaches its recipient with the result of {@code rewriter}. */
+  public void rewriteMessages(UnaryOperator<Message> rewriter) {
+    this.rewriter = rewriter;
+  }
+
   public void releaseAllRules() {
+    rewriter = UnaryOperator.identity();
     List.copyOf(rules).forEach(Rule::releaseMessages);
+  }
+
+  /**
+   * Closes the streams of {@code sender}, each after its last message. Each peer then reconnects,
+   * which fails after a round trip if {@code refusesConnections}. A cut link passes on neither.
+   */
+  public void closeStreams(int sender, boolean refusesConnections) {
+    long[] arrivals = Objects.requireNonNull(lastArrivalNanos.get(Lane.DATA))[sender];
+    for (int peer = 0; peer < replicaCount; peer++) {
+      long roundTripNanos = environment.options.topology.roundTripMicros()[sender][peer] * 1000L;
+      long delayNanos = roundTripNanos / 2 + extraDelayNanos[sender][peer];
+      long queuedNanos = arrivals[peer] - environment.scheduler.getNowNanos();
+      scheduleLinkEvent(
+          Math.max(delayNanos, queuedNanos) + 1, sender, peer, LinkEvent.DATA_STREAM_CLOSED);
+      if (refusesConnections) {
+        scheduleLinkEvent(delayNanos + roundTripNanos, sender, peer, LinkEvent.CONNECT_FAILED);
+      }
+    }
+  }
+
+  private void scheduleLinkEvent(long delayNanos, int sender, int recipient, LinkEvent event) {
+    if (sender != recipient && !cut[sender][recipient]) {
+      environment.scheduler.scheduleAction(
+          delayNanos,
+          () -> {
+            ReplicaProcess process = replicas.get(recipient).getProcess();
+            if (process != null && !cut[sender][recipient]) {
+              process.receiveLinkEvent(sender, event);
+            }
+          });
+    }
+  }
+
+  /** Adds the machine with the next index. */
+  void addReplica(SimulatedReplica replica) {
+    replicas.add(replica);
   }
 
   void sendMessage(int sender, long senderBootId, int recipients, Message message) {
@@ -255,6 +301,11 @@ public final class SimulatedNetwork {
         triggers.remove(slot).action().run();
       }
     }
-    receiver.accept(envelope);
+    receiver.accept(
+        new Envelope(
+            envelope.sender(),
+            envelope.senderBootId(),
+            envelope.recipient(),
+            rewriter.apply(envelope.message())));
   }
 }

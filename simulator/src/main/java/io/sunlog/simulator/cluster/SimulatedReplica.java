@@ -140,9 +140,17 @@ public final class SimulatedReplica {
   }
 
   /**
-   * Ends the process. Unsynced writes stay in the page cache. Scheduled disk faults are cancelled.
+   * Ends the process, and the kernel closes its sockets. Unsynced writes stay in the page cache.
+   * Scheduled disk faults are cancelled.
    */
   public void killProcess() {
+    if (process != null) {
+      network.closeStreams(index, true);
+    }
+    endProcess();
+  }
+
+  private void endProcess() {
     traceFault("kill");
     clock.setState(MachineClock.State.RUNNING);
     if (process != null) {
@@ -166,9 +174,9 @@ public final class SimulatedReplica {
     startProcess();
   }
 
-  /** Ends the process, and keeps a random subset of the unsynced blocks. */
+  /** Ends the process silently, and keeps a random subset of the unsynced blocks. */
   public void losePower() {
-    killProcess();
+    endProcess();
     traceFault("power loss");
     fileSystem.losePower();
   }

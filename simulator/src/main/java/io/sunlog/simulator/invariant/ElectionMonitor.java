@@ -1,5 +1,6 @@
 package io.sunlog.simulator.invariant;
 
+import io.sunlog.core.message.FastBallot;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.support.ReplicaSets;
@@ -19,6 +20,10 @@ final class ElectionMonitor {
   private final long bootId;
   private final Map<Long, Integer> votersByTerm = new HashMap<>();
   private final Set<Long> unanimousTerms = new HashSet<>();
+  private final Map<FastBallot, Integer> votersByFastBallot = new HashMap<>();
+  private final Map<Long, FastBallot> ownFastVotesByTerm = new HashMap<>();
+
+  private long lastLedTerm = -1;
 
   ElectionMonitor(LogMonitor logs, PromotionMonitor promotion, int self, long bootId) {
     this.logs = logs;
@@ -52,12 +57,39 @@ final class ElectionMonitor {
     }
   }
 
+  /** Observes a fast vote that this replica sends or receives. */
+  void observeFastVote(int voter, Message.FastVote vote) {
+    FastBallot ballot = vote.ballot();
+    votersByFastBallot.merge(ballot, ReplicaSets.of(voter), (first, second) -> first | second);
+    if (voter != self) {
+      return;
+    }
+    promotion.requireVoter("cast a fast vote in term " + ballot.term());
+    if (vote.mark().term() < ballot.term()
+        || ownFastVotesByTerm.put(ballot.term(), ballot) != null) {
+      throw new InvariantViolation(
+          Kind.INVALID_ELECTION,
+          "%s cast a second fast vote, or one before its fsync, in term %d"
+              .formatted(membership.getId(self), ballot.term()));
+    }
+  }
+
+  void observeAppend(int sender, Message.Append append) {
+    lastLedTerm = sender == self ? append.term() : -1;
+  }
+
   void observeElectionWin(long term) {
+    FastBallot ballot = ownFastVotesByTerm.get(term);
+    boolean fast = ballot != null;
     int voters = votersByTerm.getOrDefault(term, ReplicaSets.EMPTY) | ReplicaSets.of(self);
+    if (ballot != null) {
+      voters = ballot.candidate() == self ? votersByFastBallot.getOrDefault(ballot, 0) : 0;
+    }
     int voteCount = ReplicaSets.countMembers(voters);
     int count = membership.getReplicaCount();
     // Computed here, so that a wrong size in the core does not also weaken the check.
-    int requiredCount = promotion.isVoter() ? count - Math.min(2, (count - 1) / 2) : count;
+    int requiredCount =
+        promotion.isVoter() ? count - Math.min(fast ? 1 : 2, (count - 1) / 2) : count;
     if (voteCount < requiredCount) {
       throw new InvariantViolation(
           Kind.INVALID_ELECTION,
@@ -66,5 +98,13 @@ final class ElectionMonitor {
     }
     logs.observeElectionWinner(term, self, voters);
     logs.getCoverage().countState(RareState.ELECTION_WON);
+    if (fast) {
+      logs.getCoverage()
+          .countState(
+              lastLedTerm == term - 2
+                  ? RareState.FAST_ELECTION_WON_BY_DEPOSED_LEADER
+                  : RareState.FAST_ELECTION_WON);
+      logs.getTermLeases().observeFastWin(term, voters);
+    }
   }
 }

@@ -1,6 +1,5 @@
 package io.sunlog.simulator.invariant;
 
-import io.sunlog.core.host.Timeouts;
 import io.sunlog.core.log.CommandCursor;
 import io.sunlog.core.log.IntentId;
 import io.sunlog.core.log.LogEntry;
@@ -113,8 +112,8 @@ public final class GrantMonitor {
     }
   }
 
-  /** A renewal lasts for the lease duration on the fastest clock. */
-  void observeRenewals(long term, long[] indexes) {
+  /** A renewal lasts for {@code durationNanos} on the fastest clock. */
+  void observeRenewals(long term, long durationNanos, long[] indexes) {
     for (long index : indexes) {
       GrantState grant = getTerm(term).grantsByIndex.get(index);
       if (grant != null && !grant.isOpen()) {
@@ -123,7 +122,7 @@ public final class GrantMonitor {
       }
       renewalEndNanos.put(
           new LogPosition(term, index),
-          trueClock.getAsLong() + (long) (Timeouts.VOTE_WITHHOLDING / MachineClock.MAX_RATE));
+          trueClock.getAsLong() + (long) (durationNanos / MachineClock.MAX_RATE));
     }
   }
 

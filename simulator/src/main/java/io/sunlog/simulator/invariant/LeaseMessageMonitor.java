@@ -39,7 +39,7 @@ final class LeaseMessageMonitor {
             Integer.numberOfTrailingZeros(recipients),
             reply.term(),
             reply.withholdingNanos());
-        grants.observeRenewals(reply.term(), reply.renewedGrants());
+        grants.observeRenewals(reply.term(), reply.leaseNanos(), reply.renewedGrants());
       }
       case Message.VoteReply reply when !reply.preVote() ->
           termLeases.observeVote(self, reply.term());

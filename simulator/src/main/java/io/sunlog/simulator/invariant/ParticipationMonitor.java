@@ -52,6 +52,7 @@ final class ParticipationMonitor {
       case Message.HeartbeatReply reply -> observeTerm(reply.term());
       case Message.AppendAccepted reply -> observeTerm(reply.term());
       case Message.VoteReply reply when !reply.preVote() -> observeVote(reply.term());
+      case Message.FastVote vote -> observeVote(vote.ballot().term());
       case Message.ProbeReply reply -> {
         observeTerm(reply.term());
         recordParticipation(Kind.PROBE_REPLY, Integer.numberOfTrailingZeros(recipients));

@@ -1,6 +1,7 @@
 package io.sunlog.simulator.invariant;
 
 import io.sunlog.core.message.DiskMark;
+import io.sunlog.core.message.ElectionState;
 import io.sunlog.core.message.Message;
 import io.sunlog.simulator.invariant.InvariantViolation.Kind;
 import java.util.ArrayDeque;
@@ -22,6 +23,8 @@ final class PeerMarkMonitor {
   private final ArrayDeque<Map<Integer, DiskMark>> marksAtHeartbeats = new ArrayDeque<>();
   private final ArrayDeque<Save> saves = new ArrayDeque<>();
   private DiskMark lastReceivedMark = DiskMark.NONE;
+  private ElectionState lastElectionState = ElectionState.NONE;
+  private long lastTerm;
   private long submittedSequence;
   private long completedSequence;
 
@@ -50,8 +53,14 @@ final class PeerMarkMonitor {
   }
 
   void observeSentHeartbeat(int recipients, Message.Heartbeat heartbeat) {
-    // A heartbeat to one peer may answer that peer's start, and is then not periodic.
-    if (!heartbeat.diskStalled() && Integer.bitCount(recipients) > 1) {
+    // A heartbeat that answers a peer's start, or reports a suspicion or a term, is not periodic.
+    boolean periodic =
+        Integer.bitCount(recipients) > 1
+            && heartbeat.election().equals(lastElectionState)
+            && heartbeat.term() == lastTerm;
+    lastElectionState = heartbeat.election();
+    lastTerm = heartbeat.term();
+    if (periodic && !heartbeat.diskStalled()) {
       marksAtHeartbeats.addLast(Map.copyOf(knownMarks));
       if (marksAtHeartbeats.size() > HEARTBEATS_UNTIL_SAVED) {
         saves.addLast(new Save(submittedSequence, marksAtHeartbeats.removeFirst()));

@@ -99,6 +99,8 @@ public final class ProcessMonitor {
       case Message.Heartbeat heartbeat -> peerMarks.observeReceivedHeartbeat(heartbeat);
       case Message.VoteRequest request -> elections.observeVoteRequest(request);
       case Message.VoteReply reply -> elections.observeReceivedReply(sender, reply);
+      case Message.FastVote vote -> elections.observeFastVote(sender, vote);
+      case Message.Append append -> elections.observeAppend(sender, append);
       case Message.ProbeReply reply
           when reply.readQuorum() > last.quorums.readQuorum()
               && reply.lastPosition().isAfter(last.position) ->
@@ -124,6 +126,7 @@ public final class ProcessMonitor {
         peerMarks.observeSentHeartbeat(recipients, heartbeat);
       }
       case Message.Append append -> {
+        elections.observeAppend(self, append);
         observeCommitIndex(append);
         observeNewEntries(append);
         if (logs.isInsideBatch(append.previous())) {
@@ -147,6 +150,10 @@ public final class ProcessMonitor {
         if (!reply.preVote()) {
           elections.observeVote(reply.term());
         }
+      }
+      case Message.FastVote vote -> {
+        disk.observeMark(vote.mark());
+        elections.observeFastVote(self, vote);
       }
       case Message.ProbeReply _ -> promotion.requireVoter("answered a read probe");
       default -> {}
@@ -187,7 +194,7 @@ public final class ProcessMonitor {
   public void observeEvent(ProtocolEvent event, String detail) {
     leases.observeEvent(event, detail);
     switch (event) {
-      case ELECTION_STARTED -> logs.observeElectionStart();
+      case ELECTION_STARTED, FAST_VOTE_CAST -> logs.observeElectionStart();
       case ELECTION_WON -> {
         long term = Long.parseLong(detail.substring("term ".length()));
         participation.observeVote(term);

@@ -3,6 +3,11 @@ package io.sunlog.simulator.invariant;
 /** States that a run may or may not reach. A campaign counts them to show what it has tested. */
 public enum RareState {
   ELECTION_WON,
+  FAST_ELECTION_WON,
+  /** The one replica without a vote still had a majority's promises for the earlier term. */
+  FAST_ELECTION_WON_DURING_LEASE,
+  /** A fast ballot had failed, because its suspect was alive and had sent further entries. */
+  FAST_ELECTION_WON_BY_DEPOSED_LEADER,
   HANDOFF_COMPLETED,
   /** An election started before the target of the newest handoff had taken over. */
   HANDOFF_RACED_BY_ELECTION,

@@ -2,6 +2,7 @@ package io.sunlog.simulator.invariant;
 
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.request.Outcome;
+import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.simulator.invariant.InvariantViolation.Kind;
 import java.util.Arrays;
@@ -52,6 +53,17 @@ public final class TermLeaseMonitor {
           Kind.EARLY_VOTE,
           "%s voted %d ns before the end of its promise to withhold its vote"
               .formatted(membership.getId(replica), remainingNanos));
+    }
+  }
+
+  /** Counts a win after which a replica outside {@code voters} still holds a lease. */
+  void observeFastWin(long term, int voters) {
+    for (int replica = 0; replica < membership.getReplicaCount(); replica++) {
+      if (!ReplicaSets.contains(voters, replica)
+          && countWithholdingReplicas(replica, term - 1, readClocks())
+              > membership.getReplicaCount() / 2) {
+        coverage.countState(RareState.FAST_ELECTION_WON_DURING_LEASE);
+      }
     }
   }
 

@@ -78,6 +78,7 @@ public final class SampleData {
             new DiskReport(new DiskMark(grant, 1, 9), true, 2, false, grant, true, grant),
             1,
             1000,
+            1000,
             grants),
         new Message.ProbeReply(1, 2, 1, 9, grant, 2, true),
         new Message.GrantProbe(2, 1, grants),

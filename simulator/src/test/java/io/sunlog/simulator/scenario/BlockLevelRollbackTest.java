@@ -9,6 +9,7 @@ import static io.sunlog.core.host.ProtocolEvent.SNAPSHOT_SAVED;
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static io.sunlog.simulator.scenario.Messages.isFrom;
 import static io.sunlog.simulator.scenario.Messages.isTo;
+import static io.sunlog.simulator.scenario.Suspicions.hideSuspicions;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -64,6 +65,7 @@ class BlockLevelRollbackTest extends RollbackScenario {
   void voteThatNoPeerRemembersIsNotCastAgain() {
     useShortLinks();
     startCluster();
+    hideSuspicions(network);
     MemoryFileSystem backup = getReplica(SEOUL).copyDisk();
     List<Envelope> votes =
         recordMessages(isFrom(SEOUL).and(hasType(VoteReply.class, reply -> !reply.preVote())));

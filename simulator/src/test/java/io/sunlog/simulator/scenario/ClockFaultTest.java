@@ -91,7 +91,7 @@ class ClockFaultTest extends GrantScenario {
     getReplica(LONDON_1).slewBootClock(0.5);
     network.isolateReplicas(LONDON_1);
 
-    cluster.runFor(ofSeconds(1));
+    cluster.runFor(ofMillis(570));
 
     assertThat(cluster.getStatus(LONDON_1).termLease()).isFalse();
   }
@@ -104,10 +104,10 @@ class ClockFaultTest extends GrantScenario {
     getReplica(LONDON_1).slewBootClock(0.5);
     getReplica(LONDON_1).suspendMachine();
     network.isolateReplicas(LONDON_1);
-    cluster.runFor(ofMillis(350));
+    cluster.runFor(ofMillis(175));
 
     getReplica(LONDON_1).resumeProcess();
-    cluster.runFor(ofMillis(600));
+    cluster.runFor(ofMillis(300));
 
     assertThat(cluster.getStatus(LONDON_1).termLease()).isFalse();
   }
@@ -155,7 +155,7 @@ class ClockFaultTest extends GrantScenario {
     applyToReplicas(
         replica -> replica.stepClocks(ofSeconds(1), ofSeconds(1)),
         getReplicasExcept(TOKYO_1, TOKYO_2));
-    cluster.runFor(ofMillis(800));
+    cluster.runFor(SHORTEST_LEASE.minusMillis(150));
 
     assertThat(getEvents(ELECTION_STARTED)).isEmpty();
     sellSeat(VIRGINIA_1, SEAT);

@@ -162,8 +162,8 @@ class ClockTokenTest extends GrantScenario {
     applyToReplicas(SimulatedReplica::resumeProcess, TOKYO);
 
     // Only the promise of the other Tokyo replica is later than the token.
-    cluster.getDefaultCaller().setMinTokenAge(ofMillis(150));
-    cluster.runFor(ofMillis(260));
+    cluster.getDefaultCaller().setMinTokenAge(ofMillis(50));
+    cluster.runFor(ofMillis(160));
 
     assertThat(cluster.getStatus(TOKYO_1).termLease()).isTrue();
     assertNoReadIsAnswered(TOKYO);

@@ -9,6 +9,7 @@ import static io.sunlog.simulator.scenario.Messages.carriesEntry;
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static io.sunlog.simulator.scenario.Messages.isFrom;
 import static io.sunlog.simulator.scenario.Messages.isTo;
+import static io.sunlog.simulator.scenario.Suspicions.hideSuspicions;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofNanos;
 import static java.time.Duration.ofSeconds;
@@ -49,6 +50,7 @@ class ElectionTest extends Scenario {
   @Test
   void candidateWithoutSaleGetsNoVoteFromItsHolder() {
     startCluster();
+    hideSuspicions(network);
     network.isolateReplicas(TOKYO_1, TOKYO_2, SEOUL);
     sellSeat(TOKYO_1, SEAT);
     applyToReplicas(SimulatedReplica::losePower, TOKYO_1, TOKYO_2);
@@ -70,6 +72,7 @@ class ElectionTest extends Scenario {
     builder.setLimits(SmallLimits.LIMITS);
     useShortLinks();
     startCluster();
+    hideSuspicions(network);
     long saleIndex = cluster.getStatus(TOKYO_1).lastIndex() + 1;
     long saleTerm = cluster.getStatus(TOKYO_1).term();
     network.dropMessages(carriesEntry(entry -> entry.getTerm() > saleTerm));
@@ -98,6 +101,10 @@ class ElectionTest extends Scenario {
   @Test
   void preVoteOverlapsTheLeaseAndVoteFollowsItsExpiry() {
     startCluster();
+    hideSuspicions(network);
+    // One slow link gives tokyo-2 the longest lease.
+    network.delayOneWay(FRANKFURT_2, TOKYO_2, ofMillis(380));
+    cluster.runFor(ofSeconds(3));
     sellSeat(TOKYO_2, SEAT);
     getReplica(TOKYO_1).killProcess();
     long killNanos = cluster.getNowNanos();
@@ -111,6 +118,7 @@ class ElectionTest extends Scenario {
   @Test
   void nearestOfEqualLogsSucceedsKilledLeader() {
     startCluster();
+    hideSuspicions(network);
     moveLeader(VIRGINIA_1);
     cluster.runFor(ofSeconds(1));
 
@@ -139,6 +147,7 @@ class ElectionTest extends Scenario {
   void restartedReplicaWithholdsItsVoteForOneSecond() {
     useShortLinks();
     startCluster();
+    hideSuspicions(network);
     network.dropMessages(hasType(Append.class));
     Rule grants = network.holdMessages(isFrom(LONDON_1).and(hasType(VoteReply.class)));
     network.dropMessages(hasType(VoteReply.class));
@@ -161,6 +170,7 @@ class ElectionTest extends Scenario {
   void replicaThatRestartsBetweenTwoCandidatesVotesOnceInTheTerm() {
     useShortLinks();
     startCluster();
+    hideSuspicions(network);
     Rule preVotes = network.holdMessages(hasType(VoteReply.class, VoteReply::preVote));
     getReplica(TOKYO_1).killProcess();
     pollUntil("two candidates", () -> preVotes.getHeldMessages().stream().anyMatch(isTo(SEOUL)));

@@ -128,6 +128,11 @@ class RegionalReadTest extends GrantScenario {
     builder.setPolicy(
         TuningPolicy.AUTOMATIC.withValue(TuningPolicy.Setting.LEASES_ENABLED, mode.getCode()));
     startClusterWithGrant();
+    // The term lease must outlast the contact timeout, so slow links lengthen all promises.
+    for (int replica : getReplicasExcept(LONDON_2)) {
+      network.delayOneWay(LONDON_2, replica, ofMillis(600));
+    }
+    cluster.runFor(ofMillis(3000));
     Predicate<Envelope> isRenewal =
         hasType(HeartbeatReply.class, reply -> reply.renewedGrants().length > 0);
     Rule renewals = network.holdMessages(isTo(HOLDER, NEIGHBOR).and(isRenewal));

@@ -9,6 +9,7 @@ import static io.sunlog.core.host.ProtocolEvent.REJOINED;
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static io.sunlog.simulator.scenario.Messages.isFrom;
 import static io.sunlog.simulator.scenario.Messages.isTo;
+import static io.sunlog.simulator.scenario.Suspicions.hideSuspicions;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -121,6 +122,7 @@ class RestartTest extends Scenario {
   void wipedReplicaGivesNoVoteToCandidateThatStillCountsIt() {
     useShortLinks();
     startCluster();
+    hideSuspicions(network);
     network.isolateReplicas(TOKYO_1, TOKYO_2, SEOUL);
     sellSeat(TOKYO_1, SEAT);
     getReplica(TOKYO_1).killProcess();

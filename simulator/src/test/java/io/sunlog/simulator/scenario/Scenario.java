@@ -63,6 +63,9 @@ abstract class Scenario {
   /** Decides jitter, disk latencies and what a power loss keeps. */
   static final long SEED = Long.getLong("scenario.seed", 1);
 
+  /** The duration of promises after {@link #useShortLinks}. */
+  static final Duration SHORTEST_LEASE = ofMillis(500);
+
   static final String EVENT_ID = "show";
 
   /** The seat that scripts buy and read. The load never touches it. */

@@ -10,6 +10,7 @@ import static io.sunlog.simulator.scenario.Messages.crossesBoundaryOf;
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static io.sunlog.simulator.scenario.Messages.isFrom;
 import static io.sunlog.simulator.scenario.Messages.isTo;
+import static io.sunlog.simulator.scenario.Suspicions.hideSuspicions;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static java.util.function.Predicate.not;
@@ -88,7 +89,7 @@ class TermLeaseTest extends Scenario {
 
     network.isolateReplicas(TOKYO);
     List<Call> reads = pollSeat(TOKYO_1);
-    cluster.runFor(ofMillis(500));
+    cluster.runFor(SHORTEST_LEASE.dividedBy(2));
     assertThat(reads.subList(0, reads.size() - 1)).allMatch(Call::isOk);
     sellSeat(VIRGINIA_1, SEAT);
 
@@ -231,6 +232,7 @@ class TermLeaseTest extends Scenario {
   void higherTermDoesNotEndWithholding() {
     useShortLinks();
     startCluster();
+    hideSuspicions(network);
     network.dropMessages(isFrom(TOKYO_1).and(not(hasType(Append.class))));
     Rule appends = network.dropMessages(hasType(Append.class));
     Rule preVotes = network.holdMessages(hasType(VoteReply.class, VoteReply::preVote));
@@ -241,7 +243,7 @@ class TermLeaseTest extends Scenario {
     cluster.runFor(ofMillis(250));
 
     preVotes.releaseMessages();
-    cluster.runFor(ofMillis(700));
+    cluster.runFor(SHORTEST_LEASE.minusMillis(150));
 
     assertThat(getReporters(ELECTION_STARTED)).containsExactly(candidate);
     assertThat(getEvents(ELECTION_WON)).isEmpty();

@@ -1,0 +1,18 @@
+package io.sunlog.core.message;
+
+import io.sunlog.core.quorum.Membership;
+
+/**
+ * A replica's part in a fast election, as its heartbeats report it.
+ *
+ * @param suspect the leader of the sender's term that it considers failed, or {@link
+ *     Membership#NO_REPLICA}
+ * @param fastTerm whether a fast ballot began the sender's term
+ */
+public record ElectionState(int suspect, boolean fastTerm) {
+  public static final ElectionState NONE = new ElectionState(Membership.NO_REPLICA, false);
+
+  public boolean hasSuspect() {
+    return suspect != Membership.NO_REPLICA;
+  }
+}

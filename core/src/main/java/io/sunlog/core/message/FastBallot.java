@@ -1,0 +1,13 @@
+package io.sunlog.core.message;
+
+import io.sunlog.core.log.LogPosition;
+import java.util.List;
+
+/**
+ * The subject of a fast vote. Only votes for equal ballots add up.
+ *
+ * @param lastPosition the last entry of {@code candidate}
+ * @param bootIds every replica's boot id, so that no vote counts after its replica is known to have
+ *     restarted, possibly with an earlier term on its disk
+ */
+public record FastBallot(long term, int candidate, LogPosition lastPosition, List<Long> bootIds) {}

@@ -1,0 +1,125 @@
+package io.sunlog.simulator.scenario;
+
+import static io.sunlog.core.host.ProtocolEvent.ELECTION_STARTED;
+import static io.sunlog.core.host.ProtocolEvent.ELECTION_WON;
+import static io.sunlog.core.host.ProtocolEvent.HANDOFF_STARTED;
+import static io.sunlog.simulator.scenario.Messages.hasType;
+import static io.sunlog.simulator.scenario.Messages.isFrom;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofNanos;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sunlog.core.message.Message.AppendRejected;
+import io.sunlog.core.message.Message.VoteRequest;
+import io.sunlog.core.request.Request.MoveLeader;
+import io.sunlog.simulator.cluster.Envelope;
+import io.sunlog.simulator.cluster.SimulatedReplica;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The duration of a failover in simulated time, which is close to the network's bound. */
+class FailoverTest extends Scenario {
+  @ParameterizedTest
+  @CsvSource({"0, 460", "3, 300", "7, 360"})
+  void writesResumeAfterLeaderIsKilled(int leader, int maxMillis) {
+    startLoadedCluster(leader);
+    getReplica(leader).killProcess();
+    assertFirstCommitWithin(ofMillis(maxMillis));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 720", "3, 560", "7, 620"})
+  void writesResumeAfterLeaderStopsSilently(int leader, int maxMillis) {
+    startLoadedCluster(leader);
+    getReplica(leader).pauseProcess();
+    assertFirstCommitWithin(ofMillis(maxMillis));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1090", "3, 970", "7, 940"})
+  void writesResumeAfterLeadersRegionIsKilled(int leader, int maxMillis) {
+    startLoadedCluster(leader);
+    applyToReplicas(SimulatedReplica::killProcess, leader, leader + 1);
+    assertFirstCommitWithin(ofMillis(maxMillis));
+  }
+
+  @Test
+  void writesResumeAfterHandoffToStoppedTarget() {
+    startCluster();
+    cluster.submitRequest(TOKYO_1, new MoveLeader(FRANKFURT_1));
+    cluster.awaitEvent(HANDOFF_STARTED);
+    getReplica(FRANKFURT_1).losePower();
+
+    assertFirstCommitWithin(ofMillis(950));
+  }
+
+  @Test
+  void voterAnswersEarlyRequestWhenItsWithholdingEnds() {
+    useShortLinks();
+    startLoadedCluster(TOKYO_1);
+    network.delayOneWay(TOKYO_1, VIRGINIA_2, ofMillis(30));
+    cluster.runFor(ofMillis(100));
+    applyToReplicas(SimulatedReplica::killProcess, TOKYO_1, TOKYO_2);
+
+    cluster.awaitEvent(ELECTION_STARTED);
+    cluster.runFor(ofMillis(20));
+    assertThat(getEvents(ELECTION_WON)).isEmpty();
+    network.dropMessages(hasType(VoteRequest.class));
+    cluster.runFor(ofMillis(40));
+
+    assertThat(getEvents(ELECTION_WON)).hasSize(1);
+    healAndCheckHistory();
+  }
+
+  @Test
+  void replicasThatBecomeElectableTogetherDoNotSplitTheVote() {
+    useShortLinks();
+    startCluster();
+    applyToReplicas(SimulatedReplica::killProcess, TOKYO_1, TOKYO_2, VIRGINIA_2);
+    cluster.runFor(ofSeconds(1));
+    List<Envelope> requests = recordMessages(hasType(VoteRequest.class));
+
+    getReplica(VIRGINIA_2).startProcess();
+
+    assertThat(awaitElection()).isEqualTo(SEOUL);
+    assertThat(requests).allMatch(isFrom(SEOUL));
+    healAndCheckHistory();
+  }
+
+  @Test
+  void followersThatLackCommittedEntriesAcceptFirstAppendOfElectedLeader() {
+    startCluster();
+    startRecordLoad(TOKYO_2, ofMillis(2), 1);
+    cluster.runFor(ofMillis(500));
+    network.isolateReplicas(TOKYO_1);
+    List<Envelope> rejections = recordMessages(hasType(AppendRejected.class));
+
+    int leader = awaitElection();
+    assertThat(cluster.getStatus(VIRGINIA_1).lastIndex())
+        .isLessThan(cluster.getStatus(leader).commitIndex());
+    sellSeat(leader, SEAT);
+
+    assertThat(rejections).isEmpty();
+    healAndCheckHistory();
+  }
+
+  private void startLoadedCluster(int leader) {
+    startCluster();
+    moveLeader(leader);
+    cluster.runFor(ofSeconds(1));
+    startRecordLoad(leader, ofMillis(1), 1);
+    cluster.runFor(ofMillis(300));
+  }
+
+  private void assertFirstCommitWithin(Duration limit) {
+    stopLoad();
+    long failureNanos = cluster.getNowNanos();
+    sellSeat(awaitElection(), SEAT);
+    assertThat(ofNanos(cluster.getNowNanos() - failureNanos)).isLessThan(limit);
+    healAndCheckHistory();
+  }
+}

@@ -1,0 +1,158 @@
+package io.sunlog.simulator.scenario;
+
+import static io.sunlog.core.host.ProtocolEvent.ELECTION_STARTED;
+import static io.sunlog.core.host.ProtocolEvent.ELECTION_WON;
+import static io.sunlog.core.host.ProtocolEvent.FAST_VOTE_CAST;
+import static io.sunlog.core.host.ProtocolEvent.HANDOFF_STARTED;
+import static io.sunlog.simulator.scenario.Messages.hasType;
+import static io.sunlog.simulator.scenario.Messages.isFrom;
+import static io.sunlog.simulator.scenario.Messages.isTo;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sunlog.core.message.Message.Heartbeat;
+import io.sunlog.core.request.Request.MoveLeader;
+import io.sunlog.simulator.cluster.Envelope;
+import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
+import io.sunlog.simulator.cluster.SimulatedReplica;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The faults after which no fast ballot may start. */
+class SuspicionTest extends Scenario {
+  @Test
+  void leaderThatStallsFor200MillisecondsKeepsItsTerm() {
+    startCluster();
+    sellSeat(TOKYO_1, SEAT);
+
+    getReplica(TOKYO_1).pauseProcess();
+    List<Envelope> suspicions = recordSuspicions();
+    cluster.runFor(ofMillis(200));
+    getReplica(TOKYO_1).resumeProcess();
+
+    assertTermContinues();
+    assertThat(suspicions).isEmpty();
+  }
+
+  @Test
+  void stallOfSharedHostRaisesNoSuspicion() {
+    useShortLinks();
+    startCluster();
+    applyToReplicas(SimulatedReplica::pauseProcess, getAllReplicas());
+    cluster.runFor(ofMillis(400));
+
+    applyToReplicas(SimulatedReplica::resumeProcess, getReplicasExcept(TOKYO_1));
+    cluster.runFor(ofMillis(80));
+    getReplica(TOKYO_1).resumeProcess();
+
+    assertTermContinues();
+  }
+
+  @Test
+  void leaderThatAcceptsReconnectionKeepsItsTermAfterItsStreamsClose() {
+    useShortLinks();
+    startCluster();
+    Rule reconnection = network.dropMessages(isFrom(TOKYO_1));
+    List<Envelope> suspicions = recordSuspicions();
+
+    network.closeStreams(TOKYO_1, false);
+    cluster.runFor(ofMillis(40));
+    reconnection.releaseMessages();
+
+    assertTermContinues();
+    assertThat(suspicions).isNotEmpty().noneMatch(isFrom(TOKYO_2));
+  }
+
+  @Test
+  void oneFollowerThatHearsTheLeaderPreventsFastBallot() {
+    useShortLinks();
+    startCluster();
+    sellSeat(TOKYO_1, SEAT);
+    Rule cut = network.holdMessages(isFrom(TOKYO_1).and(isTo(LONDON_1).negate()));
+    List<Envelope> suspicions = recordSuspicions();
+
+    cluster.runFor(ofMillis(400));
+    cut.releaseMessages();
+
+    assertTermContinues();
+    assertThat(suspicions.stream().map(Envelope::sender).distinct()).hasSize(7);
+  }
+
+  @Test
+  void oldSuspicionDoesNotCompleteFastBallot() {
+    useShortLinks();
+    startCluster();
+    Rule firstCut = network.dropMessages(isFrom(TOKYO_1).and(isTo(LONDON_1)));
+    List<Envelope> suspicions = recordSuspicions();
+    pollUntil("a suspicion to reach all peers", () -> suspicions.size() >= 8);
+    network.dropMessages(isFrom(LONDON_1).and(hasType(Heartbeat.class)));
+    firstCut.releaseMessages();
+    sellSeat(TOKYO_1, SEAT);
+
+    Rule secondCut = network.holdMessages(isFrom(TOKYO_1).and(isTo(LONDON_1).negate()));
+    cluster.runFor(ofMillis(400));
+    secondCut.releaseMessages();
+
+    assertTermContinues();
+  }
+
+  @Test
+  void targetOfHandoffGetsOneRoundTripMore() {
+    startCluster();
+    cluster.submitRequest(TOKYO_1, new MoveLeader(FRANKFURT_1));
+    cluster.awaitEvent(HANDOFF_STARTED);
+
+    getReplica(FRANKFURT_1).pauseProcess();
+    cluster.runFor(ofMillis(500));
+    getReplica(FRANKFURT_1).resumeProcess();
+
+    assertTermContinues();
+    assertThat(cluster.findLeader()).isEqualTo(FRANKFURT_1);
+  }
+
+  @Test
+  void secondStallWithinTenSecondsStartsNoFastBallot() {
+    useShortLinks();
+    startCluster();
+    getReplica(TOKYO_1).pauseProcess();
+    int leader = awaitElection();
+    getReplica(TOKYO_1).resumeProcess();
+    cluster.runFor(ofSeconds(2));
+
+    getReplica(leader).pauseProcess();
+    cluster.runFor(ofMillis(400));
+    getReplica(leader).resumeProcess();
+    cluster.runFor(ofSeconds(1));
+
+    assertThat(getReporters(ELECTION_WON)).containsExactly(leader);
+    healAndCheckHistory();
+  }
+
+  @Test
+  void suspicionEndsAfterOneSecondOfSilence() {
+    useShortLinks();
+    startCluster();
+    applyToReplicas(SimulatedReplica::killProcess, TOKYO_1, TOKYO_2, SEOUL);
+    List<Envelope> suspicions = recordSuspicions();
+    cluster.runFor(ofMillis(1100));
+    assertThat(suspicions).isNotEmpty();
+
+    suspicions.clear();
+    cluster.runFor(ofMillis(500));
+
+    assertThat(suspicions).isEmpty();
+    healAndCheckHistory();
+  }
+
+  private List<Envelope> recordSuspicions() {
+    return recordMessages(hasType(Heartbeat.class, heartbeat -> heartbeat.election().hasSuspect()));
+  }
+
+  private void assertTermContinues() {
+    cluster.runFor(ofSeconds(1));
+    assertThat(getEvents(FAST_VOTE_CAST)).isEmpty();
+    assertThat(getEvents(ELECTION_STARTED)).isEmpty();
+    healAndCheckHistory();
+  }
+}
