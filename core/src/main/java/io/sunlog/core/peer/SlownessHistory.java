@@ -6,7 +6,7 @@ import io.sunlog.core.host.Timeouts;
 final class SlownessHistory {
   /** Exceeds the time for which a single stall stays in a {@link ResponseWindow}. */
   private static final long REQUIRED_EVIDENCE =
-      ResponseWindow.DURATION + 800 * Timeouts.MILLISECOND;
+      ResponseWindow.DURATION + 500 * Timeouts.MILLISECOND;
 
   /** A period with late responses outweighs a period without that is this many times as long. */
   private static final int LATE_PERIOD_WEIGHT = 4;

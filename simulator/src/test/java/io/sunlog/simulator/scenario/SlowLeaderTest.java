@@ -3,6 +3,7 @@ package io.sunlog.simulator.scenario;
 import static io.sunlog.core.host.ProtocolEvent.ELECTION_WON;
 import static io.sunlog.core.host.ProtocolEvent.GRANT_APPENDED;
 import static io.sunlog.core.host.ProtocolEvent.HANDOFF_COMPLETED;
+import static io.sunlog.core.host.ProtocolEvent.SLOWNESS_DETECTED;
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static io.sunlog.simulator.scenario.Messages.isFrom;
 import static io.sunlog.simulator.scenario.Messages.isTo;
@@ -12,13 +13,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.controller.AdaptiveController;
 import io.sunlog.controller.Explanation;
+import io.sunlog.core.message.Lane;
 import io.sunlog.core.message.Message.AppendAccepted;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
 import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.tuning.TuningPolicy;
+import io.sunlog.simulator.cluster.Envelope;
 import io.sunlog.simulator.cluster.ProcessThrottle;
+import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
+import io.sunlog.simulator.cluster.SimulatedTopology;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,6 +36,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SlowLeaderTest extends GrantScenario {
+  private final List<Rule> retransmissions = new ArrayList<>();
   private boolean throttling = true;
 
   @ParameterizedTest(name = "controller {0}, pinned {1}")
@@ -84,6 +95,28 @@ class SlowLeaderTest extends GrantScenario {
     assertLoadSucceeded(ofMillis(600));
     throttling = false;
     healAndCheckHistory();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void leaderThatLosesThreePercentOfItsPacketsHandsOff(long lossSeed) {
+    startCluster();
+
+    startRetransmissions(0.03, lossSeed, TOKYO_1);
+    cluster.runFor(ofSeconds(5));
+
+    assertThat(listNewLeaders()).containsExactly(TOKYO_2);
+  }
+
+  @Test
+  void rareLossOnAllLinksCausesNoMove() {
+    startCluster();
+
+    startRetransmissions(0.001, SEED, getAllReplicas());
+    cluster.runFor(ofSeconds(120));
+
+    assertThat(retransmissions.stream().mapToInt(Rule::getMatchCount).sum()).isGreaterThan(100);
+    assertThat(getEvents(SLOWNESS_DETECTED)).isEmpty();
   }
 
   @Test
@@ -207,6 +240,53 @@ class SlowLeaderTest extends GrantScenario {
       delayReplicas(extraMillis, replicas);
       cluster.runFor(ofMillis(100));
     }
+  }
+
+  /**
+   * Models TCP on the heartbeats' connections: a lost packet blocks its connection until the next
+   * packet has exposed the loss, and a further round trip has passed.
+   */
+  private void startRetransmissions(double lossProbability, long seed, int... senders) {
+    SplittableRandom random = new SplittableRandom(seed);
+    int[][] roundTripMicros = SimulatedTopology.createPaired().roundTripMicros();
+    for (int sender : senders) {
+      for (int recipient : getReplicasExcept(sender)) {
+        Duration recoveryTime = ofMillis(50 + roundTripMicros[sender][recipient] / 1000);
+        holdFromNextLoss(
+            envelope ->
+                envelope.sender() == sender
+                    && envelope.recipient() == recipient
+                    && envelope.message().getLane() == Lane.CONTROL,
+            () -> random.nextDouble() < lossProbability,
+            recoveryTime);
+      }
+    }
+  }
+
+  private void holdFromNextLoss(
+      Predicate<Envelope> connection, BooleanSupplier isLost, Duration recoveryTime) {
+    int index = retransmissions.size();
+    retransmissions.add(
+        network.holdMessages(
+            connection.and(
+                _ -> {
+                  Rule rule = retransmissions.get(index);
+                  if (rule.getMatchCount() > 0) {
+                    return true;
+                  }
+                  if (!isLost.getAsBoolean()) {
+                    return false;
+                  }
+                  cluster.scheduleAction(
+                      recoveryTime,
+                      () -> {
+                        rule.releaseMessages();
+                        cluster.scheduleAction(
+                            Duration.ZERO,
+                            () -> holdFromNextLoss(connection, isLost, recoveryTime));
+                      });
+                  return true;
+                })));
   }
 
   private void throttleReplica(int replica, int stallMillis, int runMillis) {
