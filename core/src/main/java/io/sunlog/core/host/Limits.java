@@ -47,8 +47,8 @@ public record Limits(
   /** A follower that has lost a full window of entries is fed from memory. */
   private static final int LOG_CACHE_SECONDS = 1;
 
-  /** A restart replays up to 1.5 intervals, about as fast as they were written. */
-  private static final long SNAPSHOT_INTERVAL_SECONDS = 2;
+  /** A restart replays up to 1.5 intervals, and twice that after a load near the design rate. */
+  private static final long SNAPSHOT_INTERVAL_SECONDS = 1;
 
   /** 2.6 s at the 400,000 requests a second of a sale's gateway: longer than any election. */
   private static final int DEFAULT_MAX_PENDING_REQUESTS = 1 << 20;
@@ -103,6 +103,11 @@ public record Limits(
    */
   public long getMaxPendingBytes() {
     return 2L * maxBacklogBytes;
+  }
+
+  /** Returns the time after a snapshot in which the next one needs a second interval of log. */
+  public long getMinSnapshotIntervalNanos() {
+    return (long) (2e9 * snapshotIntervalBytes / DESIGN_LOG_BYTES_PER_SECOND);
   }
 
   /** Returns a follower's window. By default it lasts for two of the longest round trips. */

@@ -4,6 +4,7 @@ import io.sunlog.core.apply.Applier;
 import io.sunlog.core.disk.DiskEvent;
 import io.sunlog.core.disk.DiskRequest;
 import io.sunlog.core.disk.SnapshotDescriptor;
+import io.sunlog.core.host.Limits;
 import io.sunlog.core.host.LocalState;
 import io.sunlog.core.host.ProtocolEvent;
 import io.sunlog.core.host.ReplicaContext;
@@ -34,6 +35,7 @@ public final class Snapshotter {
   private final ReplicaContext context;
   private final LocalState local;
   private final Applier applier;
+  private final ReplicaContext.Stopwatch sinceSnapshot;
 
   /** The recent snapshots, oldest first. Only the newest is sure to have files. */
   private final List<Checkpoint> checkpoints = new ArrayList<>();
@@ -52,6 +54,7 @@ public final class Snapshotter {
     this.context = context;
     this.local = local;
     this.applier = applier;
+    sinceSnapshot = context.createStopwatch();
     if (recovered != null) {
       addCheckpoint(new Checkpoint(recovered, applier.getAppliedBytes()));
     }
@@ -104,6 +107,7 @@ public final class Snapshotter {
   public void completeSave(
       DiskEvent.SnapshotSaved saved, Set<Long> transferIndexes, long followerIndex) {
     saving = false;
+    sinceSnapshot.restart();
     SnapshotDescriptor snapshot = saved.snapshot();
     context.reportEvent(
         ProtocolEvent.SNAPSHOT_SAVED,
@@ -169,8 +173,13 @@ public final class Snapshotter {
 
   /** A snapshot stands for a log with client entries, so a log without them gets none. */
   private boolean isSnapshotDue() {
+    Limits limits = context.getLimits();
+    long extraBytes =
+        sinceSnapshot.hasElapsed(limits.getMinSnapshotIntervalNanos())
+            ? 0
+            : limits.snapshotIntervalBytes();
     return isSnapshotRequested()
-        || (applier.getAppliedBytes() >= nextSnapshotBytes
+        || (applier.getAppliedBytes() >= nextSnapshotBytes + extraBytes
             && local.log().hasClientEntriesThrough(applier.getAppliedIndex()));
   }
 
