@@ -22,6 +22,15 @@ public final class Limits {
 
   private static final int MAX_QUOTED_LENGTH = 80;
 
+  /** Whether an event id may contain each ASCII character. */
+  private static final boolean[] EVENT_ID_CHARACTERS = new boolean[128];
+
+  static {
+    for (char c = 0; c < EVENT_ID_CHARACTERS.length; c++) {
+      EVENT_ID_CHARACTERS[c] = Character.isLetterOrDigit(c) || "._:-".indexOf(c) >= 0;
+    }
+  }
+
   private Limits() {}
 
   /** Throws {@link IllegalArgumentException} unless {@code minimum <= value <= maximum}. */
@@ -34,10 +43,13 @@ public final class Limits {
 
   /** Throws {@link IllegalArgumentException} unless {@code value} is a valid event id. */
   public static void checkEventId(String field, String value) {
-    boolean valid = !value.isEmpty() && value.length() <= MAX_EVENT_ID_LENGTH;
+    boolean valid =
+        !value.isEmpty()
+            && value.length() <= MAX_EVENT_ID_LENGTH
+            && Character.isLetterOrDigit(value.charAt(0));
     for (int i = 0; valid && i < value.length(); i++) {
       char c = value.charAt(i);
-      valid = (c < 128 && Character.isLetterOrDigit(c)) || (i > 0 && "._:-".indexOf(c) >= 0);
+      valid = c < EVENT_ID_CHARACTERS.length && EVENT_ID_CHARACTERS[c];
     }
     if (!valid) {
       throw new IllegalArgumentException(

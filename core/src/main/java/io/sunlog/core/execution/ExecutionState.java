@@ -14,11 +14,25 @@ import io.sunlog.core.session.SessionTable;
 import io.sunlog.statemachine.Snapshot;
 import io.sunlog.statemachine.StateMachine;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The state machine and the sessions. One thread at a time owns them, and makes all calls. */
 public final class ExecutionState {
   private static final byte[] NO_RESULT = {};
+
+  /** The commands whose state is loaded together. It must fit in the processor's cache. */
+  private static final int GROUP_COMMAND_COUNT = 64;
+
+  /** A record, because the replica's compiler options make a capturing lambda slow to allocate. */
+  private record FirstExecution(
+      StateMachine stateMachine, long index, long logTimeMillis, byte[] command)
+      implements Supplier<byte[]> {
+    @Override
+    public byte[] get() {
+      return stateMachine.apply(index, logTimeMillis, command);
+    }
+  }
 
   /** The parts of a snapshot that this state contributes. */
   public record Capture(
@@ -67,21 +81,14 @@ public final class ExecutionState {
       applyProtocolEntry(entry);
       return feedRecord.build(entry);
     }
-    long firstIndex = entry.getFirstIndex();
-    long logTimeMillis = entry.getLogTimeMillis();
-    for (CommandCursor cursor = batch.openCursor(); cursor.moveToNext(); ) {
-      long index = firstIndex + cursor.getOrdinal();
-      ScopeLocks.Stripe stripe = findStripe(batch, cursor);
-      SessionTable.Execution execution;
-      synchronized (stripe) {
-        stripe.lastIndex = ScopeLocks.INCOMPLETE;
-        execution = applyCommand(index, logTimeMillis, cursor.toPayload());
-        stripe.lastIndex = index;
-      }
-      feedRecord.addResult(execution.disposition(), execution.result());
-      if (outcomes != null) {
-        outcomes.addOutcome(cursor.getPosition(), createOutcome(execution));
-      }
+    CommandCursor cursor = batch.openCursor();
+    for (int ordinal = 0; ordinal < batch.getCommandCount(); ordinal += GROUP_COMMAND_COUNT) {
+      applyGroup(
+          entry,
+          batch,
+          cursor,
+          Math.min(GROUP_COMMAND_COUNT, batch.getCommandCount() - ordinal),
+          outcomes);
     }
     return feedRecord.build(entry);
   }
@@ -100,6 +107,38 @@ public final class ExecutionState {
         batch.getScopeCount() > 0
             ? cursor.getScope()
             : stateMachine.getCommandScope(cursor.copyCommand()));
+  }
+
+  /** Applies the {@code count} commands of {@code batch} that follow {@code cursor}. */
+  private void applyGroup(
+      LogEntry entry,
+      CommandBatch batch,
+      CommandCursor cursor,
+      int count,
+      @Nullable ResultBatch outcomes) {
+    long firstIndex = entry.getFirstIndex() + cursor.getOrdinal() + 1;
+    Payload.Command[] payloads = new Payload.Command[count];
+    ScopeLocks.Stripe[] stripes = new ScopeLocks.Stripe[count];
+    int[] positions = new int[count];
+    for (int offset = 0; offset < count && cursor.moveToNext(); offset++) {
+      payloads[offset] = cursor.toPayload();
+      stripes[offset] = findStripe(batch, cursor);
+      positions[offset] = cursor.getPosition();
+    }
+    sessions.prefetchSessions(payloads);
+    for (int offset = 0; offset < count; offset++) {
+      ScopeLocks.Stripe stripe = stripes[offset];
+      SessionTable.Execution execution;
+      synchronized (stripe) {
+        stripe.lastIndex = ScopeLocks.INCOMPLETE;
+        execution = applyCommand(firstIndex + offset, entry.getLogTimeMillis(), payloads[offset]);
+        stripe.lastIndex = firstIndex + offset;
+      }
+      feedRecord.addResult(execution.disposition(), execution.result());
+      if (outcomes != null) {
+        outcomes.addOutcome(positions[offset], createOutcome(execution));
+      }
+    }
   }
 
   private void applyProtocolEntry(LogEntry entry) {
@@ -122,7 +161,7 @@ public final class ExecutionState {
     }
     SessionTable.Execution execution =
         sessions.applyCommand(
-            index, client, () -> stateMachine.apply(index, logTimeMillis, command));
+            index, client, new FirstExecution(stateMachine, index, logTimeMillis, command));
     if (execution.disposition() != AppliedEntry.Disposition.DUPLICATE) {
       return execution;
     }

@@ -30,6 +30,7 @@ public final class SessionTable {
 
   /**
    * A result is old after one entry for every this many bytes of the limit: 1,048,576 by default.
+   * With a memory budget it is three entries, as many results of 20 bytes as fit in the limit.
    */
   private static final int LIMIT_BYTES_PER_ENTRY = 256;
 
@@ -49,6 +50,7 @@ public final class SessionTable {
   private long resultBytes;
   private int maxSessionCount;
   private long maxResultBytes;
+  private long oldResultEntryCount;
 
   @SuppressWarnings("UnusedVariable") // The store keeps the compiler from removing the loads.
   private long prefetchedSum;
@@ -60,6 +62,7 @@ public final class SessionTable {
     this.limits = limits;
     maxSessionCount = limits.maxSessionCount();
     maxResultBytes = limits.maxSessionBytes();
+    oldResultEntryCount = computeOldResultEntryCount(maxResultBytes);
   }
 
   /**
@@ -70,6 +73,8 @@ public final class SessionTable {
     maxSessionCount =
         Math.clamp(budgetBytes / 2 / SESSION_OVERHEAD_BYTES, 1, limits.maxSessionCount());
     maxResultBytes = Math.min(budgetBytes / 2, limits.maxSessionBytes());
+    oldResultEntryCount =
+        computeOldResultEntryCount(Math.max(limits.maxSessionBytes(), 3 * maxResultBytes));
   }
 
   public long getModelledBytes() {
@@ -84,19 +89,24 @@ public final class SessionTable {
   }
 
   /**
-   * Loads the sessions of {@code payloads} into the processor's cache. In this short loop their
+   * Loads the sessions of {@code payloads} into the processor's cache. In these short loops their
    * cache misses overlap, whereas {@link #applyCommand} would wait for one after another.
    */
   public void prefetchSessions(Payload[] payloads) {
-    long sum = 0;
+    int[] candidates = new int[payloads.length];
+    int candidateCount = 0;
     for (Payload payload : payloads) {
-      if (payload instanceof Payload.ClientCommand command) {
-        int slot = slotsById.getFirstCandidate(command.clientId());
-        Session session = slot == SessionIndex.NO_SLOT ? null : slots.findSession(slot);
-        if (session != null) {
-          sum += slotsById.prefetchRecords(slot) + session.prefetchResults();
-        }
+      if (payload instanceof Payload.ClientCommand command && slots.getSlotCount() > 0) {
+        candidates[candidateCount++] = Math.max(0, slotsById.getFirstCandidate(command.clientId()));
       }
+    }
+    long sum = 0;
+    for (int i = 0; i < candidateCount; i++) {
+      sum += slotsById.prefetchRecords(candidates[i]);
+    }
+    for (int i = 0; i < candidateCount; i++) {
+      Session session = slots.findSession(candidates[i]);
+      sum += session == null ? 0 : session.prefetchResults();
     }
     prefetchedSum = sum;
   }
@@ -130,10 +140,7 @@ public final class SessionTable {
     // One abandoned write keeps all of its session's later results. Trimming them here, a few at a
     // time, spares the pause of trimming every session at the limit.
     if (resultBytes > limits.maxSessionBytes() / SOFT_LIMIT_DIVISOR) {
-      dropResultsThrough(
-          slot,
-          index
-              - Math.max(limits.sessionWindow(), limits.maxSessionBytes() / LIMIT_BYTES_PER_ENTRY));
+      dropResultsThrough(slot, index - oldResultEntryCount);
     }
     evictLeastRecentlyUsed(maxSessionCount);
     while (resultBytes > maxResultBytes) {
@@ -200,6 +207,10 @@ public final class SessionTable {
     return earlier.commandHash() == commandHash
         ? new Execution(AppliedEntry.Disposition.DUPLICATE, earlier.index(), earlier.bytes())
         : new Execution(AppliedEntry.Disposition.SEQUENCE_REUSED, index, NO_RESULT);
+  }
+
+  private long computeOldResultEntryCount(long limitBytes) {
+    return Math.max(limits.sessionWindow(), limitBytes / LIMIT_BYTES_PER_ENTRY);
   }
 
   private int addSession(Session session) {

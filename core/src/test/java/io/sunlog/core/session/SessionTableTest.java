@@ -12,7 +12,9 @@ import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
@@ -119,6 +121,58 @@ class SessionTableTest {
   }
 
   @Test
+  void aMemoryBudgetKeepsResultsThreeTimesAsLong() {
+    for (boolean hasBudget : new boolean[] {false, true}) {
+      table = new SessionTable(new Limits(64, 100, 25_600, 1, 1, 1, 1, 1, 1));
+      if (hasBudget) {
+        table.setMemoryBudget(2 * 25_600);
+      }
+      for (long sequence = 1; sequence <= 60; sequence++) {
+        for (long client = 1; client <= 10; client++) {
+          applyCommand(new ClientId(client, 0), sequence);
+        }
+      }
+
+      ClientId id = new ClientId(1, 0);
+      assertThat(applyCommand(id, 30)).isEqualTo(AppliedEntry.Disposition.SESSION_EXPIRED);
+      assertThat(applyCommand(id, 32) == AppliedEntry.Disposition.DUPLICATE).isEqualTo(hasBudget);
+    }
+  }
+
+  @Test
+  void reorderedSequencesRunOnceAndChangeNoEarlierCapture() throws IOException {
+    table = new SessionTable(Limits.DEFAULT);
+    SplittableRandom random = new SplittableRandom(1);
+    Map<Long, Long> indexesBySequence = new HashMap<>();
+    Map<Snapshot, byte[]> captures = new HashMap<>();
+    long firstKept = 1;
+    for (int step = 1; step <= 20_000; step++) {
+      long sequence = Math.max(1, step - random.nextInt(random.nextBoolean() ? 3 : 1200));
+      long firstUnanswered = random.nextInt(2000) == 0 ? sequence : 0;
+      SessionTable.Execution execution =
+          applyCommand(FIRST, sequence, firstUnanswered, new byte[] {(byte) sequence});
+
+      if (sequence < firstKept) {
+        assertThat(execution.disposition()).isEqualTo(AppliedEntry.Disposition.SESSION_EXPIRED);
+        continue;
+      }
+      if (indexesBySequence.putIfAbsent(sequence, lastIndex) == null) {
+        firstKept = Math.max(firstKept, Math.max(firstUnanswered, sequence - 1023));
+      }
+      assertThat(execution.index()).isEqualTo(indexesBySequence.get(sequence));
+      assertThat(execution.result()).containsExactly((byte) sequence);
+      if (step % 500 == 0) {
+        captures.put(table.captureSnapshot(), writeSnapshot(table));
+      }
+    }
+
+    assertThat(executionCount).isEqualTo(indexesBySequence.size());
+    for (Map.Entry<Snapshot, byte[]> capture : captures.entrySet()) {
+      assertThat(writeSnapshot(capture.getKey())).isEqualTo(capture.getValue());
+    }
+  }
+
+  @Test
   void aSnapshotKeepsResultsAndEvictionOrderAndIgnoresLaterCommands() throws IOException {
     applyCommand(FIRST, 1);
     applyCommand(SECOND, 1);
@@ -174,8 +228,12 @@ class SessionTableTest {
   }
 
   private static byte[] writeSnapshot(SessionTable sessions) throws IOException {
+    return writeSnapshot(sessions.captureSnapshot());
+  }
+
+  private static byte[] writeSnapshot(Snapshot snapshot) throws IOException {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    sessions.captureSnapshot().writeTo(new DataOutputStream(bytes));
+    snapshot.writeTo(new DataOutputStream(bytes));
     return bytes.toByteArray();
   }
 }

@@ -1,6 +1,5 @@
 package io.sunlog.simulator.benchmark;
 
-import com.sun.management.ThreadMXBean;
 import io.sunlog.core.execution.ExecutionState;
 import io.sunlog.core.host.Limits;
 import io.sunlog.core.log.CommandCursor;
@@ -16,13 +15,10 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.lang.management.ManagementFactory;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.IdentityHashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.zip.CRC32C;
@@ -39,19 +35,12 @@ public final class ApplyBenchmark {
   private static final int SNAPSHOT_INTERVAL_ENTRIES = 2000;
   private static final int EXPIRY_INTERVAL_ENTRIES = 50;
   private static final int EVICTED_LONGS_PER_ENTRY = (4 << 20) / Long.BYTES;
-  private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-
-  private static final class Cost {
-    long operationCount;
-    long cpuNanos;
-    long allocatedBytes;
-  }
 
   private final StateMachine inventory = new InventoryFactory().createEmpty();
   private final ExecutionState state =
       new ExecutionState(new SessionTable(Limits.DEFAULT), inventory);
   private final PendingCommands pending = inventory.createPendingCommands();
-  private final Map<String, Cost> costs = new LinkedHashMap<>();
+  private final CostTable costs = new CostTable();
   private final CRC32C resultChecksum = new CRC32C();
   private final CRC32C snapshotChecksum = new CRC32C();
   private final long[] otherMemory = new long[32 * EVICTED_LONGS_PER_ENTRY];
@@ -80,29 +69,30 @@ public final class ApplyBenchmark {
     List<LogEntry> entries = traffic.generateEntries();
     for (int number = 0; number < entries.size() - pendingEntryCount; number++) {
       if (number == entries.size() / 10) {
-        costs.clear(); // The first tenth warms up the compiler.
+        costs.clearCosts(); // The first tenth warms up the compiler.
       }
       LogEntry entry = entries.get(number);
       evictCaches(number);
-      measureCost(
+      costs.measureCost(
           "apply",
           entry.getIndexCount(),
           () -> resultChecksum.update(state.applyEntry(entry, null).results()));
       if (number % EXPIRY_INTERVAL_ENTRIES == 0) {
-        measureCost(
+        costs.measureCost(
             "due",
             EXPIRY_INTERVAL_ENTRIES * SurgeTraffic.COMMANDS_PER_ENTRY,
             () -> state.getDueCommands(entry.getLogTimeMillis()).forEach(resultChecksum::update));
       }
       if (number % SNAPSHOT_INTERVAL_ENTRIES == 0) {
-        measureCost(
+        costs.measureCost(
             "snapshot",
             SNAPSHOT_INTERVAL_ENTRIES * SurgeTraffic.COMMANDS_PER_ENTRY,
             this::saveSnapshot);
       }
       if (pendingEntryCount > 0) {
         LogEntry added = entries.get(number + pendingEntryCount);
-        measureCost("pending", added.getIndexCount(), () -> replacePendingEntry(entry, added));
+        costs.measureCost(
+            "pending", added.getIndexCount(), () -> replacePendingEntry(entry, added));
         runQueries(traffic, entry.getLogTimeMillis());
       }
     }
@@ -121,8 +111,8 @@ public final class ApplyBenchmark {
   private void runQueries(SurgeTraffic traffic, long timeMillis) {
     byte[][] queries = new byte[QUERIES_PER_ENTRY][];
     Arrays.setAll(queries, _ -> QueryCodec.encodeQuery(traffic.drawQuery(timeMillis)));
-    measureCost("query", queries.length, () -> executeQueries(queries));
-    measureCost("conflict", queries.length, () -> findConflicts(queries));
+    costs.measureCost("query", queries.length, () -> executeQueries(queries));
+    costs.measureCost("conflict", queries.length, () -> findConflicts(queries));
   }
 
   private void executeQueries(byte[][] queries) {
@@ -170,24 +160,8 @@ public final class ApplyBenchmark {
     otherMemory[start] = sum;
   }
 
-  private void measureCost(String name, int operationCount, Runnable action) {
-    Cost cost = costs.computeIfAbsent(name, _ -> new Cost());
-    cost.operationCount += operationCount;
-    cost.allocatedBytes -= THREADS.getCurrentThreadAllocatedBytes();
-    cost.cpuNanos -= THREADS.getCurrentThreadCpuTime();
-    action.run();
-    cost.cpuNanos += THREADS.getCurrentThreadCpuTime();
-    cost.allocatedBytes += THREADS.getCurrentThreadAllocatedBytes();
-  }
-
   private void printReport() {
-    costs.forEach(
-        (name, cost) ->
-            System.out.printf(
-                "%s %d ns %d B; ",
-                name,
-                cost.cpuNanos / cost.operationCount,
-                cost.allocatedBytes / cost.operationCount));
+    costs.printCosts();
     System.out.printf(
         "state %d MB; results %08x, snapshots %08x, conflicts %d %x%n",
         inventory.getModelledBytes() / 1_000_000,
