@@ -19,6 +19,7 @@ import io.sunlog.core.host.ReplicaOptions;
 import io.sunlog.core.host.Timeouts;
 import io.sunlog.core.log.ClientId;
 import io.sunlog.core.log.Payload;
+import io.sunlog.core.message.LinkEvent;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.request.Request;
@@ -40,9 +41,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Takes four replicas through an election, a handoff and a grant, in memory and in simulated time.
- * A process would otherwise load and link that code on its protocol thread when it first leads,
- * while every write waits.
+ * Takes four replicas through an election, a handoff, a grant and a failover, in memory and in
+ * simulated time. A process would otherwise load and link that code on its protocol thread when it
+ * first leads, while every write waits.
  */
 final class LeaderWarmUp {
   /** The time that a disk request, or a message but those between neighbors, takes. */
@@ -83,6 +84,8 @@ final class LeaderWarmUp {
   private final DirectChannel writeChannel = openChannel(WRITER);
   private long nowNanos;
   private long lastSequence;
+  private boolean writerStopped;
+  private boolean failoverCompleted;
 
   /** Starts the warm-up on a thread of its own, unless this process has done so before. */
   static void startOnce() {
@@ -94,16 +97,16 @@ final class LeaderWarmUp {
     }
   }
 
-  /** Runs until the grant is revoked. Returns the events. */
+  /** Runs until the writer's successor has answered a write. Returns the events. */
   Set<ProtocolEvent> runCluster() {
-    for (int step = 1;
-        step <= MAX_STEP_COUNT && !events.contains(ProtocolEvent.GRANT_RELEASED);
-        step++) {
+    for (int step = 1; step <= MAX_STEP_COUNT && !failoverCompleted; step++) {
       nowNanos += STEP_NANOS;
       for (int remaining = deliveries.size(); remaining > 0; remaining--) {
         deliveries.removeFirst().run();
       }
-      if (events.contains(ProtocolEvent.HANDOFF_COMPLETED)) {
+      if (events.contains(ProtocolEvent.GRANT_RELEASED)) {
+        stopWriterOnce();
+      } else if (events.contains(ProtocolEvent.HANDOFF_COMPLETED)) {
         for (int count = 0; count < REQUESTS_PER_STEP; count++) {
           submitRequests();
         }
@@ -133,8 +136,30 @@ final class LeaderWarmUp {
         new CallerTime(
             new ClockToken(getBootId(READER), nowNanos - TOKEN_AGE_NANOS), TOKEN_AGE_NANOS);
     readChannel.submitRequest(new Request.Read(query, callerTime), _ -> {});
-    var write = new Payload.ClientCommand(new ClientId(1, 1), ++lastSequence, 0, command);
-    writeChannel.submitRequest(new Request.Write(write), _ -> {});
+    writeChannel.submitRequest(createWrite(command), _ -> {});
+  }
+
+  /** The reader must then resend a write to the next leader. */
+  private void stopWriterOnce() {
+    if (!writerStopped) {
+      writerStopped = true;
+      for (Replica replica : replicas) {
+        replica.handleLinkEvent(WRITER, LinkEvent.DATA_STREAM_CLOSED, readClocks());
+        replica.handleLinkEvent(WRITER, LinkEvent.CONNECT_FAILED, readClocks());
+      }
+      readChannel.submitRequest(createWrite(new byte[] {1}), _ -> failoverCompleted = true);
+    }
+  }
+
+  private Request.Write createWrite(byte[] command) {
+    return new Request.Write(
+        new Payload.ClientCommand(new ClientId(1, 1), ++lastSequence, 0, command));
+  }
+
+  private void deliverMessage(int sender, int recipient, Message message) {
+    if (!writerStopped || (sender != WRITER && recipient != WRITER)) {
+      replicas.get(recipient).receiveMessage(sender, getBootId(sender), message, readClocks());
+    }
   }
 
   private DirectChannel openChannel(int replica) {
@@ -178,14 +203,11 @@ final class LeaderWarmUp {
       codec.encodeMessage(message, buffer.clear());
       Message decoded = codec.decodeMessage(buffer);
       for (int index = 0; index < replicas.size(); index++) {
-        Replica recipient = replicas.get(index);
+        int recipient = index;
         if (ReplicaSets.contains(recipients, index)) {
           boolean immediate = (ReplicaSets.of(index) | ReplicaSets.of(options.self())) == NEIGHBORS;
           (immediate ? immediateDeliveries : deliveries)
-              .addLast(
-                  () ->
-                      recipient.receiveMessage(
-                          options.self(), options.bootId(), decoded, readClocks()));
+              .addLast(() -> deliverMessage(options.self(), recipient, decoded));
         }
       }
     }

@@ -7,12 +7,13 @@ import org.junit.jupiter.api.Test;
 
 class LeaderWarmUpTest {
   @Test
-  void coversElectionHandoffGrantAndRevocation() {
+  void coversElectionHandoffGrantRevocationAndFailover() {
     assertThat(new LeaderWarmUp().runCluster())
         .contains(
             ProtocolEvent.ELECTION_WON,
             ProtocolEvent.HANDOFF_COMPLETED,
             ProtocolEvent.GRANT_APPENDED,
-            ProtocolEvent.GRANT_RELEASED);
+            ProtocolEvent.GRANT_RELEASED,
+            ProtocolEvent.FAST_VOTE_CAST);
   }
 }

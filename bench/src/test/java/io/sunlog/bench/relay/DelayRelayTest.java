@@ -165,6 +165,16 @@ class DelayRelayTest {
     assertThatThrownBy(listener.server::accept).isInstanceOf(SocketTimeoutException.class);
   }
 
+  /** The kernel resets the connections of a killed process that have unread input. */
+  @Test
+  void forwardsAResetAsACloseAfterTheBytesInFlight() throws IOException {
+    Connection connection = openConnection("a", "b", 100);
+    connection.client.getOutputStream().write(new byte[] {1, 2, 3});
+    connection.client.setSoLinger(true, 0);
+    connection.client.close();
+    assertThat(connection.server.getInputStream().readAllBytes()).containsExactly(1, 2, 3);
+  }
+
   @Test
   void closesTheClientWhenTheTargetRefuses() throws Exception {
     Listener listener = openListener("a", "b", 2);

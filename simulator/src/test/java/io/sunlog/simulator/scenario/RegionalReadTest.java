@@ -129,7 +129,7 @@ class RegionalReadTest extends GrantScenario {
         TuningPolicy.AUTOMATIC.withValue(TuningPolicy.Setting.LEASES_ENABLED, mode.getCode()));
     startClusterWithGrant();
     // The term lease must outlast the contact timeout, so slow links lengthen all promises.
-    for (int replica : getReplicasExcept(LONDON_2)) {
+    for (int replica : getReplicasExcept(LONDON_2, TOKYO_1)) {
       network.delayOneWay(LONDON_2, replica, ofMillis(600));
     }
     cluster.runFor(ofMillis(3000));
