@@ -240,7 +240,13 @@ public final class Replica {
     }
     if (message instanceof Message.Heartbeat heartbeat) {
       handleHeartbeat(sender, senderBootId, heartbeat);
-    } else if (senderBootId == local.peers().getBootId(sender)
+    } else {
+      dispatchUnlessFenced(sender, senderBootId, message);
+    }
+  }
+
+  private void dispatchUnlessFenced(int sender, long senderBootId, Message message) {
+    if (senderBootId == local.peers().getBootId(sender)
         && peerMarks.acceptsMessage(sender, message)
         && (!local.peers().isExcluded(sender) || message instanceof Message.HeartbeatReply)) {
       // Only a heartbeat shows that a start of a peer is not fenced.
@@ -494,8 +500,14 @@ public final class Replica {
         if (enterTerm(append.term())
             && commitGuard.admitAppend(sender, append)
             && leaderRole.yieldToSender(append)) {
+          follower.relayAppend(sender, senderBootId, append);
           follower.handleAppend(sender, append);
           leaderRole.takeOverIfAddressed();
+        }
+      }
+      case Message.RelayedAppend relayed -> {
+        if (follower.acceptsRelayedAppend(relayed)) {
+          dispatchUnlessFenced(relayed.leader(), relayed.leaderBootId(), relayed.append());
         }
       }
       case Message.AppendAccepted reply -> {

@@ -26,11 +26,14 @@ import org.jspecify.annotations.Nullable;
 public final class LogEntry {
   public static final int MAX_ENCODED_BYTES = Payload.ClientCommand.MAX_COMMAND_BYTES + 1024;
 
+  /** The size of the first index, the term and the log time. */
+  public static final int HEADER_BYTES = 24;
+
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
   private static final int TERM_OFFSET = 8;
   private static final int TIME_OFFSET = 16;
-  private static final int HEADER_BYTES = 24;
+
   private static final int INTENT_BYTES = 1 + 2 * Long.BYTES;
 
   /** Differs from every kind byte. */

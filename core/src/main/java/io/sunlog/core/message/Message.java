@@ -10,6 +10,7 @@ import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
+import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.tuning.Controller;
 import io.sunlog.core.tuning.GatewayLoad;
 import io.sunlog.core.tuning.Plan;
@@ -131,6 +132,7 @@ public sealed interface Message {
    * @param leading false if the sender has handed off and only retransmits
    * @param replyRequested whether to reply even if the follower's durable index does not advance
    * @param quorumReaders see {@link Plan#quorumReaders}
+   * @param relayRecipients the set of replicas to which the receiver passes this append on
    */
   record Append(
       long term,
@@ -140,8 +142,56 @@ public sealed interface Message {
       LogPosition previous,
       List<LogEntry> entries,
       long commitIndex,
-      int quorumReaders)
-      implements Message {}
+      int quorumReaders,
+      int relayRecipients)
+      implements Message {
+    /** Creates an append that is not passed on. */
+    public Append(
+        long term,
+        long takeoverIndex,
+        boolean leading,
+        boolean replyRequested,
+        LogPosition previous,
+        List<LogEntry> entries,
+        long commitIndex,
+        int quorumReaders) {
+      this(
+          term,
+          takeoverIndex,
+          leading,
+          replyRequested,
+          previous,
+          entries,
+          commitIndex,
+          quorumReaders,
+          ReplicaSets.EMPTY);
+    }
+
+    public Append withRelayRecipients(int recipients) {
+      return new Append(
+          term,
+          takeoverIndex,
+          leading,
+          replyRequested,
+          previous,
+          entries,
+          commitIndex,
+          quorumReaders,
+          recipients);
+    }
+
+    /** Returns a copy that, like a former leader's retransmission, is not a leader's message. */
+    public Append toRetransmission() {
+      return new Append(
+          term, takeoverIndex, false, false, previous, entries, commitIndex, quorumReaders);
+    }
+  }
+
+  /**
+   * The {@link Append#toRetransmission} of an append that {@code leader} asked the sender to pass
+   * on.
+   */
+  record RelayedAppend(int leader, long leaderBootId, Append append) implements Message {}
 
   /**
    * Acknowledges entries.

@@ -32,6 +32,7 @@ final class AppendSender {
   private final ReplicatedLog log;
   private final Pacing pacing;
   private final List<FollowerProgress> followers;
+  private final RelaySelector relays;
   private final long term;
   private final long takeoverIndex;
 
@@ -57,11 +58,15 @@ final class AppendSender {
     this.takeoverIndex = takeoverIndex;
     this.leading = leading;
     log = local.log();
+    relays = new RelaySelector(context, local, followers);
     term = local.terms().getTerm();
   }
 
   void sendAppends() {
+    relays.stopFailedRelays(leading.getAsBoolean());
+    boolean heartbeatDue = false;
     for (FollowerProgress progress : followers) {
+      heartbeatDue |= progress.heartbeatDue;
       if (progress.nextIndex <= log.getBase().index()) {
         progress.startProbing(log.getBase().index() + 1);
       }
@@ -81,18 +86,23 @@ final class AppendSender {
       readEntriesIfNeeded(progress);
     }
     for (FollowerProgress progress : followers) {
-      if (needsEmptyAppend(progress)) {
+      if (progress.relay != null && progress.heartbeatDue) {
+        sendDirectHeartbeat(progress);
+      } else if (needsEmptyAppend(progress)) {
         sendAppend(
             findFollowersAt(progress.nextIndex, this::needsEmptyAppend),
             progress.nextIndex,
             List.of());
       }
     }
+    if (heartbeatDue && leading.getAsBoolean()) {
+      relays.selectRelays();
+    }
     pacing.finishFlush();
   }
 
   void announceCommitIndex(int follower) {
-    sendAppend(ReplicaSets.of(follower), log.getCommitIndex() + 1, List.of());
+    context.sendMessage(follower, createAppend(log.getCommitIndex() + 1, List.of(), false));
   }
 
   void completeRead(FollowerProgress progress, DiskEvent.EntriesRead event) {
@@ -101,6 +111,7 @@ final class AppendSender {
     progress.readingDisk = false;
     if (!event.entries().isEmpty()
         && !progress.probing
+        && progress.relay == null
         && event.request().fromIndex() == progress.nextIndex
         && progress.nextIndex > log.getBase().index()) {
       sendInBatches(progress, event.entries());
@@ -153,6 +164,9 @@ final class AppendSender {
   }
 
   private boolean needsEmptyAppend(FollowerProgress progress) {
+    if (progress.relay != null) {
+      return false;
+    }
     return progress.heartbeatDue
         || (!progress.probing
             && progress.announcedCommitIndex
@@ -162,7 +176,7 @@ final class AppendSender {
 
   /** Returns whether the follower's unsent entries have waited for long enough. */
   private boolean areEntriesDue(FollowerProgress progress) {
-    if (!needsEntries(progress)) {
+    if (progress.relay != null || !needsEntries(progress)) {
       return false;
     }
     long intervalNanos = pacing.getEntryIntervalNanos(progress.follower, progress.nextIndex);
@@ -228,34 +242,63 @@ final class AppendSender {
     }
   }
 
+  private void sendDirectHeartbeat(FollowerProgress progress) {
+    progress.heartbeatDue = false;
+    context.sendMessage(
+        progress.follower, createAppend(progress.getDirectNextIndex(), List.of(), true));
+  }
+
   private void sendAppend(int recipients, long nextIndex, List<LogEntry> entries) {
     boolean replyRequested = false;
     for (FollowerProgress progress : followers) {
       if (ReplicaSets.contains(recipients, progress.follower)) {
         replyRequested |= progress.heartbeatDue;
         progress.heartbeatDue = false;
-        progress.sinceAppend.restart();
-        if (!entries.isEmpty()) {
-          progress.recordBatch(entries, context.getNowNanos());
-          progress.lastBatchEndedLog = progress.nextIndex > sendableIndex;
-        }
-        long commitIndex = Math.min(log.getCommitIndex(), progress.nextIndex - 1);
-        if (commitIndex > progress.announcedCommitIndex) {
-          progress.sinceCommitAnnouncement.restart();
-        }
-        progress.announcedCommitIndex = commitIndex;
+        recordAppend(progress, entries);
+      } else if (progress.relay != null
+          && ReplicaSets.contains(recipients, progress.relay.follower)
+          && progress.nextIndex == nextIndex) {
+        recordAppend(progress, entries);
       }
     }
-    context.multicastMessage(
-        recipients,
-        new Message.Append(
-            term,
-            takeoverIndex,
-            leading.getAsBoolean(),
-            replyRequested,
-            log.getPosition(nextIndex - 1),
-            entries,
-            log.getCommitIndex(),
-            local.terms().getQuorumReaders()));
+    Message.Append append = createAppend(nextIndex, entries, replyRequested);
+    int remainingRecipients = recipients;
+    for (FollowerProgress progress : followers) {
+      if (ReplicaSets.contains(recipients, progress.follower)
+          && progress.relayRecipients != ReplicaSets.EMPTY) {
+        remainingRecipients &= ~ReplicaSets.of(progress.follower);
+        context.sendMessage(
+            progress.follower, append.withRelayRecipients(progress.relayRecipients));
+      }
+    }
+    if (remainingRecipients != ReplicaSets.EMPTY) {
+      context.multicastMessage(remainingRecipients, append);
+    }
+  }
+
+  private void recordAppend(FollowerProgress progress, List<LogEntry> entries) {
+    progress.sinceAppend.restart();
+    if (!entries.isEmpty()) {
+      progress.recordBatch(entries, context.getNowNanos());
+      progress.lastBatchEndedLog = progress.nextIndex > sendableIndex;
+    }
+    long commitIndex = Math.min(log.getCommitIndex(), progress.nextIndex - 1);
+    if (commitIndex > progress.announcedCommitIndex) {
+      progress.sinceCommitAnnouncement.restart();
+    }
+    progress.announcedCommitIndex = commitIndex;
+  }
+
+  private Message.Append createAppend(
+      long nextIndex, List<LogEntry> entries, boolean replyRequested) {
+    return new Message.Append(
+        term,
+        takeoverIndex,
+        leading.getAsBoolean(),
+        replyRequested,
+        log.getPosition(nextIndex - 1),
+        entries,
+        log.getCommitIndex(),
+        local.terms().getQuorumReaders());
   }
 }

@@ -94,6 +94,23 @@ public final class Follower {
     }
   }
 
+  /** Passes {@code append} on to the neighbours that it names. */
+  public void relayAppend(int leader, long leaderBootId, Message.Append append) {
+    int recipients = append.relayRecipients() & context.getPeerSet();
+    if (recipients != ReplicaSets.EMPTY) {
+      context.multicastMessage(
+          recipients, new Message.RelayedAppend(leader, leaderBootId, append.toRetransmission()));
+    }
+  }
+
+  /**
+   * Returns whether {@code relayed} continues the log. Any other is dropped, as the leader's
+   * timeout repairs a gap one round trip sooner than a rejection and a probe would.
+   */
+  public boolean acceptsRelayedAppend(Message.RelayedAppend relayed) {
+    return relayed.leader() != context.getSelf() && log.contains(relayed.append().previous());
+  }
+
   /**
    * Appends and commits consecutive entries that a peer in the current term has committed. The
    * first must not be beyond the entry after the commit index, up to which all logs agree.

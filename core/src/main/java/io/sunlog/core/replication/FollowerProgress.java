@@ -5,8 +5,10 @@ import static io.sunlog.core.support.Invariants.checkInvariant;
 import io.sunlog.core.host.ReplicaContext;
 import io.sunlog.core.host.Timeouts;
 import io.sunlog.core.log.LogEntry;
+import io.sunlog.core.support.ReplicaSets;
 import java.util.ArrayDeque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What a leader knows of one follower's log, and what it has sent there. */
 final class FollowerProgress {
@@ -27,6 +29,7 @@ final class FollowerProgress {
   final ReplicaContext.Stopwatch sinceCommitAnnouncement;
   final ReplicaContext.Stopwatch sinceEntries;
   final ReplicaContext.Stopwatch sinceCatchUp;
+  final ReplicaContext.Stopwatch sinceRelayEnd;
   final BacklogRelease backlog;
 
   /** The start of the follower to which the indexes belong. */
@@ -56,6 +59,14 @@ final class FollowerProgress {
   /** Whether the last batch had every entry that could be sent at that time. */
   boolean lastBatchEndedLog;
 
+  /** The follower that passes its appends on to this one, or null if they are sent directly. */
+  @Nullable FollowerProgress relay;
+
+  /** The followers whose {@link #relay} is this one. */
+  int relayRecipients = ReplicaSets.EMPTY;
+
+  private long firstRelayedIndex;
+
   boolean readingDisk;
   long readStartNanos;
 
@@ -70,6 +81,7 @@ final class FollowerProgress {
     sinceEntries = context.createStopwatch();
     sinceCatchUp = context.createStopwatch();
     sinceResumption = context.createStopwatch();
+    sinceRelayEnd = context.createStopwatch();
     backlog = new BacklogRelease(context);
   }
 
@@ -107,7 +119,43 @@ final class FollowerProgress {
     }
   }
 
+  void startRelay(FollowerProgress newRelay) {
+    checkInvariant(
+        nextIndex == newRelay.nextIndex,
+        "a follower at %d has a relay at %d",
+        nextIndex,
+        newRelay.nextIndex);
+    relay = newRelay;
+    relay.relayRecipients |= ReplicaSets.of(follower);
+    firstRelayedIndex = nextIndex;
+  }
+
+  /** Returns to direct appends, which repeat the relayed entries that are not acknowledged. */
+  void stopRelay() {
+    if (relay == null) {
+      return;
+    }
+    nextIndex = getDirectNextIndex();
+    relay.relayRecipients &= ~ReplicaSets.of(follower);
+    relay = null;
+    announcedCommitIndex = 0;
+    sinceRelayEnd.restart();
+    while (!unacknowledged.isEmpty() && unacknowledged.getLast().lastIndex() >= nextIndex) {
+      unacknowledgedBytes -= unacknowledged.removeLast().sizeBytes();
+    }
+  }
+
+  /** Returns the index at which a direct append matches, even if it overtakes the relayed ones. */
+  long getDirectNextIndex() {
+    return relay == null ? nextIndex : Math.max(firstRelayedIndex, matchedIndex + 1);
+  }
+
+  long getUnacknowledgedBytes() {
+    return unacknowledgedBytes;
+  }
+
   void startProbing(long newNextIndex) {
+    stopRelay();
     probing = true;
     resuming = true;
     lastBatchEndedLog = false;

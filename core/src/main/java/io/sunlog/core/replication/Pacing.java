@@ -44,7 +44,7 @@ public final class Pacing {
   /** Longer than the interval between a busy gateway's batches. */
   private static final long MAX_WAIT_FOR_BUSY_GATEWAY = 3 * Timeouts.MILLISECOND / 2;
 
-  private static final long MAX_FOLLOWER_WRITE_INTERVAL = 32 * Timeouts.MILLISECOND;
+  static final long MAX_FOLLOWER_WRITE_INTERVAL = 32 * Timeouts.MILLISECOND;
 
   private final ReplicaContext context;
   private final LocalState local;

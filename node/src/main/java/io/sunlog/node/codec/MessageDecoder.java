@@ -28,9 +28,6 @@ import java.util.List;
 final class MessageDecoder {
   private static final List<Standing> STANDINGS = List.of(Standing.values());
 
-  /** An entry's length, index, term, log time and kind. */
-  private static final int MIN_ENTRY_BYTES = 2 + 3 * Long.BYTES;
-
   private final WireReader reader;
   private final int replicaCount;
 
@@ -63,6 +60,11 @@ final class MessageDecoder {
               readMark());
       case MessageTags.FAST_VOTE -> new Message.FastVote(readFastBallot(), readMark());
       case MessageTags.APPEND -> readAppend();
+      case MessageTags.RELAYED_APPEND ->
+          new Message.RelayedAppend(
+              reader.readInt("leader", 0, replicaCount - 1),
+              reader.readFixedLong("leaderBootId"),
+              readAppend());
       case MessageTags.APPEND_ACCEPTED -> readAppendAccepted();
       case MessageTags.APPEND_REJECTED ->
           new Message.AppendRejected(
@@ -257,7 +259,7 @@ final class MessageDecoder {
     return bootIds;
   }
 
-  private Message readAppend() {
+  private Message.Append readAppend() {
     long term = readTerm();
     long takeoverIndex = reader.readNonNegativeLong("takeoverIndex");
     boolean leading = reader.readBoolean("leading");
@@ -271,33 +273,22 @@ final class MessageDecoder {
         previous,
         readEntries(previous, term),
         reader.readNonNegativeLong("commitIndex"),
-        reader.readInt("quorumReaders", 0, ReplicaSets.ofAll(replicaCount)));
+        reader.readInt("quorumReaders", 0, ReplicaSets.ofAll(replicaCount)),
+        reader.readInt("relayRecipients", 0, ReplicaSets.ofAll(replicaCount)));
   }
 
   private List<LogEntry> readEntries(LogPosition previous, long appendTerm) {
-    int count = reader.readCount("entries.size", MIN_ENTRY_BYTES);
-    List<LogEntry> entries = new ArrayList<>(count);
-    long minTerm = previous.term();
-    for (int offset = 1; offset <= count; offset++) {
-      LogEntry entry = readEntry();
-      long expectedIndex = 1 + (offset == 1 ? previous.index() : entries.getLast().getLastIndex());
-      checkRange("entry index", entry.getFirstIndex(), expectedIndex, expectedIndex);
-      minTerm = checkRange("entry term", entry.getTerm(), minTerm, appendTerm);
+    List<LogEntry> entries = EntryCodec.readEntries(previous, appendTerm, reader);
+    for (LogEntry entry : entries) {
       if (!entry.hasCommands()) {
         checkPayload(entry.decodePayload());
       }
-      entries.add(entry);
     }
     return entries;
   }
 
   private LogEntry readEntry() {
-    byte[] encoded = reader.readBytes("entry", LogEntry.MAX_ENCODED_BYTES);
-    try {
-      return LogEntry.wrap(encoded);
-    } catch (IllegalArgumentException e) {
-      throw new MalformedMessageException("invalid entry: " + e.getMessage(), e);
-    }
+    return EntryCodec.wrapEntry(reader.readBytes("entry", LogEntry.MAX_ENCODED_BYTES));
   }
 
   /** Checks the values that depend on {@code replicaCount}, which an entry cannot check itself. */

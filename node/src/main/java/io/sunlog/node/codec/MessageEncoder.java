@@ -1,14 +1,12 @@
 package io.sunlog.node.codec;
 
 import io.sunlog.core.disk.SnapshotDescriptor;
-import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.message.DiskMark;
 import io.sunlog.core.message.DiskReport;
 import io.sunlog.core.message.FastBallot;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.tuning.GatewayLoad;
-import java.util.List;
 
 /** Writes a message as its tag followed by its record components, in declaration order. */
 final class MessageEncoder {
@@ -20,7 +18,16 @@ final class MessageEncoder {
 
   void writeMessage(Message message) {
     switch (message) {
-      case Message.Append append -> writeAppend(append);
+      case Message.Append append -> {
+        writer.writeByte(MessageTags.APPEND);
+        writeAppend(append);
+      }
+      case Message.RelayedAppend relayed -> {
+        writer.writeByte(MessageTags.RELAYED_APPEND);
+        writer.writeVarLong(relayed.leader());
+        writer.writeFixedLong(relayed.leaderBootId());
+        writeAppend(relayed.append());
+      }
       case Message.AppendAccepted accepted -> writeAppendAccepted(accepted);
       case Message.ReadProbe probe -> writeReadProbe(probe);
       case Message.ProbeReply reply -> writeProbeReply(reply);
@@ -218,22 +225,15 @@ final class MessageEncoder {
   }
 
   private void writeAppend(Message.Append append) {
-    writer.writeByte(MessageTags.APPEND);
     writer.writeVarLong(append.term());
     writer.writeVarLong(append.takeoverIndex());
     writer.writeBoolean(append.leading());
     writer.writeBoolean(append.replyRequested());
     writePosition(append.previous());
-    writeEntries(append.entries());
+    EntryCodec.writeEntries(append.previous(), append.entries(), writer);
     writer.writeVarLong(append.commitIndex());
     writer.writeVarLong(append.quorumReaders());
-  }
-
-  private void writeEntries(List<LogEntry> entries) {
-    writer.writeVarLong(entries.size());
-    for (LogEntry entry : entries) {
-      writer.writeBytes(entry.getEncoded());
-    }
+    writer.writeVarLong(append.relayRecipients());
   }
 
   private void writeLogChunkRequest(Message.LogChunkRequest request) {
@@ -249,9 +249,10 @@ final class MessageEncoder {
     writer.writeByte(MessageTags.LOG_CHUNK);
     writer.writeVarLong(chunk.term());
     writer.writeVarLong(chunk.fromIndex());
-    writer.writeVarLong(
-        chunk.entries().isEmpty() ? 0 : chunk.entries().getFirst().getFirstIndex() - 1);
-    writeEntries(chunk.entries());
+    long previousIndex =
+        chunk.entries().isEmpty() ? 0 : chunk.entries().getFirst().getFirstIndex() - 1;
+    writer.writeVarLong(previousIndex);
+    EntryCodec.writeEntries(new LogPosition(0, previousIndex), chunk.entries(), writer);
     writer.writeVarLong(chunk.availableIndex());
   }
 

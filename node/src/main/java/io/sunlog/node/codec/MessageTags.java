@@ -8,6 +8,7 @@ final class MessageTags {
   static final int VOTE_REPLY = 4;
   static final int APPEND = 5;
   static final int APPEND_ACCEPTED = 6;
+  static final int RELAYED_APPEND = 75;
   static final int APPEND_REJECTED = 7;
   static final int CONTROLLER_STATE = 8;
   static final int PROPOSE = 9;

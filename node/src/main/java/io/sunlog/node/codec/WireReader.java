@@ -88,14 +88,19 @@ public final class WireReader {
   }
 
   public byte[] readBytes(String field, int maxLength) {
+    return readBytes(field, maxLength, 0);
+  }
+
+  /** Returns an array that has the bytes from {@code startOffset} on. */
+  public byte[] readBytes(String field, int maxLength, int startOffset) {
     long length = readVarLong(field);
     int limit = Math.min(maxLength, input.readableBytes());
     if (length < 0 || length > limit) {
       throw new MalformedMessageException(
           field + " must have 0 to " + limit + " bytes, not " + length);
     }
-    byte[] bytes = new byte[(int) length];
-    input.readBytes(bytes);
+    byte[] bytes = new byte[startOffset + (int) length];
+    input.readBytes(bytes, startOffset, (int) length);
     return bytes;
   }
 

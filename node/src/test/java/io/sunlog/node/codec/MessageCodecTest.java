@@ -124,7 +124,8 @@ final class MessageCodecTest {
 
   @Test
   void rejectsEntriesThatDoNotContinueTheLog() {
-    assertRejected(createAppend(2, 1, new Payload.NoOp(0)), "entry index");
+    assertThatThrownBy(() -> encodeMessage(createAppend(2, 1, new Payload.NoOp(0))))
+        .hasMessage("entry index 2 follows 0");
     assertRejected(createAppend(1, 2, new Payload.NoOp(0)), "entry term");
   }
 

@@ -90,7 +90,8 @@ final class MessageGenerator {
         new Message.VoteReply(nextCount(), random.nextBoolean(), random.nextLong(), nextMark()),
         new Message.FastVote(
             new FastBallot(nextCount(), nextReplica(), nextPosition(), nextBootIds()), nextMark()),
-        nextAppend(),
+        nextAppend().withRelayRecipients(random.nextInt(2)),
+        new Message.RelayedAppend(0, random.nextLong(), nextAppend()),
         new Message.AppendAccepted(
             nextCount(), nextCount(), nextCount(), random.nextBoolean(), nextMark()),
         new Message.AppendRejected(nextCount(), nextCount(), nextPosition()),
@@ -226,7 +227,7 @@ final class MessageGenerator {
         new FeedCoverage(1L + nextSmallCount(), nextSmallCount(), nextIndexSet(), nextIndexSet()));
   }
 
-  private Message nextAppend() {
+  private Message.Append nextAppend() {
     LogPosition previous = new LogPosition(nextSmallCount(), nextSmallCount());
     long term = previous.term() + random.nextInt(3);
     List<LogEntry> entries = new ArrayList<>();

@@ -133,6 +133,7 @@ public final class ProcessMonitor {
           coverage.countState(RareState.PROBE_INSIDE_BATCH);
         }
       }
+      case Message.RelayedAppend _ -> coverage.countState(RareState.APPEND_RELAYED);
       case Message.AppendAccepted reply -> {
         disk.observeMark(reply.mark());
         if (reply.voter()) {

@@ -22,6 +22,7 @@ public enum RareState {
   BATCH_APPENDED,
   BATCH_INTENT_APPENDED,
   BATCH_SPLIT,
+  APPEND_RELAYED,
   /** Earlier entries had executed some commands of a batch, but not all. */
   BATCH_PARTLY_DUPLICATE,
   /** A divergent log ended inside one of the leader's batches. */
