@@ -14,8 +14,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sunlog.core.message.Message.Heartbeat;
 import io.sunlog.core.request.Request.MoveLeader;
 import io.sunlog.simulator.cluster.Envelope;
+import io.sunlog.simulator.cluster.SimulatedNetwork;
 import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
 import io.sunlog.simulator.cluster.SimulatedReplica;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -143,6 +145,21 @@ class SuspicionTest extends Scenario {
 
     assertThat(suspicions).isEmpty();
     healAndCheckHistory();
+  }
+
+  @Test
+  void handoffsUnderMessageLossStartNoElection() {
+    startCluster();
+    network.setNoise(new SimulatedNetwork.Noise(0.001, 0, 0, Duration.ZERO));
+    startRecordLoad(VIRGINIA_1, ofMillis(50), 1);
+    int moveCount = Integer.getInteger("scenario.moveCount", 9);
+
+    for (int move = 1; move <= moveCount; move++) {
+      moveLeader(4 * move % REPLICA_COUNT);
+      cluster.runFor(ofSeconds(2));
+    }
+
+    assertTermContinues();
   }
 
   private List<Envelope> recordSuspicions() {
