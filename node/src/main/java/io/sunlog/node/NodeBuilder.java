@@ -27,6 +27,7 @@ public final class NodeBuilder {
   private boolean plaintextAllowed;
 
   /** Starts the configuration of the replica {@code replicaId}. */
+  @StableApi
   public NodeBuilder(String clusterId, String replicaId, Path dataDirectory) {
     HostNameCache.limitTimeToLive();
     this.clusterId = clusterId;
@@ -35,6 +36,7 @@ public final class NodeBuilder {
   }
 
   /** Adds a replica. Every replica adds all of them, itself included, in the same order. */
+  @StableApi
   public NodeBuilder addReplica(String id, String region, String host, int port) {
     members.add(new Membership.Member(id, region));
     addresses.add(InetSocketAddress.createUnresolved(host, port));
@@ -42,6 +44,7 @@ public final class NodeBuilder {
   }
 
   /** Sets where this replica listens. The default is its address in {@link #addReplica}. */
+  @StableApi
   public NodeBuilder setListenAddress(InetSocketAddress address) {
     listenAddress = address;
     return this;
@@ -54,24 +57,28 @@ public final class NodeBuilder {
   }
 
   /** Sets the size and age beyond which the change feed's oldest records are deleted. */
+  @StableApi
   public NodeBuilder setFeedRetention(long sizeBytes, Duration age) {
     feedRetention = new FeedRetention(sizeBytes, 1, age);
     return this;
   }
 
   /** Uses mutual TLS with the peers. */
+  @StableApi
   public NodeBuilder setTls(ReplicaTls tls) {
     this.tls = tls;
     return this;
   }
 
   /** Allows listening beyond loopback without TLS. Any host that reaches the port is trusted. */
+  @StableApi
   public NodeBuilder allowPlaintext() {
     plaintextAllowed = true;
     return this;
   }
 
   /** Throws {@link IllegalArgumentException} with the name and value of an invalid setting. */
+  @StableApi
   public NodeConfiguration buildConfiguration() {
     Membership membership = new Membership(members);
     int self = membership.findReplica(replicaId);

@@ -3,6 +3,7 @@ package io.sunlog.node;
 import io.sunlog.core.request.Outcome;
 
 /** A request of a {@link NodeSession} that ended without a result. */
+@StableApi
 public final class RequestFailedException extends Exception {
   private static final long serialVersionUID = 1L;
 

@@ -1,6 +1,7 @@
 package io.sunlog.node;
 
 import io.sunlog.core.clock.ClockToken;
+import io.sunlog.core.host.Drain;
 import io.sunlog.core.host.ReplicaStatus;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
@@ -20,13 +21,40 @@ import java.util.function.LongConsumer;
 public interface SunlogNode extends AutoCloseable {
   /**
    * Recovers the data directory, listens for peers and starts the replica. It does not wait for the
-   * peers: {@link ReplicaStatus#ready} tells when the replica serves requests.
+   * peers: {@link #isReady} tells when the replica serves requests.
    *
    * @throws IOException if the data directory or the listen address cannot be used
    */
+  @StableApi
   static SunlogNode start(NodeConfiguration configuration, StateMachineFactory stateMachineFactory)
       throws IOException {
     return RunningNode.start(configuration, stateMachineFactory);
+  }
+
+  /** Returns whether the replica serves requests. */
+  @StableApi
+  default boolean isReady() {
+    return getStatus().ready();
+  }
+
+  @StableApi
+  default boolean isLeader() {
+    return getStatus().role() == ReplicaStatus.Role.LEADER;
+  }
+
+  /** Returns whether {@link #startDrain} has completed. */
+  @StableApi
+  default boolean isDrained() {
+    return getStatus().drainPhase() == Drain.Phase.DRAINED;
+  }
+
+  /**
+   * Returns the executed commands among at most {@code maxIndexCount} indexes from {@code
+   * fromIndex}, in about 1 MiB. It blocks as {@link #readFeed} does.
+   */
+  @StableApi
+  default CommandPage readCommands(long fromIndex, int maxIndexCount) throws IOException {
+    return CommandPage.createFromFeed(fromIndex, readFeed(fromIndex, maxIndexCount, 1 << 20));
   }
 
   /**
@@ -62,12 +90,15 @@ public interface SunlogNode extends AutoCloseable {
   NodeCounters getCounters();
 
   /** Reconnects to the peer with the index {@code replica} at {@code address}, if that differs. */
+  @StableApi
   void setPeerAddress(int replica, InetSocketAddress address);
 
   /** Returns the first index of the change feed, which may be only on a peer, without blocking. */
+  @StableApi
   long getFirstFeedIndex();
 
   /** Returns the last readable index of the change feed, without blocking. */
+  @StableApi
   long getLastFeedIndex();
 
   /** Returns the local change feed's size, size limit and age, without I/O. */
@@ -87,8 +118,10 @@ public interface SunlogNode extends AutoCloseable {
    * listener runs on the thread that writes the feed, so it must not block. It is removed if it
    * throws.
    */
+  @StableApi
   void addFeedListener(LongConsumer listener);
 
+  @StableApi
   void removeFeedListener(LongConsumer listener);
 
   /**
@@ -101,14 +134,16 @@ public interface SunlogNode extends AutoCloseable {
   /**
    * Prepares a planned stop without blocking: the replica stops being ready, releases its grants
    * and hands off its leadership, but still answers requests. Call {@link #close} once {@link
-   * ReplicaStatus#drainPhase} is {@code DRAINED}, or after a timeout.
+   * #isDrained}, or after a timeout.
    */
+  @StableApi
   void startDrain();
 
   /**
    * Returns a future that completes when the replica has stopped and released its files and ports:
    * normally after {@link #close}, and exceptionally with the cause after a failure.
    */
+  @StableApi
   CompletableFuture<Void> getTerminationFuture();
 
   /**
@@ -116,5 +151,6 @@ public interface SunlogNode extends AutoCloseable {
    * Pending requests get {@link Outcome.Unknown}.
    */
   @Override
+  @StableApi
   void close();
 }

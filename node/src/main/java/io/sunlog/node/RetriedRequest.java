@@ -1,0 +1,60 @@
+package io.sunlog.node;
+
+import io.sunlog.core.request.Outcome;
+import io.sunlog.core.request.Request;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+
+/** Submits one request again while its outcome is unknown, until a deadline or a cancellation. */
+final class RetriedRequest {
+  private static final long MIN_RETRY_DELAY_MILLIS = 10;
+  private static final long MAX_RETRY_DELAY_MILLIS = 500;
+
+  /** Takes the last outcome, and whether any attempt's was unknown. */
+  @FunctionalInterface
+  interface Callback {
+    void handleOutcome(Outcome outcome, boolean anyOutcomeUnknown);
+  }
+
+  private final SunlogNode node;
+  private final Request request;
+  private final long deadlineNanos;
+  private final BooleanSupplier cancelled;
+  private final Callback callback;
+  private long delayMillis = MIN_RETRY_DELAY_MILLIS;
+  private boolean anyOutcomeUnknown;
+
+  RetriedRequest(
+      SunlogNode node,
+      Request request,
+      long deadlineNanos,
+      BooleanSupplier cancelled,
+      Callback callback) {
+    this.node = node;
+    this.request = request;
+    this.deadlineNanos = deadlineNanos;
+    this.cancelled = cancelled;
+    this.callback = callback;
+  }
+
+  void submitAttempt() {
+    node.submit(request, this::handleOutcome);
+  }
+
+  private void handleOutcome(Outcome outcome) {
+    anyOutcomeUnknown |= outcome instanceof Outcome.Unknown;
+    if (outcome instanceof Outcome.Unknown
+        && System.nanoTime() - deadlineNanos < 0
+        && !cancelled.getAsBoolean()
+        && !node.getTerminationFuture().isDone()) {
+      long sleepMillis = ThreadLocalRandom.current().nextLong(delayMillis, 2 * delayMillis);
+      delayMillis = Math.min(2 * delayMillis, MAX_RETRY_DELAY_MILLIS);
+      CompletableFuture.delayedExecutor(sleepMillis, TimeUnit.MILLISECONDS, Runnable::run)
+          .execute(this::submitAttempt);
+    } else {
+      callback.handleOutcome(outcome, anyOutcomeUnknown);
+    }
+  }
+}
