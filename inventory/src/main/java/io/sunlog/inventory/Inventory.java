@@ -26,12 +26,9 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -39,14 +36,14 @@ import org.jspecify.annotations.Nullable;
 public final class Inventory implements StateMachine {
   private static final int SNAPSHOT_VERSION = 2;
 
-  private final Map<String, Event> events = new ConcurrentHashMap<>();
+  private final EventTable events = new EventTable();
   private final NavigableMap<String, Event> sortedEvents = new TreeMap<>();
   private final SeatLayouts layouts = new SeatLayouts();
   private final EventImages images = new EventImages();
   private final ExpirySchedule schedule = new ExpirySchedule();
 
-  /** Conflict tests read it during another event's command. An earlier value is safe for them. */
-  private final AtomicLong appliedIndex = new AtomicLong();
+  /** Conflict tests read it during another event's command. */
+  private volatile long appliedIndex;
 
   private long totalSeatCount;
   private long modelledBytes;
@@ -54,10 +51,10 @@ public final class Inventory implements StateMachine {
 
   @Override
   public byte[] apply(long index, long logTimeMillis, byte[] command) {
-    if (index <= appliedIndex.getPlain()) {
+    if (index <= appliedIndex) {
       throw new IllegalStateException("index " + index + " is not above " + appliedIndex);
     }
-    appliedIndex.setOpaque(index);
+    appliedIndex = index;
     Command decoded;
     try {
       decoded = CommandCodec.decodeCommand(command);
@@ -77,7 +74,7 @@ public final class Inventory implements StateMachine {
     if (!(ResultCodec.decodeResult(firstResult) instanceof Result.Held held)) {
       return firstResult;
     }
-    Event event = events.get(((EventCommand) CommandCodec.decodeCommand(command)).eventId());
+    Event event = events.findEvent(((EventCommand) CommandCodec.decodeCommand(command)).eventId());
     Reservation hold =
         event == null ? null : event.getTable(ReservationKind.HOLD).findReservation(held.holdId());
     int remainingSeconds = hold == null ? 0 : hold.getRemainingSeconds(logTimeMillis);
@@ -106,7 +103,7 @@ public final class Inventory implements StateMachine {
         switch (decoded) {
           case ListEvents list -> listEvents(list);
           case EventQuery eventQuery -> {
-            Event event = events.get(eventQuery.eventId());
+            Event event = events.findEvent(eventQuery.eventId());
             yield event == null
                 ? new Rejected(Rejection.EVENT_NOT_FOUND)
                 : event.executeQuery(eventQuery);
@@ -159,11 +156,11 @@ public final class Inventory implements StateMachine {
   }
 
   @Nullable Event findEvent(String eventId) {
-    return events.get(eventId);
+    return events.findEvent(eventId);
   }
 
   long getAppliedIndex() {
-    return appliedIndex.getOpaque();
+    return appliedIndex;
   }
 
   static Inventory restoreSnapshot(DataInputStream input, InventoryFactory.TaskRunner taskRunner)
@@ -174,7 +171,7 @@ public final class Inventory implements StateMachine {
           "the inventory snapshot has version " + version + ", expected " + SNAPSHOT_VERSION);
     }
     Inventory inventory = new Inventory();
-    inventory.appliedIndex.set(input.readLong());
+    inventory.appliedIndex = input.readLong();
     try {
       SnapshotPart kind = SnapshotPart.readKind(input);
       while (kind != SnapshotPart.END) {
@@ -194,7 +191,7 @@ public final class Inventory implements StateMachine {
               .<Runnable>map(event -> event::indexRestoredParts)
               .toList());
       inventory.modelledBytes =
-          inventory.events.values().stream().mapToLong(Event::getModelledBytes).sum();
+          inventory.sortedEvents.values().stream().mapToLong(Event::getModelledBytes).sum();
     } catch (IllegalArgumentException | IndexOutOfBoundsException malformed) {
       throw new IOException(
           "the inventory snapshot is malformed: " + malformed.getMessage(), malformed);
@@ -203,7 +200,7 @@ public final class Inventory implements StateMachine {
   }
 
   private Result applyToEvent(long index, long timeMillis, EventCommand command) {
-    Event event = events.get(command.eventId());
+    Event event = events.findEvent(command.eventId());
     if (event == null) {
       return switch (command) {
         case CreateEvent create -> createEvent(create);
@@ -237,7 +234,7 @@ public final class Inventory implements StateMachine {
   }
 
   private Result createEvent(CreateEvent command) {
-    if (events.size() >= Limits.MAX_EVENTS
+    if (sortedEvents.size() >= Limits.MAX_EVENTS
         || totalSeatCount + CreateEvent.countSeats(command.sections()) > Limits.MAX_TOTAL_SEATS) {
       return new Rejected(Rejection.CAPACITY_EXCEEDED);
     }
@@ -246,7 +243,7 @@ public final class Inventory implements StateMachine {
     }
     Event event = new Event(command, layouts.acquireLayout(command.sections()), schedule);
     modelledBytes += event.getModelledBytes();
-    events.put(event.getId(), event);
+    events.addEvent(event);
     sortedEvents.put(event.getId(), event);
     images.markChanged(event);
     totalSeatCount += event.getSeats().getSeatCount();
@@ -259,7 +256,7 @@ public final class Inventory implements StateMachine {
     }
     modelledBytes -= event.getModelledBytes();
     event.cancelExpiries();
-    events.remove(event.getId());
+    events.removeEvent(event);
     sortedEvents.remove(event.getId());
     images.removeEvent(event);
     layouts.releaseLayout(event.getSeats().getLayout());
