@@ -58,6 +58,7 @@ public final class Router {
     int leader = local.terms().getLeader();
     return recovery.isVoter()
         && !lagging
+        && !local.slowReplicas().hasSlowLinkTo(leader)
         && local.terms().hasRecentLeaderMessage()
         && (leader == context.getSelf() || local.peers().isConnected(leader));
   }

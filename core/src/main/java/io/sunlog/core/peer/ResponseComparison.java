@@ -16,7 +16,7 @@ final class ResponseComparison {
   private static final int SLOWDOWN_FACTOR = 2;
 
   private static final long DELAY_MARGIN_MICROS = 10_000;
-  private static final long QUORUM_MARGIN_MICROS = 500_000;
+  private static final long ROUND_TRIP_MARGIN_MICROS = 500_000;
 
   /** The least delay that justifies the outage of an election. */
   private static final long SEVERE_DELAY_MICROS = 100_000;
@@ -90,6 +90,20 @@ final class ResponseComparison {
     return better;
   }
 
+  /** Returns whether {@code source} reaches {@code target} far sooner through another replica. */
+  boolean hasFasterDetour(int source, int target) {
+    for (int proxies = findObservers(target); proxies != 0; proxies &= proxies - 1) {
+      int proxy = Integer.numberOfTrailingZeros(proxies);
+      long detourMicros = (long) roundTripMicros[source][proxy] + roundTripMicros[proxy][target];
+      if (roundTripMicros[source][proxy] != Observation.UNREACHABLE
+          && roundTripMicros[source][target]
+              > SLOWDOWN_FACTOR * detourMicros + ROUND_TRIP_MARGIN_MICROS) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Returns whether even the fastest responses of {@code replica} are far too slow. */
   boolean isDistant(int replica) {
     return ReplicaSets.contains(distantReplicas, replica);
@@ -139,7 +153,7 @@ final class ResponseComparison {
     }
     int outliers = ReplicaSets.EMPTY;
     for (int replica = 0; replica < timesMicros.length; replica++) {
-      if (timesMicros[replica] > SLOWDOWN_FACTOR * bestMicros + QUORUM_MARGIN_MICROS) {
+      if (timesMicros[replica] > SLOWDOWN_FACTOR * bestMicros + ROUND_TRIP_MARGIN_MICROS) {
         outliers |= ReplicaSets.of(replica);
       }
     }

@@ -42,6 +42,9 @@ public final class SlowReplicas {
   private final ReplicaContext.Stopwatch sinceAcceptableLeader;
   private final ReplicaContext.Stopwatch sinceExclusion;
 
+  /** The leader, if this replica reaches it far sooner through a peer; otherwise no replica. */
+  private int leaderBehindSlowLink = Membership.NO_REPLICA;
+
   public SlowReplicas(ReplicaContext context, PeerTable peers) {
     this.context = context;
     this.peers = peers;
@@ -64,6 +67,11 @@ public final class SlowReplicas {
   /** Returns whether {@code replica} responded late in the last 2 s, if only in a single stall. */
   public boolean hasLateResponses(int replica) {
     return betterReplicas[replica] != ReplicaSets.EMPTY;
+  }
+
+  /** Returns whether this replica reaches {@code leader} far sooner through a peer. */
+  public boolean hasSlowLinkTo(int leader) {
+    return leader == leaderBehindSlowLink;
   }
 
   public int getSlowSet() {
@@ -95,6 +103,10 @@ public final class SlowReplicas {
         updateHistory(replica, comparison, elapsedNanos);
       }
     }
+    leaderBehindSlowLink =
+        leader != Membership.NO_REPLICA && comparison.hasFasterDetour(context.getSelf(), leader)
+            ? leader
+            : Membership.NO_REPLICA;
     updateExclusion(leader, comparison, healthyReplicas);
   }
 

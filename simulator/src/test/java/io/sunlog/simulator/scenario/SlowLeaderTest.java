@@ -167,6 +167,24 @@ class SlowLeaderTest extends GrantScenario {
   }
 
   @Test
+  void gatewaysWithSlowLinksToTheLeaderUseProxy() {
+    startCluster();
+    startLoad(FRANKFURT_1, FRANKFURT_2);
+
+    for (int delayMillis = 100; delayMillis <= 6000; delayMillis += 100) {
+      network.delayOneWay(TOKYO_1, FRANKFURT_1, ofMillis(delayMillis));
+      network.delayOneWay(TOKYO_1, FRANKFURT_2, ofMillis(delayMillis));
+      cluster.runFor(ofMillis(100));
+    }
+    loadCalls.clear();
+    cluster.runFor(ofSeconds(10));
+
+    assertThat(listNewLeaders()).isEmpty();
+    assertLoadSucceeded(ofMillis(400));
+    healAndCheckHistory();
+  }
+
+  @Test
   void slowHolderLosesItsGrantAndGetsNoOther() {
     startClusterWithGrant();
 
