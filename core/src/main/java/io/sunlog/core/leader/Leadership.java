@@ -236,7 +236,7 @@ final class Leadership {
         commands.add(new Payload.ScheduledCommand(command));
       }
     }
-    proposals.addCommands(commands, applier::getCommandScope, 0);
+    proposals.addCommands(commands, applier::getCommandScope);
   }
 
   /** The applied budget is the log's last once {@link #lastBudgetIndex} is applied. */

@@ -33,16 +33,16 @@ public final class ProposalQueue {
   }
 
   /** Queues {@code added}, which are of one kind, in batches without an origin. */
-  void addCommands(List<Payload.Command> added, ToLongFunction<byte[]> scopes, int hopCount) {
+  void addCommands(List<Payload.Command> added, ToLongFunction<byte[]> scopes) {
     CommandBatchBuilder builder = new CommandBatchBuilder();
     for (Payload.Command command : added) {
       if (!builder.hasCapacityFor(command.command().length)) {
-        addProposal(new Proposal(builder.build(BatchOrigin.NONE), null, hopCount));
+        addProposal(new Proposal(builder.build(BatchOrigin.NONE), null, 0));
       }
       builder.addCommand(command, scopes.applyAsLong(command.command()));
     }
     if (!builder.isEmpty()) {
-      addProposal(new Proposal(builder.build(BatchOrigin.NONE), null, hopCount));
+      addProposal(new Proposal(builder.build(BatchOrigin.NONE), null, 0));
     }
   }
 

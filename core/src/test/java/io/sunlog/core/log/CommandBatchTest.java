@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -53,6 +54,42 @@ final class CommandBatchTest {
     assertThat(copy.getOrigin()).isEqualTo(BatchOrigin.NONE);
     assertThat(verifyCommands(copy)).hasSize(commands.size());
     assertThat(copy.withOrigin(ORIGIN)).isEqualTo(batch);
+  }
+
+  @Test
+  void containsItsPartsButNoOtherBatchOfTheSameOrigin() {
+    for (int round = 0; round < 40; round++) {
+      CommandBatch batch = buildRandomBatch(false);
+      CommandBatch other = buildRandomBatch(false);
+      for (CommandBatch half : batch.split(scope -> scope & 1)) {
+        assertThat(batch.containsBatch(half)).isTrue();
+        assertThat(half.split(scope -> scope))
+            .allMatch(batch::containsBatch)
+            .noneMatch(other::containsBatch);
+      }
+    }
+  }
+
+  @Test
+  void entryAndResultsHaveTheStoredLayout() {
+    builder.addCommand(new Payload.ClientCommand(new ClientId(5, 6), 3, 1, new byte[] {10}), 7);
+    builder.addCommand(new Payload.ClientCommand(new ClientId(5, 6), 4, 1, new byte[] {11}), 7);
+    LogEntry entry = LogEntry.create(1, 2, 3, builder.build(new BatchOrigin(4, 8, 300)), null);
+    FeedRecordBuilder results = new FeedRecordBuilder();
+    results.addResult(AppliedEntry.Disposition.DUPLICATE, new byte[] {12});
+    results.addResult(AppliedEntry.Disposition.SESSION_EXPIRED, new byte[0]);
+
+    assertThat(HexFormat.of().formatHex(entry.getEncoded()))
+        .isEqualToIgnoringWhitespace(
+            """
+            0000000000000001 0000000000000002 0000000000000003 0e
+            04 04 0000000000000008 ac02 02 01 0000000000000007
+            03 05 0000000000000006 03 02 0a
+            00 02 07 05 0b
+            """);
+    assertThat(HexFormat.of().formatHex(results.build(entry).results())).isEqualTo("090c03");
+    assertThat(Arrays.toString(AppliedEntry.Disposition.values()))
+        .isEqualTo("[EXECUTED, DUPLICATE, SEQUENCE_REUSED, SESSION_EXPIRED, PROTOCOL]");
   }
 
   @Test

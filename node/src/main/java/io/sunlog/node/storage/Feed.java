@@ -58,6 +58,7 @@ final class Feed implements Closeable {
   private volatile FeedCoverage coverage = FeedCoverage.EMPTY;
 
   // These fields belong to the appending thread.
+  private final WriteBuffer buffer = new WriteBuffer();
   private @Nullable FeedSegment activeSegment;
   private FileSystem.@Nullable File activeFile;
 
@@ -133,7 +134,10 @@ final class Feed implements Closeable {
           && records.get(end).entry().getFirstIndex()
               == records.get(end - 1).entry().getLastIndex() + 1
           && segment.sizeBytes + totalBytes < segmentBytes);
-      segment.appendRecords(requireNonNull(activeFile), records.subList(start, end), totalBytes);
+      segment.appendRecords(
+          requireNonNull(activeFile),
+          records.subList(start, end),
+          buffer.acquireBuffer(totalBytes));
       recordAppend(segment, index, records.get(end - 1).entry().getLastIndex());
       start = end;
     }

@@ -108,12 +108,15 @@ final class FeedSegment {
         + applied.result().length;
   }
 
-  /** Writes {@code records} to the end of this segment's {@code file}, in one call. */
-  void appendRecords(FileSystem.File file, List<FeedRecord> records, int totalBytes)
+  /**
+   * Writes {@code records} to the end of this segment's {@code file}, in one call. They must fill
+   * {@code output}.
+   */
+  void appendRecords(FileSystem.File file, List<FeedRecord> records, ByteBuffer output)
       throws IOException {
     long startOffset = sizeBytes;
     long indexedOffset = requireNonNull(offsets.lastEntry()).getValue();
-    ByteBuffer output = ByteBuffer.allocate(totalBytes);
+
     for (FeedRecord record : records) {
       int start = Records.beginRecord(output);
       indexedOffset =
@@ -124,7 +127,7 @@ final class FeedSegment {
       Records.endRecord(output.put(record.results()), start);
     }
     file.write(output.flip(), startOffset);
-    sizeBytes = startOffset + totalBytes;
+    sizeBytes = startOffset + output.limit();
   }
 
   /** Returns a cursor at or shortly before the record {@code index}. */

@@ -23,6 +23,7 @@ final class LogWriter implements Closeable {
   private final FileSystem fileSystem;
   private final SegmentAllocator allocator;
   private final LogIndex index;
+  private final WriteBuffer buffer = new WriteBuffer();
   private FileSystem.File file;
   private long capacityBytes;
   private byte @Nullable [] metadata;
@@ -150,11 +151,11 @@ final class LogWriter implements Closeable {
   /** A segment's first frame repeats the state that recovery needs from earlier segments. */
   private ByteBuffer beginFrame(int frameBytes, Tail start) {
     if (start.offset() > LogFormat.FIRST_FRAME_OFFSET) {
-      return ByteBuffer.allocate(frameBytes).position(LogFormat.FRAME_HEADER_BYTES);
+      return buffer.acquireBuffer(frameBytes).position(LogFormat.FRAME_HEADER_BYTES);
     }
     int checkpointBytes = LogFormat.POSITION_RECORD_BYTES + computeMetadataBytes(metadata);
     ByteBuffer frame =
-        ByteBuffer.allocate(frameBytes + checkpointBytes).position(LogFormat.FRAME_HEADER_BYTES);
+        buffer.acquireBuffer(frameBytes + checkpointBytes).position(LogFormat.FRAME_HEADER_BYTES);
     LogPosition last = index.getLastPosition();
     LogFormat.putRecord(frame, LogFormat.CHECKPOINT, last);
     index.startSegment(start.segment(), last);

@@ -8,9 +8,13 @@ import io.sunlog.core.disk.Metadata;
 import io.sunlog.core.disk.RecoveredState;
 import io.sunlog.core.host.Limits;
 import io.sunlog.core.log.AppliedEntry;
-import io.sunlog.core.log.FeedRecord;
+import io.sunlog.core.log.BatchOrigin;
+import io.sunlog.core.log.ClientId;
+import io.sunlog.core.log.CommandBatchBuilder;
+import io.sunlog.core.log.FeedRecordBuilder;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.log.Payload;
 import io.sunlog.inventory.InventoryFactory;
 import io.sunlog.simulator.disk.MemoryFileSystem;
 import io.sunlog.simulator.fuzz.FuzzTarget;
@@ -125,7 +129,8 @@ public final class StorageFuzzTarget implements FuzzTarget {
 
   private static void checkEntries(RecoveredState state) {
     long index = state.snapshot() == null ? 0 : state.snapshot().position().index();
-    for (LogEntry entry : state.entries()) {
+    for (LogEntry entry :
+        state.entries().stream().flatMap(stored -> stored.expandCommands().stream()).toList()) {
       index++;
       assertThat(entry.getIndex()).isEqualTo(index);
       entry.decodePayload();
@@ -135,7 +140,7 @@ public final class StorageFuzzTarget implements FuzzTarget {
   private static void readStoredRecords(Storage storage, RecoveredState state) throws IOException {
     storage.readFeed(storage.getFeedFirstIndex(), Integer.MAX_VALUE, Integer.MAX_VALUE);
     if (!state.entries().isEmpty()) {
-      long lastIndex = state.entries().getLast().getIndex();
+      long lastIndex = state.entries().getLast().getLastIndex();
       executeRequest(
           storage,
           new DiskRequest.ReadEntries(
@@ -153,7 +158,16 @@ public final class StorageFuzzTarget implements FuzzTarget {
   }
 
   private void writeDirectory() throws IOException {
-    List<LogEntry> entries = SampleData.createEntries();
+    List<LogEntry> entries = new ArrayList<>(SampleData.createEntries());
+    CommandBatchBuilder batch = new CommandBatchBuilder();
+    for (int sequence = 1; sequence <= 3; sequence++) {
+      batch.addCommand(
+          new Payload.ClientCommand(new ClientId(1, sequence / 2), sequence, 1, new byte[] {4}),
+          sequence % 2);
+    }
+    entries.add(
+        LogEntry.create(
+            entries.size() + 1, 1, entries.size(), batch.build(new BatchOrigin(1, 2, 3)), null));
     byte[] metadata = new byte[52 + 32 * SampleData.REPLICA_COUNT];
     metadata[0] = 1;
     metadata[1] = SampleData.REPLICA_COUNT;
@@ -161,16 +175,18 @@ public final class StorageFuzzTarget implements FuzzTarget {
       long sequence = 0;
       for (LogEntry entry : entries) {
         // Each entry is written twice, so that the log also has truncations.
-        for (long truncateFrom : List.of(DiskRequest.Write.NO_TRUNCATION, entry.getIndex())) {
+        for (long truncateFrom : List.of(DiskRequest.Write.NO_TRUNCATION, entry.getFirstIndex())) {
           sequence++;
           executeRequest(
               storage,
               new DiskRequest.Write(
                   sequence, sequence == 1 ? metadata : null, null, truncateFrom, List.of(entry)));
         }
-        AppliedEntry record =
-            new AppliedEntry(entry, AppliedEntry.Disposition.EXECUTED, new byte[] {1});
-        executeRequest(storage, new DiskRequest.AppendFeed(List.of(FeedRecord.of(record))));
+        FeedRecordBuilder results = new FeedRecordBuilder();
+        for (int ordinal = 0; ordinal < entry.getIndexCount(); ordinal++) {
+          results.addResult(AppliedEntry.Disposition.EXECUTED, new byte[] {1});
+        }
+        executeRequest(storage, new DiskRequest.AppendFeed(List.of(results.build(entry))));
       }
       executeRequest(
           storage,
