@@ -2,7 +2,7 @@
 seed: 17
 clients: 30000
 events:
-  - {name: tokyo-sale, region: tokyo, count: 48, seats: 200000}
+  - {name: tokyo-sale, region: tokyo, count: 48, seats: 60000}
 catalog: {events_per_region: 400, seats: 2000}
 phases:
   - name: presale

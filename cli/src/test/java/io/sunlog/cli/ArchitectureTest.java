@@ -8,6 +8,8 @@ import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.sunlog.statemachine.PendingCommands;
+import io.sunlog.statemachine.StateMachine;
 import java.util.Arrays;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -52,6 +54,24 @@ class ArchitectureTest {
                   resideInAPackage("io.sunlog..").and(not(resideInAnyPackage(allowed))))
               .check(CLASSES);
         });
+  }
+
+  @Test
+  void onlyTheExecutionPackageReadsTheStateMachine() {
+    noClasses()
+        .that()
+        .resideInAnyPackage("io.sunlog.core..")
+        .and()
+        .resideOutsideOfPackage("io.sunlog.core.execution..")
+        .should()
+        .callMethod(StateMachine.class, "executeQuery", byte[].class)
+        .orShould()
+        .callMethod(StateMachine.class, "getDueCommands", long.class)
+        .orShould()
+        .callMethod(StateMachine.class, "captureSnapshot")
+        .orShould()
+        .callMethod(PendingCommands.class, "findConflict", byte[].class, long.class)
+        .check(CLASSES);
   }
 
   @Test

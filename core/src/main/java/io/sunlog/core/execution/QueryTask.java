@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 public final class QueryTask {
   private static final byte[] NO_RESULT = {};
 
+  /** Fewer queries of one scope in a batch do not show that its lock is contended. */
+  private static final int MIN_DOMINANT_QUERY_COUNT = 8;
+
   /**
    * Permission to answer {@code queries}, apart from those that fail {@code test}.
    *
@@ -65,7 +68,10 @@ public final class QueryTask {
    */
   public void startTask(boolean mayDelegate) {
     Consumer<Runnable> runner =
-        mayDelegate && !positions.isEmpty() && state.getStateMachine().supportsConcurrentQueries()
+        mayDelegate
+                && !positions.isEmpty()
+                && state.getStateMachine().supportsConcurrentQueries()
+                && !hasDominantScope()
             ? batch.getResults().getSink().getQueryRunner()
             : null;
     if (runner == null) {
@@ -84,6 +90,20 @@ public final class QueryTask {
                 });
           }
         });
+  }
+
+  /**
+   * Returns whether one scope has over two thirds of the queries. Threads that contend for its lock
+   * are slower than one thread. See journal/execution-queue.md.
+   */
+  private boolean hasDominantScope() {
+    for (int slot = 0; slot < batch.getScopeCount(); slot++) {
+      int queryCount = batch.getQueryCount(slot);
+      if (queryCount >= MIN_DOMINANT_QUERY_COUNT && 3 * queryCount > 2 * batch.getCount()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void answerGlobalQueries() {

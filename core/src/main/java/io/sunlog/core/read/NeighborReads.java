@@ -60,6 +60,9 @@ final class NeighborReads {
   }
 
   void handleReads(int sender, long senderBootId, Message.RegionalRead message) {
+    if (!applier.getQueries().acceptsOptionalWork()) {
+      return;
+    }
     QueryBatch.Builder builder = new QueryBatch.Builder();
     for (byte[] query : message.queries()) {
       builder.addQuery(query, applier.getQueryScope(query));

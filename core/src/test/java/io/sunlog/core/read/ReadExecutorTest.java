@@ -8,6 +8,7 @@ import io.sunlog.core.read.ReadFixture.Answer;
 import io.sunlog.core.tuning.ReadStrategy;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ReadExecutorTest {
@@ -73,6 +74,21 @@ class ReadExecutorTest {
 
     assertThat(fixture.answers)
         .containsExactly(new Answer(0, 0, 0, 0), new Answer(1, 0, 1, 1), new Answer(2, 0, 0, 0));
+  }
+
+  @Test
+  void batchThatOneScopeDominatesIsNotDelegated() {
+    int[] skewed = IntStream.range(0, 20).map(position -> position < 15 ? 1 : 2).toArray();
+    int[] balanced = IntStream.range(0, 30).map(position -> position < 15 ? 1 : 2).toArray();
+    fixture.reads.executeAtIndex(
+        fixture.createReads(delegatedTasks::add, skewed), 0, ReadStrategy.LEASE);
+    fixture.reads.executeAtIndex(
+        fixture.createReads(delegatedTasks::add, balanced), 0, ReadStrategy.LEASE);
+
+    runUntilIdle();
+
+    assertThat(fixture.answers).hasSize(skewed.length);
+    assertThat(delegatedTasks).hasSize(1);
   }
 
   @Test
