@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 final class Call {
   final ResponseCallback callback;
   final boolean write;
-  final long startNanos = System.nanoTime();
+  long startNanos;
 
   /** Replaced once, when a write gets its client id and sequence. */
   Request request;

@@ -4,11 +4,13 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.channel.EventLoop;
 import io.sunlog.api.v1.Response;
+import io.sunlog.client.transport.Connection;
 import io.sunlog.client.transport.Responses;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
@@ -18,6 +20,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,7 +45,7 @@ final class Dispatcher {
   private static final int MAX_CALLS_PER_DRAIN = 2_048;
 
   /** A longer gap between ticks is a pause of this process, not silence of the replicas. */
-  private static final long MAX_TICK_NANOS = MILLISECONDS.toNanos(50);
+  static final long MAX_TICK_NANOS = MILLISECONDS.toNanos(50);
 
   /** A replica answers every request within 5 s, so an attempt that is this old is lost. */
   private static final long ATTEMPT_TIMEOUT_NANOS = MILLISECONDS.toNanos(8_000);
@@ -50,6 +53,7 @@ final class Dispatcher {
   private static final long ATTEMPT_SCAN_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
 
   private final EventLoop loop;
+  private final BiFunction<Endpoint, Connection.Listener, Connection> connector;
   private final long timeoutNanos;
   private final int maxInFlightRequests;
   private final List<Gateway> gateways;
@@ -60,18 +64,31 @@ final class Dispatcher {
   private volatile boolean closed;
 
   private final CallList calls = new CallList();
-  private final OverloadDetector overloadDetector = new OverloadDetector();
+  private final RetryBudget retryBudget = new RetryBudget();
   private final Set<Call> unroutedCalls = new LinkedHashSet<>();
   private final Queue<Retry> retries =
       new PriorityQueue<>((left, right) -> Long.signum(left.dueNanos() - right.dueNanos()));
   private final Queue<Link> unflushedLinks = new ArrayDeque<>();
   private @Nullable Future<?> tickTask;
-  private long lastTickNanos = System.nanoTime();
-  private long lastAttemptScanNanos = lastTickNanos;
+  private long recentTimeNanos;
+  private long lastTickNanos;
+  private long lastAttemptScanNanos;
   private int nextRoutingKey = ThreadLocalRandom.current().nextInt(1 << 20);
 
   Dispatcher(ClientOptions options, ConnectionFactory connectionFactory) {
+    this(options, connectionFactory, connectionFactory::openConnection);
+  }
+
+  /** Every time comes from the ticker of the factory's event loop. */
+  Dispatcher(
+      ClientOptions options,
+      ConnectionFactory connectionFactory,
+      BiFunction<Endpoint, Connection.Listener, Connection> connector) {
+    this.connector = connector;
     loop = connectionFactory.loop();
+    recentTimeNanos = loop.ticker().nanoTime();
+    lastTickNanos = recentTimeNanos;
+    lastAttemptScanNanos = recentTimeNanos;
     timeoutNanos = options.getTimeout().toNanos();
     maxInFlightRequests = options.getMaxInFlightRequests();
     gateways =
@@ -83,6 +100,20 @@ final class Dispatcher {
 
   void startTicks() {
     tickTask = loop.scheduleWithFixedDelay(this::runTick, 0, TICK_MILLIS, MILLISECONDS);
+  }
+
+  long readClock() {
+    recentTimeNanos = loop.ticker().nanoTime();
+    return recentTimeNanos;
+  }
+
+  /** Returns the last result of {@link #readClock}, which is at most a tick old. */
+  long getRecentTimeNanos() {
+    return recentTimeNanos;
+  }
+
+  Connection openConnection(Endpoint endpoint, Connection.Listener listener) {
+    return connector.apply(endpoint, listener);
   }
 
   Router getRouter() {
@@ -129,6 +160,7 @@ final class Dispatcher {
   }
 
   private void drainQueues() {
+    readClock();
     for (int count = 0; count < MAX_CALLS_PER_DRAIN && !closed; count++) {
       Call call = submittedCalls.poll();
       if (call == null) {
@@ -152,6 +184,7 @@ final class Dispatcher {
   }
 
   void startCall(Call call) {
+    call.startNanos = recentTimeNanos;
     calls.addCall(call);
     if (call.sequencer == null) {
       sendCall(call);
@@ -169,12 +202,14 @@ final class Dispatcher {
       unroutedCalls.add(call);
       return;
     }
-    call.attemptCount++;
-    call.attemptStartNanos = lastTickNanos;
+    if (call.attemptCount++ == 0) {
+      retryBudget.recordCall();
+    }
+    call.attemptStartNanos = recentTimeNanos;
     call.lastGateway = gateway;
     Link link = gateway.getLink(routingKey / router.getSpreadCount());
     if (call.pinnedGateway == null
-        && link.getSendDelayNanos(lastTickNanos) > MAX_SEND_DELAY_NANOS) {
+        && link.getSendDelayNanos(recentTimeNanos) > MAX_SEND_DELAY_NANOS) {
       finishAttempt(call, BACKLOGGED);
     } else {
       link.sendAttempt(call);
@@ -185,8 +220,7 @@ final class Dispatcher {
   void finishAttempt(Call call, Response response) {
     if (call.pinnedGateway != null
         || !RetryPolicy.isRetryable(response)
-        || (response.getReason().equals("overloaded")
-            && overloadDetector.recordRefusal(lastTickNanos))) {
+        || !admitRetry(call, response)) {
       completeCall(call, response);
       return;
     }
@@ -195,8 +229,16 @@ final class Dispatcher {
     }
     call.uncertain = call.hasEffect();
     call.lastResponse = response;
-    long backoffNanos = RetryPolicy.drawBackoffNanos(call.attemptCount);
-    retries.add(new Retry(System.nanoTime() + backoffNanos, call));
+    long backoffNanos = RetryPolicy.drawBackoffNanos(call.attemptCount, response);
+    retries.add(new Retry(recentTimeNanos + backoffNanos, call));
+  }
+
+  private boolean admitRetry(Call call, Response response) {
+    if (!RetryPolicy.isOverloaded(response)) {
+      return true;
+    }
+    Objects.requireNonNull(call.lastGateway).health.recordOverload();
+    return retryBudget.takeRetries(1);
   }
 
   /** Reports the final {@code response} of {@code call}, unless it already has one. */
@@ -244,14 +286,20 @@ final class Dispatcher {
   }
 
   private void runTick() {
-    long nowNanos = System.nanoTime();
+    long nowNanos = readClock();
     long elapsedNanos = Math.min(nowNanos - lastTickNanos, MAX_TICK_NANOS);
     lastTickNanos = nowNanos;
     try {
       expireCalls(nowNanos);
       for (Gateway gateway : gateways) {
         gateway.checkLiveness(nowNanos, elapsedNanos);
-        if (router.shouldAbandon(gateway, nowNanos)) {
+      }
+      if (router.detectStalls(nowNanos)) {
+        updateRoutes();
+      }
+      retryBudget.recordElapsedTime(elapsedNanos);
+      for (Gateway gateway : gateways) {
+        if (router.shouldAbandon(gateway, nowNanos) || admitMove(gateway)) {
           gateway.abandonAttempts();
         }
       }
@@ -269,6 +317,14 @@ final class Dispatcher {
       // An exception would cancel the periodic task, and with it every timeout.
       LOGGER.error("The client's periodic task failed", e);
     }
+  }
+
+  /** Returns true once in a stall of {@code gateway}, when the budget covers its attempts. */
+  private boolean admitMove(Gateway gateway) {
+    boolean admitted =
+        gateway.stalled && !gateway.attemptsMoved && retryBudget.takeRetries(gateway.attemptCount);
+    gateway.attemptsMoved = gateway.stalled && (gateway.attemptsMoved || admitted);
+    return admitted;
   }
 
   private void expireCalls(long nowNanos) {

@@ -28,6 +28,21 @@ final class Gateway {
   /** The number of attempts on all links. */
   int attemptCount;
 
+  /** When an attempt was last answered, or {@link #attemptCount} last rose from 0. */
+  long waitStartNanos;
+
+  /** Whether the router passes this replica over until it responds again. */
+  boolean stalled;
+
+  /** Whether the attempts have moved during the present stall. */
+  boolean attemptsMoved;
+
+  /** The part of its equal share that the router gives this replica, from 0 to 1. */
+  double weight;
+
+  /** Whether its response times lower that weight. */
+  boolean slow;
+
   private final Dispatcher dispatcher;
   private final ConnectionFactory connectionFactory;
   private final @Nullable Link[] links;
@@ -80,7 +95,7 @@ final class Gateway {
   }
 
   Connection openConnection(Link link) {
-    return connectionFactory.openConnection(endpoint, link);
+    return dispatcher.openConnection(endpoint, link);
   }
 
   /** Advances the failure detector by {@code elapsedNanos} and sends a probe if one is due. */
@@ -95,10 +110,22 @@ final class Gateway {
   }
 
   private void sendProbeIfDue(long nowNanos) {
-    if (health.isProbeDue(nowNanos, attemptCount > 0)) {
-      health.recordProbeStart(nowNanos);
-      getLink(PROBE_LINK_INDEX).sendProbe();
+    if (health.isProbeDue(
+        nowNanos, attemptCount > 0 || (slow && dispatcher.getInFlightCount() > 0))) {
+      sendProbe(nowNanos);
     }
+  }
+
+  /** Sends a probe if a response has been awaited for too long since {@code startNanos}. */
+  void sendProbeIfSilent(long nowNanos, long startNanos) {
+    if (health.isSilenceProbeDue(nowNanos, startNanos)) {
+      sendProbe(nowNanos);
+    }
+  }
+
+  private void sendProbe(long nowNanos) {
+    health.recordProbeStart(nowNanos);
+    getLink(PROBE_LINK_INDEX).sendProbe();
   }
 
   void recordProbeResponse(Response response) {
@@ -111,7 +138,7 @@ final class Gateway {
       recordUnreachable("status is " + new SunlogException(response).getMessage());
       return;
     }
-    long nowNanos = System.nanoTime();
+    long nowNanos = dispatcher.readClock();
     health.recordProbeResponse(nowNanos, response.getStatus());
     answeredProbe = true;
     lastFailure = null;
@@ -147,9 +174,10 @@ final class Gateway {
   /** Ends the attempts at this replica, so that they are retried at another. */
   void abandonAttempts() {
     Response response =
-        health.isReachable()
+        health.isReachable() && !stalled
             ? Responses.createUnknown("no_leader", endpoint + " is not ready")
-            : Responses.createUnreachable(endpoint + ": " + lastFailure);
+            : Responses.createUnreachable(
+                endpoint + ": " + (stalled ? "no response" : lastFailure));
     forEachLink(link -> link.abandonAttempts(response));
   }
 

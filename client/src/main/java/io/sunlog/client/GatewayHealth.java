@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The failure detector of one replica. A replica is unreachable when a probe is outstanding and no
  * response of any kind has arrived for the liveness timeout. Slow requests do not count: a healthy
- * replica holds them during an election.
+ * replica holds them during an election. A much shorter silence is a stall, if another replica has
+ * responded meanwhile.
  */
 final class GatewayHealth {
   private static final long MIN_LIVENESS_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
@@ -19,6 +20,12 @@ final class GatewayHealth {
   private static final long IDLE_PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
   private static final long STABLE_READINESS_NANOS = MILLISECONDS.toNanos(1_000);
   private static final long SLOW_START_NANOS = MILLISECONDS.toNanos(5_000);
+
+  /** A replica with pending requests is probed after this long without a response. */
+  private static final long SILENCE_PROBE_DELAY_NANOS = MILLISECONDS.toNanos(15);
+
+  private static final long MIN_STALL_TIMEOUT_NANOS = MILLISECONDS.toNanos(25);
+  private static final long OVERLOAD_RETENTION_NANOS = MILLISECONDS.toNanos(5_000);
 
   /** The first probes are sent back to back, because they include connection setup. */
   private static final int WARM_UP_SAMPLE_COUNT = 4;
@@ -40,6 +47,13 @@ final class GatewayHealth {
   private long probeStartNanos;
   private long silenceNanos;
 
+  /** The age of the outstanding probe, without pauses of this process. */
+  private long probeAgeNanos;
+
+  private long lastResponseNanos;
+  private long remainingOverloadNanos;
+  private ResponseTimes responseTimes = new ResponseTimes(BUSY_PROBE_INTERVAL_NANOS);
+
   /** Returns the last status, or null while the replica is unreachable. */
   @Nullable ReplicaStatus getStatus() {
     return status;
@@ -57,6 +71,10 @@ final class GatewayHealth {
     return status != null && status.getReady() && status.getRole().equals("leader");
   }
 
+  boolean hasLostLeader() {
+    return status != null && hasBeenReady && status.getNotReadyReason().equals("no_leader");
+  }
+
   /** Returns whether the readiness is old enough for the other replicas' to have been probed. */
   boolean hasStableReadiness(long nowNanos) {
     return nowNanos - readinessChangeNanos >= STABLE_READINESS_NANOS;
@@ -67,9 +85,7 @@ final class GatewayHealth {
    * show that too.
    */
   boolean lostLeaderAfterStatusOf(GatewayHealth other) {
-    return status != null
-        && hasBeenReady
-        && status.getNotReadyReason().equals("no_leader")
+    return hasLostLeader()
         && other.statusRequestNanos - readinessChangeNanos < BUSY_PROBE_INTERVAL_NANOS;
   }
 
@@ -92,6 +108,52 @@ final class GatewayHealth {
     return roundTripNanos;
   }
 
+  /** Returns a percentile of the recent samples, which includes queueing, stalls and losses. */
+  long getResponseTimeNanos(int percentile) {
+    return Math.max(roundTripNanos, responseTimes.getPercentileNanos(percentile));
+  }
+
+  /** Returns whether nothing has arrived for a few round trips, although a probe is outstanding. */
+  boolean isOverdue() {
+    return silenceNanos >= MIN_STALL_TIMEOUT_NANOS + 3 * roundTripNanos;
+  }
+
+  /** Returns whether this replica responded in the second half of the silence of {@code other}. */
+  boolean hasRespondedDuringSilenceOf(GatewayHealth other) {
+    long halfNanos = other.silenceNanos / 2;
+    return lastResponseNanos - other.probeStartNanos > halfNanos
+        && lastResponseNanos - other.lastResponseNanos > halfNanos;
+  }
+
+  boolean wasRecentlyOverloaded() {
+    return remainingOverloadNanos > 0;
+  }
+
+  void recordOverload() {
+    remainingOverloadNanos = OVERLOAD_RETENTION_NANOS;
+  }
+
+  /**
+   * Returns whether a probe is due if a response has been awaited since {@code startNanos}. The
+   * delay doubles with each answered probe, so that an election causes few of them.
+   */
+  boolean isSilenceProbeDue(long nowNanos, long startNanos) {
+    long answeredNanos = Math.max(0, lastResponseNanos - startNanos);
+    long delayNanos = Math.max(SILENCE_PROBE_DELAY_NANOS + roundTripNanos, answeredNanos);
+    return !probeOutstanding
+        && isReachable()
+        && nowNanos - startNanos >= answeredNanos + delayNanos;
+  }
+
+  /** Returns whether a probe has had no response of any kind for more than a round trip. */
+  boolean isSilent() {
+    return silenceNanos >= SILENCE_PROBE_DELAY_NANOS + roundTripNanos;
+  }
+
+  long getProbeStartNanos() {
+    return probeStartNanos;
+  }
+
   boolean isProbeDue(long nowNanos, boolean busy) {
     if (probeOutstanding) {
       return false;
@@ -108,10 +170,17 @@ final class GatewayHealth {
     probed = true;
     probeOutstanding = true;
     probeStartNanos = nowNanos;
+    probeAgeNanos = 0;
   }
 
   void recordProbeResponse(long nowNanos, ReplicaStatus newStatus) {
     long sampleNanos = nowNanos - probeStartNanos;
+    if (isWarm()) {
+      responseTimes.recordSample(
+          Math.min(sampleNanos, probeAgeNanos + Dispatcher.MAX_TICK_NANOS), roundTripNanos);
+    } else {
+      responseTimes = new ResponseTimes(BUSY_PROBE_INTERVAL_NANOS);
+    }
     roundTripSamples[(int) (sampleCount++ % roundTripSamples.length)] = sampleNanos;
     int length = (int) Math.min(sampleCount, roundTripSamples.length);
     roundTripNanos = Arrays.stream(roundTripSamples, 0, length).min().orElseThrow();
@@ -130,7 +199,8 @@ final class GatewayHealth {
     silenceNanos = 0;
   }
 
-  void recordResponse() {
+  void recordResponse(long nowNanos) {
+    lastResponseNanos = nowNanos;
     silenceNanos = 0;
   }
 
@@ -138,6 +208,7 @@ final class GatewayHealth {
   boolean recordElapsedTime(long elapsedNanos) {
     if (probeOutstanding) {
       silenceNanos += elapsedNanos;
+      probeAgeNanos += elapsedNanos;
     }
     if (status == null || silenceNanos < livenessTimeoutNanos) {
       return false;

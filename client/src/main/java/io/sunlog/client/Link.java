@@ -33,7 +33,9 @@ final class Link implements Connection.Listener {
     call.link = this;
     call.attemptId = sendRequest(call.request);
     attempts.addCall(call);
-    gateway.attemptCount++;
+    if (gateway.attemptCount++ == 0) {
+      gateway.waitStartNanos = call.attemptStartNanos;
+    }
   }
 
   long getSendDelayNanos(long nowNanos) {
@@ -97,6 +99,11 @@ final class Link implements Connection.Listener {
   }
 
   @Override
+  public long getTimeNanos() {
+    return dispatcher.getRecentTimeNanos();
+  }
+
+  @Override
   public boolean isPending(long requestId) {
     return requestId == probeRequestId || attempts.findCall(requestId) != null;
   }
@@ -107,7 +114,7 @@ final class Link implements Connection.Listener {
       return;
     }
     highestAnsweredRequestId = Math.max(highestAnsweredRequestId, requestId);
-    gateway.health.recordResponse();
+    gateway.health.recordResponse(dispatcher.getRecentTimeNanos());
     if (requestId == probeRequestId) {
       probeRequestId = -1;
       if (gateway.clockTokens != null) {
@@ -118,6 +125,7 @@ final class Link implements Connection.Listener {
     }
     Call call = attempts.findCall(requestId);
     if (call != null) {
+      gateway.waitStartNanos = dispatcher.getRecentTimeNanos();
       dispatcher.finishAttempt(call, removeClockToken(response));
     }
   }

@@ -9,7 +9,7 @@ import java.util.concurrent.ThreadLocalRandom;
 
 /** Decides which responses are retried, when, and what the caller is told. */
 final class RetryPolicy {
-  private static final long FIRST_BACKOFF_NANOS = MILLISECONDS.toNanos(40);
+  private static final long FIRST_BACKOFF_NANOS = MILLISECONDS.toNanos(100);
   private static final long MAX_BACKOFF_NANOS = MILLISECONDS.toNanos(2_000);
 
   private RetryPolicy() {}
@@ -23,8 +23,18 @@ final class RetryPolicy {
     };
   }
 
-  /** Returns a random delay in the upper half of a limit that doubles with each attempt. */
-  static long drawBackoffNanos(int attemptCount) {
+  static boolean isOverloaded(Response response) {
+    return response.getReason().equals("overloaded");
+  }
+
+  /**
+   * Returns a random delay in the upper half of a limit that doubles with each attempt. A first
+   * attempt that reached no replica is repeated without a delay.
+   */
+  static long drawBackoffNanos(int attemptCount, Response response) {
+    if (attemptCount == 1 && response.getReason().equals("unreachable")) {
+      return 0;
+    }
     long limitNanos =
         Math.min(MAX_BACKOFF_NANOS, FIRST_BACKOFF_NANOS << Math.min(attemptCount - 1, 16));
     return ThreadLocalRandom.current().nextLong(limitNanos / 2, limitNanos);

@@ -15,6 +15,12 @@ import org.jspecify.annotations.Nullable;
 /** Chooses the gateway of each attempt. Owned by the event loop, except where stated. */
 final class Router {
   private static final long MIN_TIE_TOLERANCE_NANOS = MILLISECONDS.toNanos(3);
+  private static final long RESPONSE_TIME_TOLERANCE_NANOS = MILLISECONDS.toNanos(10);
+  private static final int NEAR_PERCENTILE = 95;
+
+  /** A distant gateway delays every request, so a few slow responses do not justify it. */
+  private static final int DISTANT_PERCENTILE = 75;
+
   private static final Comparator<Gateway> PREFERENCE =
       Comparator.comparing((Gateway gateway) -> !gateway.health.isReady())
           .thenComparingLong(gateway -> gateway.health.getRoundTripNanos());
@@ -68,6 +74,21 @@ final class Router {
     measured =
         gateways.stream()
             .allMatch(gateway -> gateway.health.isWarm() || gateway.getLastFailure() != null);
+    selectNearest(ranked.stream().filter(gateway -> !gateway.stalled).toList());
+    gateways.forEach(gateway -> gateway.slow = false);
+    if (nearest.size() == 1
+        && candidates.size() > 1
+        && !nearest.get(0).health.wasRecentlyOverloaded()
+        && computeLatencyWeight(nearest.get(0), candidates.get(1), DISTANT_PERCENTILE) == 0) {
+      nearest.get(0).slow = true;
+      selectNearest(candidates.subList(1, candidates.size()));
+    }
+    nearest.forEach(this::updateWeight);
+    nearestAtFullWeight = nearest.stream().filter(gateway -> gateway.weight >= 1).toList();
+    leaderAffinity.updateLeader(nearestAtFullWeight);
+  }
+
+  private void selectNearest(List<Gateway> ranked) {
     List<Gateway> ready = ranked.stream().filter(gateway -> gateway.health.isReady()).toList();
     candidates =
         ready.isEmpty()
@@ -81,9 +102,74 @@ final class Router {
             .filter(candidates::contains)
             .filter(gateway -> !isClearlyNearer(candidates.get(0), gateway))
             .toList();
-    nearestAtFullWeight =
-        nearest.stream().filter(gateway -> gateway.health.getSlowStartWeight() >= 1).toList();
-    leaderAffinity.updateLeader(nearestAtFullWeight);
+  }
+
+  private void updateWeight(Gateway gateway) {
+    double latencyWeight =
+        nearest.stream()
+            .mapToDouble(other -> computeLatencyWeight(gateway, other, NEAR_PERCENTILE))
+            .min()
+            .orElse(1);
+    gateway.slow = latencyWeight < 1;
+    gateway.weight = Math.min(latencyWeight, gateway.health.getSlowStartWeight());
+  }
+
+  /**
+   * Returns 1 while the response time of {@code gateway} is within a limit that follows that of
+   * {@code alternative}, and falls to 0 at twice that limit. The slope keeps a shifted load, which
+   * slows the alternative, from oscillating.
+   */
+  private static double computeLatencyWeight(Gateway gateway, Gateway alternative, int percentile) {
+    if (alternative.health.getSlowStartWeight() < 1 || alternative.health.wasRecentlyOverloaded()) {
+      return 1;
+    }
+    long limitNanos =
+        2 * alternative.health.getResponseTimeNanos(percentile) + RESPONSE_TIME_TOLERANCE_NANOS;
+    double ratio = (double) gateway.health.getResponseTimeNanos(percentile) / (double) limitNanos;
+    return Math.max(0, Math.min(1, 2 - ratio));
+  }
+
+  /**
+   * Finds the gateways that are silent while an equally near one responds, and sends the probes
+   * that this needs. Returns whether the ranking must be updated.
+   */
+  boolean detectStalls(long nowNanos) {
+    boolean changed = false;
+    for (Gateway gateway : gateways) {
+      boolean stalled =
+          gateway.health.isReachable()
+              && (gateway.stalled ? gateway.health.isOverdue() : detectStall(gateway, nowNanos));
+      changed |= stalled != gateway.stalled;
+      gateway.stalled = stalled;
+    }
+    return changed;
+  }
+
+  private boolean detectStall(Gateway gateway, long nowNanos) {
+    if (gateway.attemptCount == 0) {
+      return false;
+    }
+    GatewayHealth health = gateway.health;
+    for (Gateway other : gateways) {
+      if (canReplace(other, gateway)) {
+        gateway.sendProbeIfSilent(nowNanos, gateway.waitStartNanos);
+        if (health.isOverdue() && other.health.hasRespondedDuringSilenceOf(health)) {
+          return true;
+        }
+        if (health.isSilent()) {
+          other.sendProbeIfSilent(nowNanos, health.getProbeStartNanos());
+        }
+      }
+    }
+    return false;
+  }
+
+  /** A replica without a leader qualifies, because the silent one may be that leader. */
+  private static boolean canReplace(Gateway other, Gateway gateway) {
+    return !other.equals(gateway)
+        && !other.stalled
+        && (other.health.isReady() || other.health.hasLostLeader())
+        && !isClearlyNearer(gateway, other);
   }
 
   /** Distant gateways are probed rarely, so they still seem ready at the start of an election. */
@@ -130,7 +216,7 @@ final class Router {
     Gateway selected = nearest.get(Math.floorMod(routingKey, nearest.size()));
     if (call.lastGateway == null
         && !nearestAtFullWeight.isEmpty()
-        && hashToFraction(routingKey) >= selected.health.getSlowStartWeight()) {
+        && hashToFraction(routingKey) >= selected.weight) {
       return nearestAtFullWeight.get(
           Math.floorMod(routingKey / nearest.size(), nearestAtFullWeight.size()));
     }
@@ -144,8 +230,7 @@ final class Router {
       return nearest.get(Math.floorMod(routingKey + 1L, nearest.size()));
     }
     // Overload is not exported to another region.
-    boolean overloaded =
-        call.lastResponse != null && call.lastResponse.getReason().equals("overloaded");
+    boolean overloaded = call.lastResponse != null && RetryPolicy.isOverloaded(call.lastResponse);
     return overloaded || candidates.size() == 1 ? selected : candidates.get(1);
   }
 

@@ -2,41 +2,81 @@ package io.sunlog.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sunlog.api.v1.Response;
 import io.sunlog.client.transport.Responses;
-import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.Test;
 
-class OverloadTest extends ClientFixture {
+/** All times are simulated. */
+class OverloadTest {
+  private static final Response OVERLOADED = Responses.createUnknown("overloaded", "");
+
+  private final SimulatedClient client = new SimulatedClient();
+
   @Test
-  void retriesABriefOverloadAndReportsALastingOneAfterOneAttempt() throws Exception {
-    Map<Integer, Integer> attemptCountsBySeat = new ConcurrentHashMap<>();
-    startReplica("r", 0).handler =
-        request -> {
-          attemptCountsBySeat.merge(request.getGetSeat().getSeat(), 1, Integer::sum);
-          return Responses.createUnknown("overloaded", "");
-        };
-    AsyncInventory inventory = connectClient().getAsyncInventory();
-    CompletableFuture<Result<?>> unretriedResult = new CompletableFuture<>();
+  void retriesEveryRequestThroughABriefOverloadInItsOwnRegion() {
+    client.runLoad(20_000, 2);
+    setAnswer(OVERLOADED);
+    client.runLoad(500, 2);
+    setAnswer(FakeReplica.OK);
+    client.runLoad(2_000, 0);
 
-    // The load lasts until a request ends after one attempt, or until the fixture's timeout.
-    for (int seat = 0; !unretriedResult.isDone(); seat++) {
-      int requestedSeat = seat;
-      var unused =
-          inventory
-              .getSeat("e", seat)
-              .thenAccept(
-                  result -> {
-                    if (attemptCountsBySeat.getOrDefault(requestedSeat, 0) == 1) {
-                      unretriedResult.complete(result);
-                    }
-                  });
-      Thread.sleep(20);
-    }
+    assertThat(client.completions).hasSize(client.submittedCount);
+    assertThat(countRefusals()).isZero();
+    assertThat(client.far.attemptCount).isZero();
+  }
 
-    assertThat(unretriedResult.get()).isInstanceOf(Result.Unknown.class);
-    assertThat(unretriedResult.get().getReason()).isEqualTo("overloaded");
-    assertThat(attemptCountsBySeat.get(0)).isGreaterThan(1);
+  @Test
+  void addsAFifthToASustainedOverloadAndReportsTheRest() {
+    setAnswer(OVERLOADED);
+    client.runLoad(10_000, 2);
+
+    assertThat(client.countAttempts()).isBetween(23_000, 24_020);
+    assertThat(countRefusals()).isGreaterThan(19_000);
+  }
+
+  @Test
+  void savesAtMostTheRetriesOfFourSeconds() {
+    client.runLoad(100_000, 1);
+    client.resetCounts();
+    setAnswer(OVERLOADED);
+    client.runLoad(5_000, 1);
+
+    assertThat(client.countAttempts()).isBetween(9_000, 5_000 + 1_000 + 4_010);
+  }
+
+  @Test
+  void retriesTheOnlyRequestOfAnIdleClient() {
+    setAnswer(OVERLOADED);
+    client.runLoad(1, 1);
+    client.runLoad(5_000, 0);
+    setAnswer(FakeReplica.OK);
+    client.runLoad(2_100, 0);
+
+    assertThat(client.completions).hasSize(1);
+    assertThat(countRefusals()).isZero();
+  }
+
+  @Test
+  void failsOverWithAnEmptyBudget() {
+    setAnswer(OVERLOADED);
+    client.runLoad(1_000, 10);
+    setAnswer(FakeReplica.OK);
+    client.neighbor.executionMillis = 100;
+    client.runLoad(100, 10);
+    long refusalCount = countRefusals();
+    client.neighbor.killProcess();
+    client.runLoad(3_000, 0);
+
+    assertThat(client.completions).hasSize(client.submittedCount);
+    assertThat(countRefusals()).isEqualTo(refusalCount);
+  }
+
+  private void setAnswer(Response answer) {
+    client.leader.answer = answer;
+    client.neighbor.answer = answer;
+  }
+
+  private long countRefusals() {
+    return client.completions.stream().filter(each -> each.response().equals(OVERLOADED)).count();
   }
 }

@@ -29,6 +29,11 @@ public interface Connection {
     /** Returns whether the response to {@code requestId} is still awaited. */
     boolean isPending(long requestId);
 
+    /** Returns a recent time on the clock of {@link Connection#getSendDelayNanos}. */
+    default long getTimeNanos() {
+      return System.nanoTime();
+    }
+
     /** Returns the clock fields for reads that are sent now, or null if there is no token. */
     default @Nullable ClockFields selectClockFields() {
       return null;

@@ -23,9 +23,10 @@ final class UnsentRequests {
       // A liveness probe must not wait behind a backlog.
       Entry oldest = entries.peek();
       entries.addFirst(
-          new Entry(requestId, request, oldest == null ? System.nanoTime() : oldest.queuedNanos()));
+          new Entry(
+              requestId, request, oldest == null ? listener.getTimeNanos() : oldest.queuedNanos()));
     } else {
-      entries.addLast(new Entry(requestId, request, System.nanoTime()));
+      entries.addLast(new Entry(requestId, request, listener.getTimeNanos()));
     }
   }
 
