@@ -2,12 +2,12 @@
 import { readFileSync } from 'node:fs';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { fileURLToPath } from 'node:url';
-import { promisify } from 'node:util';
 import grpc from '@grpc/grpc-js';
 import protoLoader from '@grpc/proto-loader';
 import { ClockTokens, readClocks } from './clock-tokens.js';
 
 const ATTEMPT_TIMEOUT_MS = 8_000;
+const FAILOVER_DELAY_MS = 1_000;
 const TIMEOUT_MS = 15_000;
 const PROTO_DIRECTORY = fileURLToPath(new URL('../../api/src/main/proto', import.meta.url));
 
@@ -29,6 +29,7 @@ export class Client {
   #stubs;
   #clockTokens;
   #stubIndex = 0;
+  #openCalls = new Set();
   #metadata = new grpc.Metadata();
 
   /** With `tokenFile` it uses TLS, and trusts `caFile` or else the system's authorities. */
@@ -44,43 +45,58 @@ export class Client {
 
   /**
    * Returns a response that is ok, rejected or ends the session, and throws on any other. While the
-   * outcome is unknown it resends `request` unchanged, each time to the next replica.
+   * outcome is unknown it resends `request` unchanged, each time to the next replica. It does not
+   * wait for a silent replica, but still takes its response: a copy of a write is harmless.
    */
   async callMethod(method, request) {
     const deadline = performance.now() + TIMEOUT_MS;
-    for (let delayMs = 20; ; delayMs = Math.min(2 * delayMs, 1_000)) {
-      const response = await this.#executeAttempt(method, request);
-      const { outcome, reason } = response;
-      if (['OUTCOME_OK', 'OUTCOME_REJECTED'].includes(outcome) || hasSessionEnded(response)) {
+    const attempts = new Map();
+    let failure = { reason: 'timeout', message: `no result within ${TIMEOUT_MS} ms` };
+    let delayMs = 20;
+    for (let next = this.#stubIndex; performance.now() < deadline; next = (next + 1) % this.#stubs.length) {
+      if (!attempts.has(next)) attempts.set(next, this.#executeAttempt(next, method, request, deadline));
+      const attempt = await Promise.race([...attempts.values(), sleep(FAILOVER_DELAY_MS, null, { ref: false })]);
+      if (!attempt) continue;
+      const { stubIndex, response } = attempt;
+      attempts.delete(stubIndex);
+      if (['OUTCOME_OK', 'OUTCOME_REJECTED'].includes(response.outcome) || hasSessionEnded(response)) {
+        this.#stubIndex = stubIndex;
         return response;
       }
-      if (outcome === 'OUTCOME_INVALID' || performance.now() > deadline) {
-        throw new Error(`${method}: ${reason}: ${response.message}`);
-      }
-      this.#stubIndex = (this.#stubIndex + 1) % this.#stubs.length;
-      await sleep(delayMs * (1 + Math.random()));
+      failure = response;
+      if (response.outcome === 'OUTCOME_INVALID') break;
+      await sleep(Math.max(0, Math.min(delayMs * (1 + Math.random()), deadline - performance.now())));
+      delayMs = Math.min(2 * delayMs, 1_000);
     }
+    throw new Error(`${method}: ${failure.reason}: ${failure.message}`);
   }
 
-  async #executeAttempt(method, request) {
-    const stub = this.#stubs[this.#stubIndex];
-    const options = { deadline: Date.now() + ATTEMPT_TIMEOUT_MS };
-    const clockTokens = this.#clockTokens[this.#stubIndex];
+  async #executeAttempt(stubIndex, method, request, deadline) {
+    const stub = this.#stubs[stubIndex];
+    const options = { deadline: Date.now() + Math.min(ATTEMPT_TIMEOUT_MS, Math.ceil(deadline - performance.now())) };
+    const clockTokens = this.#clockTokens[stubIndex];
     const sendTime = readClocks();
     // The serializer drops the clock fields from a request that is no inventory read.
     const message = { ...request, ...clockTokens.selectFields(sendTime) };
+    let call;
     try {
-      const response = await promisify(stub[method]).call(stub, message, this.#metadata, options);
+      const response = await new Promise((resolve, reject) => {
+        call = stub[method](message, this.#metadata, options, (error, value) => (error ? reject(error) : resolve(value)));
+        this.#openCalls.add(call);
+      });
       clockTokens.recordResponse(response, sendTime);
-      return response;
+      return { stubIndex, response };
     } catch (error) {
       const refused = error.code === grpc.status.UNAUTHENTICATED;
       const outcome = refused ? 'OUTCOME_INVALID' : 'OUTCOME_UNKNOWN';
-      return { outcome, reason: grpc.status[error.code], message: error.details };
+      return { stubIndex, response: { outcome, reason: grpc.status[error.code], message: error.details } };
+    } finally {
+      this.#openCalls.delete(call);
     }
   }
 
   close() {
+    this.#openCalls.forEach((call) => call.cancel());
     this.#stubs.forEach((stub) => stub.close());
   }
 }

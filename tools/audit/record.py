@@ -46,6 +46,11 @@ class Recorder:
     def write_record(self, record_type, **fields):
         self.output.write(json.dumps({"type": record_type, **fields}) + "\n")
 
+    def choose_reachable_gateway(self, generator):
+        """Returns a gateway whose last request got an answer, or any if there is none."""
+        reachable = [gateway for gateway, endpoint in self.endpoints.items() if endpoint.is_reachable]
+        return generator.choice(reachable or list(self.endpoints))
+
     async def send_attempt(self, gateway, path, body=None, timeout_s=6.0):
         start = self.get_time()
         answer = await self.endpoints[gateway].send_request(path, body, timeout_s)
@@ -128,10 +133,13 @@ class Buyer:
     def choose_gateway(self):
         return self.home if self.pinned else self.generator.choice(list(self.recorder.endpoints))
 
+    def choose_resend_gateway(self):
+        return self.home if self.pinned else self.recorder.choose_reachable_gateway(self.generator)
+
     async def send_write(self, event, operation, path, **fields):
         """Resends the write unchanged until it has a final answer, and returns that answer."""
         while not self.client_id:
-            attempt = await self.recorder.send_attempt(self.choose_gateway(), "/v1/clients", {})
+            attempt = await self.recorder.send_attempt(self.choose_resend_gateway(), "/v1/clients", {})
             self.client_id = attempt["answer"].get("client_id")
             await asyncio.sleep(0.1)
         self.sequence += 1
@@ -153,7 +161,7 @@ class Buyer:
             await asyncio.gather(*map(send_once, gateways))
             while all(attempt["answer"]["outcome"] == "unknown" for attempt in attempts):
                 await asyncio.sleep(0.1)
-                await send_once(self.choose_gateway())
+                await send_once(self.choose_resend_gateway())
             answer = next(a["answer"] for a in attempts if a["answer"]["outcome"] != "unknown")
             if self.generator.random() < 0.05:  # A duplicate after the answer.
                 await send_once(self.choose_gateway())
@@ -218,14 +226,21 @@ async def wait_for_tasks(coroutines):
         task.result()
 
 
-async def record_history(recorder):
-    arguments, gateways = recorder.arguments, list(recorder.endpoints)
-    creator = Buyer(recorder, gateways[0], "creator")
+async def create_events(recorder):
+    """Returns the log index of each event's creation."""
+    await asyncio.gather(*(endpoint.get_status(timeout_s=1) for endpoint in recorder.endpoints.values()))
+    creator = Buyer(recorder, recorder.choose_reachable_gateway(random.Random(recorder.arguments.seed)), "creator")
     first_indexes = {}
     for event in recorder.events:
         sections = [{"name": "floor", "seats": SEAT_COUNT}]
         answer = await creator.send_write(event, "create_event", "", event_id=event, sections=sections)
         first_indexes[event] = answer["index"]
+    return first_indexes
+
+
+async def record_history(recorder):
+    arguments, gateways = recorder.arguments, list(recorder.endpoints)
+    first_indexes = await create_events(recorder)
     generator = random.Random(arguments.seed)
     followers = [asyncio.create_task(recorder.follow_feed(event, index, generator))
                  for event, index in first_indexes.items() for _ in range(2)]

@@ -33,6 +33,7 @@ class Endpoint:
         self.port = port
         self.idle_connections = []
         self.clock_tokens = collections.deque(maxlen=64)
+        self.is_reachable = True
 
     async def get_status(self, timeout_s):
         """Returns the replica's status, and keeps its clock token."""
@@ -54,8 +55,11 @@ class Endpoint:
     async def send_request(self, path, body=None, timeout_s=6.0):
         """POSTs body, or GETs if it is None. A transport failure has the outcome 'unknown'."""
         try:
-            return await asyncio.wait_for(self._exchange_messages(path, body), timeout_s)
+            answer = await asyncio.wait_for(self._exchange_messages(path, body), timeout_s)
+            self.is_reachable = True
+            return answer
         except (OSError, EOFError, asyncio.TimeoutError) as error:
+            self.is_reachable = False
             while self.idle_connections:
                 self.idle_connections.pop()[1].close()
             return {"outcome": "unknown", "reason": "transport_" + type(error).__name__}

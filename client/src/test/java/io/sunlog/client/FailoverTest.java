@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.api.v1.Request;
 import io.sunlog.client.transport.Responses;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -43,6 +44,20 @@ class FailoverTest extends ClientFixture {
     near.resumeRequests();
     waitUntilNearest(client, "near");
     assertThat(client.getInventory().getSeat("e", 0).getIndex()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"STREAM", "GRPC"})
+  void leavesASilentRegionWithinTheDefaultTimeout(Transport transport) throws Exception {
+    FakeReplica first = startReplica("first", 0);
+    FakeReplica second = startReplica("second", 0);
+    startReplica("far", FAR_MILLIS).handler = request -> OK;
+    SunlogClient client =
+        connectClient(createOptions().setTransport(transport).setTimeout(Duration.ofSeconds(15)));
+    first.pauseRequests();
+    second.pauseRequests();
+
+    assertThat(client.getInventory().openEvent("e")).isInstanceOf(Result.Ok.class);
   }
 
   @Test

@@ -29,7 +29,7 @@ class GatewayHealthTest {
     GatewayHealth health = createProbingHealth(1);
     for (int count = 0; count < 100; count++) {
       assertThat(health.recordElapsedTime(400 * MILLISECOND)).isFalse();
-      health.recordResponse(count * 400 * MILLISECOND);
+      health.recordResponse(count * 400L * MILLISECOND);
     }
     assertThat(health.needsReconnect()).isFalse();
   }

@@ -23,7 +23,9 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -43,6 +45,7 @@ class HttpTransportTest extends ClientFixture {
   private final BlockingQueue<Exchange> exchanges = new LinkedBlockingQueue<>();
   private final BlockingQueue<Exchange> probes = new LinkedBlockingQueue<>();
   private final List<HttpServer> servers = new ArrayList<>();
+  private final Set<Integer> silentPorts = ConcurrentHashMap.newKeySet();
   private SunlogClient client;
 
   @BeforeEach
@@ -72,6 +75,9 @@ class HttpTransportTest extends ClientFixture {
   }
 
   private void handleRequest(HttpExchange http) throws IOException {
+    if (silentPorts.contains(http.getLocalAddress().getPort())) {
+      return;
+    }
     String body = new String(http.getRequestBody().readAllBytes(), UTF_8).replace('"', '\'');
     String request = (http.getRequestMethod() + " " + http.getRequestURI() + " " + body).strip();
     Exchange exchange = new Exchange(request, http);
@@ -85,6 +91,23 @@ class HttpTransportTest extends ClientFixture {
       case "POST /v1/clients {}" -> exchange.respondWith(200, "{'outcome':'ok','client_id':'c'}");
       default -> exchanges.add(exchange);
     }
+  }
+
+  @Test
+  void leavesTwoSilentReplicasWithinTheDefaultTimeout() throws Exception {
+    List<String> addresses = List.of(startServer(), startServer(), startServer());
+    SunlogClient failoverClient =
+        connectClient(new ClientOptions(addresses).setTransport(Transport.HTTP));
+    addresses
+        .subList(0, 2)
+        .forEach(address -> silentPorts.add(Endpoint.parseAddress(address).port()));
+
+    var results =
+        addresses.stream()
+            .map(address -> failoverClient.createSession().acquireClientId())
+            .toList();
+
+    assertThat(results).allMatch(result -> result.join().getValueOrThrow().equals("c"));
   }
 
   @Test

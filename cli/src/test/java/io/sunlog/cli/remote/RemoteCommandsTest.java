@@ -19,6 +19,7 @@ import io.sunlog.cli.Execution;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
@@ -30,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the commands against a scripted gRPC server. Messages are in protobuf text format. */
 @Timeout(60)
@@ -56,6 +58,22 @@ class RemoteCommandsTest {
 
   private Execution executeCommand(String arguments) {
     return executeArguments(arguments + " --endpoints 127.0.0.1:" + server.getPort());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"event open e", "seat get e 3", "controller pause", "status"})
+  void succeedsAlthoughTheFirstRegionIsSilent(String arguments) throws IOException {
+    try (var first = new ServerSocket(0, 8, InetAddress.getLoopbackAddress());
+        var second = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
+      Execution execution =
+          executeArguments(
+              "%s --endpoints 127.0.0.1:%d,127.0.0.1:%d,127.0.0.1:%d"
+                  .formatted(
+                      arguments, first.getLocalPort(), second.getLocalPort(), server.getPort()));
+
+      assertThat(execution.error()).isEmpty();
+      assertThat(execution.exitCode()).isZero();
+    }
   }
 
   private static Execution executeArguments(String arguments) {

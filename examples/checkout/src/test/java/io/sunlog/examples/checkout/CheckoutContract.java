@@ -49,6 +49,7 @@ abstract class CheckoutContract {
   private String id;
 
   private String card = "visa";
+  private String silentEndpoints = "";
 
   abstract List<String> getCommand();
 
@@ -113,6 +114,18 @@ abstract class CheckoutContract {
 
     assertThat(killAfterStep("done")).isEqualTo(orderId);
     assertPaidOrder(orderId);
+  }
+
+  @Test
+  void buysAlthoughTheFirstRegionIsSilent() throws Exception {
+    InetAddress loopback = InetAddress.getByAddress(new byte[] {127, 0, 0, 1});
+    try (var first = new ServerSocket(0, 8, loopback);
+        var second = new ServerSocket(0, 8, loopback)) {
+      silentEndpoints =
+          "127.0.0.1:" + first.getLocalPort() + ",127.0.0.1:" + second.getLocalPort() + ",";
+
+      assertPaidOrder(killAfterStep("done"));
+    }
   }
 
   @Test
@@ -239,7 +252,9 @@ abstract class CheckoutContract {
   /** Runs the checkout until it prints {@code step}, and returns the rest of that line. */
   private String killAfterStep(String step) throws IOException, InterruptedException {
     List<String> command = new ArrayList<>(getCommand());
-    command.addAll(List.of(endpoint, directory.toString(), id, id, BUYER, "2", card, "--step"));
+    command.addAll(
+        List.of(
+            silentEndpoints + endpoint, directory.toString(), id, id, BUYER, "2", card, "--step"));
     Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
     List<String> lines = new ArrayList<>();
     try {
