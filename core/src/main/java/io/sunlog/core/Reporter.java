@@ -126,7 +126,7 @@ record Reporter(
 
   private ReplicaStatus.PeerStatus createPeerStatus(int replica) {
     if (replica == context.getSelf()) {
-      return new ReplicaStatus.PeerStatus(true, recovery.isVoter(), 0, 0, latest.getHeartbeat());
+      return new ReplicaStatus.PeerStatus(true, recovery.isVoter(), 0, 0, 0, latest.getHeartbeat());
     }
     PeerTable peers = local.peers();
     Message.Heartbeat heartbeat = peers.getLastHeartbeat(replica);
@@ -135,6 +135,7 @@ record Reporter(
         peers.isConnected(replica),
         heartbeat != null && heartbeat.standing() == Standing.VOTER,
         peers.getRoundTripMicros(replica),
+        peers.getLastRoundTripMicros(replica),
         Math.max(0, local.log().getCommitIndex() - reportedIndex),
         heartbeat);
   }

@@ -68,6 +68,7 @@ public record ReplicaStatus(
    * One replica as this one sees it.
    *
    * @param roundTripMicros {@link Observation#UNREACHABLE} unless {@code connected}
+   * @param lastRoundTripMicros that of its latest heartbeat reply, queueing included
    * @param lagEntries how far its last reported index is behind this replica's commit index
    * @param heartbeat its last heartbeat, however old, or null if there was none
    */
@@ -75,6 +76,7 @@ public record ReplicaStatus(
       boolean connected,
       boolean voter,
       int roundTripMicros,
+      int lastRoundTripMicros,
       long lagEntries,
       Message.@Nullable Heartbeat heartbeat) {
     /** Returns the last heartbeat if the replica is connected, and null otherwise. */

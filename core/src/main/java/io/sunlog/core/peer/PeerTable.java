@@ -198,6 +198,12 @@ public final class PeerTable {
     return hasRecentReply(replica) ? peers[replica].roundTripMicros : Observation.UNREACHABLE;
   }
 
+  /** Returns the latest sample, or {@link Integer#MAX_VALUE} if there was none. */
+  public int getLastRoundTripMicros(int peer) {
+    return peers[peer]
+        .samplesMicros[Math.floorMod(peers[peer].nextSample - 1, ROUND_TRIP_SAMPLE_COUNT)];
+  }
+
   public int[] getAllRoundTripsMicros() {
     int[] roundTrips = new int[peers.length];
     Arrays.setAll(roundTrips, this::getRoundTripMicros);

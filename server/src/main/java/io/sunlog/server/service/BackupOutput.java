@@ -2,26 +2,36 @@ package io.sunlog.server.service;
 
 import com.google.protobuf.ByteString;
 import io.sunlog.api.v1.BackupChunk;
+import io.sunlog.core.host.ReplicaStatus;
+import io.sunlog.core.host.Timeouts;
 import io.sunlog.server.translation.Responses;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 
 /** Sends a backup in chunks, at a rate that leaves the network and the disk to commits. */
 final class BackupOutput extends OutputStream {
-  private static final int MAX_CHUNK_BYTES = 64 << 10;
+  private static final int MAX_CHUNK_BYTES = 16 << 10;
 
   /** How much of a pause, such as a read of the feed, the following chunks may make up. */
   private static final long MAX_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
   private final FeedService.Subscriber subscriber;
-  private final long maxBytesPerSecond;
+  private final BackupRate rate;
+  private final Supplier<ReplicaStatus> statusSupplier;
+  private long nextUpdateNanos = System.nanoTime();
+  private boolean paced;
   private long nextChunkNanos = System.nanoTime();
 
-  BackupOutput(FeedService.Subscriber subscriber, long maxBytesPerSecond) {
+  BackupOutput(
+      FeedService.Subscriber subscriber,
+      long maxBytesPerSecond,
+      Supplier<ReplicaStatus> statusSupplier) {
     this.subscriber = subscriber;
-    this.maxBytesPerSecond = maxBytesPerSecond;
+    this.statusSupplier = statusSupplier;
+    rate = new BackupRate(maxBytesPerSecond);
   }
 
   @Override
@@ -46,8 +56,14 @@ final class BackupOutput extends OutputStream {
   private void waitForCredit(int byteCount) {
     long nowNanos = System.nanoTime();
     long delayNanos = Math.max(nextChunkNanos - nowNanos, -MAX_BURST_NANOS);
-    nextChunkNanos =
-        nowNanos + delayNanos + TimeUnit.SECONDS.toNanos(byteCount) / maxBytesPerSecond;
+    paced |= delayNanos > 0;
+    if (nowNanos - nextUpdateNanos >= 0) {
+      ReplicaStatus status = statusSupplier.get();
+      rate.updateRate(status.peers(), status.self(), paced, nowNanos);
+      nextUpdateNanos = nowNanos + Timeouts.HEARTBEAT_INTERVAL;
+      paced = false;
+    }
+    nextChunkNanos = nowNanos + delayNanos + (long) (byteCount * 1e9 / rate.getBytesPerSecond());
     LockSupport.parkNanos(delayNanos);
   }
 }

@@ -66,7 +66,8 @@ public final class BackupService {
     try {
       BackupWriter writer =
           BackupWriter.startFile(
-              node.captureBackup().join(), new BackupOutput(subscriber, mibPerSecond << 20));
+              node.captureBackup().join(),
+              new BackupOutput(subscriber, mibPerSecond << 20, node::getStatus));
       writer.writeFeed(membership, this::readFeedPage, Math.max(1, request.getFeedFrom()));
       writer.finishFile();
       LOGGER.info("Sent a backup at index {}", writer.getLastIndex());

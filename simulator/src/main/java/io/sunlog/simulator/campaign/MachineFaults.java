@@ -24,6 +24,9 @@ final class MachineFaults {
   private final long[] restartNanos;
   private final List<SimulatedReplica> drainingReplicas = new ArrayList<>();
 
+  /** The set of the replicas that have lost a disk, and not yet fetched their whole feed. */
+  private int incompleteFeeds = ReplicaSets.EMPTY;
+
   MachineFaults(
       SimulatedCluster cluster,
       RandomChoices choices,
@@ -42,6 +45,11 @@ final class MachineFaults {
   void superviseReplicas() {
     for (SimulatedReplica replica : cluster.getReplicas()) {
       int index = replica.getIndex();
+      if (ReplicaSets.contains(incompleteFeeds, index)
+          && replica.isDiskIntact()
+          && replica.hasCompleteFeed()) {
+        incompleteFeeds &= ~ReplicaSets.of(index);
+      }
       if (!replica.isRunning()
           && cluster.getNowNanos() >= restartNanos[index]
           && choices.drawBoolean(0.5)) {
@@ -116,6 +124,11 @@ final class MachineFaults {
             .filter(replica -> replica.getIndex() == target || !replica.isDiskIntact())
             .count();
     if (lostDiskCount <= cluster.getMembership().getToleratedFailures()) {
+      incompleteFeeds |= ReplicaSets.of(target);
+      if (ReplicaSets.countMembers(incompleteFeeds)
+          > cluster.getMembership().getToleratedFailures()) {
+        cluster.acceptFeedLoss();
+      }
       fault.accept(cluster.getReplica(target));
     }
   }

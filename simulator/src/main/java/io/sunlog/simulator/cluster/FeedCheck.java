@@ -49,7 +49,8 @@ public final class FeedCheck {
       FeedRead read = replica.readFeed(fromIndex, expectedRecords.size() - slot, PAGE_BYTES);
       cluster.awaitCondition("a feed read", read::isDone);
       FeedPage page = read.getPage();
-      if (page instanceof FeedPage.Compacted && mayHaveExpired(fromIndex)) {
+      if (page instanceof FeedPage.Compacted
+          && (mayHaveExpired(fromIndex) || wasDestroyed(fromIndex))) {
         slot++;
       } else if (page.records().isEmpty()) {
         throw createViolation("index %d gives %s on %s".formatted(fromIndex, page, getId(replica)));
@@ -65,6 +66,12 @@ public final class FeedCheck {
         }
       }
     }
+  }
+
+  private boolean wasDestroyed(long index) {
+    return index <= cluster.getLosableFeedIndex()
+        && cluster.getReplicas().stream()
+            .noneMatch(replica -> replica.getFeedCoverage().stored().containsIndex(index));
   }
 
   /** Half of the retention allows for the files' framing, and the deletion of whole segments. */

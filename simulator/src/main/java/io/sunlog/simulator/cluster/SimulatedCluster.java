@@ -53,6 +53,7 @@ public final class SimulatedCluster {
   private final List<RecordedCall> history = new ArrayList<>();
   private final List<ObservedEvent> events = new ArrayList<>();
   private final OperatorMonitor operators;
+  private long losableFeedIndex;
 
   SimulatedCluster(ClusterBuilder options) {
     environment = new Environment(options);
@@ -353,6 +354,19 @@ public final class SimulatedCluster {
   /** Describes each replica's state in one line, for failure messages. */
   public String describeReplicas() {
     return replicas.stream().map(this::describeReplica).collect(Collectors.joining("; "));
+  }
+
+  /**
+   * Lets the entries so far be absent from all feeds, because more than {@code f} lost disks have
+   * not fetched their feeds yet. Entries that a feed still has must be correct.
+   */
+  public void acceptFeedLoss() {
+    List<AppliedEntry> applied = getAppliedEntries();
+    losableFeedIndex = applied.isEmpty() ? 0 : applied.getLast().entry().getIndex();
+  }
+
+  long getLosableFeedIndex() {
+    return losableFeedIndex;
   }
 
   long getFeedRetentionBytes() {

@@ -67,6 +67,13 @@ public final class SimulatedReplica {
     return process != null;
   }
 
+  /** Returns whether the process runs, and its change feed has no gap. */
+  public boolean hasCompleteFeed() {
+    return isRunning()
+        && getFeedCoverage().getMissing().countIndexes() == 0
+        && getFeedCoverage().lastIndex() >= getStatus().snapshotIndex();
+  }
+
   public boolean isPaused() {
     return process != null && process.isPaused();
   }
