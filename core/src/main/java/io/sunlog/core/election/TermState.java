@@ -118,9 +118,11 @@ public final class TermState {
 
   /** Returns whether this replica keeps proposals, because it may be about to win an election. */
   public boolean holdsProposals() {
+    if (votedCandidate == context.getSelf() && leaderTakeoverIndex == 0) {
+      return !sinceTermStart.hasElapsed(Timeouts.REQUEST);
+    }
     return suspect != Membership.NO_REPLICA
-        || (isElectionInProgress()
-            && (votedCandidate == Membership.NO_REPLICA || votedCandidate == context.getSelf()));
+        || (isElectionInProgress() && votedCandidate == Membership.NO_REPLICA);
   }
 
   public void forgetLeader() {

@@ -10,16 +10,20 @@ import static java.time.Duration.ofNanos;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sunlog.core.message.Message;
 import io.sunlog.core.message.Message.AppendRejected;
 import io.sunlog.core.message.Message.VoteRequest;
 import io.sunlog.core.request.Request.MoveLeader;
+import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.Envelope;
+import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The duration of a failover in simulated time, which is close to the network's bound. */
 class FailoverTest extends Scenario {
@@ -45,6 +49,25 @@ class FailoverTest extends Scenario {
     startLoadedCluster(leader);
     applyToReplicas(SimulatedReplica::killProcess, leader, leader + 1);
     assertFirstCommitWithin(ofMillis(maxMillis));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 600})
+  void distantWriteCommitsWithFirstEntryOfWinner(int voteDelayMillis) {
+    startCluster();
+    network.dropMessages(hasType(VoteRequest.class));
+    Rule votes = network.holdMessages(hasType(Message.FastVote.class));
+    getReplica(TOKYO_1).killProcess();
+    Call order = submitOrder(FRANKFURT_1, SEAT);
+    cluster.runFor(ofMillis(300 + voteDelayMillis));
+    votes.releaseMessages();
+
+    awaitElection();
+    // The commit takes 148 ms, and its announcement 113 ms.
+    cluster.runFor(ofMillis(290));
+
+    assertThat(order.isOk()).isTrue();
+    healAndCheckHistory();
   }
 
   @Test

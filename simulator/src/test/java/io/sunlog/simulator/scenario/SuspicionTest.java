@@ -155,9 +155,13 @@ class SuspicionTest extends Scenario {
     int moveCount = Integer.getInteger("scenario.moveCount", 9);
 
     for (int move = 1; move <= moveCount; move++) {
-      moveLeader(4 * move % REPLICA_COUNT);
-      cluster.runFor(ofSeconds(2));
+      int target = 4 * move % REPLICA_COUNT;
+      cluster.submitRequest(target, new MoveLeader(target));
+      cluster.runFor(ofSeconds(3));
     }
+
+    // A target that has just lost an append is refused.
+    assertThat(getEvents(HANDOFF_STARTED)).hasSizeGreaterThan(moveCount * 2 / 3);
 
     assertTermContinues();
   }
