@@ -99,6 +99,17 @@ class AdapterTest {
   }
 
   @Test
+  void requestWithoutCreditIsRefusedBeforeItsTranslation() throws IOException {
+    node.hasCredit = false;
+
+    assertThat(http.sendPost("/v1/log", "{'client_id':'malformed'}").getText("reason"))
+        .isEqualTo("overloaded");
+    assertThat(http.sendGet("/v1/events/e").getText("reason")).isEqualTo("overloaded");
+    assertThat(http.sendGet("/v1/status").status()).isEqualTo(200);
+    assertThat(node.submissions).isEmpty();
+  }
+
+  @Test
   void webPagesOfOtherSitesAreRefused() throws IOException {
     assertInvalid(getStatusWith("Host: localhost:1\r\nOrigin: http://localhost:2"), 403, "Origin");
     assertInvalid(getStatusWith("Host: localhost:1\r\nOrigin: null"), 403, "Origin");
@@ -265,7 +276,7 @@ class AdapterTest {
         NettyChannelBuilder.forAddress(configuration.grpcAddress()).usePlaintext().build();
     resources.push(channel::shutdownNow);
     var call = SunlogGrpc.newBlockingV2Stub(channel).execute();
-    int batchSize = 20_000;
+    int batchSize = 140_000;
     for (int batchIndex = 0; batchIndex < 3; batchIndex++) {
       RequestBatch.Builder batch = RequestBatch.newBuilder();
       for (int i = 0; i < batchSize; i++) {

@@ -4,9 +4,7 @@ import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.sunlog.api.v1.RequestBatch;
-import io.sunlog.api.v1.Response;
-import io.sunlog.api.v1.ResponseBatch;
-import io.sunlog.server.service.ResponseQueue;
+import io.sunlog.server.service.CoalescedTask;
 import io.sunlog.server.service.ResponseSink;
 import java.util.Set;
 import java.util.concurrent.Executor;
@@ -18,12 +16,17 @@ import java.util.function.Function;
  * while too many requests are unanswered or the client does not read. It runs on one event loop.
  */
 final class BatchStream implements StreamObserver<RequestBatch> {
-  private static final int MAX_IN_FLIGHT = 32_768;
-  private static final int TARGET_BATCH_BYTES = 256 << 10;
+  /**
+   * 2 s at 130,000 requests a second, so that an election does not stop a stream's status probes.
+   */
+  private static final int MAX_IN_FLIGHT = 1 << 18;
+
+  /** Beyond this size of unsent responses, the stream reads no requests. */
+  private static final int MAX_UNSENT_BYTES = 4 << 20;
 
   private final Consumer<RequestBatch> executor;
-  private final ServerCallStreamObserver<ResponseBatch> call;
-  private final ResponseQueue responses;
+  private final ServerCallStreamObserver<EncodedBatch> call;
+  private final UnsentResponses responses;
   private final Executor eventLoop;
   private final Set<BatchStream> openStreams;
   private int inFlightCount;
@@ -35,14 +38,14 @@ final class BatchStream implements StreamObserver<RequestBatch> {
   /** The stream is in the thread-safe set {@code openStreams} until it has ended. */
   BatchStream(
       Function<ResponseSink, Consumer<RequestBatch>> executorFactory,
-      ServerCallStreamObserver<ResponseBatch> call,
+      ServerCallStreamObserver<EncodedBatch> call,
       Executor eventLoop,
       Set<BatchStream> openStreams) {
     this.eventLoop = eventLoop;
     this.openStreams = openStreams;
 
     this.call = call;
-    responses = new ResponseQueue(eventLoop, this::sendResponses);
+    responses = new UnsentResponses(new CoalescedTask(eventLoop, this::sendResponses));
     executor = executorFactory.apply(responses);
     call.disableAutoRequest();
     call.setOnReadyHandler(this::sendResponses);
@@ -86,11 +89,11 @@ final class BatchStream implements StreamObserver<RequestBatch> {
 
   private void sendResponses() {
     while (!closed && call.isReady()) {
-      ResponseBatch batch = pollBatch();
-      if (batch.getResponsesCount() == 0) {
+      EncodedBatch batch = responses.pollBatch();
+      if (batch == null) {
         break;
       }
-      inFlightCount -= batch.getResponsesCount();
+      inFlightCount -= batch.getResponseCount();
       call.onNext(batch);
     }
     if (!closed && inputEnded && inFlightCount == 0) {
@@ -108,22 +111,13 @@ final class BatchStream implements StreamObserver<RequestBatch> {
     openStreams.remove(this);
   }
 
-  private ResponseBatch pollBatch() {
-    ResponseBatch.Builder batch = ResponseBatch.newBuilder();
-    int byteCount = 0;
-    while (byteCount < TARGET_BATCH_BYTES) {
-      Response response = responses.pollResponse();
-      if (response == null) {
-        break;
-      }
-      batch.addResponses(response);
-      byteCount += response.getSerializedSize();
-    }
-    return batch.build();
-  }
-
   private void requestBatch() {
-    if (!closed && !inputEnded && !draining && !batchRequested && inFlightCount < MAX_IN_FLIGHT) {
+    if (!closed
+        && !inputEnded
+        && !draining
+        && !batchRequested
+        && inFlightCount < MAX_IN_FLIGHT
+        && responses.getUnsentBytes() < MAX_UNSENT_BYTES) {
       batchRequested = true;
       call.request(1);
     }

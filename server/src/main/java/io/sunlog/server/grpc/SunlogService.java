@@ -5,6 +5,7 @@ import com.google.protobuf.Message;
 import io.grpc.BindableService;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerServiceDefinition;
+import io.grpc.ServiceDescriptor;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
@@ -13,7 +14,6 @@ import io.sunlog.api.v1.ReadLogRequest;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.RequestBatch;
 import io.sunlog.api.v1.Response;
-import io.sunlog.api.v1.ResponseBatch;
 import io.sunlog.api.v1.SunlogGrpc;
 import io.sunlog.server.network.ClientNetwork;
 import io.sunlog.server.security.Caller;
@@ -43,14 +43,14 @@ final class SunlogService implements BindableService {
   @Override
   public ServerServiceDefinition bindService() {
     ServerServiceDefinition.Builder definition =
-        ServerServiceDefinition.builder(SunlogGrpc.getServiceDescriptor());
+        ServerServiceDefinition.builder(createDescriptor());
     definition.addMethod(
-        SunlogGrpc.getExecuteMethod(),
+        EncodedBatch.EXECUTE_METHOD,
         ServerCalls.asyncBidiStreamingCall(
             call ->
                 new BatchStream(
                     this::createBatchExecutor,
-                    (ServerCallStreamObserver<ResponseBatch>) call,
+                    (ServerCallStreamObserver<EncodedBatch>) call,
                     network.getCurrentEventLoop(),
                     openStreams)));
     definition.addMethod(
@@ -64,6 +64,19 @@ final class SunlogService implements BindableService {
       }
     }
     return definition.build();
+  }
+
+  /** Returns the generated descriptor, with {@link EncodedBatch#EXECUTE_METHOD}. */
+  private static ServiceDescriptor createDescriptor() {
+    ServiceDescriptor generated = SunlogGrpc.getServiceDescriptor();
+    ServiceDescriptor.Builder descriptor =
+        ServiceDescriptor.newBuilder(generated.getName())
+            .setSchemaDescriptor(generated.getSchemaDescriptor());
+    for (MethodDescriptor<?, ?> method : generated.getMethods()) {
+      descriptor.addMethod(
+          method.equals(SunlogGrpc.getExecuteMethod()) ? EncodedBatch.EXECUTE_METHOD : method);
+    }
+    return descriptor.build();
   }
 
   void drainStreams() {
@@ -129,7 +142,7 @@ final class SunlogService implements BindableService {
     // With a handler set, a response to a cancelled call is dropped instead of throwing.
     ((ServerCallStreamObserver<Response>) call).setOnCancelHandler(() -> {});
     ResponseSink sink =
-        response -> {
+        (_, response) -> {
           call.onNext(response);
           call.onCompleted();
         };

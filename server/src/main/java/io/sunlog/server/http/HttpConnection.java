@@ -23,9 +23,10 @@ import io.sunlog.api.v1.Response;
 import io.sunlog.inventory.Limits;
 import io.sunlog.server.network.ConnectionLimiter;
 import io.sunlog.server.security.Caller;
+import io.sunlog.server.service.CoalescedTask;
 import io.sunlog.server.service.RequestHandler;
 import io.sunlog.server.service.RequestService;
-import io.sunlog.server.service.ResponseQueue;
+import io.sunlog.server.service.ResponseSink;
 import io.sunlog.server.translation.InvalidRequestException;
 import io.sunlog.server.translation.Responses;
 import java.io.ByteArrayOutputStream;
@@ -45,7 +46,7 @@ import org.slf4j.LoggerFactory;
  * stops while too many are unanswered.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
-final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
+final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> implements ResponseSink {
   private static final Logger LOGGER = LoggerFactory.getLogger(HttpConnection.class);
   private static final int MAX_BODY_BYTES = 1 << 20;
   private static final int MAX_IN_FLIGHT = 128;
@@ -60,13 +61,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   /** Why API requests are refused, on a connection beyond the cap. */
   private final @Nullable String capRefusal;
 
-  private final ResponseQueue responses;
+  private final CoalescedTask advanceTask;
 
   /** The unanswered requests, oldest first. The first {@code startedCount} have been started. */
   private final List<Exchange> exchanges = new ArrayList<>();
 
   private int startedCount;
   private long answeredCount;
+  private long unsentBytes;
 
   /** The request whose body is arriving, or null while a refused one is discarded. */
   private @Nullable Exchange incoming;
@@ -82,6 +84,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     @Nullable Caller caller;
     @Nullable ByteArrayOutputStream body;
     @Nullable Response response;
+    int responseBytes;
 
     /** Takes the place of {@code response} for an {@link HttpResource}. */
     HttpResource.@Nullable Content content;
@@ -121,8 +124,23 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     this.resources = resources;
     this.channel = channel;
-    responses = new ResponseQueue(channel.eventLoop(), this::advanceExchanges);
-    handler = service.createHandler(responses);
+    advanceTask = new CoalescedTask(channel.eventLoop(), this::advanceExchanges);
+    handler = service.createHandler(this);
+  }
+
+  @Override
+  public void addResponse(long requestId, Response response) {
+    Exchange exchange = exchanges.get((int) (requestId - answeredCount));
+    exchange.response = response;
+    // A connection without pipelining needs no bound, and the size is expensive to compute.
+    exchange.responseBytes = exchanges.size() > 1 ? response.getSerializedSize() : 0;
+    unsentBytes += exchange.responseBytes;
+    advanceTask.scheduleTask();
+  }
+
+  @Override
+  public long getUnsentBytes() {
+    return unsentBytes;
   }
 
   @Override
@@ -240,11 +258,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void advanceExchanges() {
-    for (Response response = responses.pollResponse();
-        response != null;
-        response = responses.pollResponse()) {
-      exchanges.get((int) (response.getRequestId() - answeredCount)).response = response;
-    }
+
     boolean written = false;
     do {
       while (startedCount < Math.min(exchanges.size(), MAX_IN_FLIGHT)) {
@@ -278,6 +292,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
     Exchange exchange = exchanges.removeFirst();
     startedCount--;
+    unsentBytes -= exchange.responseBytes;
     answeredCount++;
     if (draining.getAsBoolean() && exchanges.isEmpty() && incoming == null) {
       exchange.keepAlive = false;

@@ -59,23 +59,36 @@ public final class JsonResponseWriter {
 
   private static void writeResponseFields(JsonGenerator json, Response response)
       throws IOException {
-    for (FieldDescriptor field : Response.getDescriptor().getFields()) {
-      if (field.getNumber() == Response.INDEX_FIELD_NUMBER) {
-        if (response.getOutcome() == Outcome.OUTCOME_OK
-            || response.getOutcome() == Outcome.OUTCOME_REJECTED) {
-          json.writeNumberField(field.getName(), response.getIndex());
-        }
-      } else if (field.getRealContainingOneof() == null
-          && field.getNumber() != Response.REQUEST_ID_FIELD_NUMBER
-          && (!field.hasPresence() || response.hasField(field))) {
-        writeField(json, response, field);
-      }
+    // These fields are in every response, so they avoid reflection.
+    json.writeStringField("outcome", formatConstant(response.getOutcome().name()));
+    writeTextUnlessEmpty(json, "reason", response.getReason());
+    writeTextUnlessEmpty(json, "message", response.getMessage());
+    if (response.getOutcome() == Outcome.OUTCOME_OK
+        || response.getOutcome() == Outcome.OUTCOME_REJECTED) {
+      json.writeNumberField("index", response.getIndex());
+    }
+    writeTextUnlessEmpty(json, "read_strategy", response.getReadStrategy());
+    writeTextUnlessEmpty(json, "clock_token", response.getClockToken());
+    if (response.hasClockMinAgeMs()) {
+      json.writeNumberField("clock_min_age_ms", response.getClockMinAgeMs());
     }
     FieldDescriptor result =
         Response.getDescriptor().findFieldByNumber(response.getResultCase().getNumber());
     if (result != null) {
       writeFields(json, (Message) response.getField(result));
     }
+  }
+
+  private static void writeTextUnlessEmpty(JsonGenerator json, String name, String value)
+      throws IOException {
+    if (!value.isEmpty()) {
+      json.writeStringField(name, value);
+    }
+  }
+
+  /** The API's enum values end in one word: SEAT_STATE_FREE is "free". */
+  private static String formatConstant(String name) {
+    return name.substring(name.lastIndexOf('_') + 1).toLowerCase(Locale.ROOT);
   }
 
   /** Writes a logged write as its operation's name and the fields that it set. */
@@ -150,13 +163,7 @@ public final class JsonResponseWriter {
       case Double number -> json.writeNumber(number);
       case Boolean flag -> json.writeBoolean(flag);
       case ByteString bytes -> json.writeBinary(bytes.toByteArray());
-      // The API's enum values end in one word: SEAT_STATE_FREE is "free".
-      case EnumValueDescriptor constant ->
-          json.writeString(
-              constant
-                  .getName()
-                  .substring(constant.getName().lastIndexOf('_') + 1)
-                  .toLowerCase(Locale.ROOT));
+      case EnumValueDescriptor constant -> json.writeString(formatConstant(constant.getName()));
       case Message message -> writeMessage(json, message);
       case List<?> elements -> {
         json.writeStartArray();

@@ -17,19 +17,29 @@ import org.jspecify.annotations.Nullable;
 
 /** The event loops that serve clients, on epoll where it is available. */
 public final class ClientNetwork implements AutoCloseable {
-  private static final int MAX_EVENT_LOOPS = 4;
+  /**
+   * Four loops carry a sale's gateway at the design rate; further ones absorb uneven connections.
+   */
+  private static final int MAX_EVENT_LOOPS = 8;
+
+  private static final int USUAL_EVENT_LOOPS = 4;
 
   private final EventLoopGroup eventLoops;
   private final ConnectionLimiter limiter;
   private final ReadPacer readPacer = new ReadPacer(System.nanoTime());
 
+  @SuppressWarnings("ThreadLocalUsage") // Each value belongs to this network's pacer.
+  private final ThreadLocal<ReadPacer.LoopCounter> counters =
+      ThreadLocal.withInitial(readPacer::addCounter);
+
   public ClientNetwork(int maxConnections) {
+    int coreCount = Runtime.getRuntime().availableProcessors();
     int threadCount =
-        Math.clamp(Runtime.getRuntime().availableProcessors() - 1, 1, MAX_EVENT_LOOPS);
+        Math.clamp(coreCount - 1, 1, Math.clamp(coreCount / 2, USUAL_EVENT_LOOPS, MAX_EVENT_LOOPS));
     IoHandlerFactory handlers =
         Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
     IoHandlerFactory pacedHandlers =
-        executor -> new PacedIoHandler(handlers.newHandler(executor), readPacer);
+        executor -> new PacedIoHandler(handlers.newHandler(executor), readPacer, counters::get);
     eventLoops =
         new MultiThreadIoEventLoopGroup(
             threadCount, new DefaultThreadFactory("sunlog-client-io", true), pacedHandlers);
@@ -40,8 +50,9 @@ public final class ClientNetwork implements AutoCloseable {
     return eventLoops;
   }
 
-  public ReadPacer getReadPacer() {
-    return readPacer;
+  /** Returns the request counter of the calling event loop. */
+  public ReadPacer.LoopCounter getCurrentLoopCounter() {
+    return counters.get();
   }
 
   public ConnectionLimiter getConnectionLimiter() {

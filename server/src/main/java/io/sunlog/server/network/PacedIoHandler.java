@@ -5,6 +5,7 @@ import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoRegistration;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,10 +15,13 @@ import org.jspecify.annotations.Nullable;
 final class PacedIoHandler implements IoHandler {
   private final IoHandler delegate;
   private final ReadPacer pacer;
+  private final Supplier<ReadPacer.LoopCounter> currentCounter;
   private volatile @Nullable Thread parkedThread;
   private long nextPollNanos = System.nanoTime();
 
-  PacedIoHandler(IoHandler delegate, ReadPacer pacer) {
+  PacedIoHandler(
+      IoHandler delegate, ReadPacer pacer, Supplier<ReadPacer.LoopCounter> currentCounter) {
+    this.currentCounter = currentCounter;
     this.delegate = delegate;
     this.pacer = pacer;
   }
@@ -36,9 +40,10 @@ final class PacedIoHandler implements IoHandler {
         return 0;
       }
     }
-    long earlierCount = pacer.getRequestCount();
+    ReadPacer.LoopCounter counter = currentCounter.get();
+    long earlierCount = counter.getRequestCount();
     int eventCount = delegate.run(context);
-    if (pacer.getRequestCount() != earlierCount) {
+    if (counter.getRequestCount() != earlierCount) {
       long nowNanos = System.nanoTime();
       nextPollNanos = nowNanos + pacer.getIntervalNanos(nowNanos);
     }

@@ -1,6 +1,8 @@
 package io.sunlog.server.network;
 
-import java.util.concurrent.atomic.LongAdder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Chooses the minimum interval between polls of the clients' sockets. Each batch of requests costs
@@ -29,28 +31,36 @@ public final class ReadPacer {
 
   private static final int MIN_IN_FLIGHT_COUNT = 16;
 
-  private final LongAdder startedCount = new LongAdder();
-  private final LongAdder finishedCount = new LongAdder();
+  /** Counts the requests of one event loop. Only that loop records. */
+  public static final class LoopCounter {
+    private final AtomicLong startedCount = new AtomicLong();
+    private final AtomicLong finishedCount = new AtomicLong();
+    private long sampledStartedCount;
+
+    public void recordRequest() {
+      startedCount.setOpaque(startedCount.getPlain() + 1);
+    }
+
+    public void recordReply() {
+      finishedCount.setOpaque(finishedCount.getPlain() + 1);
+    }
+
+    long getRequestCount() {
+      return startedCount.getOpaque();
+    }
+  }
+
+  private final List<LoopCounter> counters = new ArrayList<>();
   private volatile long sampleNanos;
   private volatile long intervalNanos;
-  private long sampledStartedCount;
 
   ReadPacer(long nowNanos) {
     sampleNanos = nowNanos;
   }
 
-  /** Counts a request. Any thread may call it. */
-  public void recordRequest() {
-    startedCount.increment();
-  }
-
-  /** Counts the reply to a request. Any thread may call it. */
-  public void recordReply() {
-    finishedCount.increment();
-  }
-
-  long getRequestCount() {
-    return startedCount.sum();
+  synchronized LoopCounter addCounter() {
+    counters.add(new LoopCounter());
+    return counters.getLast();
   }
 
   /** Returns the interval, which may be 0. Any thread may call it. */
@@ -66,16 +76,27 @@ public final class ReadPacer {
     if (elapsedNanos < SAMPLE_INTERVAL_NANOS) {
       return;
     }
-    long started = startedCount.sum();
-    long requestCount = started - sampledStartedCount;
+    long requestCount = 0;
+    long maxLoopRequestCount = 1;
+    long inFlightCount = 0;
+    for (LoopCounter counter : counters) {
+      long started = counter.getRequestCount();
+      requestCount += started - counter.sampledStartedCount;
+      maxLoopRequestCount = Math.max(maxLoopRequestCount, started - counter.sampledStartedCount);
+      inFlightCount += started - counter.finishedCount.getOpaque();
+      counter.sampledStartedCount = started;
+    }
     intervalNanos =
         computeIntervalNanos(
-            elapsedNanos / Math.max(requestCount, 1), started - finishedCount.sum());
-    sampledStartedCount = started;
+            elapsedNanos / Math.max(requestCount, 1),
+            elapsedNanos / maxLoopRequestCount,
+            inFlightCount);
     sampleNanos = nowNanos;
   }
 
-  private static long computeIntervalNanos(long requestIntervalNanos, long inFlightCount) {
+  /** Each loop forms its own batches. {@code loopIntervalNanos} is that of the busiest loop. */
+  private static long computeIntervalNanos(
+      long requestIntervalNanos, long loopIntervalNanos, long inFlightCount) {
     long maxBatchSize = inFlightCount / IN_FLIGHT_DIVISOR;
     if (inFlightCount < MIN_IN_FLIGHT_COUNT || requestIntervalNanos >= MAX_INTERVAL_NANOS) {
       return 0;
@@ -84,7 +105,11 @@ public final class ReadPacer {
         FULL_LOAD_INTERVAL_NANOS
             * FULL_LOAD_REQUEST_INTERVAL_NANOS
             / Math.max(requestIntervalNanos, FULL_LOAD_REQUEST_INTERVAL_NANOS);
-    long targetNanos = Math.max(TARGET_BATCH_SIZE * requestIntervalNanos, loadIntervalNanos);
+    long batchNanos =
+        Math.max(
+            TARGET_BATCH_SIZE * requestIntervalNanos,
+            Math.min(TARGET_BATCH_SIZE * loopIntervalNanos, FULL_LOAD_INTERVAL_NANOS));
+    long targetNanos = Math.max(batchNanos, loadIntervalNanos);
     return Math.clamp(
         Math.min(targetNanos, maxBatchSize * requestIntervalNanos),
         MIN_INTERVAL_NANOS,

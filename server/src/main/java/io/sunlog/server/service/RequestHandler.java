@@ -8,6 +8,7 @@ import io.sunlog.core.request.OutcomeListener;
 import io.sunlog.core.request.Request;
 import io.sunlog.core.request.RequestSubmitter;
 import io.sunlog.server.network.ClientNetwork;
+import io.sunlog.server.network.ReadPacer;
 import io.sunlog.server.security.Caller;
 import io.sunlog.server.translation.RequestTranslator;
 import io.sunlog.server.translation.Responses;
@@ -26,8 +27,8 @@ public final class RequestHandler {
   private final RequestTranslator translator;
   private final ClientNetwork network;
   private final ResponseSink sink;
-  private final OutcomeListener listener =
-      (requestId, sequence, outcome) -> sendResponse(requestId, finishRequest(sequence, outcome));
+  private final ReadPacer.LoopCounter counter;
+  private final OutcomeListener listener = this::handleOutcome;
 
   RequestHandler(
       RequestService service,
@@ -40,6 +41,7 @@ public final class RequestHandler {
     this.translator = translator;
     this.network = network;
     this.sink = sink;
+    counter = network.getCurrentLoopCounter();
   }
 
   /**
@@ -52,7 +54,7 @@ public final class RequestHandler {
     }
   }
 
-  /** Gives the sink exactly one response, which has {@code requestId}. */
+  /** Gives the sink exactly one response. */
   public void executeRequest(Caller caller, io.sunlog.api.v1.Request request, long requestId) {
     executeRequest(
         caller, request, requestId, service.createClock(RequestBatch.getDefaultInstance()));
@@ -80,9 +82,7 @@ public final class RequestHandler {
 
   private void submitRequest(io.sunlog.api.v1.Request request, long requestId, BatchClock clock) {
     if (!request.hasCreateClient() && !submitter.checkCredit(WriteIdentity.isWrite(request))) {
-      sendResponse(
-          requestId,
-          translator.translateOutcome(0, new Outcome.Unknown(Outcome.Reason.OVERLOADED)));
+      sink.addResponse(requestId, service.getOverloadedResponse());
       return;
     }
     Request translated = translator.translateRequest(request);
@@ -96,13 +96,22 @@ public final class RequestHandler {
                 sendResponse(id, addToken.apply(finishRequest(sequence, outcome)));
       }
     }
-    network.getReadPacer().recordRequest();
+    counter.recordRequest();
     submitter.submitRequest(translated, outcomeListener, requestId);
   }
 
+  private void handleOutcome(long requestId, long sequence, Outcome outcome) {
+    if (outcome instanceof Outcome.Answered answer && !isSinkFull()) {
+      counter.recordReply();
+      sink.addAnswer(requestId, answer);
+    } else {
+      sendResponse(requestId, finishRequest(sequence, outcome));
+    }
+  }
+
   private Response.Builder finishRequest(long sequence, Outcome outcome) {
-    network.getReadPacer().recordReply();
-    if (outcome instanceof Outcome.Answered && sink.isFull()) {
+    counter.recordReply();
+    if (outcome instanceof Outcome.Answered && isSinkFull()) {
       return createBacklogRefusal();
     }
     return translator.translateOutcome(sequence, outcome);
@@ -116,7 +125,7 @@ public final class RequestHandler {
             () ->
                 sendResponse(
                     requestId,
-                    response.hasLogPage() && sink.isFull() ? createBacklogRefusal() : response));
+                    response.hasLogPage() && isSinkFull() ? createBacklogRefusal() : response));
       } catch (RejectedExecutionException stopped) {
         // The server is stopping and has closed the connection.
       }
@@ -124,14 +133,18 @@ public final class RequestHandler {
   }
 
   private void sendResponse(long requestId, Response.Builder response) {
-    sink.addResponse(response.setRequestId(requestId).build());
+    sink.addResponse(requestId, response.build());
+  }
+
+  private boolean isSinkFull() {
+    return sink.getUnsentBytes() > ResponseSink.MAX_UNSENT_BYTES;
   }
 
   private static Response.Builder createBacklogRefusal() {
     return Responses.createUnknown(
         Responses.OVERLOADED,
         "this connection has more than "
-            + ResponseQueue.MAX_QUEUED_BYTES
+            + ResponseSink.MAX_UNSENT_BYTES
             + " bytes of unread responses");
   }
 }

@@ -33,6 +33,7 @@ public final class RequestService {
 
   private final RequestTranslator requests;
   private final StatusTranslator statuses;
+  private final Response overloadedResponse;
   private final ChangeTranslator changes;
 
   public RequestService(
@@ -46,6 +47,8 @@ public final class RequestService {
     backups = new BackupService(node, configuration.membership());
     Membership membership = configuration.membership();
     requests = new RequestTranslator(configuration.clusterId());
+    overloadedResponse =
+        requests.translateOutcome(0, new Outcome.Unknown(Outcome.Reason.OVERLOADED)).build();
     statuses = new StatusTranslator(configuration.clusterId(), membership);
     changes = new ChangeTranslator(configuration.clusterId(), membership);
   }
@@ -61,6 +64,10 @@ public final class RequestService {
   /** Returns the handler of a connection or call of the calling event loop. */
   public RequestHandler createHandler(ResponseSink sink) {
     return new RequestHandler(this, submitters.get(), requests, network, sink);
+  }
+
+  Response getOverloadedResponse() {
+    return overloadedResponse;
   }
 
   BatchClock createClock(RequestBatch batch) {

@@ -1,6 +1,5 @@
 package io.sunlog.server.translation;
 
-import com.google.protobuf.ByteString;
 import io.sunlog.api.WriteIdentity;
 import io.sunlog.api.v1.ClientResult;
 import io.sunlog.api.v1.Response;
@@ -8,23 +7,12 @@ import io.sunlog.core.log.ClientId;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
-import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.inventory.CommandCodec;
 import io.sunlog.inventory.Limits;
 import io.sunlog.inventory.QueryCodec;
-import java.util.EnumMap;
-import java.util.Map;
 
 /** Converts API requests to core requests, and their outcomes back. It is thread-safe. */
 public final class RequestTranslator {
-  private static final Map<ReadStrategy, ByteString> STRATEGY_NAMES =
-      new EnumMap<>(ReadStrategy.class);
-
-  static {
-    for (ReadStrategy strategy : ReadStrategy.values()) {
-      STRATEGY_NAMES.put(strategy, ByteString.copyFromUtf8(Responses.formatName(strategy)));
-    }
-  }
 
   private final ClientIdCodec clientIds;
 
@@ -65,7 +53,7 @@ public final class RequestTranslator {
     if (request instanceof Request.ReadBarrier && outcome instanceof Outcome.Answered answered) {
       return Responses.createOk()
           .setIndex(answered.index())
-          .setReadStrategyBytes(STRATEGY_NAMES.get(answered.strategy()));
+          .setReadStrategy(Responses.formatName(answered.strategy()));
     }
     return translateOutcome(
         request instanceof Request.Write write ? write.command().sequence() : 0, outcome);
@@ -78,10 +66,7 @@ public final class RequestTranslator {
     return switch (outcome) {
       case Outcome.Written written ->
           ResultTranslator.formatResult(written.index(), written.result(), 0);
-      case Outcome.Answered answered ->
-          ResultTranslator.formatResult(
-                  answered.index(), answered.result(), answered.logTimeMillis())
-              .setReadStrategyBytes(STRATEGY_NAMES.get(answered.strategy()));
+      case Outcome.Answered answered -> AnswerEncoder.translateAnswer(answered);
       case Outcome.ClientIdIssued issued ->
           Responses.createOk()
               .setIndex(issued.clientId().issueIndex())

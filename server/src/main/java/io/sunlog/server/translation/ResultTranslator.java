@@ -31,8 +31,12 @@ final class ResultTranslator {
    * logTimeMillis}.
    */
   static Response.Builder formatResult(long index, byte[] result, long logTimeMillis) {
+    return formatResult(index, ResultCodec.decodeResult(result), logTimeMillis);
+  }
+
+  static Response.Builder formatResult(long index, Result result, long logTimeMillis) {
     Response.Builder response = Responses.createOk().setIndex(index);
-    return switch (ResultCodec.decodeResult(result)) {
+    return switch (result) {
       case Result.Done _ -> response;
       case Result.Rejected rejected ->
           response.setOutcome(Outcome.OUTCOME_REJECTED).setReason(rejected.rejection().getReason());

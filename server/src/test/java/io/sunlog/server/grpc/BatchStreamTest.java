@@ -15,7 +15,6 @@ import io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.ServerCalls;
 import io.sunlog.api.v1.RequestBatch;
-import io.sunlog.api.v1.ResponseBatch;
 import io.sunlog.api.v1.SunlogGrpc;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -37,7 +36,7 @@ class BatchStreamTest {
             .directExecutor()
             .addService(
                 ServerServiceDefinition.builder(SunlogGrpc.SERVICE_NAME)
-                    .addMethod(SunlogGrpc.getExecuteMethod(), this::startCall)
+                    .addMethod(EncodedBatch.EXECUTE_METHOD, this::startCall)
                     .build())
             .build()
             .start();
@@ -60,13 +59,13 @@ class BatchStreamTest {
   }
 
   private ServerCall.Listener<RequestBatch> startCall(
-      ServerCall<RequestBatch, ResponseBatch> call, Metadata headers) {
-    ServerCallHandler<RequestBatch, ResponseBatch> handler =
+      ServerCall<RequestBatch, EncodedBatch> call, Metadata headers) {
+    ServerCallHandler<RequestBatch, EncodedBatch> handler =
         ServerCalls.asyncBidiStreamingCall(
             responses ->
                 new BatchStream(
                     _ -> _ -> {},
-                    (ServerCallStreamObserver<ResponseBatch>) responses,
+                    (ServerCallStreamObserver<EncodedBatch>) responses,
                     Runnable::run,
                     openStreams));
     ServerCall.Listener<RequestBatch> listener = handler.startCall(call, headers);

@@ -22,13 +22,28 @@ class ReadPacerTest {
   })
   void choosesTheInterval(String name, int requestRate, int inFlightCount, long expectedMicros) {
     ReadPacer pacer = new ReadPacer(0);
+    ReadPacer.LoopCounter counter = pacer.addCounter();
     for (int count = 0; count < requestRate; count++) {
-      pacer.recordRequest();
+      counter.recordRequest();
       if (count >= inFlightCount) {
-        pacer.recordReply();
+        counter.recordReply();
       }
     }
 
     assertThat(pacer.getIntervalNanos(SECOND_NANOS)).as(name).isEqualTo(expectedMicros * 1000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 750", "4, 1000"})
+  void lengthensTheIntervalIfSeveralLoopsShareTheRequests(int loopCount, long expectedMicros) {
+    ReadPacer pacer = new ReadPacer(0);
+    for (int loop = 0; loop < loopCount; loop++) {
+      ReadPacer.LoopCounter counter = pacer.addCounter();
+      for (int count = 0; count < 16_000 / loopCount; count++) {
+        counter.recordRequest();
+      }
+    }
+
+    assertThat(pacer.getIntervalNanos(SECOND_NANOS)).isEqualTo(expectedMicros * 1000);
   }
 }

@@ -1,0 +1,66 @@
+package io.sunlog.server.grpc;
+
+import io.sunlog.api.v1.Response;
+import io.sunlog.core.request.Outcome;
+import io.sunlog.server.service.CoalescedTask;
+import io.sunlog.server.service.ResponseSink;
+import io.sunlog.server.translation.AnswerEncoder;
+import io.sunlog.server.translation.ProtoOutput;
+import java.util.ArrayDeque;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** The encoded responses that one stream has yet to send. */
+final class UnsentResponses implements ResponseSink {
+  private static final int TARGET_BATCH_BYTES = 64 << 10;
+
+  private static final int MIN_CAPACITY = 256;
+
+  private final ArrayDeque<EncodedBatch> batches = new ArrayDeque<>(2);
+  private final CoalescedTask sender;
+  private long unsentBytes;
+  private int lastBatchBytes;
+
+  UnsentResponses(CoalescedTask sender) {
+    this.sender = sender;
+  }
+
+  @Override
+  public void addResponse(long requestId, Response response) {
+    addEncoded(requestId, response, (message, output) -> output.writeFields(message));
+  }
+
+  @Override
+  public void addAnswer(long requestId, Outcome.Answered answer) {
+    addEncoded(requestId, answer, AnswerEncoder::encodeAnswer);
+  }
+
+  @Override
+  public long getUnsentBytes() {
+    return unsentBytes;
+  }
+
+  /** Removes the oldest batch, or returns null. */
+  @Nullable EncodedBatch pollBatch() {
+    EncodedBatch batch = batches.pollFirst();
+    if (batch != null) {
+      unsentBytes -= batch.output.getSize();
+    }
+    return batch;
+  }
+
+  private <T> void addEncoded(long requestId, T value, BiConsumer<T, ProtoOutput> encoder) {
+    if (batches.isEmpty() || lastBatchBytes >= TARGET_BATCH_BYTES) {
+      batches.addLast(
+          new EncodedBatch(MIN_CAPACITY + Math.min(lastBatchBytes, TARGET_BATCH_BYTES) * 5 / 4));
+      sender.scheduleTask();
+    }
+    EncodedBatch batch = batches.getLast();
+    int earlierBytes = batch.output.getSize();
+    int start = batch.startResponse(requestId);
+    encoder.accept(value, batch.output);
+    batch.output.endMessage(start);
+    lastBatchBytes = batch.output.getSize();
+    unsentBytes += lastBatchBytes - earlierBytes;
+  }
+}

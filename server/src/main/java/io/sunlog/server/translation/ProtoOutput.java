@@ -1,0 +1,102 @@
+package io.sunlog.server.translation;
+
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.WireFormat;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/**
+ * Writes protobuf fields into a growing array, and omits default values. Unlike {@link
+ * CodedOutputStream} it needs no nested message's size in advance, and so no message object.
+ */
+public final class ProtoOutput {
+  private static final int MAX_VARINT_BYTES = 10;
+
+  private byte[] array;
+  private int size;
+
+  public ProtoOutput(int initialCapacity) {
+    array = new byte[initialCapacity];
+  }
+
+  public byte[] getArray() {
+    return array;
+  }
+
+  public int getSize() {
+    return size;
+  }
+
+  public void writeNumber(int field, long value) {
+    if (value != 0) {
+      ensureCapacity(2 * MAX_VARINT_BYTES);
+      size = putVarint(putVarint(size, field << 3 | WireFormat.WIRETYPE_VARINT), value);
+    }
+  }
+
+  void writeBytes(int field, byte[] value) {
+    if (value.length > 0) {
+      ensureCapacity(2 * MAX_VARINT_BYTES + value.length);
+      size =
+          putVarint(
+              putVarint(size, field << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED), value.length);
+      System.arraycopy(value, 0, array, size, value.length);
+      size += value.length;
+    }
+  }
+
+  void writeText(int field, String value) {
+    writeBytes(field, value.getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Adds the fields of {@code message} to the open message. */
+  public void writeFields(MessageLite message) {
+    int length = message.getSerializedSize();
+    ensureCapacity(length);
+    try {
+      message.writeTo(CodedOutputStream.newInstance(array, size, length));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    size += length;
+  }
+
+  /** Opens a nested message, and returns the argument for {@link #endMessage}. */
+  public int startMessage(int field) {
+    ensureCapacity(2 * MAX_VARINT_BYTES);
+    size = putVarint(size, field << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED) + 1;
+    return size;
+  }
+
+  /** Writes the message's length, and moves its fields if that needs more than one byte. */
+  public void endMessage(int startOffset) {
+    int length = size - startOffset;
+    int extraBytes = CodedOutputStream.computeUInt32SizeNoTag(length) - 1;
+    if (extraBytes > 0) {
+      ensureCapacity(extraBytes);
+      System.arraycopy(array, startOffset, array, startOffset + extraBytes, length);
+      size += extraBytes;
+    }
+    putVarint(startOffset - 1, length);
+  }
+
+  /** Returns the offset after {@code value}. */
+  private int putVarint(int startOffset, long value) {
+    int offset = startOffset;
+    long remaining = value;
+    for (; (remaining & ~0x7FL) != 0; remaining >>>= 7) {
+      array[offset++] = (byte) (remaining | 0x80);
+    }
+    array[offset] = (byte) remaining;
+    return offset + 1;
+  }
+
+  private void ensureCapacity(int addedBytes) {
+    if (addedBytes > array.length - size) {
+      array = Arrays.copyOf(array, Math.max(2 * array.length, size + addedBytes));
+    }
+  }
+}
