@@ -407,7 +407,7 @@ public final class Replica {
     Message.Heartbeat heartbeat = reporter.createHeartbeat();
     context.multicastMessage(context.getPeerSet(), heartbeat);
     local.peers().getRequestRates().recordLoad(context.getSelf(), heartbeat.load());
-    leases.recordHeartbeat(leaderRole.getRenewedGrants());
+    leases.recordHeartbeat(leaderRole.renewGrants());
   }
 
   private void advanceElections() {
@@ -466,7 +466,7 @@ public final class Replica {
             terms.getTerm(),
             leases.getWithholdingNanos(),
             terms.getLeaseNanos(),
-            leaderRole.getRenewedGrants()));
+            leaderRole.renewGrants()));
   }
 
   private void dispatchMessage(int sender, long senderBootId, Message message) {

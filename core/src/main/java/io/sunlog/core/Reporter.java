@@ -84,7 +84,7 @@ record Reporter(
         getRole(),
         recovery.getStanding(),
         local.terms().getTerm(),
-        local.terms().isLeaderSilentFor(Timeouts.VOTE_WITHHOLDING)
+        local.terms().isLeaderSilentFor(Timeouts.MAX_LEASE)
                 && !local.terms().hasRecentLeaderMessage()
             ? Membership.NO_REPLICA
             : local.terms().getLeader(),

@@ -208,7 +208,7 @@ public final class Candidate {
     }
     int rank = countBetterCandidates(unanimous);
     long rankDelayNanos = rank == 0 ? 0 : LOWER_RANK_DELAY + rank * RANK_DELAY;
-    long delayNanos = Timeouts.VOTE_WITHHOLDING + jitterNanos + rankDelayNanos;
+    long delayNanos = Timeouts.MAX_LEASE + jitterNanos + rankDelayNanos;
     if (!terms.isLeaderSilentFor(rank == 0 ? delayNanos - PRE_VOTE_LEAD : delayNanos)
         || voter.isAwaitingElection(delayNanos)
         || !(unanimous || hasBeenElectableFor(rankDelayNanos))) {

@@ -100,7 +100,7 @@ public final class LeaderSuspicion {
     if (leader != Membership.NO_REPLICA
         && leader != context.getSelf()
         && messageTerm == terms.getTerm()
-        && terms.getLeaderSilenceNanos() < Timeouts.VOTE_WITHHOLDING
+        && terms.getLeaderSilenceNanos() < Timeouts.MAX_LEASE
         && isAbleToVote()
         && (hasProcessEnded(leader) || isSilenceTooLong(target != Membership.NO_REPLICA))) {
       terms.setSuspect(leader);

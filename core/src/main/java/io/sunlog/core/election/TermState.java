@@ -18,7 +18,7 @@ public final class TermState {
   private final ReplicaContext.MinimumWait withholdingAfterLeaderMessage;
   private final ReplicaContext.Stopwatch sinceFastTerm;
   private final ReplicaContext.Stopwatch sinceTermStart;
-  private long leaseNanos = Timeouts.VOTE_WITHHOLDING;
+  private long leaseNanos = Timeouts.MAX_LEASE;
   private long leaderMessageCount;
   private long lastFastTerm = -1;
   private int leader = Membership.NO_REPLICA;
@@ -35,7 +35,7 @@ public final class TermState {
     sinceLeaderMessage = context.createStopwatch();
     sinceFastTerm = context.createStopwatch();
     sinceTermStart = context.createStopwatch();
-    withholdingAfterStart = context.startMinimumWait(Timeouts.VOTE_WITHHOLDING);
+    withholdingAfterStart = context.startMinimumWait(Timeouts.MAX_LEASE);
     withholdingAfterLeaderMessage = context.startMinimumWait(0);
   }
 
@@ -168,7 +168,7 @@ public final class TermState {
    * wait for the leases to expire, and its round trip adds nothing to an outage.
    */
   public boolean allowsPreVote() {
-    return sinceLeaderMessage.hasElapsed(PRE_VOTE_TIMEOUT) && hasRunFor(Timeouts.VOTE_WITHHOLDING);
+    return sinceLeaderMessage.hasElapsed(PRE_VOTE_TIMEOUT) && hasRunFor(Timeouts.MAX_LEASE);
   }
 
   private boolean hasRunFor(long timeoutNanos) {

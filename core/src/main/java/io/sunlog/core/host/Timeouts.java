@@ -16,7 +16,7 @@ public final class Timeouts {
    * The longest duration of a promise or renewal, on which the replicas must agree. A replica that
    * does not know which are outstanding, after its start or a takeover, waits this long.
    */
-  public static final long VOTE_WITHHOLDING = 1000 * MILLISECOND;
+  public static final long MAX_LEASE = 1000 * MILLISECOND;
 
   /** The shortest duration of a promise or renewal. */
   public static final long MIN_LEASE = CONTACT;

@@ -102,10 +102,10 @@ public final class LeaderRole {
     return active == null ? null : active.getGrantor();
   }
 
-  /** Returns the ascending indexes of the grants that this replica renews as the leader. */
-  public long[] getRenewedGrants() {
+  /** Renews the grants if this replica leads, and returns their ascending indexes. */
+  public long[] renewGrants() {
     Grantor grantor = getGrantor();
-    return grantor == null ? NO_GRANTS : grantor.getRenewedGrants();
+    return grantor == null ? NO_GRANTS : grantor.renewGrants();
   }
 
   public boolean isHandoffInProgress() {

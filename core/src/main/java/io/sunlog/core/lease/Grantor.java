@@ -68,13 +68,13 @@ public final class Grantor {
     this.replicator = replicator;
     this.ownHolder = ownHolder;
     sinceScan = context.createStopwatch();
-    renewalWait = context.startMinimumWait(Timeouts.VOTE_WITHHOLDING);
+    renewalWait = context.startMinimumWait(Timeouts.MAX_LEASE);
     sinceInSync = new ReplicaContext.Stopwatch[context.getReplicaCount()];
     Arrays.setAll(sinceInSync, _ -> context.startStopwatch());
   }
 
   /** Renews the grants for the present lease duration, and returns their ascending indexes. */
-  public long[] getRenewedGrants() {
+  public long[] renewGrants() {
     renewalWait.extendTo(local.terms().getLeaseNanos());
     return getGrants().stream()
         .filter(grant -> !isRevoking(grant))

@@ -20,6 +20,6 @@ public final class LeaseDuration {
     return Math.clamp(
         usedNanos * 100 / ReplicaTime.MIN_RATE_PERCENT + HEARTBEAT_PERIOD,
         Timeouts.MIN_LEASE,
-        Timeouts.VOTE_WITHHOLDING);
+        Timeouts.MAX_LEASE);
   }
 }

@@ -170,7 +170,7 @@ final class MessageDecoder {
   }
 
   private long readLeaseDuration(String field) {
-    return checkRange(field, reader.readVarLong(field), 0, Timeouts.VOTE_WITHHOLDING);
+    return checkRange(field, reader.readVarLong(field), 0, Timeouts.MAX_LEASE);
   }
 
   private ElectionState readElectionState() {

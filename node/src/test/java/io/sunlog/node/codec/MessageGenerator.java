@@ -78,8 +78,8 @@ final class MessageGenerator {
                 random.nextBoolean(),
                 nextPosition()),
             nextCount(),
-            random.nextLong(Timeouts.VOTE_WITHHOLDING),
-            random.nextLong(Timeouts.VOTE_WITHHOLDING),
+            random.nextLong(Timeouts.MAX_LEASE),
+            random.nextLong(Timeouts.MAX_LEASE),
             nextIndexes()),
         new Message.VoteRequest(
             nextCount(),

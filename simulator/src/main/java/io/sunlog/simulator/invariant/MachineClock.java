@@ -78,7 +78,7 @@ public final class MachineClock {
       moveAnchor();
       this.state = state;
       if (state == State.FROZEN) {
-        reliableFromNanos = anchorNanos + Timeouts.VOTE_WITHHOLDING;
+        reliableFromNanos = anchorNanos + Timeouts.MAX_LEASE;
       }
     }
   }

@@ -112,7 +112,7 @@ public final class RollbackAudit {
           : null;
     }
     return participation.kind() == Kind.SUPPORT_OF_TERM
-            && participation.timeNanos() >= read.submissionNanos() - Timeouts.VOTE_WITHHOLDING
+            && participation.timeNanos() >= read.submissionNanos() - Timeouts.MAX_LEASE
         ? findFirst(
             listTermStarts(read.applied(), read.answerIndex()).stream()
                 .filter(entry -> entry.position.term() > participation.subject())
