@@ -18,7 +18,7 @@ phases:
     reads: {seat: 0.6, range: 0.35, summary: 0.05}
     writes: {hold: 0.5, purchase: 0.35, release: 0.13, refund: 0.02}
 faults:
-  - {at_s: 10, action: throttle, targets: [leader], stall_ms: 20, run_ms: 10, duration_s: 15}
+  - {at_s: 10, action: throttle, targets: [leader], stall_ms: 20, run_ms: 5, duration_s: 15}
   - {at_s: 37, action: throttle, targets: [leader], stall_ms: 150, run_ms: 850, duration_s: 15}
   - {at_s: 64, action: delay, targets: [leader], extra_ms: 1000, duration_s: 18}
   - {at_s: 65, action: delay, targets: [leader], extra_ms: 1000, duration_s: 17}

@@ -28,6 +28,10 @@ public final class PeerTable {
     int roundTripMicros = Integer.MAX_VALUE;
     long bootId;
     long leaderContactNanos;
+
+    /** The end of its last restart or long silence. Earlier heartbeats measure only that outage. */
+    long outageEndNanos;
+
     Message.@Nullable Heartbeat heartbeat;
 
     Peer(ReplicaContext.Stopwatch sinceReply) {
@@ -74,6 +78,9 @@ public final class PeerTable {
     if (peer.heartbeat == null
         || peer.bootId != bootId
         || heartbeat.sentNanos() - peer.heartbeat.sentNanos() >= 0) {
+      if (peer.bootId != bootId) {
+        peer.outageEndNanos = context.getNowNanos();
+      }
       peer.bootId = bootId;
       peer.heartbeat = heartbeat;
       requestRates.recordLoad(sender, heartbeat.load());
@@ -84,13 +91,18 @@ public final class PeerTable {
   public void recordReply(int sender, Message.HeartbeatReply reply) {
     long sentNanos = reply.sentNanos();
     Peer peer = peers[sender];
+    if (peer.sinceReply.hasElapsed(ResponseWindow.DURATION)) {
+      peer.outageEndNanos = context.getNowNanos();
+    }
     peer.sinceReply.restart();
     logTimes.recordReply(sender, reply.sentNanos(), reply.logTimeMillis());
     heaps.recordHeap(sender, reply.heapBytes());
     peer.leaderContactNanos = sentNanos + reply.withholdingNanos() - reply.leaseNanos();
     peer.samplesMicros[peer.nextSample] =
         Math.clamp((context.getNowNanos() - sentNanos) / 1000, 0, Integer.MAX_VALUE);
-    peer.responses.recordResponse(peer.samplesMicros[peer.nextSample], context.getNowNanos());
+    if (sentNanos - peer.outageEndNanos >= 0) {
+      peer.responses.recordResponse(peer.samplesMicros[peer.nextSample], context.getNowNanos());
+    }
     peer.nextSample = (peer.nextSample + 1) % ROUND_TRIP_SAMPLE_COUNT;
     peer.roundTripMicros = Integer.MAX_VALUE;
     for (int sample : peer.samplesMicros) {

@@ -141,7 +141,7 @@ final class ResponseComparison {
     return Math.max(0, row[replica] - shortestMicros - shortestMicros / ROUTE_TOLERANCE_DIVISOR);
   }
 
-  /** Returns the set of replicas that answer an election quorum far later than the best one. */
+  /** Returns the set of replicas that answer all but f peers far later than the best one does. */
   private int findQuorumOutliers(boolean includesJitter) {
     long[] timesMicros = new long[regionSets.length];
     long bestMicros = Integer.MAX_VALUE;
@@ -167,8 +167,9 @@ final class ResponseComparison {
             observer ->
                 roundTripMicros[observer][replica]
                     + (includesJitter ? 1000L * jitterMillis[observer][replica] : 0));
-    int peerCount = membership.getElectionQuorum() - 1;
-    return peerCount == 0 || times.length < peerCount ? UNKNOWN : times[peerCount - 1];
+    // Up to f observers may be slow themselves.
+    int index = times.length - 1 - membership.getToleratedFailures();
+    return times.length < membership.getElectionQuorum() - 1 || index < 0 ? UNKNOWN : times[index];
   }
 
   private int findObservers(int replica) {

@@ -200,6 +200,32 @@ class SlowLeaderTest extends GrantScenario {
   }
 
   @Test
+  void replicaIsNotSlowBecauseOfAnOutage() {
+    startCluster();
+
+    getReplica(TOKYO_2).pauseProcess();
+    cluster.runFor(ofSeconds(4));
+    getReplica(TOKYO_2).resumeProcess();
+    cluster.runFor(ofSeconds(1));
+    throttleReplica(TOKYO_2, 150, 60_000);
+    cluster.runFor(ofSeconds(5));
+
+    assertThat(getEvents(SLOWNESS_DETECTED)).isEmpty();
+  }
+
+  @Test
+  void slowObserverDoesNotMakePartlyConnectedLeaderSlow() {
+    startCluster();
+
+    network.dropMessages(isFrom(TOKYO_1).and(isTo(FRANKFURT_1, FRANKFURT_2)));
+    increaseDelay(1000, LONDON_2);
+    cluster.runFor(ofSeconds(8));
+
+    assertThat(getReporters(SLOWNESS_DETECTED)).containsExactly(LONDON_2);
+    assertThat(listNewLeaders()).isEmpty();
+  }
+
+  @Test
   void isolatedStallsCauseNoMove() {
     startCluster();
 
