@@ -69,7 +69,7 @@ public final class LeaderRole {
     this.holder = holder;
     handoff = new Handoff(context, local);
     local.log().addListener(handoff);
-    proposals = new ProposalRouter(context, local, applier, holder);
+    proposals = new ProposalRouter(context, local, holder);
     sinceHandoff = context.createStopwatch();
     sinceDiskWorked = context.startStopwatch();
   }

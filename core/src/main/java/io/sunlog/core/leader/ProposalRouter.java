@@ -2,7 +2,6 @@ package io.sunlog.core.leader;
 
 import static io.sunlog.core.support.Invariants.checkInvariant;
 
-import io.sunlog.core.apply.Applier;
 import io.sunlog.core.host.LocalState;
 import io.sunlog.core.host.ReplicaContext;
 import io.sunlog.core.host.Timeouts;
@@ -27,7 +26,6 @@ final class ProposalRouter {
 
   private final ReplicaContext context;
   private final LocalState local;
-  private final Applier applier;
   private final LeaseHolder holder;
   private final ProposalQueue incoming;
 
@@ -39,10 +37,9 @@ final class ProposalRouter {
   private final ReplicaContext.Stopwatch sinceRetry;
   private long observedChangeCount;
 
-  ProposalRouter(ReplicaContext context, LocalState local, Applier applier, LeaseHolder holder) {
+  ProposalRouter(ReplicaContext context, LocalState local, LeaseHolder holder) {
     this.context = context;
     this.local = local;
-    this.applier = applier;
     this.holder = holder;
     incoming = new ProposalQueue(context);
     deferred = new ProposalQueue(context);

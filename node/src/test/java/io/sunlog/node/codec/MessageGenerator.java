@@ -250,7 +250,7 @@ final class MessageGenerator {
   }
 
   private Message nextLogChunk() {
-    Message.Append append = (Message.Append) nextAppend();
+    Message.Append append = nextAppend();
     return new Message.LogChunk(append.term(), nextCount(), append.entries(), nextCount());
   }
 
