@@ -60,8 +60,6 @@
         <exclude>bin/*</exclude>
         <exclude>lib/jexec</exclude>
         <exclude>lib/jspawnhelper</exclude>
-        <!-- Class data for compact object headers, which no command enables. -->
-        <exclude>lib/server/*_coh.jsa</exclude>
       </excludes>
       <fileMode>0644</fileMode>
       <directoryMode>0755</directoryMode>

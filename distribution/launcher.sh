@@ -4,6 +4,21 @@
 
 option_files=${BASH_SOURCE[0]%/*}/jvm
 
+# Writes the classes of a replica's start into the archive $3, which halves the time of later starts.
+# Usage: create_class_archive JAVA_HOME CLASS_PATH ARCHIVE
+create_class_archive() {
+  local archive=$3 work_directory=$3.tmp
+  local java=(nice "$1/bin/java" "@$option_files/common.options" "@$option_files/replica.options"
+    -XX:TieredStopAtLevel=1 -Xms32m -Xmx512m -cp "$2")
+  # The directory is also the lock. One of this age belongs to a process that was killed.
+  find "$work_directory" -maxdepth 0 -mmin +10 -exec rm -rf {} + || true
+  mkdir "$work_directory" || return
+  "${java[@]}" "-XX:DumpLoadedClassList=$work_directory/classes" io.sunlog.cli.StartTraining "$work_directory" &&
+    "${java[@]}" -Xshare:dump "-XX:SharedClassListFile=$work_directory/classes" "-XX:SharedArchiveFile=$work_directory/archive" &&
+    sync "$work_directory/archive" && rm -f "${archive%/*}"/replica-*.jsa && mv "$work_directory/archive" "$archive"
+  rm -rf "$work_directory"
+}
+
 # Usage: launch_sunlog JAVA_HOME JAR_DIRECTORY MAIN_CLASS [ARGUMENT]...
 launch_sunlog() {
   local java_home=$1 jars=$2 main_class=$3 java_options=("@$option_files/common.options")
@@ -25,6 +40,19 @@ launch_sunlog() {
   replica_options=replica.options
   if [[ $main_class == io.sunlog.baselines.* ]]; then
     replica_options=baseline.options
+  fi
+  # An archive fits only the same runtime and jars, in the same order. systemd sets CACHE_DIRECTORY.
+  jar_files=("$jars"/*.jar)
+  class_path=$(IFS=: && echo "${jar_files[*]}")
+  if [[ $main_class == io.sunlog.cli.SunlogCommand && ${1:-} =~ ^(serve|cluster|bench)$ ]]; then
+    class_archive=${CACHE_DIRECTORY:-$jars}/replica-$(
+      date -ur "$java_home/lib/modules" +%s | cat - <(wc -c "${jar_files[@]}") | cksum | cut -d ' ' -f 1).jsa
+    java_options+=("-Dsunlog.classArchive=$class_archive")
+    if [[ ! -f $class_archive ]]; then
+      (create_class_archive "$java_home" "$class_path" "$class_archive" < /dev/null &> /dev/null &)
+    elif [[ $1 == serve ]]; then
+      java_options+=("-XX:SharedArchiveFile=$class_archive")
+    fi
   fi
   case ${1:-} in
     # ZGC gets no huge page option: its heap is shared memory, where they are usually disabled.
@@ -57,5 +85,5 @@ launch_sunlog() {
   fi
 
   exec "$java_home/bin/java" "${java_options[@]}" ${extra_options[@]+"${extra_options[@]}"} \
-    -cp "$jars/*" "$main_class" "$@"
+    -cp "$class_path" "$main_class" "$@"
 }

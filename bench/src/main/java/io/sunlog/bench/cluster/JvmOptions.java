@@ -6,6 +6,7 @@ import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -67,6 +68,11 @@ record JvmOptions(int coreCount, long memoryMib, boolean hugePages) {
     options.add("-XX:SoftMaxHeapSize=" + HEAP_MIB * 7 / 8 + "m");
     options.addAll(
         preTouch ? List.of("-Xms" + HEAP_MIB + "m", "-XX:+AlwaysPreTouch") : List.of("-Xms32m"));
+    // The launcher creates this archive in the background, at the first use of a build.
+    String classArchive = System.getProperty("sunlog.classArchive");
+    if (classArchive != null && Files.exists(Path.of(classArchive))) {
+      options.add("-XX:SharedArchiveFile=" + classArchive);
+    }
     if (hugePages) {
       // The compiled code gets them, even where the JVM warns that the heap does not.
       options.addAll(List.of("-XX:+UseTransparentHugePages", "-Xlog:pagesize=error"));

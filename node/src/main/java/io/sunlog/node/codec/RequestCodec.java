@@ -1,6 +1,5 @@
 package io.sunlog.node.codec;
 
-
 import io.sunlog.core.log.ClientId;
 import io.sunlog.core.log.Ticket;
 import io.sunlog.core.request.Request;
