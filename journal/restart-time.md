@@ -29,7 +29,7 @@ Times are from the exec to the listeners, in three alternating runs on busy core
 | Load only the named subcommand; initialize Protocol Buffers and Jackson during the recovery; index the events in parallel | 3.3 to 4.2; 2.7 to 3.0 | 6.9 to 8.2; 5.4 to 7.0 | Done. Measured together; the empty state shows the first two |
 | `-Xms32m`, and the heap's pages allocated in the background | 4.6 to 5.2; 4.1 to 4.7 | 11.5 to 13.8; 7.5, 8.7 and 15.2 | Done. The cores were overloaded |
 | Below 4 cores, allocate those pages after the start | From `main`, on nine 2-core machines: 5.1 to 6.8; 3.8 to 5.3 | | Done. The runs differed in `ActiveProcessorCount`, 4 against 3 |
-| A CDS archive from a class list | 1.8 to 2.5; 1.2 to 1.3 | | Not built. It is the next gain, but each build needs a training run and 6 s more, and an archive is tied to the order and times of its jars |
+| A CDS archive from a class list | 1.8 to 2.5; 1.2 to 1.3 | | Built later, [below](#a-class-archive). Each build needs a training run and 6 s more, and an archive is tied to the order and times of its jars |
 | An AOT cache | 1.8 to 2.5; 1.1 to 1.7 | | The same |
 | `io.netty.jfr.enabled=false` | 1.8 to 2.5; 1.9 to 2.1 | | No gain |
 
@@ -41,3 +41,22 @@ Collapsing it into huge pages then used as much fresh memory again. The thread n
 It also follows the soft limit; before, a heap that had grown with its state had small pages beyond the first 1.5 GiB.
 
 Left: with TLS, Netty loads Bouncy Castle because `init` needs it on the class path. Verifying that signed jar and its provider take 0.6 of 4.7 s on 2 cores.
+
+## A class archive
+The target is 1.5 s from a process's start to voting. On busy cores, a lone empty replica listened after 1.6 to 2.3 s, after 0.70 and
+0.93 s with a CDS archive, and after 0.80 and 0.92 s with an AOT cache.
+
+| Option | Verdict |
+|---|---|
+| An AOT cache | No faster than CDS here |
+| An archive made by the build | Rejected. It is tied to the jars' times, which a copy of the tarball's directory changes |
+| `AutoCreateSharedArchive` | Not tried. It writes at an orderly exit, and the restarts that matter follow a kill |
+| The launcher runs `StartTraining` and dumps an archive in the background, at a version's first use | Chosen |
+
+Seconds from the exec to the vouching of seoul-1, in an idle cluster of nine on `paired.yaml`, alternating, at a load average of 40 on 32 cores:
+
+| Without the archive | With it |
+|---|---|
+| 1.67, 1.55, 2.18 | 1.06, 0.95, 1.07 |
+
+The training uses no TLS, so a secured replica still loads those classes from the jars.
