@@ -22,6 +22,10 @@ final class ByteReader {
     return this;
   }
 
+  int getPosition() {
+    return position;
+  }
+
   /** Moves past the header of {@code message} and returns its type. */
   int startMessage(byte[] message) {
     int version = moveTo(message, 0).readInt();
@@ -40,6 +44,13 @@ final class ByteReader {
   }
 
   long readNumber() {
+    if (position < bytes.length && bytes[position] >= 0) {
+      return bytes[position++];
+    }
+    return readLongNumber();
+  }
+
+  private long readLongNumber() {
     long value = 0;
     for (int shift = 0; shift < Long.SIZE && position < bytes.length; shift += 7) {
       byte next = bytes[position++];

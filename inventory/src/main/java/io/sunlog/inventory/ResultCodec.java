@@ -15,6 +15,7 @@ import io.sunlog.inventory.Result.Sold;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The binary form of a {@link Result}: version, type, then the fields in declaration order. */
 public final class ResultCodec {
@@ -95,7 +96,7 @@ public final class ResultCodec {
           case EXPIRED -> new Expired(reader.readIds());
           case SEAT -> new Seat(reader.readNumber(), reader.readNumber());
           case SEAT_RANGE -> new SeatRange(reader.readInt(), reader.readBytes());
-          case EVENT_SUMMARY -> readSummary(reader);
+          case EVENT_SUMMARY -> new SummaryReader(bytes, reader).readSummary();
           case EVENT_PAGE ->
               new EventPage(
                   reader.readList(
@@ -114,6 +115,12 @@ public final class ResultCodec {
         });
   }
 
+  /** Returns a reader of the result {@code bytes}, or null if it is not an {@link EventSummary}. */
+  public static @Nullable SummaryReader openSummary(byte[] bytes) {
+    ByteReader reader = new ByteReader();
+    return reader.startMessage(bytes) == EVENT_SUMMARY ? new SummaryReader(bytes, reader) : null;
+  }
+
   /** The counts follow the layout, so that an event encodes its layout only once. */
   private static ByteWriter writeSummary(EventSummary summary) {
     ByteWriter writer =
@@ -122,14 +129,6 @@ public final class ResultCodec {
             .writeBoolean(summary.onSale())
             .writeNumber(summary.maxSeatsPerBuyer());
     return SectionSummaries.convertList(summary.sections()).writeTo(writer);
-  }
-
-  private static EventSummary readSummary(ByteReader reader) {
-    return new EventSummary(
-        reader.readText(),
-        reader.readBoolean(),
-        reader.readInt(),
-        SectionSummaries.readFrom(reader));
   }
 
   private static ByteWriter writeEventPage(EventPage page) {

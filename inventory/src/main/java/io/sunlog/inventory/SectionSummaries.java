@@ -2,7 +2,6 @@ package io.sunlog.inventory;
 
 import io.sunlog.inventory.Result.SectionSummary;
 import java.util.AbstractList;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -35,15 +34,6 @@ final class SectionSummaries extends AbstractList<SectionSummary> {
             .flatMapToInt(item -> IntStream.of(item.heldCount(), item.soldCount()))
             .toArray();
     return new SectionSummaries(sections, encodeSections(sections), counts);
-  }
-
-  static List<SectionSummary> readFrom(ByteReader reader) {
-    List<Section> sections = reader.readList(() -> Section.readFrom(reader));
-    List<SectionSummary> summaries = new ArrayList<>(sections.size());
-    for (Section section : sections) {
-      summaries.add(new SectionSummary(section, reader.readInt(), reader.readInt()));
-    }
-    return summaries;
   }
 
   ByteWriter writeTo(ByteWriter writer) {

@@ -56,7 +56,7 @@ final class WriteListTable {
   /** Returns the offset of the pair with {@code key}, or of the unused pair that would get it. */
   private int findOffset(long key) {
     int mask = pairs.length - 2;
-    int offset = (int) (key * HASH_MULTIPLIER >>> Long.numberOfLeadingZeros(mask)) & mask;
+    int offset = (int) ((key * HASH_MULTIPLIER) >>> Long.numberOfLeadingZeros(mask)) & mask;
     while (pairs[offset + 1] != WriteLists.EMPTY && pairs[offset] != key) {
       offset = (offset + 2) & mask;
     }

@@ -12,6 +12,7 @@ import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.node.FeedPage;
 import io.sunlog.node.SunlogNode;
 import io.sunlog.server.service.FeedService;
+import io.sunlog.server.translation.EncodedFields;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.List;
@@ -152,7 +153,7 @@ class FeedStreamIndexTest {
           new FeedService.Subscriber() {
             @Override
             public boolean sendResponse(Response response) {
-              responses.add(response);
+              responses.add(EncodedFields.decodeFields(response));
               return !streamEnd.isDone() && !condition.test(responses);
             }
 

@@ -36,6 +36,11 @@ final class UnsentResponses implements ResponseSink {
   }
 
   @Override
+  public void addWriteResult(long requestId, Outcome.Written written) {
+    addEncoded(requestId, written, AnswerEncoder::encodeWriteResult);
+  }
+
+  @Override
   public long getUnsentBytes() {
     return unsentBytes;
   }

@@ -24,6 +24,7 @@ import io.sunlog.inventory.Limits;
 import io.sunlog.server.network.ConnectionLimiter;
 import io.sunlog.server.security.Caller;
 import io.sunlog.server.service.CoalescedTask;
+import io.sunlog.server.service.FeedService;
 import io.sunlog.server.service.RequestHandler;
 import io.sunlog.server.service.RequestService;
 import io.sunlog.server.service.ResponseSink;
@@ -35,6 +36,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +55,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> imple
   private static final byte[] EMPTY_BODY = {};
 
   private final RequestHandler handler;
+  private final FeedService feed;
   private final Map<String, HttpResource> resources;
   private final HttpAccessControl accessControl;
   private final Channel channel;
@@ -86,8 +89,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> imple
     @Nullable Response response;
     int responseBytes;
 
-    /** Takes the place of {@code response} for an {@link HttpResource}. */
-    HttpResource.@Nullable Content content;
+    /** Replaces {@code response} for an {@link HttpResource} or a page of the change feed. */
+    @Nullable FullHttpResponse encodedResponse;
 
     Exchange(HttpRequest head) {
       this.head = head;
@@ -104,7 +107,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> imple
       if (response != null) {
         return HttpResponses.createResponse(response, getMethod().equals(HttpMethod.GET));
       }
-      return content == null ? null : content.createResponse();
+      return encodedResponse;
     }
   }
 
@@ -126,16 +129,23 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> imple
     this.channel = channel;
     advanceTask = new CoalescedTask(channel.eventLoop(), this::advanceExchanges);
     handler = service.createHandler(this);
+    feed = service.getFeedService();
   }
 
   @Override
   public void addResponse(long requestId, Response response) {
     Exchange exchange = exchanges.get((int) (requestId - answeredCount));
-    exchange.response = response;
     // A connection without pipelining needs no bound, and the size is expensive to compute.
     exchange.responseBytes = exchanges.size() > 1 ? response.getSerializedSize() : 0;
     unsentBytes += exchange.responseBytes;
-    advanceTask.scheduleTask();
+    if (response.hasLogPage()) {
+      // A page's JSON would stall this event loop's other connections for up to 70 ms.
+      awaitResponse(
+          exchange, feed.convertPage(response, page -> HttpResponses.createResponse(page, true)));
+    } else {
+      exchange.response = response;
+      advanceTask.scheduleTask();
+    }
   }
 
   @Override
@@ -329,18 +339,21 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> imple
   }
 
   private void startResource(Exchange exchange, HttpResource resource, QueryStringDecoder url) {
-    resource
-        .handler()
-        .getContent(url)
-        .whenCompleteAsync(
-            (content, failure) -> {
-              if (failure != null) {
-                channel.pipeline().fireExceptionCaught(failure);
-                return;
-              }
-              exchange.content = content;
-              advanceExchanges();
-            },
-            channel.eventLoop());
+    awaitResponse(
+        exchange,
+        resource.handler().getContent(url).thenApply(HttpResource.Content::createResponse));
+  }
+
+  private void awaitResponse(Exchange exchange, CompletableFuture<FullHttpResponse> response) {
+    response.whenCompleteAsync(
+        (encoded, failure) -> {
+          if (failure != null) {
+            channel.pipeline().fireExceptionCaught(failure);
+            return;
+          }
+          exchange.encodedResponse = encoded;
+          advanceExchanges();
+        },
+        channel.eventLoop());
   }
 }

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
+import io.sunlog.api.v1.LogEntry;
 import io.sunlog.api.v1.Outcome;
 import io.sunlog.api.v1.Policy;
 import io.sunlog.api.v1.ReplicaStatus;
@@ -52,6 +53,7 @@ public final class JsonResponseWriter {
       case Response response -> writeResponseFields(json, response);
       case Request request -> writeRequestFields(json, request);
       case SectionSummary section -> writeSectionFields(json, section);
+      case LogEntry entry -> writeEntryFields(json, entry);
       default -> writeFields(json, message);
     }
     json.writeEndObject();
@@ -99,6 +101,19 @@ public final class JsonResponseWriter {
     Message write = (Message) request.getField(operation);
     for (FieldDescriptor field : write.getAllFields().keySet()) {
       writeField(json, write, field);
+    }
+  }
+
+  /** Avoids testing each kind of entry by reflection. */
+  private static void writeEntryFields(JsonGenerator json, LogEntry entry) throws IOException {
+    json.writeNumberField("index", entry.getIndex());
+    json.writeNumberField("term", entry.getTerm());
+    json.writeNumberField("log_time_ms", entry.getLogTimeMs());
+    FieldDescriptor kind =
+        LogEntry.getDescriptor().findFieldByNumber(entry.getKindCase().getNumber());
+    if (kind != null) {
+      json.writeStringField("kind", kind.getName());
+      writeField(json, entry, kind);
     }
   }
 

@@ -1,6 +1,5 @@
 package io.sunlog.server.service;
 
-import io.sunlog.api.v1.LogEntry;
 import io.sunlog.api.v1.LogPage;
 import io.sunlog.api.v1.Outcome;
 import io.sunlog.api.v1.ReadLogRequest;
@@ -18,6 +17,7 @@ import io.sunlog.server.translation.Responses;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -31,12 +31,12 @@ final class FeedReader implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(FeedReader.class);
   private static final int MAX_SCANNED_RECORDS = 100_000;
   private static final int READ_BYTES = 1 << 20;
-  private static final int TARGET_PAGE_BYTES = 2 << 20;
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(5);
 
   private final SunlogNode node;
   private final RequestTranslator requests;
   private final FeedTranslator entries;
+  private final Semaphore encodingPermits;
 
   /** Signals that the feed has grown or a barrier has completed. */
   private final Signal progress = new Signal();
@@ -44,7 +44,9 @@ final class FeedReader implements AutoCloseable {
   private final LongConsumer feedListener;
   private volatile boolean closed;
 
-  FeedReader(SunlogNode node, NodeConfiguration configuration) {
+  /** A thread holds one of {@code encodingPermits} while it converts entries. */
+  FeedReader(SunlogNode node, NodeConfiguration configuration, Semaphore encodingPermits) {
+    this.encodingPermits = encodingPermits;
     this.node = node;
     requests = new RequestTranslator(configuration.clusterId());
     entries = new FeedTranslator(configuration.clusterId(), configuration.membership());
@@ -137,14 +139,13 @@ final class FeedReader implements AutoCloseable {
       throws IOException {
     boolean filtered = !request.getEvent().isEmpty();
     long from = Math.max(1, request.getFrom());
-    LogPage.Builder page = LogPage.newBuilder().setNextIndex(from);
-    int byteCount = 0;
+    PageBuilder page = new PageBuilder(request, from, entries);
     FeedPage batch;
     do {
       batch =
           node.readFeed(
               page.getNextIndex(),
-              filtered ? MAX_LIMIT : request.getLimit() - page.getEntriesCount(),
+              filtered ? MAX_LIMIT : request.getLimit() - page.getEntryCount(),
               READ_BYTES);
       if (page.getNextIndex() < batch.firstIndex()) {
         if (page.getNextIndex() > from) {
@@ -164,21 +165,17 @@ final class FeedReader implements AutoCloseable {
             .setLogPage(LogPage.newBuilder().setNextIndex(batch.firstIndex()));
       }
       response.setIndex(Math.max(response.getIndex(), batch.lastIndex()));
-      for (AppliedEntry record : batch.records()) {
-        page.setNextIndex(record.entry().getIndex() + 1);
-        if (!filtered || FeedTranslator.isOnEvent(record, request.getEvent())) {
-          LogEntry entry = entries.translateEntry(record);
-          byteCount += entry.getSerializedSize();
-          if (page.addEntries(entry).getEntriesCount() == request.getLimit()
-              || byteCount >= TARGET_PAGE_BYTES) {
-            return response.setLogPage(page);
-          }
-        }
+      encodingPermits.acquireUninterruptibly();
+      try {
+        page.addRecords(batch.records());
+      } finally {
+        encodingPermits.release();
       }
-    } while (!batch.records().isEmpty()
+    } while (!page.isFull()
+        && !batch.records().isEmpty()
         && page.getNextIndex() <= batch.lastIndex()
         && page.getNextIndex() - from < MAX_SCANNED_RECORDS);
-    return response.setLogPage(page);
+    return response.setLogPage(page.buildPage());
   }
 
   private @Nullable AppliedEntry findRecoveryEntry(long index) throws IOException {

@@ -5,13 +5,19 @@ import io.sunlog.api.v1.Response;
 import io.sunlog.inventory.Limits;
 import io.sunlog.node.NodeConfiguration;
 import io.sunlog.node.SunlogNode;
+import io.sunlog.server.translation.EncodedFields;
 import io.sunlog.server.translation.Responses;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * Reads the change feed, on threads of its own because disk reads block. They are never
@@ -22,7 +28,26 @@ public final class FeedService implements AutoCloseable {
   private static final int MAX_STREAMS = 64;
   private static final int DEFAULT_LIMIT = 1000;
 
+  /** The threads that convert pages at once. As many again convert the pages of streams. */
+  private static final int MAX_ENCODING_THREADS =
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 2);
+
+  private final Semaphore pagePermits = new Semaphore(MAX_ENCODING_THREADS, true);
   private final FeedReader reader;
+  private final FeedReader streamReader;
+
+  /** {@link #readPage} bounds its queue. */
+  private final ThreadPoolExecutor conversionThreads =
+      new ThreadPoolExecutor(
+          MAX_ENCODING_THREADS,
+          MAX_ENCODING_THREADS,
+          0,
+          TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(),
+          createThreadFactory("sunlog-feed-json-"),
+          // After close(), the server is closing the connection that waits for the task.
+          new ThreadPoolExecutor.DiscardPolicy());
+
   private final ExecutorService readThreads =
       createThreadPool("sunlog-feed-read-", MAX_CONCURRENT_READS);
   private final ExecutorService streamThreads =
@@ -37,7 +62,22 @@ public final class FeedService implements AutoCloseable {
   }
 
   public FeedService(SunlogNode node, NodeConfiguration configuration) {
-    reader = new FeedReader(node, configuration);
+    reader = new FeedReader(node, configuration, pagePermits);
+    streamReader = new FeedReader(node, configuration, new Semaphore(MAX_ENCODING_THREADS, true));
+  }
+
+  /** Applies {@code converter} to {@code page} with its entries decoded, on a feed thread. */
+  public <T> CompletableFuture<T> convertPage(Response page, Function<Response, T> converter) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          pagePermits.acquireUninterruptibly();
+          try {
+            return converter.apply(EncodedFields.decodeFields(page));
+          } finally {
+            pagePermits.release();
+          }
+        },
+        conversionThreads);
   }
 
   /** Sends pages to {@code subscriber} until it is gone or a response is not OK. */
@@ -45,7 +85,7 @@ public final class FeedService implements AutoCloseable {
     Response.Builder refusal;
     try {
       ReadLogRequest validated = validateRequest(request);
-      streamThreads.execute(() -> new FeedStream(reader, validated).sendPages(subscriber));
+      streamThreads.execute(() -> new FeedStream(streamReader, validated).sendPages(subscriber));
       return;
     } catch (IllegalArgumentException invalid) {
       refusal = Responses.createInvalid(invalid);
@@ -61,21 +101,31 @@ public final class FeedService implements AutoCloseable {
   /** Replies with one page, or throws {@link IllegalArgumentException}. */
   void readPage(ReadLogRequest request, Consumer<Response.Builder> callback) {
     ReadLogRequest validated = validateRequest(request);
+    if (conversionThreads.getQueue().size() >= MAX_CONCURRENT_READS) {
+      refuseRead(callback);
+      return;
+    }
     try {
       readThreads.execute(() -> callback.accept(reader.readPage(validated).toBuilder()));
     } catch (RejectedExecutionException full) {
-      callback.accept(
-          Responses.createUnknown(
-              Responses.OVERLOADED,
-              "the replica already serves " + MAX_CONCURRENT_READS + " feed reads"));
+      refuseRead(callback);
     }
   }
 
   @Override
   public void close() {
     reader.close();
+    streamReader.close();
+    conversionThreads.shutdown();
     readThreads.shutdown();
     streamThreads.shutdown();
+  }
+
+  private static void refuseRead(Consumer<Response.Builder> callback) {
+    callback.accept(
+        Responses.createUnknown(
+            Responses.OVERLOADED,
+            "the replica already serves " + MAX_CONCURRENT_READS + " feed reads"));
   }
 
   private static ReadLogRequest validateRequest(ReadLogRequest request) {
@@ -94,6 +144,10 @@ public final class FeedService implements AutoCloseable {
         10,
         TimeUnit.SECONDS,
         new SynchronousQueue<>(),
-        Thread.ofPlatform().name(namePrefix, 0).daemon().factory());
+        createThreadFactory(namePrefix));
+  }
+
+  private static ThreadFactory createThreadFactory(String namePrefix) {
+    return Thread.ofPlatform().name(namePrefix, 0).daemon().factory();
   }
 }

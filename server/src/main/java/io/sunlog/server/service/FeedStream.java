@@ -3,6 +3,7 @@ package io.sunlog.server.service;
 import io.sunlog.api.v1.Outcome;
 import io.sunlog.api.v1.ReadLogRequest;
 import io.sunlog.api.v1.Response;
+import io.sunlog.server.translation.EncodedFields;
 import io.sunlog.server.translation.Responses;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -50,7 +51,8 @@ final class FeedStream {
       if (reader.hasReachedIndex(nextRequest.getFrom())) {
         Response.Builder header = Responses.createOk().setIndex(committedIndex);
         Response page = advancePosition(reader.scanPage(nextRequest, header).build());
-        if (page.getOutcome() != Outcome.OUTCOME_OK || page.getLogPage().getEntriesCount() > 0) {
+        if (page.getOutcome() != Outcome.OUTCOME_OK
+            || EncodedFields.hasEntries(page.getLogPage())) {
           return page;
         }
       } else {

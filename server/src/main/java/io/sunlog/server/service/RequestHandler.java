@@ -104,6 +104,9 @@ public final class RequestHandler {
     if (outcome instanceof Outcome.Answered answer && !isSinkFull()) {
       counter.recordReply();
       sink.addAnswer(requestId, answer);
+    } else if (outcome instanceof Outcome.Written written) {
+      counter.recordReply();
+      sink.addWriteResult(requestId, written);
     } else {
       sendResponse(requestId, finishRequest(sequence, outcome));
     }

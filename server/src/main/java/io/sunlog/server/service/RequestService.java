@@ -57,6 +57,10 @@ public final class RequestService {
     return backups;
   }
 
+  public FeedService getFeedService() {
+    return feed;
+  }
+
   public boolean isReady() {
     return HealthChecks.checkReadiness(node) == null;
   }

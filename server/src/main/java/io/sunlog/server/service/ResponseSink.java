@@ -18,6 +18,10 @@ public interface ResponseSink {
     addResponse(requestId, AnswerEncoder.translateAnswer(answer).build());
   }
 
+  default void addWriteResult(long requestId, Outcome.Written written) {
+    addResponse(requestId, AnswerEncoder.translateWriteResult(written).build());
+  }
+
   default long getUnsentBytes() {
     return 0;
   }

@@ -23,10 +23,15 @@ public final class ClientIdCodec {
   }
 
   public String formatClientId(ClientId id) {
+    return new String(encodeClientId(id), StandardCharsets.ISO_8859_1);
+  }
+
+  /** Returns the ASCII bytes of {@link #formatClientId}. */
+  byte[] encodeClientId(ClientId id) {
     ByteBuffer buffer = ByteBuffer.allocate(TOTAL_BYTES);
     buffer.put(VERSION).putLong(id.issueIndex()).putLong(id.randomBits());
     buffer.putInt(computeChecksum(buffer));
-    return Base64.getUrlEncoder().encodeToString(buffer.array());
+    return Base64.getUrlEncoder().encode(buffer.array());
   }
 
   /** Throws {@link InvalidRequestException} unless this cluster issued {@code text}. */

@@ -1,5 +1,6 @@
 package io.sunlog.server.translation;
 
+import com.google.protobuf.ByteString;
 import io.sunlog.api.v1.ActivateEntry;
 import io.sunlog.api.v1.ConfigurationEntry;
 import io.sunlog.api.v1.ExpiryEntry;
@@ -28,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts applied log entries to change feed entries. It is thread-safe. */
 public final class FeedTranslator {
+  private static final int INITIAL_EXTRA_BYTES = 104;
+
   private final ClientIdCodec clientIds;
   private final Membership membership;
   private final PolicyTranslator policies;
@@ -57,6 +60,34 @@ public final class FeedTranslator {
 
   public LogEntry translateEntry(AppliedEntry applied) {
     return translateEntry(applied.entry(), applied);
+  }
+
+  /** Returns the encoding of {@link #translateEntry}, which it does not build for a write. */
+  public ByteString encodeEntry(AppliedEntry applied) {
+    io.sunlog.core.log.LogEntry stored = applied.entry();
+    if (applied.disposition() != AppliedEntry.Disposition.EXECUTED
+        || !(stored.decodePayload() instanceof Payload.ClientCommand client)) {
+      return translateEntry(applied).toByteString();
+    }
+    byte[] request =
+        CommandTranslator.formatCommand(CommandCodec.decodeCommand(client.command()))
+            .build()
+            .toByteArray();
+    ProtoOutput output =
+        new ProtoOutput(request.length + applied.result().length + INITIAL_EXTRA_BYTES);
+    output.writeNumber(LogEntry.INDEX_FIELD_NUMBER, stored.getIndex());
+    output.writeNumber(LogEntry.TERM_FIELD_NUMBER, stored.getTerm());
+    output.writeNumber(LogEntry.LOG_TIME_MS_FIELD_NUMBER, stored.getLogTimeMillis());
+    int writeStart = output.startMessage(LogEntry.WRITE_FIELD_NUMBER);
+    output.writeBytes(
+        WriteEntry.CLIENT_ID_FIELD_NUMBER, clientIds.encodeClientId(client.clientId()));
+    output.writeNumber(WriteEntry.SEQUENCE_FIELD_NUMBER, client.sequence());
+    output.writeBytes(WriteEntry.REQUEST_FIELD_NUMBER, request);
+    int resultStart = output.startMessage(WriteEntry.RESULT_FIELD_NUMBER);
+    ResultEncoder.writeResult(output, stored.getIndex(), applied.result(), 0);
+    output.endMessage(resultStart);
+    output.endMessage(writeStart);
+    return output.finishMessage();
   }
 
   /** Translates an entry as the log stores it, which is without a result. */

@@ -1,7 +1,9 @@
 package io.sunlog.server.translation;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
+import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -38,14 +40,43 @@ public final class ProtoOutput {
   }
 
   void writeBytes(int field, byte[] value) {
-    if (value.length > 0) {
-      ensureCapacity(2 * MAX_VARINT_BYTES + value.length);
+    writeBytes(field, value, 0, value.length);
+  }
+
+  void writeBytes(int field, byte[] source, int offset, int length) {
+    if (length > 0) {
+      ensureCapacity(2 * MAX_VARINT_BYTES + length);
       size =
-          putVarint(
-              putVarint(size, field << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED), value.length);
-      System.arraycopy(value, 0, array, size, value.length);
-      size += value.length;
+          putVarint(putVarint(size, (field << 3) | WireFormat.WIRETYPE_LENGTH_DELIMITED), length);
+      System.arraycopy(source, offset, array, size, length);
+      size += length;
     }
+  }
+
+  void writePackedNumbers(int field, int[] values) {
+    int start = startMessage(field);
+    ensureCapacity(values.length * MAX_VARINT_BYTES);
+    for (int value : values) {
+      size = putVarint(size, value);
+    }
+    endMessage(start);
+  }
+
+  /** Writes the text of the ASCII {@code prefix} followed by the positive {@code id}. */
+  void writePrefixedId(int field, char prefix, long id) {
+    int start = startMessage(field);
+    int length = 1;
+    for (long rest = id; rest > 0; rest /= 10) {
+      length++;
+    }
+    ensureCapacity(length);
+    size += length;
+    int offset = size;
+    for (long rest = id; rest > 0; rest /= 10) {
+      array[--offset] = (byte) ('0' + rest % 10);
+    }
+    array[start] = (byte) prefix;
+    endMessage(start);
   }
 
   void writeText(int field, String value) {
@@ -81,6 +112,11 @@ public final class ProtoOutput {
       size += extraBytes;
     }
     putVarint(startOffset - 1, length);
+  }
+
+  /** Returns the message without a copy, so nothing may be written afterwards. */
+  ByteString finishMessage() {
+    return UnsafeByteOperations.unsafeWrap(array, 0, size);
   }
 
   /** Returns the offset after {@code value}. */

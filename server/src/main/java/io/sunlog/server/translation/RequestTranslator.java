@@ -64,8 +64,7 @@ public final class RequestTranslator {
    */
   public Response.Builder translateOutcome(long sequence, Outcome outcome) {
     return switch (outcome) {
-      case Outcome.Written written ->
-          ResultTranslator.formatResult(written.index(), written.result(), 0);
+      case Outcome.Written written -> AnswerEncoder.translateWriteResult(written);
       case Outcome.Answered answered -> AnswerEncoder.translateAnswer(answered);
       case Outcome.ClientIdIssued issued ->
           Responses.createOk()

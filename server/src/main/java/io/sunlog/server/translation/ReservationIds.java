@@ -24,6 +24,11 @@ enum ReservationIds {
     return prefix + id;
   }
 
+  /** Writes {@link #formatId} of the positive {@code id}. */
+  void writeId(ProtoOutput output, int fieldNumber, long id) {
+    output.writePrefixedId(fieldNumber, prefix.charAt(0), id);
+  }
+
   /** Parses an id. Ids are opaque to users, so any other text names one that does not exist. */
   long parseId(String text) {
     if (text.isEmpty()) {

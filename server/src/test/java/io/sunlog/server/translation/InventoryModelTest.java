@@ -7,12 +7,15 @@ import io.sunlog.api.WriteIdentity;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Response;
 import io.sunlog.checker.InventoryModel;
+import io.sunlog.core.request.Outcome.Answered;
+import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.inventory.Command;
 import io.sunlog.inventory.CommandCodec;
 import io.sunlog.inventory.Inventory;
 import io.sunlog.inventory.QueryCodec;
 import io.sunlog.inventory.Result;
 import io.sunlog.inventory.ResultCodec;
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -29,7 +32,7 @@ class InventoryModelTest {
   private long timeMillis;
 
   @Test
-  void randomRequestsGetTheSameResponses() throws TextFormat.ParseException {
+  void randomRequestsGetTheSameResponses() throws IOException {
     Set<String> reasons = new HashSet<>();
     for (int step = 0; step < 100_000; step++) {
       timeMillis += random.nextInt(300);
@@ -54,6 +57,11 @@ class InventoryModelTest {
       assertThat(ResultTranslator.formatResult(0, result, Long.MAX_VALUE).build())
           .as("step %d: %s", step, request)
           .isEqualTo(expected);
+      ProtoOutput output = new ProtoOutput(0);
+      AnswerEncoder.encodeAnswer(
+          new Answered(index, ReadStrategy.LEASE, Long.MAX_VALUE, result), output);
+      assertThat(Response.parser().parseFrom(output.getArray(), 0, output.getSize()))
+          .isEqualTo(expected.toBuilder().setIndex(index).setReadStrategy("lease").build());
       reasons.add(expected.getReason());
     }
     assertThat(reasons)

@@ -1,8 +1,8 @@
 package io.sunlog.simulator.benchmark;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
-import io.sunlog.api.v1.LogPage;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.RequestBatch;
 import io.sunlog.api.v1.Response;
@@ -21,7 +21,10 @@ import io.sunlog.inventory.InventoryFactory;
 import io.sunlog.inventory.Query;
 import io.sunlog.inventory.QueryCodec;
 import io.sunlog.server.http.JsonResponseWriter;
+import io.sunlog.server.translation.AnswerEncoder;
+import io.sunlog.server.translation.EncodedFields;
 import io.sunlog.server.translation.FeedTranslator;
+import io.sunlog.server.translation.ProtoOutput;
 import io.sunlog.server.translation.RequestTranslator;
 import io.sunlog.server.translation.Responses;
 import io.sunlog.statemachine.StateMachine;
@@ -36,6 +39,7 @@ import java.util.zip.CRC32C;
  */
 public final class TranslationBenchmark {
   private static final int READS_PER_WRITE = 4;
+  private static final int RESPONSE_BYTES = 160;
 
   private final StateMachine inventory = new InventoryFactory().createEmpty();
   private final ExecutionState state =
@@ -83,10 +87,7 @@ public final class TranslationBenchmark {
     int writeCount = entry.getIndexCount();
     costs.measureCost("feed", writeCount, () -> translateFeedRecord(record));
     costs.measureCost("feed-protobuf", writeCount, () -> checksum.update(feedPage.toByteArray()));
-    costs.measureCost(
-        "feed-json",
-        writeCount,
-        () -> checksum.update(JsonResponseWriter.encodeResponse(feedPage)));
+    costs.measureCost("feed-json", writeCount, this::writeFeedAsJson);
 
     RequestBatch.Builder batch = RequestBatch.newBuilder();
     List<Outcome> outcomes = new ArrayList<>();
@@ -110,11 +111,16 @@ public final class TranslationBenchmark {
   }
 
   private void translateFeedRecord(FeedRecord record) {
-    LogPage.Builder page = LogPage.newBuilder();
+    List<ByteString> page = new ArrayList<>();
     for (AppliedEntry applied : record.expandCommands()) {
-      page.addEntries(feed.translateEntry(applied));
+      page.add(feed.encodeEntry(applied));
     }
-    feedPage = Responses.createOk().setLogPage(page).build();
+    feedPage = Responses.createOk().setLogPage(EncodedFields.createPage(page)).build();
+  }
+
+  private void writeFeedAsJson() {
+    feedPage = EncodedFields.decodeFields(feedPage);
+    checksum.update(JsonResponseWriter.encodeResponse(feedPage));
   }
 
   private void parseBatch(byte[] encoded) {
@@ -137,15 +143,19 @@ public final class TranslationBenchmark {
   }
 
   private void encodeResponses(List<Outcome> outcomes) {
-    ResponseBatch.Builder batch = ResponseBatch.newBuilder();
+    ProtoOutput output = new ProtoOutput(RESPONSE_BYTES * outcomes.size());
     long requestId = 0;
     for (Outcome outcome : outcomes) {
-      batch.addResponses(
-          requests
-              .translateOutcome(new io.sunlog.core.request.Request.IssueClientId(), outcome)
-              .setRequestId(++requestId));
+      int start = output.startMessage(ResponseBatch.RESPONSES_FIELD_NUMBER);
+      output.writeNumber(Response.REQUEST_ID_FIELD_NUMBER, ++requestId);
+      if (outcome instanceof Outcome.Answered answer) {
+        AnswerEncoder.encodeAnswer(answer, output);
+      } else {
+        AnswerEncoder.encodeWriteResult((Outcome.Written) outcome, output);
+      }
+      output.endMessage(start);
     }
-    checksum.update(batch.build().toByteArray());
+    checksum.update(output.getArray(), 0, output.getSize());
   }
 
   private static Request createWrite(WriteEntry write) {

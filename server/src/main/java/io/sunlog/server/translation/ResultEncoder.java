@@ -1,0 +1,131 @@
+package io.sunlog.server.translation;
+
+
+import io.sunlog.api.v1.EventSummary;
+import io.sunlog.api.v1.HoldResult;
+import io.sunlog.api.v1.OrderResult;
+import io.sunlog.api.v1.Outcome;
+import io.sunlog.api.v1.Response;
+import io.sunlog.api.v1.Seat;
+import io.sunlog.api.v1.SeatRange;
+import io.sunlog.api.v1.SeatState;
+import io.sunlog.api.v1.SectionSummary;
+import io.sunlog.inventory.Result;
+import io.sunlog.inventory.ResultCodec;
+import io.sunlog.inventory.SummaryReader;
+
+/**
+ * Writes the fields of {@link ResultTranslator}'s response. The results of a sale are encoded
+ * without building that message; see journal/apply.md.
+ */
+final class ResultEncoder {
+  private ResultEncoder() {}
+
+  static void writeResult(ProtoOutput output, long index, byte[] encoded, long logTimeMillis) {
+    SummaryReader summary = ResultCodec.openSummary(encoded);
+    if (summary != null) {
+      writeHeader(output, Outcome.OUTCOME_OK_VALUE, index);
+      writeSummary(output, summary, encoded);
+      return;
+    }
+    Result result = ResultCodec.decodeResult(encoded);
+    boolean ok = !(result instanceof Result.Rejected);
+    writeHeader(output, ok ? Outcome.OUTCOME_OK_VALUE : Outcome.OUTCOME_REJECTED_VALUE, index);
+    switch (result) {
+      case Result.Seat seat -> writeSeat(output, seat);
+      case Result.SeatRange range -> writeSeatRange(output, range);
+      case Result.Held held -> writeHold(output, held);
+      case Result.Sold sold -> writeOrder(output, sold);
+      case Result.Rejected rejected ->
+          output.writeText(Response.REASON_FIELD_NUMBER, rejected.rejection().getReason());
+      case Result.Done _ -> {}
+      default ->
+          output.writeFields(
+              ResultTranslator.formatResult(index, result, logTimeMillis)
+                  .clearOutcome()
+                  .clearIndex()
+                  .build());
+    }
+  }
+
+  private static void writeHeader(ProtoOutput output, int outcome, long index) {
+    output.writeNumber(Response.OUTCOME_FIELD_NUMBER, outcome);
+    output.writeNumber(Response.INDEX_FIELD_NUMBER, index);
+  }
+
+  private static void writeSeat(ProtoOutput output, Result.Seat seat) {
+    int start = output.startMessage(Response.SEAT_FIELD_NUMBER);
+    if (seat.holdId() != 0) {
+      output.writeNumber(Seat.STATE_FIELD_NUMBER, SeatState.SEAT_STATE_HELD_VALUE);
+      ReservationIds.HOLD.writeId(output, Seat.HOLD_ID_FIELD_NUMBER, seat.holdId());
+    } else if (seat.orderId() != 0) {
+      output.writeNumber(Seat.STATE_FIELD_NUMBER, SeatState.SEAT_STATE_SOLD_VALUE);
+      ReservationIds.ORDER.writeId(output, Seat.ORDER_ID_FIELD_NUMBER, seat.orderId());
+    } else {
+      output.writeNumber(Seat.STATE_FIELD_NUMBER, SeatState.SEAT_STATE_FREE_VALUE);
+    }
+    output.endMessage(start);
+  }
+
+  private static void writeSeatRange(ProtoOutput output, Result.SeatRange range) {
+    int start = output.startMessage(Response.SEAT_RANGE_FIELD_NUMBER);
+    output.writeNumber(SeatRange.FROM_FIELD_NUMBER, range.from());
+    output.writeBytes(SeatRange.STATES_FIELD_NUMBER, range.states());
+    output.endMessage(start);
+  }
+
+  private static void writeHold(ProtoOutput output, Result.Held held) {
+    int start = output.startMessage(Response.HOLD_RESULT_FIELD_NUMBER);
+    ReservationIds.HOLD.writeId(output, HoldResult.HOLD_ID_FIELD_NUMBER, held.holdId());
+    output.writePackedNumbers(HoldResult.SEATS_FIELD_NUMBER, held.seats());
+    output.writeNumber(HoldResult.EXPIRES_IN_S_FIELD_NUMBER, held.expiresInSeconds());
+    output.endMessage(start);
+  }
+
+  private static void writeOrder(ProtoOutput output, Result.Sold sold) {
+    int start = output.startMessage(Response.ORDER_RESULT_FIELD_NUMBER);
+    ReservationIds.ORDER.writeId(output, OrderResult.ORDER_ID_FIELD_NUMBER, sold.orderId());
+    output.writePackedNumbers(OrderResult.SEATS_FIELD_NUMBER, sold.seats());
+    output.endMessage(start);
+  }
+
+  private static void writeSummary(ProtoOutput output, SummaryReader summary, byte[] encoded) {
+    int start = output.startMessage(Response.EVENT_FIELD_NUMBER);
+    output.writeText(EventSummary.EVENT_ID_FIELD_NUMBER, summary.getEventId());
+    output.writeNumber(EventSummary.ON_SALE_FIELD_NUMBER, summary.isOnSale() ? 1 : 0);
+    output.writeNumber(
+        EventSummary.MAX_SEATS_PER_BUYER_FIELD_NUMBER, summary.getMaxSeatsPerBuyer());
+    int seatCount = 0;
+    int heldCount = 0;
+    int soldCount = 0;
+    while (summary.moveToNextSection()) {
+      writeSection(output, summary, encoded, seatCount);
+      seatCount += summary.getSeatCount();
+      heldCount += summary.getHeldCount();
+      soldCount += summary.getSoldCount();
+    }
+    output.writeNumber(EventSummary.SEATS_FIELD_NUMBER, seatCount);
+    output.writeNumber(EventSummary.FREE_FIELD_NUMBER, seatCount - heldCount - soldCount);
+    output.writeNumber(EventSummary.HELD_FIELD_NUMBER, heldCount);
+    output.writeNumber(EventSummary.SOLD_FIELD_NUMBER, soldCount);
+    output.endMessage(start);
+  }
+
+  private static void writeSection(
+      ProtoOutput output, SummaryReader section, byte[] encoded, int firstSeat) {
+    int freeCount = section.getSeatCount() - section.getHeldCount() - section.getSoldCount();
+    int start = output.startMessage(EventSummary.SECTIONS_FIELD_NUMBER);
+    output.writeBytes(
+        SectionSummary.NAME_FIELD_NUMBER,
+        encoded,
+        section.getNameOffset(),
+        section.getNameLength());
+    output.writeNumber(SectionSummary.FIRST_SEAT_FIELD_NUMBER, firstSeat);
+    output.writeNumber(SectionSummary.SEATS_FIELD_NUMBER, section.getSeatCount());
+    output.writeNumber(SectionSummary.ROW_LENGTH_FIELD_NUMBER, section.getRowLength());
+    output.writeNumber(SectionSummary.FREE_FIELD_NUMBER, freeCount);
+    output.writeNumber(SectionSummary.HELD_FIELD_NUMBER, section.getHeldCount());
+    output.writeNumber(SectionSummary.SOLD_FIELD_NUMBER, section.getSoldCount());
+    output.endMessage(start);
+  }
+}
