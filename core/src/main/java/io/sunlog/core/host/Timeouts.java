@@ -36,7 +36,8 @@ public final class Timeouts {
   /** How long a gateway holds a request before it answers that the outcome is unknown. */
   public static final long REQUEST = 5000 * MILLISECOND;
 
-  private static final long MAX_BATCH_INTERVAL = 8 * MILLISECOND;
+  /** The longest time for which pacing holds a message. */
+  public static final long MAX_BATCH_INTERVAL = 8 * MILLISECOND;
 
   private Timeouts() {}
 

@@ -13,7 +13,7 @@ public final class RequestRates {
   private final double[] readsPerSecond;
   private final double[] writesPerSecond;
 
-  /** A gateway counts as having no writes while {@code isReporting} is false for it. */
+  /** A gateway counts as having no requests while {@code isReporting} is false for it. */
   RequestRates(int replicaCount, IntPredicate isReporting) {
     this.isReporting = isReporting;
     loads = new GatewayLoad[replicaCount];
@@ -38,13 +38,17 @@ public final class RequestRates {
     return isReporting.test(gateway) ? writesPerSecond[gateway] : 0;
   }
 
-  /** Returns the share of all writes that reach {@code gateway}, or 0 if there are none. */
+  /** Returns the larger of the shares of all writes and of all reads that reach {@code gateway}. */
   public double computeShare(int gateway) {
+    return Math.max(computeShare(gateway, writesPerSecond), computeShare(gateway, readsPerSecond));
+  }
+
+  private double computeShare(int gateway, double[] rates) {
     double total = 0;
-    for (int replica = 0; replica < loads.length; replica++) {
-      total += getWritesPerSecond(replica);
+    for (int replica = 0; replica < rates.length; replica++) {
+      total += isReporting.test(replica) ? rates[replica] : 0;
     }
-    return total == 0 ? 0 : getWritesPerSecond(gateway) / total;
+    return total == 0 || !isReporting.test(gateway) ? 0 : rates[gateway] / total;
   }
 
   /**

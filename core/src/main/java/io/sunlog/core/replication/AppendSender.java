@@ -25,8 +25,6 @@ final class AppendSender {
   /** A read of one batch that takes this long shows a failing disk. */
   private static final long SLOW_READ = 200 * Timeouts.MILLISECOND;
 
-  private static final long MAX_ANNOUNCEMENT_GAP = 8 * Timeouts.MILLISECOND;
-
   private final ReplicaContext context;
   private final LocalState local;
   private final ReplicatedLog log;
@@ -197,7 +195,7 @@ final class AppendSender {
     long intervalNanos = pacing.getCommitIntervalNanos(progress.follower);
     return !leading.getAsBoolean()
         || progress.sinceAppend.hasElapsedOrRequestFlush(intervalNanos)
-        || progress.sinceCommitAnnouncement.hasElapsedOrRequestFlush(MAX_ANNOUNCEMENT_GAP);
+        || progress.sinceCommitAnnouncement.hasElapsedOrRequestFlush(Timeouts.MAX_BATCH_INTERVAL);
   }
 
   private void readEntriesIfNeeded(FollowerProgress progress) {

@@ -18,7 +18,6 @@ import java.util.stream.IntStream;
  * journal/pacing.md.
  */
 public final class Pacing {
-  private static final long MAX_INTERVAL = 8 * Timeouts.MILLISECOND;
 
   /** The longest interval for the followers whose acknowledgements complete the quorum. */
   private static final long MAX_DECIDING_INTERVAL = Timeouts.MILLISECOND;
@@ -26,20 +25,17 @@ public final class Pacing {
   /** Nor is it longer than the round trip to them, divided by this. */
   private static final int DECIDING_DIVISOR = 16;
 
-  /** A commit index is held for at most the round trip to its receiver, divided by this. */
-  private static final int ROUND_TRIP_DIVISOR = 32;
-
   /** A replica's interval is its distance from the deciding round trip, divided by this. */
   private static final int SLACK_DIVISOR = 3;
 
-  /** A commit index is held for no longer than this many requests take to reach the gateway. */
+  /** A commit announcement serves this many of its receiver's requests, if they can wait. */
   private static final int REQUESTS_PER_COMMIT_INTERVAL = 8;
 
   /** A gateway with more writes a second has some in most of its read batches. */
   private static final int BUSY_WRITE_RATE = 1600;
 
-  /** The longest interval between the proposals of a gateway that gets all writes. */
-  private static final long FULL_SHARE_PROPOSAL_INTERVAL = 3 * Timeouts.MILLISECOND / 10;
+  /** The longest interval for a gateway that gets all writes or all reads. */
+  private static final long FULL_SHARE_INTERVAL = 3 * Timeouts.MILLISECOND / 10;
 
   /** Longer than the interval between a busy gateway's batches. */
   private static final long MAX_WAIT_FOR_BUSY_GATEWAY = 3 * Timeouts.MILLISECOND / 2;
@@ -94,20 +90,27 @@ public final class Pacing {
     long slackMicros = Math.max(sorted[quorum - 1] - ownMicros, ownMicros - sorted[quorum]);
     long intervalNanos = slackMicros * 1000 / SLACK_DIVISOR;
     // Batches that the leader sends at this interval are not held a second time.
-    return intervalNanos > MAX_INTERVAL ? Math.min(intervalNanos, MAX_FOLLOWER_WRITE_INTERVAL) : 0;
+    return intervalNanos > Timeouts.MAX_BATCH_INTERVAL
+        ? Math.min(intervalNanos, MAX_FOLLOWER_WRITE_INTERVAL)
+        : 0;
+  }
+
+  /** Returns the interval between this gateway's proposals to {@code peer}. */
+  public static long computeProposalIntervalNanos(
+      ReplicaContext context, PeerTable peers, int peer) {
+    return computeGatewayIntervalNanos(
+        peers, context.getSelf(), peers.getRoundTripMicros(peer) * 1000L, 0);
   }
 
   /**
-   * Returns the interval between a gateway's proposals to {@code peer}. It is inversely
-   * proportional to the gateway's share of the writes, so the batches go where most writes gain
-   * from them.
+   * Returns the interval between the messages that only the requests of {@code gateway} wait for.
+   * It is inversely proportional to the gateway's share of them, so the messages go where most
+   * requests gain from them.
    */
-  public static long computeProposalIntervalNanos(
-      ReplicaContext context, PeerTable peers, int peer) {
-    double share = peers.getRequestRates().computeShare(context.getSelf());
-    return Math.min(
-        Timeouts.getBatchInterval(peers.getRoundTripMicros(peer) * 1000L),
-        (long) (FULL_SHARE_PROPOSAL_INTERVAL / share));
+  private static long computeGatewayIntervalNanos(
+      PeerTable peers, int gateway, long roundTripNanos, long minNanos) {
+    long shareNanos = (long) (FULL_SHARE_INTERVAL / peers.getRequestRates().computeShare(gateway));
+    return Math.min(Timeouts.getBatchInterval(roundTripNanos), Math.max(minNanos, shareNanos));
   }
 
   /**
@@ -164,15 +167,13 @@ public final class Pacing {
               ? 0
               : Math.abs(decidingNanos - roundTripNanos);
       entryIntervals[replica] =
-          Math.clamp(slackNanos / SLACK_DIVISOR, decidingInterval, MAX_INTERVAL);
+          Math.clamp(slackNanos / SLACK_DIVISOR, decidingInterval, Timeouts.MAX_BATCH_INTERVAL);
       commitIntervals[replica] =
-          Math.min(
-              roundTripNanos / ROUND_TRIP_DIVISOR,
-              Math.min(
-                  peers
-                      .getRequestRates()
-                      .estimateArrivalNanos(replica, REQUESTS_PER_COMMIT_INTERVAL),
-                  MAX_INTERVAL));
+          computeGatewayIntervalNanos(
+              peers,
+              replica,
+              roundTripNanos,
+              peers.getRequestRates().estimateArrivalNanos(replica, REQUESTS_PER_COMMIT_INTERVAL));
     }
   }
 

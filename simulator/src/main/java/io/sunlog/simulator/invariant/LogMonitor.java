@@ -28,7 +28,7 @@ public final class LogMonitor {
   private record Expansion(LogEntry entry, List<LogEntry> indexes) {}
 
   private final Map<LogPosition, Expansion> expansions = new HashMap<>();
-  private final Set<LogPosition> innerPositions = new HashSet<>();
+
   private final Membership membership;
   private final Coverage coverage;
   private final Map<LogPosition, EntryNode> nodes = new HashMap<>();
@@ -192,11 +192,6 @@ public final class LogMonitor {
     return parent;
   }
 
-  /** Returns whether {@code position} is in a batch that continues after it. */
-  boolean isInsideBatch(LogPosition position) {
-    return innerPositions.contains(position);
-  }
-
   private Expansion expandEntry(LogEntry entry) {
     CommandBatch batch = entry.getBatch();
     if (entry.getIndexCount() > 1) {
@@ -206,11 +201,7 @@ public final class LogMonitor {
     if (batch != null && batch.isPartial()) {
       coverage.countState(RareState.BATCH_SPLIT);
     }
-    List<LogEntry> indexes = entry.expandCommands();
-    indexes
-        .subList(0, indexes.size() - 1)
-        .forEach(inner -> innerPositions.add(inner.getPosition()));
-    return new Expansion(entry, indexes);
+    return new Expansion(entry, entry.expandCommands());
   }
 
   private EntryNode observeIndexes(EntryNode previous, List<LogEntry> entries) {

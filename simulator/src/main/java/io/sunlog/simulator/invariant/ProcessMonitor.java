@@ -129,9 +129,6 @@ public final class ProcessMonitor {
         elections.observeAppend(self, append);
         observeCommitIndex(append);
         observeNewEntries(append);
-        if (logs.isInsideBatch(append.previous())) {
-          coverage.countState(RareState.PROBE_INSIDE_BATCH);
-        }
       }
       case Message.RelayedAppend _ -> coverage.countState(RareState.APPEND_RELAYED);
       case Message.AppendAccepted reply -> {

@@ -25,8 +25,7 @@ public enum RareState {
   APPEND_RELAYED,
   /** Earlier entries had executed some commands of a batch, but not all. */
   BATCH_PARTLY_DUPLICATE,
-  /** A divergent log ended inside one of the leader's batches. */
-  PROBE_INSIDE_BATCH,
+
   SNAPSHOT_INSTALLED,
   SNAPSHOT_INSTALLED_OVER_DIVERGENT_LOG,
   ENTRIES_READ_FROM_DISK,

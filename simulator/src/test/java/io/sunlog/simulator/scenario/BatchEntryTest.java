@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.core.host.ProtocolEvent;
 import io.sunlog.core.log.LogEntry;
+import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.message.Message.Append;
 import io.sunlog.core.message.Message.AppendAccepted;
 import io.sunlog.core.message.Message.Heartbeat;
@@ -127,6 +128,11 @@ class BatchEntryTest extends GrantScenario {
   void followerWhoseDivergentLogEndsInsideABatchGetsTheWholeBatch(boolean reportsItsLog) {
     useShortLinks();
     startCluster();
+    LogPosition inner =
+        new LogPosition(
+            cluster.getStatus(TOKYO_1).term(), cluster.getStatus(TOKYO_1).lastIndex() + 1);
+    List<Envelope> probes =
+        recordMessages(hasType(Append.class, append -> append.previous().equals(inner)));
     Rule appends = network.dropMessages(hasType(Append.class));
     network.isolateReplicas(TOKYO_1);
     submitOrders(TOKYO_1);
@@ -148,7 +154,7 @@ class BatchEntryTest extends GrantScenario {
     cluster.runFor(ofSeconds(1));
 
     assertThat(getReporters(ProtocolEvent.LOG_TRUNCATED)).containsExactly(secondLeader);
-    assertThat(getCount(RareState.PROBE_INSIDE_BATCH) > 0).isEqualTo(!reportsItsLog);
+    assertThat(probes.isEmpty()).as("no probe is inside the batch").isEqualTo(reportsItsLog);
     healAndCheckHistory();
   }
 

@@ -12,10 +12,12 @@ import io.sunlog.core.message.Message.Propose;
 import io.sunlog.core.request.Request.MoveLeader;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.Envelope;
+import io.sunlog.simulator.cluster.InventoryRequests;
 import io.sunlog.simulator.cluster.SimulatedTopology;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The leader is tokyo-1, and seoul-1, 32 ms away, completes the quorum. */
@@ -94,6 +96,24 @@ class PacingTest extends Scenario {
 
     assertThat(batches.stream().filter(isFrom(LONDON_1)).count()).isBetween(400L, 700L);
     assertThat(batches.stream().filter(isFrom(FRANKFURT_2)).count()).isLessThan(40);
+  }
+
+  @Test
+  void busyGatewayWithASmallShareGetsFewCommitAnnouncements() {
+    builder.setSegmentBytes(1 << 20);
+    startCluster();
+    startRecordLoad(LONDON_1, ofNanos(250_000), 8);
+    repeatAction(
+        ofNanos(500_000),
+        () ->
+            IntStream.range(0, 40)
+                .forEach(_ -> submitWrite(TOKYO_1, InventoryRequests.appendRecord(8))));
+    cluster.runFor(ofMillis(450));
+    List<Envelope> appends = recordMessages(isTo(LONDON_1).and(hasType(Append.class)));
+
+    cluster.runFor(ofMillis(100));
+
+    assertThat(appends).hasSizeBetween(12, 25);
   }
 
   @Test
