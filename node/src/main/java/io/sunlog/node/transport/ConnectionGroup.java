@@ -104,9 +104,11 @@ final class ConnectionGroup {
 
   /** Drives the timeouts, and adds connections one at a time, which spreads TLS handshakes. */
   void checkTimers() {
-    // Backwards, because a connection that closes removes itself.
-    for (int index = connections.size() - 1; index >= 0 && !closed; index--) {
-      connections.get(index).checkTimers();
+    if (context.isConnectionCheckDue()) {
+      // Backwards, because a connection that closes removes itself.
+      for (int index = connections.size() - 1; index >= 0 && !closed; index--) {
+        connections.get(index).checkTimers();
+      }
     }
     if (!closed
         && connections.size() < (awaitingWindow ? MAX_CONNECTION_COUNT : minConnectionCount)

@@ -138,7 +138,9 @@ public final class Transport implements AutoCloseable {
   public void advanceTime(long nowNanos) {
     context.advanceTime(nowNanos);
     links.forEach(OutboundLink::checkTimers);
-    inboundConnections.checkTimers();
+    if (context.isConnectionCheckDue()) {
+      inboundConnections.checkTimers();
+    }
   }
 
   /** Closes every socket. The event loop must run once more to release them. */

@@ -4,8 +4,10 @@ import io.netty.channel.EventLoop;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.node.codec.MessageCodec;
 import io.sunlog.node.tls.ReplicaTls;
+import io.sunlog.node.tls.TlsContexts;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +19,7 @@ final class TransportContext {
 
   private static final long WARNING_PERIOD_NANOS = Duration.ofSeconds(30).toNanos();
   private static final int MAX_WARNINGS_PER_PERIOD = 128;
+  private static final long CONNECTION_CHECK_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
   private static final Pattern CONTROL_CHARACTERS = Pattern.compile("[\\p{Cc}\\p{Zl}\\p{Zp}]");
 
   final Membership membership;
@@ -32,6 +35,9 @@ final class TransportContext {
   private long warningPeriodStartNanos;
   private long lastClockNanos;
   private long runningNanos;
+  private long nextConnectionCheckNanos;
+  private boolean connectionCheckDue;
+  private @Nullable TlsContexts checkedTlsContexts;
 
   TransportContext(
       TransportOptions options, EventLoop eventLoop, TransportListener listener, long nowNanos) {
@@ -54,9 +60,25 @@ final class TransportContext {
     return runningNanos;
   }
 
+  /**
+   * Returns whether this tick checks the timers and certificate authority of each connection, of
+   * which a replica can have hundreds.
+   */
+  boolean isConnectionCheckDue() {
+    return connectionCheckDue;
+  }
+
   void advanceTime(long nowNanos) {
     runningNanos += Math.min(nowNanos - lastClockNanos, MAX_CLOCK_STEP_NANOS);
     lastClockNanos = nowNanos;
+    TlsContexts tlsContexts = tls == null ? null : tls.getContexts();
+    connectionCheckDue =
+        runningNanos >= nextConnectionCheckNanos
+            || !Objects.equals(tlsContexts, checkedTlsContexts);
+    checkedTlsContexts = tlsContexts;
+    if (connectionCheckDue) {
+      nextConnectionCheckNanos = runningNanos + CONNECTION_CHECK_INTERVAL_NANOS;
+    }
     if (runningNanos - warningPeriodStartNanos >= WARNING_PERIOD_NANOS) {
       warningPeriodStartNanos = runningNanos;
       reportedWarnings.clear();
