@@ -7,8 +7,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.PriorityQueue;
-import java.util.Queue;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
@@ -34,10 +33,8 @@ final class ParallelCheck {
   private final List<EventPartition> partitions;
   private final CrossEventRules crossEventRules;
 
-  /** The uncompleted operations whose indexes were above the bound at their invocation. */
-  private final Queue<RoutedOperation> completions =
-      new PriorityQueue<>(
-          (left, right) -> Long.compare(left.completeNanos(), right.completeNanos()));
+  /** The uncompleted operations that will raise the bound, by time. Their indexes ascend too. */
+  private final TreeMap<Long, RoutedOperation> completions = new TreeMap<>();
 
   private final ArrayDeque<CompletableFuture<?>> pendingRounds = new ArrayDeque<>();
   private List<RoutedEntry> roundEntries = new ArrayList<>();
@@ -81,11 +78,11 @@ final class ParallelCheck {
 
   private void invokeOperation(RoutedOperation operation) {
     long certainlyPastNanos = operation.invokeNanos() - clockOffsetNanos;
-    while (!completions.isEmpty() && completions.element().completeNanos() < certainlyPastNanos) {
+    while (!completions.isEmpty() && completions.firstKey() < certainlyPastNanos) {
       completeNextOperation();
     }
     if (operation.index() > boundIndex) {
-      completions.add(operation);
+      addCompletion(operation);
     } else if (operation.hasRemainingTime()) {
       // A resend, whose hold's expiry the model may have forgotten at this placement.
       isInconclusive = true;
@@ -94,8 +91,22 @@ final class ParallelCheck {
     addStep(operation.eventHash(), operation);
   }
 
+  private void addCompletion(RoutedOperation operation) {
+    long time = operation.completeNanos();
+    var earlier = completions.floorEntry(time);
+    if (earlier != null && earlier.getValue().index() >= operation.index()) {
+      return;
+    }
+    completions.put(time, operation);
+    for (var later = completions.higherEntry(time);
+        later != null && later.getValue().index() <= operation.index();
+        later = completions.higherEntry(time)) {
+      completions.remove(later.getKey());
+    }
+  }
+
   private void completeNextOperation() {
-    RoutedOperation operation = completions.remove();
+    RoutedOperation operation = completions.pollFirstEntry().getValue();
     addEntries(operation.index(), operation.operation());
   }
 

@@ -33,7 +33,18 @@ final class WriteMatcher {
   /** The log indexes of the executions that no operation invoked so far has sent. */
   private final Map<WriteId, Long> unsentExecutions = new LinkedHashMap<>();
 
-  private record WriteId(String clientId, long sequence) {}
+  private record WriteId(String clientId, long sequence) {
+    /** The default collides for the consecutive sequences of similar client ids. */
+    @Override
+    public int hashCode() {
+      return clientId.hashCode() * 0x9e3779b9 + Long.hashCode(sequence);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof WriteId id && sequence == id.sequence && clientId.equals(id.clientId);
+    }
+  }
 
   /** A client's write, and what the replay has shown about it. */
   static final class InvokedWrite {

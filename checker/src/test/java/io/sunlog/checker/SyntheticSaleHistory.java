@@ -70,7 +70,7 @@ final class SyntheticSaleHistory {
       }
       executeRequest(request.build());
     }
-    for (long i = saleEventCount + CATALOG_EVENTS; i < operationCount; i++) {
+    for (long i = (long) saleEventCount + CATALOG_EVENTS; i < operationCount; i++) {
       int sale = (int) (3 * i / operationCount);
       int event =
           random.nextDouble() < 0.78
