@@ -30,7 +30,7 @@ launch_sunlog() {
     huge_pages=-XX:-UseLargePages
   fi
   # The benchmark's heap: from 2 GiB, which the checker needs for the main job, to 6 GiB.
-  # A backlog or the check of a longer history may grow it to a quarter of the memory.
+  # A high rate, a backlog or the check of a longer history may grow it to a quarter of the memory.
   memory_mib=$(($(getconf _PHYS_PAGES 2> /dev/null || echo 0) * $(getconf PAGESIZE) >> 20))
   heap_mib=$((memory_mib / 8 < 2048 ? 2048 : memory_mib / 8 > 6144 ? 6144 : memory_mib / 8))
   bench_heap=("-Xms${heap_mib}m" "-Xmx$((memory_mib / 4 > heap_mib ? memory_mib / 4 : heap_mib))m")
@@ -57,7 +57,7 @@ launch_sunlog() {
   case ${1:-} in
     # ZGC gets no huge page option: its heap is shared memory, where they are usually disabled.
     # A heap that grows under load stalls on page faults, so it is touched at the start.
-    bench) java_options+=(-XX:+UseZGC -XX:+AlwaysPreTouch "${bench_heap[@]}") ;;
+    bench) java_options+=("@$option_files/replica.options" -XX:+AlwaysPreTouch "${bench_heap[@]}") ;;
     # A replica touches its heap in the background, and grows it only with its live data.
     # Its compiled code gets huge pages, even where the JVM warns that ZGC's heap does not.
     serve) java_options+=("@$option_files/$replica_options" -XX:+ExitOnOutOfMemoryError "${replica_heap[@]}" "$huge_pages") ;;

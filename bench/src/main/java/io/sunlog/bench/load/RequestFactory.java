@@ -42,8 +42,12 @@ final class RequestFactory {
     return "s" + seat / Workload.SECTION_SEAT_COUNT;
   }
 
-  /** Returns a request for {@code set}. A write that finds nothing to act on becomes a hold. */
+  /**
+   * Builds a request for {@code set} in the reusable {@code request}. A write that finds nothing to
+   * act on becomes a hold.
+   */
   Request createRequest(
+      Request.Builder request,
       OperationType type,
       EventSet set,
       OperationSampler sampler,
@@ -57,12 +61,11 @@ final class RequestFactory {
           default -> null;
         };
     if (reservation != null) {
-      return createFollowUp(type, reservation);
+      return createFollowUp(request, type, reservation);
     }
     String eventId = sampler.drawEventId(set, random);
     int firstSeat = sampler.drawBlockIndex(set, random) * Workload.BLOCK_SEAT_COUNT;
     int blockSize = Math.min(Workload.BLOCK_SEAT_COUNT, set.seatCount() - firstSeat);
-    Request.Builder request = Request.newBuilder();
     switch (type) {
       case SEAT ->
           request.setGetSeat(
@@ -118,10 +121,10 @@ final class RequestFactory {
     return hold;
   }
 
-  private static Request createFollowUp(OperationType type, Reservation reservation) {
+  private static Request createFollowUp(
+      Request.Builder request, OperationType type, Reservation reservation) {
     String eventId = reservation.eventId();
     String buyer = reservation.buyer();
-    Request.Builder request = Request.newBuilder();
     switch (type) {
       case PURCHASE ->
           request.setPurchaseHold(

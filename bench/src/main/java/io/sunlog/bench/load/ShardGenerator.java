@@ -7,6 +7,7 @@ import io.sunlog.bench.statistics.LatencyHistogram;
 import io.sunlog.bench.statistics.OperationClass;
 import io.sunlog.bench.statistics.PhaseStatistics;
 import io.sunlog.bench.statistics.RegionStatistics;
+import io.sunlog.bench.timing.TimeSlice;
 import io.sunlog.bench.workload.OperationType;
 import io.sunlog.bench.workload.Schedule;
 import io.sunlog.bench.workload.ScheduledPhase;
@@ -49,6 +50,7 @@ final class ShardGenerator {
   private final SplittableRandom arrivalRandom;
   private final SplittableRandom requestRandom;
   private final LatencyHistogram lateness = LatencyHistogram.createPrecise();
+  private final Request.Builder requestBuilder = Request.newBuilder();
   private final AtomicLong pendingCount = new AtomicLong();
   private final LongAccumulator highestIndex = new LongAccumulator(Math::max, 0);
   private volatile boolean cancelled;
@@ -70,6 +72,7 @@ final class ShardGenerator {
   void generateLoad(Schedule schedule, long startNanoTime) {
     clockStartNanoTime = startNanoTime;
     try {
+      TimeSlice.shortenTimeSlice();
       for (ScheduledPhase phase : schedule.phases()) {
         generatePhase(phase);
       }
@@ -134,7 +137,10 @@ final class ShardGenerator {
     int sessionIndex = type.isRead() ? 0 : drawnIndex;
     String buyer = shard.buyers().get(sessionIndex);
     Request request =
-        region.requests().createRequest(type, set, sampler, buyer, scheduledNanos, requestRandom);
+        region
+            .requests()
+            .createRequest(
+                requestBuilder, type, set, sampler, buyer, scheduledNanos, requestRandom);
     OperationClass writeClass =
         sampler.isHomeSale(set) ? OperationClass.SALE_WRITE : OperationClass.OTHER_WRITE;
     long sentNanos = getClockNanos();

@@ -14,6 +14,7 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
+import io.sunlog.bench.timing.TimeSlice;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -50,6 +51,7 @@ final class DelayRelay implements AutoCloseable {
             new DefaultThreadFactory("relay"),
             Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     eventLoops.forEach(eventLoop -> recorders.put(eventLoop, new LatenessRecorder()));
+    eventLoops.forEach(eventLoop -> eventLoop.execute(TimeSlice::shortenTimeSlice));
   }
 
   /** Starts to serve a route, and returns its port. A {@code listenPort} of 0 selects one. */

@@ -2,22 +2,43 @@ package io.sunlog.bench.run;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.Arrays;
 
 /**
- * Until it is closed, makes the collector stay within a pre-touched initial heap if the live data
- * allows it. Page faults would delay the generator.
+ * Grows a pre-touched heap to the size that a rate needs, and until it is closed makes the
+ * collector stay within that size if the live data allows it. Page faults would stall the clients.
  */
 final class HeapLimit implements AutoCloseable {
   private static final String SOFT_LIMIT_OPTION = "SoftMaxHeapSize";
 
+  /** An operation allocates about 2 kB, and a collection with a backlog takes up to 6 s. */
+  private static final double BYTES_PER_RATE = 12_000;
+
+  /** Leaves room for the array's header in a multiple of the collector's page size. */
+  private static final int ARRAY_BYTES = (64 << 20) - 1024;
+
   private final HotSpotDiagnosticMXBean options =
       ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
-  private final String previousLimit = options.getVMOption(SOFT_LIMIT_OPTION).getValue();
+  private final String previousLimit = getOption(SOFT_LIMIT_OPTION);
 
-  HeapLimit() {
-    if (Boolean.parseBoolean(options.getVMOption("AlwaysPreTouch").getValue())) {
-      options.setVMOption(SOFT_LIMIT_OPTION, options.getVMOption("InitialHeapSize").getValue());
+  HeapLimit(double peakRate) {
+    if (!Boolean.parseBoolean(getOption("AlwaysPreTouch"))) {
+      return;
     }
+    long initialBytes = Long.parseLong(getOption("InitialHeapSize"));
+    long neededBytes =
+        Math.min((long) (peakRate * BYTES_PER_RATE), Runtime.getRuntime().maxMemory() / 4 * 3);
+    options.setVMOption(SOFT_LIMIT_OPTION, Long.toString(Math.max(initialBytes, neededBytes)));
+    if (neededBytes > initialBytes) {
+      byte[][] arrays = new byte[(int) (neededBytes / ARRAY_BYTES)][];
+      Arrays.parallelSetAll(arrays, _ -> new byte[ARRAY_BYTES]);
+      Arrays.fill(arrays, new byte[0]);
+      System.gc();
+    }
+  }
+
+  private String getOption(String name) {
+    return options.getVMOption(name).getValue();
   }
 
   @Override

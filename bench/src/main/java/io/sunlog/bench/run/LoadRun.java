@@ -13,6 +13,7 @@ import io.sunlog.bench.monitor.Timeline;
 import io.sunlog.bench.report.Measurements;
 import io.sunlog.bench.statistics.PhaseStatistics;
 import io.sunlog.bench.workload.Announcement;
+import io.sunlog.bench.workload.Phase;
 import io.sunlog.bench.workload.Schedule;
 import io.sunlog.bench.workload.WarmUp;
 import io.sunlog.bench.workload.Workload;
@@ -91,7 +92,8 @@ final class LoadRun {
   }
 
   Measurements measureCluster(int socketLimit) throws IOException, InterruptedException {
-    try (HeapLimit _ = new HeapLimit();
+    double peakRate = workload.phases().stream().mapToDouble(Phase::rate).max().orElse(0);
+    try (HeapLimit _ = new HeapLimit(peakRate);
         StatusMonitor monitor =
             StatusMonitor.start(
                 target.monitorAddresses(), target.monitorTransport(), target.credentials())) {
