@@ -132,3 +132,28 @@ These leave out the void runs.
 - The move before the first sale has the longest gap, 164 to 228 ms. On spread the move to Tokyo follows within 2 s, so
   the window of its gap includes the earlier move, and its own gap is not known.
 - CPU time is unchanged on paired and spread, and about 9% lower on triples.
+
+## Two rules instead of seven
+With batches as entries, the proposal was to close a batch at its entrance, and to forward at once on the critical path.
+**It was not adopted.** Real runs could not resolve the differences: with six replicas on one 8-core machine the write p99 was
+54 to 75 ms with the alignment and 61 to 65 without, and all those runs are void. The figures below are from the simulator on the
+paired topology. They cover writes only, and it charges no CPU time, so messages stand for the cost.
+
+Two client loops close a batch every 1.1 ms; one seed. A cell is the hot gateway's write p99 in ms, and the data messages a second.
+
+| Variant | Tokyo leads and is hot | Frankfurt | Virginia leads, Frankfurt is hot |
+|---|---|---|---|
+| The existing rules | 36.18; 5,810 | 23.19; 8,709 | 177.66; 9,710 |
+| A: no alignment with the busiest gateway | 36.12; 5,622 | 23.26; 8,173 | 177.52; 9,379 |
+| B: A, and half the deciding interval | 35.93; 6,516 | 23.09; 9,406 | 177.47; 11,053 |
+| B, and proposals every 1/32 of the round trip, whatever the share | 35.88; 6,480 | 23.06; 9,368 | 179.13; 8,346 |
+| Two rules: appends to deciding followers and proposals at once | 35.52; 7,512 | 22.76; 11,959 | 177.34; 12,943 |
+
+Two rules gain 0.3 to 0.7 ms for 29 to 37% more messages, and messages are what the design rate costs.
+
+A second comparison used the entrance interval of 40,000 operations a second, 0.39 ms, with one or two loops and three seeds each.
+Without the alignment, and with a deciding interval of D / 32 up to 0.75 ms, the messages stayed within 3%. Tokyo's p99 rose in all
+six pairs, by 0.04 to 0.22 ms, and the other two cases did not change. The p99 is short of its target, so the alignment stays.
+
+Proposals and commit announcements now share one function. Before, a gateway got an announcement for every 8 requests, so at high rates
+every gateway got nearly every commit. One with 4,000 of 84,000 writes a second now gets 170 appends a second instead of 490 (`PacingTest`).
