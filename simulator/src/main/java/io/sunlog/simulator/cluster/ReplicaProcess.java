@@ -204,10 +204,7 @@ final class ReplicaProcess implements Effects {
           if (environment.isTracing()) {
             environment.traceLine(self, formatValue(request) + " gave " + formatValue(outcome));
           }
-          if (outcome instanceof Outcome.Written written
-              && written.index() > environment.logs.getCommitIndex()) {
-            environment.logs.observeUnpublishedCommit(replica.getStatus());
-          }
+          checkCommitOf(outcome);
           environment.logs.observeOutcome(outcome);
           checkAnswer.accept(outcome);
           callback.accept(outcome);
@@ -235,6 +232,13 @@ final class ReplicaProcess implements Effects {
                   requestFlush();
                 }),
         delivery -> environment.scheduler.scheduleAction(0, delivery));
+  }
+
+  private void checkCommitOf(Outcome outcome) {
+    if (outcome instanceof Outcome.Written written
+        && written.index() > environment.logs.getCommitIndex()) {
+      environment.logs.observeUnpublishedCommit(replica.getStatus());
+    }
   }
 
   FeedCoverage getFeedCoverage() {
@@ -274,6 +278,9 @@ final class ReplicaProcess implements Effects {
   @Override
   public void sendMessage(int recipients, Message message) {
     monitor.observeSentMessage(recipients, message);
+    if (message instanceof Message.ProxyResults reply) {
+      reply.results().forEach(result -> checkCommitOf(result.outcome()));
+    }
     network.sendMessage(self, bootId, recipients, message);
   }
 
