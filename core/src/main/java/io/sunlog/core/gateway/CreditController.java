@@ -28,9 +28,25 @@ final class CreditController {
   /** The weight of the latest interval in {@link #answersPerNano}. */
   private static final double RATE_SMOOTHING = 0.25;
 
-  private record Sample(long nanos, long answerCount, int pendingCount, long refusedCount) {
+  private record Sample(
+      long nanos,
+      long answeredReadCount,
+      long answeredWriteCount,
+      int pendingCount,
+      double writeShare,
+      long refusedCount) {
+    /**
+     * Returns the rate at which the queue turns over. Only the kind that holds most credits shows
+     * it: answers to timely reads do not shorten a queue of writes.
+     */
     double computeRateSince(Sample earlier) {
-      return (double) (answerCount - earlier.answerCount) / Math.max(1, nanos - earlier.nanos);
+      long readCount = answeredReadCount - earlier.answeredReadCount;
+      long writeCount = answeredWriteCount - earlier.answeredWriteCount;
+      double answerCount = (double) readCount + writeCount;
+      if (pendingCount > 0) {
+        answerCount = writeShare > 0.5 ? writeCount / writeShare : readCount / (1 - writeShare);
+      }
+      return answerCount / Math.max(1, nanos - earlier.nanos);
     }
   }
 
@@ -39,7 +55,8 @@ final class CreditController {
   private final ReplicaContext.Stopwatch sinceOverload;
   private final ReplicaContext.Stopwatch sinceLeaderReachable;
   private long latencyTargetNanos = QUEUEING_ALLOWANCE_NANOS;
-  private long answerCount;
+  private long answeredReadCount;
+  private long answeredWriteCount;
   private boolean answeredLate;
   private double answersPerNano;
   private Sample previous;
@@ -52,15 +69,16 @@ final class CreditController {
     this.credits = credits;
     sinceOverload = context.createStopwatch();
     sinceLeaderReachable = context.startStopwatch();
-    previous = new Sample(context.getNowNanos(), 0, 0, 0);
+    previous = new Sample(context.getNowNanos(), 0, 0, 0, 0, 0);
   }
 
   boolean isOverloaded() {
     return !sinceOverload.hasElapsed(OVERLOAD_NANOS);
   }
 
-  void recordAnswers(int count, long latencyNanos) {
-    answerCount += count;
+  void recordAnswers(boolean writes, int count, long latencyNanos) {
+    answeredWriteCount += writes ? count : 0;
+    answeredReadCount += writes ? 0 : count;
     answeredLate |= latencyNanos > latencyTargetNanos;
   }
 
@@ -74,7 +92,13 @@ final class CreditController {
       long floorNanos, long oldestAgeNanos, long refusedCount, boolean leaderReachable) {
     latencyTargetNanos = floorNanos + QUEUEING_ALLOWANCE_NANOS;
     Sample sample =
-        new Sample(context.getNowNanos(), answerCount, credits.getUsedCount(), refusedCount);
+        new Sample(
+            context.getNowNanos(),
+            answeredReadCount,
+            answeredWriteCount,
+            credits.getUsedCount(),
+            credits.getWriteShare(),
+            refusedCount);
     if (!leaderReachable || isOverloaded() || oldestAgeNanos <= latencyTargetNanos) {
       firstLate = null;
     } else if (answeredLate) {

@@ -19,6 +19,7 @@ final class Credits {
   private volatile int limit;
   private volatile int usedCount;
   private volatile long usedBytes;
+  private int usedWriteCount;
 
   Credits(Limits limits) {
     maxLimit =
@@ -37,11 +38,13 @@ final class Credits {
 
   synchronized void acquireCredits(PendingBatch batch) {
     usedCount += batch.getRequestCount();
+    usedWriteCount += batch instanceof PendingCommandBatch ? batch.getRequestCount() : 0;
     usedBytes += batch.getSizeBytes();
   }
 
   synchronized void releaseCredits(PendingBatch batch) {
     usedCount -= batch.getRequestCount();
+    usedWriteCount -= batch instanceof PendingCommandBatch ? batch.getRequestCount() : 0;
     usedBytes -= batch.getSizeBytes();
     checkInvariant(
         usedCount >= 0, "usedCount is %d after the release of batch %d", usedCount, batch.id);
@@ -49,6 +52,11 @@ final class Credits {
 
   int getUsedCount() {
     return usedCount;
+  }
+
+  /** Returns the share of the used credits that writes hold. */
+  synchronized double getWriteShare() {
+    return (double) usedWriteCount / Math.max(1, usedCount);
   }
 
   void setLimit(long newLimit) {

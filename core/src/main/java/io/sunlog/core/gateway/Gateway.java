@@ -238,11 +238,20 @@ public final class Gateway {
     }
   }
 
-  /** A new leader may lack a command batch. A copy of a query batch costs no entry. */
+  /**
+   * A new leader may lack a command batch. A query batch leaves a lagging gateway once, and
+   * otherwise stays on an intact route, as routes change often during an overload.
+   */
   private boolean isAttemptObsolete(PendingBatch batch, int executor) {
-    return batch instanceof PendingCommandBatch
-        ? batch.attemptCount == 0 || batch.attemptTerm != route.term()
-        : batch.attemptExecutor != executor;
+    if (batch.attemptCount == 0) {
+      return true;
+    }
+    if (batch instanceof PendingCommandBatch) {
+      return batch.attemptTerm != route.term();
+    }
+    boolean onlyLocal = batch.attemptCount == 1 && batch.startedLocally;
+    return batch.attemptExecutor != executor
+        && (onlyLocal || !router.isPathToLeaderIntact(batch.attemptExecutor));
   }
 
   /** A batch that cannot proceed has no executor, so that it leaves as soon as it has one. */
@@ -280,7 +289,8 @@ public final class Gateway {
       return;
     }
     long latencyNanos = context.getNowNanos() - batch.arrivalNanos;
-    creditController.recordAnswers(results.getCount(), latencyNanos);
+    creditController.recordAnswers(
+        batch instanceof PendingCommandBatch, results.getCount(), latencyNanos);
     if (batch.attemptCount > 0) {
       getResendTimer(batch).recordAnswer(batch, context.getNowNanos());
     }

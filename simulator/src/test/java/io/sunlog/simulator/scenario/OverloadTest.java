@@ -69,6 +69,29 @@ class OverloadTest extends Scenario {
   }
 
   @Test
+  void writesAreShedAlthoughMostRequestsAreTimelyReads() {
+    startExcessLoad(TOKYO_2);
+    repeatAction(
+        ofMillis(10),
+        () -> {
+          for (int count = 0; count < 240; count++) {
+            submitRead(TOKYO_2, SEAT);
+          }
+        });
+    cluster.runFor(ofSeconds(8));
+
+    assertThat(
+            loadCalls.stream()
+                .filter(call -> call.isDone() && !call.isOk() && !isShed(call))
+                .count())
+        .as("admitted writes that did not succeed")
+        .isZero();
+    List<Call> answered = loadCalls.stream().filter(Call::isOk).toList();
+    assertThat(answered.size()).isGreaterThan(12_000);
+    assertThat(answered.getLast().getLatency()).isLessThan(ofSeconds(1));
+  }
+
+  @Test
   void queuedWritesAreNotResent() {
     startExcessLoad(TOKYO_1);
     cluster.runFor(ofSeconds(2));

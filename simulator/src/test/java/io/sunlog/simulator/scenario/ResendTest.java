@@ -8,6 +8,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.message.Message;
 import io.sunlog.core.message.Message.Append;
 import io.sunlog.core.message.Message.Propose;
 import io.sunlog.simulator.cluster.Call;
@@ -44,6 +45,26 @@ class ResendTest extends Scenario {
     healAndCheckHistory();
     assertThat(getEvents(ROUTE_CHANGED)).hasSizeGreaterThan(30);
     assertThat(countDuplicates()).isLessThan(loadCalls.size() / 4);
+  }
+
+  @Test
+  void readAtProxyIsNotRepeatedWhenProxyingEnds() {
+    network.cutLink(LONDON_1, TOKYO_1);
+    pollUntil("london-1 to proxy", () -> cluster.getStatus(LONDON_1).proxy() == LONDON_2);
+    Rule results = network.holdMessages(hasType(Message.ProxyResults.class));
+    Call read = submitRead(LONDON_1, SEAT);
+    var probes =
+        recordMessages(hasType(Message.ReadProbe.class).and(sent -> sent.sender() == LONDON_1));
+
+    network.healLink(LONDON_1, TOKYO_1);
+    pollUntil("london-1 to stop proxying", () -> cluster.getStatus(LONDON_1).proxy() != LONDON_2);
+    cluster.runFor(ofMillis(20));
+    results.releaseMessages();
+
+    awaitOk(read);
+    cluster.runFor(ofMillis(300));
+    assertThat(probes).isEmpty();
+    healAndCheckHistory();
   }
 
   @Test
