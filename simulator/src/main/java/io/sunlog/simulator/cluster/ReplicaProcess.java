@@ -277,21 +277,11 @@ final class ReplicaProcess implements Effects {
 
   @Override
   public void sendMessage(int recipients, Message message) {
-    if (message instanceof Message.ProxyResults proxied) {
-      proxied.results().forEach(result -> observeCommitOf(result.outcome()));
-    }
     monitor.observeSentMessage(recipients, message);
     if (message instanceof Message.ProxyResults reply) {
       reply.results().forEach(result -> checkCommitOf(result.outcome()));
     }
     network.sendMessage(self, bootId, recipients, message);
-  }
-
-  private void observeCommitOf(Outcome outcome) {
-    if (outcome instanceof Outcome.Written written
-        && written.index() > environment.logs.getCommitIndex()) {
-      environment.logs.observeUnpublishedCommit(replica.getStatus());
-    }
   }
 
   @Override
