@@ -56,14 +56,13 @@ final class ConflictSearch {
   /** Equal selections have one verdict, which costs as much as examining this many writes. */
   private static final int WRITES_PER_SELECTION = 32;
 
-  private static final long NO_WRITE = -1;
   private static final long ALL_SEATS = -1L;
 
   private final PendingWrites pending;
   private final EventWrites writes;
   private final WriteLists lists;
   private final long throughNumber;
-  private long lastConflictNumber = NO_WRITE;
+  private long lastConflictLink = WriteLists.EMPTY;
   private int remainingLinks = MAX_EXAMINED_WRITES * LINKS_PER_WRITE;
 
   /**
@@ -95,7 +94,9 @@ final class ConflictSearch {
       long lastNumber = lists.getWriteNumber(writes.getAllWrites());
       return pending.findIdThrough(Math.min(lastNumber, throughNumber));
     }
-    return lastConflictNumber == NO_WRITE ? NO_CONFLICT : pending.getId(lastConflictNumber);
+    return lists.isEmpty(lastConflictLink)
+        ? NO_CONFLICT
+        : pending.getId(lists.getWriteNumber(lastConflictLink));
   }
 
   private void searchSeats(Event event, int from, int count) {
@@ -159,8 +160,7 @@ final class ConflictSearch {
     }
     for (int selection = 0; selection < demand.getSelectionCount(); selection++) {
       long list = demand.getList(selection);
-      if (!lists.isEmpty(list)
-          && (lastConflictNumber == NO_WRITE || lists.getWriteNumber(list) > lastConflictNumber)
+      if (hasLaterWrites(list)
           && countExaminedWrites(WRITES_PER_SELECTION)
           && range.canTakeBestSeats(demand, selection, start, end)) {
         searchList(list, _ -> true);
@@ -234,28 +234,30 @@ final class ConflictSearch {
     return remainingLinks >= 0;
   }
 
+  /** Returns whether {@code list} has a link after the last conflict's, without reading one. */
+  private boolean hasLaterWrites(long list) {
+    return list > lastConflictLink && !lists.isEmpty(list);
+  }
+
   private void searchAll(Predicate<EventCommand> conflicts) {
     searchList(writes.getAllWrites(), conflicts);
   }
 
   private void searchList(long list, Predicate<EventCommand> conflicts) {
-    if (!lists.isEmpty(list)) {
+    if (hasLaterWrites(list)) {
       searchList(list, ALL_SEATS, conflicts);
     }
   }
 
   private void searchList(long list, long seatBits, Predicate<EventCommand> conflicts) {
     for (long link = list;
-        !lists.isEmpty(link) && --remainingLinks >= 0;
+        hasLaterWrites(link) && --remainingLinks >= 0;
         link = lists.getNextLink(link)) {
       long number = lists.getWriteNumber(link);
-      if (number <= lastConflictNumber) {
-        return;
-      }
       if (number <= throughNumber
           && (lists.getSeatBits(link) & seatBits) != 0
           && isConflicting(pending.findWrite(number), conflicts)) {
-        lastConflictNumber = number;
+        lastConflictLink = link;
         return;
       }
     }

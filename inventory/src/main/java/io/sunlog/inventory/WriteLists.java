@@ -2,8 +2,8 @@ package io.sunlog.inventory;
 
 /**
  * The links of singly linked lists of pending writes, newest first, in one ring buffer. A list is
- * identified by its first link. Writes are removed oldest first, so a removal changes no list: a
- * list ends at its first link that has left the ring.
+ * identified by its first link, and later links have higher numbers. Writes are removed oldest
+ * first, so a removal changes no list: a list ends at its first link that has left the ring.
  */
 final class WriteLists {
   static final long EMPTY = 0;

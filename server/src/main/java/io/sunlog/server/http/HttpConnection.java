@@ -28,6 +28,7 @@ import io.sunlog.server.service.FeedService;
 import io.sunlog.server.service.RequestHandler;
 import io.sunlog.server.service.RequestService;
 import io.sunlog.server.service.ResponseSink;
+import io.sunlog.server.translation.EncodedFields;
 import io.sunlog.server.translation.InvalidRequestException;
 import io.sunlog.server.translation.Responses;
 import java.io.ByteArrayOutputStream;
@@ -138,7 +139,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> imple
     // A connection without pipelining needs no bound, and the size is expensive to compute.
     exchange.responseBytes = exchanges.size() > 1 ? response.getSerializedSize() : 0;
     unsentBytes += exchange.responseBytes;
-    if (response.hasLogPage()) {
+    if (EncodedFields.hasEncodedPage(response)) {
       // A page's JSON would stall this event loop's other connections for up to 70 ms.
       awaitResponse(
           exchange, feed.convertPage(response, page -> HttpResponses.createResponse(page, true)));

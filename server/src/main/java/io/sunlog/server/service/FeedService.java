@@ -106,7 +106,8 @@ public final class FeedService implements AutoCloseable {
       return;
     }
     try {
-      readThreads.execute(() -> callback.accept(reader.readPage(validated).toBuilder()));
+      readThreads.execute(
+          () -> callback.accept(EncodedFields.encodePage(reader.readPage(validated))));
     } catch (RejectedExecutionException full) {
       refuseRead(callback);
     }

@@ -36,7 +36,8 @@ final class FeedStream {
   void sendPages(FeedService.Subscriber subscriber) {
     Response response = advancePosition(reader.readPage(nextRequest));
     scheduleBarrier();
-    while (subscriber.sendResponse(response) && response.getOutcome() == Outcome.OUTCOME_OK) {
+    while (subscriber.sendResponse(EncodedFields.encodePage(response).build())
+        && response.getOutcome() == Outcome.OUTCOME_OK) {
       response = waitForPage();
     }
     subscriber.endStream();

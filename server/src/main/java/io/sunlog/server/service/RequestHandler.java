@@ -10,6 +10,7 @@ import io.sunlog.core.request.RequestSubmitter;
 import io.sunlog.server.network.ClientNetwork;
 import io.sunlog.server.network.ReadPacer;
 import io.sunlog.server.security.Caller;
+import io.sunlog.server.translation.EncodedFields;
 import io.sunlog.server.translation.RequestTranslator;
 import io.sunlog.server.translation.Responses;
 import java.util.concurrent.Executor;
@@ -128,7 +129,9 @@ public final class RequestHandler {
             () ->
                 sendResponse(
                     requestId,
-                    response.hasLogPage() && isSinkFull() ? createBacklogRefusal() : response));
+                    EncodedFields.hasEncodedPage(response) && isSinkFull()
+                        ? createBacklogRefusal()
+                        : response));
       } catch (RejectedExecutionException stopped) {
         // The server is stopping and has closed the connection.
       }

@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnknownFieldSet;
 import io.sunlog.api.v1.LogPage;
 import io.sunlog.api.v1.Response;
+import io.sunlog.api.v1.ResponseOrBuilder;
 import java.util.List;
 
 /**
@@ -24,6 +25,21 @@ public final class EncodedFields {
   public static boolean hasEntries(LogPage page) {
     return page.getEntriesCount() > 0
         || page.getUnknownFields().hasField(LogPage.ENTRIES_FIELD_NUMBER);
+  }
+
+  /** Replaces the page of {@code response}, if any, by one byte string, which is fast to send. */
+  public static Response.Builder encodePage(Response response) {
+    Response.Builder encoded = response.toBuilder();
+    if (response.hasLogPage()) {
+      List<ByteString> page = List.of(response.getLogPage().toByteString());
+      encoded.clearLogPage().setUnknownFields(createField(Response.LOG_PAGE_FIELD_NUMBER, page));
+    }
+    return encoded;
+  }
+
+  /** Returns whether {@code response} has a page from {@link #encodePage}. */
+  public static boolean hasEncodedPage(ResponseOrBuilder response) {
+    return response.getUnknownFields().hasField(Response.LOG_PAGE_FIELD_NUMBER);
   }
 
   /** Returns {@code response} as its receiver would get it. */
