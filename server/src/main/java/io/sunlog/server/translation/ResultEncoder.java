@@ -1,6 +1,5 @@
 package io.sunlog.server.translation;
 
-
 import io.sunlog.api.v1.EventSummary;
 import io.sunlog.api.v1.HoldResult;
 import io.sunlog.api.v1.OrderResult;
