@@ -26,6 +26,9 @@ public final class LeaderSuspicion {
   /** A longer tick is a stall of this host, which may have stalled the leader too. */
   private static final long MAX_SILENCE_PER_TICK = 20 * Timeouts.MILLISECOND;
 
+  /** Gaps between a leader's messages lengthen the timeout until there is none for this long. */
+  private static final long GAP_RETENTION = 30_000 * Timeouts.MILLISECOND;
+
   /** For this long after a fast term began, silence alone raises no suspicion. */
   private static final long MIN_FAST_TERM_INTERVAL = 10_000 * Timeouts.MILLISECOND;
 
@@ -40,6 +43,8 @@ public final class LeaderSuspicion {
   private final IntSupplier handoffTarget;
   private final ReplicaContext.Stopwatch sinceTick;
   private final ReplicaContext.Stopwatch[] sinceHeartbeat;
+  private final ReplicaContext.Stopwatch sinceGap;
+  private long longestGapNanos;
   private long lastSuspicionTerm = -1;
 
   // The evidence since the leader's message with this number.
@@ -60,6 +65,7 @@ public final class LeaderSuspicion {
     this.recovery = recovery;
     this.handoffTarget = handoffTarget;
     sinceTick = context.startStopwatch();
+    sinceGap = context.createStopwatch();
     sinceHeartbeat = new ReplicaContext.Stopwatch[context.getReplicaCount()];
     Arrays.setAll(sinceHeartbeat, _ -> context.createStopwatch());
   }
@@ -145,13 +151,28 @@ public final class LeaderSuspicion {
 
   private void discardObsoleteEvidence() {
     if (leaderMessageCount != terms.getLeaderMessageCount()) {
+      recordGap();
       leaderMessageCount = terms.getLeaderMessageCount();
       messageTerm = terms.getTerm();
-      messageSender = terms.getLeader();
+      messageSender = terms.getLastMessageSender();
       silenceNanos = 0;
       closedStreams = ReplicaSets.EMPTY;
       failedConnects = ReplicaSets.EMPTY;
     }
+  }
+
+  /** A leader on a busy host stalls repeatedly, and an election would only add to each stall. */
+  private void recordGap() {
+    if (messageSender != terms.getLastMessageSender()) {
+      longestGapNanos = 0;
+    } else if (silenceNanos > SILENCE_TIMEOUT / 2 && silenceNanos < Timeouts.MAX_LEASE) {
+      longestGapNanos = Math.max(silenceNanos, getLongestRecentGapNanos());
+      sinceGap.restart();
+    }
+  }
+
+  private long getLongestRecentGapNanos() {
+    return sinceGap.hasElapsed(GAP_RETENTION) ? 0 : longestGapNanos;
   }
 
   /** A ballot deposes the leader, so it must not start if this replica would refuse it. */
@@ -189,7 +210,8 @@ public final class LeaderSuspicion {
 
   private boolean isSilenceTooLong(boolean handoffPending) {
     long takeoverNanos = handoffPending ? peers.getLongestRoundTripNanos(context.getPeerSet()) : 0;
-    return silenceNanos >= SILENCE_TIMEOUT + takeoverNanos
+    long timeoutNanos = Math.max(SILENCE_TIMEOUT, 2 * getLongestRecentGapNanos());
+    return silenceNanos >= timeoutNanos + takeoverNanos
         && !terms.hasEnteredFastTermWithin(MIN_FAST_TERM_INTERVAL);
   }
 }

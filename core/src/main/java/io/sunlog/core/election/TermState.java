@@ -20,6 +20,7 @@ public final class TermState {
   private final ReplicaContext.Stopwatch sinceTermStart;
   private long leaseNanos = Timeouts.MAX_LEASE;
   private long leaderMessageCount;
+  private int lastMessageSender = Membership.NO_REPLICA;
   private long lastFastTerm = -1;
   private int leader = Membership.NO_REPLICA;
   private int suspect = Membership.NO_REPLICA;
@@ -133,7 +134,12 @@ public final class TermState {
   public void recordLeaderMessage() {
     sinceLeaderMessage.restart();
     leaderMessageCount++;
+    lastMessageSender = leader;
     withholdingAfterLeaderMessage.extendTo(leaseNanos);
+  }
+
+  int getLastMessageSender() {
+    return lastMessageSender;
   }
 
   long getLeaderMessageCount() {

@@ -38,6 +38,21 @@ class SuspicionTest extends Scenario {
   }
 
   @Test
+  void leaderOnBusyHostKeepsItsTermThroughLongerStalls() {
+    startCluster();
+    startRecordLoad(TOKYO_1, ofMillis(10), 1);
+
+    for (int stallMillis : new int[] {190, 340, 160, 600}) {
+      cluster.runFor(ofSeconds(6));
+      getReplica(TOKYO_1).pauseProcess();
+      cluster.runFor(ofMillis(stallMillis));
+      getReplica(TOKYO_1).resumeProcess();
+    }
+
+    assertTermContinues();
+  }
+
+  @Test
   void stallOfSharedHostRaisesNoSuspicion() {
     useShortLinks();
     startCluster();
