@@ -1,5 +1,5 @@
 # The leader of a sale becomes slow without failing: it is starved of CPU, it stalls every second,
-# and its round trips grow by 3 s in three steps.
+# and three times the round trips of whichever replica leads grow by 1 s.
 seed: 29
 clients: 30000
 events:

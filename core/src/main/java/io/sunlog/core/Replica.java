@@ -324,7 +324,10 @@ public final class Replica {
     }
     local
         .slowReplicas()
-        .advanceTime(terms.getLeader(), recovery.isVoter() && !local.disk().isStalled());
+        .advanceTime(
+            terms.getLeader(),
+            terms.hasRecentLeaderMessage(),
+            recovery.isVoter() && !local.disk().isStalled());
     leaderRole.advanceTime();
     suspicion.advanceTime();
     if (!leaderRole.isLeading()) {

@@ -236,7 +236,7 @@ public final class PeerTable {
   public long getLongestRoundTripNanos(int replicas) {
     int longestMicros = 0;
     for (int peer : peersByDistance) {
-      if (ReplicaSets.contains(replicas, peer)) {
+      if (ReplicaSets.contains(replicas, peer) && !isExcluded(peer)) {
         longestMicros = Math.max(longestMicros, getRoundTripMicros(peer));
       }
     }

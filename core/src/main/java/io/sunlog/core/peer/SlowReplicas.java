@@ -30,6 +30,9 @@ public final class SlowReplicas {
 
   private static final long MIN_EXCLUSION_INTERVAL = 20_000 * Timeouts.MILLISECOND;
 
+  /** Without a leader, distant peers are excluded for this long, and then included for as long. */
+  private static final long ELECTION_EXCLUSION_DURATION = 5000 * Timeouts.MILLISECOND;
+
   private final ReplicaContext context;
   private final PeerTable peers;
   private final int[] regionSets;
@@ -41,6 +44,8 @@ public final class SlowReplicas {
   private final ReplicaContext.Stopwatch sinceComparison;
   private final ReplicaContext.Stopwatch sinceAcceptableLeader;
   private final ReplicaContext.Stopwatch sinceExclusion;
+  private final ReplicaContext.Stopwatch sinceElectionExclusion;
+  private int excludedWithLeader = ReplicaSets.EMPTY;
 
   /** The leader, if this replica reaches it far sooner through a peer; otherwise no replica. */
   private int leaderBehindSlowLink = Membership.NO_REPLICA;
@@ -57,6 +62,7 @@ public final class SlowReplicas {
     sinceComparison = context.startStopwatch();
     sinceAcceptableLeader = context.startStopwatch();
     sinceExclusion = context.createStopwatch();
+    sinceElectionExclusion = context.startStopwatch();
   }
 
   /** Returns whether {@code replica} has responded late repeatedly, and has not recovered. */
@@ -87,9 +93,10 @@ public final class SlowReplicas {
    * Repeats the comparison if it is due.
    *
    * @param leader the known leader, or {@link Membership#NO_REPLICA}
+   * @param leaderHeard whether a leader's message has arrived recently
    * @param healthy whether this replica is a voter with a working disk
    */
-  public void advanceTime(int leader, boolean healthy) {
+  public void advanceTime(int leader, boolean leaderHeard, boolean healthy) {
     long elapsedNanos = Math.min(sinceComparison.getElapsedNanos(), MAX_EVIDENCE_STEP);
     if (!sinceComparison.restartIfElapsed(COMPARISON_INTERVAL)) {
       return;
@@ -107,7 +114,10 @@ public final class SlowReplicas {
         leader != Membership.NO_REPLICA && comparison.hasFasterDetour(context.getSelf(), leader)
             ? leader
             : Membership.NO_REPLICA;
-    updateExclusion(leader, comparison, healthyReplicas);
+    updateLeaderExclusion(leader, comparison, healthyReplicas);
+    int excluded =
+        excludedWithLeader | updateElectionExclusion(leaderHeard, comparison, healthyReplicas);
+    peers.setExcludedPeers(excluded & context.getPeerSet());
   }
 
   private ResponseComparison compareResponses(int healthyReplicas) {
@@ -147,29 +157,56 @@ public final class SlowReplicas {
    * Treats a severely slow leader that does not hand off as disconnected, which causes an election.
    * To the protocol this is message loss, so it cannot affect safety.
    */
-  private void updateExclusion(int leader, ResponseComparison comparison, int healthyReplicas) {
+  private void updateLeaderExclusion(
+      int leader, ResponseComparison comparison, int healthyReplicas) {
     if (sinceExclusion.hasElapsed(MAX_EXCLUSION_DURATION)
         || (leader != Membership.NO_REPLICA && !peers.isExcluded(leader))) {
-      peers.setExcludedPeers(ReplicaSets.EMPTY);
+      excludedWithLeader = ReplicaSets.EMPTY;
     }
     // A slow follower with the longest log would delay the election, and might win it.
     int excluded = findReplicas(peer -> isSlow(peer) && comparison.isSeverelyDelayed(peer));
     if (leader == Membership.NO_REPLICA
         || !ReplicaSets.contains(excluded & context.getPeerSet(), leader)
         || findSuccessors(leader) == ReplicaSets.EMPTY
-        || ReplicaSets.countMembers(healthyReplicas & ~excluded)
-            < context.getMembership().getElectionQuorum()) {
+        || !isElectionQuorum(healthyReplicas & ~excluded)) {
       sinceAcceptableLeader.restart();
       return;
     }
     // A distant leader's handoff would take longer than an election.
     if ((comparison.isDistant(leader) || sinceAcceptableLeader.hasElapsed(HANDOFF_TIMEOUT))
         && sinceExclusion.restartIfElapsed(MIN_EXCLUSION_INTERVAL)) {
-      peers.setExcludedPeers(excluded & context.getPeerSet());
+      excludedWithLeader = excluded;
       context.reportEvent(
           ProtocolEvent.SLOW_LEADER_EXCLUDED,
           context.getReplicaId(leader) + " responds slowly and has not handed off");
     }
+  }
+
+  /**
+   * Returns the set of replicas to leave out of an election. A distant one would outrank the
+   * candidates that can win, and grant pre-votes whose votes arrive too late.
+   */
+  private int updateElectionExclusion(
+      boolean leaderHeard, ResponseComparison comparison, int healthyReplicas) {
+    int distant =
+        leaderHeard
+            ? ReplicaSets.EMPTY
+            : findReplicas(
+                replica ->
+                    comparison.isDistant(replica)
+                        || comparison.hasFasterDetour(context.getSelf(), replica));
+    if (distant == ReplicaSets.EMPTY || !isElectionQuorum(healthyReplicas & ~distant)) {
+      sinceElectionExclusion.restart();
+      return ReplicaSets.EMPTY;
+    }
+    sinceElectionExclusion.restartIfElapsed(2 * ELECTION_EXCLUSION_DURATION);
+    return sinceElectionExclusion.hasElapsed(ELECTION_EXCLUSION_DURATION)
+        ? ReplicaSets.EMPTY
+        : distant;
+  }
+
+  private boolean isElectionQuorum(int replicas) {
+    return ReplicaSets.countMembers(replicas) >= context.getMembership().getElectionQuorum();
   }
 
   private int findReplicas(IntPredicate condition) {

@@ -22,6 +22,8 @@ final class LivenessCheck {
   private static final Duration RESUMPTION_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration CONVERGENCE_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+  private static final Duration DELAY_STEP = Duration.ofMillis(100);
+  private static final int MAX_DELAY_STEP_COUNT = 60;
 
   private final SimulatedCluster cluster;
   private final SimulatedNetwork network;
@@ -50,16 +52,27 @@ final class LivenessCheck {
     while (quorum.size() > quorumSize) {
       quorum.remove(choices.drawIndex(quorum.size()));
     }
+    boolean delaysOthers = choices.drawBoolean(0.25);
     repairNetwork();
     for (SimulatedReplica replica : cluster.getReplicas()) {
-      if (quorum.contains(replica)) {
+      if (delaysOthers || quorum.contains(replica)) {
         repairReplica(replica);
       } else {
         impairReplica(replica);
       }
     }
+    if (delaysOthers) {
+      increaseDelays(
+          cluster.getReplicas().stream().filter(replica -> !quorum.contains(replica)).toList());
+    }
     requireWrites(quorum, RESUMPTION_TIMEOUT);
     cluster.getCoverage().countState(RareState.WRITES_RESUMED);
+    if (delaysOthers) {
+      // Links keep their order, so they are repaired only once their last delayed message has
+      // arrived.
+      repairNetwork();
+      cluster.runFor(DELAY_STEP.multipliedBy(MAX_DELAY_STEP_COUNT));
+    }
   }
 
   /**
@@ -127,6 +140,30 @@ final class LivenessCheck {
       if (choices.drawBoolean(outboundProbability)) {
         network.cutOneWay(replica.getIndex(), peer);
       }
+    }
+  }
+
+  /** Delays a random part of the links of {@code replicas}, too gradually to cause a timeout. */
+  private void increaseDelays(List<SimulatedReplica> replicas) {
+    record Link(int sender, int recipient) {}
+    List<Link> links = new ArrayList<>();
+    for (SimulatedReplica replica : replicas) {
+      double probability = choices.drawInteger(1, 4) / 4.0;
+      for (int peer = 0; peer < cluster.getReplicas().size(); peer++) {
+        for (Link link :
+            List.of(new Link(peer, replica.getIndex()), new Link(replica.getIndex(), peer))) {
+          if (choices.drawBoolean(probability)) {
+            links.add(link);
+          }
+        }
+      }
+    }
+    int stepCount = choices.drawInteger(1, MAX_DELAY_STEP_COUNT);
+    for (int step = 1; step <= stepCount; step++) {
+      for (Link link : links) {
+        network.delayOneWay(link.sender(), link.recipient(), DELAY_STEP.multipliedBy(step));
+      }
+      cluster.runFor(DELAY_STEP);
     }
   }
 

@@ -152,6 +152,25 @@ class SlowLeaderTest extends GrantScenario {
   }
 
   @Test
+  void distantFollowerWithTheLongestLogDelaysNoElection() {
+    startCluster();
+    increaseDelay(3000, TOKYO_2);
+    network.healLink(TOKYO_1, TOKYO_2);
+    cluster.runFor(ofSeconds(4));
+    network.dropMessages(isFrom(TOKYO_1).and(isTo(TOKYO_2).negate()));
+    submitOrder(TOKYO_1, SEAT);
+    cluster.runFor(ofMillis(50));
+    assertThat(cluster.getStatus(TOKYO_2).lastIndex())
+        .isGreaterThan(cluster.getStatus(SEOUL).lastIndex());
+
+    getReplica(TOKYO_1).losePower();
+    cluster.runFor(ofMillis(1500));
+
+    assertThat(getReporters(ELECTION_WON)).hasSize(1).doesNotContain(TOKYO_2);
+    healAndCheckHistory();
+  }
+
+  @Test
   void slowLeaderIsNotExcludedWithoutAnElectionQuorumOfOthers() {
     startCluster();
     applyToReplicas(replica -> replica.killProcess(), LONDON_1, LONDON_2);
