@@ -9,7 +9,12 @@ public record WriteIdentity(String clientId, long sequence, long firstUnanswered
 
   /** Returns whether {@code request} is a write, which needs a client id and a sequence. */
   public static boolean isWrite(Request request) {
-    return switch (request.getOperationCase()) {
+    return isWrite(request.getOperationCase());
+  }
+
+  /** Returns whether requests with {@code operation} are writes. */
+  public static boolean isWrite(Request.OperationCase operation) {
+    return switch (operation) {
       case CREATE_EVENT,
           OPEN_EVENT,
           CLOSE_EVENT,

@@ -110,6 +110,26 @@ class AdapterTest {
   }
 
   @Test
+  void streamWithoutCreditRefusesReadsAndWritesButAnswersStatusRequests() throws Exception {
+    node.hasCredit = false;
+    ManagedChannel channel =
+        NettyChannelBuilder.forAddress(configuration.grpcAddress()).usePlaintext().build();
+    resources.push(channel::shutdownNow);
+    var call = SunlogGrpc.newBlockingV2Stub(channel).withCompression("gzip").execute();
+    RequestBatch.Builder batch = RequestBatch.newBuilder();
+    batch.addRequestsBuilder().setRequestId(4).getGetSeatBuilder().setEventId("e");
+    batch.addRequestsBuilder().setRequestId(5).getGetStatusBuilder();
+    batch.addRequestsBuilder().setRequestId(6).getAppendRecordBuilder();
+
+    call.write(batch.build());
+
+    assertThat(call.read().getResponsesList())
+        .map(response -> response.getRequestId() + response.getReason())
+        .containsExactly("4overloaded", "5", "6overloaded");
+    assertThat(node.submissions).isEmpty();
+  }
+
+  @Test
   void webPagesOfOtherSitesAreRefused() throws IOException {
     assertInvalid(getStatusWith("Host: localhost:1\r\nOrigin: http://localhost:2"), 403, "Origin");
     assertInvalid(getStatusWith("Host: localhost:1\r\nOrigin: null"), 403, "Origin");

@@ -3,9 +3,10 @@ package io.sunlog.server.grpc;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
-import io.sunlog.api.v1.RequestBatch;
 import io.sunlog.server.service.CoalescedTask;
+import io.sunlog.server.service.EncodedRequests;
 import io.sunlog.server.service.ResponseSink;
+import java.io.UncheckedIOException;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -15,7 +16,7 @@ import java.util.function.Function;
  * One {@code Execute} call. It sends whatever responses have queued as one batch, and stops reading
  * while too many requests are unanswered or the client does not read. It runs on one event loop.
  */
-final class BatchStream implements StreamObserver<RequestBatch> {
+final class BatchStream implements StreamObserver<EncodedRequests> {
   /**
    * 2 s at 130,000 requests a second, so that an election does not stop a stream's status probes.
    */
@@ -24,7 +25,7 @@ final class BatchStream implements StreamObserver<RequestBatch> {
   /** Beyond this size of unsent responses, the stream reads no requests. */
   private static final int MAX_UNSENT_BYTES = 4 << 20;
 
-  private final Consumer<RequestBatch> executor;
+  private final Consumer<EncodedRequests> executor;
   private final ServerCallStreamObserver<EncodedBatch> call;
   private final UnsentResponses responses;
   private final Executor eventLoop;
@@ -37,7 +38,7 @@ final class BatchStream implements StreamObserver<RequestBatch> {
 
   /** The stream is in the thread-safe set {@code openStreams} until it has ended. */
   BatchStream(
-      Function<ResponseSink, Consumer<RequestBatch>> executorFactory,
+      Function<ResponseSink, Consumer<EncodedRequests>> executorFactory,
       ServerCallStreamObserver<EncodedBatch> call,
       Executor eventLoop,
       Set<BatchStream> openStreams) {
@@ -66,13 +67,18 @@ final class BatchStream implements StreamObserver<RequestBatch> {
   }
 
   @Override
-  public void onNext(RequestBatch batch) {
+  public void onNext(EncodedRequests batch) {
     if (closed) {
       return;
     }
     batchRequested = false;
-    inFlightCount += batch.getRequestsCount();
-    executor.accept(batch);
+    inFlightCount += batch.getRequestCount();
+    try {
+      executor.accept(batch);
+    } catch (UncheckedIOException malformed) {
+      markClosed();
+      call.onError(ExecuteMethod.createParseFailure(malformed));
+    }
     requestBatch();
   }
 

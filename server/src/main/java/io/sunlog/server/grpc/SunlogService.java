@@ -12,12 +12,12 @@ import io.grpc.stub.StreamObserver;
 import io.sunlog.api.v1.BackupRequest;
 import io.sunlog.api.v1.ReadLogRequest;
 import io.sunlog.api.v1.Request;
-import io.sunlog.api.v1.RequestBatch;
 import io.sunlog.api.v1.Response;
 import io.sunlog.api.v1.SunlogGrpc;
 import io.sunlog.server.network.ClientNetwork;
 import io.sunlog.server.security.Caller;
 import io.sunlog.server.security.Role;
+import io.sunlog.server.service.EncodedRequests;
 import io.sunlog.server.service.FeedService;
 import io.sunlog.server.service.RequestHandler;
 import io.sunlog.server.service.RequestService;
@@ -45,7 +45,7 @@ final class SunlogService implements BindableService {
     ServerServiceDefinition.Builder definition =
         ServerServiceDefinition.builder(createDescriptor());
     definition.addMethod(
-        EncodedBatch.EXECUTE_METHOD,
+        ExecuteMethod.DESCRIPTOR,
         ServerCalls.asyncBidiStreamingCall(
             call ->
                 new BatchStream(
@@ -66,7 +66,7 @@ final class SunlogService implements BindableService {
     return definition.build();
   }
 
-  /** Returns the generated descriptor, with {@link EncodedBatch#EXECUTE_METHOD}. */
+  /** Returns the generated descriptor, with {@link ExecuteMethod}. */
   private static ServiceDescriptor createDescriptor() {
     ServiceDescriptor generated = SunlogGrpc.getServiceDescriptor();
     ServiceDescriptor.Builder descriptor =
@@ -74,7 +74,7 @@ final class SunlogService implements BindableService {
             .setSchemaDescriptor(generated.getSchemaDescriptor());
     for (MethodDescriptor<?, ?> method : generated.getMethods()) {
       descriptor.addMethod(
-          method.equals(SunlogGrpc.getExecuteMethod()) ? EncodedBatch.EXECUTE_METHOD : method);
+          method.equals(SunlogGrpc.getExecuteMethod()) ? ExecuteMethod.DESCRIPTOR : method);
     }
     return descriptor.build();
   }
@@ -83,7 +83,7 @@ final class SunlogService implements BindableService {
     openStreams.forEach(BatchStream::startDrain);
   }
 
-  private Consumer<RequestBatch> createBatchExecutor(ResponseSink sink) {
+  private Consumer<EncodedRequests> createBatchExecutor(ResponseSink sink) {
     Caller caller = AuthenticationInterceptor.getCaller();
     RequestHandler handler = service.createHandler(sink);
     return batch -> handler.executeBatch(caller, batch);

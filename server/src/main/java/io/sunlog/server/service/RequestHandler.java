@@ -1,6 +1,7 @@
 package io.sunlog.server.service;
 
 import io.sunlog.api.WriteIdentity;
+import io.sunlog.api.v1.Request.OperationCase;
 import io.sunlog.api.v1.RequestBatch;
 import io.sunlog.api.v1.Response;
 import io.sunlog.core.request.Outcome;
@@ -13,6 +14,8 @@ import io.sunlog.server.security.Caller;
 import io.sunlog.server.translation.EncodedFields;
 import io.sunlog.server.translation.RequestTranslator;
 import io.sunlog.server.translation.Responses;
+import java.util.EnumSet;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
@@ -23,6 +26,17 @@ import java.util.function.UnaryOperator;
  * loop.
  */
 public final class RequestHandler {
+  private static final Set<OperationCase> CREDIT_FREE_OPERATIONS =
+      EnumSet.of(
+          OperationCase.GET_STATUS,
+          OperationCase.CREATE_CLIENT,
+          OperationCase.READ_LOG,
+          OperationCase.MOVE_LEADER,
+          OperationCase.SET_POLICY,
+          OperationCase.ANNOUNCE_SALE,
+          OperationCase.RECOVER,
+          OperationCase.EXPLAIN_CONTROLLER);
+
   private final RequestService service;
   private final RequestSubmitter submitter;
   private final RequestTranslator translator;
@@ -48,17 +62,32 @@ public final class RequestHandler {
   /**
    * Gives the sink exactly one response for each request of {@code batch}, which has just arrived.
    */
-  public void executeBatch(Caller caller, RequestBatch batch) {
-    BatchClock clock = service.createClock(batch);
-    for (io.sunlog.api.v1.Request request : batch.getRequestsList()) {
-      executeRequest(caller, request, request.getRequestId(), clock);
+  public void executeBatch(Caller caller, EncodedRequests batch) {
+    BatchClock clock = service.createClock(batch.getHeader());
+    for (EncodedRequests.Slice slice : batch.getSlices()) {
+      if (admitOperation(slice.operation(), slice.requestId())) {
+        executeRequest(caller, batch.parseRequest(slice), slice.requestId(), clock);
+      }
     }
   }
 
   /** Gives the sink exactly one response. */
   public void executeRequest(Caller caller, io.sunlog.api.v1.Request request, long requestId) {
-    executeRequest(
-        caller, request, requestId, service.createClock(RequestBatch.getDefaultInstance()));
+    if (admitOperation(request.getOperationCase(), requestId)) {
+      executeRequest(
+          caller, request, requestId, service.createClock(RequestBatch.getDefaultInstance()));
+    }
+  }
+
+  /** Refuses a read or write of the inventory that has no credit, and returns false then. */
+  private boolean admitOperation(OperationCase operation, long requestId) {
+    boolean admitted =
+        CREDIT_FREE_OPERATIONS.contains(operation)
+            || submitter.checkCredit(WriteIdentity.isWrite(operation));
+    if (!admitted) {
+      sink.addResponse(requestId, service.getOverloadedResponse());
+    }
+    return admitted;
   }
 
   private void executeRequest(
@@ -82,10 +111,7 @@ public final class RequestHandler {
   }
 
   private void submitRequest(io.sunlog.api.v1.Request request, long requestId, BatchClock clock) {
-    if (!request.hasCreateClient() && !submitter.checkCredit(WriteIdentity.isWrite(request))) {
-      sink.addResponse(requestId, service.getOverloadedResponse());
-      return;
-    }
+
     Request translated = translator.translateRequest(request);
     OutcomeListener outcomeListener = listener;
     if (translated instanceof Request.Read read) {

@@ -16,6 +16,7 @@ import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.ServerCalls;
 import io.sunlog.api.v1.RequestBatch;
 import io.sunlog.api.v1.SunlogGrpc;
+import io.sunlog.server.service.EncodedRequests;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Set;
@@ -36,7 +37,7 @@ class BatchStreamTest {
             .directExecutor()
             .addService(
                 ServerServiceDefinition.builder(SunlogGrpc.SERVICE_NAME)
-                    .addMethod(EncodedBatch.EXECUTE_METHOD, this::startCall)
+                    .addMethod(ExecuteMethod.DESCRIPTOR, this::startCall)
                     .build())
             .build()
             .start();
@@ -58,9 +59,9 @@ class BatchStreamTest {
     }
   }
 
-  private ServerCall.Listener<RequestBatch> startCall(
-      ServerCall<RequestBatch, EncodedBatch> call, Metadata headers) {
-    ServerCallHandler<RequestBatch, EncodedBatch> handler =
+  private ServerCall.Listener<EncodedRequests> startCall(
+      ServerCall<EncodedRequests, EncodedBatch> call, Metadata headers) {
+    ServerCallHandler<EncodedRequests, EncodedBatch> handler =
         ServerCalls.asyncBidiStreamingCall(
             responses ->
                 new BatchStream(
@@ -68,7 +69,7 @@ class BatchStreamTest {
                     (ServerCallStreamObserver<EncodedBatch>) responses,
                     Runnable::run,
                     openStreams));
-    ServerCall.Listener<RequestBatch> listener = handler.startCall(call, headers);
+    ServerCall.Listener<EncodedRequests> listener = handler.startCall(call, headers);
     serverCall.complete(call);
     return listener;
   }
