@@ -132,7 +132,7 @@ class RegionalReadTest extends GrantScenario {
     for (int replica : getReplicasExcept(LONDON_2, TOKYO_1)) {
       network.delayOneWay(LONDON_2, replica, ofMillis(600));
     }
-    cluster.runFor(ofMillis(3000));
+    cluster.runFor(ofSeconds(3));
     Predicate<Envelope> isRenewal =
         hasType(HeartbeatReply.class, reply -> reply.renewedGrants().length > 0);
     Rule renewals = network.holdMessages(isTo(HOLDER, NEIGHBOR).and(isRenewal));
