@@ -58,6 +58,16 @@ final class BurstTest {
   }
 
   @Test
+  void followsBurstsWithoutAnyOtherDemand() {
+    for (int round = 0; round < 3; round++) {
+      simulation.runPhase(createSteady(5, 0, Map.of()));
+      simulation.runPhase(createSteady(0.01, 100_000, Map.of("tokyo", 1.0)));
+    }
+
+    assertThat(simulation.getLeaderRegion()).isEqualTo("tokyo");
+  }
+
+  @Test
   void keepsThePeriodThroughAnElection() {
     runBursts("tokyo", 0.1, 5, 20);
     simulation.setRunning(simulation.getLeaderId(), true);
