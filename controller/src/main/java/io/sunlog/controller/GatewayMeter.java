@@ -114,14 +114,8 @@ final class GatewayMeter {
     arrivals.recordArrivals(sample);
     bursts.recordArrivals(sample);
     BurstTracker.Estimate periodic = bursts.estimateRates();
-    long arrivalCount = Math.max(reads + writes, Math.min(1, carryOverCount));
-    double carryOverSeconds =
-        Math.max(MAX_CARRY_OVER_SECONDS, periodic == null ? 0 : periodic.periodSeconds());
-    carryOverCount =
-        Math.clamp(
-            carryOverCount + reads + writes - 1,
-            0,
-            Math.round(carryOverSeconds / DecisionTimers.MAX_SECONDS_PER_ARRIVAL));
+    long arrivalCount =
+        carryOverArrivals(reads + writes, periodic == null ? 0 : periodic.periodSeconds());
     double answerConstant =
         Math.clamp(
             arrivals.getWindowSeconds(),
@@ -144,6 +138,19 @@ final class GatewayMeter {
     lostRate = 0;
     previous = load;
     return increment;
+  }
+
+  /**
+   * Returns {@link Increment#arrivals}. The limit applies after a burst, when its period is known.
+   */
+  private long carryOverArrivals(long count, double periodSeconds) {
+    long maxCount =
+        Math.round(
+            Math.max(MAX_CARRY_OVER_SECONDS, periodSeconds)
+                / DecisionTimers.MAX_SECONDS_PER_ARRIVAL);
+    long availableCount = Math.min(carryOverCount, maxCount) + count;
+    carryOverCount = Math.max(0, availableCount - 1);
+    return Math.max(count, Math.min(1, availableCount));
   }
 
   private static double smoothRate(double rate, double amount, double interval, double constant) {
