@@ -35,3 +35,23 @@ In memory, 300 operations (half of them writes) take 0.53 ms.
 The sweep thread is the limit, and its profile is flat: replaying writes 40%, comparing reads at invocation 24%, registering writes 14%, merging blocks 10%.
 Waiting reads were expected to dominate, and take 8%.
 Not tried: normalizing and hashing writes on the decoding threads (about 14% of the sweep thread). Ten times this history would need about ten minutes and up to 10 GiB.
+
+## A million operations a second
+`surge.yaml` at `--rate-scale 25` leaves 93 million operations. Inside `sunlog bench` the sweep took 49 s for 6 million, which extrapolates to 13 minutes. Its time is cache misses, and grows with the operations in flight.
+
+| Option | Assessment |
+|---|---|
+| Check each event as its own object | Not built. It proves linearizability, but not that the one log order respects real time across events, so it is less strict |
+| Move hashing and merging off the sweep thread | Not built: a quarter of its time at most |
+| Take the responses' indexes as a claimed placement, verify it in 16 partitions, and search only if that fails | Chosen. The partitions run the existing sweep, so no rule of the model is written twice, except the memory budget's comparison |
+
+| Change | History | Before | After |
+|---|---|---|---|
+| Partitions | Two real runs of 6 million operations, 32 busy cores (load average 42 and 24) | 49 s | 19 s |
+| The ordering thread keeps only the completions that will raise the bound, and a better hash of write ids (not measured apart) | Synthetic, 93 million, 4.1 GB; 8 cores, ZGC, 12 GiB | 279 s, 1,490 s of CPU | 184 s, 1,144 s of CPU |
+
+One run each. Near the end, the heap held 4.5 to 5.4 GB after young collections.
+A history with a violation still takes the sequential time.
+
+The parallel check must never accept what the search rejects. The tests compare them on 3,000 mutated histories and on every planted violation.
+Of three rules removed by hand, the tests missed one: that a read must have matched by its own completion. A read that understates its index now covers it.

@@ -315,6 +315,17 @@ final class PlantedViolationTest {
   }
 
   @Test
+  void rejectsReadInversionThatAnUnderstatedIndexHides() {
+    Request getOtherSeat = parseRequest("get_seat {event_id: 'f' seat: 1}");
+    recordOperation(getOtherSeat, executeRequest(getOtherSeat), 40, 50);
+    runRequest(createSecondEvent(), 10, 20_000);
+    runRequest(createSale(0), 10, 20_000);
+    recordOperation(GET_SEAT, executeRequest(GET_SEAT).toBuilder().setIndex(2).build(), 20, 30);
+
+    assertViolations(Kind.READ_INVERSION);
+  }
+
+  @Test
   void rejectsSaleAtAMemoryBudgetThatOnlyTwoEventsReach() {
     runRequest(createSecondEvent(), 2, 3);
     server.skipDuplicate(createSale(0), 0);

@@ -34,8 +34,9 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -55,7 +56,7 @@ final class StubCluster {
           "london-2",
           "virginia-1",
           "virginia-2");
-  private static final int LOOP_COUNT = 7;
+  private static final int LOOP_COUNT = 11;
   private static final long READ_DELAY_MILLIS = 1;
   private static final long WRITE_DELAY_MILLIS = 30;
   private static final long PAGE_INTERVAL_MILLIS = 5;
@@ -64,7 +65,7 @@ final class StubCluster {
   private static final EventSummary CATALOG_SUMMARY = createSummary(2);
   private static final String SEAT_STATES = "sshhsssfss".repeat(10);
 
-  private final BlockingQueue<LogEntry> unsentEntries = new LinkedBlockingQueue<>();
+  private final BlockingQueue<LogEntry> unsentEntries = new ArrayBlockingQueue<>(1 << 20);
   private final AtomicInteger clientCount = new AtomicInteger();
   private volatile long lastIndex = 1;
 
@@ -177,7 +178,7 @@ final class StubCluster {
     @Override
     public void streamLog(ReadLogRequest request, StreamObserver<Response> pages) {
       var task =
-          ThreadExecutorMap.currentExecutor()
+          Executors.newSingleThreadScheduledExecutor()
               .scheduleWithFixedDelay(
                   () -> sendPages(pages), 0, PAGE_INTERVAL_MILLIS, MILLISECONDS);
       ((ServerCallStreamObserver<Response>) pages).setOnCancelHandler(() -> task.cancel(false));
