@@ -42,7 +42,7 @@ So 3% loss misses the target of 5 s in a fifth of the runs. Ten heartbeats a sec
 
 ## Real processes
 Single runs. "Before" is cffc894, or 5cc18df where the release's tools lack the fault. The builds also differ in the data path and, where noted, the fast election.
-The 32-core machine had a load average of 27 to 37 from other work, and 0.1 to 1.4% steal time. The 8-core machine was oversubscribed by the nine replicas, with up to 6% steal time.
+The 32-core machine had a load average of 27 to 43 from other work, and 0.1 to 1.4% steal time. The 8-core machine was oversubscribed by the nine replicas, with up to 6% steal time.
 All runs but the new build's `slow-leader.yaml` are void as latency measurements, so rely on the times of the moves. Latencies are the busiest region's write p99 of each second.
 
 | Fault | Rate, cores | Before | After |
@@ -55,6 +55,7 @@ All runs but the new build's `slow-leader.yaml` are void as latency measurements
 | Leader delayed by 1 s, three times | 500, 8 | Not replaced in 30 s, pinned or not; 3 to 8 s | Replaced 4.3 s after the first step; with the fast election after 1 s, and a pin did not bring it back |
 | Tokyo killed and restarted | 4,000, 8 | Leader back 20.9 s after it was ready | 4.3 s |
 | `bursts.yaml` | 2,000, 8 | Tokyo's leader arrived after its sale, Frankfurt's never, and Virginia's left twice | One move for each sale, after 3.1, 3.6 and 6.6 s |
+| The same at 0.7 times the length | 40,000, 32 | Not run | After 2.8, 3.6 and 1.7 s. Virginia's first burst was long enough for a move, so the leader left again, and stayed from 6.5 s |
 | `surge.yaml`'s first two sales, 15 s each | 600,000, 32 | Moves after 3.4 s, and not during the second sale | After 2.7 and 2.3 s. The machine could not serve this rate with either build |
 
 Packet loss came from a TUN device that delayed and dropped real TCP segments.

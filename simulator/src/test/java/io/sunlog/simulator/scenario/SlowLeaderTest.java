@@ -113,7 +113,7 @@ class SlowLeaderTest extends GrantScenario {
     startCluster();
 
     startRetransmissions(0.001, SEED, getAllReplicas());
-    cluster.runFor(ofSeconds(120));
+    cluster.runFor(Duration.ofMinutes(2));
 
     assertThat(retransmissions.stream().mapToInt(Rule::getMatchCount).sum()).isGreaterThan(100);
     assertThat(getEvents(SLOWNESS_DETECTED)).isEmpty();
