@@ -48,7 +48,7 @@ class RemainingTimeTest extends Scenario {
   }
 
   @Test
-  void resendThatTheFirstAttemptsEntryAnswersCountsThatEntrysAge() {
+  void resendThatOverlapsTheFirstAttemptIsAnsweredByItsOwnEntry() {
     startCluster();
     network.dropMessages(envelope -> envelope.message() instanceof Message.AppendAccepted);
     Request hold = createHold(60);
