@@ -28,7 +28,27 @@ Two changes matter most for the slowest region, so here is the time until every 
 | Resend to the candidate | Leader killed | 814 / 643 / 672 | 568 / 400 / 431 |
 | Resend to the candidate | Region killed | 1,443 / 1,311 / 1,284 | 1,193 / 1,075 / 1,045 |
 
-REAL
+## Real processes
+
+The longest write gap of any region, in seconds. Each row is one run with nine replicas on one busy machine, and all were
+linearizable. The runs at 40,000 a second have one sale of 56 s each; the others are the whole `failover.yaml` on 8 cores.
+Of the new builds' runs, only Frankfurt's at 40,000 was within the generator's lateness limit.
+
+| Build | Rate | Leader killed | Paused | Region killed |
+|---|---|---|---|---|
+| cffc894 | 4,000 | 1.86 / 1.52 / 1.58 | 1.59 / 1.59 / 1.40 | 1.58 / 1.55 / 1.38 |
+| First version | 4,000 | 0.83 / 0.46 / 0.53 | 0.85 / 0.77 / 0.94 | 1.17 / 0.99 / 0.99 |
+| With a warm-up of the failover, and clients that leave a silent gateway sooner | 4,000 | 0.89 / 0.45 / 0.44 | 0.88 / 0.72 / 0.66 | 1.14 / 0.97 / 0.96 |
+| The same | 40,000 | 0.56 / 0.38 / 0.58 | 0.74 / 0.61 / 1.03 | 1.14 / 0.97 / 0.98 |
+| Target | 40,000 | 0.55 / 0.40 / 0.42 | 0.80 / 0.65 / 0.68 | 1.1 / 1.0 / 1.0 |
+
+- The first kill on 8 cores meets a saturated machine: four kills in a row took 0.98, 0.55, 0.65 and 0.58 s. The warm-up showed no gain there.
+- Clients send their writes to the leader, and waited 0.6 s before they left a silent one. That set the home region's gap after a pause.
+- Virginia's 1.03 s was an ordinary election. A replica that had restarted 9 s earlier counted the 10 s between fast terms from when it learned of the last one.
+
+**Needless elections.** A starved host had 8 in 139 s with a fixed timeout of 250 ms. The timeout is now twice the leader's longest recent gap, if that is more.
+A run at 20,000 a second on 8 cores, which is another set-up, then still had one, 17 s after the cold start. The outages above were measured before this change.
+Thirty simulated minutes with 0.1% message loss and a move every 3 s had no election.
 
 ## The shorter lease
 
