@@ -127,7 +127,7 @@ final class MachineFaults {
       incompleteFeeds |= ReplicaSets.of(target);
       if (ReplicaSets.countMembers(incompleteFeeds)
           > cluster.getMembership().getToleratedFailures()) {
-        cluster.acceptFeedLoss();
+        cluster.acceptFeedLoss(incompleteFeeds);
       }
       fault.accept(cluster.getReplica(target));
     }

@@ -69,7 +69,7 @@ public final class FeedCheck {
   }
 
   private boolean wasDestroyed(long index) {
-    return index <= cluster.getLosableFeedIndex()
+    return cluster.getLosableFeedIndexes().containsIndex(index)
         && cluster.getReplicas().stream()
             .noneMatch(replica -> replica.getFeedCoverage().stored().containsIndex(index));
   }

@@ -5,6 +5,7 @@ import io.sunlog.checker.CheckOptions;
 import io.sunlog.checker.CheckResult;
 import io.sunlog.checker.HistoryChecker;
 import io.sunlog.checker.Violation;
+import io.sunlog.core.feed.IndexSet;
 import io.sunlog.core.host.ProtocolEvent;
 import io.sunlog.core.host.ReplicaStatus;
 import io.sunlog.core.log.AppliedEntry;
@@ -13,6 +14,7 @@ import io.sunlog.core.message.Standing;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
+import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.tuning.LeaseMode;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.server.translation.FeedTranslator;
@@ -53,7 +55,8 @@ public final class SimulatedCluster {
   private final List<RecordedCall> history = new ArrayList<>();
   private final List<ObservedEvent> events = new ArrayList<>();
   private final OperatorMonitor operators;
-  private long losableFeedIndex;
+  private final WriteResultMonitor writeResults = new WriteResultMonitor();
+  private IndexSet losableFeedIndexes = IndexSet.EMPTY;
 
   SimulatedCluster(ClusterBuilder options) {
     environment = new Environment(options);
@@ -278,6 +281,7 @@ public final class SimulatedCluster {
             Response response = translator.translateOutcome(request, outcome).build();
             environment.addToDigest(response.getIndex());
             operators.observeAnswer(request, call, outcome, submitNanos, getNowNanos());
+            writeResults.observeOutcome(request, outcome, environment.logs.getCommitIndex());
             call.complete(outcome, response, getNowNanos());
           });
     }
@@ -331,6 +335,7 @@ public final class SimulatedCluster {
   public CheckResult checkHistory() {
     waitForAnsweredEntries();
     operators.checkEntries(getAppliedEntries());
+    writeResults.checkResults(getAppliedEntries(), environment.logs::isDiscarded);
     FeedTranslator feed = new FeedTranslator(Environment.CLUSTER_ID, environment.membership);
     CheckResult result =
         HistoryChecker.checkHistory(
@@ -357,16 +362,26 @@ public final class SimulatedCluster {
   }
 
   /**
-   * Lets the entries so far be absent from all feeds, because more than {@code f} lost disks have
-   * not fetched their feeds yet. Entries that a feed still has must be correct.
+   * Lets entries be absent from all feeds, because the more than {@code f} {@code damagedReplicas}
+   * have not fetched their feeds yet. This excludes the entries that another running replica
+   * stores.
    */
-  public void acceptFeedLoss() {
+  public void acceptFeedLoss(int damagedReplicas) {
     List<AppliedEntry> applied = getAppliedEntries();
-    losableFeedIndex = applied.isEmpty() ? 0 : applied.getLast().entry().getIndex();
+    if (applied.isEmpty()) {
+      return;
+    }
+    IndexSet indexes = IndexSet.ofRange(1, applied.getLast().entry().getIndex());
+    for (SimulatedReplica replica : replicas) {
+      if (replica.isRunning() && !ReplicaSets.contains(damagedReplicas, replica.getIndex())) {
+        indexes = indexes.withoutIndexes(replica.getFeedCoverage().stored());
+      }
+    }
+    losableFeedIndexes = losableFeedIndexes.withIndexes(indexes);
   }
 
-  long getLosableFeedIndex() {
-    return losableFeedIndex;
+  IndexSet getLosableFeedIndexes() {
+    return losableFeedIndexes;
   }
 
   long getFeedRetentionBytes() {

@@ -84,7 +84,7 @@ class BandwidthTest extends Scenario {
 
     // The transfer finds the spare bandwidth by causing a short queue, here on the commits' path.
     assertThat(measureWorstLatency(() -> restartAndCatchUp(TOKYO_2)))
-        .isLessThan(latencyWithoutNeighbor.plusMillis(10));
+        .isLessThan(latencyWithoutNeighbor.plus(MAX_EXTRA_LATENCY));
     assertThat(Duration.ofNanos(cluster.getNowNanos() - startNanos)).isLessThan(ofSeconds(5));
     healAndCheckHistory();
   }
@@ -145,10 +145,12 @@ class BandwidthTest extends Scenario {
     getReplica(VIRGINIA_1).hangDiskQueue(DiskRequest.Queue.READ);
 
     network.healAllLinks();
+    long healNanos = cluster.getNowNanos();
 
     long startNanos = cluster.awaitEvent(SNAPSHOT_TRANSFER_STARTED).timeNanos();
     ObservedEvent transfer = cluster.awaitEvent(SNAPSHOT_TRANSFER_STARTED);
     assertThat(Duration.ofNanos(transfer.timeNanos() - startNanos)).isLessThan(ofSeconds(2));
+    assertThat(Duration.ofNanos(transfer.timeNanos() - healNanos)).isLessThan(ofMillis(2500));
     assertWritesResume(TOKYO_1);
     healAndCheckHistory();
   }

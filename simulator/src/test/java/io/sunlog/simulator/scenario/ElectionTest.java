@@ -27,6 +27,8 @@ import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ElectionTest extends Scenario {
   @Test
@@ -47,10 +49,13 @@ class ElectionTest extends Scenario {
     healAndCheckHistory();
   }
 
-  @Test
-  void candidateWithoutSaleGetsNoVoteFromItsHolder() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void candidateWithoutSaleGetsNoVoteFromItsHolder(boolean hidesSuspicions) {
     startCluster();
-    hideSuspicions(network);
+    if (hidesSuspicions) {
+      hideSuspicions(network);
+    }
     network.isolateReplicas(TOKYO_1, TOKYO_2, SEOUL);
     sellSeat(TOKYO_1, SEAT);
     applyToReplicas(SimulatedReplica::losePower, TOKYO_1, TOKYO_2);
@@ -61,7 +66,8 @@ class ElectionTest extends Scenario {
     cluster.runFor(ofSeconds(6));
 
     assertThat(competingRequests).isNotEmpty();
-    assertThat(getEvents(ELECTION_STARTED)).isEmpty();
+    // Suspicions replace the pre-vote, so the holder then starts an election.
+    assertThat(getEvents(hidesSuspicions ? ELECTION_STARTED : ELECTION_WON)).isEmpty();
     seoulCampaign.releaseMessages();
     assertThat(awaitElection()).isEqualTo(SEOUL);
     healAndCheckHistory();

@@ -73,6 +73,7 @@ class LossyRecoveryTest extends Scenario {
     assertThat(cluster.awaitCall(write).getResponse().getReason()).isEqualTo("session_expired");
     assertThat(cluster.getAppliedEntries())
         .filteredOn(record -> record.entry().getIndex() > lostCommitIndex)
+        .isNotEmpty()
         .noneMatch(record -> record.disposition() == AppliedEntry.Disposition.EXECUTED);
   }
 }

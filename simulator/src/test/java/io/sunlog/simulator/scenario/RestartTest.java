@@ -32,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RestartTest extends Scenario {
   @Test
@@ -100,8 +101,9 @@ class RestartTest extends Scenario {
     healAndCheckHistory();
   }
 
-  @Test
-  void peersRememberMarksAcrossTheirOwnRestart() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 500})
+  void peersRememberMarksAcrossTheirOwnRestart(int downtimeMillis) {
     startCluster();
     MemoryFileSystem backup = getReplica(SEOUL).copyDisk();
     sellSeat(TOKYO_1, SEAT);
@@ -109,8 +111,8 @@ class RestartTest extends Scenario {
 
     getReplica(SEOUL).rollBackDisk(backup);
     applyToReplicas(SimulatedReplica::losePower, getAllReplicas());
-    // A heartbeat in flight would tell the new starts the mark.
-    cluster.runFor(ofMillis(500));
+    // Without downtime, a heartbeat in flight tells the new starts the mark.
+    cluster.runFor(ofMillis(downtimeMillis));
     applyToReplicas(SimulatedReplica::startProcess, getAllReplicas());
     cluster.runFor(ofSeconds(1));
 
@@ -118,11 +120,14 @@ class RestartTest extends Scenario {
     healAndCheckHistory();
   }
 
-  @Test
-  void wipedReplicaGivesNoVoteToCandidateThatStillCountsIt() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void wipedReplicaGivesNoVoteToCandidateThatStillCountsIt(boolean hidesSuspicions) {
     useShortLinks();
     startCluster();
-    hideSuspicions(network);
+    if (hidesSuspicions) {
+      hideSuspicions(network);
+    }
     network.isolateReplicas(TOKYO_1, TOKYO_2, SEOUL);
     sellSeat(TOKYO_1, SEAT);
     getReplica(TOKYO_1).killProcess();
@@ -136,7 +141,8 @@ class RestartTest extends Scenario {
     cluster.runFor(ofSeconds(6));
 
     assertThat(requests).isNotEmpty();
-    assertThat(getEvents(ELECTION_STARTED)).isEmpty();
+    // Suspicions replace the pre-vote, so the holder then starts an election.
+    assertThat(getEvents(hidesSuspicions ? ELECTION_STARTED : ELECTION_WON)).isEmpty();
     healAndCheckHistory();
   }
 

@@ -24,6 +24,7 @@ import io.sunlog.simulator.cluster.SimulatedReplica;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SlowDiskTest extends Scenario {
@@ -60,20 +61,23 @@ class SlowDiskTest extends Scenario {
     assertThat(getEvents(ELECTION_STARTED)).hasSizeLessThan(REPLICA_COUNT);
   }
 
-  @Test
-  void leaderThatHearsOnlyLaggingFollowersStepsDown() {
+  @ParameterizedTest
+  @CsvSource({"2, false", "3, true"})
+  void leaderThatHearsOnlyLaggingFollowersStepsDown(int followerCount, boolean dropsChunks) {
     builder.setLimits(new Limits(256, 4, 1 << 20, 64, 1, 128 << 10, 8 << 10, 1L << 30, 128));
     startCluster();
-    Rule appends =
-        network.dropMessages(isTo(FRANKFURT_1, FRANKFURT_2, LONDON_1).and(hasType(Append.class)));
+    int[] followers = Arrays.copyOf(new int[] {FRANKFURT_1, FRANKFURT_2, LONDON_1}, followerCount);
+    Rule appends = network.dropMessages(isTo(followers).and(hasType(Append.class)));
     startRecordLoad(TOKYO_1, ofMillis(10), 2000);
     cluster.runFor(ofSeconds(15));
     stopLoad();
 
     // One read of the log takes 300 ms and yields 32 of the 1,500 entries.
     getReplica(TOKYO_1).slowDisk(ofMillis(300));
-    network.dropMessages(isTo(TOKYO_1).and(not(isFrom(FRANKFURT_1, FRANKFURT_2, LONDON_1))));
-    network.dropMessages(hasType(LogChunk.class));
+    network.dropMessages(isTo(TOKYO_1).and(not(isFrom(followers))));
+    if (dropsChunks) {
+      network.dropMessages(hasType(LogChunk.class));
+    }
     appends.releaseMessages();
 
     assertWritesResume(getReplicasExcept(TOKYO_1));
