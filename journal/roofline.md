@@ -47,9 +47,9 @@ collector's cycles and a spike 20 s into every run, perhaps the first sold-out e
 |---|---|---|
 | Write, bytes | About 145 to each of 8 followers and 9 logs | Also 9 feeds, 9 zero fills, and snapshots |
 | Write, fsyncs | 3, shared by a batch | About 0.24: 1,900 a second in all (by the intervals) |
-| Write, applying it | 9 x about 5 cache misses: 11 µs, 29,000 cycles | 9 x 5 to 10 µs, the less in larger batches |
-| Read, executing it | About 3 cache misses: 0.8 µs, 2,000 cycles | 1.3 µs |
-| Request, decoding and encoding | Not estimated | 4 µs in large batches |
+| Write, applying it | 9 x about 10 cache misses: 14 to 22 µs unless they overlap | 9 x 3.0 to 3.5 µs at 100,000 writes a second ([applying](apply.md)), down from 9 x 5 to 10 |
+| Read, executing it | About 3 cache misses: 0.5 to 0.8 µs | 0.4 to 0.6 µs in a benchmark, down from 0.8 to 0.9; its conflict test 2.2 to 2.9 |
+| Request, decoding and encoding | Not estimated | 0.9 µs in a benchmark, down from 1.4. The old path took 4 µs in a replica |
 | Operation, wake-ups of a replica's threads | Depends on the delay accepted | 0.75, down from 2.0 |
 
 | Rate | CPU s for each million operations |

@@ -233,8 +233,9 @@ public final class Applier {
     }
   }
 
-  void addTask(ExecutionQueue.Task task) {
-    queue.addTask(task);
+  /** Queues {@code task}, which gets the state that is current when it runs. */
+  void addTask(Consumer<ExecutionState> task) {
+    queue.addTask(_ -> task.accept(executor.getState()));
   }
 
   private long getQueueLimit() {

@@ -58,7 +58,7 @@ public final class ConflictWaits {
    */
   public void removeThrough(long id) {
     if (removedId < Math.min(id, lastId)) {
-      applier.addTask(_ -> commands.removeThrough(id));
+      applier.addTask(state -> commands.removeThrough(id, state));
     }
     removedId = Math.max(removedId, id);
     retestReads();

@@ -32,10 +32,14 @@ public final class PendingSet {
     newBatches.addLast(new NumberedBatch(firstId, batch));
   }
 
-  /** Removes the batches that end at or before {@code throughId}. */
-  public void removeThrough(long throughId) {
+  /**
+   * Removes the batches that end at or before {@code throughId}, each of which {@code state} has
+   * applied or never will.
+   */
+  public void removeThrough(long throughId, ExecutionState state) {
+    switchState(state);
     while (!indexedBatches.isEmpty() && indexedBatches.getFirst().getLastId() <= throughId) {
-      removeCommands(Objects.requireNonNull(indexedState), indexedBatches.removeFirst());
+      removeCommands(state, indexedBatches.removeFirst());
     }
     while (!newBatches.isEmpty() && newBatches.getFirst().getLastId() <= throughId) {
       newBatches.removeFirst();
@@ -47,17 +51,26 @@ public final class PendingSet {
    * guards its element.
    */
   @Nullable PendingCommands[] indexCommands(ExecutionState state) {
+    switchState(state);
+    for (NumberedBatch batch = newBatches.poll(); batch != null; batch = newBatches.poll()) {
+      addCommands(state, batch);
+      indexedBatches.addLast(batch);
+    }
+    return commandsByStripe;
+  }
+
+  /**
+   * Starts a new index if a snapshot has replaced the state. The old index keeps its commands,
+   * because a query on another thread may still use it with the old state, which never applies
+   * them.
+   */
+  private void switchState(ExecutionState state) {
     if (!state.equals(indexedState)) {
       indexedState = state;
       commandsByStripe = new PendingCommands[state.getLocks().getStripeCount()];
       indexedBatches.reversed().forEach(newBatches::addFirst);
       indexedBatches.clear();
     }
-    for (NumberedBatch batch = newBatches.poll(); batch != null; batch = newBatches.poll()) {
-      addCommands(state, batch);
-      indexedBatches.addLast(batch);
-    }
-    return commandsByStripe;
   }
 
   private void addCommands(ExecutionState state, NumberedBatch batch) {
