@@ -40,10 +40,10 @@ the leader up to 0.04 µs for each write.
 
 ### In a running replica
 Three replicas and the generator shared the 8 cores, with 99% writes. JFR's CPU time samples in
-`applyEntry` were 0.30 and 0.35 of a core in two runs at 100,000 writes a second: **3.0 and 3.5 µs, so the target is missed.** One
+`applyEntry` were 0.30 to 0.35 of a core in four runs at 100,000 writes a second: **3.0 to 3.5 µs, so the target is missed.** One
 thread would be 60 to 70% busy at 200,000, so parallel execution by scope was not built.
 
-In the second run 4.5% of the outcomes were unknown.
+Three of those runs had 4.5, 9 and 12% unknown outcomes, so their cost for each executed write may be that much higher.
 With 200,000 offered, that machine answered 134,000 and the rest were unknown. Applying used 0.4 of a core,
 and no replica more than about 1.2. The cause was not sought. These runs were linearizable, and void for latency.
 
