@@ -71,6 +71,8 @@ class RemainingTimeTest extends Scenario {
     cluster.runFor(ofSeconds(20));
     getReplica(LONDON_1).restartProcess();
     cluster.awaitReady();
+    // A proxy would answer with its own log time.
+    pollUntil("london-1 to stop proxying", () -> cluster.getStatus(LONDON_1).proxy() != LONDON_2);
 
     Request.Builder get = Request.newBuilder();
     get.getGetHoldBuilder().setEventId(EVENT_ID).setHoldId(holdId);
