@@ -47,8 +47,8 @@ All runs but the new build's `slow-leader.yaml` are void as latency measurements
 
 | Fault | Rate, cores | Before | After |
 |---|---|---|---|
-| Leader stopped for 20 ms in 25 | 40,000, 32 | Not run | Handoff after 4.1 s; from 110 ms to 59-80 ms |
-| The same, 20 ms in 30 | 40,000, 32 | The cost model moved it after 6.3 s | 3.8 s; 61-91 ms before the move and 66-92 ms after it |
+| Leader stopped for 20 ms in 25 | 40,000, 32 | The cost model moved it after 6.3 s | Handoff after 4.1 s; from 110 ms to 59-80 ms |
+| The same, 20 ms in 30 | 40,000, 32 | Not run | 3.8 s; 61-91 ms before the move and 66-92 ms after it |
 | Leader stopped for 150 ms each second | 40,000, 32 | No move; about 200 ms | 3.7 s; about 158 ms, where commits through Virginia need 149 ms |
 | Leader loses 3% of its packets, pinned | 1,600, 8 | No move; 71-246 ms | 4.6 s; 43-191 ms, against 41-183 ms with the neighbour pinned from the start. 3.2 s in a run at 4,000 |
 | 0.1% loss on all links for 5 minutes | 6,000, 8 | Not run | No move |

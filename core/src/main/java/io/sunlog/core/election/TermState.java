@@ -61,7 +61,10 @@ public final class TermState {
     observeTerm(term);
     if (term > lastFastTerm) {
       lastFastTerm = term;
-      sinceFastTerm.restart();
+      // A replica that has been absent does not know when the term began.
+      if (!sinceLeaderMessage.hasElapsed(Timeouts.MAX_LEASE)) {
+        sinceFastTerm.restart();
+      }
     }
   }
 

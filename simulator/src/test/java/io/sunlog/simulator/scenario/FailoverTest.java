@@ -71,6 +71,20 @@ class FailoverTest extends Scenario {
   }
 
   @Test
+  void restartedReplicaDoesNotDelayNextFastElection() {
+    startCluster();
+    getReplica(TOKYO_1).killProcess();
+    int leader = awaitElection();
+    cluster.runFor(ofSeconds(9));
+    getReplica(TOKYO_1).startProcess();
+    cluster.runFor(ofSeconds(3));
+
+    getReplica(leader).pauseProcess();
+
+    assertFirstCommitWithin(ofMillis(720));
+  }
+
+  @Test
   void writesResumeAfterHandoffToStoppedTarget() {
     startCluster();
     cluster.submitRequest(TOKYO_1, new MoveLeader(FRANKFURT_1));
