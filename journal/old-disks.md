@@ -67,3 +67,8 @@ failed on a log shorter than its saved commit index. Such a log is now flagged.
 
 All nine were killed and seven restarted, three times, at a load average of 70 on 32 cores. A write succeeded 4.6, 4.7 and 2.6 s after the seven
 answered `/livez`. Starting the command and the JVMs took another 6.4 to 7.0 s under that load. The review simulated 4.9 s against 2.3 s before.
+
+## A draining holder
+One excused rollback seed in 15,000 lost an entry whose holder was connected but draining. It never campaigned, so the rolled-back
+voter's wait ended and a shorter log won. A draining replica now campaigns after 2 s without a leader if no electable peer has its log.
+Extending the voter's wait instead would have stopped writes for as long as the drain lasted.

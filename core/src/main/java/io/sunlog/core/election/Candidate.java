@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Candidate {
   private static final long LOWER_RANK_DELAY = 1000 * Timeouts.MILLISECOND;
+  private static final long DRAINING_CANDIDATE_DELAY = 2000 * Timeouts.MILLISECOND;
   private static final long RANK_DELAY = 300 * Timeouts.MILLISECOND;
   private static final long MAX_JITTER = 100 * Timeouts.MILLISECOND;
   private static final long PRE_VOTE_VALIDITY = 1500 * Timeouts.MILLISECOND;
@@ -99,8 +100,29 @@ public final class Candidate {
     return recovery.isVoter()
         && recovery.mayElectLog(local.log().getLastPosition())
         && !local.disk().isStalled()
-        && !local.drain().isStarted()
+        && (!local.drain().isStarted() || isNeededAsLeader())
         && 1 + peers.countPeers(peers::isHealthy) >= context.getMembership().getElectionQuorum();
+  }
+
+  /**
+   * Returns whether the cluster has long had no leader, and no electable peer has all of this log.
+   * A rolled-back voter would otherwise end its wait for this log, and elect a shorter one. Of
+   * equal logs only a lower replica index counts, so that two draining replicas do not defer to
+   * each other.
+   */
+  private boolean isNeededAsLeader() {
+    LogPosition lastPosition = local.log().getLastPosition();
+    return terms.isLeaderSilentFor(DRAINING_CANDIDATE_DELAY)
+        && peers.countPeers(
+                peer ->
+                    peers.isConnected(
+                        peer,
+                        heartbeat ->
+                            heartbeat.electable()
+                                && !lastPosition.isAfter(heartbeat.lastPosition())
+                                && (peer < context.getSelf()
+                                    || heartbeat.lastPosition().isAfter(lastPosition))))
+            == 0;
   }
 
   public Candidacy getCandidacy() {
