@@ -62,4 +62,4 @@ The first is during a catch-up and the last is not. They probably come from the 
   cause of a simulated run with 50 million appends and replies in flight. The same entries now go out once in a heartbeat interval.
 
 ## Not done
-A backup has a fixed rate. A follower that resumes after a short pause gets what its connection has buffered, up to 8 MiB, at TCP's speed.
+A follower that resumes after a short pause gets what its connection has buffered, up to 8 MiB, at TCP's speed.

@@ -43,7 +43,7 @@ CPU time of one call for 9 replicas, on a busy AMD EPYC, median and p99 in µs:
 
 A whole report was too slow, so the `Tuner` passes it on 512 events at a time.
 
-On real processes, `follow-the-sun.yaml` at `--time-scale 0.12`, in one run beside other work, had
+On real processes, `follow-the-sun.yaml` at `--time-scale 0.12`, in one run on a busy machine, had
 settled means of 29.7, 24.9 and 33.6 ms, and settled in 1.6 to 1.7 s. A local read took about 3.2 ms
 where the model has 1 ms.
 

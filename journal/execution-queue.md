@@ -23,7 +23,7 @@ Between 33 and 45% of the writes were rejections in the first four runs.
 | The queue alone, with events of 200,000 seats | 300,000 | 572,870 | timeout\* |
 | With the gateway's batches, mutable sessions and reads on the client loops; 200,000 seats, profiler on | 300,000 | 0 | 1,229 |
 | The same, with the workload's 60,000 seats | 300,000 | 0 | 672 |
-| A build from 20 minutes later, two new seeds | 300,000 | 0; 0 | 549\*; 590\* |
+| A later build, two new seeds | 300,000 | 0; 0 | 549\*; 590\* |
 
 At 300,000 the four cores are nearly full: client loops 132% of a core, collection 63%, execution 34%, protocol 28%, compilation 29%, the feed stream 18%.
 Only 6 to 13% of the reads are then regional, and the median read takes the leader's round trip, about 190 ms. At 150,000 it took 5 to 40 ms in most seconds.

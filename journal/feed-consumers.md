@@ -48,7 +48,7 @@ sent a backup at the default 32 MiB/s, in alternating runs of 6 s. The load aver
 | No backup | 2.1, 2.2, 2.1 | 8.0, 7.7, 8.3 |
 | During a backup | 2.0, 2.2, 2.4 | 6.5, 8.3, 8.8 |
 
-This was on loopback. The rate is fixed, so it does not protect an interface with less than 270 Mbit/s to spare.
+This was on loopback, at a fixed rate, which did not protect an interface with less than 270 Mbit/s to spare. `BackupRate` now adapts it.
 
 A wiped replica that was still fetching its feed sent the whole 2.3 GB backup. With a 96 MiB heap, `sunlog log --backup` found the refund
 at index 4 in it, and the file restored. That read took 24 s with only the C1 compiler, so the launcher now enables C2 for commands that verify a backup.

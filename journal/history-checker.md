@@ -21,7 +21,7 @@ Only the last was built; the others were dropped on reasoning, without measureme
 - Executed writes are kept as 32-byte rows with hashes, because a resend or a reordered write can refer to an entry long after it was replayed.
 
 ## Measurements
-`SyntheticSaleHistory`: 22,000,000 operations, 4,464,187 entries, 2,072 events, delays of up to 100 ms on each side of the execution and one in 1,000 up to 15 s. 32 logical cores with a load average of 15 to 20 from other work; Parallel GC.
+`SyntheticSaleHistory`: 22,000,000 operations, 4,464,187 entries, 2,072 events, delays of up to 100 ms on each side of the execution and one in 1,000 up to 15 s. 32 logical cores with a load average of 15 to 20; Parallel GC.
 
 | Run | Wall time | CPU time | Heap after the last collection |
 |---|---|---|---|
@@ -54,4 +54,4 @@ One run each. Near the end, the heap held 4.5 to 5.4 GB after young collections.
 A history with a violation still takes the sequential time.
 
 The parallel check must never accept what the search rejects. The tests compare them on 3,000 mutated histories and on every planted violation.
-Of three rules removed by hand, the tests missed one: that a read must have matched by its own completion. A read that understates its index now covers it.
+Of three rules removed as a test, the tests missed one: that a read must have matched by its own completion. A read that understates its index now covers it.

@@ -29,7 +29,7 @@ A start deletes every snapshot but the newest. Before, a corrupt older one that 
 | Sessions as one part, 85 s | 83 to 85 of 445 MB | 47 ms | 89 ms, at the leader's first snapshot | 12.1 s | 21.8 s |
 | Sessions in pages of 64, 51 s | 3.2 to 3.8 MB | 56 ms | 84 ms, around the first snapshots | 10.1 and 10.3 s | Not repeated |
 
-Both runs were void as latency measurements: the generator's p99 lateness was 2.01 and 2.85 ms. Other changes landed between them, and neither has a control with an empty state.
+Both runs were void as latency measurements: the generator's p99 lateness was 2.01 and 2.85 ms. The builds differ in other changes too, and neither has a control with an empty state.
 A replica with an empty directory took 4 s from the restart command to its first log line; restoring the snapshot alone took 4.3 s, and 23 s at 240 million seats.
 
 Wrong guess: that the inventory would be most of a snapshot's writes. The session table, then one part, was 81 of 83 MB.

@@ -5,7 +5,7 @@
 ## Pacing
 Each generator thread parks until its next Poisson arrival. Spinning would be more precise, but five spinning threads would take five cores from the cluster, and all of a 2-core machine. It was not built.
 
-| Run (32 cores, shared with other jobs) | Generator p99 lateness |
+| Run (32 busy cores) | Generator p99 lateness |
 |---|---|
 | follow-the-sun at 3,200 operations a second, stream, 5 s warm-up | 0.22 ms |
 | 1,500 a second with seven faults, beside two other clusters, 2 s warm-up | 3.9 ms (void) |
@@ -50,7 +50,7 @@ At 400,000 it takes 11.2 and 11.9 µs, with a lateness of 1.2 and 1.4 ms. The co
 | Generational Shenandoah, or the parallel collector, with huge pages | 18.6 µs; 16.7 µs with a lateness of 33 ms. Rejected |
 | A shortest sleep of 0.7 instead of 0.5 ms | 10.5 and 11.9 against 11.2 and 11.9 µs. Rejected |
 
-**No complete run at a million a second succeeded.** Both attempts shared the 32 cores with other work, at load averages of 37 and 67.
+**No complete run at a million a second succeeded.** Both attempts ran on 32 busy cores, at load averages of 37 and 67.
 The first held the rate for 7 s with a median of 2 to 3 ms and event loops 45% busy, until the stub's collector began to pause for 150 to 500 ms. The second had no idle processor.
 
 What is left is flat: encoding the history 19%, parsing responses 12%, building requests 12%, system calls 11%, compressing and writing 9%.

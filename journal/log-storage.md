@@ -22,7 +22,7 @@ near 1 ms. Recovery must also tell a torn tail, whose blocks persist in any orde
 ## Measurements
 Nine `Storage` instances in one JVM, each with 8,000 entries a second of 145 bytes and their feed
 records, for 9 s: one segment roll at 6.7 s and a 4 MiB snapshot at 8 s. The time is that of one log
-batch. A 32-core VM with a virtio disk, at a load average of 20 from other jobs. Its ext4 has no
+batch. A 32-core VM with a virtio disk, at a background load average of 20. Its ext4 has no
 journal, so appending would probably cost more elsewhere. Three alternating runs, in ms:
 
 | Variant | p50 | p99 | Maximum |

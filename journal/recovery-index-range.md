@@ -34,4 +34,4 @@ any of their sequences, so all are evicted.
 ## What the campaign found
 
 In the first 4,000 seeds with confirmed recoveries, two never recovered: clients' writes filled every gateway during the
-outage, and `recover` was answered `overloaded`. Operators' requests now have 16 slots beyond the bound.
+outage, and `recover` was answered `overloaded`. Operators' requests now have a bound of their own.

@@ -1,6 +1,6 @@
 # Review of background execution, resending and the handoff's last commits
 
-A reviewer who wrote none of it read 4651520..cf204e1 for wrong answers, lost or reordered writes, leaks, deadlocks and
+A model that wrote none of it read 4651520..cf204e1 for wrong answers, lost or reordered writes, leaks, deadlocks and
 unbounded queues. It found one liveness bug and no safety bug. Races between threads were judged by reading; no race detector ran.
 
 ## Findings

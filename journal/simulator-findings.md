@@ -15,6 +15,8 @@ send an entry, and commit it on `w` followers, before its own next flush. It now
 
 ## The excluded triple fault
 
+This exclusion was too wide. [Old disks](old-disks.md) replaced it with one narrower case.
+
 The options were to avoid rollbacks that might go undetected, to end a run at the first undetected one, or to go on and
 excuse only its possible consequences. The last tests the most. Of 20,000 seeds, 405 had an undetected rollback, and 6
 of those broke a promise, all on 3 replicas, where one peer's word is enough to vouch for a disk. The excuse first

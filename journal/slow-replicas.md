@@ -42,7 +42,7 @@ So 3% loss misses the target of 5 s in a fifth of the runs. Ten heartbeats a sec
 
 ## Real processes
 Single runs. "Before" is cffc894, or 5cc18df where the release's tools lack the fault. The builds also differ in the data path and, where noted, the fast election.
-The 32-core machine had a load average of 27 to 43 from other work, and 0.1 to 1.4% steal time. The 8-core machine was oversubscribed by the nine replicas, with up to 6% steal time.
+The 32-core machine had a background load average of 27 to 43, and 0.1 to 1.4% steal time. The 8-core machine was oversubscribed by the nine replicas, with up to 6% steal time.
 All runs but the new build's `slow-leader.yaml` are void as latency measurements, so rely on the times of the moves. Latencies are the busiest region's write p99 of each second.
 
 | Fault | Rate, cores | Before | After |
