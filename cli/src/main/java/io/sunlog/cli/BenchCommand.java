@@ -12,6 +12,7 @@ import io.sunlog.bench.topology.Topology;
 import io.sunlog.bench.workload.Workload;
 import io.sunlog.bench.workload.WorkloadReader;
 import io.sunlog.cli.remote.CredentialOptions;
+import io.sunlog.cli.remote.JsonOutput;
 import io.sunlog.client.Transport;
 import java.io.IOException;
 import java.math.BigDecimal;

@@ -4,6 +4,7 @@ import io.sunlog.bench.report.Report;
 import io.sunlog.bench.run.OutputDirectory;
 import io.sunlog.bench.run.PartMerger;
 import io.sunlog.bench.topology.Topology;
+import io.sunlog.cli.remote.JsonOutput;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -4,6 +4,7 @@ import io.sunlog.checker.CheckOptions;
 import io.sunlog.checker.CheckResult;
 import io.sunlog.checker.HistoryChecker;
 import io.sunlog.checker.Violation;
+import io.sunlog.cli.remote.JsonOutput;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,6 +1,7 @@
 package io.sunlog.cli;
 
 import io.sunlog.bench.cluster.LocalCluster;
+import io.sunlog.cli.remote.JsonOutput;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;

@@ -3,6 +3,7 @@ package io.sunlog.cli;
 import io.sunlog.bench.report.Report;
 import io.sunlog.bench.report.ReportFiles;
 import io.sunlog.bench.report.Summary;
+import io.sunlog.cli.remote.JsonOutput;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

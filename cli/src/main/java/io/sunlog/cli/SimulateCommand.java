@@ -1,5 +1,6 @@
 package io.sunlog.cli;
 
+import io.sunlog.cli.remote.JsonOutput;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.simulator.campaign.Campaign;
 import io.sunlog.simulator.campaign.FaultProfile;

@@ -4,6 +4,7 @@ import static com.tngtech.archunit.base.DescribedPredicate.not;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
@@ -54,6 +55,11 @@ class ArchitectureTest {
                   resideInAPackage("io.sunlog..").and(not(resideInAnyPackage(allowed))))
               .check(CLASSES);
         });
+  }
+
+  @Test
+  void packagesFormNoCycle() {
+    slices().matching("io.sunlog.(**)").should().beFreeOfCycles().check(CLASSES);
   }
 
   @Test

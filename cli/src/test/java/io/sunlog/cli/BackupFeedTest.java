@@ -2,14 +2,14 @@ package io.sunlog.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.apply.StateImage;
+import io.sunlog.core.execution.StateImage;
 import io.sunlog.core.log.AppliedEntry;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.quorum.Membership;
+import io.sunlog.node.Backup;
+import io.sunlog.node.BackupWriter;
 import io.sunlog.node.FeedPage;
-import io.sunlog.node.backup.Backup;
-import io.sunlog.node.backup.BackupWriter;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;

@@ -1,28 +1,28 @@
 package io.sunlog.core;
 
 import io.sunlog.core.apply.Applier;
-import io.sunlog.core.disk.SnapshotDescriptor;
+import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.election.Candidate;
 import io.sunlog.core.election.FastElection;
 import io.sunlog.core.feed.FeedHistory;
 import io.sunlog.core.gateway.Router;
 import io.sunlog.core.host.LocalState;
-import io.sunlog.core.host.ReplicaContext;
 import io.sunlog.core.host.ReplicaStatus;
-import io.sunlog.core.host.Timeouts;
 import io.sunlog.core.leader.LeaderRole;
 import io.sunlog.core.lease.Leases;
-import io.sunlog.core.log.ReplicatedLog;
+import io.sunlog.core.log.SnapshotDescriptor;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.message.Standing;
 import io.sunlog.core.metrics.LatestReport;
+import io.sunlog.core.metrics.LoadMeter;
 import io.sunlog.core.metrics.Measurements;
 import io.sunlog.core.peer.PeerTable;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.read.ReadCoordinator;
 import io.sunlog.core.recovery.Recovery;
 import io.sunlog.core.snapshot.Snapshotter;
-import io.sunlog.core.tuning.LoadMeter;
+import io.sunlog.core.state.ReplicatedLog;
+import io.sunlog.core.support.Timeouts;
 import java.util.stream.IntStream;
 
 /** Describes a replica to its peers, in heartbeats, and to its host, in a status. */

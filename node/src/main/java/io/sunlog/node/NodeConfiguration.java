@@ -1,7 +1,7 @@
 package io.sunlog.node;
 
-import io.sunlog.core.host.Limits;
 import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.support.Limits;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.node.storage.FeedRetention;
 import io.sunlog.node.tls.ReplicaTls;

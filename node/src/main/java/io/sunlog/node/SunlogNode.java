@@ -6,7 +6,6 @@ import io.sunlog.core.host.ReplicaStatus;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
 import io.sunlog.core.request.RequestSubmitter;
-import io.sunlog.node.backup.Backup;
 import io.sunlog.node.metrics.NodeCounters;
 import io.sunlog.node.storage.FeedUsage;
 import io.sunlog.statemachine.StateMachineFactory;

@@ -3,11 +3,10 @@ package io.sunlog.node;
 import static io.sunlog.node.InProcessCluster.submitRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.apply.StateImage;
-import io.sunlog.core.host.Limits;
+import io.sunlog.core.execution.StateImage;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.request.Outcome;
-import io.sunlog.node.backup.Backup;
+import io.sunlog.core.support.Limits;
 import java.io.ByteArrayOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;

@@ -2,7 +2,7 @@ package io.sunlog.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.host.ProtocolEvent;
+import io.sunlog.core.context.ProtocolEvent;
 import org.junit.jupiter.api.Test;
 
 class LeaderWarmUpTest {

@@ -1,7 +1,7 @@
 package io.sunlog.server;
 
-import io.sunlog.core.host.Limits;
 import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.support.Limits;
 import io.sunlog.node.NodeConfiguration;
 import io.sunlog.node.tls.ReplicaTls;
 import io.sunlog.node.tls.TlsFiles;

@@ -67,7 +67,7 @@ final class TestConfigurations {
                         addresses.subList(0, replicaCount),
                         TuningPolicy.AUTOMATIC,
                         new FeedRetention(1L << 30, 1, Duration.ofDays(1)),
-                        io.sunlog.core.host.Limits.DEFAULT.withHeapBytes(1L << 30)),
+                        io.sunlog.core.support.Limits.DEFAULT.withHeapBytes(1L << 30)),
                     addresses.get(replicaCount + i),
                     addresses.get(2 * replicaCount + i)))
         .toList();

@@ -1,6 +1,5 @@
 package io.sunlog.baselines.jraft;
 
-import io.sunlog.core.host.Limits;
 import io.sunlog.core.log.AppliedEntry;
 import io.sunlog.core.log.AppliedEntry.Disposition;
 import io.sunlog.core.log.LogEntry;
@@ -9,6 +8,7 @@ import io.sunlog.core.log.Payload.ClientCommand;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.session.SessionTable;
 import io.sunlog.core.session.SessionTable.Execution;
+import io.sunlog.core.support.Limits;
 import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.inventory.InventoryFactory;
 import io.sunlog.statemachine.StateMachine;

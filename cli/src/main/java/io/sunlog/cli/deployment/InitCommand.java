@@ -2,7 +2,7 @@ package io.sunlog.cli.deployment;
 
 import io.sunlog.bench.cluster.CredentialPaths;
 import io.sunlog.bench.topology.Topology;
-import io.sunlog.cli.JsonOutput;
+import io.sunlog.cli.remote.JsonOutput;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

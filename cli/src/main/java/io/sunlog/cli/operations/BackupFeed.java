@@ -5,7 +5,7 @@ import io.sunlog.api.v1.LogPage;
 import io.sunlog.client.SunlogException;
 import io.sunlog.core.log.AppliedEntry;
 import io.sunlog.core.quorum.Membership;
-import io.sunlog.node.backup.BackupFile;
+import io.sunlog.node.BackupFile;
 import io.sunlog.server.translation.FeedTranslator;
 import io.sunlog.server.translation.Responses;
 import java.io.IOException;

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sunlog.cli.remote.TextTable;
-import io.sunlog.core.disk.SnapshotDescriptor;
+import io.sunlog.core.log.SnapshotDescriptor;
 import io.sunlog.node.storage.DirectoryInspector.IndexRange;
 import io.sunlog.node.storage.DirectoryInspector.Report;
 import io.sunlog.node.storage.StorageIdentity;

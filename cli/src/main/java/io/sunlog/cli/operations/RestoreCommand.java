@@ -2,9 +2,9 @@ package io.sunlog.cli.operations;
 
 import io.sunlog.cli.remote.TextTable;
 import io.sunlog.inventory.InventoryFactory;
+import io.sunlog.node.Backup;
 import io.sunlog.node.NodeConfiguration;
-import io.sunlog.node.backup.Backup;
-import io.sunlog.node.backup.Restorer;
+import io.sunlog.node.Restorer;
 import io.sunlog.server.ServerConfiguration;
 import java.io.IOException;
 import java.io.PrintWriter;

@@ -1,6 +1,6 @@
 package io.sunlog.cli.operations;
 
-import io.sunlog.cli.JsonOutput;
+import io.sunlog.cli.remote.JsonOutput;
 import io.sunlog.controller.DecisionRule;
 import io.sunlog.simulator.testbed.TestBed;
 import picocli.CommandLine.Command;

@@ -1,7 +1,6 @@
 package io.sunlog.cli.remote;
 
 import io.sunlog.bench.cluster.ClusterFile;
-import io.sunlog.cli.JsonOutput;
 import io.sunlog.client.ClientOptions;
 import io.sunlog.client.Result;
 import io.sunlog.client.SunlogClient;

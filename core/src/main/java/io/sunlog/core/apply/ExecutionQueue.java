@@ -2,10 +2,10 @@ package io.sunlog.core.apply;
 
 import static io.sunlog.core.support.Invariants.checkInvariant;
 
+import io.sunlog.core.context.ReplicaContext;
+import io.sunlog.core.execution.BatchExecutor;
 import io.sunlog.core.execution.CallbackQueue;
-import io.sunlog.core.host.BatchExecutor;
-import io.sunlog.core.host.ReplicaContext;
-import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.support.Timeouts;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,12 +1,12 @@
 package io.sunlog.core.apply;
 
+import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.execution.CallbackQueue;
 import io.sunlog.core.execution.ConflictTest;
 import io.sunlog.core.execution.QueryTask;
 import io.sunlog.core.execution.SelectedQueries;
 import io.sunlog.core.execution.StateExecutor;
-import io.sunlog.core.host.ReplicaContext;
-import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.support.Timeouts;
 import io.sunlog.core.tuning.ReadStrategy;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;

@@ -1,14 +1,14 @@
 package io.sunlog.core.catchup;
 
-import io.sunlog.core.disk.SnapshotDescriptor;
+import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.host.LocalState;
-import io.sunlog.core.host.ReplicaContext;
-import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.log.SnapshotDescriptor;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.replication.Follower;
 import io.sunlog.core.snapshot.SnapshotReceiver;
 import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.support.Timeouts;
 import io.sunlog.core.transfer.TransferPacer;
 import io.sunlog.core.transfer.TransferSources;
 import org.jspecify.annotations.Nullable;

@@ -1,10 +1,10 @@
 package io.sunlog.core.catchup;
 
-import io.sunlog.core.host.ReplicaContext;
-import io.sunlog.core.host.Timeouts;
-import io.sunlog.core.log.ReplicatedLog;
+import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.replication.Follower;
+import io.sunlog.core.state.ReplicatedLog;
+import io.sunlog.core.support.Timeouts;
 import io.sunlog.core.transfer.TransferPacer;
 import java.util.ArrayDeque;
 

@@ -1,11 +1,11 @@
 package io.sunlog.core.catchup;
 
+import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.disk.DiskEvent;
 import io.sunlog.core.disk.DiskRequest;
-import io.sunlog.core.disk.SnapshotDescriptor;
 import io.sunlog.core.host.LocalState;
-import io.sunlog.core.host.ReplicaContext;
 import io.sunlog.core.log.LogEntry;
+import io.sunlog.core.log.SnapshotDescriptor;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.snapshot.SnapshotSender;
 import io.sunlog.core.snapshot.Snapshotter;

@@ -1,7 +1,8 @@
 package io.sunlog.core.disk;
 
-import io.sunlog.core.feed.FeedExtent;
+import io.sunlog.core.log.FeedExtent;
 import io.sunlog.core.log.LogEntry;
+import io.sunlog.core.log.SnapshotDescriptor;
 import io.sunlog.core.message.Message;
 import java.util.List;
 

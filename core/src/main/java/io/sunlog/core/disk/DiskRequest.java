@@ -1,11 +1,12 @@
 package io.sunlog.core.disk;
 
-import io.sunlog.core.feed.FeedCoverage;
-import io.sunlog.core.feed.FeedExtent;
-import io.sunlog.core.feed.IndexSet;
+import io.sunlog.core.log.FeedCoverage;
+import io.sunlog.core.log.FeedExtent;
 import io.sunlog.core.log.FeedRecord;
+import io.sunlog.core.log.IndexSet;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.log.SnapshotDescriptor;
 import io.sunlog.core.message.Message;
 import io.sunlog.statemachine.Snapshot;
 import java.util.List;

@@ -2,6 +2,7 @@ package io.sunlog.core.disk;
 
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.log.SnapshotDescriptor;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -2,10 +2,9 @@ package io.sunlog.core.election;
 
 import static io.sunlog.core.support.Invariants.checkInvariant;
 
+import io.sunlog.core.context.ProtocolEvent;
+import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.host.LocalState;
-import io.sunlog.core.host.ProtocolEvent;
-import io.sunlog.core.host.ReplicaContext;
-import io.sunlog.core.host.Timeouts;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.message.Candidacy;
@@ -14,7 +13,9 @@ import io.sunlog.core.peer.PeerTable;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.recovery.Recovery;
 import io.sunlog.core.recovery.RecoveryTakeover;
+import io.sunlog.core.state.TermState;
 import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.support.Timeouts;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;

@@ -1,8 +1,8 @@
 package io.sunlog.core.election;
 
+import io.sunlog.core.context.ProtocolEvent;
+import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.host.LocalState;
-import io.sunlog.core.host.ProtocolEvent;
-import io.sunlog.core.host.ReplicaContext;
 import io.sunlog.core.message.Candidacy;
 import io.sunlog.core.message.ElectionState;
 import io.sunlog.core.message.FastBallot;
@@ -10,6 +10,7 @@ import io.sunlog.core.message.Message;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.recovery.Recovery;
 import io.sunlog.core.recovery.RecoveryTakeover;
+import io.sunlog.core.state.TermState;
 import io.sunlog.core.support.ReplicaSets;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,7 @@
 package io.sunlog.core.election;
 
+import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.host.LocalState;
-import io.sunlog.core.host.ReplicaContext;
-import io.sunlog.core.host.Timeouts;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.message.Candidacy;
 import io.sunlog.core.message.LinkEvent;
@@ -10,7 +9,9 @@ import io.sunlog.core.message.Message;
 import io.sunlog.core.peer.PeerTable;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.recovery.Recovery;
+import io.sunlog.core.state.TermState;
 import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.support.Timeouts;
 import io.sunlog.core.tuning.Observation;
 import java.util.Arrays;
 import java.util.function.IntSupplier;

@@ -1,16 +1,17 @@
 package io.sunlog.core.election;
 
-import io.sunlog.core.disk.DiskWriter;
-import io.sunlog.core.disk.Metadata;
+import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.host.LocalState;
-import io.sunlog.core.host.ReplicaContext;
-import io.sunlog.core.host.Timeouts;
 import io.sunlog.core.log.LogPosition;
-import io.sunlog.core.log.ReplicatedLog;
 import io.sunlog.core.message.FastBallot;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.recovery.Recovery;
+import io.sunlog.core.state.DiskWriter;
+import io.sunlog.core.state.Metadata;
+import io.sunlog.core.state.ReplicatedLog;
+import io.sunlog.core.state.TermState;
+import io.sunlog.core.support.Timeouts;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether to grant a vote or a pre-vote. */

@@ -1,11 +1,13 @@
 package io.sunlog.core.feed;
 
+import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.disk.DiskEvent;
 import io.sunlog.core.disk.DiskRequest;
-import io.sunlog.core.host.ReplicaContext;
-import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.log.FeedExtent;
+import io.sunlog.core.log.IndexSet;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.support.Timeouts;
 import io.sunlog.core.transfer.TransferPacer;
 import org.jspecify.annotations.Nullable;
 

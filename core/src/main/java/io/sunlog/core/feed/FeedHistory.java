@@ -1,13 +1,15 @@
 package io.sunlog.core.feed;
 
+import io.sunlog.core.context.ProtocolEvent;
+import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.disk.DiskEvent;
 import io.sunlog.core.disk.DiskRequest;
 import io.sunlog.core.host.LocalState;
-import io.sunlog.core.host.ProtocolEvent;
-import io.sunlog.core.host.ReplicaContext;
-import io.sunlog.core.host.Timeouts;
 import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.log.FeedCoverage;
+import io.sunlog.core.log.IndexSet;
 import io.sunlog.core.message.Message;
+import io.sunlog.core.support.Timeouts;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;

@@ -1,8 +1,8 @@
 package io.sunlog.core.feed;
 
+import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.disk.DiskEvent;
 import io.sunlog.core.disk.DiskRequest;
-import io.sunlog.core.host.ReplicaContext;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.transfer.TransferPacer;
 

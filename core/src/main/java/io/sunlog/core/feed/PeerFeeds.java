@@ -1,7 +1,9 @@
 package io.sunlog.core.feed;
 
+import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.host.LocalState;
-import io.sunlog.core.host.ReplicaContext;
+import io.sunlog.core.log.FeedCoverage;
+import io.sunlog.core.log.IndexSet;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.support.ReplicaSets;

@@ -1,10 +1,11 @@
 package io.sunlog.core.feed;
 
-import io.sunlog.core.host.ReplicaContext;
-import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.log.FeedCoverage;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.support.Timeouts;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;

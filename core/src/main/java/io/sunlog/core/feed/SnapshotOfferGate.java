@@ -2,7 +2,7 @@ package io.sunlog.core.feed;
 
 import io.sunlog.core.host.LocalState;
 import io.sunlog.core.log.LogPosition;
-import io.sunlog.core.log.ReplicatedLog;
+import io.sunlog.core.state.ReplicatedLog;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package io.sunlog.core.gateway;
 
-import io.sunlog.core.election.TermState;
 import io.sunlog.core.leader.ProposalQueue;
 import io.sunlog.core.log.BatchOrigin;
 import io.sunlog.core.log.CommandBatch;
@@ -11,6 +10,7 @@ import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.PendingResults;
 import io.sunlog.core.request.QueryBatch;
 import io.sunlog.core.request.ResultBatch;
+import io.sunlog.core.state.TermState;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.Set;

@@ -1,16 +1,16 @@
 package io.sunlog.core.gateway;
 
-import io.sunlog.core.election.TermState;
-import io.sunlog.core.host.ReplicaContext;
-import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.context.ReplicaContext;
+import io.sunlog.core.election.DisasterRecovery;
 import io.sunlog.core.leader.Administrator;
 import io.sunlog.core.log.ClientId;
 import io.sunlog.core.log.Ticket;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.quorum.Membership;
-import io.sunlog.core.recovery.DisasterRecovery;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
+import io.sunlog.core.state.TermState;
+import io.sunlog.core.support.Timeouts;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;

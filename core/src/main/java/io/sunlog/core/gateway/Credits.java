@@ -2,7 +2,7 @@ package io.sunlog.core.gateway;
 
 import static io.sunlog.core.support.Invariants.checkInvariant;
 
-import io.sunlog.core.host.Limits;
+import io.sunlog.core.support.Limits;
 
 /**
  * Counts a gateway's pending requests against its one limit. It is thread-safe. A channel tests it

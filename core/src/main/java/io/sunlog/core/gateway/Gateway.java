@@ -2,9 +2,8 @@ package io.sunlog.core.gateway;
 
 import static io.sunlog.core.support.Invariants.checkInvariant;
 
+import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.host.LocalState;
-import io.sunlog.core.host.ReplicaContext;
-import io.sunlog.core.host.Timeouts;
 import io.sunlog.core.leader.ProposalQueue;
 import io.sunlog.core.log.CommandBatch;
 import io.sunlog.core.log.GrantTable;
@@ -16,6 +15,7 @@ import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.PendingResults;
 import io.sunlog.core.request.ResultBatch;
 import io.sunlog.core.request.ResultSink;
+import io.sunlog.core.support.Timeouts;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;

@@ -1,10 +1,10 @@
 package io.sunlog.core.gateway;
 
-import io.sunlog.core.host.ReplicaContext;
+import io.sunlog.core.context.ReplicaContext;
+import io.sunlog.core.control.ScopeMeter;
 import io.sunlog.core.log.BatchOrigin;
 import io.sunlog.core.log.Grant;
-import io.sunlog.core.tuning.LoadMeter;
-import io.sunlog.core.tuning.ScopeMeter;
+import io.sunlog.core.metrics.LoadMeter;
 import java.util.Collection;
 import org.agrona.collections.Long2LongHashMap;
 

@@ -1,6 +1,6 @@
 package io.sunlog.core.gateway;
 
-import io.sunlog.core.host.ReplicaContext;
+import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.ResultBatch;

@@ -1,10 +1,9 @@
 package io.sunlog.core.gateway;
 
 import io.sunlog.core.apply.Applier;
+import io.sunlog.core.context.ProtocolEvent;
+import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.host.LocalState;
-import io.sunlog.core.host.ProtocolEvent;
-import io.sunlog.core.host.ReplicaContext;
-import io.sunlog.core.host.Timeouts;
 import io.sunlog.core.leader.LeaderRole;
 import io.sunlog.core.log.Ticket;
 import io.sunlog.core.message.Message;
@@ -13,6 +12,7 @@ import io.sunlog.core.recovery.Recovery;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
 import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.support.Timeouts;
 import io.sunlog.core.tuning.Observation;
 
 /** Decides whether a gateway executes requests itself, or proxies them to a peer that can. */

@@ -1,16 +1,16 @@
 package io.sunlog.core.handoff;
 
+import io.sunlog.core.context.ProtocolEvent;
+import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.host.LocalState;
-import io.sunlog.core.host.ProtocolEvent;
-import io.sunlog.core.host.ReplicaContext;
-import io.sunlog.core.host.Timeouts;
-import io.sunlog.core.log.LogListener;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.peer.PeerTable;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.replication.Replicator;
+import io.sunlog.core.state.LogListener;
+import io.sunlog.core.support.Timeouts;
 import org.jspecify.annotations.Nullable;
 
 /** The rules for both sides of a handoff. */

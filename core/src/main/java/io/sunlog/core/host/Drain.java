@@ -1,5 +1,9 @@
 package io.sunlog.core.host;
 
+import io.sunlog.core.context.ProtocolEvent;
+import io.sunlog.core.context.ReplicaContext;
+import io.sunlog.core.support.Timeouts;
+
 /**
  * The preparation for a planned stop. A draining replica still votes, replicates and answers
  * requests, but gives up the leadership and its grants, and tells its peers to assign it neither.

@@ -1,13 +1,14 @@
 package io.sunlog.core.host;
 
-import io.sunlog.core.disk.DiskWriter;
-import io.sunlog.core.disk.Metadata;
+import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.disk.RecoveredState;
-import io.sunlog.core.election.TermState;
 import io.sunlog.core.log.LogPrefix;
-import io.sunlog.core.log.ReplicatedLog;
 import io.sunlog.core.peer.PeerTable;
 import io.sunlog.core.peer.SlowReplicas;
+import io.sunlog.core.state.DiskWriter;
+import io.sunlog.core.state.Metadata;
+import io.sunlog.core.state.ReplicatedLog;
+import io.sunlog.core.state.TermState;
 
 /** The state that most parts of one replica read. */
 public record LocalState(

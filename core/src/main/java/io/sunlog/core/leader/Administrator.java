@@ -1,16 +1,16 @@
 package io.sunlog.core.leader;
 
 import io.sunlog.core.apply.Applier;
-import io.sunlog.core.apply.ChangeHistory;
-import io.sunlog.core.host.ReplicaContext;
+import io.sunlog.core.context.ReplicaContext;
+import io.sunlog.core.control.Tuner;
+import io.sunlog.core.execution.ChangeHistory;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.Payload;
-import io.sunlog.core.log.ReplicatedLog;
 import io.sunlog.core.log.Ticket;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
-import io.sunlog.core.tuning.Tuner;
+import io.sunlog.core.state.ReplicatedLog;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.function.Consumer;

@@ -1,15 +1,15 @@
 package io.sunlog.core.leader;
 
 import io.sunlog.core.apply.Applier;
-import io.sunlog.core.host.ReplicaContext;
-import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.context.ReplicaContext;
+import io.sunlog.core.control.Tuner;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.log.Payload.OperatorAction.Kind;
 import io.sunlog.core.log.Ticket;
 import io.sunlog.core.request.Request;
 import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.support.Timeouts;
 import io.sunlog.core.tuning.Controller;
-import io.sunlog.core.tuning.Tuner;
 import io.sunlog.core.tuning.TuningPolicy;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

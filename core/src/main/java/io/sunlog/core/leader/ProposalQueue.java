@@ -1,6 +1,6 @@
 package io.sunlog.core.leader;
 
-import io.sunlog.core.host.ReplicaContext;
+import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.log.BatchOrigin;
 import io.sunlog.core.log.CommandBatchBuilder;
 import io.sunlog.core.log.Payload;

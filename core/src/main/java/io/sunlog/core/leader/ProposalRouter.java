@@ -2,9 +2,8 @@ package io.sunlog.core.leader;
 
 import static io.sunlog.core.support.Invariants.checkInvariant;
 
+import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.host.LocalState;
-import io.sunlog.core.host.ReplicaContext;
-import io.sunlog.core.host.Timeouts;
 import io.sunlog.core.lease.LeaseHolder;
 import io.sunlog.core.log.CommandBatch;
 import io.sunlog.core.log.Grant;
@@ -12,6 +11,7 @@ import io.sunlog.core.log.IntentId;
 import io.sunlog.core.message.Proposal;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.replication.Pacing;
+import io.sunlog.core.support.Timeouts;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

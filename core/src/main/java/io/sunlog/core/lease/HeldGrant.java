@@ -2,14 +2,14 @@ package io.sunlog.core.lease;
 
 import io.sunlog.core.apply.Applier;
 import io.sunlog.core.apply.ConflictWaits;
+import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.execution.SelectedQueries;
-import io.sunlog.core.host.ReplicaContext;
-import io.sunlog.core.host.Timeouts;
 import io.sunlog.core.log.CommandBatch;
 import io.sunlog.core.log.Grant;
 import io.sunlog.core.log.IntentId;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.message.Proposal;
+import io.sunlog.core.support.Timeouts;
 import io.sunlog.core.tuning.ReadStrategy;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;

@@ -1,7 +1,7 @@
 package io.sunlog.core.lease;
 
 import io.sunlog.core.clock.ReplicaTime;
-import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.support.Timeouts;
 
 /** Derives the duration of a replica's promises and renewals. See journal/fast-election.md. */
 public final class LeaseDuration {

@@ -1,17 +1,17 @@
 package io.sunlog.core.lease;
 
 import io.sunlog.core.apply.Applier;
+import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.execution.SelectedQueries;
 import io.sunlog.core.host.LocalState;
-import io.sunlog.core.host.ReplicaContext;
-import io.sunlog.core.host.Timeouts;
 import io.sunlog.core.log.CommandBatch;
 import io.sunlog.core.log.Grant;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.message.Proposal;
+import io.sunlog.core.metrics.LoadMeter;
 import io.sunlog.core.quorum.Membership;
-import io.sunlog.core.tuning.LoadMeter;
+import io.sunlog.core.support.Timeouts;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

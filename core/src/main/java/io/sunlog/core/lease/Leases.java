@@ -2,12 +2,12 @@ package io.sunlog.core.lease;
 
 import io.sunlog.core.clock.CallerTime;
 import io.sunlog.core.clock.ReplicaTime;
-import io.sunlog.core.election.TermState;
-import io.sunlog.core.host.ReplicaContext;
-import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.recovery.Recovery;
+import io.sunlog.core.state.TermState;
+import io.sunlog.core.support.Timeouts;
 import io.sunlog.core.tuning.LeaseMode;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -102,7 +102,7 @@ public final class GrantTable {
   }
 
   /** Observes a truncation, after which the last entry has {@code lastTerm}. */
-  void observeTruncation(long lastTerm) {
+  public void observeTruncation(long lastTerm) {
     discardGrants(lastTerm, true);
   }
 

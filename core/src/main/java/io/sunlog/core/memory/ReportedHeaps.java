@@ -1,10 +1,10 @@
 package io.sunlog.core.memory;
 
-import io.sunlog.core.host.Limits;
-import io.sunlog.core.host.ReplicaContext;
-import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.support.Limits;
+import io.sunlog.core.support.Timeouts;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

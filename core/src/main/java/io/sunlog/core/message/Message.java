@@ -1,13 +1,13 @@
 package io.sunlog.core.message;
 
-import io.sunlog.core.disk.SnapshotDescriptor;
-import io.sunlog.core.feed.FeedCoverage;
-import io.sunlog.core.feed.FeedExtent;
-import io.sunlog.core.feed.IndexSet;
 import io.sunlog.core.log.AppliedEntry;
 import io.sunlog.core.log.CommandBatch;
+import io.sunlog.core.log.FeedCoverage;
+import io.sunlog.core.log.FeedExtent;
+import io.sunlog.core.log.IndexSet;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.log.SnapshotDescriptor;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
 import io.sunlog.core.support.ReplicaSets;
@@ -86,7 +86,7 @@ public sealed interface Message {
    * Echoes a heartbeat.
    *
    * @param logTimeMillis the replier's log time
-   * @param heapBytes see {@link io.sunlog.core.host.Limits#heapBytes}
+   * @param heapBytes see {@link io.sunlog.core.support.Limits#heapBytes}
    * @param withholdingNanos how much longer the replier withholds its vote; 0 for a learner
    * @param leaseNanos the duration of the renewals, and of a withholding that begins now
    * @param renewedGrants the ascending indexes of the grants that the replier renews as the leader

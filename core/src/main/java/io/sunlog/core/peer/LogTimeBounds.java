@@ -1,7 +1,7 @@
 package io.sunlog.core.peer;
 
-import io.sunlog.core.host.ReplicaContext;
-import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.context.ReplicaContext;
+import io.sunlog.core.support.Timeouts;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,13 +1,13 @@
 package io.sunlog.core.peer;
 
-import io.sunlog.core.host.ReplicaContext;
-import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.memory.ReportedHeaps;
 import io.sunlog.core.message.Candidacy;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.message.Standing;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.support.Timeouts;
 import io.sunlog.core.tuning.Observation;
 import java.util.Arrays;
 import java.util.function.IntPredicate;

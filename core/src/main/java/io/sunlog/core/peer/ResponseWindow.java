@@ -1,6 +1,6 @@
 package io.sunlog.core.peer;
 
-import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.support.Timeouts;
 
 /** The longest response time of one peer within a sliding window. */
 final class ResponseWindow {

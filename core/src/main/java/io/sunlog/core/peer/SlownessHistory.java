@@ -1,6 +1,6 @@
 package io.sunlog.core.peer;
 
-import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.support.Timeouts;
 
 /** Decides, from successive comparisons, for how long one replica counts as slow. */
 final class SlownessHistory {

@@ -5,9 +5,9 @@ import io.sunlog.core.apply.ConflictWaits;
 import io.sunlog.core.execution.SelectedQueries;
 import io.sunlog.core.log.CommandBatch;
 import io.sunlog.core.log.LogEntry;
-import io.sunlog.core.log.LogListener;
 import io.sunlog.core.log.LogPosition;
-import io.sunlog.core.log.ReplicatedLog;
+import io.sunlog.core.state.LogListener;
+import io.sunlog.core.state.ReplicatedLog;
 import io.sunlog.core.tuning.ReadStrategy;
 
 /**

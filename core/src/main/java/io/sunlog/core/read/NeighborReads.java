@@ -1,8 +1,8 @@
 package io.sunlog.core.read;
 
 import io.sunlog.core.apply.Applier;
+import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.execution.SelectedQueries;
-import io.sunlog.core.host.ReplicaContext;
 import io.sunlog.core.lease.LeaseHolder;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.message.Message;

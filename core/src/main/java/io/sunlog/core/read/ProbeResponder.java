@@ -1,15 +1,15 @@
 package io.sunlog.core.read;
 
+import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.host.LocalState;
-import io.sunlog.core.host.ReplicaContext;
 import io.sunlog.core.leader.LeaderRole;
 import io.sunlog.core.leader.ProposalQueue;
 import io.sunlog.core.lease.Leases;
 import io.sunlog.core.log.LogPosition;
-import io.sunlog.core.log.ReplicatedLog;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.recovery.Recovery;
+import io.sunlog.core.state.ReplicatedLog;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;

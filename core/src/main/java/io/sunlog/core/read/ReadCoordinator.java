@@ -1,19 +1,19 @@
 package io.sunlog.core.read;
 
 import io.sunlog.core.apply.Applier;
+import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.execution.SelectedQueries;
 import io.sunlog.core.host.LocalState;
-import io.sunlog.core.host.ReplicaContext;
-import io.sunlog.core.host.Timeouts;
 import io.sunlog.core.leader.LeaderRole;
 import io.sunlog.core.lease.LeaseHolder;
 import io.sunlog.core.lease.Leases;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.message.Message;
+import io.sunlog.core.metrics.LoadMeter;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.recovery.Recovery;
 import io.sunlog.core.request.QueryBatch;
-import io.sunlog.core.tuning.LoadMeter;
+import io.sunlog.core.support.Timeouts;
 import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.core.tuning.TuningPolicy;
 import java.util.Collection;

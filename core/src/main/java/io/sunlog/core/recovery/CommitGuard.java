@@ -1,11 +1,11 @@
 package io.sunlog.core.recovery;
 
+import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.host.LocalState;
-import io.sunlog.core.host.ReplicaContext;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
-import io.sunlog.core.log.ReplicatedLog;
 import io.sunlog.core.message.Message;
+import io.sunlog.core.state.ReplicatedLog;
 
 /**
  * Stops a replica whose leader lacks an entry that the replica knows to be committed. The cluster

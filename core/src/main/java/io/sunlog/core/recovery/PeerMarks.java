@@ -1,11 +1,11 @@
 package io.sunlog.core.recovery;
 
-import io.sunlog.core.disk.Metadata;
 import io.sunlog.core.host.LocalState;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.message.DiskMark;
 import io.sunlog.core.message.DiskReport;
 import io.sunlog.core.message.Message;
+import io.sunlog.core.state.Metadata;
 import java.util.Arrays;
 
 /**

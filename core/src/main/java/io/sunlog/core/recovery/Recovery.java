@@ -1,22 +1,22 @@
 package io.sunlog.core.recovery;
 
-import io.sunlog.core.disk.Metadata;
+import io.sunlog.core.context.ProtocolEvent;
+import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.disk.RecoveredState;
 import io.sunlog.core.host.LocalState;
-import io.sunlog.core.host.ProtocolEvent;
-import io.sunlog.core.host.ReplicaContext;
-import io.sunlog.core.host.Timeouts;
 import io.sunlog.core.log.LogEntry;
-import io.sunlog.core.log.LogListener;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.Payload;
-import io.sunlog.core.log.ReplicatedLog;
 import io.sunlog.core.message.DiskMark;
 import io.sunlog.core.message.DiskReport;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.message.Standing;
 import io.sunlog.core.peer.PeerTable;
+import io.sunlog.core.state.LogListener;
+import io.sunlog.core.state.Metadata;
+import io.sunlog.core.state.ReplicatedLog;
 import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.support.Timeouts;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

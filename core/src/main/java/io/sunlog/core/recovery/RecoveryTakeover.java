@@ -1,16 +1,16 @@
 package io.sunlog.core.recovery;
 
 import io.sunlog.core.apply.Applier;
+import io.sunlog.core.context.ProtocolEvent;
+import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.host.LocalState;
-import io.sunlog.core.host.ProtocolEvent;
-import io.sunlog.core.host.ReplicaContext;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.Payload;
-import io.sunlog.core.log.ReplicatedLog;
 import io.sunlog.core.message.Standing;
 import io.sunlog.core.peer.PeerTable;
 import io.sunlog.core.snapshot.Snapshotter;
+import io.sunlog.core.state.ReplicatedLog;
 
 /**
  * Moves the winner of a recovery to a new index range, and then lets it lead.

@@ -1,12 +1,12 @@
 package io.sunlog.core.recovery;
 
-import io.sunlog.core.disk.Metadata;
+import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.host.LocalState;
-import io.sunlog.core.host.ReplicaContext;
-import io.sunlog.core.host.Timeouts;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.message.DiskReport;
+import io.sunlog.core.state.Metadata;
 import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.support.Timeouts;
 import java.util.Arrays;
 
 /**

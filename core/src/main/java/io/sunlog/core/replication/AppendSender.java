@@ -1,16 +1,16 @@
 package io.sunlog.core.replication;
 
+import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.disk.DiskEvent;
 import io.sunlog.core.disk.DiskRequest;
-import io.sunlog.core.host.Limits;
 import io.sunlog.core.host.LocalState;
-import io.sunlog.core.host.ReplicaContext;
-import io.sunlog.core.host.Timeouts;
 import io.sunlog.core.log.LogEntry;
-import io.sunlog.core.log.ReplicatedLog;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.peer.PeerTable;
+import io.sunlog.core.state.ReplicatedLog;
+import io.sunlog.core.support.Limits;
 import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.support.Timeouts;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;

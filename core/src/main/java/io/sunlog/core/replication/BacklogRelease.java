@@ -1,7 +1,7 @@
 package io.sunlog.core.replication;
 
-import io.sunlog.core.host.ReplicaContext;
-import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.context.ReplicaContext;
+import io.sunlog.core.support.Timeouts;
 
 /**
  * Spreads the entries that a returning follower lacks over time, as one burst would delay the

@@ -3,18 +3,18 @@ package io.sunlog.core.replication;
 import static io.sunlog.core.support.Invariants.checkInvariant;
 
 import io.sunlog.core.apply.Applier;
-import io.sunlog.core.disk.DiskWriter;
-import io.sunlog.core.election.TermState;
+import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.host.LocalState;
-import io.sunlog.core.host.ReplicaContext;
-import io.sunlog.core.host.Timeouts;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
-import io.sunlog.core.log.ReplicatedLog;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.recovery.Recovery;
+import io.sunlog.core.state.DiskWriter;
+import io.sunlog.core.state.ReplicatedLog;
+import io.sunlog.core.state.TermState;
 import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.support.Timeouts;
 import java.util.List;
 
 /** Accepts a leader's entries into the log, and acknowledges them once they are durable. */

@@ -2,10 +2,10 @@ package io.sunlog.core.replication;
 
 import static io.sunlog.core.support.Invariants.checkInvariant;
 
-import io.sunlog.core.host.ReplicaContext;
-import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.support.Timeouts;
 import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

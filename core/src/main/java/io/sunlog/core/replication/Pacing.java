@@ -1,13 +1,13 @@
 package io.sunlog.core.replication;
 
+import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.host.LocalState;
-import io.sunlog.core.host.ReplicaContext;
-import io.sunlog.core.host.Timeouts;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.peer.PeerTable;
 import io.sunlog.core.peer.RequestRates;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.support.Timeouts;
 import io.sunlog.core.tuning.Observation;
 import java.util.stream.IntStream;
 

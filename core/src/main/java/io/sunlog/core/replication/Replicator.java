@@ -1,15 +1,15 @@
 package io.sunlog.core.replication;
 
+import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.disk.DiskEvent;
 import io.sunlog.core.host.LocalState;
-import io.sunlog.core.host.ReplicaContext;
-import io.sunlog.core.host.Timeouts;
-import io.sunlog.core.log.ReplicatedLog;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.recovery.Recovery;
 import io.sunlog.core.snapshot.Snapshotter;
+import io.sunlog.core.state.ReplicatedLog;
 import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.support.Timeouts;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

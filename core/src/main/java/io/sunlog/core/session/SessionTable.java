@@ -1,9 +1,9 @@
 package io.sunlog.core.session;
 
-import io.sunlog.core.host.Limits;
 import io.sunlog.core.log.AppliedEntry;
 import io.sunlog.core.log.ClientId;
 import io.sunlog.core.log.Payload;
+import io.sunlog.core.support.Limits;
 import io.sunlog.statemachine.Snapshot;
 import java.io.DataInputStream;
 import java.io.IOException;

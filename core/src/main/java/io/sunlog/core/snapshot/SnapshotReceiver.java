@@ -1,14 +1,14 @@
 package io.sunlog.core.snapshot;
 
-import io.sunlog.core.apply.AppliedState;
-import io.sunlog.core.apply.StateLoader;
+import io.sunlog.core.context.ProtocolEvent;
+import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.disk.DiskEvent;
 import io.sunlog.core.disk.DiskRequest;
-import io.sunlog.core.disk.SnapshotDescriptor;
-import io.sunlog.core.host.ProtocolEvent;
-import io.sunlog.core.host.ReplicaContext;
-import io.sunlog.core.log.ReplicatedLog;
+import io.sunlog.core.execution.AppliedState;
+import io.sunlog.core.execution.StateLoader;
+import io.sunlog.core.log.SnapshotDescriptor;
 import io.sunlog.core.message.Message;
+import io.sunlog.core.state.ReplicatedLog;
 import io.sunlog.core.transfer.TransferPacer;
 import org.jspecify.annotations.Nullable;
 

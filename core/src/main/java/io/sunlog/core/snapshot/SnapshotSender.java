@@ -1,11 +1,11 @@
 package io.sunlog.core.snapshot;
 
+import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.disk.DiskEvent;
 import io.sunlog.core.disk.DiskRequest;
-import io.sunlog.core.disk.SnapshotDescriptor;
-import io.sunlog.core.host.ReplicaContext;
-import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.log.SnapshotDescriptor;
 import io.sunlog.core.message.Message;
+import io.sunlog.core.support.Timeouts;
 import io.sunlog.core.transfer.TransferPacer;
 import java.util.Arrays;
 import java.util.Set;

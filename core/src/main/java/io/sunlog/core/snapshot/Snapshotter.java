@@ -1,13 +1,13 @@
 package io.sunlog.core.snapshot;
 
 import io.sunlog.core.apply.Applier;
+import io.sunlog.core.context.ProtocolEvent;
+import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.disk.DiskEvent;
 import io.sunlog.core.disk.DiskRequest;
-import io.sunlog.core.disk.SnapshotDescriptor;
-import io.sunlog.core.host.Limits;
 import io.sunlog.core.host.LocalState;
-import io.sunlog.core.host.ProtocolEvent;
-import io.sunlog.core.host.ReplicaContext;
+import io.sunlog.core.log.SnapshotDescriptor;
+import io.sunlog.core.support.Limits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;

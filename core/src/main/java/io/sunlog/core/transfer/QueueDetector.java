@@ -1,6 +1,6 @@
 package io.sunlog.core.transfer;
 
-import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.support.Timeouts;
 import io.sunlog.core.support.WindowedMinimum;
 import java.util.Arrays;
 

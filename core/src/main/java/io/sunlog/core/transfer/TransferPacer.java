@@ -1,7 +1,7 @@
 package io.sunlog.core.transfer;
 
-import io.sunlog.core.host.ReplicaContext;
-import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.context.ReplicaContext;
+import io.sunlog.core.support.Timeouts;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;

@@ -1,6 +1,6 @@
 package io.sunlog.core.tuning;
 
-import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.support.Timeouts;
 
 /**
  * The requests that arrived at one gateway since its last report. The arrays are parallel, and omit

@@ -1,18 +1,20 @@
 package io.sunlog.core.apply;
 
 import io.sunlog.core.clock.ClockReading;
+import io.sunlog.core.context.Effects;
+import io.sunlog.core.context.ProtocolEvent;
+import io.sunlog.core.context.ReplicaContext;
+import io.sunlog.core.context.ReplicaOptions;
 import io.sunlog.core.disk.DiskRequest;
 import io.sunlog.core.disk.RecoveredState;
-import io.sunlog.core.host.BatchExecutor;
-import io.sunlog.core.host.Effects;
-import io.sunlog.core.host.Limits;
+import io.sunlog.core.execution.AppliedState;
+import io.sunlog.core.execution.BatchExecutor;
+import io.sunlog.core.execution.StateLoader;
 import io.sunlog.core.host.LocalState;
-import io.sunlog.core.host.ProtocolEvent;
-import io.sunlog.core.host.ReplicaContext;
-import io.sunlog.core.host.ReplicaOptions;
-import io.sunlog.core.log.ReplicatedLog;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.state.ReplicatedLog;
+import io.sunlog.core.support.Limits;
 import io.sunlog.core.tuning.TuningPolicy;
 import java.util.List;
 import java.util.SplittableRandom;

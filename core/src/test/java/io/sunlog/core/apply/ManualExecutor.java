@@ -1,6 +1,6 @@
 package io.sunlog.core.apply;
 
-import io.sunlog.core.host.BatchExecutor;
+import io.sunlog.core.execution.BatchExecutor;
 import java.util.ArrayDeque;
 
 /** Runs batches in the background mode, and only when told to or when a replica waits for them. */

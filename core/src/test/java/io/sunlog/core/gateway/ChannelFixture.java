@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.core.apply.ApplierFixture;
 import io.sunlog.core.apply.EchoStateMachine;
-import io.sunlog.core.host.ReplicaContext;
+import io.sunlog.core.context.ReplicaContext;
+import io.sunlog.core.control.ScopeMeter;
+import io.sunlog.core.metrics.LoadMeter;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
-import io.sunlog.core.tuning.LoadMeter;
-import io.sunlog.core.tuning.ScopeMeter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

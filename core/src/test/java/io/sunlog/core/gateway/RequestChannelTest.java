@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.core.clock.CallerTime;
 import io.sunlog.core.clock.ClockToken;
-import io.sunlog.core.host.Timeouts;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
+import io.sunlog.core.support.Timeouts;
 import io.sunlog.core.tuning.ReadStrategy;
 import org.junit.jupiter.api.Test;
 

@@ -8,10 +8,10 @@ import io.sunlog.core.apply.EchoStateMachine;
 import io.sunlog.core.apply.ManualExecutor;
 import io.sunlog.core.clock.ClockReading;
 import io.sunlog.core.execution.SelectedQueries;
-import io.sunlog.core.host.Timeouts;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.request.QueryBatch;
 import io.sunlog.core.request.ResultSink;
+import io.sunlog.core.support.Timeouts;
 import io.sunlog.statemachine.PendingCommands;
 import org.junit.jupiter.api.Test;
 

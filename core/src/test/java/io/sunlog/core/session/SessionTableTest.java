@@ -2,10 +2,10 @@ package io.sunlog.core.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.host.Limits;
 import io.sunlog.core.log.AppliedEntry;
 import io.sunlog.core.log.ClientId;
 import io.sunlog.core.log.Payload;
+import io.sunlog.core.support.Limits;
 import io.sunlog.statemachine.Snapshot;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;

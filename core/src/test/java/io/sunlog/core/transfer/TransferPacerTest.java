@@ -1,17 +1,17 @@
 package io.sunlog.core.transfer;
 
-import static io.sunlog.core.host.Timeouts.MILLISECOND;
+import static io.sunlog.core.support.Timeouts.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.core.clock.ClockReading;
+import io.sunlog.core.context.Effects;
+import io.sunlog.core.context.ProtocolEvent;
+import io.sunlog.core.context.ReplicaContext;
+import io.sunlog.core.context.ReplicaOptions;
 import io.sunlog.core.disk.DiskRequest;
-import io.sunlog.core.host.Effects;
-import io.sunlog.core.host.Limits;
-import io.sunlog.core.host.ProtocolEvent;
-import io.sunlog.core.host.ReplicaContext;
-import io.sunlog.core.host.ReplicaOptions;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.support.Limits;
 import io.sunlog.core.tuning.TuningPolicy;
 import java.util.ArrayDeque;
 import java.util.List;

@@ -2,10 +2,10 @@ package io.sunlog.node.codec;
 
 import static io.sunlog.node.codec.WireReader.checkRange;
 
-import io.sunlog.core.feed.FeedCoverage;
-import io.sunlog.core.feed.FeedExtent;
-import io.sunlog.core.feed.IndexSet;
 import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.log.FeedCoverage;
+import io.sunlog.core.log.FeedExtent;
+import io.sunlog.core.log.IndexSet;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.transfer.TransferPacer;

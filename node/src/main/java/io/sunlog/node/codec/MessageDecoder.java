@@ -2,12 +2,11 @@ package io.sunlog.node.codec;
 
 import static io.sunlog.node.codec.WireReader.checkRange;
 
-import io.sunlog.core.disk.SnapshotDescriptor;
-import io.sunlog.core.host.Timeouts;
 import io.sunlog.core.log.Grant;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.Payload;
+import io.sunlog.core.log.SnapshotDescriptor;
 import io.sunlog.core.message.Candidacy;
 import io.sunlog.core.message.DiskMark;
 import io.sunlog.core.message.DiskReport;
@@ -18,6 +17,7 @@ import io.sunlog.core.message.Standing;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.quorum.QuorumConfiguration;
 import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.support.Timeouts;
 import io.sunlog.core.tuning.GatewayLoad;
 import io.sunlog.core.tuning.Observation;
 import io.sunlog.core.tuning.ReadStrategy;

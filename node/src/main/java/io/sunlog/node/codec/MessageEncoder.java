@@ -1,7 +1,7 @@
 package io.sunlog.node.codec;
 
-import io.sunlog.core.disk.SnapshotDescriptor;
 import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.log.SnapshotDescriptor;
 import io.sunlog.core.message.DiskMark;
 import io.sunlog.core.message.DiskReport;
 import io.sunlog.core.message.FastBallot;

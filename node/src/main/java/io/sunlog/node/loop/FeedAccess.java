@@ -2,8 +2,8 @@ package io.sunlog.node.loop;
 
 import io.sunlog.core.Replica;
 import io.sunlog.core.clock.ClockReading;
-import io.sunlog.core.feed.FeedCoverage;
 import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.log.FeedCoverage;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;

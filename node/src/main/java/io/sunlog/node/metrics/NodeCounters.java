@@ -1,6 +1,6 @@
 package io.sunlog.node.metrics;
 
-import io.sunlog.core.host.ProtocolEvent;
+import io.sunlog.core.context.ProtocolEvent;
 import io.sunlog.core.request.Outcome;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;

@@ -1,7 +1,7 @@
 package io.sunlog.node.storage;
 
-import io.sunlog.core.feed.FeedCoverage;
-import io.sunlog.core.feed.IndexSet;
+import io.sunlog.core.log.FeedCoverage;
+import io.sunlog.core.log.IndexSet;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;

@@ -1,10 +1,10 @@
 package io.sunlog.node.storage;
 
 import io.sunlog.core.disk.DiskRequest;
-import io.sunlog.core.disk.Metadata;
-import io.sunlog.core.disk.SnapshotDescriptor;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.log.SnapshotDescriptor;
+import io.sunlog.core.state.Metadata;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -3,10 +3,10 @@ package io.sunlog.node.storage;
 import static io.sunlog.core.support.Invariants.checkInvariant;
 import static java.util.Objects.requireNonNull;
 
-import io.sunlog.core.feed.FeedCoverage;
-import io.sunlog.core.feed.IndexSet;
 import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.log.FeedCoverage;
 import io.sunlog.core.log.FeedRecord;
+import io.sunlog.core.log.IndexSet;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;

@@ -1,6 +1,6 @@
 package io.sunlog.node.storage;
 
-import io.sunlog.core.feed.IndexSet;
+import io.sunlog.core.log.IndexSet;
 import io.sunlog.core.log.LogPosition;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.sunlog.core.disk.DiskEvent;
 import io.sunlog.core.disk.DiskRequest;
-import io.sunlog.core.feed.FeedExtent;
-import io.sunlog.core.feed.IndexSet;
+import io.sunlog.core.log.FeedExtent;
+import io.sunlog.core.log.IndexSet;
 import io.sunlog.core.message.Message;
 import java.io.Closeable;
 import java.io.IOException;

@@ -2,9 +2,9 @@ package io.sunlog.node.storage;
 
 import io.sunlog.core.disk.DiskEvent;
 import io.sunlog.core.disk.DiskRequest;
-import io.sunlog.core.disk.SnapshotDescriptor;
 import io.sunlog.core.disk.SnapshotReader;
 import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.log.SnapshotDescriptor;
 import io.sunlog.node.storage.SnapshotDataFile.CorruptionException;
 import io.sunlog.statemachine.Snapshot;
 import java.io.Closeable;

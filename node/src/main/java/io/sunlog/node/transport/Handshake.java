@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.sunlog.core.host.Limits;
-import io.sunlog.core.host.ReplicaOptions;
+import io.sunlog.core.context.ReplicaOptions;
 import io.sunlog.core.message.Lane;
 import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.support.Limits;
 import io.sunlog.node.codec.MalformedMessageException;
 import io.sunlog.node.codec.MessageCodec;
 import io.sunlog.node.codec.WireReader;

@@ -1,6 +1,6 @@
 package io.sunlog.node.transport;
 
-import io.sunlog.core.host.ReplicaOptions;
+import io.sunlog.core.context.ReplicaOptions;
 import io.sunlog.node.tls.ReplicaTls;
 import java.net.InetSocketAddress;
 import java.time.Duration;

@@ -2,7 +2,7 @@ package io.sunlog.server.monitoring;
 
 import static io.sunlog.server.translation.Responses.formatName;
 
-import io.sunlog.core.host.ProtocolEvent;
+import io.sunlog.core.context.ProtocolEvent;
 import io.sunlog.core.host.ReplicaStatus;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.message.Message;

@@ -3,7 +3,7 @@ package io.sunlog.server.service;
 import com.google.protobuf.ByteString;
 import io.sunlog.api.v1.BackupChunk;
 import io.sunlog.core.host.ReplicaStatus;
-import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.support.Timeouts;
 import io.sunlog.server.translation.Responses;
 import java.io.IOException;
 import java.io.OutputStream;

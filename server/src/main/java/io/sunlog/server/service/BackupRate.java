@@ -1,7 +1,7 @@
 package io.sunlog.server.service;
 
 import io.sunlog.core.host.ReplicaStatus.PeerStatus;
-import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.support.Timeouts;
 import io.sunlog.core.support.WindowedMinimum;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -7,7 +7,7 @@ import io.sunlog.api.v1.Response;
 import io.sunlog.core.clock.CallerTime;
 import io.sunlog.core.clock.ClockToken;
 import io.sunlog.core.host.ReplicaStatus;
-import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.support.Timeouts;
 import io.sunlog.node.SunlogNode;
 import io.sunlog.server.translation.ClockTokenCodec;
 import java.util.function.UnaryOperator;

@@ -11,11 +11,11 @@ import io.sunlog.node.NodeConfiguration;
 import io.sunlog.node.SunlogNode;
 import io.sunlog.server.monitoring.FeedMonitor;
 import io.sunlog.server.monitoring.HealthChecks;
+import io.sunlog.server.monitoring.StatusTranslator;
 import io.sunlog.server.network.ClientNetwork;
 import io.sunlog.server.translation.ChangeTranslator;
 import io.sunlog.server.translation.ExplanationTranslator;
 import io.sunlog.server.translation.RequestTranslator;
-import io.sunlog.server.translation.StatusTranslator;
 import java.time.Instant;
 import java.util.function.Consumer;
 

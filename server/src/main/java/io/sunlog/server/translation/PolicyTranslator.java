@@ -115,7 +115,7 @@ public final class PolicyTranslator {
         .orElse(String.valueOf(value));
   }
 
-  Policy formatPolicy(TuningPolicy policy) {
+  public Policy formatPolicy(TuningPolicy policy) {
     return Policy.newBuilder()
         .setPaused(!policy.controllerEnabled())
         .setPinnedLeader(formatPin(policy, Setting.PINNED_LEADERS))

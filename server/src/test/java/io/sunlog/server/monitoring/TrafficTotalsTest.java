@@ -2,7 +2,7 @@ package io.sunlog.server.monitoring;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.feed.FeedCoverage;
+import io.sunlog.core.log.FeedCoverage;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.message.Candidacy;
 import io.sunlog.core.message.DiskMark;

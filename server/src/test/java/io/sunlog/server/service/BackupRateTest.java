@@ -3,7 +3,7 @@ package io.sunlog.server.service;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.core.host.ReplicaStatus.PeerStatus;
-import io.sunlog.core.host.Timeouts;
+import io.sunlog.core.support.Timeouts;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import org.junit.jupiter.api.Test;

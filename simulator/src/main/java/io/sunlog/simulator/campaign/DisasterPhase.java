@@ -1,6 +1,6 @@
 package io.sunlog.simulator.campaign;
 
-import io.sunlog.core.host.ProtocolEvent;
+import io.sunlog.core.context.ProtocolEvent;
 import io.sunlog.core.message.Standing;
 import io.sunlog.core.request.Request;
 import io.sunlog.simulator.cluster.ObservedEvent;

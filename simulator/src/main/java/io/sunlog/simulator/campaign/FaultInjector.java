@@ -1,6 +1,6 @@
 package io.sunlog.simulator.campaign;
 
-import io.sunlog.core.host.ProtocolEvent;
+import io.sunlog.core.context.ProtocolEvent;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.simulator.cluster.ObservedEvent;

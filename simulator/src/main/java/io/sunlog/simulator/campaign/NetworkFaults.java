@@ -1,6 +1,6 @@
 package io.sunlog.simulator.campaign;
 
-import io.sunlog.core.host.ProtocolEvent;
+import io.sunlog.core.context.ProtocolEvent;
 import io.sunlog.core.message.Lane;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.quorum.Membership;

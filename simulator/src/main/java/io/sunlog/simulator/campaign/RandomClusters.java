@@ -1,7 +1,7 @@
 package io.sunlog.simulator.campaign;
 
-import io.sunlog.core.host.Limits;
 import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.support.Limits;
 import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.tuning.LeaseMode;
 import io.sunlog.core.tuning.ReadStrategy;

@@ -2,7 +2,7 @@ package io.sunlog.simulator.campaign;
 
 import io.sunlog.api.WriteIdentity;
 import io.sunlog.api.v1.Request;
-import io.sunlog.core.host.ProtocolEvent;
+import io.sunlog.core.context.ProtocolEvent;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.ClientSession;

@@ -1,9 +1,9 @@
 package io.sunlog.simulator.cluster;
 
 import io.sunlog.controller.AdaptiveController;
-import io.sunlog.core.host.Limits;
-import io.sunlog.core.host.Timeouts;
 import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.support.Limits;
+import io.sunlog.core.support.Timeouts;
 import io.sunlog.core.tuning.Controller;
 import io.sunlog.core.tuning.TuningPolicy;
 import java.time.Duration;

@@ -1,8 +1,8 @@
 package io.sunlog.simulator.cluster;
 
+import io.sunlog.core.context.Effects;
+import io.sunlog.core.context.ProtocolEvent;
 import io.sunlog.core.disk.DiskRequest;
-import io.sunlog.core.host.Effects;
-import io.sunlog.core.host.ProtocolEvent;
 import io.sunlog.core.message.Message;
 
 /** Passes a replica's outputs to the process that presently runs it. */

@@ -2,8 +2,8 @@ package io.sunlog.simulator.cluster;
 
 import io.sunlog.core.clock.CallerTime;
 import io.sunlog.core.clock.ClockToken;
-import io.sunlog.core.host.Timeouts;
 import io.sunlog.core.request.Request;
+import io.sunlog.core.support.Timeouts;
 import io.sunlog.simulator.invariant.MachineClock;
 import java.time.Duration;
 import java.util.ArrayDeque;

@@ -1,9 +1,9 @@
 package io.sunlog.simulator.invariant;
 
-import io.sunlog.core.disk.Metadata;
 import io.sunlog.core.disk.RecoveredState;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.message.DiskMark;
+import io.sunlog.core.state.Metadata;
 import io.sunlog.simulator.invariant.InvariantViolation.Kind;
 import java.util.Map;
 import java.util.Objects;

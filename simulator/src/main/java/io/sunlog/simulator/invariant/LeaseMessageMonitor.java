@@ -1,6 +1,6 @@
 package io.sunlog.simulator.invariant;
 
-import io.sunlog.core.host.ProtocolEvent;
+import io.sunlog.core.context.ProtocolEvent;
 import io.sunlog.core.message.Message;
 
 /** Passes what one start of a replica does with leases to the monitors that span replicas. */

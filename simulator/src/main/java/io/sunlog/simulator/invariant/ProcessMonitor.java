@@ -1,15 +1,15 @@
 package io.sunlog.simulator.invariant;
 
+import io.sunlog.core.context.ProtocolEvent;
 import io.sunlog.core.disk.DiskEvent;
 import io.sunlog.core.disk.DiskRequest;
 import io.sunlog.core.disk.RecoveredState;
-import io.sunlog.core.disk.SnapshotDescriptor;
-import io.sunlog.core.host.ProtocolEvent;
 import io.sunlog.core.log.AppliedEntry;
 import io.sunlog.core.log.FeedRecord;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.Payload;
+import io.sunlog.core.log.SnapshotDescriptor;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.quorum.QuorumConfiguration;
 import io.sunlog.core.support.ReplicaSets;

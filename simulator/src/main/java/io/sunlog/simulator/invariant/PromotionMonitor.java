@@ -1,7 +1,6 @@
 package io.sunlog.simulator.invariant;
 
 import io.sunlog.core.disk.DiskRequest;
-import io.sunlog.core.disk.Metadata;
 import io.sunlog.core.disk.RecoveredState;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.Payload;
@@ -10,6 +9,7 @@ import io.sunlog.core.message.DiskReport;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.message.Standing;
 import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.state.Metadata;
 import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.simulator.invariant.InvariantViolation.Kind;
 

@@ -1,13 +1,14 @@
 package io.sunlog.core.apply;
 
 import io.sunlog.core.disk.DiskRequest;
-import io.sunlog.core.host.Limits;
+import io.sunlog.core.execution.AppliedState;
 import io.sunlog.core.log.ClientId;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.LogPrefix;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.quorum.QuorumConfiguration;
 import io.sunlog.core.session.SessionTable;
+import io.sunlog.core.support.Limits;
 import io.sunlog.inventory.Command;
 import io.sunlog.inventory.CommandCodec;
 import io.sunlog.inventory.InventoryFactory;

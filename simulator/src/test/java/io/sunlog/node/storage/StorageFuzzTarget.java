@@ -2,11 +2,9 @@ package io.sunlog.node.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.apply.StateLoader;
 import io.sunlog.core.disk.DiskRequest;
-import io.sunlog.core.disk.Metadata;
 import io.sunlog.core.disk.RecoveredState;
-import io.sunlog.core.host.Limits;
+import io.sunlog.core.execution.StateLoader;
 import io.sunlog.core.log.AppliedEntry;
 import io.sunlog.core.log.BatchOrigin;
 import io.sunlog.core.log.ClientId;
@@ -15,6 +13,8 @@ import io.sunlog.core.log.FeedRecordBuilder;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.Payload;
+import io.sunlog.core.state.Metadata;
+import io.sunlog.core.support.Limits;
 import io.sunlog.inventory.InventoryFactory;
 import io.sunlog.simulator.disk.MemoryFileSystem;
 import io.sunlog.simulator.fuzz.FuzzTarget;

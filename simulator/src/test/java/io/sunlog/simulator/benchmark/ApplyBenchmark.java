@@ -1,10 +1,10 @@
 package io.sunlog.simulator.benchmark;
 
 import io.sunlog.core.execution.ExecutionState;
-import io.sunlog.core.host.Limits;
 import io.sunlog.core.log.CommandCursor;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.session.SessionTable;
+import io.sunlog.core.support.Limits;
 import io.sunlog.inventory.InventoryFactory;
 import io.sunlog.inventory.QueryCodec;
 import io.sunlog.statemachine.PendingCommands;

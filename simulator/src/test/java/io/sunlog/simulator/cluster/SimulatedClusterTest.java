@@ -3,7 +3,7 @@ package io.sunlog.simulator.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.api.v1.SeatState;
-import io.sunlog.core.host.ProtocolEvent;
+import io.sunlog.core.context.ProtocolEvent;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.request.Request;
 import java.time.Duration;

@@ -5,12 +5,12 @@ import static io.sunlog.simulator.disk.StorageFixture.createOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.core.disk.DiskRequest;
-import io.sunlog.core.feed.IndexSet;
 import io.sunlog.core.log.AppliedEntry;
 import io.sunlog.core.log.BatchOrigin;
 import io.sunlog.core.log.CommandBatchBuilder;
 import io.sunlog.core.log.FeedRecord;
 import io.sunlog.core.log.FeedRecordBuilder;
+import io.sunlog.core.log.IndexSet;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.Payload;

@@ -4,9 +4,9 @@ import static io.sunlog.simulator.disk.StorageFixture.createOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.core.disk.DiskRequest;
-import io.sunlog.core.feed.IndexSet;
 import io.sunlog.core.log.AppliedEntry;
 import io.sunlog.core.log.FeedRecord;
+import io.sunlog.core.log.IndexSet;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.Payload;

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.core.disk.DiskEvent;
 import io.sunlog.core.disk.DiskRequest;
-import io.sunlog.core.disk.SnapshotDescriptor;
 import io.sunlog.core.disk.SnapshotReader;
 import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.log.SnapshotDescriptor;
 import io.sunlog.inventory.Command;
 import io.sunlog.inventory.CommandCodec;
 import io.sunlog.inventory.InventoryFactory;

@@ -7,9 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sunlog.core.disk.DiskRequest;
 import io.sunlog.core.disk.RecoveredState;
-import io.sunlog.core.disk.SnapshotDescriptor;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.log.SnapshotDescriptor;
 import io.sunlog.node.storage.LocalFileSystem;
 import io.sunlog.node.storage.Storage;
 import io.sunlog.node.storage.StorageIdentity;

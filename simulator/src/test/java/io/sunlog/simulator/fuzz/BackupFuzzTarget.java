@@ -2,16 +2,16 @@ package io.sunlog.simulator.fuzz;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.apply.StateImage;
+import io.sunlog.core.execution.StateImage;
 import io.sunlog.core.log.AppliedEntry;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.inventory.InventoryFactory;
+import io.sunlog.node.Backup;
+import io.sunlog.node.BackupFile;
+import io.sunlog.node.BackupWriter;
 import io.sunlog.node.FeedPage;
-import io.sunlog.node.backup.Backup;
-import io.sunlog.node.backup.BackupFile;
-import io.sunlog.node.backup.BackupWriter;
 import io.sunlog.statemachine.Snapshot;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;

@@ -1,6 +1,5 @@
 package io.sunlog.simulator.fuzz;
 
-import io.sunlog.core.host.Limits;
 import io.sunlog.core.log.BatchOrigin;
 import io.sunlog.core.log.ClientId;
 import io.sunlog.core.log.CommandBatch;
@@ -15,6 +14,7 @@ import io.sunlog.core.message.Message;
 import io.sunlog.core.message.Proposal;
 import io.sunlog.core.quorum.QuorumConfiguration;
 import io.sunlog.core.session.SessionTable;
+import io.sunlog.core.support.Limits;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.inventory.Command;
 import io.sunlog.inventory.CommandCodec;

@@ -1,6 +1,6 @@
 package io.sunlog.simulator.scenario;
 
-import static io.sunlog.core.host.ProtocolEvent.LEADER_STEPPED_DOWN;
+import static io.sunlog.core.context.ProtocolEvent.LEADER_STEPPED_DOWN;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 

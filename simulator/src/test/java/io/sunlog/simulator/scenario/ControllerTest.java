@@ -1,11 +1,11 @@
 package io.sunlog.simulator.scenario;
 
-import static io.sunlog.core.host.ProtocolEvent.ELECTION_STARTED;
-import static io.sunlog.core.host.ProtocolEvent.ELECTION_WON;
-import static io.sunlog.core.host.ProtocolEvent.HANDOFF_COMPLETED;
-import static io.sunlog.core.host.ProtocolEvent.QUORUM_CHANGE_APPENDED;
-import static io.sunlog.core.host.ProtocolEvent.SNAPSHOT_INSTALLED;
-import static io.sunlog.core.host.ProtocolEvent.SNAPSHOT_SAVED;
+import static io.sunlog.core.context.ProtocolEvent.ELECTION_STARTED;
+import static io.sunlog.core.context.ProtocolEvent.ELECTION_WON;
+import static io.sunlog.core.context.ProtocolEvent.HANDOFF_COMPLETED;
+import static io.sunlog.core.context.ProtocolEvent.QUORUM_CHANGE_APPENDED;
+import static io.sunlog.core.context.ProtocolEvent.SNAPSHOT_INSTALLED;
+import static io.sunlog.core.context.ProtocolEvent.SNAPSHOT_SAVED;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofNanos;
 import static java.time.Duration.ofSeconds;

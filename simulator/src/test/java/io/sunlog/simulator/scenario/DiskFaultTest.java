@@ -1,12 +1,12 @@
 package io.sunlog.simulator.scenario;
 
 import static io.sunlog.api.v1.SeatState.SEAT_STATE_SOLD;
-import static io.sunlog.core.host.ProtocolEvent.DISK_FLAGGED;
-import static io.sunlog.core.host.ProtocolEvent.DISK_VOUCHED_FOR;
-import static io.sunlog.core.host.ProtocolEvent.ELECTION_STARTED;
-import static io.sunlog.core.host.ProtocolEvent.ELECTION_WON;
-import static io.sunlog.core.host.ProtocolEvent.HANDOFF_COMPLETED;
-import static io.sunlog.core.host.ProtocolEvent.REJOINED;
+import static io.sunlog.core.context.ProtocolEvent.DISK_FLAGGED;
+import static io.sunlog.core.context.ProtocolEvent.DISK_VOUCHED_FOR;
+import static io.sunlog.core.context.ProtocolEvent.ELECTION_STARTED;
+import static io.sunlog.core.context.ProtocolEvent.ELECTION_WON;
+import static io.sunlog.core.context.ProtocolEvent.HANDOFF_COMPLETED;
+import static io.sunlog.core.context.ProtocolEvent.REJOINED;
 import static io.sunlog.simulator.scenario.Messages.carriesEntry;
 import static io.sunlog.simulator.scenario.Messages.isTo;
 import static java.time.Duration.ofMillis;

@@ -1,10 +1,10 @@
 package io.sunlog.simulator.scenario;
 
-import static io.sunlog.core.host.ProtocolEvent.ELECTION_STARTED;
-import static io.sunlog.core.host.ProtocolEvent.GRANT_APPENDED;
-import static io.sunlog.core.host.ProtocolEvent.GRANT_EXPIRED;
-import static io.sunlog.core.host.ProtocolEvent.GRANT_RELEASED;
-import static io.sunlog.core.host.ProtocolEvent.HANDOFF_COMPLETED;
+import static io.sunlog.core.context.ProtocolEvent.ELECTION_STARTED;
+import static io.sunlog.core.context.ProtocolEvent.GRANT_APPENDED;
+import static io.sunlog.core.context.ProtocolEvent.GRANT_EXPIRED;
+import static io.sunlog.core.context.ProtocolEvent.GRANT_RELEASED;
+import static io.sunlog.core.context.ProtocolEvent.HANDOFF_COMPLETED;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;

@@ -1,7 +1,7 @@
 package io.sunlog.simulator.scenario;
 
-import static io.sunlog.core.host.ProtocolEvent.FEED_GAP_FOUND;
-import static io.sunlog.core.host.ProtocolEvent.SNAPSHOT_INSTALLED;
+import static io.sunlog.core.context.ProtocolEvent.FEED_GAP_FOUND;
+import static io.sunlog.core.context.ProtocolEvent.SNAPSHOT_INSTALLED;
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static io.sunlog.simulator.scenario.Messages.isFrom;
 import static java.time.Duration.ofMillis;
@@ -9,12 +9,12 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.core.disk.DiskRequest;
-import io.sunlog.core.feed.FeedCoverage;
 import io.sunlog.core.host.Drain;
-import io.sunlog.core.host.Limits;
+import io.sunlog.core.log.FeedCoverage;
 import io.sunlog.core.message.Message.FeedChunk;
 import io.sunlog.core.message.Message.FeedExtentRequest;
 import io.sunlog.core.message.Message.FeedReadReply;
+import io.sunlog.core.support.Limits;
 import io.sunlog.node.storage.FeedPage;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.Envelope;

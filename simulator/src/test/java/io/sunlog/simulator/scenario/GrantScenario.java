@@ -1,6 +1,6 @@
 package io.sunlog.simulator.scenario;
 
-import static io.sunlog.core.host.ProtocolEvent.GRANT_APPENDED;
+import static io.sunlog.core.context.ProtocolEvent.GRANT_APPENDED;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 

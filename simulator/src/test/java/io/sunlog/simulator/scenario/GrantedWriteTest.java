@@ -2,10 +2,10 @@ package io.sunlog.simulator.scenario;
 
 import static io.sunlog.api.v1.SeatState.SEAT_STATE_FREE;
 import static io.sunlog.api.v1.SeatState.SEAT_STATE_SOLD;
-import static io.sunlog.core.host.ProtocolEvent.ELECTION_WON;
-import static io.sunlog.core.host.ProtocolEvent.GRANT_EXPIRED;
-import static io.sunlog.core.host.ProtocolEvent.GRANT_RELEASED;
-import static io.sunlog.core.host.ProtocolEvent.HANDOFF_COMPLETED;
+import static io.sunlog.core.context.ProtocolEvent.ELECTION_WON;
+import static io.sunlog.core.context.ProtocolEvent.GRANT_EXPIRED;
+import static io.sunlog.core.context.ProtocolEvent.GRANT_RELEASED;
+import static io.sunlog.core.context.ProtocolEvent.HANDOFF_COMPLETED;
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static io.sunlog.simulator.scenario.Messages.isFrom;
 import static io.sunlog.simulator.scenario.Messages.isTo;

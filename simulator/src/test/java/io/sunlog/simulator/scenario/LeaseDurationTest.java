@@ -1,8 +1,8 @@
 package io.sunlog.simulator.scenario;
 
-import static io.sunlog.core.host.ProtocolEvent.ELECTION_STARTED;
-import static io.sunlog.core.host.ProtocolEvent.GRANT_EXPIRED;
-import static io.sunlog.core.host.ProtocolEvent.HANDOFF_STARTED;
+import static io.sunlog.core.context.ProtocolEvent.ELECTION_STARTED;
+import static io.sunlog.core.context.ProtocolEvent.GRANT_EXPIRED;
+import static io.sunlog.core.context.ProtocolEvent.HANDOFF_STARTED;
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static io.sunlog.simulator.scenario.Messages.isFrom;
 import static java.time.Duration.ofMillis;

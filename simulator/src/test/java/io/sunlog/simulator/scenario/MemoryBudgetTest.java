@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.SeatState;
-import io.sunlog.core.host.ProtocolEvent;
+import io.sunlog.core.context.ProtocolEvent;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.memory.HeapShares;
 import io.sunlog.core.message.Message;

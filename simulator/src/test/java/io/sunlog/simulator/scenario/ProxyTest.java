@@ -1,7 +1,7 @@
 package io.sunlog.simulator.scenario;
 
-import static io.sunlog.core.host.ProtocolEvent.ELECTION_STARTED;
-import static io.sunlog.core.host.ProtocolEvent.HANDOFF_COMPLETED;
+import static io.sunlog.core.context.ProtocolEvent.ELECTION_STARTED;
+import static io.sunlog.core.context.ProtocolEvent.HANDOFF_COMPLETED;
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static io.sunlog.simulator.scenario.Messages.isTo;
 import static java.time.Duration.ofSeconds;

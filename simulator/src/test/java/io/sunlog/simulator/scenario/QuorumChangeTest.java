@@ -1,9 +1,9 @@
 package io.sunlog.simulator.scenario;
 
 import static io.sunlog.api.v1.SeatState.SEAT_STATE_SOLD;
-import static io.sunlog.core.host.ProtocolEvent.ELECTION_WON;
-import static io.sunlog.core.host.ProtocolEvent.QUORUM_CHANGE_APPENDED;
-import static io.sunlog.core.host.ProtocolEvent.QUORUM_CHANGE_TRUNCATED;
+import static io.sunlog.core.context.ProtocolEvent.ELECTION_WON;
+import static io.sunlog.core.context.ProtocolEvent.QUORUM_CHANGE_APPENDED;
+import static io.sunlog.core.context.ProtocolEvent.QUORUM_CHANGE_TRUNCATED;
 import static io.sunlog.simulator.scenario.Messages.carriesEntry;
 import static io.sunlog.simulator.scenario.Messages.isTo;
 import static java.time.Duration.ofMillis;

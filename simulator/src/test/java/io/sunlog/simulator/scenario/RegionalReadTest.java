@@ -2,12 +2,12 @@ package io.sunlog.simulator.scenario;
 
 import static io.sunlog.api.v1.SeatState.SEAT_STATE_FREE;
 import static io.sunlog.api.v1.SeatState.SEAT_STATE_SOLD;
-import static io.sunlog.core.host.ProtocolEvent.GRANT_APPENDED;
-import static io.sunlog.core.host.ProtocolEvent.GRANT_EXPIRED;
-import static io.sunlog.core.host.ProtocolEvent.GRANT_RELEASED;
-import static io.sunlog.core.host.ProtocolEvent.HANDOFF_STARTED;
-import static io.sunlog.core.host.ProtocolEvent.SNAPSHOT_INSTALLED;
-import static io.sunlog.core.host.ProtocolEvent.SNAPSHOT_SAVED;
+import static io.sunlog.core.context.ProtocolEvent.GRANT_APPENDED;
+import static io.sunlog.core.context.ProtocolEvent.GRANT_EXPIRED;
+import static io.sunlog.core.context.ProtocolEvent.GRANT_RELEASED;
+import static io.sunlog.core.context.ProtocolEvent.HANDOFF_STARTED;
+import static io.sunlog.core.context.ProtocolEvent.SNAPSHOT_INSTALLED;
+import static io.sunlog.core.context.ProtocolEvent.SNAPSHOT_SAVED;
 import static io.sunlog.simulator.scenario.Messages.announcesCommitOf;
 import static io.sunlog.simulator.scenario.Messages.carriesEntry;
 import static io.sunlog.simulator.scenario.Messages.crossesBoundaryOf;

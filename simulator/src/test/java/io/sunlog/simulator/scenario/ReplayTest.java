@@ -1,6 +1,6 @@
 package io.sunlog.simulator.scenario;
 
-import static io.sunlog.core.host.ProtocolEvent.ELECTION_WON;
+import static io.sunlog.core.context.ProtocolEvent.ELECTION_WON;
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static io.sunlog.simulator.scenario.Messages.isFrom;
 import static java.time.Duration.ofMillis;
@@ -8,9 +8,9 @@ import static java.time.Duration.ofNanos;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.host.Limits;
 import io.sunlog.core.host.ReplicaStatus;
 import io.sunlog.core.message.Message.VoteRequest;
+import io.sunlog.core.support.Limits;
 import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import org.junit.jupiter.api.Test;

@@ -1,6 +1,6 @@
 package io.sunlog.simulator.scenario;
 
-import static io.sunlog.core.host.ProtocolEvent.ROUTE_CHANGED;
+import static io.sunlog.core.context.ProtocolEvent.ROUTE_CHANGED;
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static io.sunlog.simulator.scenario.Messages.isTo;
 import static java.time.Duration.ofMillis;

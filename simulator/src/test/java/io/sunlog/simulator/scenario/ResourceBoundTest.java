@@ -1,7 +1,7 @@
 package io.sunlog.simulator.scenario;
 
-import static io.sunlog.core.host.ProtocolEvent.ELECTION_STARTED;
-import static io.sunlog.core.host.ProtocolEvent.SNAPSHOT_INSTALLED;
+import static io.sunlog.core.context.ProtocolEvent.ELECTION_STARTED;
+import static io.sunlog.core.context.ProtocolEvent.SNAPSHOT_INSTALLED;
 import static io.sunlog.simulator.scenario.Messages.carriesEntry;
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static io.sunlog.simulator.scenario.Messages.isTo;

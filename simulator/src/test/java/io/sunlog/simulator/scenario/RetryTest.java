@@ -1,8 +1,8 @@
 package io.sunlog.simulator.scenario;
 
 import static io.sunlog.api.v1.SeatState.SEAT_STATE_FREE;
-import static io.sunlog.core.host.ProtocolEvent.ELECTION_WON;
-import static io.sunlog.core.host.ProtocolEvent.LOG_TRUNCATED;
+import static io.sunlog.core.context.ProtocolEvent.ELECTION_WON;
+import static io.sunlog.core.context.ProtocolEvent.LOG_TRUNCATED;
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static io.sunlog.simulator.scenario.Messages.isFrom;
 import static io.sunlog.simulator.scenario.Messages.isTo;

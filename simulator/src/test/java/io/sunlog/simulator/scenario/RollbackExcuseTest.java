@@ -1,6 +1,6 @@
 package io.sunlog.simulator.scenario;
 
-import static io.sunlog.core.host.ProtocolEvent.DISK_VOUCHED_FOR;
+import static io.sunlog.core.context.ProtocolEvent.DISK_VOUCHED_FOR;
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static io.sunlog.simulator.scenario.Messages.isFrom;
 import static java.time.Duration.ofMillis;

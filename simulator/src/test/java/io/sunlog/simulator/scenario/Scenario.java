@@ -1,6 +1,6 @@
 package io.sunlog.simulator.scenario;
 
-import static io.sunlog.core.host.ProtocolEvent.ELECTION_WON;
+import static io.sunlog.core.context.ProtocolEvent.ELECTION_WON;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.fail;
 
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.SeatState;
-import io.sunlog.core.host.ProtocolEvent;
+import io.sunlog.core.context.ProtocolEvent;
 import io.sunlog.core.host.ReplicaStatus;
 import io.sunlog.core.quorum.QuorumConfiguration;
 import io.sunlog.core.request.Outcome;

@@ -1,10 +1,10 @@
 package io.sunlog.simulator.scenario;
 
-import static io.sunlog.core.host.ProtocolEvent.ELECTION_STARTED;
-import static io.sunlog.core.host.ProtocolEvent.ELECTION_WON;
-import static io.sunlog.core.host.ProtocolEvent.HANDOFF_COMPLETED;
-import static io.sunlog.core.host.ProtocolEvent.LEADER_STEPPED_DOWN;
-import static io.sunlog.core.host.ProtocolEvent.REJOINED;
+import static io.sunlog.core.context.ProtocolEvent.ELECTION_STARTED;
+import static io.sunlog.core.context.ProtocolEvent.ELECTION_WON;
+import static io.sunlog.core.context.ProtocolEvent.HANDOFF_COMPLETED;
+import static io.sunlog.core.context.ProtocolEvent.LEADER_STEPPED_DOWN;
+import static io.sunlog.core.context.ProtocolEvent.REJOINED;
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static io.sunlog.simulator.scenario.Messages.isFrom;
 import static io.sunlog.simulator.scenario.Messages.isTo;
@@ -14,11 +14,11 @@ import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.core.disk.DiskRequest;
-import io.sunlog.core.host.Limits;
 import io.sunlog.core.message.Message.Append;
 import io.sunlog.core.message.Message.HeartbeatReply;
 import io.sunlog.core.message.Message.LogChunk;
 import io.sunlog.core.message.Standing;
+import io.sunlog.core.support.Limits;
 import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import java.util.Arrays;

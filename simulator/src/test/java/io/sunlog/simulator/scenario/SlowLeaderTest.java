@@ -1,9 +1,9 @@
 package io.sunlog.simulator.scenario;
 
-import static io.sunlog.core.host.ProtocolEvent.ELECTION_WON;
-import static io.sunlog.core.host.ProtocolEvent.GRANT_APPENDED;
-import static io.sunlog.core.host.ProtocolEvent.HANDOFF_COMPLETED;
-import static io.sunlog.core.host.ProtocolEvent.SLOWNESS_DETECTED;
+import static io.sunlog.core.context.ProtocolEvent.ELECTION_WON;
+import static io.sunlog.core.context.ProtocolEvent.GRANT_APPENDED;
+import static io.sunlog.core.context.ProtocolEvent.HANDOFF_COMPLETED;
+import static io.sunlog.core.context.ProtocolEvent.SLOWNESS_DETECTED;
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static io.sunlog.simulator.scenario.Messages.isFrom;
 import static io.sunlog.simulator.scenario.Messages.isTo;

@@ -1,12 +1,12 @@
 package io.sunlog.simulator.scenario;
 
 import static io.sunlog.api.v1.SeatState.SEAT_STATE_FREE;
-import static io.sunlog.core.host.ProtocolEvent.DISK_FLAGGED;
-import static io.sunlog.core.host.ProtocolEvent.ELECTION_STARTED;
-import static io.sunlog.core.host.ProtocolEvent.LEADER_STEPPED_DOWN;
-import static io.sunlog.core.host.ProtocolEvent.SNAPSHOT_INSTALLED;
-import static io.sunlog.core.host.ProtocolEvent.SNAPSHOT_SAVED;
-import static io.sunlog.core.host.ProtocolEvent.SNAPSHOT_TRANSFER_STARTED;
+import static io.sunlog.core.context.ProtocolEvent.DISK_FLAGGED;
+import static io.sunlog.core.context.ProtocolEvent.ELECTION_STARTED;
+import static io.sunlog.core.context.ProtocolEvent.LEADER_STEPPED_DOWN;
+import static io.sunlog.core.context.ProtocolEvent.SNAPSHOT_INSTALLED;
+import static io.sunlog.core.context.ProtocolEvent.SNAPSHOT_SAVED;
+import static io.sunlog.core.context.ProtocolEvent.SNAPSHOT_TRANSFER_STARTED;
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static io.sunlog.simulator.scenario.Messages.isFrom;
 import static io.sunlog.simulator.scenario.Messages.isTo;

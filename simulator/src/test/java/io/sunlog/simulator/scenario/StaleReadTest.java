@@ -2,7 +2,7 @@ package io.sunlog.simulator.scenario;
 
 import static io.sunlog.api.v1.SeatState.SEAT_STATE_FREE;
 import static io.sunlog.api.v1.SeatState.SEAT_STATE_SOLD;
-import static io.sunlog.core.host.ProtocolEvent.ELECTION_WON;
+import static io.sunlog.core.context.ProtocolEvent.ELECTION_WON;
 import static io.sunlog.simulator.scenario.Messages.announcesCommitOf;
 import static io.sunlog.simulator.scenario.Messages.carriesEntry;
 import static io.sunlog.simulator.scenario.Messages.crossesBoundaryOf;

@@ -1,0 +1,24 @@
+package io.sunlog.core.context;
+
+import static io.sunlog.core.support.Invariants.checkInvariant;
+
+import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.support.Limits;
+import io.sunlog.core.tuning.TuningPolicy;
+import java.util.Objects;
+
+/**
+ * What one start of a replica is given.
+ *
+ * @param self this replica's index in {@code membership}
+ * @param bootId random for each start, and never 0
+ * @param policy the policy of the configuration file
+ */
+public record ReplicaOptions(
+    Membership membership, int self, long bootId, TuningPolicy policy, Limits limits) {
+  public ReplicaOptions {
+    Objects.checkIndex(self, membership.getReplicaCount());
+    policy.validateFor(membership);
+    checkInvariant(bootId != 0, "bootId must not be 0");
+  }
+}

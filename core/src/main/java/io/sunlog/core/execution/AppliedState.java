@@ -1,0 +1,241 @@
+package io.sunlog.core.execution;
+
+import static io.sunlog.core.support.Invariants.checkInvariant;
+
+import io.sunlog.core.log.GrantTable;
+import io.sunlog.core.log.LogEntry;
+import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.log.LogPrefix;
+import io.sunlog.core.log.Payload;
+import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.quorum.QuorumConfiguration;
+import io.sunlog.core.session.SessionTable;
+import io.sunlog.core.support.Limits;
+import io.sunlog.core.tuning.TuningPolicy;
+import io.sunlog.statemachine.Snapshot;
+import io.sunlog.statemachine.StateMachine;
+import io.sunlog.statemachine.StateMachineFactory;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything that the committed entries up to one position determine: a snapshot's content. Once a
+ * replica uses it, its {@link ExecutionState} belongs to the executor, and may be ahead of the
+ * rest.
+ */
+public final class AppliedState {
+  /** Version 1 has no memory budget and no {@link ChangeHistory}. */
+  private static final byte FORMAT_VERSION = 2;
+
+  private final ExecutionState executionState;
+  private final GrantTable grants;
+  private final Map<TuningPolicy.Setting, Payload.PolicyChange> policyChanges =
+      new EnumMap<>(TuningPolicy.Setting.class);
+  private ChangeHistory changeHistory = new ChangeHistory();
+  private long index;
+  private long term;
+  private long logTimeMillis;
+  private QuorumConfiguration quorums;
+
+  public AppliedState(LogPrefix prefix, SessionTable sessions, StateMachine stateMachine) {
+    this.index = prefix.position().index();
+    this.term = prefix.position().term();
+    this.logTimeMillis = prefix.logTimeMillis();
+    this.quorums = prefix.quorums();
+    this.grants = new GrantTable(term, prefix.grants());
+    executionState = new ExecutionState(sessions, stateMachine);
+  }
+
+  public long getIndex() {
+    return index;
+  }
+
+  public long getTerm() {
+    return term;
+  }
+
+  public LogPrefix getPrefix() {
+    return new LogPrefix(new LogPosition(term, index), logTimeMillis, quorums, grants.copyGrants());
+  }
+
+  public GrantTable getGrants() {
+    return grants;
+  }
+
+  public ChangeHistory getChangeHistory() {
+    return changeHistory;
+  }
+
+  public ExecutionState getExecutionState() {
+    return executionState;
+  }
+
+  /** Returns {@code configured} with the operator's changes. */
+  public TuningPolicy overridePolicy(TuningPolicy configured) {
+    TuningPolicy policy = configured;
+    for (Payload.PolicyChange change : policyChanges.values()) {
+      if (change.configuredValue() == configured.getValue(change.setting())) {
+        policy = policy.withValue(change.setting(), change.value());
+      }
+    }
+    return policy;
+  }
+
+  /** Applies {@code entry} to the protocol's state. {@code payload} is null if it has commands. */
+  public void observeEntry(LogEntry entry, @Nullable Payload payload) {
+    checkInvariant(
+        entry.getPreviousIndex() == index,
+        "entry %d is applied after %d",
+        entry.getFirstIndex(),
+        index);
+    checkInvariant(
+        entry.getLogTimeMillis() >= logTimeMillis,
+        "log time %d follows %d",
+        entry.getLogTimeMillis(),
+        logTimeMillis);
+    index = entry.getLastIndex();
+    term = entry.getTerm();
+    logTimeMillis = entry.getLogTimeMillis();
+    grants.observeEntry(entry);
+    if (payload == null) {
+      return;
+    }
+    changeHistory.observeEntry(entry, payload);
+    switch (payload) {
+      case Payload.Configuration configuration -> quorums = configuration.quorums();
+      case Payload.PolicyChange change -> policyChanges.put(change.setting(), change);
+      case Payload.Command _,
+          Payload.NoOp _,
+          Payload.MemoryBudget _,
+          Payload.OperatorAction _,
+          Payload.Recovery _,
+          Payload.Handoff _,
+          Payload.Rejoin _,
+          Payload.RejoinAll _,
+          Payload.GrantScopes _,
+          Payload.ActivateGrant _,
+          Payload.RevokeGrant _ -> {}
+    }
+  }
+
+  /** Captures a state that no replica uses yet. */
+  public Snapshot captureSnapshot() {
+    return createSnapshot(executionState.captureSnapshot());
+  }
+
+  /** Returns the snapshot of which {@code capture}, taken at this index, is a part. */
+  public Snapshot createSnapshot(ExecutionState.Capture capture) {
+    return concatenateSnapshots(
+        List.of(
+            captureProtocolState(
+                getPrefix(),
+                List.copyOf(policyChanges.values()),
+                capture.budget(),
+                changeHistory.captureSnapshot()),
+            capture.sessions(),
+            capture.stateMachine()));
+  }
+
+  /**
+   * Returns the snapshot from which a restored cluster starts. It has term 0, in which no leader
+   * writes, and neither grants, pins nor sessions.
+   */
+  public static Snapshot createRestoredSnapshot(StateImage image, Membership membership) {
+    LogPrefix prefix =
+        new LogPrefix(
+            new LogPosition(0, image.index()),
+            image.logTimeMillis(),
+            membership.getInitialConfiguration(),
+            List.of());
+    return concatenateSnapshots(
+        List.of(
+            captureProtocolState(prefix, List.of(), null, new ChangeHistory().captureSnapshot()),
+            SessionTable.createExpiredThrough(image.index()).captureSnapshot(),
+            image.stateMachine()));
+  }
+
+  private static Snapshot concatenateSnapshots(List<Snapshot> snapshots) {
+    return Snapshot.concatenateParts(
+        () -> snapshots.stream().flatMap(snapshot -> snapshot.getParts().stream()).toList());
+  }
+
+  private static Snapshot captureProtocolState(
+      LogPrefix prefix,
+      List<Payload.PolicyChange> changes,
+      Payload.@Nullable MemoryBudget budget,
+      Snapshot history) {
+    return output -> {
+      output.writeByte(FORMAT_VERSION);
+      output.writeLong(prefix.position().term());
+      output.writeLong(prefix.position().index());
+      output.writeLong(prefix.logTimeMillis());
+      output.writeByte(prefix.quorums().replicationQuorum());
+      output.writeByte(prefix.quorums().readQuorum());
+      GrantTable.writeGrants(prefix.grants(), output);
+      output.writeByte(changes.size());
+      for (Payload.PolicyChange change : changes) {
+        output.writeByte(change.setting().getCode());
+        output.writeInt(change.value());
+        output.writeInt(change.configuredValue());
+      }
+      output.writeBoolean(budget != null);
+      if (budget != null) {
+        output.writeByte(budget.replica());
+        output.writeLong(budget.stateBytes());
+        output.writeLong(budget.sessionBytes());
+      }
+      history.writeTo(output);
+    };
+  }
+
+  static AppliedState restoreSnapshot(
+      DataInputStream input, StateMachineFactory factory, Limits limits) throws IOException {
+    byte version = input.readByte();
+    if (version < 1 || version > FORMAT_VERSION) {
+      throw new IOException(
+          "the snapshot's content has format version " + version + ", not 1 to " + FORMAT_VERSION);
+    }
+    LogPosition position = new LogPosition(input.readLong(), input.readLong());
+    LogPrefix prefix =
+        new LogPrefix(
+            position,
+            input.readLong(),
+            new QuorumConfiguration(input.readByte(), input.readByte()),
+            GrantTable.readGrants(position.term(), input));
+    List<Payload.PolicyChange> changes = new ArrayList<>();
+    for (int remaining = input.readByte(); remaining > 0; remaining--) {
+      changes.add(
+          new Payload.PolicyChange(
+              TuningPolicy.Setting.fromCode(input.readByte()),
+              input.readInt(),
+              input.readInt(),
+              null));
+    }
+    Payload.MemoryBudget budget = version > 1 && input.readBoolean() ? readBudget(input) : null;
+    ChangeHistory history =
+        version == 1 ? new ChangeHistory() : ChangeHistory.restoreSnapshot(input);
+    AppliedState state =
+        new AppliedState(
+            prefix, SessionTable.restoreSnapshot(input, limits), factory.restoreSnapshot(input));
+    changes.forEach(change -> state.policyChanges.put(change.setting(), change));
+    if (budget != null) {
+      state.executionState.applyBudget(budget);
+    }
+    state.changeHistory = history;
+    return state;
+  }
+
+  private static Payload.MemoryBudget readBudget(DataInputStream input) throws IOException {
+    try {
+      return new Payload.MemoryBudget(input.readByte(), input.readLong(), input.readLong());
+    } catch (IllegalArgumentException malformed) {
+      throw new IOException(
+          "the snapshot's memory budget is malformed: " + malformed.getMessage(), malformed);
+    }
+  }
+}

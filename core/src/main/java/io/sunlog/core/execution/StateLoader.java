@@ -1,0 +1,64 @@
+package io.sunlog.core.execution;
+
+import static io.sunlog.core.support.Invariants.checkInvariant;
+
+import io.sunlog.core.disk.SnapshotReader;
+import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.log.LogPrefix;
+import io.sunlog.core.log.SnapshotDescriptor;
+import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.session.SessionTable;
+import io.sunlog.core.support.Limits;
+import io.sunlog.statemachine.Snapshot;
+import io.sunlog.statemachine.StateMachine;
+import io.sunlog.statemachine.StateMachineFactory;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Builds an {@link AppliedState} from a snapshot on a storage thread, for the protocol to take. */
+public final class StateLoader implements SnapshotReader {
+  private final StateMachineFactory factory;
+  private final Limits limits;
+  private volatile @Nullable AppliedState loaded;
+
+  public StateLoader(StateMachineFactory factory, Limits limits) {
+    this.factory = factory;
+    this.limits = limits;
+  }
+
+  @Override
+  public void readFrom(DataInputStream input) throws IOException {
+    loaded = AppliedState.restoreSnapshot(input, factory, limits);
+  }
+
+  @Override
+  public List<Snapshot> getRestoredParts() {
+    return Objects.requireNonNull(loaded).captureSnapshot().getParts();
+  }
+
+  /** Returns the state that was read from {@code snapshot}. */
+  public AppliedState takeState(SnapshotDescriptor snapshot) {
+    AppliedState state = Objects.requireNonNull(loaded, "storage has not read the snapshot");
+    loaded = null;
+    checkInvariant(
+        state.getPrefix().position().equals(snapshot.position()),
+        "the snapshot at index %d holds the state at index %d",
+        snapshot.position().index(),
+        state.getIndex());
+    return state;
+  }
+
+  public StateMachine createEmptyStateMachine() {
+    return factory.createEmpty();
+  }
+
+  public AppliedState createEmptyState(Membership membership) {
+    return new AppliedState(
+        new LogPrefix(LogPosition.ORIGIN, 0, membership.getInitialConfiguration(), List.of()),
+        new SessionTable(limits),
+        createEmptyStateMachine());
+  }
+}

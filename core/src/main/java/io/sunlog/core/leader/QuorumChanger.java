@@ -1,0 +1,62 @@
+package io.sunlog.core.leader;
+
+import static io.sunlog.core.support.Invariants.checkInvariant;
+
+import io.sunlog.core.context.ProtocolEvent;
+import io.sunlog.core.context.ReplicaContext;
+import io.sunlog.core.log.Payload;
+import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.quorum.QuorumConfiguration;
+import io.sunlog.core.replication.Replicator;
+import io.sunlog.core.state.ReplicatedLog;
+import org.jspecify.annotations.Nullable;
+
+/** Moves a leader's quorum sizes toward a target, one safe configuration entry at a time. */
+public final class QuorumChanger {
+  private final ReplicaContext context;
+  private final ReplicatedLog log;
+  private final Replicator replicator;
+  private @Nullable QuorumConfiguration target;
+
+  public QuorumChanger(ReplicaContext context, ReplicatedLog log, Replicator replicator) {
+    this.context = context;
+    this.log = log;
+    this.replicator = replicator;
+  }
+
+  /**
+   * Aims for {@code replicationQuorum}, within the legal range. It does not raise {@code w} beyond
+   * {@code caughtUpCount} replicas, since lowering it again would take a commit at that size.
+   */
+  public void setTarget(int replicationQuorum, int caughtUpCount) {
+    Membership membership = context.getMembership();
+    int size =
+        Math.clamp(
+            replicationQuorum,
+            membership.getMinReplicationQuorum(),
+            membership.getMaxReplicationQuorum());
+    int presentSize = log.getQuorums().replicationQuorum();
+    target =
+        membership.getStableConfiguration(
+            size > caughtUpCount ? Math.min(size, presentSize) : size);
+  }
+
+  /** Appends the next step once the last one, and an entry of this leader, are committed. */
+  public void appendNextStep() {
+    QuorumConfiguration present = log.getQuorums();
+    if (target == null
+        || target.equals(present)
+        || !replicator.isEstablished()
+        || !log.isConfigurationCommitted()) {
+      return;
+    }
+    QuorumConfiguration next = present.getNextStep(target, context.getReplicaCount());
+    checkInvariant(
+        present.crossIntersects(next, context.getReplicaCount()),
+        "consecutive configurations do not intersect");
+    long index = log.appendNew(replicator.getTerm(), new Payload.Configuration(next));
+    context.reportEvent(
+        ProtocolEvent.QUORUM_CHANGE_APPENDED,
+        "w=" + next.replicationQuorum() + " r=" + next.readQuorum() + " at index " + index);
+  }
+}

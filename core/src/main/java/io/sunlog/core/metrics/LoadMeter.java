@@ -1,0 +1,119 @@
+package io.sunlog.core.metrics;
+
+import io.sunlog.core.context.ReplicaContext;
+import io.sunlog.core.log.CommandBatch;
+import io.sunlog.core.log.CommandCursor;
+import io.sunlog.core.support.Timeouts;
+import io.sunlog.core.tuning.GatewayLoad;
+import io.sunlog.core.tuning.ReadStrategy;
+import java.util.BitSet;
+
+/**
+ * Measures one gateway's {@link GatewayLoad}. Any thread may call the synchronized methods, which
+ * count demand as it arrives.
+ */
+public final class LoadMeter {
+  private static final long CLIENT_WINDOW = 1000 * Timeouts.MILLISECOND;
+
+  /** The bitmap of a linear-counting estimator, which is good to some 200,000 clients. */
+  private static final int CLIENT_BITMAP_BITS = 1 << 16;
+
+  private final ReplicaContext context;
+  private final ReplicaContext.Stopwatch sinceWindowStart;
+  private final BitSet clientBitmap = new BitSet();
+  private final RequestLatencies latencies = new RequestLatencies();
+  private int activeClientCount;
+  private long readCount;
+  private long writeCount;
+  private long answeredReadCount;
+  private long readLatencySumMicros;
+  private long answeredWriteCount;
+  private long writeLatencySumMicros;
+  private long quorumReadCount;
+  private long conflictingReadCount;
+  private long refusedCount;
+  private long regionalReadCount;
+  private long waitingRegionalReadCount;
+  private long tokenReadCount;
+  private boolean lastReadHadToken;
+
+  public LoadMeter(ReplicaContext context) {
+    this.context = context;
+    sinceWindowStart = context.startStopwatch();
+  }
+
+  public synchronized void recordReads(int count, boolean hasToken) {
+    readCount += count;
+    tokenReadCount += hasToken ? count : 0;
+    lastReadHadToken = hasToken;
+  }
+
+  public synchronized void recordWrites(CommandBatch commands) {
+    writeCount += commands.getCommandCount();
+    for (CommandCursor cursor = commands.openCursor(); cursor.moveToNext(); ) {
+      clientBitmap.set((int) cursor.getRandomBits() & (CLIENT_BITMAP_BITS - 1));
+    }
+  }
+
+  /** Counts refused requests as demand. Their tokens were not parsed, so those are estimated. */
+  public synchronized void recordRefusals(int refusedReadCount, int refusedWriteCount) {
+    recordReads(refusedReadCount, lastReadHadToken);
+    writeCount += refusedWriteCount;
+    refusedCount += refusedReadCount + refusedWriteCount;
+  }
+
+  public synchronized long getRefusedCount() {
+    return refusedCount;
+  }
+
+  public void recordAnsweredWrites(int count, long latencyNanos) {
+    latencies.recordWrites(count, latencyNanos);
+    answeredWriteCount += count;
+    writeLatencySumMicros += count * (latencyNanos / 1000);
+  }
+
+  public void recordAnsweredReads(int count, ReadStrategy strategy, long latencyNanos) {
+    latencies.recordReads(count, strategy, latencyNanos);
+    answeredReadCount += count;
+    readLatencySumMicros += count * (latencyNanos / 1000);
+  }
+
+  public void recordConflictTests(int count, int conflictCount) {
+    quorumReadCount += count;
+    conflictingReadCount += conflictCount;
+  }
+
+  public RequestLatencies.Sample sampleLatencies() {
+    return latencies.takeSample();
+  }
+
+  public void recordRegionalReads(int count, int conflictCount) {
+    regionalReadCount += count;
+    waitingRegionalReadCount += conflictCount;
+  }
+
+  public synchronized GatewayLoad sampleLoad() {
+    if (sinceWindowStart.restartIfElapsed(CLIENT_WINDOW)) {
+      double clearShare =
+          Math.max(CLIENT_BITMAP_BITS - clientBitmap.cardinality(), 1)
+              / (double) CLIENT_BITMAP_BITS;
+      activeClientCount = (int) Math.round(-CLIENT_BITMAP_BITS * StrictMath.log(clearShare));
+      clientBitmap.clear();
+    }
+    return new GatewayLoad(
+        context.getNowNanos(),
+        readCount,
+        writeCount,
+        activeClientCount,
+        answeredReadCount,
+        readLatencySumMicros,
+        answeredWriteCount,
+        writeLatencySumMicros,
+        quorumReadCount,
+        conflictingReadCount,
+        refusedCount,
+        regionalReadCount,
+        waitingRegionalReadCount,
+        tokenReadCount);
+  }
+}

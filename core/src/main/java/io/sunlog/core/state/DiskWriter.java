@@ -1,0 +1,195 @@
+package io.sunlog.core.state;
+
+import static io.sunlog.core.support.Invariants.checkInvariant;
+
+import io.sunlog.core.context.ReplicaContext;
+import io.sunlog.core.disk.DiskRequest;
+import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.log.Payload;
+import io.sunlog.core.message.DiskMark;
+import io.sunlog.core.metrics.LatencyHistogram;
+import io.sunlog.core.support.Timeouts;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/** Turns changes to the log and the metadata into writes, and tracks what is durable. */
+public final class DiskWriter implements LogListener {
+  private static final int SYNC_SMOOTHING = 16;
+
+  /** A submitted write, and the state that it makes durable. */
+  private static final class PendingWrite {
+    final long sequence;
+    final long submitNanos;
+    final DiskMark mark;
+    long lastIndex;
+
+    PendingWrite(long sequence, long submitNanos, DiskMark mark, long lastIndex) {
+      this.sequence = sequence;
+      this.submitNanos = submitNanos;
+      this.mark = mark;
+      this.lastIndex = lastIndex;
+    }
+  }
+
+  private record Continuation(long sequence, Runnable action) {}
+
+  private final ReplicaContext context;
+  private final ReplicatedLog log;
+  private final Metadata metadata;
+  private final ArrayDeque<PendingWrite> pendingWrites = new ArrayDeque<>();
+  private final ArrayDeque<Continuation> continuations = new ArrayDeque<>();
+  private final LatencyHistogram writeLatencies = new LatencyHistogram();
+  private final FeedWriter feed;
+  private final ReplicaContext.Stopwatch sinceCompletion;
+  private final ReplicaContext.Stopwatch sinceSubmission;
+  private long submittedSequence;
+  private long submittedIndex;
+  private long truncateFrom = DiskRequest.Write.NO_TRUNCATION;
+  private @Nullable LogPosition resetTo;
+  private boolean hasProtocolEntry;
+  private long durableIndex;
+  private DiskMark durableMark;
+  private long syncNanos;
+
+  public DiskWriter(ReplicaContext context, ReplicatedLog log, Metadata metadata) {
+    this.context = context;
+    this.log = log;
+    this.metadata = metadata;
+    feed = new FeedWriter(context);
+    sinceCompletion = context.createStopwatch();
+    sinceSubmission = context.createStopwatch();
+    submittedIndex = log.getLastIndex();
+    durableIndex = submittedIndex;
+    durableMark = metadata.getMark(log.getLastPosition());
+  }
+
+  /** Returns the last index up to which the present log is fsynced. */
+  public long getDurableIndex() {
+    return durableIndex;
+  }
+
+  public DiskMark getDurableMark() {
+    return durableMark;
+  }
+
+  public int getSyncMicros() {
+    return Math.clamp(syncNanos / 1000, 0, Integer.MAX_VALUE);
+  }
+
+  public LatencyHistogram.Sample sampleWriteLatencies() {
+    return writeLatencies.takeSample();
+  }
+
+  public FeedWriter getFeed() {
+    return feed;
+  }
+
+  /** Returns whether the disk has stopped. One that works through a long queue has not. */
+  public boolean isStalled() {
+    PendingWrite oldest = pendingWrites.peekFirst();
+    return feed.isStalled()
+        || (oldest != null
+            && context.getNowNanos() - oldest.submitNanos >= Timeouts.DISK_STALL
+            && sinceCompletion.hasElapsed(Timeouts.DISK_STALL));
+  }
+
+  /** Returns whether the entries that await an fsync have reached their bound. */
+  public boolean isBacklogFull() {
+    return log.getBytesAfter(durableIndex) >= context.getLimits().maxBacklogBytes();
+  }
+
+  /** Runs {@code action} once every change made so far is durable. */
+  public void runWhenDurable(Runnable action) {
+    if (hasUnsubmittedChanges()) {
+      continuations.addLast(new Continuation(submittedSequence + 1, action));
+    } else if (!pendingWrites.isEmpty()) {
+      continuations.addLast(new Continuation(submittedSequence, action));
+    } else {
+      action.run();
+    }
+  }
+
+  /**
+   * Submits the changes since the last write as one write. If they are only new commands, they wait
+   * until {@code intervalNanos} after that write.
+   */
+  public void flush(long intervalNanos) {
+    if (!hasUnsubmittedChanges()
+        || (!hasProtocolEntry
+            && !hasUrgentChanges()
+            && !sinceSubmission.hasElapsedOrRequestFlush(intervalNanos))) {
+      return;
+    }
+    sinceSubmission.restart();
+    hasProtocolEntry = false;
+    submittedSequence++;
+    context.submitDiskRequest(
+        new DiskRequest.Write(
+            submittedSequence,
+            metadata.takeChanges(),
+            resetTo,
+            truncateFrom,
+            log.getEntries(submittedIndex + 1, log.getLastIndex(), Long.MAX_VALUE)));
+    submittedIndex = log.getLastIndex();
+    resetTo = null;
+    truncateFrom = DiskRequest.Write.NO_TRUNCATION;
+    DiskMark mark = metadata.getMark(log.getLastPosition());
+    pendingWrites.addLast(
+        new PendingWrite(submittedSequence, context.getNowNanos(), mark, submittedIndex));
+  }
+
+  public void completeWrites(long sequence) {
+    sinceCompletion.restart();
+    while (!pendingWrites.isEmpty() && pendingWrites.getFirst().sequence <= sequence) {
+      PendingWrite write = pendingWrites.removeFirst();
+      checkInvariant(!durableMark.isAfter(write.mark), "the disk mark decreased");
+      durableIndex = write.lastIndex;
+      durableMark = write.mark;
+      writeLatencies.recordLatency(context.getNowNanos() - write.submitNanos);
+      syncNanos += (context.getNowNanos() - write.submitNanos - syncNanos) / SYNC_SMOOTHING;
+    }
+    while (!continuations.isEmpty() && continuations.getFirst().sequence() <= sequence) {
+      continuations.removeFirst().action().run();
+    }
+  }
+
+  @Override
+  public void onProtocolEntryAppended(LogPosition position, Payload payload) {
+    hasProtocolEntry = true;
+  }
+
+  @Override
+  public void onTruncated(long fromIndex) {
+    if (fromIndex <= submittedIndex) {
+      truncateFrom = fromIndex;
+      submittedIndex = fromIndex - 1;
+      limitDurableIndex(submittedIndex);
+    }
+  }
+
+  @Override
+  public void onReset(LogPosition base) {
+    resetTo = base;
+    truncateFrom = DiskRequest.Write.NO_TRUNCATION;
+    submittedIndex = base.index();
+    // The snapshot is durable, so everything up to its position is.
+    durableIndex = base.index();
+    pendingWrites.forEach(write -> write.lastIndex = base.index());
+  }
+
+  /** Keeps writes of removed entries from counting for the entries that replace them. */
+  private void limitDurableIndex(long index) {
+    durableIndex = Math.min(durableIndex, index);
+    pendingWrites.forEach(write -> write.lastIndex = Math.min(write.lastIndex, index));
+  }
+
+  private boolean hasUnsubmittedChanges() {
+    return submittedIndex < log.getLastIndex() || hasUrgentChanges();
+  }
+
+  private boolean hasUrgentChanges() {
+    return metadata.hasChanged()
+        || resetTo != null
+        || truncateFrom != DiskRequest.Write.NO_TRUNCATION;
+  }
+}

@@ -1,0 +1,275 @@
+package io.sunlog.core.state;
+
+import static io.sunlog.core.support.Invariants.checkInvariant;
+
+import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.message.DiskMark;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The durable state beside the log. {@link DiskWriter} saves it after any change.
+ *
+ * <p>It holds no vote, because a replica never votes in the term in which it started.
+ */
+public final class Metadata {
+  private static final byte FORMAT_VERSION = 2;
+  private static final byte MIN_FORMAT_VERSION = 1;
+  private static final int MARK_BYTES = 4 * Long.BYTES;
+
+  private static final int MAX_TERM_STARTS = 16;
+
+  private final DiskMark[] peerMarks;
+
+  /** The first known committed entry of each recent term, ascending. These outlast a compaction. */
+  private final List<LogPosition> termStarts = new ArrayList<>();
+
+  private long term;
+  private long generation;
+  private long unanimousVoteTerm;
+  private long commitIndex;
+  private boolean flagged;
+  private boolean copied;
+  private LogPosition requiredPosition = LogPosition.ORIGIN;
+  private LogPosition rejoin = LogPosition.ORIGIN;
+  private @Nullable DiskMark startMark;
+  private boolean changed;
+  private boolean peerMarksChanged;
+
+  /** Decodes {@code stored}. A disk without metadata is empty, and so flagged. */
+  public Metadata(byte @Nullable [] stored, int replicaCount) {
+    peerMarks = new DiskMark[replicaCount];
+    Arrays.fill(peerMarks, DiskMark.NONE);
+    if (stored == null) {
+      flagged = true;
+      return;
+    }
+    try {
+      decodeFields(ByteBuffer.wrap(stored), replicaCount);
+    } catch (BufferUnderflowException e) {
+      throw new IllegalStateException(
+          "the metadata is truncated at " + stored.length + " bytes", e);
+    }
+  }
+
+  /** Decodes {@code stored}, whatever the size of its cluster. */
+  public static Metadata decodeMetadata(byte[] stored) {
+    return new Metadata(stored, stored.length < 2 ? 0 : stored[1]);
+  }
+
+  private void decodeFields(ByteBuffer input, int replicaCount) {
+    byte version = input.get();
+    checkInvariant(
+        version >= MIN_FORMAT_VERSION && version <= FORMAT_VERSION,
+        "metadata has format version %d, not " + MIN_FORMAT_VERSION + " to %d",
+        version,
+        FORMAT_VERSION);
+    byte storedCount = input.get();
+    checkInvariant(
+        storedCount == replicaCount,
+        "the data directory belongs to a cluster of %d replicas, not %d",
+        storedCount,
+        replicaCount);
+    term = input.getLong();
+    generation = input.getLong();
+    unanimousVoteTerm = input.getLong();
+    commitIndex = input.getLong();
+    flagged = input.get() != 0;
+    rejoin = new LogPosition(input.getLong(), input.getLong());
+    startMark = input.get() != 0 ? readMark(input) : null;
+    Arrays.setAll(peerMarks, _ -> readMark(input));
+    if (version >= 2) {
+      copied = input.get() != 0;
+      requiredPosition = new LogPosition(input.getLong(), input.getLong());
+      for (int remaining = input.get(); remaining > 0; remaining--) {
+        termStarts.add(new LogPosition(input.getLong(), input.getLong()));
+      }
+    }
+  }
+
+  public int getReplicaCount() {
+    return peerMarks.length;
+  }
+
+  public long getTerm() {
+    return term;
+  }
+
+  public void raiseTerm(long newTerm) {
+    changed |= newTerm > term;
+    term = Math.max(term, newTerm);
+  }
+
+  /** Returns the term of the last known election by all replicas. */
+  public long getGeneration() {
+    return generation;
+  }
+
+  public void setGeneration(long generation) {
+    this.generation = generation;
+    changed = true;
+  }
+
+  /** Returns the last term in which this disk took part in an election by all replicas. */
+  public long getUnanimousVoteTerm() {
+    return unanimousVoteTerm;
+  }
+
+  public void recordUnanimousVote() {
+    unanimousVoteTerm = term;
+    changed = true;
+  }
+
+  /** Returns an index up to which the durable log was committed when this was last saved. */
+  public long getCommitIndex() {
+    return commitIndex;
+  }
+
+  public void setCommitIndex(long index) {
+    changed |= index != commitIndex;
+    commitIndex = index;
+  }
+
+  /** Returns the last term that {@link #addTermStart} has recorded, or 0. */
+  public long getLastCommittedTerm() {
+    return termStarts.isEmpty() ? 0 : termStarts.getLast().term();
+  }
+
+  public void addTermStart(LogPosition start) {
+    if (termStarts.size() >= MAX_TERM_STARTS) {
+      termStarts.removeFirst();
+    }
+    termStarts.add(start);
+    changed = true;
+  }
+
+  /** Returns the first recorded start of a term after {@code earlierTerm}, or the origin. */
+  public LogPosition findTermStartAfter(long earlierTerm) {
+    for (LogPosition start : termStarts) {
+      if (start.term() > earlierTerm) {
+        return start;
+      }
+    }
+    return LogPosition.ORIGIN;
+  }
+
+  /** Returns whether the disk was found empty, damaged or old, and has not rejoined since. */
+  public boolean isFlagged() {
+    return flagged;
+  }
+
+  public void flagDisk() {
+    flagged = true;
+    changed = true;
+  }
+
+  /** Returns whether the data directory was found to be a copy, and has not caught up since. */
+  public boolean isCopied() {
+    return copied;
+  }
+
+  public void recordCopy() {
+    copied = true;
+    changed = true;
+  }
+
+  /** Returns the position up to which a rollback can have lost entries, or the origin. */
+  public LogPosition getRequiredPosition() {
+    return requiredPosition;
+  }
+
+  public void raiseRequiredPosition(LogPosition position) {
+    if (position.isAfter(requiredPosition)) {
+      requiredPosition = position;
+      changed = true;
+    }
+  }
+
+  /** Records that the durable log has every entry that a rollback can have lost. */
+  public void recordCatchUp() {
+    copied = false;
+    requiredPosition = LogPosition.ORIGIN;
+    changed = true;
+  }
+
+  /** Returns the mark with which the disk is validated, or null while the replica is a voter. */
+  public @Nullable DiskMark getStartMark() {
+    return startMark;
+  }
+
+  public void setStartMark(@Nullable DiskMark startMark) {
+    this.startMark = startMark;
+    changed = true;
+  }
+
+  public void recordRejoin(LogPosition position) {
+    rejoin = position;
+    flagged = false;
+    changed = true;
+  }
+
+  /** Returns the mark of a disk with this metadata and a log that ends at {@code last}. */
+  public DiskMark getMark(LogPosition last) {
+    return new DiskMark(rejoin, term, last.term() == term ? last.index() : 0);
+  }
+
+  public DiskMark getPeerMark(int peer) {
+    return peerMarks[peer];
+  }
+
+  /** Keeps the later of the two marks. {@link #savePeerMarks} makes it durable. */
+  public void raisePeerMark(int peer, DiskMark mark) {
+    if (mark.isAfter(peerMarks[peer])) {
+      peerMarks[peer] = mark;
+      peerMarksChanged = true;
+    }
+  }
+
+  public void savePeerMarks() {
+    changed |= peerMarksChanged;
+  }
+
+  boolean hasChanged() {
+    return changed;
+  }
+
+  /** Returns the encoding if anything has changed since the last call, and null otherwise. */
+  byte @Nullable [] takeChanges() {
+    if (!changed) {
+      return null;
+    }
+    changed = false;
+    peerMarksChanged = false;
+    ByteBuffer output =
+        ByteBuffer.allocate(MARK_BYTES * (peerMarks.length + termStarts.size() + 4));
+    output.put(FORMAT_VERSION).put((byte) peerMarks.length);
+    output.putLong(term).putLong(generation).putLong(unanimousVoteTerm).putLong(commitIndex);
+    output.put((byte) (flagged ? 1 : 0)).putLong(rejoin.term()).putLong(rejoin.index());
+    output.put((byte) (startMark != null ? 1 : 0));
+    if (startMark != null) {
+      writeMark(startMark, output);
+    }
+    for (DiskMark mark : peerMarks) {
+      writeMark(mark, output);
+    }
+    output.put((byte) (copied ? 1 : 0));
+    output.putLong(requiredPosition.term()).putLong(requiredPosition.index());
+    output.put((byte) termStarts.size());
+    termStarts.forEach(start -> output.putLong(start.term()).putLong(start.index()));
+    return Arrays.copyOf(output.array(), output.position());
+  }
+
+  private static DiskMark readMark(ByteBuffer input) {
+    return new DiskMark(
+        new LogPosition(input.getLong(), input.getLong()), input.getLong(), input.getLong());
+  }
+
+  private static void writeMark(DiskMark mark, ByteBuffer output) {
+    output.putLong(mark.rejoin().term()).putLong(mark.rejoin().index());
+    output.putLong(mark.term()).putLong(mark.index());
+  }
+}

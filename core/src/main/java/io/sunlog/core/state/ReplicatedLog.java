@@ -1,0 +1,333 @@
+package io.sunlog.core.state;
+
+import static io.sunlog.core.support.Invariants.checkInvariant;
+
+import io.sunlog.core.context.ProtocolEvent;
+import io.sunlog.core.context.ReplicaContext;
+import io.sunlog.core.disk.RecoveredState;
+import io.sunlog.core.log.CommandBatch;
+import io.sunlog.core.log.GrantTable;
+import io.sunlog.core.log.IntentId;
+import io.sunlog.core.log.LogEntry;
+import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.log.LogPrefix;
+import io.sunlog.core.log.Payload;
+import io.sunlog.core.quorum.QuorumConfiguration;
+import io.sunlog.core.support.Timeouts;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replica's log as the protocol sees it, durable or not.
+ *
+ * <p>It knows the term of every entry from its base on. It holds in memory every entry that is
+ * unapplied or not yet durable, and a bounded part of those before. Commits, truncations and
+ * snapshots fall between entries, never inside a batch.
+ */
+public final class ReplicatedLog {
+  /** Allows for an oscillator that is 0.1% fast, as NTP does not correct the capped clock. */
+  private static final long NANOS_PER_LOG_MILLISECOND = Timeouts.MILLISECOND * 1001 / 1000;
+
+  private record ConfigurationEntry(long index, QuorumConfiguration quorums) {}
+
+  private final ReplicaContext context;
+  private final List<LogListener> listeners = new ArrayList<>();
+
+  /** The first entry of each term after {@link #base}. */
+  private final List<LogPosition> termStarts = new ArrayList<>();
+
+  /** The newest committed configuration, and every later one. */
+  private final List<ConfigurationEntry> configurations = new ArrayList<>();
+
+  private EntryCache cache;
+  private GrantTable grants;
+  private LogPosition base;
+  private long commitIndex;
+  private long firstClientIndex;
+  private boolean onlyRestoredState;
+
+  // The log time is anchorMillis at the local time anchorNanos.
+  private long anchorMillis;
+  private long anchorNanos;
+
+  public ReplicatedLog(ReplicaContext context, LogPrefix prefix, RecoveredState recovered) {
+    this.context = context;
+    restartAfter(prefix);
+    base = recovered.logBase();
+    for (LogPosition start : recovered.termStarts()) {
+      if (start.index() <= prefix.position().index()) {
+        termStarts.add(start);
+      }
+    }
+    checkInvariant(contains(prefix.position()), "the recovered log does not continue the snapshot");
+    recovered.entries().forEach(this::appendReceived);
+  }
+
+  public void addListener(LogListener listener) {
+    listeners.add(listener);
+  }
+
+  /** Returns the position before the first entry that is still stored. */
+  public LogPosition getBase() {
+    return base;
+  }
+
+  public long getLastIndex() {
+    return cache.getLastIndex();
+  }
+
+  public LogPosition getLastPosition() {
+    return getPosition(getLastIndex());
+  }
+
+  public long getCommitIndex() {
+    return commitIndex;
+  }
+
+  public LogPosition getPosition(long index) {
+    return new LogPosition(getTerm(index), index);
+  }
+
+  /** Returns the term at {@code index}, which must be from the base to the last index. */
+  public long getTerm(long index) {
+    checkInvariant(
+        index >= base.index() && index <= getLastIndex(),
+        "index %d is outside the log, which ends at %d",
+        index,
+        getLastIndex());
+    for (int run = termStarts.size() - 1; run >= 0; run--) {
+      if (termStarts.get(run).index() <= index) {
+        return termStarts.get(run).term();
+      }
+    }
+    return base.term();
+  }
+
+  /** Returns whether {@code position} is the base or a stored entry. */
+  public boolean contains(LogPosition position) {
+    return position.index() >= base.index()
+        && position.index() <= getLastIndex()
+        && getTerm(position.index()) == position.term();
+  }
+
+  /**
+   * Returns the last index at which this log could match a log that contains {@code bound}: the
+   * last one that exceeds it in neither index nor term. The result may precede the base.
+   */
+  public long findLastPossibleMatch(LogPosition bound) {
+    long index = Math.min(bound.index(), getLastIndex());
+    for (LogPosition start : termStarts) {
+      if (start.term() > bound.term()) {
+        index = Math.min(index, start.index() - 1);
+        break;
+      }
+    }
+    return base.term() > bound.term() ? Math.min(index, base.index() - 1) : index;
+  }
+
+  public long getFirstCachedIndex() {
+    return cache.getFirstIndex();
+  }
+
+  /** Returns the cached entry that contains {@code index}. */
+  public LogEntry getEntry(long index) {
+    return cache.getEntry(index);
+  }
+
+  /**
+   * Returns the first index of the cached entry that contains {@code index}, which may also follow
+   * the last entry.
+   */
+  public long findEntryStart(long index) {
+    return cache.findEntryStart(index);
+  }
+
+  /**
+   * Returns the cached entries from the one that starts at {@code fromIndex} to the one that
+   * contains {@code throughIndex}, until they reach {@code maxBytes}.
+   */
+  public List<LogEntry> getEntries(long fromIndex, long throughIndex, long maxBytes) {
+    return cache.getEntries(fromIndex, throughIndex, maxBytes);
+  }
+
+  /** Returns the size of the cached entries after {@code index}. */
+  public long getBytesAfter(long index) {
+    return cache.getBytesAfter(index);
+  }
+
+  /** Estimates the size of {@code indexCount} indexes from that of the cached ones. */
+  public long estimateBytes(long indexCount) {
+    long cachedCount = getLastIndex() - cache.getFirstIndex() + 1;
+    return indexCount * (getBytesAfter(base.index()) / Math.max(1, cachedCount));
+  }
+
+  /** Returns the newest configuration in the log, committed or not. */
+  public QuorumConfiguration getQuorums() {
+    return configurations.getLast().quorums();
+  }
+
+  /** Returns the grants of the whole log, committed or not. A snapshot replaces the table. */
+  public GrantTable getGrants() {
+    return grants;
+  }
+
+  public boolean isConfigurationCommitted() {
+    return configurations.getLast().index() <= commitIndex;
+  }
+
+  /** Returns whether a client's entry is in the log or in its snapshot. */
+  public boolean hasClientEntries() {
+    return hasClientEntriesThrough(getLastIndex());
+  }
+
+  /** Returns whether the snapshot is a restored backup, and no client's entry has followed it. */
+  public boolean hasOnlyRestoredState() {
+    return onlyRestoredState;
+  }
+
+  public boolean hasClientEntriesThrough(long index) {
+    return firstClientIndex <= index;
+  }
+
+  /**
+   * Returns the present log time. It continues from the last entry received, slightly slower than
+   * the capped clock, and so never runs ahead of real time.
+   */
+  public long getLogTimeMillis() {
+    return anchorMillis
+        + (context.getTime().cappedNanos() - anchorNanos) / NANOS_PER_LOG_MILLISECOND;
+  }
+
+  /** Appends a new entry as the leader of {@code term}, and returns its index. */
+  public long appendNew(long term, Payload payload) {
+    appendEntry(LogEntry.create(getLastIndex() + 1, term, getLogTimeMillis(), payload));
+    return getLastIndex();
+  }
+
+  /** Appends {@code batch}, which may be a lease holder's intent, and returns its last index. */
+  public long appendBatch(long term, CommandBatch batch, @Nullable IntentId intent) {
+    appendEntry(LogEntry.create(getLastIndex() + 1, term, getLogTimeMillis(), batch, intent));
+    return getLastIndex();
+  }
+
+  /** Appends an entry that another replica, or an earlier start of this one, created. */
+  public void appendReceived(LogEntry entry) {
+    setLogTime(entry.getLogTimeMillis());
+    appendEntry(entry);
+  }
+
+  public void truncateFrom(long fromIndex) {
+    checkInvariant(
+        fromIndex > commitIndex,
+        "truncation from %d passes commit index %d",
+        fromIndex,
+        commitIndex);
+    context.reportEvent(
+        ProtocolEvent.LOG_TRUNCATED, "removed the entries " + fromIndex + " to " + getLastIndex());
+    cache.removeFrom(fromIndex);
+    termStarts.removeIf(start -> start.index() >= fromIndex);
+    grants.observeTruncation(getTerm(getLastIndex()));
+    if (configurations.removeIf(entry -> entry.index() >= fromIndex)) {
+      context.reportEvent(ProtocolEvent.QUORUM_CHANGE_TRUNCATED, "reverted to " + getQuorums());
+    }
+    if (firstClientIndex >= fromIndex) {
+      firstClientIndex = Long.MAX_VALUE;
+    }
+    listeners.forEach(listener -> listener.onTruncated(fromIndex));
+  }
+
+  /** Raises the commit index to {@code index}, if that is higher. */
+  public void commitThrough(long index) {
+    checkInvariant(
+        index <= getLastIndex(), "commit index %d passes last index %d", index, getLastIndex());
+    if (index <= commitIndex) {
+      return;
+    }
+    cache.checkEntryStart(index + 1);
+    commitIndex = index;
+    while (configurations.size() > 1 && configurations.get(1).index() <= commitIndex) {
+      configurations.removeFirst();
+    }
+  }
+
+  /** Commits the entries of an installed snapshot, and discards the log if it lacks the last. */
+  public void acceptSnapshot(LogPrefix prefix) {
+    if (contains(prefix.position())) {
+      commitThrough(prefix.position().index());
+      return;
+    }
+    checkInvariant(
+        prefix.position().index() > commitIndex,
+        "the snapshot at %d contradicts the log, which is committed to %d",
+        prefix.position().index(),
+        commitIndex);
+    restartAfter(prefix);
+    listeners.forEach(listener -> listener.onReset(prefix.position()));
+  }
+
+  /**
+   * Forgets the entries up to {@code index}, which are durable and in a snapshot. The new base may
+   * be inside a batch, where a divergent follower's log ends.
+   */
+  public void compactThrough(long index) {
+    base = getPosition(index);
+    termStarts.removeIf(start -> start.index() <= index);
+    long firstKeptIndex = cache.findEntryStart(Math.max(index + 1, cache.getFirstIndex()));
+    while (cache.getFirstIndex() < firstKeptIndex) {
+      cache.removeFirst();
+    }
+  }
+
+  /** Trims the cache, among the entries up to {@code index}, which are durable and applied. */
+  public void evictThrough(long index) {
+    long maxBytes = getBytesAfter(index) + context.getLimits().logCacheBytes();
+    while (getBytesAfter(cache.getFirstIndex() - 1) > maxBytes) {
+      cache.removeFirst();
+    }
+  }
+
+  private void restartAfter(LogPrefix prefix) {
+    base = prefix.position();
+    commitIndex = base.index();
+    cache = new EntryCache(base.index());
+    grants = new GrantTable(base.term(), prefix.grants());
+    termStarts.clear();
+    configurations.clear();
+    configurations.add(new ConfigurationEntry(base.index(), prefix.quorums()));
+    // Only a log with client entries is ever put into a snapshot.
+    firstClientIndex = base.index() > 0 ? 0 : Long.MAX_VALUE;
+    onlyRestoredState = base.index() > 0 && base.term() == 0;
+    setLogTime(prefix.logTimeMillis());
+  }
+
+  private void setLogTime(long logTimeMillis) {
+    anchorMillis = logTimeMillis;
+    anchorNanos = context.getTime().cappedNanos();
+  }
+
+  private void appendEntry(LogEntry entry) {
+    long index = entry.getFirstIndex();
+    long lastTerm = getTerm(getLastIndex());
+    checkInvariant(index == getLastIndex() + 1, "entry %d follows entry %d", index, getLastIndex());
+    checkInvariant(
+        entry.getTerm() >= lastTerm, "term %d follows term %d", entry.getTerm(), lastTerm);
+    if (entry.getTerm() > lastTerm) {
+      termStarts.add(entry.getPosition());
+    }
+    cache.addEntry(entry);
+    grants.observeEntry(entry);
+    if (entry.isClientCommand()) {
+      firstClientIndex = Math.min(firstClientIndex, index);
+      onlyRestoredState = false;
+    }
+    if (entry.hasCommands()) {
+      return;
+    }
+    Payload payload = entry.decodePayload();
+    if (payload instanceof Payload.Configuration(QuorumConfiguration quorums)) {
+      configurations.add(new ConfigurationEntry(index, quorums));
+    }
+    listeners.forEach(listener -> listener.onProtocolEntryAppended(entry.getPosition(), payload));
+  }
+}

@@ -1,0 +1,227 @@
+package io.sunlog.core.state;
+
+import io.sunlog.core.context.ReplicaContext;
+import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.support.Timeouts;
+import io.sunlog.core.tuning.Plan;
+
+/** The current term, and what this replica knows of its leader. */
+public final class TermState {
+  private static final long PRE_VOTE_TIMEOUT = 600 * Timeouts.MILLISECOND;
+
+  private final ReplicaContext context;
+  private final Metadata metadata;
+  private final ReplicaContext.Stopwatch sinceStart;
+  private final ReplicaContext.Stopwatch sinceLeaderMessage;
+  private final ReplicaContext.MinimumWait withholdingAfterStart;
+  private final ReplicaContext.MinimumWait withholdingAfterLeaderMessage;
+  private final ReplicaContext.Stopwatch sinceFastTerm;
+  private final ReplicaContext.Stopwatch sinceTermStart;
+  private long leaseNanos = Timeouts.MAX_LEASE;
+  private long leaderMessageCount;
+  private int lastMessageSender = Membership.NO_REPLICA;
+  private long lastFastTerm = -1;
+  private int leader = Membership.NO_REPLICA;
+  private int suspect = Membership.NO_REPLICA;
+  private int votedCandidate = Membership.NO_REPLICA;
+  private long leaderTakeoverIndex;
+  private long heardCommitIndex;
+  private int quorumReaders;
+
+  public TermState(ReplicaContext context, Metadata metadata) {
+    this.context = context;
+    this.metadata = metadata;
+    sinceStart = context.startStopwatch();
+    sinceLeaderMessage = context.createStopwatch();
+    sinceFastTerm = context.createStopwatch();
+    sinceTermStart = context.createStopwatch();
+    withholdingAfterStart = context.startMinimumWait(Timeouts.MAX_LEASE);
+    withholdingAfterLeaderMessage = context.startMinimumWait(0);
+  }
+
+  public long getTerm() {
+    return metadata.getTerm();
+  }
+
+  /** Enters {@code term} if it is later than the current one. */
+  public void observeTerm(long term) {
+    if (term > getTerm()) {
+      metadata.raiseTerm(term);
+      sinceTermStart.restart();
+      suspect = Membership.NO_REPLICA;
+      votedCandidate = Membership.NO_REPLICA;
+      leader = Membership.NO_REPLICA;
+      leaderTakeoverIndex = 0;
+    }
+  }
+
+  /** Like {@link #observeTerm}, for a {@code term} that a fast ballot began. */
+  public void observeFastTerm(long term) {
+    observeTerm(term);
+    if (term > lastFastTerm) {
+      lastFastTerm = term;
+      // A replica that has been absent does not know when the term began.
+      if (!sinceLeaderMessage.hasElapsed(Timeouts.MAX_LEASE)) {
+        sinceFastTerm.restart();
+      }
+    }
+  }
+
+  public boolean isFastTerm() {
+    return lastFastTerm == getTerm();
+  }
+
+  public boolean hasEnteredFastTermWithin(long intervalNanos) {
+    return !sinceFastTerm.hasElapsed(intervalNanos);
+  }
+
+  /** Returns where requests for the leader should go, or {@link Membership#NO_REPLICA}. */
+  public int getLeader() {
+    return leader;
+  }
+
+  /**
+   * Records that {@code replica} took over the current term at {@code takeoverIndex}. Returns
+   * false, and changes nothing, if a later leader of the term is known.
+   */
+  public boolean observeLeader(int replica, long takeoverIndex) {
+    if (takeoverIndex < leaderTakeoverIndex) {
+      return false;
+    }
+    leader = replica;
+    leaderTakeoverIndex = takeoverIndex;
+    return true;
+  }
+
+  /** Returns the leader of the current term that this replica considers failed, or no replica. */
+  public int getSuspect() {
+    return suspect;
+  }
+
+  public void setSuspect(int suspect) {
+    this.suspect = suspect;
+  }
+
+  public void recordVote(int candidate) {
+    votedCandidate = candidate;
+  }
+
+  /** Returns whether the current term is new, and its leader's first message may be on its way. */
+  public boolean isElectionInProgress() {
+    return leaderTakeoverIndex == 0 && !sinceTermStart.hasElapsed(Timeouts.CONTACT);
+  }
+
+  /**
+   * Returns the leader, or the candidate that this replica has just voted for, or no replica.
+   * Writes that wait at the winner are committed with its first entry.
+   */
+  public int getExpectedLeader() {
+    return isElectionInProgress() ? votedCandidate : leader;
+  }
+
+  /** Returns whether this replica keeps proposals, because it may be about to win an election. */
+  public boolean holdsProposals() {
+    if (votedCandidate == context.getSelf() && leaderTakeoverIndex == 0) {
+      return !sinceTermStart.hasElapsed(Timeouts.REQUEST);
+    }
+    return suspect != Membership.NO_REPLICA
+        || (isElectionInProgress() && votedCandidate == Membership.NO_REPLICA);
+  }
+
+  public void forgetLeader() {
+    leader = Membership.NO_REPLICA;
+  }
+
+  /** Records that a message was sent in the leader role, by or to this replica. */
+  public void recordLeaderMessage() {
+    sinceLeaderMessage.restart();
+    leaderMessageCount++;
+    lastMessageSender = leader;
+    withholdingAfterLeaderMessage.extendTo(leaseNanos);
+  }
+
+  public int getLastMessageSender() {
+    return lastMessageSender;
+  }
+
+  public long getLeaderMessageCount() {
+    return leaderMessageCount;
+  }
+
+  /** Returns the duration of this replica's new promises and renewals. */
+  public long getLeaseNanos() {
+    return leaseNanos;
+  }
+
+  public void setLeaseNanos(long leaseNanos) {
+    this.leaseNanos = leaseNanos;
+  }
+
+  /** Returns the time since a leader's message, or {@link Long#MAX_VALUE} if there was none. */
+  public long getLeaderSilenceNanos() {
+    return sinceLeaderMessage.getElapsedNanos();
+  }
+
+  public boolean hasRecentLeaderMessage() {
+    return leader != Membership.NO_REPLICA && !sinceLeaderMessage.hasElapsed(Timeouts.CONTACT);
+  }
+
+  /** Returns whether there was neither a leader's message nor a start for {@code timeoutNanos}. */
+  public boolean isLeaderSilentFor(long timeoutNanos) {
+    return sinceLeaderMessage.hasElapsed(timeoutNanos) && hasRunFor(timeoutNanos);
+  }
+
+  /**
+   * Returns whether a pre-vote may be asked for or granted. It changes no state, so it need not
+   * wait for the leases to expire, and its round trip adds nothing to an outage.
+   */
+  public boolean allowsPreVote() {
+    return sinceLeaderMessage.hasElapsed(PRE_VOTE_TIMEOUT) && hasRunFor(Timeouts.MAX_LEASE);
+  }
+
+  private boolean hasRunFor(long timeoutNanos) {
+    return sinceStart.hasElapsed(timeoutNanos);
+  }
+
+  /** Returns whether the promises of this start of the replica, and of earlier ones, have ended. */
+  public boolean allowsVote() {
+    return withholdingAfterLeaderMessage.hasEnded() && withholdingAfterStart.hasEnded();
+  }
+
+  /** Like {@link #allowsVote}, and otherwise requests a flush for the end of the withholding. */
+  public boolean allowsVoteOrRequestsFlush() {
+    if (getWithholdingNanos() > 0) {
+      context.requestFlushBy(context.getNowNanos() + getWithholdingNanos());
+    }
+    return allowsVote();
+  }
+
+  /** Returns how much longer a leader's last message makes this replica withhold its vote. */
+  public long getWithholdingNanos() {
+    return withholdingAfterLeaderMessage.getRemainingNanos();
+  }
+
+  /** Returns the highest commit index that a leader has announced; the log may end before it. */
+  public long getHeardCommitIndex() {
+    return heardCommitIndex;
+  }
+
+  /** Enters a later generation, whose log may end before the commit indexes heard so far. */
+  public void enterGeneration(long generation) {
+    metadata.setGeneration(generation);
+    heardCommitIndex = 0;
+  }
+
+  public void observeCommitIndex(long commitIndex) {
+    heardCommitIndex = Math.max(heardCommitIndex, commitIndex);
+  }
+
+  /** Returns the latest known {@link Plan#quorumReaders}. */
+  public int getQuorumReaders() {
+    return quorumReaders;
+  }
+
+  public void setQuorumReaders(int quorumReaders) {
+    this.quorumReaders = quorumReaders;
+  }
+}

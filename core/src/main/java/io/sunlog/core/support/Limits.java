@@ -1,0 +1,137 @@
+package io.sunlog.core.support;
+
+/**
+ * Sizes that bound a replica's memory and disk use. The defaults for the log are durations at the
+ * design rate of a million operations a second.
+ *
+ * @param sessionWindow the number of recent sequences whose results a session keeps
+ * @param maxSessionCount the number of sessions kept
+ * @param maxSessionBytes the memory that the kept results may use, as the session table counts it
+ * @param maxPendingRequests the requests that a gateway holds before it answers "overloaded"
+ * @param maxBatchBytes the size of the entries in one message, which one entry may exceed
+ * @param maxBacklogBytes the bound on each of: the leader's unapplied entries, the entries not yet
+ *     fsynced or not yet in the change feed, a queue of proposals, and a holder's intents
+ * @param logCacheBytes the applied entries kept in memory for followers
+ * @param snapshotIntervalBytes the least growth of the log between snapshots, and the part of the
+ *     log that is kept before a snapshot
+ * @param snapshotChunkBytes the size of one message of a snapshot transfer
+ * @param busyExecutionPercent the percentage of time in the state machine from which a node runs it
+ *     on a second thread
+ * @param heapBytes the heap that this replica may use, or {@link #UNKNOWN_HEAP}. The smallest of
+ *     all replicas' decides the memory budget
+ */
+public record Limits(
+    int sessionWindow,
+    int maxSessionCount,
+    long maxSessionBytes,
+    int maxPendingRequests,
+    int maxBatchBytes,
+    int maxBacklogBytes,
+    int logCacheBytes,
+    long snapshotIntervalBytes,
+    int snapshotChunkBytes,
+    int busyExecutionPercent,
+    long heapBytes) {
+  /** The {@code heapBytes} of a replica that does not limit the memory budget. */
+  public static final long UNKNOWN_HEAP = 0;
+
+  /** Below this load, the second thread's wake-ups cost more than it saves. */
+  private static final int DEFAULT_BUSY_EXECUTION_PERCENT = 30;
+
+  /** The log at the design rate: 200,000 writes a second of up to 83 bytes. A sale's have 62. */
+  private static final int DESIGN_LOG_BYTES_PER_SECOND = 16 << 20;
+
+  /** Four of the longest round trips, and longer than a fast election. */
+  private static final int BACKLOG_SECONDS = 1;
+
+  /** A follower that has lost a full window of entries is fed from memory. */
+  private static final int LOG_CACHE_SECONDS = 1;
+
+  /** A restart replays up to 1.5 intervals, and twice that after a load near the design rate. */
+  private static final long SNAPSHOT_INTERVAL_SECONDS = 1;
+
+  /** 2.6 s at the 400,000 requests a second of a sale's gateway: longer than any election. */
+  private static final int DEFAULT_MAX_PENDING_REQUESTS = 1 << 20;
+
+  private static final int DEFAULT_SESSION_WINDOW = 1024;
+  private static final int DEFAULT_MAX_SESSION_COUNT = 1 << 20;
+  private static final long DEFAULT_MAX_SESSION_BYTES = 256L << 20;
+
+  private static final int DEFAULT_MAX_BATCH_BYTES = 256 << 10;
+  private static final int DEFAULT_SNAPSHOT_CHUNK_BYTES = 512 << 10;
+
+  /** The first three limits shape the replicated state, so all replicas must agree on them. */
+  public static final Limits DEFAULT =
+      new Limits(
+          DEFAULT_SESSION_WINDOW,
+          DEFAULT_MAX_SESSION_COUNT,
+          DEFAULT_MAX_SESSION_BYTES,
+          DEFAULT_MAX_PENDING_REQUESTS,
+          DEFAULT_MAX_BATCH_BYTES,
+          BACKLOG_SECONDS * DESIGN_LOG_BYTES_PER_SECOND,
+          LOG_CACHE_SECONDS * DESIGN_LOG_BYTES_PER_SECOND,
+          SNAPSHOT_INTERVAL_SECONDS * DESIGN_LOG_BYTES_PER_SECOND,
+          DEFAULT_SNAPSHOT_CHUNK_BYTES);
+
+  /** Uses the default {@code busyExecutionPercent}, and reports no heap. */
+  public Limits(
+      int sessionWindow,
+      int maxSessionCount,
+      long maxSessionBytes,
+      int maxPendingRequests,
+      int maxBatchBytes,
+      int maxBacklogBytes,
+      int logCacheBytes,
+      long snapshotIntervalBytes,
+      int snapshotChunkBytes) {
+    this(
+        sessionWindow,
+        maxSessionCount,
+        maxSessionBytes,
+        maxPendingRequests,
+        maxBatchBytes,
+        maxBacklogBytes,
+        logCacheBytes,
+        snapshotIntervalBytes,
+        snapshotChunkBytes,
+        DEFAULT_BUSY_EXECUTION_PERCENT,
+        UNKNOWN_HEAP);
+  }
+
+  /**
+   * Returns the bound on a gateway's pending commands and queries, for {@link #maxPendingRequests}.
+   */
+  public long getMaxPendingBytes() {
+    return 2L * maxBacklogBytes;
+  }
+
+  /** Returns the time after a snapshot in which the next one needs a second interval of log. */
+  public long getMinSnapshotIntervalNanos() {
+    return (long) (2e9 * snapshotIntervalBytes / DESIGN_LOG_BYTES_PER_SECOND);
+  }
+
+  /** Returns a follower's window. By default it lasts for two of the longest round trips. */
+  public int getMaxUnacknowledgedBytes() {
+    return maxBacklogBytes / 2;
+  }
+
+  /** Returns the bytes in flight to a follower from which a neighbour relays its entries. */
+  public int getMinRelayedBytes() {
+    return getMaxUnacknowledgedBytes() / 1024;
+  }
+
+  public Limits withHeapBytes(long newHeapBytes) {
+    return new Limits(
+        sessionWindow,
+        maxSessionCount,
+        maxSessionBytes,
+        maxPendingRequests,
+        maxBatchBytes,
+        maxBacklogBytes,
+        logCacheBytes,
+        snapshotIntervalBytes,
+        snapshotChunkBytes,
+        busyExecutionPercent,
+        newHeapBytes);
+  }
+}

@@ -1,0 +1,192 @@
+package io.sunlog.node;
+
+import io.sunlog.core.execution.StateImage;
+import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.quorum.Membership;
+import io.sunlog.statemachine.StateMachineFactory;
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UTFDataFormatException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** A backup file whose digest has been verified. It holds no open descriptor. */
+public final class BackupFile {
+  private final Path file;
+  private final Backup backup;
+  private final long stateOffset;
+  private final long feedOffset;
+  private final long firstFeedIndex;
+  private final @Nullable Membership membership;
+
+  /**
+   * The digest of the bytes before the feed, so that a copy of the state need not read the feed.
+   */
+  private final byte[] stateDigest;
+
+  /** Parses the header from the position of {@code channel}, and then the trailer. */
+  private BackupFile(Path file, FileChannel channel, int version) throws IOException {
+    this.file = file;
+    DataInputStream input = new DataInputStream(Channels.newInputStream(channel));
+    backup =
+        new Backup(
+            input.readUTF(),
+            Instant.ofEpochMilli(input.readLong()),
+            new StateImage(input.readLong(), input.readLong(), this::copyState));
+    stateOffset = channel.position();
+    long endOffset = channel.size() - BackupFormat.DIGEST_BYTES;
+    if (version == BackupFormat.STATE_ONLY_VERSION) {
+      feedOffset = endOffset;
+      firstFeedIndex = backup.image().index() + 1;
+    } else {
+      endOffset -= BackupFormat.TRAILER_BYTES;
+      channel.position(endOffset);
+      feedOffset = input.readLong();
+      firstFeedIndex = input.readLong();
+    }
+    if (feedOffset < stateOffset || feedOffset > endOffset) {
+      throw new IllegalArgumentException("the feed's offset is " + feedOffset);
+    }
+    channel.position(0);
+    stateDigest = copyRange(input, 0, feedOffset, OutputStream.nullOutputStream());
+    membership = feedOffset == endOffset ? null : BackupFormat.readMembership(input);
+  }
+
+  /**
+   * Reads all of {@code file}.
+   *
+   * @throws IOException also if the file is no backup, has an unknown version, or is damaged
+   */
+  public static BackupFile verifyFile(Path file) throws IOException {
+    if (Files.exists(file) && !Files.isRegularFile(file)) {
+      throw new IOException(file + " is not a regular file");
+    }
+    try (FileChannel channel = FileChannel.open(file)) {
+      DataInputStream input = new DataInputStream(Channels.newInputStream(channel));
+      if (channel.size() < 2 * Integer.BYTES || input.readInt() != BackupFormat.MAGIC) {
+        throw new IOException(file + " is not a sunlog backup");
+      }
+      int version = input.readInt();
+      if (version < BackupFormat.STATE_ONLY_VERSION || version > BackupFormat.VERSION) {
+        throw new IOException(
+            "%s has format version %s; expected version %s to %s"
+                .formatted(file, version, BackupFormat.STATE_ONLY_VERSION, BackupFormat.VERSION));
+      }
+      channel.position(0);
+      long contentBytes = channel.size() - BackupFormat.DIGEST_BYTES;
+      byte[] digest = copyRange(input, 0, contentBytes, OutputStream.nullOutputStream());
+      requireDigest(file, digest, input.readNBytes(BackupFormat.DIGEST_BYTES));
+      return new BackupFile(file, channel.position(2L * Integer.BYTES), version);
+    } catch (EOFException | UTFDataFormatException | IllegalArgumentException e) {
+      throw new IOException(file + " has a malformed header or trailer", e);
+    }
+  }
+
+  /** Returns the backup, whose state is read from the file when it is written. */
+  public Backup getBackup() {
+    return backup;
+  }
+
+  /** Returns the replicas that the feed's entries name, or null if the file has no feed. */
+  public @Nullable Membership findMembership() {
+    return membership;
+  }
+
+  /**
+   * Returns the index from which the feed has no gap up to the backup's index; that index plus 1 if
+   * there is none. Records before a gap are readable too.
+   */
+  public long getFirstFeedIndex() {
+    return firstFeedIndex;
+  }
+
+  /** Passes the feed's records from {@code fromIndex} to {@code visitor} until it returns false. */
+  public void readFeed(long fromIndex, Predicate<AppliedEntry> visitor) throws IOException {
+    if (membership == null) {
+      return;
+    }
+    try (DataInputStream input = openInput(feedOffset)) {
+      var _ = BackupFormat.readMembership(input);
+      AppliedEntry record;
+      do {
+        record = BackupFormat.readRecord(input);
+      } while (record != null && (record.entry().getIndex() < fromIndex || visitor.test(record)));
+    } catch (EOFException | IllegalArgumentException e) {
+      throw new IOException(file + " has a malformed change feed record", e);
+    }
+  }
+
+  void validateState(StateMachineFactory factory) throws IOException {
+    try (FileChannel channel = FileChannel.open(file).position(stateOffset)) {
+      var input = new PositionedInputStream(channel);
+      var _ = factory.restoreSnapshot(new DataInputStream(input));
+      if (input.getPosition() != feedOffset) {
+        throw new IOException(
+            "it ends at offset " + input.getPosition() + "; expected " + feedOffset);
+      }
+    } catch (IOException e) {
+      String cause = e instanceof EOFException ? "it is incomplete" : e.getMessage();
+      throw new IOException(file + " has a state that cannot be restored: " + cause, e);
+    }
+  }
+
+  private DataInputStream openInput(long offset) throws IOException {
+    return new DataInputStream(new PositionedInputStream(FileChannel.open(file).position(offset)));
+  }
+
+  private void copyState(OutputStream output) throws IOException {
+    try (InputStream input = Files.newInputStream(file)) {
+      requireDigest(file, copyRange(input, stateOffset, feedOffset, output), stateDigest);
+    }
+  }
+
+  /**
+   * Copies a range of {@code input}, and returns the digest of all bytes before {@code endOffset}.
+   */
+  private static byte[] copyRange(
+      InputStream input, long startOffset, long endOffset, OutputStream output) throws IOException {
+    MessageDigest digest = BackupFormat.createDigest();
+    digest.update(input.readNBytes(Math.toIntExact(startOffset)));
+    long remainingBytes = endOffset - startOffset;
+    byte[] buffer = new byte[BackupFormat.BUFFER_BYTES];
+    int length;
+    do {
+      length = input.readNBytes(buffer, 0, Math.clamp(remainingBytes, 0, buffer.length));
+      digest.update(buffer, 0, length);
+      output.write(buffer, 0, length);
+      remainingBytes -= length;
+    } while (length > 0);
+    return digest.digest();
+  }
+
+  private static void requireDigest(Path file, byte[] actual, byte[] expected) throws IOException {
+    if (!Arrays.equals(actual, expected)) {
+      throw new IOException(file + " is truncated or corrupt: its SHA-256 does not match");
+    }
+  }
+
+  /** A buffered stream that knows its offset in the file. */
+  private static final class PositionedInputStream extends BufferedInputStream {
+    private final FileChannel channel;
+
+    PositionedInputStream(FileChannel channel) {
+      super(Channels.newInputStream(channel), BackupFormat.BUFFER_BYTES);
+      this.channel = channel;
+    }
+
+    long getPosition() throws IOException {
+      return channel.position() - (count - pos);
+    }
+  }
+}

@@ -1,0 +1,91 @@
+package io.sunlog.node;
+
+import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.log.LogEntry;
+import io.sunlog.core.quorum.Membership;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The constants and encodings of a backup file, which docs/storage.md describes. */
+final class BackupFormat {
+  static final int MAGIC = 0x534c424b;
+  static final int VERSION = 2;
+
+  /** The version that has neither a feed section nor a trailer. */
+  static final int STATE_ONLY_VERSION = 1;
+
+  static final int TRAILER_BYTES = 2 * Long.BYTES;
+  static final int DIGEST_BYTES = 32;
+  static final int BUFFER_BYTES = 64 << 10;
+
+  /** Follows the last feed record, in the position of a disposition. */
+  static final int END_OF_FEED = 0xff;
+
+  private static final AppliedEntry.Disposition[] DISPOSITIONS = AppliedEntry.Disposition.values();
+
+  private BackupFormat() {}
+
+  static MessageDigest createDigest() {
+    try {
+      return MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every Java runtime has SHA-256", e);
+    }
+  }
+
+  static void writeMembership(DataOutputStream output, Membership membership) throws IOException {
+    output.writeByte(membership.getReplicaCount());
+    for (Membership.Member member : membership.members()) {
+      output.writeUTF(member.id());
+      output.writeUTF(member.region());
+    }
+  }
+
+  static Membership readMembership(DataInputStream input) throws IOException {
+    List<Membership.Member> members = new ArrayList<>();
+    for (int count = input.readUnsignedByte(); count > 0; count--) {
+      members.add(new Membership.Member(input.readUTF(), input.readUTF()));
+    }
+    return new Membership(members);
+  }
+
+  @SuppressWarnings("EnumOrdinal") // A test pins the codes.
+  static void writeRecord(DataOutputStream output, AppliedEntry record) throws IOException {
+    output.writeByte(record.disposition().ordinal());
+    writeBytes(output, record.entry().getEncoded());
+    writeBytes(output, record.result());
+  }
+
+  /** Returns null at the feed's end. A malformed record is an {@link IllegalArgumentException}. */
+  static @Nullable AppliedEntry readRecord(DataInputStream input) throws IOException {
+    int code = input.readUnsignedByte();
+    if (code == END_OF_FEED) {
+      return null;
+    }
+    if (code >= DISPOSITIONS.length) {
+      throw new IllegalArgumentException("unknown disposition " + code);
+    }
+    return new AppliedEntry(LogEntry.wrap(readBytes(input)), DISPOSITIONS[code], readBytes(input));
+  }
+
+  private static void writeBytes(DataOutputStream output, byte[] bytes) throws IOException {
+    output.writeInt(bytes.length);
+    output.write(bytes);
+  }
+
+  private static byte[] readBytes(DataInputStream input) throws IOException {
+    int length = input.readInt();
+    byte[] bytes = input.readNBytes(length);
+    if (bytes.length < length) {
+      throw new EOFException();
+    }
+    return bytes;
+  }
+}

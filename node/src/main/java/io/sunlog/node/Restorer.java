@@ -1,0 +1,100 @@
+package io.sunlog.node;
+
+import static io.sunlog.core.log.LogPosition.MAX_START_INDEX;
+
+import io.sunlog.core.disk.DiskRequest;
+import io.sunlog.core.execution.AppliedState;
+import io.sunlog.core.execution.StateImage;
+import io.sunlog.core.log.LogPosition;
+import io.sunlog.node.storage.FileSystem;
+import io.sunlog.node.storage.LocalFileSystem;
+import io.sunlog.node.storage.Storage;
+import io.sunlog.node.storage.StorageIdentity;
+import io.sunlog.node.storage.StorageOptions;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+
+/** Writes a backup into the empty data directory of one replica of a new cluster. */
+public final class Restorer {
+  private static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(1);
+
+  private Restorer() {}
+
+  /**
+   * Restores {@code backup} at the time {@code now}, and returns the index after which the new log
+   * starts. After a failure the directory is empty again.
+   *
+   * @throws IOException also if the directory is not empty, the cluster id is that of the backup,
+   *     or {@code now} is implausible
+   */
+  public static long restoreBackup(Backup backup, NodeConfiguration configuration, Instant now)
+      throws IOException {
+    if (backup.clusterId().equals(configuration.clusterId())) {
+      throw new IOException(
+          "the backup is from cluster_id \"%s\"; a restored cluster needs a new cluster_id"
+              .formatted(backup.clusterId()));
+    }
+    long startIndex = computeStartIndex(backup, now);
+    FileSystem fileSystem = LocalFileSystem.open(configuration.dataDirectory());
+    List<String> existingNames = listContent(fileSystem);
+    if (!existingNames.isEmpty()) {
+      throw new IOException(
+          "data directory %s is not empty: it contains %s"
+              .formatted(fileSystem.getPath(""), existingNames.getFirst()));
+    }
+    StateImage image =
+        new StateImage(startIndex, backup.image().logTimeMillis(), backup.image().stateMachine());
+    DiskRequest save =
+        new DiskRequest.SaveSnapshot(
+            new LogPosition(0, startIndex),
+            AppliedState.createRestoredSnapshot(image, configuration.membership()));
+    try (Storage storage =
+        Storage.open(
+            fileSystem,
+            new StorageIdentity(configuration.clusterId(), configuration.getReplicaId()),
+            StorageOptions.DEFAULT,
+            _ -> {})) {
+      try {
+        storage.execute(DiskRequest.Queue.SNAPSHOT, List.of(save), _ -> {});
+      } catch (IOException e) {
+        for (String name : listContent(fileSystem)) {
+          fileSystem.deleteFile(name);
+        }
+        throw e;
+      }
+    }
+    return startIndex;
+  }
+
+  /**
+   * No log grows by an entry each microsecond, so no earlier cluster has reached the number of
+   * microseconds since 1970: neither the backup's, nor one restored from the same backup. The
+   * second bound covers a backup of a cluster that was restored under a clock that ran ahead.
+   */
+  private static long computeStartIndex(Backup backup, Instant now) throws IOException {
+    if (now.plus(MAX_CLOCK_SKEW).isBefore(backup.creationTime())) {
+      throw new IOException(
+          "this machine's clock shows %s, which is before the backup's creation at %s; set the clock"
+              .formatted(now, backup.creationTime()));
+    }
+    long ageMicros = Math.max(1, ChronoUnit.MICROS.between(backup.creationTime(), now));
+    long startIndex =
+        Math.max(ChronoUnit.MICROS.between(Instant.EPOCH, now), backup.image().index() + ageMicros);
+    if (startIndex > MAX_START_INDEX) {
+      throw new IOException(
+          "this machine's clock shows %s, so the log would start at index %d, above the limit of %d"
+              .formatted(now, startIndex, MAX_START_INDEX));
+    }
+    return startIndex;
+  }
+
+  /** Omits what the root of a new file system contains, and the empty lock file. */
+  private static List<String> listContent(FileSystem fileSystem) throws IOException {
+    return fileSystem.listFiles().stream()
+        .filter(name -> !name.equals("lost+found") && !name.equals(LocalFileSystem.LOCK_FILE))
+        .toList();
+  }
+}

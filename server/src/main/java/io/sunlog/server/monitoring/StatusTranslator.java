@@ -1,0 +1,107 @@
+package io.sunlog.server.monitoring;
+
+import io.sunlog.api.v1.MemoryStatus;
+import io.sunlog.api.v1.Response;
+import io.sunlog.core.host.ReplicaStatus;
+import io.sunlog.core.log.Payload;
+import io.sunlog.core.memory.MemoryUse;
+import io.sunlog.core.message.Standing;
+import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.tuning.ReadStrategy;
+import io.sunlog.node.loop.ProtocolClock;
+import io.sunlog.server.translation.PolicyTranslator;
+import io.sunlog.server.translation.Responses;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+
+/** Converts the core's status, which names replicas by index, to the API's. */
+public final class StatusTranslator {
+  private final String clusterId;
+  private final Membership membership;
+
+  public StatusTranslator(String clusterId, Membership membership) {
+    this.clusterId = clusterId;
+    this.membership = membership;
+  }
+
+  public Response.Builder translateStatus(ReplicaStatus status) {
+    Response.Builder response = Responses.createOk().setIndex(status.appliedIndex());
+    HealthChecks.Failure failure = HealthChecks.checkReadiness(status, ProtocolClock.readNanos());
+    var message = response.getStatusBuilder();
+    message
+        .setId(membership.getId(status.self()))
+        .setRegion(membership.getRegion(status.self()))
+        .setClusterId(clusterId)
+        .setWallClockMicros(ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()))
+        .setRole(Responses.formatName(status.role()))
+        .setTerm(status.term())
+        .setLeader(formatReplica(status.leader()))
+        .setHandoffTarget(formatReplica(status.handoffTarget()))
+        .setProxyTarget(formatReplica(status.proxy()))
+        .setReplicationQuorum(status.quorums().replicationQuorum())
+        .setElectionQuorum(status.electionQuorum())
+        .setReadQuorum(status.quorums().readQuorum())
+        .setCommitIndex(status.commitIndex())
+        .setAppliedIndex(status.appliedIndex())
+        .setLastIndex(status.lastIndex())
+        .setSnapshotIndex(status.snapshotIndex())
+        .setVoter(status.standing() == Standing.VOTER)
+        .setReady(failure == null)
+        .setNotReadyReason(failure == null ? "" : failure.reason())
+        .setRestartSafe(status.isRestartSafe(status.self()))
+        .setTermLease(status.termLease())
+        .setPolicy(new PolicyTranslator(membership).formatPolicy(status.policy()))
+        .setMemory(formatMemory(status.memory()))
+        .setFailuresTolerated(status.toleratedFailures())
+        .setPendingRequests(status.pendingRequestCount());
+    for (int replica = 0; replica < membership.getReplicaCount(); replica++) {
+      // A region reports quorum reads if any of its gateways uses them.
+      String region = membership.getRegion(replica);
+      if (ReplicaSets.contains(status.quorumReaders(), replica)) {
+        message.putReadStrategies(region, Responses.formatName(ReadStrategy.QUORUM));
+      } else if (!message.containsReadStrategies(region)) {
+        message.putReadStrategies(
+            region, Responses.formatName(status.policy().getLeaderReadStrategy(membership)));
+      }
+      if (status.countGrants(replica) > 0) {
+        message
+            .addLeaseHoldersBuilder()
+            .setId(membership.getId(replica))
+            .setGrants(status.countGrants(replica))
+            .setScopes(status.countGrantedScopes(replica));
+      }
+      if (replica != status.self()) {
+        ReplicaStatus.PeerStatus peer = status.peers().get(replica);
+        message
+            .addPeersBuilder()
+            .setId(membership.getId(replica))
+            .setRegion(region)
+            .setConnected(peer.connected())
+            .setVoter(peer.voter())
+            .setRestartSafe(status.isRestartSafe(replica))
+            .setRoundTripMs(Math.max(0, peer.roundTripMicros()) / 1000.0)
+            .setLag(peer.lagEntries());
+      }
+    }
+    return response;
+  }
+
+  private MemoryStatus.Builder formatMemory(MemoryUse use) {
+    MemoryStatus.Builder memory =
+        MemoryStatus.newBuilder()
+            .setInventoryBytes(use.stateBytes())
+            .setSessionBytes(use.sessionBytes());
+    Payload.MemoryBudget budget = use.budget();
+    return budget == null
+        ? memory
+        : memory
+            .setInventoryBudgetBytes(budget.stateBytes())
+            .setSessionBudgetBytes(budget.sessionBytes())
+            .setLimitingReplica(formatReplica(budget.replica()));
+  }
+
+  private String formatReplica(int replica) {
+    return replica == Membership.NO_REPLICA ? "" : membership.getId(replica);
+  }
+}
