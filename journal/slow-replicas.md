@@ -83,3 +83,11 @@ A first failure bars a region for 3 s. The time for a replica stays 20 s while i
 | Over the best fixed plan, worst | 1.172 | 1.119 |
 | Shifts followed late | 2 of 85 | 1 of 86 |
 | Moves | 429 | 434 |
+
+## Peers that are seconds away
+At 13980f2, seven seeds in 120,000 resumed no write within 10 s (3416, 11061, 3027445, 3032260, 3068908, 3069681, 3079188). In each, links of the replicas outside
+the quorum had been delayed by 2.2 to 5.6 s. With two such replicas, or in a cluster of three, the comparison lacks recent reports, so the delayed
+replica kept leading or won the next election. The wait after becoming electable also grew with the longest round trip.
+
+A replica now treats a peer as disconnected once its own round trip to it reaches 2 s, if an election quorum remains, and that wait counts at most 1 s
+of round trip. The two changes were tested together.

@@ -251,7 +251,8 @@ public final class Candidate {
    */
   private boolean hasBeenElectableFor(long rankDelayNanos) {
     long reportNanos =
-        peers.getLongestRoundTripNanos(context.getPeerSet()) + 2 * Timeouts.HEARTBEAT_INTERVAL;
+        Math.min(peers.getLongestRoundTripNanos(context.getPeerSet()), Timeouts.MAX_LEASE)
+            + 2 * Timeouts.HEARTBEAT_INTERVAL;
     return sinceUnelectable.hasElapsed(reportNanos + rankDelayNanos);
   }
 

@@ -116,7 +116,9 @@ public final class SlowReplicas {
             : Membership.NO_REPLICA;
     updateLeaderExclusion(leader, comparison, healthyReplicas);
     int excluded =
-        excludedWithLeader | updateElectionExclusion(leaderHeard, comparison, healthyReplicas);
+        excludedWithLeader
+            | updateElectionExclusion(leaderHeard, comparison, healthyReplicas)
+            | findUnusablePeers(healthyReplicas);
     peers.setExcludedPeers(excluded & context.getPeerSet());
   }
 
@@ -203,6 +205,17 @@ public final class SlowReplicas {
     return sinceElectionExclusion.hasElapsed(ELECTION_EXCLUSION_DURATION)
         ? ReplicaSets.EMPTY
         : distant;
+  }
+
+  /**
+   * Returns the set of peers so distant that as leaders they would step down before their first
+   * reply, if an election quorum remains without them. The comparison needs recent reports of most
+   * replicas, which several such peers deny it, so this uses only this replica's own measurements.
+   */
+  private int findUnusablePeers(int healthyReplicas) {
+    int unusable =
+        findReplicas(replica -> 1000L * peers.getRoundTripMicros(replica) >= Timeouts.CHECK_QUORUM);
+    return isElectionQuorum(healthyReplicas & ~unusable) ? unusable : ReplicaSets.EMPTY;
   }
 
   private boolean isElectionQuorum(int replicas) {

@@ -152,6 +152,20 @@ class SlowLeaderTest extends GrantScenario {
   }
 
   @Test
+  void followerSecondsAwayCountsAsDisconnectedUntilItsLinksRecover() {
+    startCluster();
+    increaseDelay(2400, LONDON_1);
+    cluster.runFor(ofSeconds(4));
+
+    assertThat(cluster.getStatus(SEOUL).peers().get(LONDON_1).connected()).isFalse();
+
+    network.healAllLinks();
+    cluster.runFor(ofSeconds(3));
+    assertThat(cluster.getStatus(SEOUL).peers().get(LONDON_1).connected()).isTrue();
+    healAndCheckHistory();
+  }
+
+  @Test
   void distantFollowerWithTheLongestLogDelaysNoElection() {
     startCluster();
     increaseDelay(3000, TOKYO_2);
