@@ -149,3 +149,8 @@ leader of term 1 was frozen, and committed with the third replica. Its disk was 
 vouched for it, as the third replica was cut off, and committed with its acknowledgement. Neither of the two can tell this from
 a plain crash with the third replica dead, in which writes must resume. The stated limit now names it, and the monitor counts an
 acknowledgement only if it is in a term below the one that the disk lost.
+
+## A heartbeat from before the cluster formed
+Seed 5021484 reported `INVALID_PROMOTION` with seven vouching peers. All eight had vouched. A reordered heartbeat of generation 0, from one peer's
+earlier start, arrived before that peer's reply. The replica ignored it, but the monitor took its boot id and so discarded the reply. The monitor now
+ignores such heartbeats too.

@@ -26,6 +26,7 @@ final class PromotionMonitor {
   private final long[] peerBootIds;
   private DiskMark startMark = DiskMark.NONE;
   private DiskMark reportedMark = DiskMark.NONE;
+  private long generation;
   private int vouchingPeers;
   private int reliablePeers;
   private int refusingPeers;
@@ -59,7 +60,11 @@ final class PromotionMonitor {
 
   void observeReceivedMessage(int sender, long senderBootId, Message message) {
     switch (message) {
-      case Message.Heartbeat _ -> peerBootIds[sender] = senderBootId;
+      // A replica ignores the heartbeats of an earlier generation.
+      case Message.Heartbeat heartbeat when heartbeat.generation() >= generation -> {
+        generation = heartbeat.generation();
+        peerBootIds[sender] = senderBootId;
+      }
       case Message.HeartbeatReply reply when isHandled(sender, senderBootId, reply) ->
           observeReport(sender, reply.disk());
       default -> {}
