@@ -165,10 +165,11 @@ class SlowLeaderTest extends GrantScenario {
     healAndCheckHistory();
   }
 
-  @Test
-  void distantFollowerWithTheLongestLogDelaysNoElection() {
+  @ParameterizedTest
+  @ValueSource(ints = {1700, 3000})
+  void distantFollowerWithTheLongestLogDelaysNoElection(int extraMillis) {
     startCluster();
-    increaseDelay(3000, TOKYO_2);
+    increaseDelay(extraMillis, TOKYO_2);
     network.healLink(TOKYO_1, TOKYO_2);
     cluster.runFor(ofSeconds(4));
     network.dropMessages(isFrom(TOKYO_1).and(isTo(TOKYO_2).negate()));
@@ -199,12 +200,15 @@ class SlowLeaderTest extends GrantScenario {
     healAndCheckHistory();
   }
 
-  @Test
-  void gatewaysWithSlowLinksToTheLeaderUseProxy() {
+  /** Below a round trip of 2 s the leader still counts as connected. */
+  @ParameterizedTest
+  @ValueSource(ints = {1600, 6000})
+  void gatewaysWithSlowLinksToTheLeaderUseProxy(int finalMillis) {
     startCluster();
     startLoad(FRANKFURT_1, FRANKFURT_2);
 
-    for (int delayMillis = 100; delayMillis <= 6000; delayMillis += 100) {
+    for (int elapsedMillis = 100; elapsedMillis <= 6000; elapsedMillis += 100) {
+      int delayMillis = Math.min(elapsedMillis, finalMillis);
       network.delayOneWay(TOKYO_1, FRANKFURT_1, ofMillis(delayMillis));
       network.delayOneWay(TOKYO_1, FRANKFURT_2, ofMillis(delayMillis));
       cluster.runFor(ofMillis(100));
