@@ -6,6 +6,7 @@ The project's own client and checker could share a mistake with the replicas. `t
 Pass M, on a new topology with packet loss, found none in the audit's records. Its background load exceeded the 2 s bound once, which was traced to the load process's heap.
 Pass N, a soak of 32.5 minutes at aef3594, found no violation in either load.
 Pass O, a soak of 31.7 minutes at 63a5edc, found none at 40,000 operations a second. At 130,000, planned changes failed requests at one overloaded gateway, which also sheds under the same placement without any change.
+Pass P, four runs on the batched data path and the fast election, found no wrong answer, lost write or outage above 10 s. It found a slow leader that is not replaced.
 
 ## Set-up
 Nine 4-core virtual machines in five sites with the round trips of `topologies/paired.yaml`, each with one `sunlog serve` (ZGC, 1.5 GiB heap). Their processors may differ by a factor of 2, and their network tunnels use their cores; median CPU use was 58 to 77%.
@@ -365,7 +366,57 @@ The power losses on all nine let no process run for more than 14 minutes, so thi
 A `leader` pin waits for a replica that failed recently, as documented, so three faults of the second short run found the leader elsewhere. The soak also moved it manually.
 The first further run began 134 s late for its schedule. Its rows above are named for the load that its changes met, and the outages that the checker reported for the time before the record began are void.
 
+## Pass P
+A further model that wrote none of the product used nine 5-core machines with the round trips of `paired.yaml`, default settings, no TLS and an MTU of 60,000 bytes.
+Processors may differ by a factor of 2, and the tunnels use their cores, so latencies are rough. The bench ran at 40,000 operations a second, 80% from Tokyo; the second run ended with 100 s at 130,000.
+
+| Commit | Load, s | Faults | Elections; handoffs | Audit writes | Audit reads (`regional`) | Bench operations (unknown) | Longest write gap, s |
+|---|---|---|---|---|---|---|---|
+| 3dd06e0 | 620 | 38 | 19; 46 | 246,808 | 366,672 (11,681) | 24,802,376 (1,421,716) | 5.7; otherwise 2.0 |
+| b2b6773 | 400 | 82 | 43; 35 | 184,723 | 276,222 (3,026) | 24,776,250 (0) | 2.9 |
+| 13980f2 | 620 | 40 | 18; 51 | 264,134 | 391,347 (14,816) | 24,797,672 (1,472,005) | 5.6; otherwise 3.0 |
+| 100f244 | 180 | 12 | not counted | 69,111 | 107,791 (3,166) | 7,200,999 (16,902) | 2.8 |
+
+Neither checker found a wrong answer or a lost write. One record of the first run is `incomplete`: it ended 0.8 s before a wiped replica became a voter.
+The first two commits had the stale read that 4ea0a01 fixed. These runs did not expose it.
+
+The faults at 13980f2 were 8 kills, 16 pauses, 4 partitions, 3 power losses (on 2, 2 and 9 replicas), 2 wipes, 2 rollbacks (one kept its inodes), 2 throttles, a slow disk, packet loss and a SIGTERM.
+Log events triggered ten of them: handoffs, quorum changes, a grant, a saved snapshot and a snapshot transfer. The second run had a triggered fault every 8 s, often on an election's winner, and seven wall clock steps.
+The last run also delayed the leader by 2.5 s, alone and with a follower: the gaps were 1.2 and 1.0 s.
+
+- **Planned changes:** 35 moves and 24 quorum changes failed no audit request, and their worst second's p99 was 0.78 s.
+- **Power loss on all nine, and Tokyo stays down:** these are the 5.7 and 5.6 s gaps. All seven answered writes 8.6 and 9.3 s after their processes started. The wait with only six peers takes 4 s of that.
+- **Unknown outcomes** of the two long runs came with the partitions and that power loss. Tokyo's clients know only Tokyo's gateways.
+- **A wiped tokyo-2 refetched 4 million feed entries** in about 20 s. Each second's p99 of Tokyo's sale writes was then 45 to 93 ms at 13980f2, against 48 to 71 before the wipe; in the first run 59 to 159, against 46 to 69. Until the replica rejoined, it was about 165 ms.
+- After each of the first three runs, 60,100 sampled feed entries were equal on all nine. No replica crashed, and sampled resident memory peaked at 2,613 MiB.
+- `faults-at-peak.yaml` (seed 71403 at 3dd06e0, 550917 at 13980f2) and `faults-at-resize.yaml` (71403 at 3dd06e0) passed at half rate on one 8-core machine: 12,998,304 operations, with outages of at most 2.0 s.
+
+### The feed and recovery
+On a local cluster of nine without other load, at 3dd06e0 and 13980f2:
+
+| Case | Result |
+|---|---|
+| Rolling restart, 64 MiB written during each stop | All nine served the same feed from index 1, with all 9,216 records intact |
+| Seoul rolled back while Tokyo is dead, after five isolated sales | Reads were `unknown` until Tokyo returned, and all five sales survived |
+| `sunlog recover` after three wipes lost five sales | The dry run named the last kept index. Lost ids were not found, an old client id was `session_expired`, and a consumer got `entries_lost`. All nine feeds were equal, with one jump at the `recovery` entry, also after a full restart |
+| `sunlog log --follow` on an isolated region | Exit code 1 after 15 s |
+| Orders of 1,000 seats with 256 MiB heaps (b2b6773 only) | `memory_budget_exceeded` after 4,220; a full restart and a refund worked |
+
+### Findings
+1. **A slow leader is not replaced while its region's other replica counts as slow (open).** tokyo-1 stalled for 200 ms of every 250 ms, for 12 s. It logged `SLOWNESS_DETECTED` after 2.7 s, and kept leading, with a write p99 of 0.3 to 2.0 s.
+   In the first run tokyo-2 still counted as slow from a delay of 33 ms two minutes earlier. At 13980f2, throttling tokyo-2 for 7 s beforehand reproduced it. With a healthy neighbour the leader hands off as soon as it detects its slowness.
+   By reading, `ResponseComparison.findBetterReplicas` returns only the region's replicas, and `SlowReplicas.findSuccessors` removes the slow ones, which leaves none.
+2. **A delayed pin undid one that was submitted 100 ms later,** in 3 of 3 runs. At 600 ms it was `superseded`, also across an election. The requests overlapped, and the manual now states the 250 ms allowance.
+3. **Repeated short faults keep the leader away for minutes, as documented.** In the second run the controller avoided both Tokyo replicas, and Tokyo's writes took about 240 ms for 170 s.
+
+The audit's checker first reported `duplicate_write` for resent holds, whose `expires_in_s` now counts down. It exempts that value from the comparison, and checks it against the hold's observed end instead.
+
+Not checked: stopped or fast monotonic clocks, a machine reverted with its memory, damaged or full disks, bandwidth caps, TLS and roles, descriptor limits, DNS changes, `init`, backup and restore, the examples, the upgrade from cffc894, and the end of the retention period.
+
 ## Review of changed tests
+**100f244, `PromotionMonitor`: as strict about promotions.** It ignores only heartbeats that the replica must ignore too, and its thresholds are unchanged. Seven planted vouching bugs are still caught, four of them by this monitor.
+Its generation starts at 0, not at the disk's, so the same false alarm remains possible if the old heartbeat is the first that a start receives.
+
 **8f9dc04, the planned window: less strict, and rightly so.** Only attempts in flight when a fault's window begins are affected; their latency up to then still counts. They are charged to no window, so a run must leave a client timeout (6 s) between its last planned change and the next fault. Pass G left 30 s.
 
 **f931e6e, the throttled follower: as strict about the product, less strict about the fault.** The resource bounds are unchanged, and both versions of the assertion only show that the fault took effect. The new one needs a lag above 16 entries at each follower.

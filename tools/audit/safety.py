@@ -33,6 +33,11 @@ def get_answer(write):
     return next((attempt["answer"] for attempt in get_definite_attempts(write)), None)
 
 
+def get_result(answer):
+    """Returns the fields of answer that every resend must repeat: all but the value of expires_in_s."""
+    return {name: None if name == "expires_in_s" else value for name, value in answer.items()}
+
+
 def compute_suffix_minima(values):
     return list(itertools.accumulate(reversed(values), min))[::-1]
 
@@ -114,11 +119,24 @@ class SafetyChecker:
         self.check_read_indexes(reads, [entry["index"] for entry in entries], states)
         self.check_log_time(entries)
         ends = compute_suffix_minima(ends)
+        self.check_remaining_times(event, states, ends, {hold_id for _, hold_id, _ in expiries})
         for position, hold_id, deadline in expiries:
             self.expiry_margins.append(ends[position] - deadline)
             if ends[position] < deadline:
                 self.report_violation(
                     "early_expiry", f"{hold_id} was gone at {ends[position]:.3f} s, before {deadline:.3f} s")
+
+    def check_remaining_times(self, event, states, ends, expired_hold_ids):
+        """A positive expires_in_s needs a hold that existed when the attempt was sent, and did not expire sooner."""
+        end_times = {}
+        for ((_, earlier_owners), (_, later_owners)), end in zip(itertools.pairwise(states), ends[1:]):
+            end_times.update(dict.fromkeys(set(earlier_owners) - set(later_owners), end))
+        for attempt in (a for w in self.writes.values() if w["event"] == event for a in get_definite_attempts(w)):
+            if remaining_s := attempt["answer"].get("expires_in_s"):
+                hold_id = attempt["answer"]["hold_id"]
+                end = end_times.get(hold_id, math.inf)
+                if end < attempt["start"] + (remaining_s if hold_id in expired_hold_ids else 0):
+                    self.report_violation("wrong_remaining_time", f"{hold_id} was gone at {end:.3f} s: {attempt}")
 
     def replay_write(self, model, write, entry, deadlines):
         self.executed_indexes[get_key(write)].append(entry["index"])
@@ -192,7 +210,8 @@ class SafetyChecker:
         for key, write in self.writes.items():
             indexes, answer = self.executed_indexes[key], get_answer(write)
             description = f"{write['operation']} {key} at {write['start']:.2f} s"
-            if len(indexes) > 1 or any(a["answer"] != answer for a in get_definite_attempts(write)):
+            results = [get_result(attempt["answer"]) for attempt in get_definite_attempts(write)]
+            if len(indexes) > 1 or any(result != results[0] for result in results):
                 self.report_violation("duplicate_write", f"{description}: indexes {indexes}, {write['attempts']}")
             for attempt in write["attempts"]:
                 if attempt["answer"]["outcome"] == "invalid":

@@ -70,6 +70,16 @@ class CheckTest(unittest.TestCase):
         self.writes[7]["attempts"].append(create_attempt(8, {"outcome": "ok", "index": 8}))
         self.assertEqual({"duplicate_write"}, self.find_violations())
 
+    def test_resent_hold_reports_at_most_its_remaining_time(self):
+        first_attempt = self.writes[2]["attempts"][0]
+        first_attempt["answer"]["expires_in_s"] = 2
+        self.add_read(4.5, "fs")
+        violation = {"wrong_remaining_time"}
+        for start, remaining_s, expected in ((3, 1, set()), (3, 2, violation), (6, 0, set()), (6, 1, violation)):
+            resend = create_attempt(start, {**first_attempt["answer"], "expires_in_s": remaining_s})
+            self.writes[2]["attempts"] = [first_attempt, resend]
+            self.assertEqual(expected, self.find_violations())
+
     def test_effective_write_reported_as_rejected(self):
         self.writes[7]["attempts"][0]["answer"].update(outcome="rejected", reason="order_not_found")
         self.assertEqual({"false_failure"}, self.find_violations())
