@@ -393,3 +393,34 @@ during its Full length and SOFAJRaft, which ran in that order. No run is left ou
 
 The plot in docs/performance.md is a further run of 63a5edc at 0.15, on a host with 139 s of steal time. It was valid and linearizable,
 with settled write p99s of 42.7, 29.4 and 81.7 ms, and read p99s of 9.1, 9.0 and 5.1.
+
+## After clock tokens, and after batches
+The main job on 32 cores that ran nothing else, alternating. p99s are settled, in ms, for Tokyo, Frankfurt and Virginia. All runs were linearizable
+and valid, with no unknown outcome. 973538f has the safety fixes; 408e772 also has batches and the fast election.
+
+| Length | Commit | Steal, s | Write p99 | Read p99 | Mean | CPU s per million |
+|---|---|---|---|---|---|---|
+| Full | cffc894 | 12 | 36.3, 23.3, 79.9 | 3.65, 3.44, 3.37 | 26.9 | 110 |
+| Full | 973538f | 5 | 36.4, 23.4, 80.2 | 3.86, 3.38, 3.54 | 27.0 | 113 |
+| Full | cffc894 | 32 | 37.0, 23.6, 80.5 | 4.55, 3.64, 3.97 | 27.0 | 118 |
+| Full | 973538f | 81 | 37.7, 24.1, 80.4 | 4.83, 3.88, 3.81 | 27.2 | 130 |
+| 0.25 | cffc894 | 4 | 37.3, 23.7, 80.2 | 5.20, 3.96, 3.74 | 27.3 | 128 |
+| 0.25 | 408e772 | 76 | 36.7, 24.0, 84.2 | 4.49, 4.20, 7.82 | 27.6 | 138 |
+| 0.25 | cffc894 | 1 | 38.0, 23.7, 80.3 | 5.08, 4.13, 3.88 | 27.2 | 120 |
+| 0.25 | 408e772 | 92 | 39.2, 27.8, 80.6 | 6.31, 7.93, 4.42 | 27.8 | 145 |
+| 0.25 | cffc894 | 8 | 37.0, 23.7, 80.4 | 5.02, 4.03, 3.98 | 27.3 | 130 |
+| 0.25 | 408e772 | 4 | 37.3, 23.8, 80.2 | 4.75, 4.15, 3.83 | 27.2 | 138 |
+
+- Frankfurt's whole-sale write p99 was 42 and 60 ms at 973538f, against 29 and 32. The cause was not sought.
+- **Batches did not lower the CPU time at 40,000 a second; it rose by about 8%.** A batch there holds only a few requests, so wake-ups still decide.
+- `surge.yaml` at 1,000,000 a second overloaded 90b6fb1 on an idle host. The generator's lateness had a p99 of 31 ms, so the run does not show which side was the limit.
+
+Percent of a core during Tokyo's sale at 400,000 a second (13980f2, 5 s, high steal time):
+
+| Process | All | Client loops | Protocol | Execution |
+|---|---|---|---|---|
+| Each Tokyo replica | 199 to 201 | 87 to 91 | 29 and 43 | 35 to 36 |
+| Each other replica | 107 to 128 | 28 to 38 | 28 to 35 | 31 to 37 |
+| The generator; the relay | 549; 136 | | | |
+
+No thread exceeded 43%. The seven distant replicas took two thirds of the servers' CPU time, and two thirds of theirs was not applying.
