@@ -410,6 +410,7 @@ and valid, with no unknown outcome. 973538f has the safety fixes; 408e772 also h
 | 0.25 | 408e772 | 92 | 39.2, 27.8, 80.6 | 6.31, 7.93, 4.42 | 27.8 | 145 |
 | 0.25 | cffc894 | 8 | 37.0, 23.7, 80.4 | 5.02, 4.03, 3.98 | 27.3 | 130 |
 | 0.25 | 408e772 | 4 | 37.3, 23.8, 80.2 | 4.75, 4.15, 3.83 | 27.2 | 138 |
+| Full, not alternated | eb727f0 | 81 | 37.4, 24.0, 81.5 | 5.08, 4.06, 5.06 | 27.1 | 125 |
 
 - Frankfurt's whole-sale write p99 was 42 and 60 ms at 973538f, against 29 and 32. The cause was not sought.
 - **Batches did not lower the CPU time at 40,000 a second; it rose by about 8%.** A batch there holds only a few requests, so wake-ups still decide.
