@@ -9,6 +9,7 @@ import io.sunlog.core.message.Message;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.support.Limits;
 import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.support.Versions;
 import io.sunlog.core.tuning.TuningPolicy;
 import java.util.random.RandomGenerator;
 
@@ -21,6 +22,7 @@ public final class ReplicaContext {
   private long wallTimeMillis;
   private boolean flushRequested;
   private long flushDeadlineNanos;
+  private int enabledProtocol = Versions.MIN_PROTOCOL;
 
   public ReplicaContext(
       ReplicaOptions options, RandomGenerator random, Effects effects, ClockReading now) {
@@ -183,6 +185,18 @@ public final class ReplicaContext {
 
   public String getSoftwareVersion() {
     return options.softwareVersion();
+  }
+
+  /**
+   * Returns whether this replica or a peer has applied a cluster version that includes protocol
+   * {@code version}. No older release can take part from then on.
+   */
+  public boolean isProtocolEnabled(int version) {
+    return enabledProtocol >= version;
+  }
+
+  public void enableProtocol(int version) {
+    enabledProtocol = Math.max(enabledProtocol, version);
   }
 
   public Limits getLimits() {

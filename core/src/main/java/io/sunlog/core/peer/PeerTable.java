@@ -36,6 +36,9 @@ public final class PeerTable {
     Message.@Nullable Heartbeat heartbeat;
     VersionReport versions = VersionReport.NONE;
 
+    /** False from a restart, which may have installed an older release, until the next reply. */
+    boolean versionsCurrent;
+
     Peer(ReplicaContext.Stopwatch sinceReply) {
       this.sinceReply = sinceReply;
       Arrays.fill(samplesMicros, Integer.MAX_VALUE);
@@ -76,6 +79,12 @@ public final class PeerTable {
     return peers[peer].versions;
   }
 
+  /** Returns whether {@code peer} is known to decode the messages of protocol {@code version}. */
+  public boolean supportsProtocol(int peer, int version) {
+    return context.isProtocolEnabled(version)
+        || (peers[peer].versionsCurrent && peers[peer].versions.supported().protocol() >= version);
+  }
+
   public RequestRates getRequestRates() {
     return requestRates;
   }
@@ -86,6 +95,7 @@ public final class PeerTable {
         || peer.bootId != bootId
         || heartbeat.sentNanos() - peer.heartbeat.sentNanos() >= 0) {
       if (peer.bootId != bootId) {
+        peer.versionsCurrent = false;
         peer.outageEndNanos = context.getNowNanos();
       }
       peer.bootId = bootId;
@@ -105,6 +115,7 @@ public final class PeerTable {
     logTimes.recordReply(sender, reply.sentNanos(), reply.logTimeMillis());
     heaps.recordHeap(sender, reply.heapBytes());
     peer.versions = reply.versions();
+    peer.versionsCurrent = true;
     peer.leaderContactNanos = sentNanos + reply.withholdingNanos() - reply.leaseNanos();
     peer.samplesMicros[peer.nextSample] =
         Math.clamp((context.getNowNanos() - sentNanos) / 1000, 0, Integer.MAX_VALUE);

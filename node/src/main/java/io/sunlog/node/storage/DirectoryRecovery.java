@@ -65,7 +65,7 @@ final class DirectoryRecovery {
     LogWriter writer = log.repairLog(options.logSegmentBytes());
     try {
       copyDetector.recordFiles(writer.getTail());
-      if (version != FileKind.FORMAT_VERSION) {
+      if (version < FileKind.IDENTITY.getWrittenVersion()) {
         records.writeIdentity();
       }
       LogIndex index = log.getIndex();

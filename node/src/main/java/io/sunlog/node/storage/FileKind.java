@@ -9,16 +9,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Names the files of one kind, and encodes the header record with which each of them starts. */
 enum FileKind {
-  IDENTITY("identity", 0x534c4944, 0),
-  DAMAGE("damage", 0x534c444d, 0),
-  FILE_IDS("file-ids", 0x534c4649, 6),
-  ABSENT_INDEXES("absent-indexes", 0x534c4149, 0),
-  LOG("log-", 0x534c4c47, 3),
-  SNAPSHOT("snapshot-", 0x534c534e, 2),
-  SNAPSHOT_DATA("snapshot-data-", 0x534c5344, 3),
-  FEED("feed-", 0x534c4644, 4);
+  IDENTITY("identity", 0x534c4944, 0, 2),
+  DAMAGE("damage", 0x534c444d, 0, 2),
+  FILE_IDS("file-ids", 0x534c4649, 6, 2),
+  ABSENT_INDEXES("absent-indexes", 0x534c4149, 0, 2),
+  LOG("log-", 0x534c4c47, 3, 2),
+  SNAPSHOT("snapshot-", 0x534c534e, 2, 2),
+  SNAPSHOT_DATA("snapshot-data-", 0x534c5344, 3, 2),
+  FEED("feed-", 0x534c4644, 4, 2);
 
-  /** The version of every file that is written. */
+  /** The highest version that is read. Each kind is written in the lowest that describes it. */
   static final int FORMAT_VERSION = Versions.DATA_DIRECTORY_FORMAT;
 
   /** Files are read from this version on. One directory can hold files of several versions. */
@@ -36,8 +36,10 @@ enum FileKind {
   private final String prefix;
   private final int magic;
   private final int longFieldCount;
+  private final int writtenVersion;
 
-  FileKind(String prefix, int magic, int longFieldCount) {
+  FileKind(String prefix, int magic, int longFieldCount, int writtenVersion) {
+    this.writtenVersion = writtenVersion;
     this.prefix = prefix;
     this.magic = magic;
     this.longFieldCount = longFieldCount;
@@ -56,6 +58,10 @@ enum FileKind {
 
   /** An intact header. */
   record Header(int version, ByteBuffer fields) {}
+
+  int getWrittenVersion() {
+    return writtenVersion;
+  }
 
   /** Returns the name of a kind's only file. */
   String getName() {
@@ -94,7 +100,7 @@ enum FileKind {
   ByteBuffer encodeHeader(byte[] fields) {
     ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES + fields.length);
     int start = Records.beginRecord(header);
-    header.putInt(magic).putInt(FORMAT_VERSION).put(fields);
+    header.putInt(magic).putInt(writtenVersion).put(fields);
     Records.endRecord(header, start);
     return header.flip();
   }

@@ -345,9 +345,9 @@ final class TransportTest {
 
     fixture.waitUntil(() -> endpointA.hasWarning("not a sunlog replica"));
     fixture.waitUntil(
-        () -> endpointA.hasWarning("98 to 99, and this replica 2 to 2; upgrade this replica"));
+        () -> endpointA.hasWarning("98 to 99, and this replica 2 to 3; upgrade this replica"));
     fixture.waitUntil(
-        () -> endpointA.hasWarning("1 to 1, and this replica 2 to 2; upgrade the peer"));
+        () -> endpointA.hasWarning("1 to 1, and this replica 2 to 3; upgrade the peer"));
     assertThat(endpointA.deliveries).isEmpty();
   }
 
