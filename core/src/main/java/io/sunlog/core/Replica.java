@@ -514,6 +514,7 @@ public final class Replica {
           replicator.handleCatchUpReply(sender, senderBootId, reply);
         }
       }
+      case Message.LogTailMessage _, Message.ContinuityCheck _ -> {}
       case Message.LogChunkRequest request -> logChunkSender.handleRequest(sender, request);
       case Message.LogChunk chunk -> {
         if (enterTerm(chunk.term()) && commitGuard.admitsSnapshot(sender, chunk.term())) {

@@ -25,6 +25,8 @@ public sealed interface Message {
       case SnapshotChunkRequest _, SnapshotChunk _, LogChunkRequest _, LogChunk _, FeedMessage _ ->
           Lane.BULK;
       case Heartbeat _, HeartbeatReply _, VoteRequest _, VoteReply _, FastVote _ -> Lane.CONTROL;
+      case LogTailMessage _ -> Lane.BULK;
+      case ContinuityCheck _ -> Lane.CONTROL;
       default -> Lane.DATA;
     };
   }
@@ -196,10 +198,44 @@ public sealed interface Message {
    *
    * @param matchedIndex the last index known to match the term's log
    * @param durableIndex the part of {@code matchedIndex} that is fsynced
+   * @param bootIds the boot id that the sender knows of each replica, or 0; empty before protocol 3
    */
   record AppendAccepted(
-      long term, long matchedIndex, long durableIndex, boolean voter, DiskMark mark)
+      long term,
+      long matchedIndex,
+      long durableIndex,
+      boolean voter,
+      DiskMark mark,
+      List<Long> bootIds)
       implements Message {}
+
+  /**
+   * Lets the receiver test whether it was reverted with its memory. Needs protocol 3.
+   *
+   * @param reply whether the sender has passed the receiver's check {@code number}; if false, it
+   *     asks for such a reply
+   */
+  record ContinuityCheck(long number, boolean reply, PeerEvidence evidence) implements Message {}
+
+  /** A message of a transfer of possibly uncommitted entries without a leader. Needs protocol 3. */
+  sealed interface LogTailMessage extends Message {}
+
+  /** Asks for the entries after the last one that can match a log which contains {@code hint}. */
+  record LogTailRequest(LogPosition hint) implements LogTailMessage {}
+
+  /**
+   * The entries after {@code previous}, or none if the sender does not have them in memory.
+   *
+   * @param lastPosition the sender's last entry
+   * @param endsResponse whether further chunks need another request
+   */
+  record LogTailChunk(
+      long term,
+      LogPosition previous,
+      List<LogEntry> entries,
+      LogPosition lastPosition,
+      boolean endsResponse)
+      implements LogTailMessage {}
 
   /**
    * Reports that the log lacks the entry before an append.

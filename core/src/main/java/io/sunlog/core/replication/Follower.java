@@ -163,7 +163,12 @@ public final class Follower {
       context.multicastMessage(
           pendingReplyRecipients,
           new Message.AppendAccepted(
-              matchedTerm, matchedIndex, durableIndex, recovery.isVoter(), recovery.getMark()));
+              matchedTerm,
+              matchedIndex,
+              durableIndex,
+              recovery.isVoter(),
+              recovery.getMark(),
+              List.of()));
       pendingReplyRecipients = ReplicaSets.EMPTY;
     }
   }

@@ -13,6 +13,7 @@ import io.sunlog.core.message.DiskReport;
 import io.sunlog.core.message.ElectionState;
 import io.sunlog.core.message.FastBallot;
 import io.sunlog.core.message.Message;
+import io.sunlog.core.message.PeerEvidence;
 import io.sunlog.core.message.VoterState;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.quorum.QuorumConfiguration;
@@ -65,7 +66,15 @@ final class MessageDecoder {
               reader.readInt("leader", 0, replicaCount - 1),
               reader.readFixedLong("leaderBootId"),
               readAppend());
-      case MessageTags.APPEND_ACCEPTED -> readAppendAccepted();
+      case MessageTags.APPEND_ACCEPTED -> readAppendAccepted(0);
+      case MessageTags.APPEND_ACCEPTED_WITH_BOOT_IDS -> readAppendAccepted(replicaCount);
+      case MessageTags.CONTINUITY_CHECK ->
+          new Message.ContinuityCheck(
+              reader.readNonNegativeLong("number"),
+              reader.readBoolean("reply"),
+              readPeerEvidence());
+      case MessageTags.LOG_TAIL_REQUEST -> new Message.LogTailRequest(readPosition());
+      case MessageTags.LOG_TAIL_CHUNK -> readLogTailChunk();
       case MessageTags.APPEND_REJECTED ->
           new Message.AppendRejected(
               readTerm(), reader.readNonNegativeLong("previousIndex"), readPosition());
@@ -319,13 +328,39 @@ final class MessageDecoder {
     }
   }
 
-  private Message readAppendAccepted() {
+  private Message readAppendAccepted(int bootIdCount) {
     return new Message.AppendAccepted(
         readTerm(),
         reader.readNonNegativeLong("matchedIndex"),
         reader.readNonNegativeLong("durableIndex"),
         reader.readBoolean("voter"),
-        readMark());
+        readMark(),
+        readBootIds(bootIdCount));
+  }
+
+  private PeerEvidence readPeerEvidence() {
+    long bootId = reader.readFixedLong("bootId");
+    DiskMark mark = readMark();
+    List<Long> answeredSentNanos = new ArrayList<>();
+    for (int count = reader.readInt("answeredSentNanos.size", 0, 2); count > 0; count--) {
+      answeredSentNanos.add(reader.readFixedLong("answeredSentNanos"));
+    }
+    List<PeerEvidence.EntryDigest> entries = new ArrayList<>();
+    for (int count = reader.readInt("entries.size", 0, 2); count > 0; count--) {
+      entries.add(new PeerEvidence.EntryDigest(readPosition(), reader.readFixedLong("digest")));
+    }
+    return new PeerEvidence(bootId, mark, answeredSentNanos, entries);
+  }
+
+  private Message readLogTailChunk() {
+    long term = readTerm();
+    LogPosition previous = readPosition();
+    return new Message.LogTailChunk(
+        term,
+        previous,
+        readEntries(previous, term),
+        readPosition(),
+        reader.readBoolean("endsResponse"));
   }
 
   private Message readReadProbe() {

@@ -6,6 +6,7 @@ import io.sunlog.core.message.DiskMark;
 import io.sunlog.core.message.DiskReport;
 import io.sunlog.core.message.FastBallot;
 import io.sunlog.core.message.Message;
+import io.sunlog.core.message.PeerEvidence;
 import io.sunlog.core.tuning.GatewayLoad;
 
 /** Writes a message as its tag followed by its record components, in declaration order. */
@@ -119,6 +120,12 @@ final class MessageEncoder {
       }
       case Message.LogChunkRequest request -> writeLogChunkRequest(request);
       case Message.LogChunk chunk -> writeLogChunk(chunk);
+      case Message.ContinuityCheck check -> writeContinuityCheck(check);
+      case Message.LogTailRequest request -> {
+        writer.writeByte(MessageTags.LOG_TAIL_REQUEST);
+        writePosition(request.hint());
+      }
+      case Message.LogTailChunk chunk -> writeLogTailChunk(chunk);
       case Message.FeedMessage feed -> {
         writer.writeByte(MessageTags.FEED);
         FeedCodec.writeMessage(feed, writer);
@@ -256,12 +263,41 @@ final class MessageEncoder {
   }
 
   private void writeAppendAccepted(Message.AppendAccepted accepted) {
-    writer.writeByte(MessageTags.APPEND_ACCEPTED);
+    writer.writeByte(
+        accepted.bootIds().isEmpty()
+            ? MessageTags.APPEND_ACCEPTED
+            : MessageTags.APPEND_ACCEPTED_WITH_BOOT_IDS);
     writer.writeVarLong(accepted.term());
     writer.writeVarLong(accepted.matchedIndex());
     writer.writeVarLong(accepted.durableIndex());
     writer.writeBoolean(accepted.voter());
     writeMark(accepted.mark());
+    accepted.bootIds().forEach(writer::writeFixedLong);
+  }
+
+  private void writeContinuityCheck(Message.ContinuityCheck check) {
+    PeerEvidence evidence = check.evidence();
+    writer.writeByte(MessageTags.CONTINUITY_CHECK);
+    writer.writeVarLong(check.number());
+    writer.writeBoolean(check.reply());
+    writer.writeFixedLong(evidence.bootId());
+    writeMark(evidence.mark());
+    writer.writeVarLong(evidence.answeredSentNanos().size());
+    evidence.answeredSentNanos().forEach(writer::writeFixedLong);
+    writer.writeVarLong(evidence.entries().size());
+    for (PeerEvidence.EntryDigest entry : evidence.entries()) {
+      writePosition(entry.position());
+      writer.writeFixedLong(entry.digest());
+    }
+  }
+
+  private void writeLogTailChunk(Message.LogTailChunk chunk) {
+    writer.writeByte(MessageTags.LOG_TAIL_CHUNK);
+    writer.writeVarLong(chunk.term());
+    writePosition(chunk.previous());
+    EntryCodec.writeEntries(chunk.previous(), chunk.entries(), writer);
+    writePosition(chunk.lastPosition());
+    writer.writeBoolean(chunk.endsResponse());
   }
 
   private void writeGrants(long term, long[] indexes) {

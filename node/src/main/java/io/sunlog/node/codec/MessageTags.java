@@ -33,6 +33,10 @@ final class MessageTags {
   static final int FEED = 40;
   static final int PROXY_BATCH = 60;
   static final int REGIONAL_REPLY = 70;
+  static final int APPEND_ACCEPTED_WITH_BOOT_IDS = 90;
+  static final int CONTINUITY_CHECK = 91;
+  static final int LOG_TAIL_REQUEST = 92;
+  static final int LOG_TAIL_CHUNK = 93;
 
   private MessageTags() {}
 }

@@ -23,6 +23,7 @@ import io.sunlog.core.message.FastBallot;
 import io.sunlog.core.message.LeaderLoss;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.message.MonitoringReport;
+import io.sunlog.core.message.PeerEvidence;
 import io.sunlog.core.message.Proposal;
 import io.sunlog.core.message.VersionReport;
 import io.sunlog.core.message.VoterState;
@@ -65,6 +66,12 @@ final class MessageGenerator {
         .toList();
   }
 
+  private Message nextLogTailChunk() {
+    Message.Append append = nextAppend();
+    return new Message.LogTailChunk(
+        append.term(), append.previous(), append.entries(), nextPosition(), random.nextBoolean());
+  }
+
   private List<Message> generateDirectMessages() {
     return List.of(
         nextHeartbeat(),
@@ -99,7 +106,22 @@ final class MessageGenerator {
         nextAppend().withRelayRecipients(random.nextInt(2)),
         new Message.RelayedAppend(0, random.nextLong(), nextAppend()),
         new Message.AppendAccepted(
-            nextCount(), nextCount(), nextCount(), random.nextBoolean(), nextMark()),
+            nextCount(),
+            nextCount(),
+            nextCount(),
+            random.nextBoolean(),
+            nextMark(),
+            random.nextBoolean() ? List.of() : nextBootIds()),
+        new Message.ContinuityCheck(
+            nextCount(),
+            random.nextBoolean(),
+            new PeerEvidence(
+                random.nextLong(),
+                nextMark(),
+                random.longs(2).boxed().toList(),
+                List.of(new PeerEvidence.EntryDigest(nextPosition(), random.nextLong())))),
+        new Message.LogTailRequest(nextPosition()),
+        nextLogTailChunk(),
         new Message.AppendRejected(nextCount(), nextCount(), nextPosition()),
         new Message.ControllerState(nextCount(), nextBytes()),
         new Message.Propose(Stream.generate(this::nextProposal).limit(random.nextInt(4)).toList()),

@@ -1,0 +1,20 @@
+package io.sunlog.core.message;
+
+import io.sunlog.core.log.LogPosition;
+import java.util.List;
+
+/**
+ * What the sender has seen of one start of the receiver. A receiver that does not remember all of
+ * it was reverted with its memory.
+ *
+ * @param bootId that start of the receiver
+ * @param mark the latest mark that it has sent
+ * @param answeredSentNanos the {@code sentNanos} of the sender's first and last heartbeat that it
+ *     has answered, or no element
+ * @param entries digests of entries that its log should have, if it has their positions
+ */
+public record PeerEvidence(
+    long bootId, DiskMark mark, List<Long> answeredSentNanos, List<EntryDigest> entries) {
+  /** The first 64 bits of the SHA-256 of the entry that ends at {@code position}. */
+  public record EntryDigest(LogPosition position, long digest) {}
+}
