@@ -10,6 +10,7 @@ import io.sunlog.core.host.ReplicaStatus;
 import io.sunlog.core.log.AppliedEntry;
 import io.sunlog.core.log.Grant;
 import io.sunlog.core.log.IndexSet;
+import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.message.VoterState;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.request.Outcome;
@@ -286,6 +287,13 @@ public final class SimulatedCluster {
           });
     }
     return call;
+  }
+
+  /**
+   * Tells the monitors of a new cluster that a disk has a restored snapshot at {@code position}.
+   */
+  public void observeRestore(LogPosition position) {
+    environment.logs.observeRestore(position);
   }
 
   /** Lets each confirmed recovery lose the committed entries that its winner lacks. */

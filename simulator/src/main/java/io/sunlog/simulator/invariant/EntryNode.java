@@ -34,6 +34,14 @@ final class EntryNode {
     this.quorums = quorums;
   }
 
+  /** Creates the node of a restored snapshot, which has no entry. */
+  EntryNode(EntryNode origin, LogPosition position) {
+    this.position = position;
+    entry = null;
+    parent = origin;
+    quorums = origin.quorums;
+  }
+
   long getIndex() {
     return position.index();
   }

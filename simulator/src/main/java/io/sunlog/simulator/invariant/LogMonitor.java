@@ -18,8 +18,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +40,7 @@ public final class LogMonitor {
   private final List<EntryNode> committed = new ArrayList<>();
 
   private final List<AppliedEntry> applied = new ArrayList<>();
-  private final Map<Long, Integer> winnersByTerm = new HashMap<>();
+  private final NavigableMap<Long, Integer> winnersByTerm = new TreeMap<>();
   private final Map<Long, Integer> votersByTerm = new HashMap<>();
   private final RollbackAudit rollbacks;
   private final TermLeaseMonitor termLeases;
@@ -107,6 +109,13 @@ public final class LogMonitor {
     grants.forgetTermsAfter(term);
   }
 
+  /** Starts the committed log at the {@code position} of a restored snapshot. */
+  public void observeRestore(LogPosition position) {
+    newest = new EntryNode(committed.getFirst(), position);
+    nodes.put(position, newest);
+    committed.set(0, newest);
+  }
+
   public boolean isDiscarded(long index) {
     return discardedIndexes.contains(index);
   }
@@ -115,7 +124,7 @@ public final class LogMonitor {
    * Checks a commit whose results the execution thread delivers before any other output shows it.
    */
   public void observeUnpublishedCommit(ReplicaStatus status) {
-    for (long term = status.term(); term > 0; term--) {
+    for (long term : winnersByTerm.headMap(status.term(), true).descendingKeySet()) {
       EntryNode node = nodes.get(new LogPosition(term, status.commitIndex()));
       if (node != null) {
         observeCommit(node, status.commitIndex(), status.quorums());
@@ -258,11 +267,13 @@ public final class LogMonitor {
   /** Commits the log {@code last} of a recovery's winner, which needs no further fsync. */
   void observeRecovery(EntryNode last) {
     if (recoveryLossAccepted && !last.contains(committed.getLast())) {
-      EntryNode kept = last;
-      while (!isCommitted(kept)) {
-        kept = kept.getParent();
+      if (!isCommitted(last)) {
+        throw new InvariantViolation(
+            Kind.INDEX_REISSUED,
+            "a recovery keeps the log that ends at %s, which contradicts the committed %s"
+                .formatted(last.position, committed.getLast().position));
       }
-      discardCommitsAfter(kept.getIndex());
+      discardCommitsAfter(last.getIndex());
       coverage.countState(RareState.RECOVERY_LOST_COMMITS);
     }
     requireAncestor(last, committed.getLast());
@@ -276,7 +287,7 @@ public final class LogMonitor {
   /** Returns the offset in {@link #committed} of the last entry up to {@code index}. */
   private int findOffset(long index) {
     int offset = (int) Math.min(index, committed.size() - 1L);
-    while (committed.get(offset).getIndex() > index) {
+    while (offset > 0 && committed.get(offset).getIndex() > index) {
       offset--;
     }
     return offset;

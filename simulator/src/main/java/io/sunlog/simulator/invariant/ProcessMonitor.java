@@ -213,7 +213,10 @@ public final class ProcessMonitor {
         promotion.observeVerification();
         countDurableEntries();
       }
-      case RECOVERY_STARTED -> logs.observeRecovery(last);
+      case RECOVERY_STARTED ->
+          logs.observeRecovery(
+              last.findAncestor(
+                  Long.parseLong(detail.substring("keeps the log through index ".length()))));
       case REJOINED -> observeRejoin();
       default -> {}
     }
