@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  *     written after it.
  * @param copyEvidence what shows that the files were copied, or null. It is reported for as long as
  *     damage is.
+ * @param heldClientEntries whether this start or any earlier one found the log or a snapshot
+ *     damaged. The lost part counts as having held clients' entries, even if the rest has none.
  * @param metadata the last {@link DiskRequest.Write#metadata}, or null if there is none
  * @param snapshot the newest snapshot, whose content storage has passed to the reader, or null
  * @param logBase the position before the first stored entry; not after the snapshot's position
@@ -24,11 +26,12 @@ import org.jspecify.annotations.Nullable;
 public record RecoveredState(
     @Nullable String damage,
     @Nullable String copyEvidence,
+    boolean heldClientEntries,
     byte @Nullable [] metadata,
     @Nullable SnapshotDescriptor snapshot,
     LogPosition logBase,
     List<LogPosition> termStarts,
     List<LogEntry> entries) {
   public static final RecoveredState EMPTY =
-      new RecoveredState(null, null, null, null, LogPosition.ORIGIN, List.of(), List.of());
+      new RecoveredState(null, null, false, null, null, LogPosition.ORIGIN, List.of(), List.of());
 }

@@ -6,7 +6,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** The two small files that describe a data directory: its owner, and any damage found in it. */
+/** The small files that describe a data directory: its owner, and any damage found in it. */
 final class DirectoryRecords {
   private static final int MAX_TEXT_CHARS = 4000;
   private static final char SEPARATOR = '\0';
@@ -75,6 +75,11 @@ final class DirectoryRecords {
 
   void writeDamage(String damage) throws IOException {
     writeText(FileKind.DAMAGE, damage.substring(0, Math.min(damage.length(), MAX_TEXT_CHARS)));
+  }
+
+  /** Creates the file whose existence says that damage has cost entries. It is never deleted. */
+  void writeLostEntries() throws IOException {
+    writeText(FileKind.LOST_ENTRIES, "");
   }
 
   void deleteDamage() throws IOException {

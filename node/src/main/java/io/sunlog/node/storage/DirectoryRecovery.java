@@ -42,7 +42,10 @@ final class DirectoryRecovery {
     LogRecovery log =
         new LogRecovery(
             fileSystem, records.computeFingerprint(), FileKind.LOG.findNumbers(names), position);
+    boolean snapshotDamaged = !findings.isEmpty();
     findings.addAll(findLogDamage(fileSystem, log, identityValid, snapshot != null));
+    boolean lostEntries =
+        snapshotDamaged || log.getDamage() != null || (!findings.isEmpty() && !log.hasCheckpoint());
     int version = identityValid ? records.readIdentityVersion() : 0;
     CopyDetector copyDetector =
         new CopyDetector(fileSystem, version >= CopyDetector.FIRST_FORMAT_VERSION, log.getTail());
@@ -54,6 +57,10 @@ final class DirectoryRecovery {
 
     // A killed process may have left renames and deletions that are not durable.
     fileSystem.syncDirectory();
+    boolean lostEntriesEarlier = names.contains(FileKind.LOST_ENTRIES.getName());
+    if (lostEntries && !lostEntriesEarlier) {
+      records.writeLostEntries();
+    }
     String damage = recordDamage();
     deleteObsoleteFiles();
     List<FeedSegment> feedSegments =
@@ -73,6 +80,7 @@ final class DirectoryRecovery {
           new RecoveredState(
               damage,
               copyDetector.getEvidence(),
+              lostEntries || lostEntriesEarlier,
               log.getMetadata(),
               snapshot,
               index.getBase(),
@@ -106,9 +114,13 @@ final class DirectoryRecovery {
       FileSystem fileSystem, LogRecovery log, boolean identityValid, boolean hasSnapshot)
       throws IOException {
     List<String> findings = new ArrayList<>();
-    boolean hasIdentityFile = fileSystem.listFiles().contains(FileKind.IDENTITY.getName());
+    List<String> names = fileSystem.listFiles();
+    boolean hasIdentityFile = names.contains(FileKind.IDENTITY.getName());
     boolean hasData =
-        hasSnapshot || log.getMetadata() != null || log.getIndex().getLastPosition().index() > 0;
+        hasSnapshot
+            || !FileKind.FEED.findNumbers(names).isEmpty()
+            || log.getMetadata() != null
+            || log.getIndex().getLastPosition().index() > 0;
     if (log.getDamage() != null) {
       findings.add(log.getDamage());
     } else if (hasIdentityFile && !log.hasCheckpoint()) {

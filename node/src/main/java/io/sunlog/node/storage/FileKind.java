@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 enum FileKind {
   IDENTITY("identity", 0x534c4944, 0, 2),
   DAMAGE("damage", 0x534c444d, 0, 2),
+  LOST_ENTRIES("lost-entries", 0x534c4c45, 0, 3),
   FILE_IDS("file-ids", 0x534c4649, 6, 2),
   ABSENT_INDEXES("absent-indexes", 0x534c4149, 0, 2),
   LOG("log-", 0x534c4c47, 3, 2),
