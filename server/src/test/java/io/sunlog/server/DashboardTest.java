@@ -108,8 +108,8 @@ class DashboardTest extends BrowserFixture {
                   arguments[0](panels.renderVersions({status}).children.flat().join('')));
                 """))
         .isEqualTo(
-            "Version v2 (protocol 3, inventory 2) on a and c. Version v1 (protocol 3, inventory 1)"
-                + " on b. The log has enabled protocol 3, inventory 1.");
+            "Version v2 (protocol 2, inventory 2) on a and c. Version v1 (protocol 2, inventory 1)"
+                + " on b. The log has enabled protocol 2, inventory 1.");
   }
 
   @Test
