@@ -11,20 +11,22 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs {@code sunlog bench} with faults on the nine replica processes of paired.yaml. */
 class FaultRunTest {
   @TempDir Path outputDirectory;
 
-  @Test
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
   @Timeout(value = 10, unit = TimeUnit.MINUTES)
-  void processLinkAndDiskFaultsCauseNoWrongAnswer() throws Exception {
+  void processLinkAndDiskFaultsCauseNoWrongAnswer(boolean leases) throws Exception {
     List<ProcessHandle> earlierProcesses = ProcessHandle.current().descendants().toList();
 
-    JsonNode report = runBenchmark();
+    JsonNode report = runBenchmark(leases);
 
     // A replica that does not catch up, or a fault that cannot be injected, is an error.
     assertThat(report.required("errors")).isEmpty();
@@ -44,14 +46,18 @@ class FaultRunTest {
         .isSubsetOf(earlierProcesses);
   }
 
-  private JsonNode runBenchmark() throws Exception {
+  private JsonNode runBenchmark(boolean leases) throws Exception {
     Path workloadFile = Path.of(FaultRunTest.class.getResource("/short-fault-run.yaml").toURI());
     StringWriter output = new StringWriter();
     int exitCode =
         SunlogCommand.createCommandLine()
             .setOut(new PrintWriter(output))
             .setErr(new PrintWriter(output))
-            .execute("bench", "--workload=" + workloadFile, "--out=" + outputDirectory);
+            .execute(
+                "bench",
+                "--workload=" + workloadFile,
+                "--out=" + outputDirectory,
+                "--set=leases=" + leases);
     assertThat(exitCode).as("the exit code after:%n%s", output).isZero();
     return new ObjectMapper().readTree(outputDirectory.resolve("report.json").toFile());
   }

@@ -61,7 +61,7 @@ final class AnnouncementTest {
         setting == TuningPolicy.Setting.PINNED_LEADERS
             ? simulation.membership.findReplicas("london")
             : 0;
-    simulation.policy = TuningPolicy.AUTOMATIC.withValue(setting, value);
+    simulation.policy = TuningPolicy.AUTOMATIC_WITH_LEASES.withValue(setting, value);
     simulation.announceSale("tokyo", 1);
     assertThat(simulation.runPhase(TOKYO_SALE.withDuration(10)).changes()).isEmpty();
   }

@@ -156,7 +156,8 @@ final class ConstraintTest {
     runSale(100);
     assertThat(simulation.getReplicationQuorum()).isEqualTo(3);
     simulation.policy =
-        TuningPolicy.AUTOMATIC.withValue(TuningPolicy.Setting.MIN_REPLICATION_QUORUM, 4);
+        TuningPolicy.AUTOMATIC_WITH_LEASES.withValue(
+            TuningPolicy.Setting.MIN_REPLICATION_QUORUM, 4);
     assertThat(runSale(100).getSettleSeconds()).isLessThan(0.5);
     assertThat(simulation.getReplicationQuorum()).isEqualTo(4);
   }

@@ -57,7 +57,8 @@ final class GrantTest {
   void revokesDistantGrantWhenSaleOpensOnIt() {
     scopes.openSales("tokyo");
     simulation.electLeader("tokyo-1");
-    simulation.policy = TuningPolicy.AUTOMATIC.withValue(TuningPolicy.Setting.PINNED_LEADERS, 1);
+    simulation.policy =
+        TuningPolicy.AUTOMATIC_WITH_LEASES.withValue(TuningPolicy.Setting.PINNED_LEADERS, 1);
     simulation.runPhase(Phase.createSteady(20, 4000, Map.of("london", 1.0)));
     assertThat(scopes.listSaleHolders("tokyo")).hasSize(24).containsOnly("london");
     simulation.runPhase(Phase.createSteady(1, 40000, SALES.get(1).shares()));
@@ -67,7 +68,8 @@ final class GrantTest {
   @Test
   void movesSaleFromNeighboringHolderToItsHomeRegion() {
     var triples = new Simulation(Network.loadTopology("triples"), 6, 1);
-    triples.policy = TuningPolicy.AUTOMATIC.withValue(TuningPolicy.Setting.PINNED_LEADERS, 1 << 6);
+    triples.policy =
+        TuningPolicy.AUTOMATIC_WITH_LEASES.withValue(TuningPolicy.Setting.PINNED_LEADERS, 1 << 6);
     SimulatedScopes saleScopes = triples.addScopes(400);
     saleScopes.openSales("frankfurt");
     triples.runPhase(Phase.createSteady(20, 4000, Map.of("london", 1.0)));
@@ -83,7 +85,7 @@ final class GrantTest {
   void revokesAllGrantsWhenTheyAreTurnedOff(TuningPolicy.Setting setting) {
     simulation.runPhase(SALES.get(1).withDuration(5));
     assertThat(scopes.listGrants()).isNotEmpty();
-    simulation.policy = TuningPolicy.AUTOMATIC.withValue(setting, 0);
+    simulation.policy = TuningPolicy.AUTOMATIC_WITH_LEASES.withValue(setting, 0);
     simulation.runPhase(SALES.get(1).withDuration(1));
     assertThat(scopes.listGrants()).isEmpty();
   }

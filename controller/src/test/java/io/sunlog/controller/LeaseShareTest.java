@@ -49,7 +49,7 @@ final class LeaseShareTest {
     simulation.addScopes(50);
     simulation.tokenShare = tokenShare;
     simulation.policy =
-        TuningPolicy.AUTOMATIC
+        TuningPolicy.AUTOMATIC_WITH_LEASES
             .withValue(Setting.PINNED_LEADERS, 1)
             .withValue(Setting.PINNED_REPLICATION_QUORUM, 3)
             .withValue(Setting.LEASES_ENABLED, mode.getCode());

@@ -38,7 +38,7 @@ class OverloadTest {
                       stepCount * 100_000_000,
                       0,
                       MEMBERSHIP.getInitialConfiguration(),
-                      TuningPolicy.AUTOMATIC,
+                      TuningPolicy.AUTOMATIC_WITH_LEASES,
                       replicas,
                       /* slowReplicas= */ 0,
                       List.of()))

@@ -39,7 +39,7 @@ final class Simulation {
   }
 
   final Membership membership;
-  TuningPolicy policy = TuningPolicy.AUTOMATIC;
+  TuningPolicy policy = TuningPolicy.AUTOMATIC_WITH_LEASES;
   ClientModel clientModel = ClientModel.OPEN_LOOP;
 
   /** The write rate at which 10% of quorum reads conflict. */

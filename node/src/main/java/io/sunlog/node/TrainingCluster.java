@@ -77,7 +77,8 @@ public final class TrainingCluster {
 
   /** Unlike an operator's move, a pin puts a transition into the state that the target decodes. */
   private static final TuningPolicy POLICY =
-      TuningPolicy.AUTOMATIC.withValue(TuningPolicy.Setting.PINNED_LEADERS, ReplicaSets.of(WRITER));
+      TuningPolicy.AUTOMATIC_WITH_LEASES.withValue(
+          TuningPolicy.Setting.PINNED_LEADERS, ReplicaSets.of(WRITER));
 
   private final Membership membership =
       new Membership(

@@ -44,6 +44,9 @@ public record Settings(TuningPolicy policy, FeedRetention feedRetention) {
       }
     }
     policy.validateLeaders(membership);
+    if (values.containsKey(PolicyTranslator.getSettingName(TuningPolicy.Setting.LEASES_ENABLED))) {
+      policy.validateReadStrategy();
+    }
     keys.add(LOG_RETENTION);
     for (String key : values.keySet()) {
       if (!keys.contains(key)) {

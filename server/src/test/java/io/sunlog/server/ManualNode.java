@@ -86,7 +86,7 @@ final class ManualNode implements SunlogNode {
         0,
         false,
         List.of(),
-        TuningPolicy.AUTOMATIC,
+        TuningPolicy.AUTOMATIC_WITH_LEASES,
         ExportedState.NONE,
         0,
         0,

@@ -40,8 +40,18 @@ class ServerConfigurationTest {
     assertThat(node.dataDirectory()).isEqualTo(directory.resolve("data"));
     assertThat(node.peerAddresses().getFirst().getHostString()).isEqualTo("::1");
     assertThat(node.policy())
-        .isEqualTo(new TuningPolicy(false, 0b110, 2, ReadStrategy.QUORUM, true, true));
+        .isEqualTo(new TuningPolicy(false, 0b110, 2, ReadStrategy.QUORUM, false, true));
     assertThat(node.feedRetention()).isEqualTo(new FeedRetention(3 << 20, 1, Duration.ofHours(1)));
+  }
+
+  @Test
+  void leasePinWithoutTheLeasesSettingLoadsAndUsesNoLease() throws IOException {
+    TuningPolicy policy =
+        loadDocument(DOCUMENT.replace("strategy: quorum", "strategy: lease")).node().policy();
+
+    assertThat(policy.allowsStrategy(ReadStrategy.LEASE)).isFalse();
+    assertThat(policy.allowsStrategy(ReadStrategy.LEADER)).isTrue();
+    assertRefused("strategy: quorum", "strategy: lease, leases: false", "while leases is false");
   }
 
   @Test

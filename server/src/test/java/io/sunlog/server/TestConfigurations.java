@@ -55,7 +55,7 @@ final class TestConfigurations {
                         directory.resolve("replica-" + i),
                         addresses.get(i),
                         addresses.subList(0, replicaCount),
-                        TuningPolicy.AUTOMATIC,
+                        TuningPolicy.AUTOMATIC_WITH_LEASES,
                         new FeedRetention(1L << 30, 1, Duration.ofDays(1)),
                         io.sunlog.core.support.Limits.DEFAULT.withHeapBytes(1L << 30)),
                     addresses.get(replicaCount + i),

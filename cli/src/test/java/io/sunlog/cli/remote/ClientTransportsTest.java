@@ -73,6 +73,7 @@ class ClientTransportsTest {
         data_directory: '%s'
         listen: {peer: "127.0.0.1:%d", grpc: "127.0.0.1:%d", http: "127.0.0.1:%d"}
         replicas: [{id: a-1, region: a, peer: "127.0.0.1:%2$d"}]
+        settings: {leases: true}
         """
             .formatted(directory.resolve("data"), peerPort, grpcPort, httpPort);
     Path file = Files.writeString(directory.resolve("replica.yaml"), configuration);

@@ -5,6 +5,9 @@ package io.sunlog.core.clock;
  * as part of a {@link CallerTime}.
  *
  * @param bootId the start of the gateway that issued the token
- * @param issueNanos the gateway's capped clock, whose origin is arbitrary
+ * @param issueNanos the gateway's capped clock, which starts at 0, or {@link #UNKNOWN_TIME}
  */
-public record ClockToken(long bootId, long issueNanos) {}
+public record ClockToken(long bootId, long issueNanos) {
+  /** The time of a token that confirms no lease. */
+  static final long UNKNOWN_TIME = -1;
+}

@@ -42,14 +42,16 @@ public record ReplicaTime(long bootNanos, long rawNanos, long cappedNanos, long 
   /** A step with a suspend is measured by the boot clock alone, which NTP slows by up to 10%. */
   private static long computeLeaseStep(long bootStepNanos, long rawStepNanos) {
     long slewNanos = bootStepNanos - rawStepNanos > MIN_SUSPEND_NANOS ? rawStepNanos / 10 : 0;
-    return Math.max(bootStepNanos, rawStepNanos) + slewNanos;
+    return Math.max(0, Math.max(bootStepNanos, rawStepNanos) + slewNanos);
   }
 
   /**
    * Returns the token of the start {@code bootId} for {@code presentRawNanos}, which was read after
    * this instant. Its time is an upper bound on the capped clock, however old this instant is.
+   * After a backward step of the raw clock there is no such bound, and the token is unusable.
    */
   public ClockToken createToken(long bootId, long presentRawNanos) {
-    return new ClockToken(bootId, cappedNanos + Math.max(0, presentRawNanos - rawNanos));
+    long ageNanos = presentRawNanos - rawNanos;
+    return new ClockToken(bootId, ageNanos < 0 ? ClockToken.UNKNOWN_TIME : cappedNanos + ageNanos);
   }
 }

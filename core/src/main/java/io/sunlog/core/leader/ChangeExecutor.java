@@ -148,6 +148,10 @@ final class ChangeExecutor {
   private @Nullable String validatePolicy(Request.ChangePolicy change) {
     try {
       applyChange(context.getConfiguredPolicy(), change).validateFor(context.getMembership());
+      if (changesSetting(change, TuningPolicy.Setting.PINNED_READ_STRATEGY)
+          || changesSetting(change, TuningPolicy.Setting.LEASES_ENABLED)) {
+        applyChange(context.getConfiguredPolicy(), change).validateReadStrategy();
+      }
       if (changesSetting(change, TuningPolicy.Setting.PINNED_LEADERS)
           || changesSetting(change, TuningPolicy.Setting.EXCLUDED_LEADERS)) {
         applyChange(applier.getPolicy(), change).validateLeaders(context.getMembership());

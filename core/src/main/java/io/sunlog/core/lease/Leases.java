@@ -118,6 +118,7 @@ public final class Leases {
     return mode == LeaseMode.ALWAYS
         || (callerTime != null
             && callerTime.isUsableBy(context.getBootId())
+            && !callerTime.isBehind(context.getTime())
             && lease.holdsAt(callerTime));
   }
 

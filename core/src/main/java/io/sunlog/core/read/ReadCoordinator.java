@@ -55,8 +55,11 @@ public final class ReadCoordinator {
   private RoundReads newReads = new RoundReads();
   private long lastRound;
 
-  /** The reads of the rounds up to this one have been served by the quorum rule. */
+  /** The clock-free reads of the rounds up to this one have been served by the quorum rule. */
   private long lastQuorumRound;
+
+  /** The same for the leased reads, which the quorum rule skips under a pin of the lease rule. */
+  private long lastLeasedQuorumRound;
 
   /** The leased reads of the rounds up to this one have been served by the lease rule. */
   private long lastLeaseRound;
@@ -179,21 +182,27 @@ public final class ReadCoordinator {
    * Serves the rounds up to {@code roundNumber}, if its read quorum has given a {@code position}.
    */
   private void serveByQuorumRule(long roundNumber, @Nullable LogPosition position) {
-    if (position == null
-        || roundNumber <= lastQuorumRound
-        || !allowsClockFreeRule(ReadStrategy.QUORUM)) {
+    if (position == null || !allowsClockFreeRule(ReadStrategy.QUORUM)) {
       return;
     }
+    if (roundNumber > lastQuorumRound) {
+      for (ReadRound round : rounds.subMap(lastQuorumRound, false, roundNumber, true).values()) {
+        executor.executeAfterConflicts(round.reads.clockFree(), position);
+      }
+      lastQuorumRound = roundNumber;
+    }
     TuningPolicy policy = applier.getPolicy();
-    Map<Long, ReadRound> served = rounds.subMap(lastQuorumRound, false, roundNumber, true);
+    if (roundNumber <= lastLeasedQuorumRound || !policy.allowsStrategy(ReadStrategy.QUORUM)) {
+      return;
+    }
+    Map<Long, ReadRound> served = rounds.subMap(lastLeasedQuorumRound, false, roundNumber, true);
     served.forEach(
         (number, round) -> {
-          executor.executeAfterConflicts(round.reads.clockFree(), position);
-          if (number > lastLeaseRound && policy.allowsStrategy(ReadStrategy.QUORUM)) {
+          if (number > lastLeaseRound) {
             executor.executeAfterConflicts(round.reads.leased(), position);
           }
         });
-    lastQuorumRound = roundNumber;
+    lastLeasedQuorumRound = roundNumber;
     if (policy.pinnedReadStrategy() == ReadStrategy.QUORUM) {
       served.clear();
     }
@@ -212,7 +221,7 @@ public final class ReadCoordinator {
     }
     Map.Entry<Long, ReadRound> oldestUnserved =
         applier.getPolicy().allowsStrategy(ReadStrategy.QUORUM)
-            ? rounds.higherEntry(lastQuorumRound)
+            ? rounds.higherEntry(lastLeasedQuorumRound)
             : rounds.firstEntry();
     if (oldestUnserved != null && nowNanos - oldestUnserved.getValue().lateNanos >= 0) {
       broadcastRoundDue |= sinceBroadcastRound.restartIfElapsed(BROADCAST_ROUND_INTERVAL_NANOS);

@@ -2,10 +2,15 @@ package io.sunlog.core.tuning;
 
 /** Which reads may use the strategies that depend on clocks. */
 public enum LeaseMode {
-  /** {@code leases: false}. */
+  /** {@code leases: false}, the default. */
   NEVER(0),
 
-  /** {@code leases: true}: the reads whose caller's clock confirms the lease. */
+  /**
+   * {@code leases: true}: the reads whose caller's clock confirms the lease, which then stay within
+   * their region. It is not the default, as pauses that stop the clocks of a caller and two
+   * replicas can then cause a stale read. Use it only if the callers' clocks never stop. See
+   * journal/wrong-13-lease-reads-after-stopped-clocks.md.
+   */
   WITH_CLOCK_TOKEN(1),
 
   /**

@@ -28,7 +28,12 @@ public record TuningPolicy(
   /** The value of a setting that pins nothing. */
   public static final int UNPINNED = 0;
 
+  /** The default. It pins nothing, and no read depends on a clock. */
   public static final TuningPolicy AUTOMATIC =
+      new TuningPolicy(true, UNPINNED, UNPINNED, null, false, true);
+
+  /** {@link #AUTOMATIC} with {@link LeaseMode#WITH_CLOCK_TOKEN}. */
+  public static final TuningPolicy AUTOMATIC_WITH_LEASES =
       new TuningPolicy(true, UNPINNED, UNPINNED, null, true, true);
 
   /** Creates a policy whose leases need clock tokens if {@code leasesEnabled}, or are off. */
@@ -117,7 +122,7 @@ public record TuningPolicy(
 
   /** Returns whether {@code strategy} may answer a read. */
   public boolean allowsStrategy(ReadStrategy strategy) {
-    // The log can hold a pin from before the configuration file turned leases off.
+    // A pin in the log or the configuration does not turn leases on.
     ReadStrategy pinned =
         pinnedReadStrategy == ReadStrategy.LEASE && !leasesEnabled()
             ? ReadStrategy.LEADER
@@ -184,13 +189,17 @@ public record TuningPolicy(
               + " while min_replication_quorum is "
               + minReplicationQuorum);
     }
-    if (pinnedReadStrategy == ReadStrategy.LEASE && !leasesEnabled()) {
-      throw new IllegalArgumentException("read_strategy cannot be lease while leases is false");
-    }
     if (((pinnedLeaders | excludedLeaders) & ~ReplicaSets.ofAll(membership.getReplicaCount()))
         != 0) {
       throw new IllegalArgumentException(
           "an excluded or pinned leader is not a replica of this cluster");
+    }
+  }
+
+  /** Throws {@link IllegalArgumentException} if no read may use the pinned strategy. */
+  public void validateReadStrategy() {
+    if (pinnedReadStrategy == ReadStrategy.LEASE && !leasesEnabled()) {
+      throw new IllegalArgumentException("read_strategy cannot be lease while leases is false");
     }
   }
 

@@ -29,7 +29,7 @@ public record ApplierFixture(ReplicaContext context, ReplicatedLog log, Applier 
       EchoStateMachine stateMachine, BatchExecutor executor) {
     Membership membership = new Membership(List.of(new Membership.Member("only-1", "only")));
     ReplicaOptions options =
-        new ReplicaOptions(membership, 0, 1, TuningPolicy.AUTOMATIC, Limits.DEFAULT);
+        new ReplicaOptions(membership, 0, 1, TuningPolicy.AUTOMATIC_WITH_LEASES, Limits.DEFAULT);
     ReplicaContext context =
         new ReplicaContext(
             options, new SplittableRandom(1), new IgnoredEffects(), new ClockReading(0, 0));

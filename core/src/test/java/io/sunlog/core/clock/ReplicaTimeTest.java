@@ -36,6 +36,23 @@ class ReplicaTimeTest {
   }
 
   @Test
+  void tokenFromAnInstantBeforeABackwardStepIsUnusable() {
+    ReplicaTime published = time;
+    advanceRawClock(-20 * MAX_STEP_NANOS);
+    advanceRawClock(MAX_STEP_NANOS);
+
+    assertThat(new CallerTime(published.createToken(1, time.rawNanos()), 0).isUsableBy(1))
+        .isFalse();
+  }
+
+  @Test
+  void backwardStepOfBothClocksDoesNotSetTheLeaseClockBack() {
+    time = time.advanceTo(new ClockReading(-1000, time.rawNanos() - 1000));
+
+    assertThat(time.leaseNanos()).isNotNegative();
+  }
+
+  @Test
   void tokenFromAnOlderInstantIsNotBeforeTheCappedClock() {
     ReplicaTime published = time;
     advanceRawClock(MAX_STEP_NANOS);

@@ -300,7 +300,6 @@ public final class ProtocolLoop {
       }
       feedAccess.updateReplica(replica, now);
       replica.advanceTime(now);
-      replicaTime = replica.getTime();
       loadIntervalNanos = replica.computeLoadIntervalNanos();
       statusDue = true;
       reportLoad();
@@ -308,6 +307,7 @@ public final class ProtocolLoop {
     flushRequested = false;
     nextFlushNanos =
         nowNanos + Math.min(replica.flush(now), nextTickNanos + TICK_SLACK_NANOS - nowNanos);
+    replicaTime = replica.getTime();
     lastFlushNanos = nowNanos;
     transport.writeQueuedMessages();
     // Callbacks run last, so that they delay no message and see the new status.

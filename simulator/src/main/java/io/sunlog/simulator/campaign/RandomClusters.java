@@ -105,9 +105,9 @@ final class RandomClusters {
     // No operator's request sets this mode, as it limits the faults of the whole run.
     TuningPolicy policy =
         choices.drawBoolean(0.15)
-            ? TuningPolicy.AUTOMATIC.withValue(
+            ? TuningPolicy.AUTOMATIC_WITH_LEASES.withValue(
                 TuningPolicy.Setting.LEASES_ENABLED, LeaseMode.ALWAYS.getCode())
-            : TuningPolicy.AUTOMATIC;
+            : TuningPolicy.AUTOMATIC_WITH_LEASES;
     if (choices.drawBoolean(0.3)) {
       return policy; // Most pins rule out regional reads.
     }

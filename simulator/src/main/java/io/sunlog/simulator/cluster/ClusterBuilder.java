@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterBuilder {
   long seed = 1;
   SimulatedTopology topology = SimulatedTopology.createPaired();
-  TuningPolicy policy = TuningPolicy.AUTOMATIC;
+  TuningPolicy policy = TuningPolicy.AUTOMATIC_WITH_LEASES;
   Limits limits = Limits.DEFAULT;
   IntToLongFunction heapSizes = _ -> Limits.UNKNOWN_HEAP;
   IntFunction<StateMachineFactory> stateMachines = _ -> new InventoryFactory();

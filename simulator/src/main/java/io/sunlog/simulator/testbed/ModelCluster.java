@@ -208,7 +208,7 @@ final class ModelCluster {
         readClock(),
         leader,
         quorums,
-        TuningPolicy.AUTOMATIC,
+        TuningPolicy.AUTOMATIC_WITH_LEASES,
         replicas,
         /* slowReplicas= */ 0,
         grants.listGrants());

@@ -119,7 +119,7 @@ class ClockTokenTest extends GrantScenario {
   @Test
   void leasesAlwaysServesReadsWithoutTokens() {
     builder.setPolicy(
-        TuningPolicy.AUTOMATIC.withValue(
+        TuningPolicy.AUTOMATIC_WITH_LEASES.withValue(
             TuningPolicy.Setting.LEASES_ENABLED, LeaseMode.ALWAYS.getCode()));
     startClusterWithGrant();
 

@@ -75,7 +75,7 @@ class DrainTest extends GrantScenario {
     awaitOk(cluster.submitRequest(SEOUL, new ChangePolicy(Setting.CONTROLLER_ENABLED, 0)));
     TuningPolicy expected = cluster.getStatus(SEOUL).policy();
     long policyIndex = cluster.getStatus(SEOUL).appliedIndex();
-    assertThat(expected).isNotEqualTo(TuningPolicy.AUTOMATIC);
+    assertThat(expected).isNotEqualTo(TuningPolicy.AUTOMATIC_WITH_LEASES);
 
     for (int replica : getAllReplicas()) {
       drainAndStop(replica);

@@ -20,7 +20,7 @@ class MinimumQuorumTest extends Scenario {
     builder
         .setControllerFactory(AdaptiveController::new)
         .setPolicy(
-            TuningPolicy.AUTOMATIC
+            TuningPolicy.AUTOMATIC_WITH_LEASES
                 .withValue(MIN_REPLICATION_QUORUM, 4)
                 .withValue(CONTROLLER_ENABLED, controllerEnabled));
     startCluster();

@@ -127,7 +127,8 @@ class RegionalReadTest extends GrantScenario {
   @EnumSource(names = {"WITH_CLOCK_TOKEN", "ALWAYS"})
   void lateRenewalDoesNotRestoreRevokedGrant(LeaseMode mode) {
     builder.setPolicy(
-        TuningPolicy.AUTOMATIC.withValue(TuningPolicy.Setting.LEASES_ENABLED, mode.getCode()));
+        TuningPolicy.AUTOMATIC_WITH_LEASES.withValue(
+            TuningPolicy.Setting.LEASES_ENABLED, mode.getCode()));
     startClusterWithGrant();
     // The term lease must outlast the contact timeout, so equally slow links lengthen all promises.
     int[] roundTripMicros = SimulatedTopology.createPaired().roundTripMicros()[LONDON_2];

@@ -22,7 +22,7 @@ class RollbackExcuseTest extends GrantScenario {
   @Test
   void harmlessRollbackDoesNotExcuseUnrelatedStaleRead() {
     builder.setPolicy(
-        TuningPolicy.AUTOMATIC.withValue(
+        TuningPolicy.AUTOMATIC_WITH_LEASES.withValue(
             TuningPolicy.Setting.LEASES_ENABLED, LeaseMode.ALWAYS.getCode()));
     startClusterWithGrant();
     applyToReplicas(SimulatedReplica::freezeMachine, HOLDER, NEIGHBOR);

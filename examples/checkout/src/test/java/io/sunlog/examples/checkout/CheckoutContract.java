@@ -10,6 +10,7 @@ import io.sunlog.api.v1.PurchaseHoldRequest;
 import io.sunlog.api.v1.Section;
 import io.sunlog.client.Inventory;
 import io.sunlog.client.SunlogClient;
+import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.node.Backup;
 import io.sunlog.node.NodeBuilder;
 import io.sunlog.node.NodeConfiguration;
@@ -61,6 +62,7 @@ abstract class CheckoutContract {
     String clusterId = "test-" + ++clusterCount;
     return new NodeBuilder(clusterId, "only", directory.resolve(clusterId))
         .addReplica("only", "local", "127.0.0.1", 0)
+        .setPolicy(TuningPolicy.AUTOMATIC_WITH_LEASES)
         .buildConfiguration();
   }
 
