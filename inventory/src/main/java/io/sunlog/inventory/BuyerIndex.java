@@ -126,6 +126,19 @@ final class BuyerIndex {
     return NO_ID;
   }
 
+  /** Returns whether at most {@code maxCount} ids of {@code hash} are in (afterId, throughId]. */
+  boolean hasAtMostIds(int maxCount, int hash, long afterId, long throughId) {
+    int lastPageIndex = findPageIndex(hash, throughId);
+    int count = 0;
+    for (int pageIndex = findPageIndex(hash, afterId);
+        pageIndex <= lastPageIndex && count <= maxCount;
+        pageIndex++) {
+      Page page = pages.get(pageIndex);
+      count += page.findSlotAbove(hash, throughId) - page.findSlotAbove(hash, afterId);
+    }
+    return count <= maxCount;
+  }
+
   /** Returns the last page whose first pair is not above the given one, or 0. */
   private int findPageIndex(int hash, long id) {
     int low = 0;

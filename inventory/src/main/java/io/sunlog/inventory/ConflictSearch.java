@@ -79,6 +79,7 @@ final class ConflictSearch {
   private final long throughNumber;
   private long lastConflictLink = WriteLists.EMPTY;
   private int remainingLinks = MAX_EXAMINED_WRITES * LINKS_PER_WRITE;
+  private @Nullable BestAvailable lastUnavailable;
 
   /**
    * Searches those of {@code writes} whose number in {@code pending} is up to {@code
@@ -183,10 +184,13 @@ final class ConflictSearch {
     }
     for (int selection = 0; selection < demand.getSelectionCount(); selection++) {
       long list = demand.getList(selection);
+      long initialBlockCount = range.seats().getSearchedBlockCount();
       if (hasLaterWrites(list)
           && countExaminedWrites(WRITES_PER_SELECTION)
           && range.canTakeBestSeats(demand, selection, start, end)) {
         searchList(list, _ -> true);
+      } else {
+        countSteps(range.seats().getSearchedBlockCount() - initialBlockCount);
       }
     }
   }
@@ -213,7 +217,7 @@ final class ConflictSearch {
           event.isOnSale()
               && switch (request.selection()) {
                 case Named named -> seats.areAllFree(named.seats());
-                case BestAvailable best -> seats.findBestAvailable(best) != null;
+                case BestAvailable best -> hasBestSeats(seats, best);
               };
       case RefundOrder refund -> event.getTable(ReservationKind.ORDER).containsId(refund.orderId());
       case PurchaseHold _, ReleaseHold _, ExpireHolds _ ->
@@ -221,6 +225,19 @@ final class ConflictSearch {
       case AddSections _, CancelEvent _ -> !event.isCancelled();
       case SetBlocked _ -> true;
     };
+  }
+
+  private boolean hasBestSeats(SeatMap seats, BestAvailable best) {
+    if (best.equals(lastUnavailable)) {
+      return false;
+    }
+    long initialBlockCount = seats.getSearchedBlockCount();
+    if (seats.findBestAvailable(best) != null) {
+      return true;
+    }
+    lastUnavailable = best;
+    countSteps(seats.getSearchedBlockCount() - initialBlockCount);
+    return false;
   }
 
   private boolean canChangeList(Event event, ListReservations query, EventCommand command) {
@@ -265,6 +282,20 @@ final class ConflictSearch {
     return remainingLinks >= 0;
   }
 
+  /** Counts the examination of {@code stepCount} seats or blocks, each of which costs a link. */
+  private void countSteps(long stepCount) {
+    remainingLinks = (int) Math.max(remainingLinks - stepCount, -1);
+  }
+
+  private static int countNamedSeats(EventCommand command) {
+    if (command instanceof SeatRequest request && request.selection() instanceof Named named) {
+      return named.count();
+    }
+    return command instanceof SetBlocked set && set.seats() instanceof Named named
+        ? named.count()
+        : 0;
+  }
+
   /** Returns whether {@code list} has a link after the last conflict's, without reading one. */
   private boolean hasLaterWrites(long list) {
     return list > lastConflictLink && !lists.isEmpty(list);
@@ -296,6 +327,13 @@ final class ConflictSearch {
 
   private boolean isConflicting(@Nullable PendingWrite write, Predicate<EventCommand> conflicts) {
     remainingLinks -= LINKS_PER_WRITE - 1;
-    return write != null && write.event().equals(writes) && conflicts.test(write.command());
+    if (write == null || !write.event().equals(writes)) {
+      return false;
+    }
+    if (conflicts.test(write.command())) {
+      return true;
+    }
+    countSteps(Math.max(0, countNamedSeats(write.command()) - LINKS_PER_WRITE));
+    return false;
   }
 }

@@ -5,7 +5,9 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.nio.IntBuffer;
 import java.nio.LongBuffer;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
@@ -18,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 final class ReservationTable {
   private static final int MAX_UNINDEXED_COUNT = 512;
 
+  /** A buyer with this many reservations gets a summary once a command would read them all. */
+  private static final int MIN_SUMMARIZED_COUNT = 32;
+
   private final ReservationKind kind;
   private final RecordTable records;
   private final BuyerIndex buyerIndex = new BuyerIndex();
@@ -27,6 +32,10 @@ final class ReservationTable {
 
   private int unindexedCount;
   private long modelledBytes;
+  private long readCount;
+
+  /** By the buyer's hash. Most tables never have one. */
+  private @Nullable Map<Integer, BuyerSummary> summaries;
 
   ReservationTable(ReservationKind kind) {
     this.kind = kind;
@@ -43,7 +52,16 @@ final class ReservationTable {
     return modelledBytes;
   }
 
+  /** Returns the number of lookups by id that decode a record, as a measure of work. */
+  long getReadCount() {
+    return readCount;
+  }
+
   void addReservation(Reservation reservation) {
+    BuyerSummary summary = findSummaryByHash(reservation.buyer());
+    if (summary != null) {
+      summary.addReservation(reservation);
+    }
     records.appendRecord(reservation.id(), encodeBody(reservation));
     modelledBytes += MemoryModel.computeReservationBytes(kind, reservation);
     if (++unindexedCount >= MAX_UNINDEXED_COUNT) {
@@ -67,12 +85,24 @@ final class ReservationTable {
             reservation.paymentReference(),
             reservation.holdId());
     replaceReservation(changed);
+    BuyerSummary summary = findSummaryByHash(reservation.buyer());
+    if (summary != null) {
+      summary.removeReservation(reservation);
+      summary.addReservation(changed);
+    }
     modelledBytes +=
         MemoryModel.computeReservationBytes(kind, changed)
             - MemoryModel.computeReservationBytes(kind, reservation);
   }
 
   void removeReservation(Reservation reservation) {
+    BuyerSummary summary = findSummaryByHash(reservation.buyer());
+    if (summary != null) {
+      summary.removeReservation(reservation);
+      if (summary.getReservationCount() < MIN_SUMMARIZED_COUNT) {
+        Objects.requireNonNull(summaries).remove(hashBuyer(reservation.buyer()));
+      }
+    }
     records.removeRecord(reservation.id());
     modelledBytes -= MemoryModel.computeReservationBytes(kind, reservation);
     if (reservation.id() > lastIndexedId) {
@@ -83,6 +113,7 @@ final class ReservationTable {
   }
 
   @Nullable Reservation findReservation(long id) {
+    readCount++;
     ByteReader reader = new ByteReader();
     return records.seekRecord(id, reader) ? Reservation.readBodyFrom(kind, id, reader) : null;
   }
@@ -119,14 +150,31 @@ final class ReservationTable {
   }
 
   /**
-   * Returns the order that {@code buyer} made of {@code holdId}. An index would slow every sale.
+   * Returns the order that {@code buyer} made of {@code holdId}. It must be among the buyer's first
+   * {@link Limits#MAX_SEARCHED_ORDERS} after the hold.
    */
   @Nullable Reservation findOrderOfHold(String buyer, long holdId) {
+    BuyerSummary summary = findSummaryByHash(buyer);
+    if (summary != null && summary.describesBuyer(buyer)) {
+      Reservation order = findSummarizedOrder(summary, holdId);
+      updateBuyerIndex();
+      if (order == null
+          || buyerIndex.hasAtMostIds(
+              Limits.MAX_SEARCHED_ORDERS, hashBuyer(buyer), holdId, order.id())) {
+        return order;
+      }
+      if (!summary.hasCollisions()) {
+        return null;
+      }
+    }
     long afterId = holdId;
     for (int searched = 0; holdId > 0 && searched < Limits.MAX_SEARCHED_ORDERS; searched++) {
       Reservation order = findNextOfBuyer(buyer, afterId);
       if (order == null || order.holdId() == holdId) {
         return order;
+      }
+      if (searched == MIN_SUMMARIZED_COUNT) {
+        summarizeBuyer(buyer);
       }
       afterId = order.id();
     }
@@ -134,11 +182,20 @@ final class ReservationTable {
   }
 
   int countSeatsOfBuyer(String buyer) {
+    BuyerSummary summary = findSummaryByHash(buyer);
+    if (summary != null && summary.describesBuyer(buyer)) {
+      return summary.getSeatCount();
+    }
+    int reservationCount = 0;
     int seatCount = 0;
     for (Reservation next = findNextOfBuyer(buyer, 0);
         next != null;
         next = findNextOfBuyer(buyer, next.id())) {
       seatCount += next.seats().length;
+      reservationCount++;
+    }
+    if (reservationCount >= MIN_SUMMARIZED_COUNT) {
+      summarizeBuyer(buyer);
     }
     return seatCount;
   }
@@ -174,6 +231,41 @@ final class ReservationTable {
         });
     buyerIndex.loadPairs(hashes.array(), ids.array());
     lastIndexedId = records.getLastId();
+  }
+
+  /** Returns the summary of {@code buyer}, or of another one with the same hash, or null. */
+  private @Nullable BuyerSummary findSummaryByHash(String buyer) {
+    return summaries == null ? null : summaries.get(hashBuyer(buyer));
+  }
+
+  private void summarizeBuyer(String buyer) {
+    if (findSummaryByHash(buyer) != null) {
+      return;
+    }
+    updateBuyerIndex();
+    int hash = hashBuyer(buyer);
+    BuyerSummary summary = new BuyerSummary(buyer);
+    for (long id = buyerIndex.findNextId(hash, 0);
+        id != BuyerIndex.NO_ID;
+        id = buyerIndex.findNextId(hash, id)) {
+      summary.addReservation(getReservation(id));
+    }
+    if (summaries == null) {
+      summaries = new HashMap<>();
+    }
+    summaries.put(hash, summary);
+  }
+
+  private @Nullable Reservation findSummarizedOrder(BuyerSummary summary, long holdId) {
+    for (long id = summary.findNextOrderId(holdId, 0);
+        id != BuyerIndex.NO_ID;
+        id = summary.findNextOrderId(holdId, id)) {
+      Reservation order = getReservation(id);
+      if (order.holdId() == holdId) {
+        return order;
+      }
+    }
+    return null;
   }
 
   private void updateBuyerIndex() {

@@ -62,6 +62,7 @@ final class SeatMap {
   private @Nullable BlockedSeats blocked;
 
   private int ownerSlotCount;
+  private long searchedBlockCount;
 
   SeatMap(SeatLayout layout) {
     this.layout = layout;
@@ -112,6 +113,11 @@ final class SeatMap {
   long getModelledBytes() {
     return (long) MemoryModel.SEAT_OWNER_BYTES * ownerSlotCount
         + (blocked == null ? 0 : getSeatCount() / Byte.SIZE);
+  }
+
+  /** Returns the number of blocks that all searches have visited, as a measure of work. */
+  long getSearchedBlockCount() {
+    return searchedBlockCount;
   }
 
   long getBlockedBits(int word) {
@@ -294,6 +300,7 @@ final class SeatMap {
       return NOT_FOUND;
     }
     for (int block = layout.findBlock(from); layout.getBlockStart(block) < to; block++) {
+      searchedBlockCount++;
       if (mappedRuns != null
           && startsInnerGroup(block, from, to)
           && mappedRuns.canSkipGroup(block, count, categories, skippedLength)) {
