@@ -25,7 +25,7 @@ fi
 sed 's/virginia: 148/virginia: 168/' topologies/paired.yaml >"$output_directory/topology.yaml"
 trap '"${sunlog[@]}" cluster down --dir "$cluster_directory"' EXIT
 "${sunlog[@]}" cluster up --dir "$cluster_directory" --topology "$output_directory/topology.yaml" \
-  ${BASE_PORT:+--base-port "$BASE_PORT"} >/dev/null
+  --set leases=true ${BASE_PORT:+--base-port "$BASE_PORT"} >/dev/null
 taskset --all-tasks --cpu-list --pid "${GATEWAY_CORES:-0-3}" "$(get_replica_field tokyo-1 pid)" >/dev/null
 
 pin_choice() {

@@ -33,7 +33,7 @@ print(next(r for r in json.load(sys.stdin)["replicas"] if r["id"] == sys.argv[1]
 trap '[[ -z ${busy_loop_pid:-} ]] || kill "$busy_loop_pid"; "${sunlog[@]}" cluster down --dir "$cluster_directory"' EXIT
 SUNLOG_REPLICA_JAVA_OPTIONS="-XX:ActiveProcessorCount=1 ${SUNLOG_REPLICA_JAVA_OPTIONS:-}" \
   "${sunlog[@]}" cluster up --dir "$cluster_directory" --topology "$PWD/topologies/three.yaml" \
-  ${BASE_PORT:+--base-port "$BASE_PORT"} >/dev/null
+  --set leases=true ${BASE_PORT:+--base-port "$BASE_PORT"} >/dev/null
 
 progress_log=$output_directory/progress.log
 SUNLOG_JAVA_OPTIONS="-Xms7g -Xmx10g ${SUNLOG_JAVA_OPTIONS:-}" "${sunlog[@]}" bench --dir "$cluster_directory" \
