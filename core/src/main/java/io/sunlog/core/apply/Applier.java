@@ -27,6 +27,7 @@ import io.sunlog.statemachine.Snapshot;
 import io.sunlog.statemachine.StateMachine;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +54,7 @@ public final class Applier {
   private final ReplicatedLog log;
   private final FeedWriter feed;
   private final Listener listener;
+  private final AtomicLong protocolSinkBytes = new AtomicLong();
   private final CallbackQueue callbacks = new CallbackQueue();
   private final ExecutionQueue queue;
   private final QueryScheduler queries;
@@ -148,9 +150,9 @@ public final class Applier {
     return scopeMachine.getQueryScope(query);
   }
 
-  /** Returns a sink that passes results to {@code consumer} during a flush. */
+  /** Returns a sink that passes answers to {@code consumer} during a flush, and may omit some. */
   public ResultSink createProtocolSink(Consumer<ResultBatch> consumer) {
-    return results -> callbacks.addCallback(() -> consumer.accept(results));
+    return new ProtocolSink(callbacks, protocolSinkBytes, consumer);
   }
 
   /** Passes a snapshot to {@code callback}, while its index is the applied index. */

@@ -10,6 +10,7 @@ import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.PendingResults;
 import io.sunlog.core.request.QueryBatch;
 import io.sunlog.core.request.ResultBatch;
+import io.sunlog.core.request.ResultSink;
 import io.sunlog.core.state.TermState;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -101,11 +102,14 @@ final class CommandProposer {
     QueryBatch queries =
         barrier.buildBatch(
             null,
-            results -> {
-              if (results.getOutcome(0) instanceof Outcome.Answered answer) {
-                batch.getResults().deliverResults(expireSessionsAfter(answer.index(), commands));
-              }
-            });
+            ResultSink.createUnboundedSink(
+                results -> {
+                  if (results.getOutcome(0) instanceof Outcome.Answered answer) {
+                    batch
+                        .getResults()
+                        .deliverResults(expireSessionsAfter(answer.index(), commands));
+                  }
+                }));
     batch.barrier = queries;
     reads.addBatch(queries);
   }

@@ -46,7 +46,7 @@ public final class Gateway {
   private final CommandProposer proposer;
   private final CreditController creditController;
   private final ReplicaContext.Stopwatch sinceScan;
-  private final Mailbox<PendingBatch.Delivery> deliveries = new Mailbox<>();
+  private final Mailbox<PendingBatch.Delivery> deliveries;
 
   /** In the order of arrival, so the overdue batches come first. */
   private final SequencedMap<Long, PendingBatch> batchesById = new LinkedHashMap<>();
@@ -74,6 +74,7 @@ public final class Gateway {
     this.router = router;
     this.reads = reads;
     this.intake = intake;
+    deliveries = new Mailbox<>(intake.maxResultBytes);
     proposer = new CommandProposer(intake, local.terms(), proposals, reads);
     creditController = new CreditController(context, intake.credits);
     sinceScan = context.startStopwatch();

@@ -7,6 +7,7 @@ import io.sunlog.core.log.Grant;
 import io.sunlog.core.metrics.LoadMeter;
 import io.sunlog.core.version.VersionGate;
 import java.util.Collection;
+import java.util.concurrent.atomic.AtomicLong;
 import org.agrona.collections.Long2LongHashMap;
 
 /** The state that a gateway shares with its {@link RequestChannel}s. It is thread-safe. */
@@ -19,6 +20,11 @@ public final class GatewayIntake {
   final Credits credits;
   final LoadMeter loadMeter;
   final ScopeMeter scopeMeter;
+
+  /** The size of the results in all {@link ResultDispatcher}s. */
+  final AtomicLong queuedResultBytes = new AtomicLong();
+
+  final long maxResultBytes;
 
   // The protocol thread publishes these. A stale value only groups requests less well.
   volatile long highestKnownCommitIndex;
@@ -37,6 +43,7 @@ public final class GatewayIntake {
     bootId = context.getBootId();
     replicaCount = context.getReplicaCount();
     credits = new Credits(context.getLimits());
+    maxResultBytes = ResultDispatcher.computeMaxQueuedBytes(context.getLimits());
   }
 
   synchronized BatchOrigin createOrigin() {

@@ -5,20 +5,23 @@ import java.util.List;
 
 /** Passes items from any thread to one consumer. The gateway's credits bound their number. */
 final class Mailbox<T> {
+  private final long maxBytes;
   private List<T> items = new ArrayList<>();
   private volatile boolean empty = true;
   private volatile long sizeBytes;
 
-  /** Adds {@code item}, and returns whether the mailbox was empty. */
-  synchronized boolean addItem(T item, long itemBytes) {
+  Mailbox(long maxBytes) {
+    this.maxBytes = maxBytes;
+  }
+
+  synchronized void addItem(T item, long itemBytes) {
     sizeBytes += itemBytes;
     items.add(item);
     empty = false;
-    return items.size() == 1;
   }
 
-  long getSizeBytes() {
-    return sizeBytes;
+  boolean isFull() {
+    return sizeBytes > maxBytes;
   }
 
   /** Removes all items, and returns them oldest first. */

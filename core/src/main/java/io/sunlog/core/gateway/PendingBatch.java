@@ -64,7 +64,7 @@ public abstract sealed class PendingBatch implements ResultSink
   /** The gateway retains all batches' results until its next flush, refused ones included. */
   @Override
   public final boolean isFull() {
-    return deliveries != null && deliveries.getSizeBytes() > ResultDispatcher.MAX_QUEUED_BYTES;
+    return (deliveries != null && deliveries.isFull()) || clientSink.isFull();
   }
 
   @Override

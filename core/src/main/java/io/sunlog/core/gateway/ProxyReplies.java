@@ -18,10 +18,9 @@ final class ProxyReplies {
     for (int offset = 0; offset < results.getCount(); offset++) {
       Outcome outcome = results.getOutcome(offset);
       part.add(new Message.ProxyResults.Result(results.getPosition(offset), outcome));
-      sizeBytes += getSizeBytes(outcome);
+      sizeBytes += results.getResultBytes(offset);
       if (offset + 1 == results.getCount()
-          || sizeBytes + getSizeBytes(results.getOutcome(offset + 1))
-              > context.getLimits().maxBatchBytes()) {
+          || sizeBytes + results.getResultBytes(offset + 1) > context.getLimits().maxBatchBytes()) {
         context.sendMessage(
             origin.sender(), new Message.ProxyResults(origin.bootId(), origin.id(), part));
         part = new ArrayList<>();
@@ -34,13 +33,5 @@ final class ProxyReplies {
     ResultBatch results = new ResultBatch(message.results().size());
     message.results().forEach(result -> results.addOutcome(result.position(), result.outcome()));
     return results;
-  }
-
-  private static int getSizeBytes(Outcome outcome) {
-    return switch (outcome) {
-      case Outcome.Written written -> written.result().length;
-      case Outcome.Answered answered -> answered.result().length;
-      default -> 0;
-    };
   }
 }

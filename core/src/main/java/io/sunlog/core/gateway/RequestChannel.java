@@ -41,7 +41,7 @@ public final class RequestChannel {
     this.intake = intake;
     this.scopeMachine = scopeMachine;
     this.host = host;
-    dispatcher = new ResultDispatcher(host);
+    dispatcher = new ResultDispatcher(intake, host);
     commands = new CommandCollector(intake, dispatcher);
     queries = new QueryCollector(intake, dispatcher);
   }

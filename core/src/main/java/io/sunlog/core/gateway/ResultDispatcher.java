@@ -2,53 +2,136 @@ package io.sunlog.core.gateway;
 
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.ResultBatch;
+import io.sunlog.core.support.Limits;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Passes results from any thread to the listeners on a channel's thread. */
+/**
+ * Passes results from any thread to the listeners on a channel's thread. Large answers take long to
+ * encode, so they have a queue of their own, which delays no other result.
+ *
+ * <p>All channels of a replica share one bound. Beyond it, large answers become refusals. Beyond
+ * twice the bound, no query is executed, and a write with a large result gets an unknown outcome.
+ */
 final class ResultDispatcher {
-  /** Beyond this size of queued results, further reads are answered as overloaded. */
+  /** The bound on the queued results of a replica with a large heap. */
   static final long MAX_QUEUED_BYTES = 64L << 20;
+
+  private static final long MIN_QUEUED_BYTES = 8L << 20;
+  private static final int HEAP_DIVISOR = 32;
+  private static final int MAX_SMALL_ANSWER_BYTES = 4096;
+
+  /** The gateway's credits cover a result of this size. */
+  private static final int MAX_SMALL_WRITE_RESULT_BYTES = 128;
+
+  private static final Outcome TIMEOUT = new Outcome.Unknown(Outcome.Reason.TIMEOUT);
 
   /** The results before {@code firstOffset} have been delivered. */
   private record QueuedResults(
       Waiters waiters, ResultBatch results, int firstOffset, long sizeBytes) {}
 
+  private final GatewayIntake intake;
   private final ChannelHost host;
-  private final Mailbox<QueuedResults> queue = new Mailbox<>();
-  private volatile long queuedBytes;
+  private final Deque<QueuedResults> smallResults = new ArrayDeque<>();
+  private final Deque<QueuedResults> largeAnswers = new ArrayDeque<>();
+  private boolean deliveryScheduled;
 
-  ResultDispatcher(ChannelHost host) {
+  ResultDispatcher(GatewayIntake intake, ChannelHost host) {
+    this.intake = intake;
     this.host = host;
+  }
+
+  static long computeMaxQueuedBytes(Limits limits) {
+    return limits.heapBytes() == Limits.UNKNOWN_HEAP
+        ? MAX_QUEUED_BYTES
+        : Math.clamp(limits.heapBytes() / HEAP_DIVISOR, MIN_QUEUED_BYTES, MAX_QUEUED_BYTES);
   }
 
   @Nullable Consumer<Runnable> getQueryRunner() {
     return host.getQueryRunner();
   }
 
-  /** Queues {@code results}. Any thread may call it. */
-  void queueResults(Waiters waiters, ResultBatch results) {
-    long sizeBytes = results.countAnswerBytes();
-    QueuedResults queued =
-        sizeBytes > 0 && queuedBytes > MAX_QUEUED_BYTES
-            ? new QueuedResults(waiters, createRefusals(results), 0, 0)
-            : new QueuedResults(waiters, results, 0, sizeBytes);
-    addQueuedBytes(queued.sizeBytes());
-    addToQueue(queued);
+  boolean isFull() {
+    return intake.queuedResultBytes.get() > 2 * intake.maxResultBytes;
   }
 
-  void deliverResults() {
-    for (QueuedResults queued : queue.takeItems()) {
-      int offset = queued.firstOffset();
-      for (; offset < queued.results().getCount() && !host.shouldYield(); offset++) {
-        deliverResult(queued, offset);
-      }
-      if (offset < queued.results().getCount()) {
-        addToQueue(
-            new QueuedResults(queued.waiters(), queued.results(), offset, queued.sizeBytes()));
+  /** Queues {@code results}. Any thread may call it. */
+  void queueResults(Waiters waiters, ResultBatch results) {
+    boolean full = isFull();
+    if (!full && results.countAnswerBytes() <= MAX_SMALL_ANSWER_BYTES) {
+      addToQueue(smallResults, waiters, results);
+      return;
+    }
+    boolean refusesLargeAnswers = intake.queuedResultBytes.get() > intake.maxResultBytes;
+    ResultBatch small = new ResultBatch(results.getCount());
+    ResultBatch large = new ResultBatch(0);
+    for (int offset = 0; offset < results.getCount(); offset++) {
+      Outcome outcome = results.getOutcome(offset);
+      int position = results.getPosition(offset);
+      int sizeBytes = results.getResultBytes(offset);
+      if (outcome instanceof Outcome.Written) {
+        small.addOutcome(
+            position, full && sizeBytes > MAX_SMALL_WRITE_RESULT_BYTES ? TIMEOUT : outcome);
+      } else if (sizeBytes <= MAX_SMALL_ANSWER_BYTES) {
+        small.addOutcome(position, full && sizeBytes > 0 ? RequestChannel.OVERLOADED : outcome);
       } else {
-        addQueuedBytes(-queued.sizeBytes());
+        large.addOutcome(position, refusesLargeAnswers ? RequestChannel.OVERLOADED : outcome);
       }
+    }
+    addToQueue(smallResults, waiters, small);
+    addToQueue(largeAnswers, waiters, large);
+  }
+
+  /** If a listener throws, or the host yields, another delivery takes the remaining results. */
+  void deliverResults() {
+    int smallBatchCount;
+    int largeBatchCount;
+    synchronized (this) {
+      deliveryScheduled = false;
+      smallBatchCount = smallResults.size();
+      largeBatchCount = largeAnswers.size();
+    }
+    try {
+      deliverBatches(smallResults, smallBatchCount);
+      deliverBatches(largeAnswers, largeBatchCount);
+    } finally {
+      scheduleDelivery();
+    }
+  }
+
+  /** Delivers at least one result of {@code queue}, so that the other cannot starve it. */
+  private void deliverBatches(Deque<QueuedResults> queue, int batchCount) {
+    boolean yielded = false;
+    for (int count = 0; count < batchCount && !yielded; count++) {
+      QueuedResults queued = pollBatch(queue);
+      if (queued == null) {
+        return;
+      }
+      int offset = queued.firstOffset();
+      try {
+        while (offset < queued.results().getCount() && !yielded) {
+          deliverResult(queued, offset++);
+          yielded = host.shouldYield();
+        }
+      } finally {
+        finishBatch(queue, queued, offset);
+      }
+    }
+  }
+
+  private synchronized @Nullable QueuedResults pollBatch(Deque<QueuedResults> queue) {
+    return queue.pollFirst();
+  }
+
+  private synchronized void finishBatch(
+      Deque<QueuedResults> queue, QueuedResults queued, int nextOffset) {
+    if (nextOffset < queued.results().getCount()) {
+      queue.addFirst(
+          new QueuedResults(queued.waiters(), queued.results(), nextOffset, queued.sizeBytes()));
+    } else {
+      intake.queuedResultBytes.addAndGet(-queued.sizeBytes());
     }
   }
 
@@ -64,21 +147,28 @@ final class ResultDispatcher {
     }
   }
 
-  private void addToQueue(QueuedResults queued) {
-    if (queue.addItem(queued, queued.sizeBytes())) {
-      host.scheduleDelivery();
+  private void addToQueue(Deque<QueuedResults> queue, Waiters waiters, ResultBatch results) {
+    if (results.getCount() == 0) {
+      return;
     }
-  }
-
-  private synchronized void addQueuedBytes(long sizeBytes) {
-    queuedBytes += sizeBytes;
-  }
-
-  private static ResultBatch createRefusals(ResultBatch results) {
-    ResultBatch refusals = new ResultBatch(results.getCount());
+    long sizeBytes = 0;
     for (int offset = 0; offset < results.getCount(); offset++) {
-      refusals.addOutcome(results.getPosition(offset), RequestChannel.OVERLOADED);
+      sizeBytes += results.getResultBytes(offset);
     }
-    return refusals;
+    intake.queuedResultBytes.addAndGet(sizeBytes);
+    synchronized (this) {
+      queue.addLast(new QueuedResults(waiters, results, 0, sizeBytes));
+    }
+    scheduleDelivery();
+  }
+
+  private void scheduleDelivery() {
+    synchronized (this) {
+      if (deliveryScheduled || (smallResults.isEmpty() && largeAnswers.isEmpty())) {
+        return;
+      }
+      deliveryScheduled = true;
+    }
+    host.scheduleDelivery();
   }
 }

@@ -45,6 +45,11 @@ final class Waiters implements ResultSink {
   }
 
   @Override
+  public boolean isFull() {
+    return dispatcher.isFull();
+  }
+
+  @Override
   public @Nullable Consumer<Runnable> getQueryRunner() {
     return dispatcher.getQueryRunner();
   }

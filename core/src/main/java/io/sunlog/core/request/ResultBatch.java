@@ -40,6 +40,14 @@ public final class ResultBatch {
     return outcomes[offset];
   }
 
+  /** Returns the size of the state machine's result at {@code offset}, or 0 if it has none. */
+  public int getResultBytes(int offset) {
+    if (outcomes[offset] instanceof Outcome.Answered answer) {
+      return answer.result().length;
+    }
+    return outcomes[offset] instanceof Outcome.Written written ? written.result().length : 0;
+  }
+
   /** Returns the size of the queries' results. */
   public long countAnswerBytes() {
     long sizeBytes = 0;

@@ -4,10 +4,24 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Takes the outcomes of one batch of queries or commands. */
-@FunctionalInterface
 public interface ResultSink {
   /** For a batch whose outcomes only the protocol thread needs. */
-  ResultSink NONE = _ -> {};
+  ResultSink NONE = createUnboundedSink(_ -> {});
+
+  /** Returns a sink that is never full, for a {@code consumer} that retains no result. */
+  static ResultSink createUnboundedSink(Consumer<ResultBatch> consumer) {
+    return new ResultSink() {
+      @Override
+      public void acceptResults(ResultBatch results) {
+        consumer.accept(results);
+      }
+
+      @Override
+      public boolean isFull() {
+        return false;
+      }
+    };
+  }
 
   /**
    * Takes the outcomes of some positions. Each position arrives exactly once. Any thread may call
@@ -16,9 +30,7 @@ public interface ResultSink {
   void acceptResults(ResultBatch results);
 
   /** Returns whether further queries must be refused unexecuted. Any thread may call this. */
-  default boolean isFull() {
-    return false;
-  }
+  boolean isFull();
 
   /**
    * Returns a function that queues a task on the thread that consumes the outcomes, or null. A busy

@@ -82,7 +82,7 @@ class RequestChannelTest {
             return result;
           }
         };
-    Mailbox<PendingBatch.Delivery> deliveries = new Mailbox<>();
+    Mailbox<PendingBatch.Delivery> deliveries = new Mailbox<>(ResultDispatcher.MAX_QUEUED_BYTES);
 
     executeReads(100, stateMachine, deliveries);
     executeReads(100, stateMachine, deliveries);

@@ -62,6 +62,11 @@ final class ReadFixture {
           }
 
           @Override
+          public boolean isFull() {
+            return false;
+          }
+
+          @Override
           public Consumer<Runnable> getQueryRunner() {
             return queryRunner;
           }

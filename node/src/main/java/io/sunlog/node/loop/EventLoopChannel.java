@@ -3,6 +3,7 @@ package io.sunlog.node.loop;
 import io.sunlog.core.request.OutcomeListener;
 import io.sunlog.core.request.Request;
 import io.sunlog.core.request.RequestSubmitter;
+import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
@@ -12,9 +13,13 @@ import java.util.function.Consumer;
  * listeners there. Outcomes are dropped once the loop has stopped.
  */
 final class EventLoopChannel extends QueueingHost implements RequestSubmitter {
+  /** After this time a delivery lets the loop serve its other connections. */
+  private static final long MAX_DELIVERY_NANOS = Duration.ofMillis(10).toNanos();
+
   private final Executor eventLoop;
   private final Runnable flushTask = this::flushBatches;
-  private final Runnable deliveryTask = channel::deliverResults;
+  private final Runnable deliveryTask = this::deliverResults;
+  private long deliveryStartNanos;
 
   EventLoopChannel(Ports ports, Executor eventLoop) {
     super(ports);
@@ -43,12 +48,18 @@ final class EventLoopChannel extends QueueingHost implements RequestSubmitter {
 
   @Override
   public boolean shouldYield() {
-    return eventLoop instanceof LendableLoop loop && loop.isTurnOver();
+    return System.nanoTime() - deliveryStartNanos > MAX_DELIVERY_NANOS
+        || (eventLoop instanceof LendableLoop loop && loop.isTurnOver());
   }
 
   @Override
   public Consumer<Runnable> getQueryRunner() {
     return this::scheduleTask;
+  }
+
+  private void deliverResults() {
+    deliveryStartNanos = System.nanoTime();
+    channel.deliverResults();
   }
 
   private void flushBatches() {

@@ -1,0 +1,37 @@
+package io.sunlog.core.apply;
+
+import io.sunlog.core.execution.CallbackQueue;
+import io.sunlog.core.request.Outcome;
+import io.sunlog.core.request.ResultBatch;
+import io.sunlog.core.request.ResultSink;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+
+/**
+ * Passes the answers of optional reads to the protocol thread, and drops every other outcome.
+ *
+ * @param queuedBytes the size of the answers in {@code callbacks}, of all sinks of the replica
+ */
+record ProtocolSink(CallbackQueue callbacks, AtomicLong queuedBytes, Consumer<ResultBatch> consumer)
+    implements ResultSink {
+  /** An eighth of the send buffer that the answers share with the log's entries. */
+  private static final long MAX_QUEUED_BYTES = 4L << 20;
+
+  @Override
+  public void acceptResults(ResultBatch results) {
+    if (results.getOutcome(0) instanceof Outcome.Answered) {
+      long sizeBytes = results.countAnswerBytes();
+      queuedBytes.addAndGet(sizeBytes);
+      callbacks.addCallback(
+          () -> {
+            queuedBytes.addAndGet(-sizeBytes);
+            consumer.accept(results);
+          });
+    }
+  }
+
+  @Override
+  public boolean isFull() {
+    return queuedBytes.get() > MAX_QUEUED_BYTES;
+  }
+}

@@ -1,0 +1,93 @@
+package io.sunlog.core.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.sunlog.core.request.Outcome;
+import io.sunlog.core.request.Request;
+import io.sunlog.core.request.ResultBatch;
+import io.sunlog.core.tuning.ReadStrategy;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ResultDispatcherTest {
+  private static final Outcome SMALL_ANSWER = createAnswer(1);
+  private static final Outcome ANSWER_ABOVE_BOUND =
+      createAnswer((int) ResultDispatcher.MAX_QUEUED_BYTES + 1);
+
+  private final ChannelFixture fixture = new ChannelFixture();
+
+  @Test
+  void errorOfOneListenerLosesNoOtherResultAndNoCapacity() {
+    fixture.channel.addRequest(
+        new Request.Read(new byte[1]),
+        (_, _, _) -> {
+          throw new StackOverflowError();
+        },
+        0);
+    fixture.channel.flushBatches();
+    fixture.batches.getLast().getResults().completeRemaining(SMALL_ANSWER);
+    completeBatch(ANSWER_ABOVE_BOUND);
+
+    assertThatThrownBy(fixture.channel::deliverResults).isInstanceOf(StackOverflowError.class);
+    assertThat(fixture.scheduledDeliveryCount).isEqualTo(2);
+    fixture.channel.deliverResults();
+    completeBatch(ANSWER_ABOVE_BOUND);
+    fixture.channel.deliverResults();
+
+    assertOutcomes(ANSWER_ABOVE_BOUND, ANSWER_ABOVE_BOUND);
+  }
+
+  @Test
+  void largeAnswersNeitherDelayNorDisplaceSmallOnes() {
+    completeBatch(ANSWER_ABOVE_BOUND);
+    completeBatch(ANSWER_ABOVE_BOUND, SMALL_ANSWER);
+
+    fixture.channel.deliverResults();
+
+    assertOutcomes(SMALL_ANSWER, ANSWER_ABOVE_BOUND, RequestChannel.OVERLOADED);
+  }
+
+  @Test
+  void deliveryThatYieldsStillDeliversOneLargeAnswer() {
+    Outcome largeAnswer = createAnswer(1 << 20);
+    completeBatch(largeAnswer, largeAnswer, SMALL_ANSWER, SMALL_ANSWER);
+    fixture.yieldingOutcomeCount = 1;
+
+    fixture.channel.deliverResults();
+
+    assertOutcomes(SMALL_ANSWER, largeAnswer);
+  }
+
+  @Test
+  void resultsOfWritesAreBoundedAndNeverReportedAsRefused() {
+    Outcome written = new Outcome.Written(1, ((Outcome.Answered) ANSWER_ABOVE_BOUND).result());
+    for (int count = 0; count < 3; count++) {
+      completeBatch(written);
+    }
+
+    fixture.channel.deliverResults();
+
+    assertOutcomes(written, written, new Outcome.Unknown(Outcome.Reason.TIMEOUT));
+  }
+
+  /** Compares without printing the results. */
+  private void assertOutcomes(Outcome... expected) {
+    assertThat(fixture.outcomes.size()).isEqualTo(expected.length);
+    assertThat(fixture.outcomes.equals(List.of(expected))).isTrue();
+  }
+
+  private void completeBatch(Outcome... outcomes) {
+    ResultBatch results = new ResultBatch(outcomes.length);
+    for (Outcome outcome : outcomes) {
+      fixture.addRequest(new Request.Read(new byte[1]));
+      results.addOutcome(results.getCount(), outcome);
+    }
+    fixture.channel.flushBatches();
+    fixture.batches.getLast().getResults().deliverResults(results);
+  }
+
+  private static Outcome createAnswer(int sizeBytes) {
+    return new Outcome.Answered(1, ReadStrategy.LEADER, 0, new byte[sizeBytes]);
+  }
+}
