@@ -11,6 +11,7 @@ import io.sunlog.core.message.Message;
 import io.sunlog.core.recovery.CommitGuard;
 import io.sunlog.core.recovery.PeerMarks;
 import io.sunlog.core.recovery.Recovery;
+import io.sunlog.core.replication.Replicator;
 import io.sunlog.core.state.TermState;
 import io.sunlog.core.support.Timeouts;
 import java.util.Objects;
@@ -90,6 +91,10 @@ record HeartbeatExchange(
       local.peers().recordReply(sender, reply);
       validateOwnState(sender, reply);
       leases.handleReply(sender, reply);
+      Replicator replicator = leaderRole.getReplicator();
+      if (replicator != null) {
+        replicator.recordHeartbeatReply(sender, reply.sentNanos());
+      }
     }
   }
 

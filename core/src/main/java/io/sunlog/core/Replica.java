@@ -3,6 +3,7 @@ package io.sunlog.core;
 import io.sunlog.core.apply.Applier;
 import io.sunlog.core.catchup.CatchUp;
 import io.sunlog.core.catchup.LogChunkSender;
+import io.sunlog.core.catchup.LogTailExchange;
 import io.sunlog.core.clock.ClockReading;
 import io.sunlog.core.clock.ReplicaTime;
 import io.sunlog.core.context.Effects;
@@ -94,6 +95,7 @@ public final class Replica {
   private final Follower follower;
   private final LogChunkSender logChunkSender;
   private final CatchUp catchUp;
+  private final LogTailExchange logTails;
   private final Leases leases;
   private final LeaseHolder holder;
   private final ScopeMeter scopeMeter;
@@ -147,6 +149,7 @@ public final class Replica {
     follower = new Follower(context, local, recovery, applier);
     logChunkSender = new LogChunkSender(context, local, snapshotter, snapshotSender);
     catchUp = new CatchUp(context, local, follower, snapshotReceiver);
+    logTails = new LogTailExchange(context, local, recovery, follower, catchUp);
     LoadMeter loadMeter = new LoadMeter(context);
     tuner = new Tuner(context, local, applier, loadMeter, controller);
     scopeMeter = new ScopeMeter(context, applier);
@@ -265,7 +268,9 @@ public final class Replica {
   private void dispatchUnlessFenced(int sender, long senderBootId, Message message) {
     if (senderBootId == local.peers().getBootId(sender)
         && peerMarks.acceptsMessage(sender, message)
-        && (!local.peers().isExcluded(sender) || message instanceof Message.HeartbeatReply)) {
+        && (!local.peers().isExcluded(sender)
+            || message instanceof Message.HeartbeatReply
+            || message instanceof Message.LogTailMessage)) {
       // Only a heartbeat shows that a start of a peer is not fenced.
       dispatchMessage(sender, senderBootId, message);
     }
@@ -353,6 +358,7 @@ public final class Replica {
       follower.advanceTime();
     }
     catchUp.advanceTime();
+    logTails.advanceTime();
     feedHistory.advanceTime();
     reads.advanceTime();
     gateway.advanceTime();
@@ -514,7 +520,8 @@ public final class Replica {
           replicator.handleCatchUpReply(sender, senderBootId, reply);
         }
       }
-      case Message.LogTailMessage _, Message.ContinuityCheck _ -> {}
+      case Message.LogTailMessage tail -> logTails.handleMessage(sender, tail);
+      case Message.ContinuityCheck _ -> {}
       case Message.LogChunkRequest request -> logChunkSender.handleRequest(sender, request);
       case Message.LogChunk chunk -> {
         if (enterTerm(chunk.term()) && commitGuard.admitsSnapshot(sender, chunk.term())) {

@@ -12,6 +12,7 @@ import io.sunlog.core.support.Timeouts;
 import io.sunlog.core.transfer.TransferPacer;
 import io.sunlog.core.transfer.TransferSources;
 import io.sunlog.core.transfer.TransferTimer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,6 +74,27 @@ public final class CatchUp {
     } else if (urgent != request.urgent()) {
       urgent = request.urgent();
       startPeriod();
+    }
+  }
+
+  /**
+   * Starts an urgent catch-up from the nearest peer that has committed more, unless one from a
+   * connected source is in progress.
+   */
+  void startWithoutLeader() {
+    IntPredicate hasMoreCommits =
+        peer ->
+            local
+                .peers()
+                .isConnected(
+                    peer,
+                    heartbeat ->
+                        !heartbeat.diskStalled()
+                            && heartbeat.monitoring().commitIndex() > local.log().getCommitIndex());
+    if (source == Membership.NO_REPLICA || !hasMoreCommits.test(source)) {
+      snapshotInstalled = false;
+      urgent = true;
+      switchSource(TransferSources.findNearestSource(local, hasMoreCommits));
     }
   }
 

@@ -4,6 +4,7 @@ import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.host.LocalState;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.message.DiskReport;
+import io.sunlog.core.message.Message;
 import io.sunlog.core.state.Metadata;
 import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.support.Timeouts;
@@ -20,17 +21,20 @@ final class DiskVerification {
   /** How long after its start a replica waits for the holders of the entries that it may lack. */
   private static final long HOLDER_TIMEOUT_NANOS = 4000 * Timeouts.MILLISECOND;
 
-  /**
-   * The time that a peer with the required position gets to be elected, however late it replies.
-   */
-  private static final long HOLDER_ELECTION_TIMEOUT_NANOS = 2000 * Timeouts.MILLISECOND;
+  /** The time without a reply after which a peer with the required position counts as failed. */
+  private static final long HOLDER_SILENCE_TIMEOUT_NANOS = 2000 * Timeouts.MILLISECOND;
 
   private final ReplicaContext context;
   private final LocalState local;
   private final Metadata metadata;
-  private final ReplicaContext.MinimumWait allPeersWait;
-  private final ReplicaContext.MinimumWait holderWait;
-  private final ReplicaContext.MinimumWait holderElectionWait;
+  private final VerificationClock clock;
+
+  /** For each peer, the time of its last reply on {@link #clock}. */
+  private final long[] replyNanos;
+
+  /** After a pause of this process, a peer's replies may still wait behind other input. */
+  private final ReplicaContext.MinimumWait[] replyWaits;
+
   private final LogPosition[] peerPositions;
   private int repliedPeers = ReplicaSets.EMPTY;
   private int reliablePeers = ReplicaSets.EMPTY;
@@ -39,9 +43,10 @@ final class DiskVerification {
     this.context = context;
     this.local = local;
     metadata = local.metadata();
-    allPeersWait = context.startMinimumWait(ALL_PEERS_TIMEOUT_NANOS);
-    holderWait = context.startMinimumWait(HOLDER_TIMEOUT_NANOS);
-    holderElectionWait = context.startMinimumWait(0);
+    clock = new VerificationClock(context);
+    replyNanos = new long[context.getReplicaCount()];
+    replyWaits = new ReplicaContext.MinimumWait[context.getReplicaCount()];
+    Arrays.setAll(replyWaits, _ -> context.startMinimumWait(0));
     peerPositions = new LogPosition[context.getReplicaCount()];
     Arrays.fill(peerPositions, LogPosition.ORIGIN);
   }
@@ -53,6 +58,7 @@ final class DiskVerification {
   boolean recordReport(int peer, DiskReport report, boolean promoted) {
     LogPosition position = report.lastPosition();
     peerPositions[peer] = position;
+    recordContact(peer);
     boolean first = !ReplicaSets.contains(repliedPeers, peer);
     if (promoted && !first) {
       return false;
@@ -61,10 +67,8 @@ final class DiskVerification {
     if (report.reliable()) {
       reliablePeers |= ReplicaSets.of(peer);
     }
-    if (position.isAfter(local.log().getLastPosition())
-        && (first || position.isAfter(metadata.getRequiredPosition()))) {
+    if (position.isAfter(local.log().getLastPosition())) {
       metadata.raiseRequiredPosition(position);
-      holderElectionWait.restart(HOLDER_ELECTION_TIMEOUT_NANOS);
     }
     return true;
   }
@@ -82,19 +86,25 @@ final class DiskVerification {
       return true;
     }
     int requiredCount =
-        context.getMembership().getElectionQuorum() - (holderWait.hasEnded() ? 1 : 0);
+        context.getMembership().getElectionQuorum() - (hasHolderWaitEnded() ? 1 : 0);
     return !metadata.isCopied()
-        && allPeersWait.hasEnded()
+        && clock.getElapsedNanos() >= ALL_PEERS_TIMEOUT_NANOS
         && ReplicaSets.countMembers(reliablePeers) >= requiredCount;
   }
 
-  /** The holders may have failed since they replied, so only a copy waits for them indefinitely. */
+  /**
+   * A log below the required position is accepted only once no peer with a better one replies. A
+   * copy needs the replies of all peers for that.
+   */
   boolean mayElectLog(LogPosition lastPosition) {
     if (!metadata.getRequiredPosition().isAfter(lastPosition)) {
       return true;
     }
-    return holderWait.hasEnded()
-        && holderElectionWait.hasEnded()
+    return hasHolderWaitEnded()
+        && local
+                .peers()
+                .countPeers(peer -> peerPositions[peer].isAfter(lastPosition) && isReplying(peer))
+            == 0
         && (!metadata.isCopied() || isMostUpToDateOfAll(lastPosition));
   }
 
@@ -111,6 +121,24 @@ final class DiskVerification {
   void recordRejoin() {
     repliedPeers = context.getPeerSet();
     metadata.recordCatchUp();
+  }
+
+  private void recordContact(int peer) {
+    Message.Heartbeat heartbeat = local.peers().getLastHeartbeat(peer);
+    if (heartbeat != null) {
+      clock.recordHeartbeat(peer, local.peers().getBootId(peer), heartbeat.sentNanos());
+    }
+    replyNanos[peer] = clock.getElapsedNanos();
+    replyWaits[peer].restart(Timeouts.CONTACT_TIMEOUT_NANOS);
+  }
+
+  private boolean isReplying(int peer) {
+    return clock.getElapsedNanos() - replyNanos[peer] < HOLDER_SILENCE_TIMEOUT_NANOS
+        || !replyWaits[peer].hasEnded();
+  }
+
+  private boolean hasHolderWaitEnded() {
+    return clock.getElapsedNanos() >= HOLDER_TIMEOUT_NANOS;
   }
 
   private boolean areAllPeersReplying() {

@@ -16,6 +16,7 @@ import io.sunlog.core.state.TermState;
 import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.support.Timeouts;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Accepts a leader's entries into the log, and acknowledges them once they are durable. */
 public final class Follower {
@@ -36,6 +37,7 @@ public final class Follower {
 
   private long acknowledgedIndex;
   private boolean acknowledgedAsVoter;
+  private List<Long> knownBootIds = List.of();
   private int pendingReplyRecipients = ReplicaSets.EMPTY;
 
   /** The latest leader of {@link #matchedTerm} from which an append has arrived. */
@@ -125,6 +127,20 @@ public final class Follower {
     log.commitThrough(entries.getLast().getLastIndex());
   }
 
+  /**
+   * Appends consecutive entries of a more up-to-date log, whose preceding entry this log has. It
+   * ignores them if they contradict a committed entry.
+   */
+  public void acceptUncommittedEntries(List<LogEntry> entries) {
+    if (entries.stream()
+        .allMatch(
+            entry ->
+                entry.getFirstIndex() > log.getCommitIndex()
+                    || log.contains(entry.getPosition()))) {
+      entries.forEach(this::acceptEntry);
+    }
+  }
+
   /** Returns whether the entries that await an fsync or their execution fill their memory bound. */
   public boolean isBacklogFull() {
     return disk.isBacklogFull() || applier.isBacklogFull();
@@ -168,9 +184,25 @@ public final class Follower {
               durableIndex,
               recovery.isVoter(),
               recovery.getMark(),
-              List.of()));
+              getKnownBootIds()));
       pendingReplyRecipients = ReplicaSets.EMPTY;
     }
+  }
+
+  private List<Long> getKnownBootIds() {
+    boolean current = !knownBootIds.isEmpty();
+    for (int replica = 0; replica < knownBootIds.size(); replica++) {
+      current &= knownBootIds.get(replica) == getBootId(replica);
+    }
+    if (!current && context.isProtocolEnabled(3)) {
+      knownBootIds =
+          IntStream.range(0, context.getReplicaCount()).mapToObj(this::getBootId).toList();
+    }
+    return knownBootIds;
+  }
+
+  private long getBootId(int replica) {
+    return replica == context.getSelf() ? context.getBootId() : local.peers().getBootId(replica);
   }
 
   /**
@@ -192,6 +224,7 @@ public final class Follower {
         return;
       }
       log.truncateFrom(index);
+      matchedIndex = Math.min(matchedIndex, index - 1);
     }
     log.appendReceived(entry);
   }

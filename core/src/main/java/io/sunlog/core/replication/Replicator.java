@@ -39,6 +39,7 @@ public final class Replicator {
   private final long takeoverIndex;
   private final List<FollowerProgress> followers = new ArrayList<>();
   private final long[] votingIndexes;
+  private final BootIdConflicts bootIdConflicts;
   private final ReplicaContext.Stopwatch sinceHeartbeat;
 
   /** The index of this leader's handoff entry, which it must not commit; absent while it leads. */
@@ -56,6 +57,7 @@ public final class Replicator {
     term = local.terms().getTerm();
     takeoverIndex = log.getLastIndex() + 1;
     votingIndexes = new long[context.getReplicaCount()];
+    bootIdConflicts = new BootIdConflicts(context, followers);
     sinceHeartbeat = context.startStopwatch();
     for (int replica = 0; replica < context.getReplicaCount(); replica++) {
       if (replica != context.getSelf()) {
@@ -93,6 +95,7 @@ public final class Replicator {
 
   public void handleAccepted(int sender, long senderBootId, Message.AppendAccepted reply) {
     FollowerProgress progress = recordReply(sender, senderBootId);
+    bootIdConflicts.recordReport(sender, reply.bootIds());
     boolean wasBlocked = !appendSender.isWindowOpen(progress);
     // After a handoff, a follower may report entries that the next leader wrote.
     long matchedIndex = Math.min(reply.matchedIndex(), log.getLastIndex());
@@ -115,6 +118,14 @@ public final class Replicator {
     if (wasBlocked && !progress.probing && needsCatchUp(progress, progress.nextIndex - 1)) {
       requestCatchUp(progress, matchedIndex);
     }
+  }
+
+  /**
+   * Records that the present start of {@code peer} has answered the heartbeat of {@code sentNanos}.
+   */
+  public void recordHeartbeatReply(int peer, long sentNanos) {
+    bootIdConflicts.recordHeartbeatReply(
+        getProgress(peer), local.peers().getBootId(peer), sentNanos);
   }
 
   public void handleRejected(int sender, long senderBootId, Message.AppendRejected reply) {
@@ -220,7 +231,8 @@ public final class Replicator {
 
   /** Commits the highest entry of this term that {@code w} voters hold durably. */
   public void advanceCommitIndex() {
-    long index = Math.min(getIndexHeldBy(log.getQuorums().replicationQuorum()), handoffIndex - 1);
+    long index =
+        Math.min(findUndisputedIndex(log.getQuorums().replicationQuorum()), handoffIndex - 1);
     if (index > log.getCommitIndex() && log.getTerm(index) == term) {
       log.commitThrough(index);
     }
@@ -247,6 +259,19 @@ public final class Replicator {
       appendSender.announceCommitIndex(successor);
     }
     return true;
+  }
+
+  /** As {@link #getIndexHeldBy(int)}, for voters without {@link BootIdConflicts} among them. */
+  private long findUndisputedIndex(int voterCount) {
+    int disputed = bootIdConflicts.findDisputedFollowers(log.getCommitIndex());
+    if (disputed == ReplicaSets.EMPTY) {
+      return getIndexHeldBy(voterCount);
+    }
+    int reporters = bootIdConflicts.findReporters(disputed);
+    return Math.max(
+        getIndexHeldBy(voterCount, progress -> !ReplicaSets.contains(disputed, progress.follower)),
+        getIndexHeldBy(
+            voterCount, progress -> !ReplicaSets.contains(reporters, progress.follower)));
   }
 
   /** Returns the highest index that {@code voterCount} voters, this one included, hold durably. */

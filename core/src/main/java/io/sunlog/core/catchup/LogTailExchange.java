@@ -1,0 +1,186 @@
+package io.sunlog.core.catchup;
+
+import io.sunlog.core.context.ReplicaContext;
+import io.sunlog.core.host.LocalState;
+import io.sunlog.core.log.LogEntry;
+import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.message.Message;
+import io.sunlog.core.peer.PeerTable;
+import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.recovery.Recovery;
+import io.sunlog.core.replication.Follower;
+import io.sunlog.core.state.ReplicatedLog;
+import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.support.Timeouts;
+import io.sunlog.core.tuning.Observation;
+import java.util.List;
+
+/**
+ * Copies a more up-to-date log from a peer while there is no leader. A restarted voter votes for no
+ * log below its required position, and the only peer that has one may be unable to win.
+ *
+ * <p>That peer's log would get every vote that this replica's would, so it has all of this
+ * replica's committed entries. The peer sends from memory, as its disk may hang.
+ */
+public final class LogTailExchange {
+  /** The time that the peer gets to be elected itself. */
+  private static final long FETCH_DELAY_NANOS = 1500 * Timeouts.MILLISECOND;
+
+  private static final long RESPONSE_TIMEOUT_NANOS = 1000 * Timeouts.MILLISECOND;
+  private static final int MAX_RESPONSE_CHUNK_COUNT = 16;
+
+  private final ReplicaContext context;
+  private final LocalState local;
+  private final ReplicatedLog log;
+  private final PeerTable peers;
+  private final Recovery recovery;
+  private final Follower follower;
+  private final CatchUp catchUp;
+  private final ReplicaContext.Stopwatch sinceProgress;
+  private final ReplicaContext.Stopwatch sinceFetchNeeded;
+
+  /** The peer that has the pending request, or no replica. */
+  private int source = Membership.NO_REPLICA;
+
+  /** The peers that were asked since the last time that all had been. */
+  private int askedPeers = ReplicaSets.EMPTY;
+
+  private boolean needsCommittedEntries;
+
+  public LogTailExchange(
+      ReplicaContext context,
+      LocalState local,
+      Recovery recovery,
+      Follower follower,
+      CatchUp catchUp) {
+    this.context = context;
+    this.local = local;
+    this.recovery = recovery;
+    this.follower = follower;
+    this.catchUp = catchUp;
+    log = local.log();
+    peers = local.peers();
+    sinceProgress = context.createStopwatch();
+    sinceFetchNeeded = context.startStopwatch();
+  }
+
+  public void handleMessage(int sender, Message.LogTailMessage message) {
+    switch (message) {
+      case Message.LogTailRequest(LogPosition hint) -> sendTail(sender, hint);
+      case Message.LogTailChunk chunk -> handleChunk(sender, chunk);
+    }
+  }
+
+  public void advanceTime() {
+    if (!isFetchNeeded()) {
+      source = Membership.NO_REPLICA;
+      askedPeers = ReplicaSets.EMPTY;
+      needsCommittedEntries = false;
+      sinceFetchNeeded.restart();
+    } else if (sinceFetchNeeded.hasElapsed(FETCH_DELAY_NANOS)
+        && sinceProgress.restartIfElapsed(
+            source == Membership.NO_REPLICA
+                ? Timeouts.HEARTBEAT_INTERVAL_NANOS
+                : RESPONSE_TIMEOUT_NANOS)) {
+      askNextSource();
+    }
+  }
+
+  /**
+   * The other voters fetch too: the restarted one may be far behind, and can vote for them without
+   * catching up.
+   */
+  private boolean isFetchNeeded() {
+    if (!local.terms().isLeaderSilentFor(Timeouts.MAX_LEASE_NANOS)
+        || !recovery.isVoter()
+        || 1 + peers.countPeers(peers::isHealthy) < context.getMembership().getElectionQuorum()) {
+      return false;
+    }
+    return !recovery.mayElectLog(log.getLastPosition())
+        || peers.countPeers(
+                peer ->
+                    peers.isHealthy(peer) && !peers.isConnected(peer, Message.Heartbeat::electable))
+            > 0;
+  }
+
+  private void askNextSource() {
+    if (needsCommittedEntries) {
+      needsCommittedEntries = false;
+      catchUp.startWithoutLeader();
+    }
+    source =
+        peers.findNearestPeer(peer -> !ReplicaSets.contains(askedPeers, peer) && isAhead(peer));
+    if (source == Membership.NO_REPLICA) {
+      askedPeers = ReplicaSets.EMPTY;
+    } else {
+      askedPeers |= ReplicaSets.of(source);
+      requestTail(source, log.getLastPosition());
+    }
+  }
+
+  /** A peer that is excluded as slow counts too. */
+  private boolean isAhead(int peer) {
+    Message.Heartbeat heartbeat = peers.getLastHeartbeat(peer);
+    return heartbeat != null
+        && peers.getRoundTripMicros(peer) != Observation.UNREACHABLE
+        && peers.supportsProtocol(peer, 3)
+        && heartbeat.lastPosition().isAfter(log.getLastPosition());
+  }
+
+  private void requestTail(int peer, LogPosition hint) {
+    source = peer;
+    sinceProgress.restart();
+    context.sendMessage(peer, new Message.LogTailRequest(hint));
+  }
+
+  private void handleChunk(int sender, Message.LogTailChunk chunk) {
+    local.terms().observeTerm(chunk.term());
+    if (!isFetchNeeded()
+        || !chunk.lastPosition().isAfter(log.getLastPosition())
+        || follower.isBacklogFull()) {
+      return;
+    }
+    if (chunk.entries().isEmpty()) {
+      needsCommittedEntries = true;
+      source = Membership.NO_REPLICA;
+    } else if (log.contains(chunk.previous())) {
+      LogPosition earlierPosition = log.getLastPosition();
+      follower.acceptUncommittedEntries(chunk.entries());
+      if (!log.getLastPosition().equals(earlierPosition)) {
+        sinceProgress.restart();
+        if (chunk.endsResponse() && chunk.lastPosition().isAfter(log.getLastPosition())) {
+          requestTail(sender, log.getLastPosition());
+        }
+      }
+    } else if (chunk.endsResponse() && sender == source) {
+      long index = log.findLastPossibleMatch(chunk.previous());
+      if (index >= log.getCommitIndex()) {
+        requestTail(sender, log.getPosition(index));
+      }
+    }
+  }
+
+  private void sendTail(int peer, LogPosition hint) {
+    long term = local.terms().getTerm();
+    LogPosition lastPosition = log.getLastPosition();
+    long nextIndex = log.findLastPossibleMatch(hint) + 1;
+    if (nextIndex < log.getFirstCachedIndex()
+        || log.findEntryStart(nextIndex) <= log.getBase().index()) {
+      context.sendMessage(
+          peer, new Message.LogTailChunk(term, lastPosition, List.of(), lastPosition, true));
+      return;
+    }
+    nextIndex = log.findEntryStart(nextIndex);
+    for (int count = 1;
+        count <= MAX_RESPONSE_CHUNK_COUNT && nextIndex <= lastPosition.index();
+        count++) {
+      LogPosition previous = log.getPosition(nextIndex - 1);
+      List<LogEntry> entries =
+          log.getEntries(nextIndex, lastPosition.index(), context.getLimits().maxBatchBytes());
+      nextIndex = entries.getLast().getLastIndex() + 1;
+      boolean endsResponse = count == MAX_RESPONSE_CHUNK_COUNT || nextIndex > lastPosition.index();
+      context.sendMessage(
+          peer, new Message.LogTailChunk(term, previous, entries, lastPosition, endsResponse));
+    }
+  }
+}

@@ -1,0 +1,49 @@
+package io.sunlog.core.recovery;
+
+import io.sunlog.core.context.ReplicaContext;
+import io.sunlog.core.support.Timeouts;
+
+/**
+ * Measures for how long this start could hear its peers. That is the capped clock's time, plus the
+ * stalls that it omits if both the boot clock and a peer's heartbeats show them. So no jump of one
+ * machine's clocks counts.
+ */
+final class VerificationClock {
+  /** A longer interval between two heartbeats of a peer was a loss of contact. */
+  private static final long MAX_HEARTBEAT_GAP_NANOS = 1000 * Timeouts.MILLISECOND;
+
+  private final ReplicaContext context;
+  private final ReplicaContext.Stopwatch sinceStart;
+  private final long[] bootIds;
+  private final long[] lastSentNanos;
+
+  /** For each peer, this clock's time according to its heartbeats. */
+  private final long[] peerNanos;
+
+  private long stallNanos;
+
+  VerificationClock(ReplicaContext context) {
+    this.context = context;
+    sinceStart = context.startStopwatch();
+    bootIds = new long[context.getReplicaCount()];
+    lastSentNanos = new long[bootIds.length];
+    peerNanos = new long[bootIds.length];
+  }
+
+  long getElapsedNanos() {
+    return context.getTime().cappedNanos() + stallNanos;
+  }
+
+  void recordHeartbeat(int peer, long bootId, long sentNanos) {
+    long gapNanos = sentNanos - lastSentNanos[peer];
+    lastSentNanos[peer] = sentNanos;
+    if (bootIds[peer] != bootId || gapNanos < 0 || gapNanos > MAX_HEARTBEAT_GAP_NANOS) {
+      bootIds[peer] = bootId;
+      peerNanos[peer] = getElapsedNanos();
+      return;
+    }
+    peerNanos[peer] += gapNanos;
+    long confirmedNanos = Math.min(peerNanos[peer], sinceStart.getElapsedNanos());
+    stallNanos += Math.max(0, confirmedNanos - getElapsedNanos());
+  }
+}

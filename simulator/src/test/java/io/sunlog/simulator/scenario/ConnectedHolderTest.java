@@ -1,0 +1,158 @@
+package io.sunlog.simulator.scenario;
+
+import static io.sunlog.api.v1.SeatState.SEAT_STATE_SOLD;
+import static io.sunlog.core.context.ProtocolEvent.DISK_VOUCHED_FOR;
+import static io.sunlog.core.context.ProtocolEvent.ELECTION_STARTED;
+import static io.sunlog.core.context.ProtocolEvent.SNAPSHOT_SAVED;
+import static io.sunlog.simulator.scenario.Messages.hasType;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sunlog.core.message.Message;
+import io.sunlog.simulator.cluster.ProcessThrottle;
+import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
+import io.sunlog.simulator.cluster.SimulatedReplica;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A replica that answers heartbeats, but cannot be elected, has the most up-to-date log. */
+class ConnectedHolderTest extends CrashedHoldersScenario {
+  enum HolderFault {
+    COPIED_DIRECTORY,
+    MISSING_IDENTITY,
+    SLOW_LINKS,
+    HUNG_DISK,
+    NO_ELECTION_QUORUM,
+    ONLY_ONE_LINK
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void saleSurvivesDeadLeaderAndRollback(HolderFault fault) {
+    startCluster();
+    sellSeatAndKillHolders();
+    startHolder(fault);
+
+    getReplica(SEOUL).rollBackDisk(backup);
+    getReplica(SEOUL).startProcess();
+
+    assertWritesResume(getReplicasExcept(TOKYO_1, TOKYO_2));
+    assertThat(readSeat(LONDON_1, SEAT)).isEqualTo(SEAT_STATE_SOLD);
+    assertSaleSurvives();
+  }
+
+  @Test
+  void restartedVoterWaitsForAsLongAsTheHolderCannotSendItsEntries() {
+    startCluster();
+    sellSeatAndKillHolders();
+    startHolder(HolderFault.HUNG_DISK);
+    Rule chunks = network.dropMessages(hasType(Message.LogTailChunk.class));
+    getReplica(SEOUL).rollBackDisk(backup);
+    getReplica(SEOUL).startProcess();
+
+    cluster.runFor(ofSeconds(20));
+
+    assertThat(getEvents(ELECTION_STARTED)).isEmpty();
+    chunks.releaseMessages();
+    assertWritesResume(getReplicasExcept(TOKYO_1, TOKYO_2));
+    assertSaleSurvives();
+  }
+
+  /**
+   * No disk is rolled back. With one link, seoul-1 needs a snapshot before the holder's entries.
+   */
+  @ParameterizedTest(name = "only seoul-1 reaches the holder: {0}")
+  @ValueSource(booleans = {false, true})
+  void hungHolderDoesNotBlockVoterThatIsFarBehind(boolean hasOnlyOneLink) {
+    builder.setLimits(SmallLimits.LIMITS);
+    startCluster();
+    getReplica(SEOUL).killProcess();
+    startRecordLoad(TOKYO_1, ofMillis(50), 2000);
+    pollUntil("four snapshots each", () -> getEvents(SNAPSHOT_SAVED).size() > 4 * REPLICA_COUNT);
+    stopLoad();
+    cluster.runFor(ofSeconds(1));
+    network.isolateReplicas(TOKYO_1, TOKYO_2);
+    submitOrder(TOKYO_1, SEAT);
+    cluster.runFor(ofMillis(50));
+    getReplica(TOKYO_1).killProcess();
+    getReplica(TOKYO_2).hangDisk();
+    cluster.runFor(ofSeconds(3));
+    if (hasOnlyOneLink) {
+      network.healLink(TOKYO_2, SEOUL);
+    } else {
+      network.healAllLinks();
+      network.dropMessages(hasType(Message.SnapshotChunk.class));
+    }
+
+    getReplica(SEOUL).startProcess();
+
+    assertWritesResume(getReplicasExcept(TOKYO_1, TOKYO_2));
+    healAndCheckHistory();
+  }
+
+  @Test
+  void copiedDirectoriesElectLeaderAlthoughFlaggedPeerHasLongestLog() {
+    startCluster();
+    applyToReplicas(SimulatedReplica::killProcess, getReplicasExcept(TOKYO_1));
+    submitOrder(TOKYO_1, SEAT);
+    cluster.runFor(ofMillis(200));
+    applyToReplicas(replica -> replica.restoreFiles(replica.copyDisk()), getAllReplicas());
+    getReplica(TOKYO_1).corruptDisk(CrashedHoldersScenario::deleteIdentity);
+
+    applyToReplicas(SimulatedReplica::startProcess, getAllReplicas());
+
+    assertWritesResume(getAllReplicas());
+    healAndCheckHistory();
+  }
+
+  @Test
+  void shortStallsDoNotProlongTheWaitForAbsentHolders() {
+    startCluster();
+    applyToReplicas(SimulatedReplica::killProcess, TOKYO_1, TOKYO_2);
+    getReplica(VIRGINIA_2).restartProcess();
+
+    new ProcessThrottle(cluster, VIRGINIA_2, ofMillis(150), ofMillis(50), () -> true).startStalls();
+
+    assertWritesResume(getReplicasExcept(TOKYO_1, TOKYO_2));
+  }
+
+  @Test
+  void clockStepsDoNotShortenTheWaitForAbsentHolders() {
+    restartSeoulWithoutSale(SimulatedReplica::rollBackDisk);
+
+    for (int step = 0; step < 15; step++) {
+      cluster.runFor(ofMillis(200));
+      getReplica(SEOUL).stepClocks(ofMillis(150), ofMillis(150));
+    }
+
+    assertThat(getEvents(DISK_VOUCHED_FOR)).isEmpty();
+    assertSaleSurvives();
+  }
+
+  private void startHolder(HolderFault fault) {
+    SimulatedReplica holder = getReplica(TOKYO_2);
+    switch (fault) {
+      case COPIED_DIRECTORY -> holder.restoreFiles(holder.copyDisk());
+      case MISSING_IDENTITY -> holder.corruptDisk(CrashedHoldersScenario::deleteIdentity);
+      case SLOW_LINKS -> {
+        for (int peer : getReplicasExcept(TOKYO_2)) {
+          network.delayOneWay(TOKYO_2, peer, ofMillis(350));
+          network.delayOneWay(peer, TOKYO_2, ofMillis(350));
+        }
+      }
+      case HUNG_DISK -> holder.hangDisk();
+      case NO_ELECTION_QUORUM -> {
+        network.cutLink(TOKYO_2, VIRGINIA_1);
+        network.cutLink(TOKYO_2, VIRGINIA_2);
+      }
+      case ONLY_ONE_LINK -> {
+        network.isolateReplicas(TOKYO_2);
+        network.healLink(TOKYO_2, SEOUL);
+      }
+    }
+    holder.startProcess();
+  }
+}
