@@ -4,6 +4,7 @@ import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.host.LocalState;
 import io.sunlog.core.log.SnapshotDescriptor;
 import io.sunlog.core.message.Message;
+import io.sunlog.core.peer.PeerTable;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.replication.Follower;
 import io.sunlog.core.snapshot.SnapshotReceiver;
@@ -34,6 +35,7 @@ public final class CatchUp {
   private final TransferTimer timer;
   private final ReplicaContext.Stopwatch sincePeriodStart;
   private final ReplicaContext.Stopwatch sinceStart;
+  private final ReplicaContext.Stopwatch sinceLeaderConnected;
   private int source = Membership.NO_REPLICA;
   private int failedSources = ReplicaSets.EMPTY;
   private TransferPacer pacer;
@@ -41,6 +43,7 @@ public final class CatchUp {
   /** Null while no catch-up is in progress, or a snapshot is being fetched or installed. */
   private @Nullable LogChunkReceiver logReceiver;
 
+  private boolean requestedByLeader;
   private boolean snapshotInstalled;
   private boolean urgent;
   private int slowSourceCount;
@@ -58,11 +61,13 @@ public final class CatchUp {
     timer = TransferTimer.createWithBackoff(context);
     sincePeriodStart = context.createStopwatch();
     sinceStart = context.startStopwatch();
+    sinceLeaderConnected = context.startStopwatch();
     pacer = new TransferPacer(context);
   }
 
   /** Starts a catch-up, unless one is in progress. */
   public void handleRequest(Message.CatchUpRequest request) {
+    requestedByLeader = true;
     if (source == Membership.NO_REPLICA) {
       failedSources = ReplicaSets.EMPTY;
       snapshotInstalled = false;
@@ -95,6 +100,48 @@ public final class CatchUp {
       snapshotInstalled = false;
       urgent = true;
       switchSource(TransferSources.findNearestSource(local, hasMoreCommits));
+    }
+  }
+
+  /**
+   * Starts a catch-up if a peer has later commits from a leader that this replica cannot reach.
+   * Proxied writes would otherwise be missing from its change feed.
+   */
+  public void startIfCutOffFromLeader() {
+    PeerTable peers = local.peers();
+    if (peers.countPeers(peer -> peers.isConnected(peer, this::followsUnreachableLeader)) == 0) {
+      sinceLeaderConnected.restart();
+    } else if (source == Membership.NO_REPLICA
+        && sinceLeaderConnected.hasElapsed(CONNECT_PERIOD_NANOS)) {
+      if (findSource() == Membership.NO_REPLICA) {
+        failedSources = ReplicaSets.EMPTY;
+      }
+      int nextSource = findSource();
+      if (nextSource != Membership.NO_REPLICA
+          && peers.isConnected(
+              nextSource,
+              heartbeat -> heartbeat.monitoring().commitIndex() > local.log().getCommitIndex())) {
+        requestedByLeader = false;
+        snapshotInstalled = false;
+        urgent = false;
+        switchSource(nextSource);
+      }
+    }
+  }
+
+  /** Ends a transfer of entries that the leader has begun to send itself. */
+  public void observeAppend(Message.Append append) {
+    if (logReceiver != null
+        && !append.entries().isEmpty()
+        && append.previous().index() <= local.log().getCommitIndex()) {
+      switchSource(Membership.NO_REPLICA);
+    }
+  }
+
+  /** Counts a part of a response as progress, as one entry can take longer than the timeouts. */
+  public void recordPartialMessage(int sender) {
+    if (sender == source) {
+      timer.recordProgress();
     }
   }
 
@@ -175,7 +222,7 @@ public final class CatchUp {
     }
     switchSource(Membership.NO_REPLICA);
     int leader = local.terms().getLeader();
-    if (leader != Membership.NO_REPLICA) {
+    if (requestedByLeader && leader != Membership.NO_REPLICA) {
       context.sendMessage(
           leader, new Message.CatchUpReply(local.terms().getTerm(), local.log().getCommitIndex()));
     }
@@ -203,6 +250,15 @@ public final class CatchUp {
     return heartbeat.serving()
         && !heartbeat.diskStalled()
         && heartbeat.lastPosition().index() > local.log().getCommitIndex();
+  }
+
+  private boolean followsUnreachableLeader(Message.Heartbeat heartbeat) {
+    int leader = heartbeat.monitoring().leader();
+    return heartbeat.serving()
+        && heartbeat.term() == local.terms().getTerm()
+        && leader != Membership.NO_REPLICA
+        && leader != context.getSelf()
+        && !local.peers().isConnected(leader);
   }
 
   private boolean hasFailed(int peer) {

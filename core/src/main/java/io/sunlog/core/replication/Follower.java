@@ -96,6 +96,11 @@ public final class Follower {
     }
   }
 
+  /** Makes the next flush repeat the acknowledgement to {@code leader}. */
+  public void requestReply(int leader) {
+    pendingReplyRecipients |= ReplicaSets.of(leader);
+  }
+
   /** Passes {@code append} on to the neighbors that it names. */
   public void relayAppend(int leader, long leaderBootId, Message.Append append) {
     int recipients = append.relayRecipients() & context.getPeerSet();

@@ -175,6 +175,22 @@ final class FollowerProgress {
     return !probing && !repeatsTooSoon && unacknowledgedBytes < maxBytes;
   }
 
+  /**
+   * Returns whether the receipt, durable or not, of a batch sent by {@code sentNanos} is
+   * unconfirmed.
+   */
+  boolean hasUnconfirmedBatchSentBy(long sentNanos) {
+    for (SentBatch batch : unacknowledged) {
+      if (batch.sentNanos() - sentNanos > 0) {
+        break;
+      }
+      if (batch.lastIndex() > matchedIndex) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   long getOldestUnacknowledgedAgeNanos(long nowNanos) {
     return unacknowledged.isEmpty() ? 0 : nowNanos - unacknowledged.getFirst().sentNanos();
   }

@@ -304,6 +304,10 @@ public final class Replicator {
     appendSender.completeRead(getProgress(event.request().follower()), event);
   }
 
+  public LinkBacklogs createLinkBacklogs() {
+    return new LinkBacklogs(context, local, followers);
+  }
+
   /** Returns whether this replica's disk slows the followers that are catching up. */
   public boolean isReadingSlowly() {
     return appendSender.isReadingSlowly();
