@@ -63,7 +63,7 @@ record Reporter(
         recovery.getVoterState(),
         recovery.getMark(),
         local.log().getLastPosition(),
-        local.log().hasClientEntries(),
+        recovery.getFormation().isStored(),
         local.disk().isStalled(),
         candidate.isElectable(),
         isOfferingService(),

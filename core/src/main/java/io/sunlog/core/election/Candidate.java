@@ -141,6 +141,11 @@ public final class Candidate {
     return new Candidacy(context.getSelf(), local.log().getLastPosition(), leaderDistanceMillis);
   }
 
+  /** Returns the last index that a recovery would keep if this replica led it. */
+  long findKeptIndex() {
+    return takeover.getPlanner().findKeptIndex();
+  }
+
   /** Lets this replica ask all replicas to elect it although data may be lost. */
   public void confirmRecovery(long wallClockMicros) {
     confirmedGeneration = local.metadata().getGeneration();
@@ -256,7 +261,8 @@ public final class Candidate {
         recovery.needsUnanimousElection()
             && (recoveryConfirmed
                 || recovery.isClusterEmpty()
-                || local.log().hasOnlyRestoredState());
+                || (local.log().hasOnlyRestoredState()
+                    && !recovery.getFormation().hasClusterFormed()));
     if (!unanimous && !isElectable()) {
       return null;
     }
@@ -358,7 +364,11 @@ public final class Candidate {
     preVote = null;
     jitterNanos = context.getRandom().nextLong(MAX_JITTER_NANOS);
     // A fast ballot may be spending the votes of the next term.
-    terms.observeTerm(granted.term() + (suspicion.hasSuspectedInCurrentTerm() ? 1 : 0));
+    long nextTerm = granted.term() + (suspicion.hasSuspectedInCurrentTerm() ? 1 : 0);
+    terms.observeTerm(
+        granted.recovery()
+            ? takeover.getPlanner().planElection(confirmationWallClockMicros)
+            : nextTerm);
     Message.VoteRequest request =
         new Message.VoteRequest(
             terms.getTerm(),
@@ -395,8 +405,7 @@ public final class Candidate {
       terms.enterGeneration(request.term());
       Payload firstEntry = new Payload.RejoinAll(context.getSelf(), request.bootIds());
       if (request.recovery()) {
-        takeover.startTakeover(
-            confirmationWallClockMicros, () -> startLeadership.accept(firstEntry));
+        takeover.startTakeover(() -> startLeadership.accept(firstEntry));
       } else {
         startLeadership.accept(firstEntry);
       }

@@ -5,6 +5,7 @@ import io.sunlog.core.host.LocalState;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.Ticket;
 import io.sunlog.core.message.Candidacy;
+import io.sunlog.core.peer.PeerTable;
 import io.sunlog.core.recovery.Recovery;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Executes the operator's request to restart a cluster that has lost more than {@code f} disks. */
 public final class DisasterRecovery {
   /** The state to which a ticket's confirmation applies. */
-  private record Loss(long generation, LogPosition lastPosition) {}
+  private record Loss(long generation, LogPosition lastPosition, long keptIndex) {}
 
   private final ReplicaContext context;
   private final LocalState local;
@@ -96,6 +97,7 @@ public final class DisasterRecovery {
     return generation > ticket.term()
             && local.terms().hasRecentLeaderMessage()
             && candidate.isElectable()
+            && isRecoveryEntryReplicated()
         ? createCompletion(
             "The cluster has recovered in term "
                 + generation
@@ -104,13 +106,35 @@ public final class DisasterRecovery {
         : null;
   }
 
+  /** The entry is at the log's base until a compaction. At first only the winner's feed has it. */
+  private boolean isRecoveryEntryReplicated() {
+    long index = local.log().getBase().index();
+    PeerTable peers = local.peers();
+    int holderCount =
+        peers.countPeers(
+            peer ->
+                peers.isConnected(
+                    peer,
+                    heartbeat ->
+                        heartbeat.feed().lastIndex() >= index
+                            && !heartbeat.feed().getMissing().containsIndex(index)));
+    return holderCount
+        >= Math.min(
+            context.getMembership().getMinReplicationQuorum(), context.getReplicaCount() - 1);
+  }
+
   private Loss getLoss() {
-    return new Loss(local.metadata().getGeneration(), local.log().getLastPosition());
+    return new Loss(
+        local.metadata().getGeneration(), local.log().getLastPosition(), candidate.findKeptIndex());
   }
 
   private Outcome describeLoss() {
     if (local.terms().hasRecentLeaderMessage()) {
-      return new Outcome.Refused("the cluster has a leader, so it needs no recovery");
+      return new Outcome.Refused(
+          "the cluster has a leader, so it needs no recovery"
+              + (recovery.findFlaggedReplicas() == ReplicaSets.EMPTY
+                  ? ""
+                  : "; these replicas are still fetching its state: " + describeFlaggedReplicas()));
     }
     if (!recovery.needsUnanimousElection()) {
       return new Outcome.Refused(
@@ -126,15 +150,26 @@ public final class DisasterRecovery {
     return createCompletion(
         "Empty, damaged or old disks: "
             + describeFlaggedReplicas()
-            + ". The most up-to-date surviving log, on "
-            + context.getReplicaId(context.getSelf())
-            + ", ends at index "
-            + local.log().getLastIndex()
-            + ". A recovery keeps that log. Any later write, acknowledged or not, is lost.");
+            + ". "
+            + describeKeptLog()
+            + " Any later write, acknowledged or not, is lost.");
+  }
+
+  private String describeKeptLog() {
+    String selfId = context.getReplicaId(context.getSelf());
+    long keptIndex = candidate.findKeptIndex();
+    long lastIndex = local.log().getLastIndex();
+    return keptIndex == lastIndex
+        ? "The most up-to-date surviving log, on %s, ends at index %d. A recovery keeps that log."
+            .formatted(selfId, lastIndex)
+        : ("The committed part of the most up-to-date surviving log, on %s, ends at index %d. A"
+                + " recovery keeps that part. It discards the entries %d to %d, because a later"
+                + " leader may have acknowledged other writes at those indexes.")
+            .formatted(selfId, keptIndex, keptIndex + 1, lastIndex);
   }
 
   private Outcome createCompletion(String text) {
-    return new Outcome.Completed(local.log().getLastIndex(), text.getBytes(StandardCharsets.UTF_8));
+    return new Outcome.Completed(candidate.findKeptIndex(), text.getBytes(StandardCharsets.UTF_8));
   }
 
   private String describeFlaggedReplicas() {

@@ -178,10 +178,10 @@ public final class Voter {
 
   /**
    * In an election by all replicas a learner votes too, since no disk is left out. Data that only
-   * lost disks held would be lost, so a log with client entries needs the operator's confirmation.
+   * lost disks held would be lost, so a cluster that has formed needs the operator's confirmation.
    */
   private boolean mayVoteUnanimously(Message.VoteRequest request) {
     return request.bootIds().get(context.getSelf()) == context.getBootId()
-        && (request.recovery() || !log.hasClientEntries() || log.hasOnlyRestoredState());
+        && (request.recovery() || !recovery.getFormation().hasClusterFormed());
   }
 }

@@ -168,7 +168,7 @@ public final class AppliedState {
         new ExecutionState.Capture(
             null,
             WallClockOffset.UNKNOWN,
-            SessionTable.createExpiredThrough(image.index()).captureSnapshot(),
+            SessionTable.createExpiredThrough(image.index() - 1).captureSnapshot(),
             image.stateMachine());
     return assembleSnapshot(
         new Payload.ClusterVersion(Versions.MIN_PROTOCOL, image.version()),

@@ -3,9 +3,11 @@ package io.sunlog.core.leader;
 import io.sunlog.core.apply.Applier;
 import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.host.LocalState;
+import io.sunlog.core.log.Payload;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.peer.PeerTable;
 import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.recovery.Formation;
 import io.sunlog.core.replication.Replicator;
 import io.sunlog.core.state.ReplicatedLog;
 import io.sunlog.core.support.Timeouts;
@@ -18,6 +20,7 @@ final class LeaderHealth {
   private final ReplicatedLog log;
   private final Applier applier;
   private final Replicator replicator;
+  private final RejoinWait rejoinWait;
   private final ReplicaContext.Stopwatch sinceCommitProgress;
   private final ReplicaContext.Stopwatch sinceCommit;
   private final ReplicaContext.Stopwatch sinceStart;
@@ -27,12 +30,18 @@ final class LeaderHealth {
   private long observedCommitIndex;
   private long observedQuorumIndex;
 
-  LeaderHealth(ReplicaContext context, LocalState local, Applier applier, Replicator replicator) {
+  LeaderHealth(
+      ReplicaContext context,
+      LocalState local,
+      Applier applier,
+      Replicator replicator,
+      Payload firstEntry) {
     this.context = context;
     this.local = local;
     this.log = local.log();
     this.applier = applier;
     this.replicator = replicator;
+    rejoinWait = new RejoinWait(context, local, replicator, firstEntry);
     sinceCommitProgress = context.startStopwatch();
     sinceCommit = context.startStopwatch();
     sinceStart = context.startStopwatch();
@@ -52,6 +61,9 @@ final class LeaderHealth {
       observedQuorumIndex = quorumIndex;
       observedCommitIndex = log.getCommitIndex();
       sinceCommitProgress.restart();
+    }
+    if (!(replicator.isEstablished() && isClusterFormed()) && rejoinWait.checkWaiting()) {
+      return null;
     }
     if (!replicator.hasQuorumContact()) {
       return "fewer than " + log.getQuorums().replicationQuorum() + " voters reply";
@@ -108,14 +120,18 @@ final class LeaderHealth {
 
   /**
    * The first client entry waits until an election quorum are voters. Before that, a crash could
-   * leave a cluster that can neither elect a leader nor form again.
+   * leave a cluster that can neither elect a leader nor form again. They must also have stored that
+   * fact, or the survivors of lost disks would form an empty cluster.
    */
   boolean isClusterFormed() {
+    int electionQuorum = context.getMembership().getElectionQuorum();
+    PeerTable peers = local.peers();
     clusterFormed =
         clusterFormed
-            || log.hasClientEntries()
-            || replicator.getIndexHeldBy(context.getMembership().getElectionQuorum())
-                >= replicator.getTakeoverIndex();
+            || Formation.hasOwnClientEntries(log)
+            || (replicator.getIndexHeldBy(electionQuorum) >= replicator.getTakeoverIndex()
+                && 1 + peers.countPeers(peer -> Formation.isStoredBy(peers, peer))
+                    >= electionQuorum);
     return clusterFormed;
   }
 }

@@ -67,7 +67,7 @@ final class Leadership {
     grantor = new Grantor(context, local, applier, replicator, holder);
     appendedBatches = new AppendedBatches(context.getReplicaCount());
     executionWindow = new ExecutionWindow(context, local, applier);
-    health = new LeaderHealth(context, local, applier, replicator);
+    health = new LeaderHealth(context, local, applier, replicator, firstEntry);
     sinceScheduling = context.createStopwatch();
     sinceRejoin = new ReplicaContext.Stopwatch[context.getReplicaCount()];
     Arrays.setAll(

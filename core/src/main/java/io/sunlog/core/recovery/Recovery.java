@@ -35,6 +35,7 @@ public final class Recovery implements LogListener {
   private final LocalState local;
   private final Metadata metadata;
   private final DiskVerification verification;
+  private final Formation formation;
   private final ReplicaContext.Stopwatch sinceStart;
   private final ReplicaContext.Stopwatch sinceMetadataSave;
   private DiskMark startMark;
@@ -54,6 +55,7 @@ public final class Recovery implements LogListener {
     this.local = local;
     this.metadata = local.metadata();
     verification = new DiskVerification(context, local);
+    formation = new Formation(context, local, recovered);
     sinceStart = context.startStopwatch();
     sinceMetadataSave = context.startStopwatch();
     // A learner replicates, which advances its mark. The first mark must outlast restarts, or an
@@ -76,6 +78,10 @@ public final class Recovery implements LogListener {
               + Objects.requireNonNullElse(
                   copyEvidence, "it has not caught up since an earlier start"));
     }
+  }
+
+  public Formation getFormation() {
+    return formation;
   }
 
   public boolean isVoter() {
@@ -129,10 +135,10 @@ public final class Recovery implements LogListener {
                     peer, heartbeat -> heartbeat.voterState() == VoterState.REJOIN_REQUIRED));
   }
 
-  /** Returns whether neither this replica nor a connected peer holds a client's entry. */
+  /** Returns whether neither this replica nor a connected peer knows the cluster as formed. */
   public boolean isClusterEmpty() {
     PeerTable peers = local.peers();
-    return !local.log().hasClientEntries()
+    return !formation.hasClusterFormed()
         && peers.countPeers(peer -> peers.isConnected(peer, Message.Heartbeat::hasClientEntries))
             == 0;
   }
@@ -151,17 +157,25 @@ public final class Recovery implements LogListener {
                 + "; move the directory away and start the replica on an empty one");
       }
       local.terms().enterGeneration(generation);
+      if (local.log().getLastPosition().term() >= generation) {
+        // A client id with a lower index would be expired from its issue.
+        local.terms().observeCommitIndex(local.log().getCommitIndex());
+      }
     }
     return generation == metadata.getGeneration();
   }
 
   /**
    * The lost disks can have reached a later term than the survivors, so the log's term decides only
-   * if the stored generation was lost with the metadata.
+   * if the stored generation was lost with the metadata. A restored snapshot has term 0, and is a
+   * prefix of every generation's log. A disk that has lost its log may still have its feed.
    */
   private boolean predatesRecovery(long generation) {
     ReplicatedLog log = local.log();
-    return log.hasClientEntries()
+    boolean hasData =
+        (log.hasClientEntries() && log.getLastPosition().term() > 0)
+            || metadata.getLastCommittedTerm() > 0;
+    return hasData
         && metadata.getUnanimousVoteTerm() < generation
         && (metadata.getGeneration() > 0 || log.getLastPosition().term() < generation);
   }
@@ -241,6 +255,7 @@ public final class Recovery implements LogListener {
   }
 
   public void advanceTime() {
+    formation.advanceTime(voter);
     if (!local.disk().isStalled()
         && sinceMetadataSave.restartIfElapsed(METADATA_SAVE_INTERVAL_NANOS)) {
       metadata.savePeerMarks();

@@ -15,14 +15,12 @@ import io.sunlog.core.state.ReplicatedLog;
 /**
  * Moves the winner of a recovery to a new index range, and then lets it lead.
  *
- * <p>It commits its whole log, applies a {@link Payload.Recovery} entry at the start of the range,
- * and saves a snapshot there, which every other replica must install. That is safe while more than
- * {@code f} replicas are flagged: any later election quorum includes one that has rejoined after
- * the snapshot, or else all replicas.
+ * <p>It commits the entries that it keeps, applies a {@link Payload.Recovery} entry at the start of
+ * the range, and saves a snapshot there, which every other replica must install. That is safe while
+ * more than {@code f} replicas are flagged: any later election quorum includes one that has
+ * rejoined after the snapshot, or else all replicas.
  */
 public final class RecoveryTakeover {
-  /** As microseconds, the minute by which the clocks of two recoveries may differ. */
-  private static final long INDEXES_PER_TERM = 60_000_000;
 
   private enum Step {
     NONE,
@@ -36,9 +34,9 @@ public final class RecoveryTakeover {
   private final ReplicatedLog log;
   private final Applier applier;
   private final Snapshotter snapshotter;
+  private final RecoveryPlanner planner;
   private Step step = Step.NONE;
   private long term;
-  private long wallClockMicros;
   private Runnable startLeadership = () -> {};
 
   public RecoveryTakeover(
@@ -48,11 +46,15 @@ public final class RecoveryTakeover {
     this.log = local.log();
     this.applier = applier;
     this.snapshotter = snapshotter;
+    planner = new RecoveryPlanner(context, local);
+  }
+
+  public RecoveryPlanner getPlanner() {
+    return planner;
   }
 
   /** Starts after this replica has won the current term. */
-  public void startTakeover(long wallClockMicros, Runnable startLeadership) {
-    this.wallClockMicros = wallClockMicros;
+  public void startTakeover(Runnable startLeadership) {
     this.startLeadership = startLeadership;
     term = local.terms().getTerm();
     step = Step.AWAITING_FLAGGED_PEERS;
@@ -78,9 +80,13 @@ public final class RecoveryTakeover {
         || countReplicas(false) >= context.getReplicaCount() - toleratedCount) {
       step = Step.NONE;
     } else if (countReplicas(true) > toleratedCount) {
+      long keptIndex = planner.getPlannedKeptIndex();
       context.reportEvent(
-          ProtocolEvent.RECOVERY_STARTED, "keeps the log through index " + log.getLastIndex());
-      log.commitThrough(log.getLastIndex());
+          ProtocolEvent.RECOVERY_STARTED, "keeps the log through index " + keptIndex);
+      if (keptIndex < log.getLastIndex()) {
+        log.truncateFrom(keptIndex + 1);
+      }
+      log.commitThrough(keptIndex);
       step = Step.APPLYING_LOG;
     }
   }
@@ -105,7 +111,7 @@ public final class RecoveryTakeover {
       LogPosition last = log.getLastPosition();
       applier.applyRecoveryEntry(
           LogEntry.create(
-                  computeStartIndex(last),
+                  term * RecoveryPlanner.INDEXES_PER_TERM,
                   term,
                   log.getLogTimeMillis(),
                   new Payload.Recovery(last.index()))
@@ -113,14 +119,6 @@ public final class RecoveryTakeover {
       snapshotter.requestSnapshot();
       step = Step.SAVING_SNAPSHOT;
     }
-  }
-
-  /**
-   * No log grows by an entry each microsecond, so the clock exceeds every lost index. Without a
-   * clock, the terms since {@code last} still exceed those of any recovery whose entries were lost.
-   */
-  private long computeStartIndex(LogPosition last) {
-    return Math.max(last.index(), wallClockMicros) + (term - last.term()) * INDEXES_PER_TERM;
   }
 
   private void restartLog() {

@@ -38,6 +38,7 @@ public final class Metadata {
   private long commitIndex;
   private boolean flagged;
   private boolean copied;
+  private boolean clusterFormed;
   private LogPosition requiredPosition = LogPosition.ORIGIN;
   private LogPosition rejoin = LogPosition.ORIGIN;
   private @Nullable DiskMark startMark;
@@ -92,6 +93,8 @@ public final class Metadata {
       for (int remaining = input.get(); remaining > 0; remaining--) {
         termBoundaries.add(new LogPosition(input.getLong(), input.getLong()));
       }
+      // The previous release ignores this byte, and does not write it.
+      clusterFormed = input.hasRemaining() && input.get() != 0;
     }
   }
 
@@ -126,6 +129,16 @@ public final class Metadata {
   public void recordUnanimousVote() {
     unanimousVoteTerm = term;
     changed = true;
+  }
+
+  /** Returns whether the cluster is known to have formed, and so may have acknowledged writes. */
+  public boolean hasClusterFormed() {
+    return clusterFormed;
+  }
+
+  public void recordFormation() {
+    changed |= !clusterFormed;
+    clusterFormed = true;
   }
 
   /** Returns an index up to which the durable log was committed when this was last saved. */
@@ -274,6 +287,9 @@ public final class Metadata {
     output.putLong(requiredPosition.term()).putLong(requiredPosition.index());
     output.put((byte) termBoundaries.size());
     termBoundaries.forEach(boundary -> output.putLong(boundary.term()).putLong(boundary.index()));
+    if (clusterFormed) {
+      output.put((byte) 1);
+    }
     return Arrays.copyOf(output.array(), output.position());
   }
 

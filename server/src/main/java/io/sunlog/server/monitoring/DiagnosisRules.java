@@ -54,6 +54,14 @@ final class DiagnosisRules {
     int proxiedLeader = findProxiedLeader();
     if (proxiedLeader != Membership.NO_REPLICA) {
       return diagnoseLeaderLink(proxiedLeader);
+    } else if (isAwaitingRejoins()) {
+      return createLeaderless(
+          State.STARTING,
+          joinSentences(
+              membership.getId(status.leader()) + " has been elected by all replicas.",
+              formatSentence("Still fetching its state: %s.", findReplicas(DISK_FLAGGED))),
+          "Wait, and do not restart them.",
+          findReplicas(DISK_FLAGGED));
     } else if (isForming()) {
       return createLeaderless(
           State.STARTING,
@@ -88,9 +96,19 @@ final class DiagnosisRules {
     return disconnected.contains(leader) ? leader : Membership.NO_REPLICA;
   }
 
+  /** The first leader after a recovery or a restore has the term that names the generation. */
+  private boolean isAwaitingRejoins() {
+    Message.Heartbeat leader = getHeartbeat(status.leader());
+    return leader != null
+        && leader.monitoring().leader() == status.leader()
+        && leader.term() == leader.generation()
+        && findReplicas(DISK_FLAGGED).size() > membership.getToleratedFailures();
+  }
+
   /** A restored snapshot counts as no client entry, so a restored cluster forms too. */
   private boolean isForming() {
-    return status.peers().stream().noneMatch(peer -> peer.connected() && peer.voter())
+    return (status.peers().stream().noneMatch(peer -> peer.connected() && peer.voter())
+            || findReplicas(DISK_FLAGGED).size() > membership.getToleratedFailures())
         && status.peers().stream()
             .map(ReplicaStatus.PeerStatus::heartbeat)
             .filter(Objects::nonNull)

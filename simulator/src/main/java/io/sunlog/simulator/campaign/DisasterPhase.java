@@ -3,9 +3,11 @@ package io.sunlog.simulator.campaign;
 import io.sunlog.core.context.ProtocolEvent;
 import io.sunlog.core.message.VoterState;
 import io.sunlog.core.request.Request;
+import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.ObservedEvent;
 import io.sunlog.simulator.cluster.SimulatedCluster;
 import io.sunlog.simulator.cluster.SimulatedReplica;
+import io.sunlog.simulator.invariant.InvariantViolation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,12 +23,14 @@ final class DisasterPhase {
           ProtocolEvent.INDEX_RANGE_STARTED,
           ProtocolEvent.SNAPSHOT_INSTALLED,
           ProtocolEvent.REJOINED);
-  private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
-  private static final int MAX_ATTEMPT_COUNT = 90;
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+  private static final int MAX_POLL_COUNT = 90;
+  private static final long START_CLOCK_MICROS = 1_800_000_000_000_000L;
 
   private final SimulatedCluster cluster;
   private final RandomChoices choices;
   private int remainingCrashCount;
+  private int crashCount;
 
   DisasterPhase(SimulatedCluster cluster, RandomChoices choices) {
     this.cluster = cluster;
@@ -38,19 +42,25 @@ final class DisasterPhase {
     cluster.acceptRecoveryLoss();
     List<SimulatedReplica> lostReplicas = new ArrayList<>(cluster.getReplicas());
     SimulatedReplica leader = lostReplicas.remove(cluster.awaitReady());
+    // A surviving leader is deposed first, and its uncommitted entries are overwritten.
+    boolean leaderSurvives = choices.drawBoolean(0.25);
     int followerCount =
-        choices.drawInteger(
-            cluster.getMembership().getToleratedFailures(), lostReplicas.size() - 1);
+        leaderSurvives
+            ? choices.drawInteger(cluster.getMembership().getElectionQuorum(), lostReplicas.size())
+            : choices.drawInteger(
+                cluster.getMembership().getToleratedFailures(), lostReplicas.size() - 1);
     while (lostReplicas.size() > followerCount) {
       lostReplicas.remove(choices.drawIndex(lostReplicas.size()));
     }
-    lostReplicas.add(leader);
+    if (!leaderSurvives) {
+      lostReplicas.add(leader);
+    }
     cluster
         .getNetwork()
         .isolateReplicas(lostReplicas.stream().mapToInt(SimulatedReplica::getIndex).toArray());
-    cluster.runFor(choices.drawDuration(10, 1500));
+    cluster.runFor(choices.drawDuration(10, leaderSurvives ? 5000 : 1500));
     lostReplicas.forEach(SimulatedReplica::wipeDisk);
-    cluster.forgetWipedTerms();
+
     cluster.getNetwork().healAllLinks();
     remainingCrashCount = choices.drawIndex(4);
     cluster.addEventListener(this::crashAfterEvent);
@@ -59,12 +69,25 @@ final class DisasterPhase {
     cluster.getReplicas().forEach(SimulatedReplica::cancelDiskFaults);
   }
 
+  /** Confirms whenever no request is pending. Only a crash may make a recovery need another. */
   private void recoverCluster() {
-    for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT && !areAllVoters(); attempt++) {
+    Call confirmation = null;
+    for (int poll = 0; poll < MAX_POLL_COUNT && !areAllVoters(); poll++) {
+      boolean restarted = !cluster.getReplicas().stream().allMatch(SimulatedReplica::isRunning);
       cluster.getReplicas().forEach(SimulatedReplica::startProcess);
-      cluster.submitRequest(
-          choices.drawIndex(cluster.getReplicas().size()), new Request.Recover(true));
-      cluster.runFor(RETRY_INTERVAL);
+      if (confirmation == null || confirmation.isDone() || restarted) {
+        confirmation =
+            cluster.submitRequest(
+                choices.drawIndex(cluster.getReplicas().size()),
+                new Request.Recover(true, START_CLOCK_MICROS + cluster.getNowNanos() / 1000));
+      }
+      cluster.runFor(POLL_INTERVAL);
+    }
+    int recoveryCount = cluster.getEvents(ProtocolEvent.RECOVERY_STARTED).size();
+    if (recoveryCount > 1 + crashCount) {
+      throw new InvariantViolation(
+          InvariantViolation.Kind.LIVENESS,
+          "%d recoveries were needed with %d crashes".formatted(recoveryCount, crashCount));
     }
   }
 
@@ -81,6 +104,7 @@ final class DisasterPhase {
       return;
     }
     remainingCrashCount--;
+    crashCount++;
     SimulatedReplica target =
         choices.drawBoolean(0.7)
             ? cluster.getReplica(event.replica())

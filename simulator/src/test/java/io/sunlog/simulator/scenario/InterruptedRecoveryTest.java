@@ -83,13 +83,19 @@ class InterruptedRecoveryTest extends Scenario {
     cluster.runFor(ofMillis(500));
     int[] holders = getReplicasExcept(VIRGINIA_1, VIRGINIA_2);
     network.isolateReplicas(holders);
-    network.dropMessages(hasType(Message.AppendAccepted.class));
-    pollUntil("a much later term", () -> cluster.getStatus(TOKYO_1).term() > 6);
+    // This stands for more elections than the terms that a recovery skips.
+    long laterTerm = 1_000_000;
+    network.rewriteMessages(
+        message ->
+            message instanceof Message.AppendAccepted
+                ? new Message.CatchUpReply(laterTerm, 0)
+                : message);
+    pollUntil("a much later term", () -> cluster.getStatus(TOKYO_1).term() > laterTerm + 5);
     MemoryFileSystem oldDirectory = getReplica(TOKYO_1).copyDisk();
     long oldTerm =
         cluster.getStatus(TOKYO_1).peers().get(TOKYO_1).heartbeat().lastPosition().term();
     replaceDisks(holders);
-    cluster.forgetWipedTerms();
+
     awaitOk(cluster.submitRequest(LONDON_1, new Recover(true)));
     cluster.awaitReady();
     assertThat(cluster.getStatus(LONDON_1).term()).isLessThanOrEqualTo(oldTerm);

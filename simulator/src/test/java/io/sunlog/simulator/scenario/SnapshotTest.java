@@ -8,7 +8,6 @@ import static io.sunlog.core.context.ProtocolEvent.SNAPSHOT_INSTALLED;
 import static io.sunlog.core.context.ProtocolEvent.SNAPSHOT_SAVED;
 import static io.sunlog.core.context.ProtocolEvent.SNAPSHOT_TRANSFER_STARTED;
 import static io.sunlog.simulator.scenario.Messages.hasType;
-import static io.sunlog.simulator.scenario.Messages.isFrom;
 import static io.sunlog.simulator.scenario.Messages.isTo;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
@@ -167,11 +166,12 @@ class SnapshotTest extends Scenario {
   @Test
   void lateOlderSnapshotDoesNotMoveStateBackwards() {
     divergeOldLeader();
-    int nearestFollower = cluster.findLeader() == TOKYO_2 ? SEOUL : TOKYO_2;
+    List<Envelope> offers = recordMessages(hasType(SnapshotOffer.class));
     Rule olderSnapshot =
         network.holdMessages(
-            isFrom(nearestFollower)
-                .and(hasType(SnapshotOffer.class).or(hasType(SnapshotChunk.class))));
+            hasType(SnapshotOffer.class)
+                .or(hasType(SnapshotChunk.class))
+                .and(envelope -> envelope.sender() == offers.getFirst().sender()));
     network.healAllLinks();
     startRecordLoad(LONDON_1, ofMillis(50), 2000);
     moveLeader(LONDON_1);

@@ -1,0 +1,150 @@
+package io.sunlog.core.recovery;
+
+import io.sunlog.core.context.ReplicaContext;
+import io.sunlog.core.host.LocalState;
+import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.message.DiskMark;
+import io.sunlog.core.message.Message;
+import io.sunlog.core.message.VoterState;
+import io.sunlog.core.peer.PeerTable;
+import io.sunlog.core.state.ReplicatedLog;
+import io.sunlog.core.support.Timeouts;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Chooses the term of a recovery that this replica would lead, and the entries that it keeps.
+ *
+ * <p>The term is the wall clock in milliseconds, and the index range starts at that time in
+ * microseconds. So neither repeats one that only lost disks know, and the term of a replica that
+ * voted in a lost recovery shows where that one's range began.
+ */
+public final class RecoveryPlanner {
+  static final long INDEXES_PER_TERM = 1000;
+
+  /**
+   * Two ranges never start within a second, so this step does not pass a correct clock. A later
+   * restore, which starts at the clock, relies on that.
+   */
+  private static final long MIN_TERM_STEP = 1000;
+
+  /** The step if the clock is missing, or is before a term or an index that has been reached. */
+  private static final long TERM_STEP_WITHOUT_CLOCK = 60_000;
+
+  /** The clock was read when the request arrived. */
+  private static final long MAX_CLOCK_AGE_MILLIS =
+      Timeouts.REQUEST_TIMEOUT_NANOS / Timeouts.MILLISECOND;
+
+  private final ReplicaContext context;
+  private final LocalState local;
+  private final ReplicatedLog log;
+  private final PeerTable peers;
+
+  private long plannedTerm;
+  private long plannedKeptIndex;
+  private long termBeforePlans;
+
+  RecoveryPlanner(ReplicaContext context, LocalState local) {
+    this.context = context;
+    this.local = local;
+    this.log = local.log();
+    this.peers = local.peers();
+  }
+
+  /** Fixes the entries to keep, and returns the term of the election that is about to start. */
+  public long planElection(long wallClockMicros) {
+    plannedKeptIndex = findKeptIndex();
+    termBeforePlans = getTermBeforeOwnElections();
+    long reachedTerm =
+        Math.max(termBeforePlans, Math.ceilDiv(log.getLastIndex(), INDEXES_PER_TERM));
+    long clockMillis = Math.ceilDiv(wallClockMicros, INDEXES_PER_TERM);
+    long term =
+        wallClockMicros == 0 || clockMillis + MAX_CLOCK_AGE_MILLIS < reachedTerm
+            ? reachedTerm + TERM_STEP_WITHOUT_CLOCK
+            : Math.max(clockMillis, reachedTerm + MIN_TERM_STEP);
+    plannedTerm = Math.max(term, local.terms().getTerm() + 1);
+    return plannedTerm;
+  }
+
+  long getPlannedKeptIndex() {
+    return Math.clamp(plannedKeptIndex, log.getCommitIndex(), log.getLastIndex());
+  }
+
+  /**
+   * Returns the last index that a recovery would keep. If a later leader may have existed, it may
+   * have acknowledged other writes at the indexes, and so with the ids, of the uncommitted entries.
+   */
+  public long findKeptIndex() {
+    if (isLaterLeaderExcluded()) {
+      return log.getLastIndex();
+    }
+    long keptIndex = Math.max(log.getCommitIndex(), findIndexInEveryLaterLeader());
+    for (int peer = 0; peer < context.getReplicaCount(); peer++) {
+      Message.Heartbeat heartbeat = peers.getLastHeartbeat(peer);
+      if (heartbeat != null) {
+        long commonIndex = log.findLastPossibleMatch(heartbeat.lastPosition());
+        keptIndex =
+            Math.max(keptIndex, Math.min(commonIndex, heartbeat.monitoring().commitIndex()));
+      }
+    }
+    return log.findEntryStart(keptIndex + 1) - 1;
+  }
+
+  /**
+   * Any {@code f + 1} disks include one that voted for each leader, and heartbeats would have
+   * spread its term. A flagged disk counts only if it started in the last term: a deposed leader
+   * can have filled an empty one.
+   */
+  private boolean isLaterLeaderExcluded() {
+    long lastTerm = log.getLastPosition().term();
+    int survivingPeerCount =
+        peers.countPeers(
+            peer ->
+                peers.isConnected(
+                    peer,
+                    heartbeat ->
+                        heartbeat.voterState() != VoterState.REJOIN_REQUIRED
+                            || heartbeat.mark().term() == lastTerm));
+    DiskMark startMark = local.metadata().getStartMark();
+    boolean selfSurvives =
+        !local.metadata().isFlagged() || (startMark != null && startMark.term() == lastTerm);
+    return getTermBeforeOwnElections() == lastTerm
+        && survivingPeerCount + (selfSurvives ? 1 : 0)
+            > context.getMembership().getToleratedFailures();
+  }
+
+  /**
+   * Returns the last index of the last term that {@code f + 1} intact disks hold, or 0. One of them
+   * voted for each later leader. It takes three further terms to replace such an entry: one writes
+   * another, one spreads this one, and one elects the first log.
+   */
+  private long findIndexInEveryLaterLeader() {
+    LogPosition last = log.getLastPosition();
+    if (getTermBeforeOwnElections() > last.term() + 2) {
+      return 0;
+    }
+    List<Long> lastIndexes = new ArrayList<>();
+    if (!local.metadata().isFlagged()) {
+      lastIndexes.add(last.index());
+    }
+    for (int peer = 0; peer < context.getReplicaCount(); peer++) {
+      Message.Heartbeat heartbeat = peers.getLastHeartbeat(peer);
+      if (heartbeat != null
+          && heartbeat.voterState() != VoterState.REJOIN_REQUIRED
+          && heartbeat.lastPosition().term() == last.term()) {
+        lastIndexes.add(Math.min(last.index(), heartbeat.lastPosition().index()));
+      }
+    }
+    return lastIndexes.stream()
+        .sorted(Comparator.reverseOrder())
+        .skip(context.getMembership().getToleratedFailures())
+        .findFirst()
+        .orElse(0L);
+  }
+
+  /** Omits the terms of this replica's failed recovery elections, which had no leader. */
+  private long getTermBeforeOwnElections() {
+    return local.terms().getTerm() == plannedTerm ? termBeforePlans : local.terms().getTerm();
+  }
+}

@@ -1,0 +1,125 @@
+package io.sunlog.simulator.scenario;
+
+import static io.sunlog.api.v1.SeatState.SEAT_STATE_FREE;
+import static io.sunlog.api.v1.SeatState.SEAT_STATE_SOLD;
+import static io.sunlog.simulator.scenario.Messages.announcesCommitOf;
+import static io.sunlog.simulator.scenario.Messages.isTo;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sunlog.core.log.Payload;
+import io.sunlog.core.message.Message;
+import io.sunlog.core.request.Outcome;
+import io.sunlog.core.request.Request.Recover;
+import io.sunlog.simulator.cluster.SimulatedReplica;
+import java.nio.charset.StandardCharsets;
+import org.junit.jupiter.api.Test;
+
+/** What a recovery does with the entries after the survivors' commit index. */
+class RecoveryTailTest extends Scenario {
+  private static final int FIRST_TAIL_SEAT = 500;
+
+  @Test
+  void deposedLeadersTailDoesNotTakeTheIndexesOfLostSales() {
+    startCluster();
+    long commitIndex = cluster.getStatus(TOKYO_1).commitIndex();
+    network.isolateReplicas(TOKYO_1, TOKYO_2);
+    for (int offset = 0; offset < 20; offset++) {
+      submitOrder(TOKYO_1, FIRST_TAIL_SEAT + offset);
+    }
+    cluster.runFor(ofSeconds(6));
+    long lostIndex = sellSeat(LONDON_1, SEAT).getResponse().getIndex();
+    assertThat(cluster.getStatus(TOKYO_1).lastIndex()).isGreaterThan(lostIndex);
+    cluster.acceptRecoveryLoss();
+    replaceDisks(getReplicasExcept(TOKYO_1, TOKYO_2));
+
+    Outcome report = awaitOutcome(cluster.submitRequest(LONDON_1, new Recover(false)));
+
+    assertThat(new String(((Outcome.Completed) report).detail(), StandardCharsets.UTF_8))
+        .contains("ends at index " + commitIndex + ".");
+    awaitOk(cluster.submitRequest(LONDON_1, new Recover(true)));
+    assertThat(cluster.getAppliedEntries())
+        .extracting(record -> record.entry().decodePayload())
+        .contains(new Payload.Recovery(commitIndex));
+    assertThat(readSeat(TOKYO_1, FIRST_TAIL_SEAT)).isEqualTo(SEAT_STATE_FREE);
+    healAndCheckHistory();
+  }
+
+  @Test
+  void tailThatThreeSurvivorsHoldIsKeptAfterFailedElection() {
+    sellSeatWithoutAnnouncingTheCommitTo(getAllReplicas());
+    replaceDisks(TOKYO_1, TOKYO_2, SEOUL);
+    assertThat(cluster.getStatus(LONDON_1).term()).isEqualTo(2);
+
+    awaitOk(cluster.submitRequest(LONDON_1, new Recover(true)));
+
+    assertThat(readSeat(TOKYO_1, SEAT)).isEqualTo(SEAT_STATE_SOLD);
+  }
+
+  @Test
+  void tailIsKeptAfterTheWinnersOwnFailedElection() {
+    sellSeatWithoutAnnouncingTheCommitTo(getAllReplicas());
+    replaceDisks(TOKYO_1, TOKYO_2, SEOUL);
+    network.dropMessages(
+        envelope -> envelope.message() instanceof Message.VoteReply reply && !reply.preVote());
+    awaitOutcome(cluster.submitRequest(LONDON_1, new Recover(true)));
+    cluster.runFor(ofSeconds(5));
+
+    network.releaseAllRules();
+
+    cluster.awaitReady();
+    assertThat(readSeat(TOKYO_1, SEAT)).isEqualTo(SEAT_STATE_SOLD);
+  }
+
+  @Test
+  void entryThatOnlyAnotherSurvivorKnowsAsCommittedIsKept() {
+    sellSeatWithoutAnnouncingTheCommitTo(TOKYO_2);
+    replaceDisks(getReplicasExcept(TOKYO_2, LONDON_1));
+
+    awaitOk(cluster.submitRequest(LONDON_1, new Recover(true)));
+
+    assertThat(cluster.findLeader()).isEqualTo(TOKYO_2);
+    assertThat(readSeat(TOKYO_1, SEAT)).isEqualTo(SEAT_STATE_SOLD);
+  }
+
+  @Test
+  void emptyDisksThatDeposedLeaderHasFilledDoNotConfirmItsTail() {
+    useShortLinks();
+    startCluster();
+    network.isolateReplicas(TOKYO_1);
+    for (int offset = 0; offset < 20; offset++) {
+      submitOrder(TOKYO_1, FIRST_TAIL_SEAT + offset);
+    }
+    sellSeat(awaitElection(), SEAT);
+    cluster.acceptRecoveryLoss();
+    applyToReplicas(SimulatedReplica::wipeDisk, getReplicasExcept(TOKYO_1));
+    cluster.runFor(ofMillis(50));
+    network.healAllLinks();
+    applyToReplicas(SimulatedReplica::startProcess, getAllReplicas());
+    cluster.runFor(ofSeconds(5));
+    assertThat(cluster.getStatus(SEOUL).lastIndex())
+        .isEqualTo(cluster.getStatus(TOKYO_1).lastIndex());
+
+    awaitOk(cluster.submitRequest(LONDON_1, new Recover(true)));
+
+    assertThat(readSeat(TOKYO_1, FIRST_TAIL_SEAT)).isEqualTo(SEAT_STATE_FREE);
+  }
+
+  private void sellSeatWithoutAnnouncingTheCommitTo(int... replicas) {
+    startCluster();
+    network.dropMessages(
+        isTo(replicas).and(announcesCommitOf(cluster.getStatus(TOKYO_1).lastIndex() + 1)));
+    sellSeat(TOKYO_1, SEAT);
+    cluster.runFor(ofMillis(240));
+  }
+
+  private void replaceDisks(int... replicas) {
+    applyToReplicas(SimulatedReplica::wipeDisk, replicas);
+    cluster.runFor(ofSeconds(1));
+    network.healAllLinks();
+    network.releaseAllRules();
+    applyToReplicas(SimulatedReplica::startProcess, replicas);
+    cluster.runFor(ofSeconds(5));
+  }
+}

@@ -1,0 +1,157 @@
+package io.sunlog.simulator.scenario;
+
+import static io.sunlog.core.context.ProtocolEvent.LEADER_STEPPED_DOWN;
+import static io.sunlog.simulator.scenario.Messages.hasType;
+import static io.sunlog.simulator.scenario.Messages.isTo;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sunlog.core.disk.DiskRequest;
+import io.sunlog.core.execution.AppliedState;
+import io.sunlog.core.execution.StateImage;
+import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.message.LeaderLoss;
+import io.sunlog.core.message.Message;
+import io.sunlog.inventory.InventoryFactory;
+import io.sunlog.node.storage.Storage;
+import io.sunlog.node.storage.StorageIdentity;
+import io.sunlog.node.storage.StorageOptions;
+import io.sunlog.simulator.cluster.Call;
+import io.sunlog.simulator.cluster.InventoryRequests;
+import io.sunlog.simulator.cluster.SimulatedReplica;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The formation of a cluster in which tokyo-1 starts on a restored backup. */
+class RestoredClusterTest extends Scenario {
+  private static final LogPosition RESTORED_POSITION = new LogPosition(0, 1_000_000);
+
+  @BeforeEach
+  void restoreBackup() throws IOException {
+    startProcesses();
+    SimulatedReplica replica = getReplica(TOKYO_1);
+    replica.wipeDisk();
+    StateImage image =
+        new StateImage(
+            RESTORED_POSITION.index(),
+            0,
+            1,
+            new InventoryFactory().createEmpty().captureSnapshot());
+    DiskRequest save =
+        new DiskRequest.SaveSnapshot(
+            RESTORED_POSITION, AppliedState.createRestoredSnapshot(image, cluster.getMembership()));
+    try (Storage storage =
+        Storage.open(
+            replica.getFileSystem(),
+            new StorageIdentity("simulation", "tokyo-1"),
+            new StorageOptions(
+                4096, 4096, Long.MAX_VALUE, Duration.ofDays(1), InstantSource.fixed(Instant.EPOCH)),
+            _ -> {})) {
+      storage.execute(DiskRequest.Queue.SNAPSHOT, List.of(save), _ -> {});
+    }
+    cluster.observeRestore(RESTORED_POSITION);
+    replica.startProcess();
+  }
+
+  @Test
+  void formsAfterSlowTransferDuringWhichClientWrites() {
+    network.dropMessages(
+        isTo(getReplicasExcept(TOKYO_2)).and(hasType(Message.SnapshotChunk.class)));
+    awaitElection();
+    session = cluster.awaitSession(TOKYO_2);
+
+    awaitOutcome(submitWrite(TOKYO_2, InventoryRequests.appendRecord(1)));
+    cluster.runFor(ofSeconds(5));
+    network.releaseAllRules();
+
+    cluster.awaitReady();
+    assertThat(getEvents(LEADER_STEPPED_DOWN)).isEmpty();
+    createEvent();
+  }
+
+  @Test
+  void formsAgainIfLeaderCrashesBeforeElectionQuorumHasJoined() {
+    network.dropMessages(
+        isTo(LONDON_2, VIRGINIA_1, VIRGINIA_2).and(hasType(Message.SnapshotChunk.class)));
+    awaitElection();
+    cluster.runFor(ofSeconds(3));
+    session = cluster.awaitSession(TOKYO_2);
+
+    Call write = cluster.awaitCall(submitWrite(TOKYO_2, InventoryRequests.appendRecord(1)));
+    getReplica(TOKYO_1).restartProcess();
+    network.releaseAllRules();
+
+    assertThat(write.isOk()).isFalse();
+    cluster.awaitReady();
+    createEvent();
+  }
+
+  @Test
+  void clientIdFromBeforeTheFirstCommitIsValid() {
+    network.dropMessages(
+        isTo(getReplicasExcept(TOKYO_2)).and(hasType(Message.SnapshotChunk.class)));
+    awaitElection();
+    session = cluster.awaitSession(TOKYO_2);
+    network.releaseAllRules();
+    cluster.awaitReady();
+
+    awaitOk(submitWrite(LONDON_1, InventoryRequests.appendRecord(1)));
+  }
+
+  @Test
+  void reportsStartupAndNoRecovery() {
+    getReplica(VIRGINIA_2).killProcess();
+    cluster.runFor(ofSeconds(3));
+    assertThat(cluster.getStatus(SEOUL).peers().get(TOKYO_1).heartbeat().hasClientEntries())
+        .isFalse();
+
+    getReplica(VIRGINIA_2).startProcess();
+
+    assertThat(cluster.getStatus(cluster.awaitReady()).elections())
+        .extracting(election -> election.loss().cause())
+        .containsExactly(LeaderLoss.Cause.STARTUP);
+  }
+
+  @Test
+  void replicaThatLostItsLogRejoins() throws IOException {
+    cluster.awaitReady();
+    createEvent();
+    sellSeat(TOKYO_1, SEAT);
+
+    deleteLog(getReplica(LONDON_1));
+    getReplica(LONDON_1).startProcess();
+    cluster.runFor(ofSeconds(5));
+
+    assertThat(cluster.getStatus(LONDON_1).ready()).isTrue();
+  }
+
+  @Test
+  void replicasThatAllLostTheirLogsDoNotStartFromTheBackupAgain() throws IOException {
+    cluster.awaitReady();
+    createEvent();
+
+    for (SimulatedReplica replica : cluster.getReplicas()) {
+      deleteLog(replica);
+    }
+    applyToReplicas(SimulatedReplica::startProcess, getAllReplicas());
+    cluster.runFor(ofSeconds(10));
+
+    assertThat(cluster.findLeader()).isNegative();
+  }
+
+  private static void deleteLog(SimulatedReplica replica) throws IOException {
+    replica.killProcess();
+    // This only tells the monitors that the files change.
+    replica.corruptDisk(_ -> {});
+    for (String name : replica.getFileSystem().listFiles()) {
+      if (name.startsWith("log-")) {
+        replica.getFileSystem().deleteFile(name);
+      }
+    }
+  }
+}
