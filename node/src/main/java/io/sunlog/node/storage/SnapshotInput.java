@@ -6,7 +6,6 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.zip.CRC32C;
 
 /** Reads and verifies a range of a snapshot's content from its data files. */
 final class SnapshotInput extends InputStream {
@@ -18,7 +17,6 @@ final class SnapshotInput extends InputStream {
   private final long endOffset;
   private final Map<Long, FileSystem.File> openFiles = new HashMap<>();
   private final ByteBuffer buffer;
-  private final CRC32C checksum = new CRC32C();
   private long offset;
   private boolean readFailed;
 
@@ -37,9 +35,10 @@ final class SnapshotInput extends InputStream {
     return readFailed;
   }
 
-  /** Returns the CRC32C of the content that has been read from the files. */
-  long getChecksum() {
-    return checksum.getValue();
+  /** Continues at the first byte of the snapshot's content. */
+  void rewindInput() {
+    offset = 0;
+    buffer.limit(0);
   }
 
   @Override
@@ -97,7 +96,6 @@ final class SnapshotInput extends InputStream {
         (int)
             Math.min(SnapshotDataFile.BUFFER_BYTES, Math.min(extent.length(), endOffset - offset));
     data.readContent(file, fileSystem.getPath(name), extent.offset(), length, buffer);
-    checksum.update(buffer.array(), buffer.position(), length);
     offset += length;
   }
 }

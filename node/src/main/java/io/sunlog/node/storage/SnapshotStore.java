@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The snapshots: manifests, and the data files that they share. A data file is durable before a
- * manifest names it, and is deleted only when no durable manifest does. Only {@link #readChunk} may
- * run concurrently with the other methods.
+ * manifest names it, and is deleted only when no durable manifest does. Only {@link #readChunk} and
+ * {@link #deleteUnusedManifests} may run concurrently with the other methods.
  */
 final class SnapshotStore implements Closeable {
   private static final String INCOMING_NAME = FileKind.SNAPSHOT_DATA.getName() + "incoming";
@@ -80,8 +80,8 @@ final class SnapshotStore implements Closeable {
     SnapshotInput input = new SnapshotInput(fileSystem, manifest, 0, manifest.getContentBytes());
     try (input) {
       reader.readFrom(new DataInputStream(input));
-      storedParts =
-          StoredParts.locateParts(manifest, reader.getRestoredParts(), input.getChecksum());
+      input.rewindInput();
+      storedParts = StoredParts.locateParts(manifest, reader.getRestoredParts(), input);
     } catch (IOException | RuntimeException e) {
       if (input.hasReadFailed() || e instanceof UnsupportedVersionException) {
         throw e;
@@ -167,11 +167,7 @@ final class SnapshotStore implements Closeable {
   /** Deletes the manifests that are not available, and then the data files that none names. */
   void deleteUnusedFiles() throws IOException {
     List<String> names = fileSystem.listFiles();
-    for (long index : FileKind.SNAPSHOT.findNumbers(names)) {
-      if (!manifests.containsKey(index)) {
-        fileSystem.deleteFile(FileKind.SNAPSHOT.getName(index));
-      }
-    }
+    deleteUnusedManifests(names);
     Set<Long> usedNumbers = new HashSet<>(storedParts.getManifest().getFiles().keySet());
     manifests.values().forEach(manifest -> usedNumbers.addAll(manifest.getFiles().keySet()));
     List<Long> unusedNumbers = FileKind.SNAPSHOT_DATA.findNumbers(names);
@@ -184,6 +180,15 @@ final class SnapshotStore implements Closeable {
     }
   }
 
+  /** Deletes the manifests among {@code names} that are damaged or no longer available. */
+  synchronized void deleteUnusedManifests(List<String> names) throws IOException {
+    for (long index : FileKind.SNAPSHOT.findNumbers(names)) {
+      if (!manifests.containsKey(index)) {
+        fileSystem.deleteFile(FileKind.SNAPSHOT.getName(index));
+      }
+    }
+  }
+
   @Override
   public void close() throws IOException {
     if (incoming != null) {
@@ -191,7 +196,7 @@ final class SnapshotStore implements Closeable {
     }
   }
 
-  private void publishManifest(SnapshotManifest manifest) throws IOException {
+  private synchronized void publishManifest(SnapshotManifest manifest) throws IOException {
     try (TemporaryFile file = new TemporaryFile(fileSystem, manifest.getName())) {
       file.appendBytes(manifest.encodeFile());
       file.publishAs(manifest.getName());

@@ -5,14 +5,15 @@ import io.sunlog.node.storage.SnapshotManifest.Extent;
 import io.sunlog.statemachine.Snapshot;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.zip.CRC32C;
 
 /** Where the parts of one snapshot are on disk, so that the next one can refer to them. */
 final class StoredParts {
@@ -37,12 +38,13 @@ final class StoredParts {
 
   /**
    * Locates the {@code parts} of a state that was restored from {@code manifest}. They count as
-   * stored only if they write the content that was read, whose CRC32C is {@code checksum}.
+   * stored only if they write the content of {@code input}. A checksum could not tell: parts that
+   * end in their own CRC have the same one in any order.
    */
-  static StoredParts locateParts(SnapshotManifest manifest, List<Snapshot> parts, long checksum)
+  static StoredParts locateParts(SnapshotManifest manifest, List<Snapshot> parts, InputStream input)
       throws IOException {
     IdentityHashMap<Snapshot, Extent> extents = new IdentityHashMap<>(parts.size());
-    ChecksumOutput counter = new ChecksumOutput();
+    ComparingOutput counter = new ComparingOutput(input);
     DataOutputStream output = new DataOutputStream(counter);
     for (Snapshot part : parts) {
       long offset = counter.byteCount;
@@ -55,8 +57,7 @@ final class StoredParts {
         }
       }
     }
-    boolean matches =
-        counter.byteCount == manifest.getContentBytes() && counter.checksum.getValue() == checksum;
+    boolean matches = counter.byteCount == manifest.getContentBytes() && counter.matches;
     return matches ? new StoredParts(manifest, extents, 0) : createEmpty();
   }
 
@@ -129,20 +130,33 @@ final class StoredParts {
     return selected;
   }
 
-  private static final class ChecksumOutput extends OutputStream {
-    final CRC32C checksum = new CRC32C();
+  /** Counts the written bytes, and compares them with those of a stream. */
+  private static final class ComparingOutput extends OutputStream {
+    private final InputStream expected;
+    private final byte[] buffer = new byte[SnapshotDataFile.BLOCK_CONTENT_BYTES];
     long byteCount;
+    boolean matches = true;
+
+    ComparingOutput(InputStream expected) {
+      this.expected = expected;
+    }
 
     @Override
-    public void write(int value) {
-      checksum.update(value);
+    public void write(int value) throws IOException {
+      matches = matches && expected.read() == (value & 0xff);
       byteCount++;
     }
 
     @Override
-    public void write(byte[] bytes, int offset, int length) {
-      checksum.update(bytes, offset, length);
+    public void write(byte[] bytes, int offset, int length) throws IOException {
       byteCount += length;
+      while (matches && length > 0) {
+        int count = Math.min(length, buffer.length);
+        int readCount = expected.readNBytes(buffer, 0, count);
+        matches = Arrays.equals(buffer, 0, readCount, bytes, offset, offset + count);
+        offset += count;
+        length -= count;
+      }
     }
   }
 }
