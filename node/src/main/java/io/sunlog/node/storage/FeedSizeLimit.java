@@ -13,12 +13,17 @@ public final class FeedSizeLimit {
   /** The feed may grow to this size even within the reserve. */
   private static final long GUARANTEED_BYTES = 2L << 30;
 
+  /** Several segments: more than the deletions that this limit causes can free. */
+  private static final long HYSTERESIS_BYTES = 64 << 20;
+
   private final FeedRetention retention;
   private final LongSupplier volumeBytes;
   private final LongSupplier availableBytes;
 
-  /** The feed's size when the reserve was last free, or its size at the start. */
+  /** The feed's recent peak size while the reserve was free, or its size at the start. */
   private long frozenBytes = -1;
+
+  private boolean reserveFree = true;
 
   /** The suppliers return the volume's size and free space, or 0 if that is unknown. */
   public FeedSizeLimit(
@@ -39,10 +44,12 @@ public final class FeedSizeLimit {
   /** Returns the limit for a feed that now has {@code feedBytes}. */
   long computeLimit(long feedBytes) {
     long limitBytes = computeConfiguredLimit();
-    boolean reserveFree =
-        availableBytes.getAsLong() >= RESERVED_VOLUME_SHARE * volumeBytes.getAsLong();
+    double reservedBytes = RESERVED_VOLUME_SHARE * volumeBytes.getAsLong();
+    reserveFree =
+        reservedBytes <= 0
+            || availableBytes.getAsLong() >= reservedBytes + (reserveFree ? 0 : HYSTERESIS_BYTES);
     if (reserveFree || frozenBytes < 0) {
-      frozenBytes = feedBytes;
+      frozenBytes = Math.clamp(frozenBytes, feedBytes, feedBytes + HYSTERESIS_BYTES);
     }
     return reserveFree ? limitBytes : Math.min(limitBytes, Math.max(GUARANTEED_BYTES, frozenBytes));
   }

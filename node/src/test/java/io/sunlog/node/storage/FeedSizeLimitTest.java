@@ -36,6 +36,23 @@ class FeedSizeLimitTest {
   }
 
   @Test
+  void slowlyGrowingFileDoesNotDisplaceTheFeed() {
+    long feedBytes = 100 * GIB;
+    availableBytes = 50 * GIB;
+    limit.computeLimit(feedBytes);
+    for (int step = 0; step < 1000; step++) {
+      feedBytes += 1 << 20;
+      availableBytes -= 4 << 20;
+      long limitBytes = limit.computeLimit(feedBytes);
+      assertThat(limitBytes).isEqualTo(100 * GIB);
+      if (feedBytes > limitBytes) {
+        feedBytes -= 16 << 20;
+        availableBytes += 16 << 20;
+      }
+    }
+  }
+
+  @Test
   void startOnANearlyFullVolumeKeepsTheFeedAndAllowsTwoGibibytes() {
     availableBytes = 10 * GIB;
     assertThat(limit.computeLimit(100 * GIB)).isEqualTo(100 * GIB);
