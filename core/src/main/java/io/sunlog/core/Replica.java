@@ -187,6 +187,7 @@ public final class Replica {
             new GatewayIntake(context, loadMeter, scopeMeter));
     offerGate = new SnapshotOfferGate(local, applier::getAppliedIndex);
     feedHistory = new FeedHistory(context, local, router::isServing);
+    feedHistory.setDetachedIndexes(recovered.detachedFeed());
     versions =
         new VersionGuard(
             new ReportedVersions(context, local, applier),

@@ -1,6 +1,7 @@
 package io.sunlog.core.disk;
 
 import io.sunlog.core.log.FeedExtent;
+import io.sunlog.core.log.IndexSet;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.SnapshotDescriptor;
 import io.sunlog.core.message.Message;
@@ -38,6 +39,9 @@ public sealed interface DiskEvent {
 
   /** If the file was not {@code valid}, it was discarded. */
   record FeedExtentImported(FeedExtent extent, boolean valid) implements HistoryEvent {}
+
+  /** {@code remaining} are the detached indexes that no request has tried to attach. */
+  record FeedAttached(IndexSet remaining) implements HistoryEvent {}
 
   record AbsentIndexesSaved() implements HistoryEvent {}
 }

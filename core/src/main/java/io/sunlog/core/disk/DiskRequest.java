@@ -128,6 +128,12 @@ public sealed interface DiskRequest {
   /** Verifies the incoming feed file against {@code extent}, and makes it a durable segment. */
   record ImportFeedExtent(FeedExtent extent) implements HistoryRequest {}
 
+  /**
+   * Copies those of {@code indexes} that one detached segment has into the feed's gaps, unless they
+   * end in a term before {@code minTerm}.
+   */
+  record AttachFeed(IndexSet indexes, long minTerm) implements HistoryRequest {}
+
   /** Durably replaces {@link FeedCoverage#absent}. */
   record SaveAbsentIndexes(IndexSet indexes) implements HistoryRequest {}
 }

@@ -1,5 +1,6 @@
 package io.sunlog.core.disk;
 
+import io.sunlog.core.log.IndexSet;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.SnapshotDescriptor;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param damage what is wrong with the disk, other than a torn tail, or null. The other components
  *     then hold the usable part. Storage reports damage at every start until metadata has been
- *     written after it.
+ *     written after it; for a log that lacks its snapshot, until the log has been changed too.
  * @param copyEvidence what shows that the files were copied, or null. It is reported for as long as
  *     damage is.
  * @param heldClientEntries whether this start or any earlier one found the log or a snapshot
@@ -22,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param logBase the position before the first stored entry; not after the snapshot's position
  * @param termStarts for each term among the stored entries, the position of its first one
  * @param entries the stored entries after the snapshot
+ * @param detachedFeed the change feed's indexes that damage has separated from the usable part; see
+ *     {@link DiskRequest.AttachFeed}
  */
 public record RecoveredState(
     @Nullable String damage,
@@ -31,7 +34,9 @@ public record RecoveredState(
     @Nullable SnapshotDescriptor snapshot,
     LogPosition logBase,
     List<LogPosition> termStarts,
-    List<LogEntry> entries) {
+    List<LogEntry> entries,
+    IndexSet detachedFeed) {
   public static final RecoveredState EMPTY =
-      new RecoveredState(null, null, false, null, null, LogPosition.ORIGIN, List.of(), List.of());
+      new RecoveredState(
+          null, null, false, null, null, LogPosition.ORIGIN, List.of(), List.of(), IndexSet.EMPTY);
 }

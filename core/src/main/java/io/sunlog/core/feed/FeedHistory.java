@@ -13,6 +13,7 @@ import io.sunlog.core.support.Timeouts;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Tracks the coverage of this replica's change feed, and dispatches the work on its gaps. */
 public final class FeedHistory {
@@ -25,6 +26,12 @@ public final class FeedHistory {
   private final RemoteFeedReads remoteReads;
   private final ReplicaContext.Stopwatch sinceAbsenceCheck;
   private FeedCoverage coverage = FeedCoverage.EMPTY;
+  private IndexSet detachedIndexes = IndexSet.EMPTY;
+  private boolean attaching;
+
+  /** The next {@link #detachedIndexes}, once the coverage includes what was attached. */
+  private @Nullable IndexSet remainingDetachedIndexes;
+
   private long installedIndex;
   private boolean savingAbsentIndexes;
   private boolean hasGaps;
@@ -41,16 +48,34 @@ public final class FeedHistory {
     sinceAbsenceCheck = context.createStopwatch();
   }
 
-  public void setCoverage(FeedCoverage coverage) {
-    this.coverage = coverage;
+  /** Takes {@link io.sunlog.core.disk.RecoveredState#detachedFeed}. */
+  public void setDetachedIndexes(IndexSet indexes) {
+    detachedIndexes = indexes;
   }
 
-  /** Returns the coverage for heartbeats. It has a snapshot's gap before storage reports that. */
+  public void setCoverage(FeedCoverage coverage) {
+    this.coverage = coverage;
+    if (remainingDetachedIndexes != null) {
+      detachedIndexes = remainingDetachedIndexes;
+      remainingDetachedIndexes = null;
+      attaching = false;
+    }
+  }
+
+  /**
+   * Returns the coverage for heartbeats. It has a snapshot's gap, and the indexes that are about to
+   * be attached, before storage reports them.
+   */
   public FeedCoverage getReportedCoverage() {
-    return installedIndex <= coverage.lastIndex()
+    long lastIndex = Math.max(installedIndex, coverage.lastIndex());
+    IndexSet lastCopies = findLastCopies(lastIndex).withoutIndexes(coverage.absent());
+    return lastIndex == coverage.lastIndex() && lastCopies.isEmpty()
         ? coverage
         : new FeedCoverage(
-            coverage.retainedIndex(), installedIndex, coverage.stored(), coverage.absent());
+            coverage.retainedIndex(),
+            lastIndex,
+            coverage.stored().withIndexes(lastCopies),
+            coverage.absent());
   }
 
   /** Continues the feed after {@code snapshotIndex}, the index of an installed snapshot. */
@@ -79,6 +104,7 @@ public final class FeedHistory {
       case DiskEvent.FeedServed served -> sender.completeRequest(served);
       case DiskEvent.FeedChunkWritten(int sizeBytes) -> fetcher.completeChunkWrite(sizeBytes);
       case DiskEvent.FeedExtentImported imported -> fetcher.completeImport(imported);
+      case DiskEvent.FeedAttached(IndexSet remaining) -> remainingDetachedIndexes = remaining;
       case DiskEvent.AbsentIndexesSaved _ -> savingAbsentIndexes = false;
     }
   }
@@ -86,6 +112,7 @@ public final class FeedHistory {
   public void advanceTime() {
     IndexSet missing = coverage.getMissing();
     reportGaps(missing);
+    attachLastCopies();
     if (!savingAbsentIndexes
         && sinceAbsenceCheck.restartIfElapsed(Timeouts.HEARTBEAT_INTERVAL_NANOS)) {
       updateAbsentIndexes();
@@ -102,6 +129,29 @@ public final class FeedHistory {
     fetcher.requestChunks();
   }
 
+  /** Returns the detached indexes through {@code lastIndex} that no reachable feed stores. */
+  private IndexSet findLastCopies(long lastIndex) {
+    return detachedIndexes.isEmpty()
+        ? IndexSet.EMPTY
+        : detachedIndexes
+            .intersectWith(IndexSet.ofRange(coverage.retainedIndex(), lastIndex))
+            .withoutIndexes(coverage.stored())
+            .withoutIndexes(peerFeeds.getReachableIndexes());
+  }
+
+  /**
+   * A recovery may have discarded the entries of an earlier generation. Only a replica that is in
+   * sync knows the present one.
+   */
+  private void attachLastCopies() {
+    IndexSet indexes = findLastCopies(coverage.lastIndex());
+    if (!attaching && !indexes.isEmpty() && isInSync.getAsBoolean()) {
+      attaching = true;
+      context.submitDiskRequest(
+          new DiskRequest.AttachFeed(indexes, local.metadata().getGeneration()));
+    }
+  }
+
   private void reportGaps(IndexSet missing) {
     if (!hasGaps && !missing.isEmpty()) {
       context.reportEvent(ProtocolEvent.FEED_GAP_FOUND, "indexes " + missing);
@@ -116,7 +166,10 @@ public final class FeedHistory {
     if (!hasGaps && coverage.absent().equals(IndexSet.ofRange(1, coverage.retainedIndex() - 1))) {
       return;
     }
-    IndexSet absent = peerFeeds.computeAbsentIndexes(coverage);
+    IndexSet absent =
+        peerFeeds
+            .computeAbsentIndexes(coverage)
+            .withoutIndexes(findLastCopies(coverage.lastIndex()).withoutIndexes(coverage.absent()));
     if (!absent.equals(coverage.absent())) {
       savingAbsentIndexes = true;
       context.submitDiskRequest(new DiskRequest.SaveAbsentIndexes(absent));

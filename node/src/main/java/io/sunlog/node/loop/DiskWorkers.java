@@ -135,7 +135,10 @@ public final class DiskWorkers {
   }
 
   private void runMaintenance() throws IOException {
-    storage.runMaintenance();
-    LockSupport.parkNanos(this, MAINTENANCE_INTERVAL_NANOS);
+    while (!stopping) {
+      storage.runMaintenance();
+      LockSupport.parkNanos(this, MAINTENANCE_INTERVAL_NANOS);
+    }
+    storage.recordLogEnd();
   }
 }

@@ -47,6 +47,22 @@ final class CopyDetector {
     }
   }
 
+  /** Returns the end of the log in the existing file, or null if that is corrupt. */
+  static LogWriter.@Nullable Tail readRecordedTail(FileSystem fileSystem) throws IOException {
+    ByteBuffer fields = readFields(fileSystem);
+    if (fields == null) {
+      return null;
+    }
+    fields.position(fields.position() + 2 * Long.BYTES);
+    return new LogWriter.Tail(fields.getLong(), fields.getLong());
+  }
+
+  private static @Nullable ByteBuffer readFields(FileSystem fileSystem) throws IOException {
+    try (FileSystem.File file = fileSystem.openFile(NAME)) {
+      return FileKind.FILE_IDS.readHeader(file, fileSystem.getPath(NAME));
+    }
+  }
+
   /** Returns what shows that the directory is a copy, or null. */
   @Nullable String getEvidence() {
     return evidence;
@@ -90,16 +106,13 @@ final class CopyDetector {
     }
   }
 
-  private synchronized boolean isRecorded(LogWriter.Tail tail) {
+  synchronized boolean isRecorded(LogWriter.Tail tail) {
     return tail.equals(recordedTail);
   }
 
   private @Nullable String compareFiles(List<String> names, LogWriter.Tail tail)
       throws IOException {
-    ByteBuffer fields;
-    try (FileSystem.File file = fileSystem.openFile(NAME)) {
-      fields = FileKind.FILE_IDS.readHeader(file, fileSystem.getPath(NAME));
-    }
+    ByteBuffer fields = readFields(fileSystem);
     if (fields == null) {
       return fileSystem.getPath(NAME) + " is corrupt at offset 0";
     }

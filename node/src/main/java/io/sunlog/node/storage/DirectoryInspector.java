@@ -72,13 +72,14 @@ public final class DirectoryInspector implements Closeable {
     LogPosition snapshot =
         snapshots.isEmpty() ? LogPosition.ORIGIN : snapshots.getLast().position();
     LogRecovery log =
-        new LogRecovery(
-            fileSystem, findFingerprint(identity), FileKind.LOG.findNumbers(names), snapshot);
+        DirectoryRecovery.scanLog(
+            fileSystem, findFingerprint(identity), snapshot, !damage.isEmpty());
     damage.addAll(
         DirectoryRecovery.findLogDamage(fileSystem, log, identity != null, !snapshots.isEmpty()));
     if (names.contains(FileKind.DAMAGE.getName())) {
       damage.add("an earlier start found: " + DirectoryRecords.readDamage(fileSystem));
     }
+    verifyHeaders(FileKind.FILE_IDS, FileKind.ABSENT_INDEXES, FileKind.LOST_ENTRIES);
     byte[] storedMetadata = log.getMetadata();
     Metadata metadata = storedMetadata == null ? null : Metadata.decodeMetadata(storedMetadata);
     LogIndex index = log.getIndex();
@@ -155,7 +156,7 @@ public final class DirectoryInspector implements Closeable {
     FeedSegment segment = next.getValue();
     long index = Math.max(fromIndex, segment.header.firstIndex());
     List<AppliedEntry> page = new ArrayList<>();
-    try (FileSystem.File file = fileSystem.openFile(segment.name)) {
+    try (FeedFile file = new FeedFile(fileSystem, segment.name)) {
       FeedSegment.Cursor cursor = segment.openCursor(file, index);
       long endOffset = cursor.getOffset() + PAGE_BYTES;
       while (index <= Math.min(throughIndex, next.getKey()) && cursor.getOffset() < endOffset) {
@@ -172,6 +173,20 @@ public final class DirectoryInspector implements Closeable {
   @Override
   public void close() throws IOException {
     lock.close();
+  }
+
+  /** Verifies the files that consist of a header, if they exist. */
+  private void verifyHeaders(FileKind... kinds) throws IOException {
+    for (FileKind kind : kinds) {
+      if (names.contains(kind.getName())) {
+        String path = fileSystem.getPath(kind.getName());
+        try (FileSystem.File file = fileSystem.openFile(kind.getName())) {
+          if (kind.readHeader(file, path) == null) {
+            damage.add(path + " is corrupt at offset 0");
+          }
+        }
+      }
+    }
   }
 
   private List<SnapshotDescriptor> verifySnapshots() throws IOException {
@@ -213,10 +228,10 @@ public final class DirectoryInspector implements Closeable {
       String name = FileKind.FEED.getName(firstIndex);
       long nextIndex = firstIndex;
       long validBytes = 0;
-      try (FileSystem.File file = fileSystem.openFile(name)) {
-        ByteBuffer fields = FileKind.FEED.readHeader(file, fileSystem.getPath(name));
-        FeedSegment.Header header = fields == null ? null : FeedSegment.Header.decode(fields);
-        if (header != null && header.firstIndex() == firstIndex) {
+      try (FeedFile file = new FeedFile(fileSystem, name)) {
+        FeedSegment.Header header =
+            FeedSegment.Header.readHeader(file, fileSystem.getPath(name), firstIndex);
+        if (header != null) {
           FeedSegment segment = new FeedSegment(header, file.getSize());
           FeedSegment.Cursor cursor = segment.openCursor(file, firstIndex);
           nextIndex = cursor.verifyThrough(Long.MAX_VALUE) + 1;
@@ -229,6 +244,12 @@ public final class DirectoryInspector implements Closeable {
         boolean fetchedAgain = nextIndex > firstIndex && firstIndexes.contains(nextIndex);
         if (validBytes < file.getSize() && nextIndex <= snapshotIndex && !fetchedAgain) {
           damage.add(fileSystem.getPath(name) + " is corrupt at offset " + validBytes);
+          FeedSegment suffix =
+              FeedSegment.findIntactSuffix(
+                  file, name, validBytes, header == null ? firstIndex : nextIndex + 1);
+          if (suffix != null) {
+            feedSegmentsByLastIndex.put(suffix.lastIndex, suffix);
+          }
         }
       }
       range =

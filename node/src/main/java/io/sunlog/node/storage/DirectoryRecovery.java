@@ -13,13 +13,20 @@ import org.jspecify.annotations.Nullable;
 
 /** Recovers a data directory in three steps: inspect it, record any damage durably, repair it. */
 final class DirectoryRecovery {
-  /** The recovered parts of a directory. */
+  /**
+   * The recovered parts of a directory.
+   *
+   * @param deferredReset if the stored log lacks its snapshot, the position after which the log of
+   *     {@code state} starts; otherwise null
+   */
   record Result(
       RecoveredState state,
       CopyDetector copyDetector,
       LogWriter logWriter,
       LogIndex logIndex,
-      Feed feed) {}
+      @Nullable LogPosition deferredReset,
+      Feed feed,
+      DetachedFeed detachedFeed) {}
 
   private final FileSystem fileSystem;
   private final DirectoryRecords records;
@@ -39,10 +46,8 @@ final class DirectoryRecovery {
     boolean identityValid = names.contains(FileKind.IDENTITY.getName()) && records.verifyIdentity();
     SnapshotDescriptor snapshot = findNewestSnapshot();
     LogPosition position = snapshot == null ? LogPosition.ORIGIN : snapshot.position();
-    LogRecovery log =
-        new LogRecovery(
-            fileSystem, records.computeFingerprint(), FileKind.LOG.findNumbers(names), position);
     boolean snapshotDamaged = !findings.isEmpty();
+    LogRecovery log = scanLog(fileSystem, records.computeFingerprint(), position, snapshotDamaged);
     findings.addAll(findLogDamage(fileSystem, log, identityValid, snapshot != null));
     boolean lostEntries =
         snapshotDamaged || log.getDamage() != null || (!findings.isEmpty() && !log.hasCheckpoint());
@@ -63,9 +68,24 @@ final class DirectoryRecovery {
     }
     String damage = recordDamage();
     deleteObsoleteFiles();
+    LogIndex index = log.getIndex();
+    boolean lacksSnapshot = log.lacksSnapshot();
+    LogPosition usableEnd =
+        !lacksSnapshot && index.containsPosition(position) ? index.getLastPosition() : position;
+    DetachedFeed detachedFeed = new DetachedFeed(fileSystem, names);
     List<FeedSegment> feedSegments =
-        FeedRecovery.recoverSegments(
-            fileSystem, FileKind.FEED.findNumbers(names), position.index());
+        new FeedRecovery(
+                fileSystem,
+                detachedFeed,
+                position.index(),
+                damage == null ? Long.MAX_VALUE : usableEnd.index(),
+                options.clock().millis())
+            .recoverSegments(FileKind.FEED.findNumbers(names));
+    // Otherwise the files stay until a leader replaces them, so the snapshot can be put back.
+    if (!lacksSnapshot) {
+      detachedFeed.renameSegments();
+      snapshots.deleteUnusedFiles();
+    }
     IndexSet absentIndexes = FeedRecovery.recoverAbsentIndexes(fileSystem, position);
     fileSystem.syncDirectory();
 
@@ -75,7 +95,6 @@ final class DirectoryRecovery {
       if (version < FileKind.IDENTITY.getWrittenVersion()) {
         records.writeIdentity();
       }
-      LogIndex index = log.getIndex();
       RecoveredState state =
           new RecoveredState(
               damage,
@@ -83,15 +102,19 @@ final class DirectoryRecovery {
               lostEntries || lostEntriesEarlier,
               log.getMetadata(),
               snapshot,
-              index.getBase(),
-              index.getTermStarts(),
-              log.getEntries());
+              lacksSnapshot ? position : index.getBase(),
+              lacksSnapshot ? List.of() : index.getTermStarts(),
+              log.getEntries(),
+              detachedFeed.getUntriedIndexes());
       return new Result(
           state,
           copyDetector,
           writer,
           index,
-          new Feed(fileSystem, options, feedSegments, absentIndexes, position.index()));
+          lacksSnapshot ? position : null,
+          new Feed(
+              fileSystem, options, feedSegments, detachedFeed, absentIndexes, position.index()),
+          detachedFeed);
     } catch (IOException e) {
       writer.close();
       throw e;
@@ -107,6 +130,29 @@ final class DirectoryRecovery {
       }
     }
     return null;
+  }
+
+  /**
+   * Scans the log after {@code snapshot}. If a later snapshot is damaged, that can be several times
+   * the state's size, and is replayed only if it fits in a quarter of the heap.
+   */
+  static LogRecovery scanLog(
+      FileSystem fileSystem, int fingerprint, LogPosition snapshot, boolean snapshotDamaged)
+      throws IOException {
+    List<String> names = fileSystem.listFiles();
+    LogRecovery log =
+        LogRecovery.scanLog(
+            fileSystem,
+            fingerprint,
+            FileKind.LOG.findNumbers(names),
+            snapshot,
+            snapshotDamaged ? Runtime.getRuntime().maxMemory() / 4 : Long.MAX_VALUE);
+    String name = FileKind.FILE_IDS.getName();
+    LogWriter.Tail tail = names.contains(name) ? CopyDetector.readRecordedTail(fileSystem) : null;
+    if (tail != null) {
+      log.requireTail(tail, name);
+    }
+    return log;
   }
 
   /** A new directory gets its log, then its identity, and then data: any other order is damage. */
@@ -153,6 +199,5 @@ final class DirectoryRecovery {
         fileSystem.deleteFile(name);
       }
     }
-    snapshots.deleteUnusedFiles();
   }
 }

@@ -37,6 +37,7 @@ final class Feed implements Closeable {
 
   private final FileSystem fileSystem;
   private final StorageOptions options;
+  private final DetachedFeed detached;
   private final long segmentBytes;
   private final long retentionMillis;
   private final NavigableMap<Long, FeedSegment> segments = new TreeMap<>();
@@ -48,6 +49,12 @@ final class Feed implements Closeable {
 
   /** Orders the deletion of a corrupt segment and the insertion of one with the same name. */
   private final Object fileNameLock = new Object();
+
+  /** Excludes appends from the repair of a segment. It is taken before {@link #fileNameLock}. */
+  private final Object repairLock = new Object();
+
+  /** The latest known log time of any record. */
+  private long logTimeMillis;
 
   private IndexSet storedIndexes = IndexSet.EMPTY;
   private IndexSet absentIndexes;
@@ -70,11 +77,13 @@ final class Feed implements Closeable {
       FileSystem fileSystem,
       StorageOptions options,
       List<FeedSegment> recovered,
+      DetachedFeed detached,
       IndexSet absentIndexes,
       long lastIndex)
       throws IOException {
     this.fileSystem = fileSystem;
     this.options = options;
+    this.detached = detached;
     this.segmentBytes =
         Math.min(
             options.feedSegmentBytes(), options.feedRetentionBytes() / MIN_RETAINED_SEGMENT_COUNT);
@@ -112,6 +121,17 @@ final class Feed implements Closeable {
 
   /** Appends ascending {@code records}. It ignores repeated ones; skipped indexes become a gap. */
   void appendRecords(List<FeedRecord> records) throws IOException {
+    synchronized (repairLock) {
+      writeRecords(records);
+    }
+  }
+
+  private synchronized void recordLogTime(long timeMillis) {
+    logTimeMillis = Math.max(logTimeMillis, timeMillis);
+  }
+
+  private void writeRecords(List<FeedRecord> records) throws IOException {
+    recordLogTime(records.getLast().entry().getLogTimeMillis());
     long nowMillis = options.clock().millis();
     int start = 0;
     while (start < records.size()) {
@@ -204,12 +224,13 @@ final class Feed implements Closeable {
 
   private synchronized void addSegment(FeedSegment segment) {
     segments.put(segment.header.firstIndex(), segment);
+    recordLogTime(segment.firstLogTimeMillis);
     storedIndexes = storedIndexes.withIndexes(getIndexes(segment));
     recordUse(segment);
     publishCoverage();
   }
 
-  /** Returns consecutive records, which end at a gap. A corrupt record starts a new gap. */
+  /** Returns consecutive records, which end at a gap. A corrupt record becomes a gap. */
   FeedReadResult readRecords(long fromIndex, int maxCount, int maxBytes) throws IOException {
     List<AppliedEntry> records = new ArrayList<>();
     long remainingBytes = Math.max(1, maxBytes);
@@ -221,12 +242,12 @@ final class Feed implements Closeable {
         return createPage(fromIndex, records, lookup.coverage());
       }
       long endIndex = Math.min(segment.lastIndex, fromIndex + maxCount - 1);
-      try (FileSystem.File file = fileSystem.openFile(segment.name)) {
+      try (FeedFile file = new FeedFile(fileSystem, segment.name)) {
         FeedSegment.Cursor cursor = segment.openCursor(file, index);
         while (cursor.getNextIndex() <= endIndex && remainingBytes > 0) {
           List<AppliedEntry> entries = cursor.readEntries(index, endIndex);
           if (entries.isEmpty()) {
-            discardRecords(segment, cursor.getNextIndex());
+            repairSegment(segment, cursor, file.hasReadFailed());
             break;
           }
           for (int offset = 0; offset < entries.size() && remainingBytes > 0; offset++) {
@@ -234,6 +255,58 @@ final class Feed implements Closeable {
             remainingBytes -= FeedSegment.computePageBytes(entries.get(offset));
           }
         }
+      } catch (NoSuchFileException _) {
+        discardSegmentIfMissing(segment);
+      }
+    }
+  }
+
+  /**
+   * Makes a gap of the invalid records at {@code cursor}, and keeps the intact ones after them. A
+   * file whose read has failed is also kept whole, because that failure may be temporary.
+   */
+  void repairSegment(FeedSegment segment, FeedSegment.Cursor cursor, boolean readFailed)
+      throws IOException {
+    long invalidIndex = cursor.getNextIndex();
+    synchronized (repairLock) {
+      synchronized (fileNameLock) {
+        if (!isRetained(segment) || invalidIndex > segment.lastIndex) {
+          return;
+        }
+        IndexSet.Range indexes = new IndexSet.Range(segment.header.firstIndex(), segment.lastIndex);
+        try (FeedFile file = new FeedFile(fileSystem, segment.name)) {
+          FeedSegment suffix =
+              new FeedSalvage(fileSystem, file, segment.name)
+                  .splitFile(
+                      cursor.getOffset(),
+                      IndexSet.ofRange(invalidIndex + 1, segment.lastIndex),
+                      findTimeBoundMillis(invalidIndex + 1),
+                      readFailed ? DetachedFeed.getName(indexes) : null);
+          segment.sizeBytes = cursor.getOffset();
+          recordSplit(segment, invalidIndex, suffix);
+        }
+        if (readFailed) {
+          detached.addSegment(indexes);
+        }
+      }
+    }
+  }
+
+  private synchronized void recordSplit(
+      FeedSegment segment, long invalidIndex, @Nullable FeedSegment suffix) {
+    removeRecords(segment, invalidIndex);
+    if (suffix != null) {
+      suffix.syncedBytes = suffix.sizeBytes;
+      addSegment(suffix);
+    }
+    publishCoverage();
+  }
+
+  /** A repair replaces a file in two steps, between which it is not missing. */
+  void discardSegmentIfMissing(FeedSegment segment) throws IOException {
+    synchronized (fileNameLock) {
+      try {
+        fileSystem.openFile(segment.name).close();
       } catch (NoSuchFileException _) {
         discardRecords(segment, segment.header.firstIndex());
       }
@@ -287,7 +360,7 @@ final class Feed implements Closeable {
           file.sync();
           segment.syncedBytes = sizeBytes;
         } catch (NoSuchFileException _) {
-          discardRecords(segment, segment.header.firstIndex());
+          discardSegmentIfMissing(segment);
         }
       }
     }
@@ -319,14 +392,11 @@ final class Feed implements Closeable {
    * Drops the oldest segments while the feed is too large or they are too old; never the newest.
    */
   synchronized void applyRetention() {
-    long nowMillis = options.clock().millis();
     long totalBytes = computeSizeBytes();
     while (segments.size() > 1) {
       FeedSegment oldest = requireNonNull(segments.firstEntry()).getValue();
-      // No record of a segment is newer than its successor's creation.
       FeedSegment next = requireNonNull(segments.higherEntry(segments.firstKey())).getValue();
-      if (!exceedsSizeLimit(totalBytes, oldest)
-          && nowMillis - next.header.createdMillis() <= retentionMillis) {
+      if (!exceedsSizeLimit(totalBytes, oldest) && !haveEarlierRecordsExpired(next)) {
         break;
       }
       totalBytes -= oldest.sizeBytes;
@@ -337,10 +407,33 @@ final class Feed implements Closeable {
     // A gap before the oldest segment expires like a segment.
     if (!segments.isEmpty()
         && retainedIndex < segments.firstKey()
-        && nowMillis - findTimeBoundMillis(retainedIndex) > retentionMillis) {
+        && haveEarlierRecordsExpired(requireNonNull(segments.firstEntry()).getValue())) {
       retainedIndex = segments.firstKey();
       publishCoverage();
     }
+  }
+
+  /**
+   * Returns whether the records before {@code segment} are too old by both the wall clock and the
+   * log time. A wall clock can be wrong by any amount, but log time does not run ahead.
+   */
+  private synchronized boolean haveEarlierRecordsExpired(FeedSegment segment) {
+    return options.clock().millis() - segment.header.createdMillis() > retentionMillis
+        && segment.firstLogTimeMillis != FeedSegment.UNKNOWN_LOG_TIME
+        && logTimeMillis - segment.firstLogTimeMillis > retentionMillis;
+  }
+
+  /** Reads the log times that {@link #applyRetention} needs next, unless they are known. */
+  void loadLogTimes() throws IOException {
+    for (FeedSegment segment : getOldestSegments()) {
+      if (segment.firstLogTimeMillis == FeedSegment.UNKNOWN_LOG_TIME) {
+        readRecords(segment.header.firstIndex(), 1, 1);
+      }
+    }
+  }
+
+  private synchronized List<FeedSegment> getOldestSegments() {
+    return segments.values().stream().limit(2).toList();
   }
 
   /**
@@ -351,8 +444,13 @@ final class Feed implements Closeable {
     return totalBytes > sizeLimitBytes && totalBytes - oldest.sizeBytes >= sizeLimitBytes / 4 * 3;
   }
 
+  private synchronized void discardRecords(FeedSegment segment, long fromIndex) {
+    removeRecords(segment, fromIndex);
+    publishCoverage();
+  }
+
   /** Removes the records of {@code segment} from {@code fromIndex} on, and the segment if empty. */
-  synchronized void discardRecords(FeedSegment segment, long fromIndex) {
+  private synchronized void removeRecords(FeedSegment segment, long fromIndex) {
     if (!isRetained(segment)) {
       return;
     }
@@ -363,7 +461,6 @@ final class Feed implements Closeable {
       indexedSegments.remove(segment);
       obsoleteSegments.add(segment);
     }
-    publishCoverage();
   }
 
   /** Deletes the file of one dropped segment, and returns whether there was one. */

@@ -3,32 +3,49 @@ package io.sunlog.node.storage;
 import io.sunlog.core.log.IndexSet;
 import io.sunlog.core.log.LogPosition;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the change feed's valid records up to the newest snapshot. Later records were not synced,
- * and are computed again from the log.
+ * and are computed again from the log. Those that a damaged directory cannot compute are detached.
  */
 final class FeedRecovery {
-  private FeedRecovery() {}
+  private final FileSystem fileSystem;
+  private final DetachedFeed detached;
+  private final long snapshotIndex;
+  private final long computableIndex;
+  private final long nowMillis;
 
-  /** Returns the segments that remain, oldest first, and deletes the others. */
-  static List<FeedSegment> recoverSegments(
-      FileSystem fileSystem, List<Long> firstIndexes, long snapshotIndex) throws IOException {
-    List<FeedSegment> segments = new ArrayList<>();
+  /** The segments that remain, newest first. */
+  private final List<FeedSegment> segments = new ArrayList<>();
+
+  /** The segment that {@link #findStoredLastIndex} has read last. */
+  private @Nullable FeedSegment laterSegment;
+
+  /**
+   * {@code computableIndex} is the end of a damaged directory's usable log, or {@link
+   * Long#MAX_VALUE}.
+   */
+  FeedRecovery(
+      FileSystem fileSystem,
+      DetachedFeed detached,
+      long snapshotIndex,
+      long computableIndex,
+      long nowMillis) {
+    this.fileSystem = fileSystem;
+    this.detached = detached;
+    this.snapshotIndex = snapshotIndex;
+    this.computableIndex = computableIndex;
+    this.nowMillis = nowMillis;
+  }
+
+  /** Returns the segments that remain, oldest first, and detaches or deletes the others. */
+  List<FeedSegment> recoverSegments(List<Long> firstIndexes) throws IOException {
     for (long firstIndex : firstIndexes.reversed()) {
-      FeedSegment successor = segments.isEmpty() ? null : segments.getLast();
-      FeedSegment segment =
-          firstIndex <= snapshotIndex
-              ? recoverSegment(fileSystem, firstIndex, successor, snapshotIndex)
-              : null;
-      if (segment == null) {
+      if (firstIndex < 1 || !recoverFile(firstIndex)) {
         fileSystem.deleteFile(FileKind.FEED.getName(firstIndex));
-      } else {
-        segments.add(segment);
       }
     }
     return segments.reversed();
@@ -43,34 +60,86 @@ final class FeedRecovery {
     return AbsentIndexFile.readIndexes(fileSystem);
   }
 
-  private static @Nullable FeedSegment recoverSegment(
-      FileSystem fileSystem, long firstIndex, @Nullable FeedSegment successor, long snapshotIndex)
-      throws IOException {
+  /** Returns whether the file for {@code firstIndex} is still needed. */
+  private boolean recoverFile(long firstIndex) throws IOException {
     String name = FileKind.FEED.getName(firstIndex);
-    try (FileSystem.File file = fileSystem.openFile(name)) {
-      ByteBuffer fields = FileKind.FEED.readHeader(file, fileSystem.getPath(name));
-      if (fields == null) {
-        return null;
+    try (FeedFile file = new FeedFile(fileSystem, name)) {
+      FeedSegment.Header header =
+          FeedSegment.Header.readHeader(file, fileSystem.getPath(name), firstIndex);
+      FeedSegment segment = header == null ? null : new FeedSegment(header, file.getSize());
+      IndexSet.Range detachedIndexes = null;
+      if (computableIndex < Long.MAX_VALUE && segments.isEmpty()) {
+        long lastIndex = findStoredLastIndex(file, firstIndex, segment);
+        if (lastIndex > computableIndex && lastIndex >= firstIndex) {
+          detachedIndexes = new IndexSet.Range(firstIndex, lastIndex);
+        }
       }
-      FeedSegment.Header header = FeedSegment.Header.decode(fields);
-      if (header.firstIndex() != firstIndex || firstIndex < 1) {
-        return null;
+      if (firstIndex <= snapshotIndex) {
+        recoverSegment(file, firstIndex, segment, detachedIndexes);
+        return !segments.isEmpty() && segments.getLast().name.equals(name);
       }
-      FeedSegment segment = new FeedSegment(header, file.getSize());
-      long maxIndex = successor == null ? snapshotIndex : successor.header.firstIndex() - 1;
+      if (detachedIndexes != null) {
+        detached.addSegmentInPlace(detachedIndexes);
+      }
+      return detachedIndexes != null;
+    } catch (FileKind.VersionException _) {
+      return false;
+    }
+  }
+
+  private long findStoredLastIndex(FeedFile file, long firstIndex, @Nullable FeedSegment segment)
+      throws IOException {
+    long declaredIndex = segment == null ? 0 : findDeclaredLastIndex(segment, laterSegment);
+    laterSegment = segment;
+    if (declaredIndex >= firstIndex && declaredIndex - firstIndex < file.getSize()) {
+      return declaredIndex;
+    }
+    List<FeedSegment> parts =
+        new FeedSalvage(fileSystem, file, FileKind.FEED.getName(firstIndex))
+            .findIntactParts(firstIndex);
+    return parts.isEmpty() ? 0 : parts.getLast().lastIndex;
+  }
+
+  /** Adds the file's records up to the snapshot. {@code segment} is null for a corrupt header. */
+  private void recoverSegment(
+      FeedFile file,
+      long firstIndex,
+      @Nullable FeedSegment segment,
+      IndexSet.@Nullable Range detachedIndexes)
+      throws IOException {
+    FeedSegment successor = segments.isEmpty() ? null : segments.getLast();
+    long maxIndex = successor == null ? snapshotIndex : successor.header.firstIndex() - 1;
+    if (segment != null) {
       long declaredIndex = findDeclaredLastIndex(segment, successor);
       if (declaredIndex >= firstIndex && declaredIndex <= maxIndex) {
         segment.lastIndex = declaredIndex;
         segment.syncedBytes = segment.sizeBytes;
-        return segment;
+        segments.add(segment);
+        return;
       }
       FeedSegment.Cursor cursor = segment.openCursor(file, firstIndex);
       segment.lastIndex = cursor.verifyThrough(maxIndex);
       segment.sizeBytes = cursor.getOffset();
-      file.truncate(segment.sizeBytes);
-      return segment.lastIndex < firstIndex ? null : segment;
-    } catch (FileKind.VersionException _) {
-      return null;
+    }
+    if (detachedIndexes == null && file.hasReadFailed()) {
+      detachedIndexes = new IndexSet.Range(firstIndex, maxIndex);
+    }
+    FeedSegment suffix =
+        new FeedSalvage(fileSystem, file, FileKind.FEED.getName(firstIndex))
+            .splitFile(
+                segment == null ? 0 : segment.sizeBytes,
+                IndexSet.ofRange(segment == null ? firstIndex : segment.lastIndex + 2, maxIndex),
+                successor == null ? nowMillis : successor.header.createdMillis(),
+                detachedIndexes == null ? null : DetachedFeed.getName(detachedIndexes));
+    if (detachedIndexes != null) {
+      detached.addSegment(detachedIndexes);
+    }
+    if (suffix != null) {
+      suffix.syncedBytes = suffix.sizeBytes;
+      segments.add(suffix);
+    }
+    if (segment != null && segment.lastIndex >= firstIndex) {
+      segments.add(segment);
     }
   }
 

@@ -31,7 +31,7 @@ final class FeedScrubber {
       long fromIndex = unverified.ranges().getFirst().first();
       int count = feed.readRecords(fromIndex, Integer.MAX_VALUE, STEP_BYTES).records().size();
       unverified = unverified.withoutIndexes(IndexSet.ofRange(fromIndex, fromIndex + count - 1));
-    } else if (clock.millis() - passStartMillis >= PASS_INTERVAL_MILLIS) {
+    } else if (Math.abs(clock.millis() - passStartMillis) >= PASS_INTERVAL_MILLIS) {
       unverified = feed.getCoverage().stored();
       passStartMillis = clock.millis();
     }

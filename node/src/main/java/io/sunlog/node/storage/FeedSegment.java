@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One file of the change feed: its format, its readable size and its sparse index. */
 final class FeedSegment {
+  static final long UNKNOWN_LOG_TIME = -1;
 
   private static final int INDEX_INTERVAL_BYTES = 16 << 10;
 
@@ -58,6 +59,14 @@ final class FeedSegment {
       return FileKind.FEED.encodeHeader(Arrays.copyOf(fields, getFieldCount()));
     }
 
+    /** Returns the header of {@code file}, or null unless it is valid for {@code firstIndex}. */
+    static @Nullable Header readHeader(FileSystem.File file, String path, long firstIndex)
+        throws IOException {
+      ByteBuffer fields = FileKind.FEED.readHeader(file, path);
+      Header header = fields == null ? null : decode(fields);
+      return header != null && header.firstIndex() == firstIndex ? header : null;
+    }
+
     static Header decode(ByteBuffer fields) {
       boolean fetched = fields.remaining() >= 6 * Long.BYTES;
       return new Header(
@@ -85,15 +94,60 @@ final class FeedSegment {
   /** The last readable index. It decreases when a record turns out to be corrupt. */
   volatile long lastIndex;
 
+  /** The log time of the first record, once that has been written or read. */
+  volatile long firstLogTimeMillis = UNKNOWN_LOG_TIME;
+
   /** Filled by the writer, and for a segment from before the start by its readers. */
   private final NavigableMap<Long, Long> offsets = new ConcurrentSkipListMap<>();
 
   FeedSegment(Header header, long sizeBytes) {
+    this(header, FileKind.FEED.getName(header.firstIndex()), header.getSizeBytes(), sizeBytes);
+  }
+
+  /** Describes the records from {@code startOffset} in the file {@code name}. */
+  FeedSegment(Header header, String name, long startOffset, long sizeBytes) {
     this.header = header;
-    this.name = FileKind.FEED.getName(header.firstIndex());
+    this.name = name;
     this.sizeBytes = sizeBytes;
     this.lastIndex = header.firstIndex() - 1;
-    offsets.put(header.firstIndex(), (long) header.getSizeBytes());
+    offsets.put(header.firstIndex(), startOffset);
+  }
+
+  /**
+   * Returns the intact records after the corruption at {@code fromOffset} in the file {@code name},
+   * or null. They start at {@code minIndex} or later. They must be consecutive up to the end of the
+   * file, because a command's data can look like a record.
+   */
+  static @Nullable FeedSegment findIntactSuffix(
+      FileSystem.File file, String name, long fromOffset, long minIndex) throws IOException {
+    ByteBuffer bytes =
+        Records.readRange(
+            file, fromOffset, Math.clamp(file.getSize() - fromOffset, 0, Integer.MAX_VALUE));
+    int start = 0;
+    while (start <= bytes.limit() - Records.HEADER_BYTES - ENTRY_OFFSET - Long.BYTES) {
+      int bodyStart = start + Records.HEADER_BYTES;
+      long firstIndex = bytes.getLong(bodyStart + getEntryOffset(bytes.get(bodyStart)));
+      long nextIndex = firstIndex;
+      int end = start;
+      // Each index takes at least one byte.
+      if (firstIndex >= minIndex && firstIndex - minIndex <= start) {
+        ByteBuffer body = Records.readRecord(bytes.position(start));
+        while (body != null && readIndexCount(body, nextIndex) > 0) {
+          nextIndex += readIndexCount(body, nextIndex);
+          end = bytes.position();
+          body = Records.readRecord(bytes);
+        }
+      }
+      if (end == bytes.limit()) {
+        FeedSegment suffix =
+            new FeedSegment(
+                new Header(firstIndex, 0, 0, 0, 0, 0), name, fromOffset + start, fromOffset + end);
+        suffix.lastIndex = nextIndex - 1;
+        return suffix;
+      }
+      start = Math.max(start + 1, end);
+    }
+    return null;
   }
 
   static int computeRecordBytes(FeedRecord record) {
@@ -128,6 +182,9 @@ final class FeedSegment {
     }
     file.write(output.flip(), startOffset);
     sizeBytes = startOffset + output.limit();
+    if (records.getFirst().entry().getFirstIndex() == header.firstIndex()) {
+      firstLogTimeMillis = records.getFirst().entry().getLogTimeMillis();
+    }
   }
 
   /** Returns a cursor at or shortly before the record {@code index}. */
@@ -150,6 +207,10 @@ final class FeedSegment {
     return offset;
   }
 
+  private static int getEntryOffset(byte firstBodyByte) {
+    return firstBodyByte < 0 ? ENTRY_OFFSET : VERSION_1_ENTRY_OFFSET;
+  }
+
   private static boolean hasIndexCount(ByteBuffer body) {
     return body.get(0) < 0;
   }
@@ -159,8 +220,9 @@ final class FeedSegment {
    * firstIndex}.
    */
   private static int readIndexCount(ByteBuffer body, long firstIndex) {
-    int entryOffset = hasIndexCount(body) ? ENTRY_OFFSET : VERSION_1_ENTRY_OFFSET;
-    if (body.limit() < entryOffset + Long.BYTES || body.getLong(entryOffset) != firstIndex) {
+    int entryOffset = getEntryOffset(body.get(0));
+    if (body.limit() < entryOffset + LogEntry.HEADER_BYTES
+        || body.getLong(entryOffset) != firstIndex) {
       return 0;
     }
     return hasIndexCount(body) ? body.getShort(0) & (COUNT_FLAG - 1) : 1;
@@ -193,6 +255,7 @@ final class FeedSegment {
     private long nextIndex;
     private long nextOffset;
     private long indexedOffset;
+    private long lastTerm;
     private boolean blocked;
 
     /** The record at {@link #nextIndex}, if it has been read. */
@@ -214,6 +277,11 @@ final class FeedSegment {
 
     long getNextIndex() {
       return nextIndex;
+    }
+
+    /** Returns the term of the last record that was passed, or 0. */
+    long getLastTerm() {
+      return lastTerm;
     }
 
     /** Returns whether the next record was needed, but is missing or invalid. */
@@ -265,6 +333,12 @@ final class FeedSegment {
     }
 
     private void passRecord() {
+      ByteBuffer body = requireNonNull(nextBody);
+      int entryOffset = getEntryOffset(body.get(0));
+      lastTerm = body.getLong(entryOffset + Long.BYTES);
+      if (nextIndex == header.firstIndex()) {
+        firstLogTimeMillis = body.getLong(entryOffset + 2 * Long.BYTES);
+      }
       indexedOffset = indexRecord(nextIndex, nextOffset, indexedOffset);
       nextOffset = reader.getOffset();
       nextIndex += nextIndexCount;

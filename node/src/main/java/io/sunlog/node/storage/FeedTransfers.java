@@ -20,11 +20,13 @@ final class FeedTransfers implements Closeable {
 
   private final FileSystem fileSystem;
   private final Feed feed;
+  private final DetachedFeed detached;
   private @Nullable TemporaryFile incoming;
 
-  FeedTransfers(FileSystem fileSystem, Feed feed) {
+  FeedTransfers(FileSystem fileSystem, Feed feed, DetachedFeed detached) {
     this.fileSystem = fileSystem;
     this.feed = feed;
+    this.detached = detached;
   }
 
   DiskEvent executeRequest(DiskRequest.HistoryRequest request) throws IOException {
@@ -37,6 +39,10 @@ final class FeedTransfers implements Closeable {
       }
       case DiskRequest.ImportFeedExtent(FeedExtent extent) ->
           new DiskEvent.FeedExtentImported(extent, importExtent(extent));
+      case DiskRequest.AttachFeed attach -> {
+        detached.attachSegment(attach, feed);
+        yield new DiskEvent.FeedAttached(detached.getUntriedIndexes());
+      }
       case DiskRequest.SaveAbsentIndexes(IndexSet indexes) -> {
         AbsentIndexFile.writeIndexes(fileSystem, indexes);
         feed.setAbsentIndexes(indexes);
@@ -73,7 +79,7 @@ final class FeedTransfers implements Closeable {
     }
     long segmentIndex = segment.header.firstIndex();
     long firstIndex = Math.max(gap.first(), segmentIndex);
-    try (FileSystem.File file = fileSystem.openFile(segment.name)) {
+    try (FeedFile file = new FeedFile(fileSystem, segment.name)) {
       FeedSegment.Cursor cursor = segment.openCursor(file, firstIndex);
       boolean reachedStart = cursor.verifyThrough(firstIndex - 1) == firstIndex - 1;
       long startOffset = cursor.getOffset();
@@ -87,16 +93,16 @@ final class FeedTransfers implements Closeable {
       }
       // A gap that starts or ends inside a record is no evidence of corruption here.
       if (cursor.isBlocked()) {
-        feed.discardRecords(segment, cursor.getNextIndex());
+        feed.repairSegment(segment, cursor, file.hasReadFailed());
       }
     } catch (NoSuchFileException _) {
-      feed.discardRecords(segment, segmentIndex);
+      feed.discardSegmentIfMissing(segment);
     }
     return null;
   }
 
   private byte[] readChunk(FeedExtent extent, long offset, int maxBytes) throws IOException {
-    try (FileSystem.File file = fileSystem.openFile(FileKind.FEED.getName(extent.segmentIndex()))) {
+    try (FeedFile file = new FeedFile(fileSystem, FileKind.FEED.getName(extent.segmentIndex()))) {
       int length = Math.clamp(extent.sizeBytes() - offset, 0, maxBytes);
       ByteBuffer chunk = Records.readRange(file, extent.startOffset() + offset, length);
       return Records.readBytes(chunk, chunk.remaining());

@@ -8,11 +8,14 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -25,6 +28,13 @@ public final class LocalFileSystem implements FileSystem {
   public static final String LOCK_FILE = "lock";
 
   private static final String BIRTH_TIME_PROBE_FILE = "birth-time" + FileKind.TEMPORARY_SUFFIX;
+
+  /** The files hold buyers' data. */
+  private static final FileAttribute<?> FILE_MODE =
+      PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
+
+  private static final FileAttribute<?> DIRECTORY_MODE =
+      PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
 
   /** Closing any descriptor of a file drops the process's POSIX lock, so none is opened twice. */
   private static final Set<Path> LOCKED_DIRECTORIES = ConcurrentHashMap.newKeySet();
@@ -42,7 +52,7 @@ public final class LocalFileSystem implements FileSystem {
 
   /** Opens {@code directory}, and creates it durably if it does not exist. */
   public static LocalFileSystem open(Path directory) throws IOException {
-    createDirectory(directory.toAbsolutePath());
+    createDirectory(directory.toAbsolutePath(), DIRECTORY_MODE);
     return new LocalFileSystem(directory.toRealPath(), /* readOnly= */ false);
   }
 
@@ -56,7 +66,8 @@ public final class LocalFileSystem implements FileSystem {
     return new LocalFileSystem(directory.toRealPath(), /* readOnly= */ true);
   }
 
-  private static void createDirectory(Path directory) throws IOException {
+  private static void createDirectory(Path directory, FileAttribute<?>... attributes)
+      throws IOException {
     Path parent = directory.getParent();
     if (parent == null || Files.isDirectory(directory)) {
       return;
@@ -65,7 +76,7 @@ public final class LocalFileSystem implements FileSystem {
       throw new IOException(directory + " is not a directory");
     }
     createDirectory(parent);
-    Files.createDirectories(directory);
+    Files.createDirectories(directory, attributes);
     syncDirectory(parent);
   }
 
@@ -85,7 +96,7 @@ public final class LocalFileSystem implements FileSystem {
     }
     try {
       FileChannel channel =
-          FileChannel.open(lockFile, readOnly ? Set.of(READ) : Set.of(CREATE, WRITE));
+          FileChannel.open(lockFile, readOnly ? Set.of(READ) : Set.of(CREATE, WRITE), FILE_MODE);
       if (channel.tryLock(0, Long.MAX_VALUE, /* shared= */ readOnly) == null) {
         channel.close();
         throw new IOException("data directory " + directory + " is in use by another process");
@@ -145,13 +156,16 @@ public final class LocalFileSystem implements FileSystem {
 
   @Override
   public File createFile(String name) throws IOException {
-    return new LocalFile(FileChannel.open(directory.resolve(name), CREATE_NEW, READ, WRITE));
+    return new LocalFile(
+        FileChannel.open(directory.resolve(name), Set.of(CREATE_NEW, READ, WRITE), FILE_MODE),
+        getPath(name));
   }
 
   @Override
   public File openFile(String name) throws IOException {
     return new LocalFile(
-        FileChannel.open(directory.resolve(name), readOnly ? Set.of(READ) : Set.of(READ, WRITE)));
+        FileChannel.open(directory.resolve(name), readOnly ? Set.of(READ) : Set.of(READ, WRITE)),
+        getPath(name));
   }
 
   @Override
@@ -176,7 +190,7 @@ public final class LocalFileSystem implements FileSystem {
     }
   }
 
-  private record LocalFile(FileChannel channel) implements File {
+  private record LocalFile(FileChannel channel, String path) implements File {
     @Override
     public long getSize() throws IOException {
       return channel.size();
@@ -185,7 +199,15 @@ public final class LocalFileSystem implements FileSystem {
     @Override
     public void read(ByteBuffer target, long position) throws IOException {
       while (target.hasRemaining()) {
-        int byteCount = channel.read(target, position);
+        int byteCount;
+        try {
+          byteCount = channel.read(target, position);
+        } catch (ClosedChannelException e) {
+          throw e;
+        } catch (IOException e) {
+          throw new IOException(
+              path + " is unreadable at offset " + position + ": " + e.getMessage(), e);
+        }
         if (byteCount < 0) {
           return;
         }

@@ -18,10 +18,17 @@ final class LogRecovery {
   private final int fingerprint;
   private final List<Long> segments;
   private final LogPosition snapshot;
+  private final long maxEntryBytes;
   private final LogIndex index = new LogIndex();
 
   /** The entries after {@link #snapshot}. */
   private final List<LogEntry> entries = new ArrayList<>();
+
+  /** The size of the entries after {@link #snapshot} since the last reset, with truncated ones. */
+  private long entryBytes;
+
+  /** The segments before {@link #segments}, which have damage and which the snapshot replaces. */
+  private List<Long> skippedSegments = List.of();
 
   private byte @Nullable [] metadata;
   private @Nullable String damage;
@@ -38,13 +45,48 @@ final class LogRecovery {
   /** The offset of that trailer in the segment before {@link #tailSegment}, or 0. */
   private int previousSealOffset;
 
-  /** Scans {@code segments}. {@code snapshot} is the newest snapshot's position, or the origin. */
-  LogRecovery(FileSystem fileSystem, int fingerprint, List<Long> segments, LogPosition snapshot)
+  /**
+   * Scans {@code segments}. Damage in a segment before the snapshot does not cost the later ones.
+   *
+   * @param snapshot the newest valid snapshot's position, or the origin
+   * @param maxEntryBytes a log with more than this after {@code snapshot} needs a later snapshot
+   */
+  static LogRecovery scanLog(
+      FileSystem fileSystem,
+      int fingerprint,
+      List<Long> segments,
+      LogPosition snapshot,
+      long maxEntryBytes)
+      throws IOException {
+    LogRecovery log = new LogRecovery(fileSystem, fingerprint, segments, snapshot, maxEntryBytes);
+    int skippedCount = Math.max(1, segments.indexOf(log.tailSegment) + 1);
+    if (log.damage == null
+        || log.index.getLastPosition().index() >= snapshot.index()
+        || skippedCount >= segments.size()) {
+      return log;
+    }
+    List<Long> laterSegments = segments.subList(skippedCount, segments.size());
+    LogRecovery later = scanLog(fileSystem, fingerprint, laterSegments, snapshot, maxEntryBytes);
+    if (!later.index.containsPosition(snapshot)) {
+      return log;
+    }
+    later.damage = log.damage;
+    later.skippedSegments = segments.subList(0, segments.size() - later.segments.size());
+    return later;
+  }
+
+  private LogRecovery(
+      FileSystem fileSystem,
+      int fingerprint,
+      List<Long> segments,
+      LogPosition snapshot,
+      long maxEntryBytes)
       throws IOException {
     this.fileSystem = fileSystem;
     this.fingerprint = fingerprint;
     this.segments = segments;
     this.snapshot = snapshot;
+    this.maxEntryBytes = maxEntryBytes;
     for (long segment : segments) {
       scanSegment(segment);
     }
@@ -56,6 +98,26 @@ final class LogRecovery {
           "%s starts after index %d, but the newest snapshot ends at index %d: a segment or a snapshot is missing"
               .formatted(getPath(segments.getFirst()), index.getBase().index(), snapshot.index());
     }
+  }
+
+  /**
+   * Reports damage unless the log reaches {@code tail}, which {@code source} recorded as synced.
+   */
+  void requireTail(LogWriter.Tail tail, String source) {
+    if (tailSegment > 0
+        && (tail.segment() > tailSegment
+            || (tail.segment() == tailSegment && tail.offset() > tailOffset))) {
+      reportDamage(
+          tailSegment,
+          tailOffset,
+          "the log ends here, but %s says that it had reached offset %d of segment %d"
+              .formatted(source, tail.offset(), tail.segment()));
+    }
+  }
+
+  /** Returns whether the log is unusable without a snapshot that is damaged or missing. */
+  boolean lacksSnapshot() {
+    return index.getBase().index() > snapshot.index() || entryBytes > maxEntryBytes;
   }
 
   @Nullable String getDamage() {
@@ -189,6 +251,10 @@ final class LogRecovery {
       index.addEntry(entry, tailSegment, offset);
       if (entry.getFirstIndex() > snapshot.index()) {
         entries.add(entry);
+        entryBytes += entry.getEncoded().length;
+        if (lacksSnapshot()) {
+          entries.clear();
+        }
       } else if (entry.getTerm() == snapshot.term()) {
         checkInvariant(
             entry.getLastIndex() <= snapshot.index(),
@@ -214,6 +280,7 @@ final class LogRecovery {
       }
       case LogFormat.RESET -> {
         index.resetLog(tailSegment, position);
+        entryBytes = 0;
         entries.clear();
       }
       default -> throw new IllegalStateException("unknown log record type " + type);
@@ -238,9 +305,14 @@ final class LogRecovery {
 
   /**
    * Makes the usable prefix the whole durable log, continuing the snapshot, and returns its writer.
-   * The caller has recorded any damage durably.
+   * A log that {@link #lacksSnapshot} keeps its entries. The caller has recorded any damage
+   * durably.
    */
   LogWriter repairLog(int segmentBytes) throws IOException {
+    for (long segment : skippedSegments) {
+      fileSystem.deleteFile(FileKind.LOG.getName(segment));
+      fileSystem.syncDirectory();
+    }
     boolean restarts = !hasCheckpoint();
     if (!restarts) {
       repairTail();
@@ -273,7 +345,7 @@ final class LogRecovery {
 
   private void writeRepairFrame(LogWriter writer, boolean restarts) throws IOException {
     LogPosition resetTo = null;
-    if (restarts || !index.containsPosition(snapshot)) {
+    if (restarts || (!index.containsPosition(snapshot) && !lacksSnapshot())) {
       resetTo = snapshot;
       entries.clear();
     }

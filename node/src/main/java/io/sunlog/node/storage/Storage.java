@@ -8,6 +8,7 @@ import io.sunlog.core.disk.RecoveredState;
 import io.sunlog.core.disk.SnapshotReader;
 import io.sunlog.core.log.FeedCoverage;
 import io.sunlog.core.log.FeedRecord;
+import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.SnapshotDescriptor;
 import java.io.Closeable;
 import java.io.IOException;
@@ -30,10 +31,12 @@ public final class Storage implements Closeable {
   private final LogWriter logWriter;
   private final LogReader logReader;
   private final Feed feed;
+  private final DetachedFeed detachedFeed;
   private final FeedTransfers feedTransfers;
   private final FeedScrubber feedScrubber;
   private @Nullable RecoveredState recoveredState;
   private boolean hasDamageFile;
+  private @Nullable LogPosition deferredReset;
   private @Nullable FeedSizeLimit feedSizeLimit;
   private volatile @Nullable Exception failure;
 
@@ -52,7 +55,9 @@ public final class Storage implements Closeable {
     this.logWriter = recovered.logWriter();
     this.logReader = new LogReader(fileSystem, recovered.logIndex());
     this.feed = recovered.feed();
-    this.feedTransfers = new FeedTransfers(fileSystem, feed);
+    this.deferredReset = recovered.deferredReset();
+    this.detachedFeed = recovered.detachedFeed();
+    this.feedTransfers = new FeedTransfers(fileSystem, feed, detachedFeed);
     this.feedScrubber = new FeedScrubber(feed, options.clock());
     this.recoveredState = recovered.state();
     this.hasDamageFile = recovered.state().damage() != null;
@@ -112,15 +117,26 @@ public final class Storage implements Closeable {
           if (feedSizeLimit != null) {
             feed.setSizeLimit(feedSizeLimit.computeLimit(feed.computeSizeBytes()));
           }
+          feed.loadLogTimes();
           feed.applyRetention();
           do {
             logWriter.prepareWrites();
-          } while (logWriter.deleteObsoleteSegment() || feed.deleteObsoleteSegment());
+          } while (logWriter.deleteObsoleteSegment()
+              || feed.deleteObsoleteSegment()
+              || detachedFeed.deleteObsoleteSegment(feed));
           copyDetector.recordFilesIfDue(logWriter.getTail());
           // This also leaves little for the fsync before a snapshot.
           feed.syncSegments(TemporaryFile.SYNC_INTERVAL_BYTES);
           feedScrubber.verifyNextRecords();
         });
+  }
+
+  /** Records the end of the log before a stop, so that the loss of any frame is damage. */
+  public void recordLogEnd() throws IOException {
+    LogWriter.Tail tail = logWriter.getTail();
+    if (failure == null && !copyDetector.isRecorded(tail)) {
+      runGuarded(() -> copyDetector.recordFiles(tail));
+    }
   }
 
   /**
@@ -192,6 +208,7 @@ public final class Storage implements Closeable {
           events.accept(new DiskEvent.ChunkWritten(data.length));
         }
         case DiskRequest.InstallSnapshot(SnapshotDescriptor snapshot, SnapshotReader reader) -> {
+          detachedFeed.renameSegments();
           syncFeed();
           events.accept(
               new DiskEvent.SnapshotInstalled(
@@ -209,6 +226,7 @@ public final class Storage implements Closeable {
       logWriter.compactLog(compactIndex);
     }
     if (!feedRecords.isEmpty()) {
+      detachedFeed.renameSegments();
       feed.appendRecords(feedRecords);
       feedIndex = Math.max(feedIndex, feedRecords.getLast().entry().getLastIndex());
     }
@@ -219,6 +237,10 @@ public final class Storage implements Closeable {
   }
 
   private void writeLog(List<DiskRequest.Write> writes) throws IOException {
+    if (deferredReset != null && writes.stream().anyMatch(Storage::changesEntries)) {
+      discardUnusableLog(deferredReset);
+      deferredReset = null;
+    }
     logWriter.writeBatch(writes);
     if ((!hasDamageFile && copyDetector.getEvidence() == null)
         || writes.stream().allMatch(write -> write.metadata() == null)) {
@@ -229,6 +251,22 @@ public final class Storage implements Closeable {
       directoryRecords.deleteDamage();
       hasDamageFile = false;
     }
+  }
+
+  private static boolean changesEntries(DiskRequest.Write write) {
+    return write.resetTo() != null
+        || write.truncateFrom() != DiskRequest.Write.NO_TRUNCATION
+        || !write.entries().isEmpty();
+  }
+
+  /** Discards the log that lacked its snapshot, now that a leader's log replaces it. */
+  private void discardUnusableLog(LogPosition resetTo) throws IOException {
+    detachedFeed.renameSegments();
+    logWriter.writeBatch(
+        List.of(
+            new DiskRequest.Write(0, null, resetTo, DiskRequest.Write.NO_TRUNCATION, List.of())));
+    snapshots.deleteUnusedManifests(fileSystem.listFiles());
+    fileSystem.syncDirectory();
   }
 
   private DiskEvent saveSnapshot(DiskRequest.SaveSnapshot request) throws IOException {

@@ -10,7 +10,7 @@ import java.time.InstantSource;
  * @param feedSegmentBytes the size after which the change feed starts a new segment
  * @param feedRetentionBytes the size above which the feed's oldest segments are deleted
  * @param feedRetentionAge the age after which a feed segment is deleted
- * @param clock gives the age of feed segments
+ * @param clock gives the age of feed segments, together with their log time
  */
 public record StorageOptions(
     int logSegmentBytes,

@@ -41,6 +41,15 @@ final class TemporaryFile implements Closeable {
     }
   }
 
+  /** Appends the bytes of {@code source} in [{@code startOffset}, {@code endOffset}). */
+  void appendRange(FileSystem.File source, long startOffset, long endOffset) throws IOException {
+    for (long offset = startOffset; offset < endOffset; offset += SYNC_INTERVAL_BYTES) {
+      appendBytes(
+          Records.readRange(
+              source, offset, (int) Math.min(SYNC_INTERVAL_BYTES, endOffset - offset)));
+    }
+  }
+
   void publishAs(String finalName) throws IOException {
     file.sync();
     fileSystem.renameFile(name, finalName);

@@ -70,6 +70,7 @@ final class ClockFaults {
       boolean stepsRawClock =
           step.toNanos() > ReplicaTime.MAX_STEP_NANOS && choices.drawBoolean(0.6);
       replica.stepClocks(step, stepsRawClock ? step : Duration.ZERO);
+      replica.stepStorageClock(Duration.ofDays(stepsRawClock ? 8 : -8));
     }
   }
 

@@ -16,7 +16,6 @@ import io.sunlog.simulator.invariant.RareState;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.InstantSource;
 import java.util.EnumSet;
 import java.util.Objects;
 import java.util.Set;
@@ -37,6 +36,7 @@ public final class SimulatedReplica {
   private MemoryFileSystem fileSystem;
   private @Nullable ReplicaProcess process;
   private @Nullable String stopReason;
+  private Instant storageTime = Instant.EPOCH;
   private long minDiskLatencyNanos;
   private long diskLatencySpreadNanos;
   private boolean crashLosesPower;
@@ -137,7 +137,7 @@ public final class SimulatedReplica {
                   4 * options.segmentBytes,
                   options.feedRetentionBytes,
                   Duration.ofDays(1),
-                  InstantSource.fixed(Instant.EPOCH)),
+                  () -> storageTime),
               loader);
       process = new ReplicaProcess(environment, this, network, storage, loader);
     } catch (IOException | RuntimeException failure) {
@@ -226,6 +226,12 @@ public final class SimulatedReplica {
   public void slewBootClock(double slewFactor) {
     traceFault("clock slew " + slewFactor);
     clock.setSlewFactor(slewFactor);
+  }
+
+  /** Makes the wall clock of storage jump, which otherwise stands still. */
+  public void stepStorageClock(Duration step) {
+    traceFault("storage clock step " + step);
+    storageTime = storageTime.plus(step);
   }
 
   /** Makes the boot clock and the raw clock jump. */

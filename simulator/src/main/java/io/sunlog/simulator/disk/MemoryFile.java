@@ -1,6 +1,7 @@
 package io.sunlog.simulator.disk;
 
 import io.sunlog.node.storage.FileSystem.FileId;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,6 +18,7 @@ final class MemoryFile {
   private final List<Change> unsyncedChanges = new ArrayList<>();
   private Content cached = new Content();
   private Content durable = new Content();
+  private int unreadableOffset = -1;
 
   MemoryFile(int blockBytes, FileId id) {
     this.blockBytes = blockBytes;
@@ -31,7 +33,14 @@ final class MemoryFile {
     return cached.size;
   }
 
-  void read(ByteBuffer target, long position) {
+  void setUnreadableOffset(int offset) {
+    unreadableOffset = offset;
+  }
+
+  void read(ByteBuffer target, long position) throws IOException {
+    if (position <= unreadableOffset && unreadableOffset < position + target.remaining()) {
+      throw new IOException("Input/output error");
+    }
     if (position < cached.size) {
       int offset = (int) position;
       target.put(cached.bytes, offset, Math.min(target.remaining(), cached.size - offset));

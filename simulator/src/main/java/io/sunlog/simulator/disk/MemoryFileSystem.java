@@ -158,6 +158,11 @@ public final class MemoryFileSystem implements FileSystem {
     findFile(name).flipBit(offset, bit);
   }
 
+  /** Fails every read of the byte at {@code offset}; none if that is negative. */
+  public void setUnreadableOffset(String name, int offset) throws IOException {
+    findFile(name).setUnreadableOffset(offset);
+  }
+
   /** Inverts a random bit of a random file, if any has content. The bit may be in unused space. */
   public void flipRandomBit() {
     List<MemoryFile> candidates =

@@ -83,7 +83,8 @@ class BatchStorageTest {
             .orElseThrow();
     disk.flipBit(name, 1000, 0);
 
-    assertThat(fixture.storage.readFeed(95, 1, 1).records()).isEmpty();
+    assertThat(fixture.storage.readFeed(95, 1, 1).records()).hasSize(1);
+    assertThat(fixture.storage.getFeedCoverage().getMissing().countIndexes()).isEqualTo(BATCH_SIZE);
     assertThat(
             fixture.storage.getFeedCoverage().getMissing().ranges().getFirst().first() % BATCH_SIZE)
         .isOne();

@@ -16,8 +16,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** Storage reports a directory that was copied back, and no other. */
 class CopyDetectionTest {
@@ -47,12 +45,19 @@ class CopyDetectionTest {
     assertThat(findEvidence(directory)).contains("file-ids has inode");
   }
 
-  @ParameterizedTest
-  @CsvSource({"'', file-ids has inode", "log-, the log ends at offset"})
-  void reportsCopyOverExistingFiles(String prefix, String expectedText) throws IOException {
-    overwriteFiles(backup, directory, prefix);
+  @Test
+  void reportsCopyOverExistingFiles() throws IOException {
+    overwriteFiles(backup, directory, "");
+    assertThat(findEvidence(directory)).contains("file-ids has inode");
+  }
 
-    assertThat(findEvidence(directory)).contains(expectedText);
+  @Test
+  void reportsCopyOverTheLogAloneAsDamageToo() throws IOException {
+    overwriteFiles(backup, directory, "log-");
+    try (StorageFixture fixture = new StorageFixture(LocalFileSystem.open(directory), OPTIONS)) {
+      assertThat(fixture.recovered.copyEvidence()).contains("the log ends at offset");
+      assertThat(fixture.recovered.damage()).contains("the log ends here");
+    }
   }
 
   @Test

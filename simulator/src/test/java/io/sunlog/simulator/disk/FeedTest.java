@@ -23,6 +23,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class FeedTest {
+  private static final int SEGMENT_HEADER_BYTES = 48;
+
   private final MemoryFileSystem disk = new MemoryFileSystem(1);
 
   @Test
@@ -134,6 +136,8 @@ class FeedTest {
         new StorageOptions(512, 1 << 20, Long.MAX_VALUE, Duration.ofHours(24), clock);
     StorageFixture source = new StorageFixture(new MemoryFileSystem(2), options);
     StorageFixture fixture = new StorageFixture(disk, options);
+    source.logTimeStep = Duration.ofHours(1);
+    fixture.logTimeStep = Duration.ofHours(1);
     for (long hour = 1; hour <= 60; hour++) {
       hours.set(hour);
       source.appendFeed(hour, hour);
@@ -171,6 +175,7 @@ class FeedTest {
     StorageFixture fixture =
         new StorageFixture(
             disk, new StorageOptions(512, 1 << 20, Long.MAX_VALUE, Duration.ofHours(24), clock));
+    fixture.logTimeStep = Duration.ofHours(1);
     while (hours.incrementAndGet() <= 100) {
       fixture.appendFeed(hours.get(), hours.get());
       fixture.storage.runMaintenance();
@@ -199,8 +204,12 @@ class FeedTest {
         assertThat(restarted.recovered.damage()).isNull();
         restarted.appendFeed(31, 40);
         restarted.storage.runMaintenance();
-        assertThat(restarted.storage.getFeedCoverage().getMissing().countIndexes())
-            .isBetween(1L, 8L);
+        long missingCount = restarted.storage.getFeedCoverage().getMissing().countIndexes();
+        if (offset < 0) {
+          assertThat(missingCount).isBetween(1L, 8L);
+        } else {
+          assertThat(missingCount).isEqualTo(offset < SEGMENT_HEADER_BYTES ? 0 : 1);
+        }
         restarted.checkFeed();
 
         restarted.fetchGaps(source);

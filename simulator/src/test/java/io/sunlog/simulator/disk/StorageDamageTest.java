@@ -97,6 +97,7 @@ class StorageDamageTest {
           disk.deleteFile(name);
         } else {
           disk.openFile(name).truncate(size);
+          disk.openFile(name).sync();
         }
         RecoveredState state = recoverState(disk);
         if (state.damage() == null) {

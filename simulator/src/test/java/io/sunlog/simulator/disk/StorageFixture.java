@@ -45,6 +45,10 @@ final class StorageFixture implements AutoCloseable {
   final Storage storage;
   final RecoveredState recovered;
   byte[] snapshotContent;
+
+  /** The log time of a feed record is this duration times its index. */
+  Duration logTimeStep = Duration.ZERO;
+
   private final SnapshotReader reader;
   private final Map<Long, Snapshot> partsBySeed = new HashMap<>();
   private long sequence;
@@ -83,10 +87,15 @@ final class StorageFixture implements AutoCloseable {
   }
 
   static LogEntry createEntry(long term, long index) {
+    return createEntry(term, index, Duration.ZERO);
+  }
+
+  private static LogEntry createEntry(long term, long index, Duration logTimeStep) {
     SplittableRandom random = new SplittableRandom(term << 32 | index);
     byte[] command = new byte[random.nextInt(1, 60)];
     random.nextBytes(command);
-    return LogEntry.create(index, term, 0, new Payload.ScheduledCommand(command));
+    return LogEntry.create(
+        index, term, index * logTimeStep.toMillis(), new Payload.ScheduledCommand(command));
   }
 
   static List<LogEntry> createEntries(long firstIndex, long lastIndex) {
@@ -94,9 +103,13 @@ final class StorageFixture implements AutoCloseable {
   }
 
   static AppliedEntry createRecord(long index) {
+    return createRecord(index, Duration.ZERO);
+  }
+
+  private static AppliedEntry createRecord(long index, Duration logTimeStep) {
     AppliedEntry.Disposition[] dispositions = AppliedEntry.Disposition.values();
     return new AppliedEntry(
-        createEntry(1, index),
+        createEntry(1, index, logTimeStep),
         dispositions[(int) (index % dispositions.length)],
         Arrays.copyOf(new byte[] {(byte) index, 7}, (int) (index % 3)));
   }
@@ -150,16 +163,22 @@ final class StorageFixture implements AutoCloseable {
 
   void appendFeed(long firstIndex, long lastIndex) throws IOException {
     List<AppliedEntry> records =
-        LongStream.rangeClosed(firstIndex, lastIndex).mapToObj(i -> createRecord(i)).toList();
+        LongStream.rangeClosed(firstIndex, lastIndex)
+            .mapToObj(i -> createRecord(i, logTimeStep))
+            .toList();
     assertThat(execute(new DiskRequest.AppendFeed(records.stream().map(FeedRecord::of).toList())))
         .isEqualTo(new DiskEvent.FeedAppended(lastIndex));
   }
 
   /** Checks the content of a page that is not compacted, and returns its number of records. */
   static int checkFeedPage(FeedReadResult page, long fromIndex) {
+    return checkFeedPage(page, fromIndex, Duration.ZERO);
+  }
+
+  private static int checkFeedPage(FeedReadResult page, long fromIndex, Duration logTimeStep) {
     List<AppliedEntry> records = ((FeedReadResult.Records) page).records();
     for (int i = 0; i < records.size(); i++) {
-      AppliedEntry expected = createRecord(fromIndex + i);
+      AppliedEntry expected = createRecord(fromIndex + i, logTimeStep);
       assertThat(records.get(i).entry()).isEqualTo(expected.entry());
       assertThat(records.get(i).disposition()).isEqualTo(expected.disposition());
       assertThat(records.get(i).result()).isEqualTo(expected.result());
@@ -171,7 +190,8 @@ final class StorageFixture implements AutoCloseable {
   void checkFeed() throws IOException {
     for (IndexSet.Range range : storage.getFeedCoverage().stored().ranges()) {
       FeedReadResult page = storage.readFeed(range.first(), Integer.MAX_VALUE, Integer.MAX_VALUE);
-      assertThat(range.first() + checkFeedPage(page, range.first()) - 1).isEqualTo(range.last());
+      assertThat(range.first() + checkFeedPage(page, range.first(), logTimeStep) - 1)
+          .isEqualTo(range.last());
     }
   }
 

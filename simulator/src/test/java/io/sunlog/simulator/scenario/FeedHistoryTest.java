@@ -11,9 +11,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sunlog.core.disk.DiskRequest;
 import io.sunlog.core.host.Drain;
 import io.sunlog.core.log.FeedCoverage;
+import io.sunlog.core.message.Message;
 import io.sunlog.core.message.Message.FeedChunk;
 import io.sunlog.core.message.Message.FeedExtentRequest;
 import io.sunlog.core.message.Message.FeedReadReply;
+import io.sunlog.core.request.Request.Recover;
 import io.sunlog.core.support.Limits;
 import io.sunlog.node.storage.FeedReadResult;
 import io.sunlog.simulator.cluster.Call;
@@ -196,6 +198,61 @@ class FeedHistoryTest extends Scenario {
     assertThat(readSale(LONDON_1)).isInstanceOf(FeedReadResult.Compacted.class);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void damagedSnapshotOfTheLastHolderLosesNoRecord(boolean losesPower) throws IOException {
+    builder.setSegmentBytes(1024);
+    startClusterWithSale();
+    leaveOneCopyOn(LONDON_1);
+    SimulatedReplica holder = getReplica(LONDON_1);
+    damageSnapshots(LONDON_1);
+    List<Envelope> absences =
+        recordMessages(
+            envelope ->
+                envelope.message() instanceof Message.Heartbeat heartbeat
+                    && !heartbeat.feed().absent().isEmpty());
+    holder.startProcess();
+    if (losesPower) {
+      cluster.runFor(ofMillis(20));
+      holder.losePower();
+      holder.startProcess();
+      cluster.awaitEvent(SNAPSHOT_INSTALLED);
+      holder.losePower();
+      holder.startProcess();
+    }
+
+    healAndCheckHistory();
+    assertThat(absences).isEmpty();
+    assertThat(holder.getFileSystem().listFiles()).noneMatch(name -> name.startsWith("detached"));
+  }
+
+  @Test
+  void detachedRecordsThatARecoveryDiscardedAreKeptButNotServed() throws IOException {
+    builder.setSegmentBytes(1024);
+    startCluster();
+    cluster.runFor(ofSeconds(1));
+    long survivingIndex = cluster.getStatus(LONDON_1).lastIndex();
+    network.isolateReplicas(TOKYO_1, TOKYO_2, SEOUL);
+    saleIndex = sellSeat(TOKYO_1, SEAT).getResponse().getIndex();
+    appendRecords(TOKYO_1);
+    applyToReplicas(SimulatedReplica::wipeDisk, TOKYO_1, TOKYO_2);
+    damageSnapshots(SEOUL);
+    cluster.runFor(ofSeconds(10));
+    network.healAllLinks();
+    applyToReplicas(SimulatedReplica::startProcess, TOKYO_1, TOKYO_2, SEOUL);
+    cluster.runFor(ofSeconds(5));
+    cluster.acceptLossAfter(survivingIndex);
+    awaitOk(cluster.submitRequest(LONDON_1, new Recover(true)));
+    cluster.awaitReady();
+    cluster.runFor(ofSeconds(3));
+
+    for (int replica : getAllReplicas()) {
+      assertThat(readSale(replica)).isInstanceOf(FeedReadResult.Compacted.class);
+    }
+    assertThat(getReplica(SEOUL).getFileSystem().listFiles())
+        .anyMatch(name -> name.startsWith("detached-feed-1-"));
+  }
+
   @Test
   void corruptAndMissingSegmentsAreFetchedWithoutARead() throws IOException {
     builder.setSegmentBytes(1024);
@@ -362,6 +419,17 @@ class FeedHistoryTest extends Scenario {
 
   private Rule blockFetches(int... replicas) {
     return network.dropMessages(hasType(FeedExtentRequest.class).and(isFrom(replicas)));
+  }
+
+  private void damageSnapshots(int replica) throws IOException {
+    getReplica(replica).killProcess();
+    MemoryFileSystem disk = getReplica(replica).getFileSystem();
+    for (String name : disk.listFiles()) {
+      if (name.startsWith("snapshot-0")) {
+        disk.flipBit(name, 9, 0);
+      }
+    }
+    getReplica(replica).corruptDisk(_ -> {});
   }
 
   private void replaceDisk(int replica) {

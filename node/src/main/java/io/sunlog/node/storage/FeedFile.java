@@ -1,0 +1,77 @@
+package io.sunlog.node.storage;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
+
+/**
+ * A file of the change feed. An unreadable block reads as zeros, so its records are corrupt, and
+ * are fetched from a peer.
+ */
+final class FeedFile implements FileSystem.File {
+  private static final int BLOCK_BYTES = 4096;
+
+  private final FileSystem.File file;
+  private boolean readFailed;
+
+  FeedFile(FileSystem fileSystem, String name) throws IOException {
+    file = fileSystem.openFile(name);
+  }
+
+  boolean hasReadFailed() {
+    return readFailed;
+  }
+
+  @Override
+  public void read(ByteBuffer target, long position) throws IOException {
+    int start = target.position();
+    if (tryRead(target, position)) {
+      return;
+    }
+    target.position(start);
+    long endOffset = Math.min(position + target.remaining(), file.getSize());
+    for (long offset = position; offset < endOffset; ) {
+      int length = (int) Math.min(BLOCK_BYTES - offset % BLOCK_BYTES, endOffset - offset);
+      ByteBuffer block = ByteBuffer.allocate(length);
+      readFailed |= !tryRead(block, offset);
+      target.put(block.clear());
+      offset += length;
+    }
+  }
+
+  private boolean tryRead(ByteBuffer target, long position) throws ClosedChannelException {
+    try {
+      file.read(target, position);
+      return true;
+    } catch (ClosedChannelException e) {
+      throw e; // An interrupt says nothing about the disk.
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  @Override
+  public long getSize() throws IOException {
+    return file.getSize();
+  }
+
+  @Override
+  public void write(ByteBuffer source, long position) throws IOException {
+    file.write(source, position);
+  }
+
+  @Override
+  public void truncate(long sizeBytes) throws IOException {
+    file.truncate(sizeBytes);
+  }
+
+  @Override
+  public void sync() throws IOException {
+    file.sync();
+  }
+
+  @Override
+  public void close() throws IOException {
+    file.close();
+  }
+}

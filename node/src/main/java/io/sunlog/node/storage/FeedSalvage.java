@@ -1,0 +1,125 @@
+package io.sunlog.node.storage;
+
+import io.sunlog.core.log.IndexSet;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Copies the intact records out of a damaged or detached file of the change feed. */
+final class FeedSalvage {
+  /** A new {@code segment}, whose {@code file} is not yet published. */
+  record Copy(FeedSegment segment, TemporaryFile file) implements Closeable {
+    @Override
+    public void close() throws IOException {
+      file.close();
+    }
+  }
+
+  private final FileSystem fileSystem;
+  private final FeedFile file;
+  private final String name;
+
+  FeedSalvage(FileSystem fileSystem, FeedFile file, String name) {
+    this.fileSystem = fileSystem;
+    this.file = file;
+    this.name = name;
+  }
+
+  /** Returns the valid records from the file's {@code firstIndex}, and those after a corruption. */
+  List<FeedSegment> findIntactParts(long firstIndex) throws IOException {
+    List<FeedSegment> parts = new ArrayList<>();
+    long offset = 0;
+    long minIndex = firstIndex;
+    FeedSegment.Header header =
+        FeedSegment.Header.readHeader(file, fileSystem.getPath(name), firstIndex);
+    if (header != null) {
+      FeedSegment prefix = new FeedSegment(header, name, header.getSizeBytes(), file.getSize());
+      FeedSegment.Cursor cursor = prefix.openCursor(file, firstIndex);
+      prefix.lastIndex = cursor.verifyThrough(Long.MAX_VALUE);
+      parts.add(prefix);
+      offset = cursor.getOffset();
+      minIndex = cursor.getNextIndex() + 1;
+    }
+    FeedSegment suffix = FeedSegment.findIntactSuffix(file, name, offset, minIndex);
+    if (suffix != null) {
+      parts.add(suffix);
+    }
+    return parts;
+  }
+
+  /**
+   * Copies the records of {@code part} within {@code range}. Returns null if there are none, or if
+   * they end in a term before {@code minTerm}.
+   */
+  @Nullable Copy copyRecords(
+      FeedSegment part, IndexSet.Range range, long minTerm, long createdMillis) throws IOException {
+    long firstIndex = Math.max(range.first(), part.header.firstIndex());
+    FeedSegment.Cursor cursor = part.openCursor(file, firstIndex);
+    if (cursor.verifyThrough(firstIndex - 1) != firstIndex - 1) {
+      return null;
+    }
+    long startOffset = cursor.getOffset();
+    long lastIndex = cursor.verifyThrough(range.last());
+    if (lastIndex < firstIndex || cursor.getLastTerm() < minTerm) {
+      return null;
+    }
+    FeedSegment.Header header =
+        new FeedSegment.Header(
+            firstIndex, createdMillis, 0, 0, lastIndex, cursor.getOffset() - startOffset);
+    TemporaryFile copy = new TemporaryFile(fileSystem, FileKind.FEED.getName(firstIndex));
+    try {
+      copy.appendBytes(header.encode());
+      copy.appendRange(file, startOffset, cursor.getOffset());
+    } catch (IOException e) {
+      copy.close();
+      throw e;
+    }
+    FeedSegment segment = new FeedSegment(header, copy.getSize());
+    segment.lastIndex = lastIndex;
+    return new Copy(segment, copy);
+  }
+
+  /**
+   * Ends the file at {@code offset}. The intact records after it that are among {@code
+   * suffixIndexes} become a segment of their own, which is returned.
+   *
+   * @param detachedName a name under which the whole file is kept, or null
+   */
+  @Nullable FeedSegment splitFile(
+      long offset, IndexSet suffixIndexes, long createdMillis, @Nullable String detachedName)
+      throws IOException {
+    try (Copy suffix = copySuffix(offset, suffixIndexes, createdMillis)) {
+      if (detachedName != null) {
+        replaceByPrefix(offset, detachedName);
+      }
+      if (suffix != null) {
+        suffix.file().publishAs(suffix.segment().name);
+      }
+      if (detachedName == null) {
+        file.truncate(offset);
+      }
+      return suffix == null ? null : suffix.segment();
+    }
+  }
+
+  private @Nullable Copy copySuffix(long offset, IndexSet indexes, long createdMillis)
+      throws IOException {
+    if (indexes.isEmpty()) {
+      return null;
+    }
+    IndexSet.Range range = indexes.ranges().getFirst();
+    FeedSegment suffix = FeedSegment.findIntactSuffix(file, name, offset, range.first());
+    return suffix == null ? null : copyRecords(suffix, range, 0, createdMillis);
+  }
+
+  private void replaceByPrefix(long sizeBytes, String detachedName) throws IOException {
+    try (TemporaryFile prefix = new TemporaryFile(fileSystem, name + "-prefix")) {
+      prefix.appendRange(file, 0, sizeBytes);
+      fileSystem.renameFile(name, detachedName);
+      fileSystem.syncDirectory();
+      prefix.publishAs(name);
+    }
+  }
+}

@@ -1,0 +1,68 @@
+package io.sunlog.simulator.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sunlog.core.disk.DiskRequest;
+import io.sunlog.core.log.IndexSet;
+import io.sunlog.core.log.LogPosition;
+import io.sunlog.node.storage.DirectoryInspector;
+import io.sunlog.node.storage.LocalFileSystem;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The modes and the inspection of a data directory in the operating system's file system. */
+class LocalDirectoryTest {
+  @TempDir private Path root;
+  private Path directory;
+
+  @BeforeEach
+  void writeDirectory() throws IOException {
+    directory = root.resolve("data");
+    try (StorageFixture fixture =
+        new StorageFixture(LocalFileSystem.open(directory), StorageFixture.createOptions(4096))) {
+      fixture.writeLog(null, StorageFixture.createEntries(1, 10));
+      fixture.appendFeed(1, 10);
+      fixture.saveSnapshot(new LogPosition(1, 5));
+      fixture.execute(new DiskRequest.SaveAbsentIndexes(IndexSet.ofRange(20, 30)));
+      fixture.storage.runMaintenance();
+    }
+    assertThat(findDamage()).isEmpty();
+  }
+
+  @Test
+  void onlyTheOwnerHasAccess() throws IOException {
+    try (Stream<Path> paths = Files.walk(directory)) {
+      for (Path path : paths.toList()) {
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
+            .as(path.toString())
+            .endsWith("------");
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"file-ids, 20", "absent-indexes, 20", "log-0000000000000000001, 200"})
+  void inspectionReportsAnOverwrittenEnd(String name, int offset) throws IOException {
+    byte[] content = Files.readAllBytes(directory.resolve(name));
+    Arrays.fill(content, offset, content.length, (byte) 0);
+    Files.write(directory.resolve(name), content);
+
+    assertThat(findDamage()).singleElement().asString().contains(name + " is corrupt at offset");
+  }
+
+  private List<String> findDamage() throws IOException {
+    try (DirectoryInspector inspector = DirectoryInspector.open(directory)) {
+      return inspector.getReport().damage();
+    }
+  }
+}
