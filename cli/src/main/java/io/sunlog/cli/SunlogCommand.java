@@ -13,8 +13,11 @@ import io.sunlog.cli.operations.QuorumCommand;
 import io.sunlog.cli.operations.RecoverCommand;
 import io.sunlog.cli.operations.RestoreCommand;
 import io.sunlog.cli.operations.StatusCommand;
+import io.sunlog.cli.remote.RemoteOptions;
 import io.sunlog.node.transport.HostNameCache;
+import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.nio.charset.Charset;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
@@ -71,11 +74,27 @@ public final class SunlogCommand {
     String version = SunlogCommand.class.getPackage().getImplementationVersion();
     commandLine.getCommandSpec().version("sunlog " + (version == null ? "development" : version));
     return commandLine
+        // Unlike picocli's default, this writer reports the errors of System.out.
+        .setOut(new PrintWriter(System.out, true, Charset.defaultCharset()))
+        .setExecutionStrategy(SunlogCommand::executeAndCheckOutput)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
         .registerConverter(String.class, SunlogCommand::requireDecodedText)
         .setParameterExceptionHandler((failure, _) -> reportUsageError(failure))
         .setExecutionExceptionHandler((failure, command, _) -> reportFailure(failure, command));
+  }
+
+  private static int executeAndCheckOutput(CommandLine.ParseResult arguments) {
+    int exitCode = new CommandLine.RunLast().execute(arguments);
+    CommandLine command = arguments.asCommandLineList().getLast();
+    if (exitCode != CommandLine.ExitCode.OK || !command.getOut().checkError()) {
+      return exitCode;
+    }
+    printError(
+        command,
+        "cannot write to standard output, so the output is incomplete; any change that the command"
+            + " makes has taken effect");
+    return CommandLine.ExitCode.SOFTWARE;
   }
 
   /** A replica's class path lacks the jars of other subcommands, so it loads only its own. */
@@ -154,6 +173,11 @@ public final class SunlogCommand {
   private static int reportFailure(Exception failure, CommandLine command) {
     if (System.getenv(DEBUG_VARIABLE) != null) {
       failure.printStackTrace(command.getErr());
+    }
+    for (Object mixin : command.getMixins().values()) {
+      if (mixin instanceof RemoteOptions remote) {
+        remote.printFailure(failure);
+      }
     }
     printError(command, describeFailure(failure));
     return CommandLine.ExitCode.SOFTWARE;

@@ -1,11 +1,15 @@
 package io.sunlog.cli.inventory;
 
 import io.sunlog.api.v1.BlockSeatsRequest;
+import io.sunlog.api.v1.Outcome;
+import io.sunlog.api.v1.Response;
 import io.sunlog.api.v1.UnblockSeatsRequest;
 import io.sunlog.cli.remote.RemoteOptions;
+import io.sunlog.cli.remote.WriteOptions;
 import io.sunlog.client.SeatDirectory;
 import io.sunlog.client.SeatDirectory.NumberedRow;
 import io.sunlog.client.SunlogClient;
+import io.sunlog.client.SunlogException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -33,7 +37,8 @@ final class BlockOptions {
   @Option(names = "--note", paramLabel = "TEXT", description = "Text for the change feed.")
   private String note = "";
 
-  BlockSeatsRequest createBlockRequest(RemoteOptions remote, String eventId) throws IOException {
+  BlockSeatsRequest createBlockRequest(RemoteOptions remote, WriteOptions write, String eventId)
+      throws IOException {
     if (Collections.frequency(List.of(!seats.isEmpty(), from != null, sectionName != null), true)
             != 1
         || (from == null) != (count == null)
@@ -46,17 +51,21 @@ final class BlockOptions {
     if (from != null && count != null) {
       request.setFrom(from).setCount(count);
     } else if (sectionName != null) {
-      List<NumberedRow> rows = findRows(remote, eventId);
+      List<NumberedRow> rows =
+          write.isResend() ? findRowsOfResend(remote, eventId) : findRows(remote, eventId);
       request
           .setFrom(rows.getFirst().firstSeat())
           .setCount(rows.stream().mapToInt(row -> row.row().getSeats()).sum());
+      write.replaceResendArguments(
+          "--section and --row",
+          "--from %d --count %d".formatted(request.getFrom(), request.getCount()));
     }
     return request.build();
   }
 
-  UnblockSeatsRequest createUnblockRequest(RemoteOptions remote, String eventId)
+  UnblockSeatsRequest createUnblockRequest(RemoteOptions remote, WriteOptions write, String eventId)
       throws IOException {
-    BlockSeatsRequest block = createBlockRequest(remote, eventId);
+    BlockSeatsRequest block = createBlockRequest(remote, write, eventId);
     return UnblockSeatsRequest.newBuilder()
         .setEventId(eventId)
         .addAllSeats(seats)
@@ -64,6 +73,28 @@ final class BlockOptions {
         .setCount(block.getCount())
         .setNote(note)
         .build();
+  }
+
+  /** A failed lookup says nothing about the first attempt, whose seat map may be gone. */
+  private List<NumberedRow> findRowsOfResend(RemoteOptions remote, String eventId) {
+    try {
+      return findRows(remote, eventId);
+    } catch (IOException | SunlogException failure) {
+      String cause =
+          failure instanceof SunlogException refusal
+              ? refusal.getResponse().getReason()
+              : failure.getMessage();
+      throw new SunlogException(
+          Response.newBuilder()
+              .setOutcome(Outcome.OUTCOME_UNKNOWN)
+              .setReason("unconfirmed")
+              .setMessage(
+                  "cannot look up the seats of --section ("
+                      + cause
+                      + "), so the write was not resent and"
+                      + " may have taken effect; repeat the command with --from and --count")
+              .build());
+    }
   }
 
   private List<NumberedRow> findRows(RemoteOptions remote, String eventId) throws IOException {

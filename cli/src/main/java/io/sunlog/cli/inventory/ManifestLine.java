@@ -103,10 +103,18 @@ record ManifestLine(Path file, int lineNumber, Map<Column, String> cells) {
   }
 
   IOException createError(Column column, String problem) {
-    return createError("%s '%s' %s".formatted(column.getHeading(), getText(column), problem));
+    return new IOException(describeProblem(column, problem));
   }
 
   IOException createError(String problem) {
-    return new IOException("%s, line %d: %s".formatted(file, lineNumber, problem));
+    return new IOException(describeProblem(problem));
+  }
+
+  String describeProblem(Column column, String problem) {
+    return describeProblem("%s '%s' %s".formatted(column.getHeading(), getText(column), problem));
+  }
+
+  private String describeProblem(String problem) {
+    return "%s, line %d: %s".formatted(file, lineNumber, problem);
   }
 }

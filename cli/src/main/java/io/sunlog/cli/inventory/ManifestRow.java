@@ -20,8 +20,14 @@ final class ManifestRow {
   private static final Pattern SEVERAL_NUMBERS =
       Pattern.compile("[0-9]+ *([-–,;]|\\.\\.|to) *[0-9].*");
 
-  /** {@code number} is 0 if the label is not a number. */
-  private record ListedSeat(String label, int number, String category, boolean hasAisleAfter) {}
+  /**
+   * One seat of a line.
+   *
+   * @param number 0 if the label is not a number
+   * @param distance the difference between adjacent seats' numbers that the line states, or 0
+   */
+  private record ListedSeat(
+      String label, int number, int distance, String category, boolean hasAisleAfter) {}
 
   private final List<ListedSeat> seats = new ArrayList<>();
   private final Map<String, Integer> lineNumbersByLabel = new HashMap<>();
@@ -31,22 +37,35 @@ final class ManifestRow {
     this.firstLine = firstLine;
   }
 
-  void addLine(ManifestLine line, String category) throws IOException {
+  /** Returns the number of seats on {@code line}. */
+  int addLine(ManifestLine line, String category) throws IOException {
     boolean hasAisleAfter = line.getFlag(Column.AISLE_AFTER);
+    int statedDistance = line.hasValue(Column.STEP) ? line.getInteger(Column.STEP, 2) : 0;
     if (line.hasValue(Column.SEAT)) {
       addSeat(
           line,
-          new ListedSeat(parseLabel(line), line.findInteger(Column.SEAT), category, hasAisleAfter));
-      return;
+          new ListedSeat(
+              parseLabel(line),
+              line.findInteger(Column.SEAT),
+              statedDistance,
+              category,
+              hasAisleAfter));
+      return 1;
     }
-    int[] numbers = parseNumbers(line);
+    int[] numbers = parseNumbers(line, Math.max(1, statedDistance));
+    int distance = numbers.length == 1 ? statedDistance : Math.max(1, statedDistance);
     for (int i = 0; i < numbers.length; i++) {
       boolean isLast = i == numbers.length - 1;
       addSeat(
           line,
           new ListedSeat(
-              Integer.toString(numbers[i]), numbers[i], category, hasAisleAfter && isLast));
+              Integer.toString(numbers[i]),
+              numbers[i],
+              distance,
+              category,
+              hasAisleAfter && isLast));
     }
+    return numbers.length;
   }
 
   Row buildRow(String name) throws IOException {
@@ -54,9 +73,8 @@ final class ManifestRow {
     Row.Builder row = Row.newBuilder().setName(name).setSeats(seats.size());
     addLabels(row);
     addCategories(row);
-    int commonDistance = findCommonDistance();
     for (int position = 1; position < seats.size(); position++) {
-      if (seats.get(position - 1).hasAisleAfter() || Math.abs(getStep(position)) > commonDistance) {
+      if (seats.get(position - 1).hasAisleAfter() || hasGapAfter(position)) {
         row.addAislesAfter(position);
       }
     }
@@ -80,19 +98,16 @@ final class ManifestRow {
     return label;
   }
 
-  private int[] parseNumbers(ManifestLine line) throws IOException {
-    int distance = line.hasValue(Column.STEP) ? line.getInteger(Column.STEP, 2) : 1;
+  private int[] parseNumbers(ManifestLine line, int distance) throws IOException {
     if (!line.hasValue(Column.LAST_SEAT)) {
       if (!line.hasValue(Column.SEATS)) {
         throw line.createError(
             "it needs a seat, a first seat and a last seat, or a number of seats");
       }
-      int next = seats.isEmpty() ? 1 : seats.getLast().number() + distance;
-      int first =
-          line.hasValue(Column.FIRST_SEAT)
-              ? line.getInteger(Column.FIRST_SEAT, MAX_SEAT_NUMBER)
-              : next;
-      return listNumbers(first, distance, line.getInteger(Column.SEATS, MAX_SEATS));
+      int count = line.getInteger(Column.SEATS, MAX_SEATS);
+      return line.hasValue(Column.FIRST_SEAT)
+          ? listNumbers(line.getInteger(Column.FIRST_SEAT, MAX_SEAT_NUMBER), distance, count)
+          : continueNumbers(line, distance, count);
     }
     int first = line.getInteger(Column.FIRST_SEAT, MAX_SEAT_NUMBER);
     int last = line.getInteger(Column.LAST_SEAT, MAX_SEAT_NUMBER);
@@ -107,6 +122,23 @@ final class ManifestRow {
               .formatted(count, first, last, distance));
     }
     return listNumbers(first, last < first ? -distance : distance, count);
+  }
+
+  /** Continues from the row's last number, in the direction of the run that it ends. */
+  private int[] continueNumbers(ManifestLine line, int distance, int count) throws IOException {
+    int[] numbers =
+        seats.stream().mapToInt(ListedSeat::number).filter(number -> number > 0).toArray();
+    if (numbers.length == 0) {
+      return listNumbers(1, distance, count);
+    }
+    int last = numbers[numbers.length - 1];
+    int lastStep = numbers.length == 1 ? 1 : last - numbers[numbers.length - 2];
+    int step = lastStep == -1 || lastStep == -2 ? -distance : distance;
+    if (last + count * step < 1) {
+      throw line.createError(
+          Column.SEATS, "cannot continue downwards from %d; give the first seat".formatted(last));
+    }
+    return listNumbers(last + step, step, count);
   }
 
   private static int[] listNumbers(int first, int step, int count) {
@@ -145,6 +177,26 @@ final class ManifestRow {
     int number = seats.get(position - 1).number();
     int nextNumber = seats.get(position).number();
     return number == 0 || nextNumber == 0 ? 0 : nextNumber - number;
+  }
+
+  /**
+   * Returns whether a number is missing after the seat at {@code position}, which counts from 1.
+   */
+  private boolean hasGapAfter(int position) {
+    int step = getStep(position);
+    int distance = Math.max(seats.get(position - 1).distance(), seats.get(position).distance());
+    if (distance > 0 || Math.abs(step) != 2) {
+      return Math.abs(step) > Math.max(1, distance);
+    }
+    // Single seats without a step: their neighbors tell a missing seat from odd or even numbers.
+    int previousStep = position > 1 ? getStep(position - 1) : 0;
+    int nextStep = position + 1 < seats.size() ? getStep(position + 1) : 0;
+    if (previousStep == step || nextStep == step) {
+      return false;
+    }
+    int consecutiveCount =
+        (Math.abs(previousStep) == 1 ? 1 : 0) + (Math.abs(nextStep) == 1 ? 1 : 0);
+    return consecutiveCount >= findCommonDistance();
   }
 
   /** Returns 2 for a row of mostly odd or even numbers, and otherwise 1. */

@@ -54,7 +54,7 @@ public final class SeatCommand {
       @Mixin RemoteOptions remote,
       @Mixin WriteOptions write)
       throws IOException {
-    var request = seats.createBlockRequest(remote, eventId);
+    var request = seats.createBlockRequest(remote, write, eventId);
     write.runWrite(
         remote, Request.newBuilder().setBlockSeats(request), InventoryText::formatBlockResult);
   }
@@ -66,7 +66,7 @@ public final class SeatCommand {
       @Mixin RemoteOptions remote,
       @Mixin WriteOptions write)
       throws IOException {
-    var request = seats.createUnblockRequest(remote, eventId);
+    var request = seats.createUnblockRequest(remote, write, eventId);
     write.runWrite(
         remote, Request.newBuilder().setUnblockSeats(request), InventoryText::formatBlockResult);
   }

@@ -11,7 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.regex.Pattern;
+import java.util.function.Consumer;
 
 /** Converts the lines of a seat manifest to sections and categories. docs/cli.md has the format. */
 final class SeatManifest {
@@ -19,7 +19,6 @@ final class SeatManifest {
   private static final int MAX_ROW_NAME_BYTES = 16;
   private static final int MAX_CATEGORY_NAME_BYTES = 32;
   private static final int MAX_SECTION_SEATS = 10_000_000;
-  private static final Pattern TOTAL = Pattern.compile("(?i)(.+ |sub-?)?(totals?|sum):?");
 
   private record ListedSection(ManifestLine firstLine, Map<String, ManifestRow> rows) {}
 
@@ -32,11 +31,15 @@ final class SeatManifest {
 
   private SeatManifest() {}
 
-  static SeatMap buildSeatMap(List<ManifestLine> lines) throws IOException {
+  static SeatMap buildSeatMap(List<ManifestLine> lines, Consumer<String> warnings)
+      throws IOException {
     SeatManifest manifest = new SeatManifest();
-    for (ManifestLine line : lines) {
-      manifest.addLine(line);
+    int[] seatCounts = new int[lines.size()];
+    for (int index = 0; index < lines.size(); index++) {
+      SumLines.checkNames(lines.get(index));
+      seatCounts[index] = manifest.addLine(lines.get(index));
     }
+    new SumLines(lines, seatCounts).checkValues(warnings);
     SeatMap.Builder map = SeatMap.newBuilder();
     for (ManifestLine line : manifest.firstLinesByCategory.values()) {
       map.addCategoriesBuilder()
@@ -49,7 +52,8 @@ final class SeatManifest {
     return map.build();
   }
 
-  private void addLine(ManifestLine line) throws IOException {
+  /** Returns the number of seats on {@code line}. */
+  private int addLine(ManifestLine line) throws IOException {
     String sectionName = parseName(line, Column.SECTION, "", MAX_SECTION_NAME_BYTES);
     if (sectionName.isEmpty()) {
       throw line.createError("the section is empty; repeat its name on every line");
@@ -67,14 +71,19 @@ final class SeatManifest {
               .formatted(section.firstLine().lineNumber()));
     }
     if (!rowName.isEmpty()) {
-      section.rows().computeIfAbsent(rowName, _ -> new ManifestRow(line)).addLine(line, category);
-    } else if (!line.hasValue(Column.SEATS)
+      return section
+          .rows()
+          .computeIfAbsent(rowName, _ -> new ManifestRow(line))
+          .addLine(line, category);
+    }
+    if (!line.hasValue(Column.SEATS)
         || line.hasValue(Column.SEAT)
         || line.hasValue(Column.FIRST_SEAT)
         || line.hasValue(Column.LAST_SEAT)) {
       throw line.createError(
           Column.SECTION, "needs a row, or only a number of seats for general admission");
     }
+    return line.getInteger(Column.SEATS, MAX_SECTION_SEATS);
   }
 
   private String addCategory(ManifestLine line) throws IOException {
@@ -97,10 +106,7 @@ final class SeatManifest {
     return category;
   }
 
-  /**
-   * Rejects a spreadsheet's sum line, and a name that differs from another only in case, character
-   * width or a final period.
-   */
+  /** Rejects a name that differs from another only in case, character width or a final period. */
   private String parseName(ManifestLine line, Column column, String scope, int maxBytes)
       throws IOException {
     String name = line.getName(column, maxBytes);
@@ -109,9 +115,6 @@ final class SeatManifest {
             .trimTrailingFrom(Normalizer.normalize(name, Normalizer.Form.NFKC))
             .toLowerCase(Locale.ROOT);
     ManifestLine firstLine = firstLinesByName.putIfAbsent(List.of(column, scope, folded), line);
-    if (firstLine == null && TOTAL.matcher(name).matches()) {
-      throw line.createError(column, "is a sum of other lines; remove this line");
-    }
     if (firstLine != null && !firstLine.getText(column).equals(name)) {
       throw line.createError(
           column,

@@ -41,7 +41,7 @@ final class SectionOptions {
           .build();
     }
     ManifestTable table = ManifestTable.readFile(manifestFile);
-    SeatMap map = SeatManifest.buildSeatMap(table.lines());
+    SeatMap map = SeatManifest.buildSeatMap(table.lines(), remote::printWarning);
     if (!table.ignoredHeadings().isEmpty()) {
       remote.printWarning(
           TextTable.escapeText(

@@ -1,9 +1,11 @@
 package io.sunlog.cli.remote;
 
+import io.sunlog.api.v1.Response;
 import io.sunlog.bench.cluster.ClusterFile;
 import io.sunlog.client.ClientOptions;
 import io.sunlog.client.Result;
 import io.sunlog.client.SunlogClient;
+import io.sunlog.client.SunlogException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -45,6 +47,7 @@ public final class RemoteOptions {
 
   @Mixin private CredentialOptions credentials = new CredentialOptions();
   @Mixin private JsonOutput json = new JsonOutput();
+  private @Nullable Response printedResponse;
 
   public boolean isJson() {
     return json.isEnabled();
@@ -108,12 +111,27 @@ public final class RemoteOptions {
    * printing the JSON.
    */
   public <T> void printResult(Result<T> result, Function<T, String> formatter) {
-    if (isJson()) {
-      printLine(ProtoJson.convertResponse(result.response()).toString());
-    }
+    printJsonOnce(result.response());
     T value = result.getValueOrThrow();
     if (!isJson()) {
       printLine(formatter.apply(value));
+    }
+  }
+
+  /** With {@code --json}, prints the response that caused {@code failure}, if there is one. */
+  public void printFailure(Throwable failure) {
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof SunlogException refusal) {
+        printJsonOnce(refusal.getResponse());
+        return;
+      }
+    }
+  }
+
+  private void printJsonOnce(Response response) {
+    if (isJson() && !response.equals(printedResponse)) {
+      printedResponse = response;
+      printLine(ProtoJson.convertResponse(response).toString());
     }
   }
 

@@ -24,6 +24,18 @@ public final class WriteOptions {
   @Option(names = "--sequence", paramLabel = "N", description = "The sequence of that write.")
   private @Nullable Long sequence;
 
+  private String resendArguments = "";
+
+  /** Returns whether the command may repeat a write that has taken effect. */
+  public boolean isResend() {
+    return clientId != null;
+  }
+
+  /** Makes the advice for a resend name {@code resolved} in place of the options {@code given}. */
+  public void replaceResendArguments(String given, String resolved) {
+    resendArguments = ", and with %s in place of %s".formatted(resolved, given);
+  }
+
   /** Runs {@code write} and prints its result. If that is unknown, the error says how to resend. */
   public void runWrite(
       RemoteOptions remote, Request.Builder write, Function<Response, String> formatter)
@@ -77,8 +89,8 @@ public final class WriteOptions {
     }
   }
 
-  private static String describeResend(WriteIdentity identity) {
-    return "the write may take effect, so repeat the command with --client-id %s --sequence %d"
-        .formatted(identity.clientId(), identity.sequence());
+  private String describeResend(WriteIdentity identity) {
+    return "the write may take effect, so repeat the command with --client-id %s --sequence %d%s"
+        .formatted(identity.clientId(), identity.sequence(), resendArguments);
   }
 }

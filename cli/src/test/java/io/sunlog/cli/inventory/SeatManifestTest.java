@@ -14,6 +14,7 @@ import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.text.Normalizer;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -26,9 +27,11 @@ class SeatManifestTest {
 
   @TempDir private Path directory;
 
+  private final List<String> warnings = new ArrayList<>();
+
   private SeatMap parseManifest(String text, Charset charset) throws IOException {
     Path file = Files.writeString(directory.resolve("map.csv"), text, charset);
-    return SeatManifest.buildSeatMap(ManifestTable.readFile(file).lines());
+    return SeatManifest.buildSeatMap(ManifestTable.readFile(file).lines(), warnings::add);
   }
 
   @Test
@@ -83,6 +86,9 @@ class SeatManifestTest {
           """
           seat/S,A,101/S,A,103/S,A,105 | seats: 3 first_number: 101 number_step: 2
           seat/S,A,12/S,A,12A/S,A,14 | seats: 3 labels: ['12', '12A', '14']
+          seat,seats/S,A,12/S,A,12A/S,A,,2 | seats: 4 labels: ['12', '12A', '13', '14']
+          first seat,last seat,seats/S,A,5,4/S,A,,,2 | seats: 4 first_number: 5 number_step: -1
+          seat,step/S,A,1,1/S,A,3,1 | seats: 2 aisles_after: 1 first_number: 1 number_step: 2
           seat/S,A,01/S,A,02 | seats: 2 labels: ['01', '02']
           seat/S,A,1/S,A,2/S,A,4/S,A,5 | seats: 4 aisles_after: 2 labels: ['1', '2', '4', '5']
           seats,aisle after/S,A,2,x/T,A,9/S,A,3,x | seats: 5 aisles_after: 2 first_number: 1 number_step: 1
@@ -93,6 +99,37 @@ class SeatManifestTest {
 
     assertThat(map.getSections(0).getRows(0))
         .isEqualTo(TextFormat.parse("name: 'A' " + expected, Row.class));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          first seat,last seat,step/S,A,11,1,2/S,A,101,114/S,A,2,12,2 | [6, 20]
+          first seat,last seat,step/S,A,27,1,2/S,A,101,106,1/S,A,108,113,1/S,A,2,28,2 | [14, 20, 26]
+          seat/S,A,3/S,A,1/S,A,101/S,A,102/S,A,103/S,A,104 | [2]
+          seat/S,A,9/S,A,7/S,A,5/S,A,3/S,A,101/S,A,102/S,A,104/S,A,105 | [4, 6]
+          seat/S,A,3/S,A,1/S,A,2/S,A,4 | []
+          """)
+  void findsTheAislesOfARowWithMixedSteps(String lines, String expected) throws IOException {
+    SeatMap map = parseManifest("section,row," + lines.replace('/', '\n'), UTF_8);
+
+    assertThat(map.getSections(0).getRows(0).getAislesAfterList()).hasToString(expected);
+  }
+
+  @Test
+  void sectionWithRowsMayBeNamedLikeASum() throws IOException {
+    SeatMap map = parseManifest("section,row,seats\nTribune Total,A,5\nTribune Total,B,5", UTF_8);
+
+    assertThat(map.getSections(0).getRowsCount()).isEqualTo(2);
+  }
+
+  @Test
+  void warnsOfASectionWithOnlyTheValueOfASum() throws IOException {
+    parseManifest("section,row,seats\nS,A,10\nS,B,10\nHouse,,20", UTF_8);
+
+    assertThat(warnings).singleElement().asString().contains("line 4", "'House'", "may be a sum");
   }
 
   @ParameterizedTest
@@ -117,6 +154,11 @@ class SeatManifestTest {
           seats/S,,1,200 | line 2: it has 4 cells, but the header has 3
           seats/S,A,600/S,A,600 | line 3: row 'A' has more than 1000 seats
           seats/S,A,5/S,,5 | line 3: section 'S' is also on line 2
+          seats/S,A,10/S,B,10/Total seats,,20 | line 4: section 'Total seats' is a sum
+          seats/Gesamt,,20/S,A,10/S,B,10 | line 2: section 'Gesamt' is a sum
+          seats/R,A,3/S,A,10/S,B,10/S,Total S,20 | line 5: row 'Total S' is a sum
+          seats/S,A,10/S,B,10/Total,2,20 | line 4: section 'Total' is a sum
+          first seat,last seat,seats/S,A,5,2/S,A,,,2 | line 3: seats '2' cannot continue downwards from 2
           seats/S,A,5/Grand Total,,5 | line 3: section 'Grand Total' is a sum
           first seat,last seat,seats/S,A,1,9,5 | line 2: seats '5' differs from the 9 seats
           first seat,last seat,step/S,A,1,8,2 | line 2: step '2' does not lead from 1 to 8

@@ -16,7 +16,12 @@ import io.sunlog.api.v1.ResponseBatch;
 import io.sunlog.api.v1.SunlogGrpc;
 import io.sunlog.cli.CommandProcesses;
 import io.sunlog.cli.Execution;
+import io.sunlog.cli.SunlogCommand;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintStream;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -74,6 +79,46 @@ class RemoteCommandsTest {
       assertThat(execution.error()).isEmpty();
       assertThat(execution.exitCode()).isZero();
     }
+  }
+
+  @Test
+  void failedLookupOfAResentBlockIsUnknown() {
+    responses.add("outcome: OUTCOME_REJECTED reason: 'event_not_found'");
+
+    Execution execution = executeCommand("seat block e --section s --client-id c --sequence 1");
+
+    assertThat(execution.error()).startsWith("sunlog: unknown").contains("--from and --count");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"seat block e --section s", "seat block e --seats 1", "log"})
+  void jsonHasOneLineForAFailure(String arguments) {
+    responses.add("outcome: OUTCOME_INVALID reason: 'forbidden'");
+
+    Execution execution = executeCommand(arguments + " --json");
+
+    assertThat(execution.exitCode()).isOne();
+    assertThat(execution.output()).hasLineCount(1).contains("\"reason\":\"forbidden\"");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"order list e --json", "status"})
+  void failedWriteToStandardOutputFailsTheCommand(String command) {
+    String[] arguments = (command + " --endpoints 127.0.0.1:" + server.getPort()).split(" ", -1);
+    PrintStream originalOutput = System.out;
+    PrintStream closedOutput = new PrintStream(OutputStream.nullOutputStream());
+    closedOutput.close();
+    StringWriter error = new StringWriter();
+    System.setOut(closedOutput);
+    try {
+      assertThat(
+              SunlogCommand.createCommandLine().setErr(new PrintWriter(error)).execute(arguments))
+          .isOne();
+    } finally {
+      System.setOut(originalOutput);
+    }
+
+    assertThat(error.toString()).contains("the output is incomplete");
   }
 
   private static Execution executeArguments(String arguments) {
