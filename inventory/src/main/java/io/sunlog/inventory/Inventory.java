@@ -38,6 +38,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The ticket inventory as a state machine. docs/inventory.md states its rules. */
 public final class Inventory implements StateMachine {
+  /** The scope of records and malformed commands, which affect no read of an event. */
+  private static final long NO_EVENT_SCOPE = -1;
+
   private static final int VERSION = 2;
 
   /** Version 3 only adds to version 2, so a snapshot can share parts with one of that version. */
@@ -151,7 +154,8 @@ public final class Inventory implements StateMachine {
 
   @Override
   public long getCommandScope(byte[] command) {
-    return computeScope(command);
+    long scope = computeScope(command);
+    return scope == GLOBAL_SCOPE ? NO_EVENT_SCOPE : scope;
   }
 
   @Override

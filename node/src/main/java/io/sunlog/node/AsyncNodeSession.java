@@ -39,6 +39,10 @@ public final class AsyncNodeSession {
   private boolean clientIdRequested;
   private boolean actionRunning;
   private long lastSequence;
+  private boolean lastSequencePending;
+
+  /** Whether an earlier sequence has expired, and new ones wait for the last one's outcome. */
+  private boolean clientIdSuspected;
 
   /** Creates a session that retries each request for {@code timeout}. */
   public AsyncNodeSession(SunlogNode node, Duration timeout) {
@@ -117,11 +121,17 @@ public final class AsyncNodeSession {
     while (!window.isEmpty() && window.getFirst().isDone()) {
       window.removeFirst();
     }
-    if (queuedCommands.isEmpty() || clientIdRequested || window.size() == WINDOW_SIZE) {
+    if (queuedCommands.isEmpty()
+        || clientIdRequested
+        || clientIdSuspected
+        || window.size() == WINDOW_SIZE) {
       return null;
     }
     PendingCommand next = queuedCommands.getFirst();
 
+    if (takeExpiredCommand() != null) {
+      return () -> failRequest(next.result(), new Outcome.Unknown(Outcome.Reason.TIMEOUT), false);
+    }
     ClientId id = clientId;
     if (id == null) {
       clientIdRequested = true;
@@ -135,6 +145,7 @@ public final class AsyncNodeSession {
     }
     queuedCommands.removeFirst();
     long sequence = ++lastSequence;
+    lastSequencePending = true;
     var write =
         new Request.Write(
             new Payload.ClientCommand(id, sequence, sequence - window.size(), next.command()));
@@ -144,7 +155,7 @@ public final class AsyncNodeSession {
             write,
             next.deadlineNanos(),
             next.result()::isDone,
-            (outcome, unknown) -> handleWriteOutcome(id, next.result(), outcome, unknown))
+            (outcome, unknown) -> handleWriteOutcome(id, sequence, next.result(), outcome, unknown))
         ::submitAttempt;
   }
 
@@ -163,14 +174,15 @@ public final class AsyncNodeSession {
 
   private void handleWriteOutcome(
       ClientId usedId,
+      long sequence,
       CompletableFuture<byte[]> result,
       Outcome outcome,
       boolean anyOutcomeUnknown) {
+    updateClientId(usedId, sequence, outcome instanceof Outcome.SessionExpired, result.isDone());
     if (outcome instanceof Outcome.Written written) {
       // The replica may keep the array for a resend.
       result.complete(written.result().clone());
     } else if (outcome instanceof Outcome.SessionExpired) {
-      discardClientId(usedId);
       // The replica resends a write by itself, so even a first attempt may have been executed.
       failRequest(result, outcome, true);
     } else {
@@ -198,9 +210,22 @@ public final class AsyncNodeSession {
         : null;
   }
 
-  private synchronized void discardClientId(ClientId expiredId) {
-    if (expiredId.equals(clientId)) {
-      clientId = null;
+  /**
+   * A new id cannot fence the commands of the old one, so the old one is discarded only once its
+   * last sequence has expired, after which none of them can run. An earlier sequence also expires
+   * if its caller has {@code abandoned} it and a later command has fenced it.
+   */
+  private synchronized void updateClientId(
+      ClientId usedId, long sequence, boolean expired, boolean abandoned) {
+    if (!usedId.equals(clientId)) {
+      return;
+    }
+    if (sequence == lastSequence) {
+      lastSequencePending = false;
+      clientIdSuspected = false;
+      clientId = expired ? null : usedId;
+    } else if (expired && !abandoned) {
+      clientIdSuspected = lastSequencePending;
     }
   }
 

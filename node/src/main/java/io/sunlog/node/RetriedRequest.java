@@ -40,21 +40,37 @@ final class RetriedRequest {
   }
 
   void submitAttempt() {
-    node.submit(request, this::handleOutcome);
+    try {
+      node.submit(request, this::handleOutcome);
+    } catch (RuntimeException | AssertionError | StackOverflowError failure) {
+      // The state machine computes the request's scope and version on this thread.
+      handleOutcome(new Outcome.Refused("the request cannot be submitted: " + failure));
+    }
   }
 
   private void handleOutcome(Outcome outcome) {
     anyOutcomeUnknown |= outcome instanceof Outcome.Unknown;
-    if (outcome instanceof Outcome.Unknown
-        && System.nanoTime() - deadlineNanos < 0
-        && !cancelled.getAsBoolean()
-        && !node.getTerminationFuture().isDone()) {
+    if (outcome instanceof Outcome.Unknown && allowsRetry()) {
       long sleepMillis = ThreadLocalRandom.current().nextLong(delayMillis, 2 * delayMillis);
       delayMillis = Math.min(2 * delayMillis, MAX_RETRY_DELAY_MILLIS);
       CompletableFuture.delayedExecutor(sleepMillis, TimeUnit.MILLISECONDS, Runnable::run)
-          .execute(this::submitAttempt);
+          .execute(() -> retryIfAllowed(outcome));
     } else {
       callback.handleOutcome(outcome, anyOutcomeUnknown);
     }
+  }
+
+  private void retryIfAllowed(Outcome lastOutcome) {
+    if (allowsRetry()) {
+      submitAttempt();
+    } else {
+      callback.handleOutcome(lastOutcome, anyOutcomeUnknown);
+    }
+  }
+
+  private boolean allowsRetry() {
+    return System.nanoTime() - deadlineNanos < 0
+        && !cancelled.getAsBoolean()
+        && !node.getTerminationFuture().isDone();
   }
 }

@@ -10,6 +10,7 @@ import io.sunlog.core.request.Request;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -74,7 +75,12 @@ class NodeSessionTest {
 
   @Test
   void stopsRetryingAtTheTimeoutAndWhenTheNodeHasStopped() {
-    assertThat(catchFailure(createSession(Duration.ofNanos(1), FIRST_ID, UNKNOWN)))
+    // The backoff allows at most 9 attempts in 2 s.
+    Outcome[] outcomes = new Outcome[11];
+    Arrays.fill(outcomes, UNKNOWN);
+    outcomes[0] = FIRST_ID;
+    outcomes[10] = WRITTEN;
+    assertThat(catchFailure(createSession(Duration.ofSeconds(2), outcomes)))
         .hasMessageContaining("NO_LEADER")
         .returns(true, RequestFailedException::isOutcomeUnknown);
 

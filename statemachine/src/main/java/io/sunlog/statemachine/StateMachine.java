@@ -8,10 +8,13 @@ import java.util.List;
  * <p>Calls on one instance never overlap, unless it {@link #supportsConcurrentQueries}, and each
  * sees the effects of the earlier ones, but they may come from different threads. No method may
  * block, read a clock or modify its arguments. Commands, queries and results are byte strings in
- * the application's own encoding.
+ * the application's own encoding. The replica copies each result, so the state machine may reuse
+ * its array.
  */
 public interface StateMachine {
-  /** The scope of a query that any command can affect, or of a command without a narrower one. */
+  /**
+   * The scope of a query that any command can affect, or of a command that can affect any query.
+   */
   long GLOBAL_SCOPE = 0;
 
   /** The version of a state machine, a command or a query that states no other. */
@@ -91,16 +94,17 @@ public interface StateMachine {
    * Returns whether a busy replica may call {@link #executeQuery} and {@link
    * PendingCommands#findConflict} on several threads, for queries that have a scope other than
    * {@link #GLOBAL_SCOPE}. Such a call holds a lock on its scope, and so does each call that has a
-   * command of that scope. It may overlap with any other call, including {@link #getDueCommands},
-   * {@link #captureSnapshot} and a global query. The result must be constant.
+   * command of that scope or applies a global one. It may overlap with any other call, including
+   * {@link #getDueCommands}, {@link #captureSnapshot} and a global query. The result must be
+   * constant.
    */
   default boolean supportsConcurrentQueries() {
     return false;
   }
 
   /**
-   * Returns the scope of {@code command}, computed without state. A command affects only queries of
-   * its own scope and of {@link #GLOBAL_SCOPE}.
+   * Returns the scope of {@code command}, computed without state. Unless that is {@link
+   * #GLOBAL_SCOPE}, the command affects only queries of its own scope and global ones.
    */
   default long getCommandScope(byte[] command) {
     return GLOBAL_SCOPE;

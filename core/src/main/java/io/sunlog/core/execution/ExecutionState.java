@@ -31,7 +31,7 @@ public final class ExecutionState {
       implements Supplier<byte[]> {
     @Override
     public byte[] get() {
-      return stateMachine.apply(index, logTimeMillis, command);
+      return stateMachine.apply(index, logTimeMillis, command).clone();
     }
   }
 
@@ -123,10 +123,13 @@ public final class ExecutionState {
 
   /** Returns the stripe of the command at {@code cursor} in {@code batch}. */
   ScopeLocks.Stripe findStripe(CommandBatch batch, CommandCursor cursor) {
-    return locks.getStripe(
-        batch.getScopeCount() > 0
-            ? cursor.getScope()
-            : stateMachine.getCommandScope(cursor.copyCommand()));
+    return locks.getStripe(findScope(batch, cursor));
+  }
+
+  long findScope(CommandBatch batch, CommandCursor cursor) {
+    return batch.getScopeCount() > 0
+        ? cursor.getScope()
+        : stateMachine.getCommandScope(cursor.copyCommand());
   }
 
   /** Applies the {@code count} commands of {@code batch} that follow {@code cursor}. */
@@ -138,24 +141,23 @@ public final class ExecutionState {
       @Nullable ResultBatch outcomes) {
     long firstIndex = entry.getFirstIndex() + cursor.getOrdinal() + 1;
     Payload.Command[] payloads = new Payload.Command[count];
-    ScopeLocks.Stripe[] stripes = new ScopeLocks.Stripe[count];
+    long[] scopes = new long[count];
     int[] positions = new int[count];
     for (int offset = 0; offset < count && cursor.moveToNext(); offset++) {
       payloads[offset] = cursor.toPayload();
-      stripes[offset] = findStripe(batch, cursor);
+      scopes[offset] = findScope(batch, cursor);
       positions[offset] = cursor.getPosition();
     }
     sessions.prefetchSessions(payloads);
     for (int offset = 0; offset < count; offset++) {
-      ScopeLocks.Stripe stripe = stripes[offset];
       SessionTable.Execution execution;
-      stripe.acquireLock();
+      long appliedIndex = ScopeLocks.INCOMPLETE;
+      ScopeLocks.Stripe[] stripes = locks.lockForCommand(scopes[offset]);
       try {
-        stripe.lastIndex = ScopeLocks.INCOMPLETE;
         execution = applyCommand(firstIndex + offset, entry.getLogTimeMillis(), payloads[offset]);
-        stripe.lastIndex = firstIndex + offset;
+        appliedIndex = firstIndex + offset;
       } finally {
-        stripe.releaseLock();
+        ScopeLocks.unlockAfterCommand(stripes, appliedIndex);
       }
       feedRecord.addResult(execution.disposition(), execution.result());
       if (outcomes != null) {
@@ -192,7 +194,7 @@ public final class ExecutionState {
     return new SessionTable.Execution(
         execution.disposition(),
         execution.index(),
-        stateMachine.refreshResult(logTimeMillis, command, execution.result()));
+        stateMachine.refreshResult(logTimeMillis, command, execution.result()).clone());
   }
 
   private static Outcome createOutcome(SessionTable.Execution execution) {

@@ -3,8 +3,11 @@ package io.sunlog.core.execution;
 import io.sunlog.core.log.CommandBatch;
 import io.sunlog.core.log.CommandCursor;
 import io.sunlog.statemachine.PendingCommands;
+import io.sunlog.statemachine.StateMachine;
 import java.util.ArrayDeque;
+import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +24,9 @@ public final class PendingSet {
 
   private final ArrayDeque<NumberedBatch> indexedBatches = new ArrayDeque<>();
   private final ArrayDeque<NumberedBatch> newBatches = new ArrayDeque<>();
+
+  /** The id of the first global command of each indexed batch that has one. */
+  private final NavigableSet<Long> globalIds = new TreeSet<>();
 
   /** The state to which {@link #commandsByStripe} belongs. A snapshot install replaces it. */
   private @Nullable ExecutionState indexedState;
@@ -39,7 +45,11 @@ public final class PendingSet {
   public void removeThrough(long throughId, ExecutionState state) {
     switchState(state);
     while (!indexedBatches.isEmpty() && indexedBatches.getFirst().getLastId() <= throughId) {
-      removeCommands(state, indexedBatches.removeFirst());
+      NumberedBatch batch = indexedBatches.removeFirst();
+      removeCommands(state, batch);
+      if (!globalIds.isEmpty() && globalIds.first() <= batch.getLastId()) {
+        globalIds.pollFirst();
+      }
     }
     while (!newBatches.isEmpty() && newBatches.getFirst().getLastId() <= throughId) {
       newBatches.removeFirst();
@@ -59,6 +69,11 @@ public final class PendingSet {
     return commandsByStripe;
   }
 
+  /** Returns an indexed command up to {@code throughId} that conflicts with every query. */
+  long findGlobalConflict(long throughId) {
+    return Objects.requireNonNullElse(globalIds.floor(throughId), PendingCommands.NO_CONFLICT);
+  }
+
   /**
    * Starts a new index if a snapshot has replaced the state. The old index keeps its commands,
    * because a query on another thread may still use it with the old state, which never applies
@@ -70,11 +85,16 @@ public final class PendingSet {
       commandsByStripe = new PendingCommands[state.getLocks().getStripeCount()];
       indexedBatches.reversed().forEach(newBatches::addFirst);
       indexedBatches.clear();
+      globalIds.clear();
     }
   }
 
   private void addCommands(ExecutionState state, NumberedBatch batch) {
     for (CommandCursor cursor = batch.commands().openCursor(); cursor.moveToNext(); ) {
+      if (state.findScope(batch.commands(), cursor) == StateMachine.GLOBAL_SCOPE
+          && globalIds.ceiling(batch.firstId()) == null) {
+        globalIds.add(batch.firstId() + cursor.getOrdinal());
+      }
       byte[] command = cursor.copyCommand();
       ScopeLocks.Stripe stripe = state.findStripe(batch.commands(), cursor);
       stripe.acquireLock();

@@ -45,6 +45,7 @@ public final class QueryTask {
   private final long startIndex;
   private final CallbackQueue callbacks;
   private final @Nullable PendingCommands[] commandsByStripe;
+  private final long globalConflictId;
   private final BitSet positions;
   private ResultBatch results;
   private long resultBytes;
@@ -62,6 +63,8 @@ public final class QueryTask {
         test != null && test.hasPendingCommands()
             ? test.getCommands().indexCommands(state)
             : new PendingCommands[0];
+    globalConflictId =
+        test == null ? NO_CONFLICT : test.getCommands().findGlobalConflict(test.getThroughId());
     positions = batch.getResults().copyUnansweredPositions();
     results = new ResultBatch(positions.cardinality());
   }
@@ -158,7 +161,7 @@ public final class QueryTask {
           stripe.lastIndex != ScopeLocks.INCOMPLETE, "a query's scope has a failed command");
       conflictId = findConflict(query, scope, stripe);
       if (conflictId == NO_CONFLICT && query != null) {
-        result = state.getStateMachine().executeQuery(query);
+        result = state.getStateMachine().executeQuery(query).clone();
       }
       index = Math.max(startIndex, stripe.lastIndex);
     } finally {
@@ -186,6 +189,9 @@ public final class QueryTask {
     }
     if (query == null || scope == StateMachine.GLOBAL_SCOPE) {
       return test.getThroughId();
+    }
+    if (globalConflictId != NO_CONFLICT) {
+      return globalConflictId;
     }
     PendingCommands commands = commandsByStripe[stripe.number];
     return commands == null ? NO_CONFLICT : commands.findConflict(query, test.getThroughId());

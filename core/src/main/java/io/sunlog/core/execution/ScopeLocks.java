@@ -57,14 +57,35 @@ final class ScopeLocks {
   }
 
   private final Stripe[] stripes;
+  private final Stripe[][] singleStripes;
 
   ScopeLocks(StateMachine stateMachine) {
     stripes = new Stripe[stateMachine.supportsConcurrentQueries() ? CONCURRENT_STRIPE_COUNT : 1];
     Arrays.setAll(stripes, Stripe::new);
+    singleStripes =
+        Arrays.stream(stripes).map(stripe -> new Stripe[] {stripe}).toArray(Stripe[][]::new);
   }
 
   int getStripeCount() {
     return stripes.length;
+  }
+
+  /** Locks all stripes whose queries a command of {@code scope} can affect, and returns them. */
+  Stripe[] lockForCommand(long scope) {
+    Stripe[] locked =
+        scope == StateMachine.GLOBAL_SCOPE ? stripes : singleStripes[getStripe(scope).number];
+    for (Stripe stripe : locked) {
+      stripe.acquireLock();
+    }
+    return locked;
+  }
+
+  /** Unlocks the stripes of the command at {@code index}, which may be {@link #INCOMPLETE}. */
+  static void unlockAfterCommand(Stripe[] locked, long index) {
+    for (Stripe stripe : locked) {
+      stripe.lastIndex = index;
+      stripe.releaseLock();
+    }
   }
 
   Stripe getStripe(long scope) {

@@ -12,6 +12,7 @@ import io.sunlog.core.message.Proposal;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.replication.Pacing;
 import io.sunlog.core.support.Timeouts;
+import io.sunlog.statemachine.StateMachine;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ProposalRouter {
   private static final long NO_GRANT = 0;
+  private static final long ALL_GRANTS = -1;
 
   private final ReplicaContext context;
   private final LocalState local;
@@ -136,6 +138,9 @@ final class ProposalRouter {
       Proposal proposal, @Nullable Grant grant, Leadership leadership) {
     if (needsSplit(proposal.batch())) {
       splitProposal(proposal).forEach(part -> appendOrRoute(part, leadership));
+    } else if (hasGlobalCommand(proposal.batch())
+        && !leadership.getGrantor().admitGlobalCommand()) {
+      deferred.addProposal(proposal);
     } else if (grant == null) {
       leadership.appendBatch(proposal.batch(), null);
     } else if (!grant.isActive()) {
@@ -172,6 +177,15 @@ final class ProposalRouter {
     }
   }
 
+  private static boolean hasGlobalCommand(CommandBatch batch) {
+    for (int slot = 0; slot < batch.getScopeCount(); slot++) {
+      if (batch.getScope(slot) == StateMachine.GLOBAL_SCOPE) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private static boolean isRegistered(IntentId intent) {
     return intent.number() != IntentId.UNREGISTERED;
   }
@@ -181,6 +195,9 @@ final class ProposalRouter {
   }
 
   private long findGrantIndex(long scope) {
+    if (scope == StateMachine.GLOBAL_SCOPE) {
+      return ALL_GRANTS;
+    }
     Grant grant = findGrant(scope);
     return grant == null ? NO_GRANT : grant.getIndex();
   }

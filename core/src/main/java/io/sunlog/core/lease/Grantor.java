@@ -33,12 +33,16 @@ public final class Grantor {
   /** Beyond the holder's round trip, the time for which the grant and a proposal may be paced. */
   private static final long ACTIVATION_SLACK_NANOS = 20 * Timeouts.MILLISECOND;
 
+  /** No scope is granted for this long after a global command, as the next would revoke it. */
+  private static final long GLOBAL_COMMAND_BACKOFF_NANOS = 10_000 * Timeouts.MILLISECOND;
+
   private final ReplicaContext context;
   private final LocalState local;
   private final Applier applier;
   private final Replicator replicator;
   private final LeaseHolder ownHolder;
   private final ReplicaContext.Stopwatch sinceScan;
+  private final ReplicaContext.Stopwatch sinceGlobalCommand;
   private final ReplicaContext.Stopwatch[] sinceInSync;
 
   /**
@@ -68,6 +72,7 @@ public final class Grantor {
     this.replicator = replicator;
     this.ownHolder = ownHolder;
     sinceScan = context.createStopwatch();
+    sinceGlobalCommand = context.createStopwatch();
     renewalWait = context.startMinimumWait(Timeouts.MAX_LEASE_NANOS);
     sinceInSync = new ReplicaContext.Stopwatch[context.getReplicaCount()];
     Arrays.setAll(sinceInSync, _ -> context.startStopwatch());
@@ -118,6 +123,19 @@ public final class Grantor {
     }
     plan.newGrants().forEach(this::appendGrant);
     requestReleases();
+  }
+
+  /**
+   * Returns whether a command that can affect every scope may be appended, which needs all grants
+   * to have ended. It starts their revocations.
+   */
+  public boolean admitGlobalCommand() {
+    sinceGlobalCommand.restart();
+    if (!getGrants().stream().allMatch(this::isRevoking)) {
+      List.copyOf(getGrants()).forEach(this::startRevocation);
+      requestReleases();
+    }
+    return getGrants().isEmpty();
   }
 
   public void handleRelease(int sender, long senderBootId, Message.Release release) {
@@ -185,6 +203,7 @@ public final class Grantor {
   private void appendGrant(GrantRequest request) {
     int holder = request.holder();
     if (!isAllowed()
+        || !sinceGlobalCommand.hasElapsed(GLOBAL_COMMAND_BACKOFF_NANOS)
         || holder < 0
         || holder >= context.getReplicaCount()
         || !isInSync(holder)

@@ -1,0 +1,112 @@
+package io.sunlog.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sunlog.core.log.ClientId;
+import io.sunlog.core.log.Payload;
+import io.sunlog.core.request.Outcome;
+import io.sunlog.core.request.Request;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** An {@link AsyncNodeSession} on a node whose outcomes the test delivers. */
+class SessionOutcomeTest {
+  private static final byte[] COMMAND = {1};
+  private static final byte[] MALFORMED_COMMAND = {};
+  private static final Outcome WRITTEN = new Outcome.Written(1, new byte[0]);
+  private static final Outcome EXPIRED = new Outcome.SessionExpired();
+
+  private record Attempt(Payload.ClientCommand command, Consumer<Outcome> callback) {}
+
+  private final List<Attempt> attempts = new ArrayList<>();
+  private final AsyncNodeSession session = createSession(Duration.ofHours(1));
+  private int issuedIdCount;
+
+  @Test
+  void expiryOfAFencedCommandKeepsTheIdThatFencesALaterOne() {
+    session.submitCommand(COMMAND).cancel(false);
+    var second = session.submitCommand(COMMAND);
+    attempts.get(1).callback().accept(WRITTEN);
+    session.submitCommand(COMMAND).cancel(false);
+
+    attempts.get(0).callback().accept(EXPIRED);
+    var _ = session.submitCommand(COMMAND);
+
+    assertThat(second).isCompleted();
+    Payload.ClientCommand cancelled = attempts.get(2).command();
+    Payload.ClientCommand last = attempts.get(3).command();
+    assertThat(last.clientId()).isEqualTo(cancelled.clientId());
+    assertThat(last.firstUnansweredSequence()).isGreaterThan(cancelled.sequence());
+  }
+
+  @Test
+  void evictedIdIsReplacedOnceItsLastSequenceHasExpired() {
+    var _ = session.submitCommand(COMMAND);
+    session.submitCommand(COMMAND).cancel(false);
+    attempts.get(0).callback().accept(EXPIRED);
+
+    var _ = session.submitCommand(COMMAND);
+    assertThat(attempts).hasSize(2);
+    attempts.get(1).callback().accept(EXPIRED);
+
+    assertThat(attempts.get(2).command().clientId())
+        .isNotEqualTo(attempts.get(1).command().clientId());
+  }
+
+  @Test
+  void exceptionOfTheScopeMethodFailsOnlyItsCommand() {
+    var _ = session.submitCommand(COMMAND);
+
+    assertFailedWithoutEffect(session.submitCommand(MALFORMED_COMMAND), "no key");
+    var next = session.submitCommand(COMMAND);
+    attempts.get(1).callback().accept(WRITTEN);
+
+    assertThat(next).isCompleted();
+  }
+
+  @Test
+  void queuedCommandIsNotSentAfterItsTimeout() {
+    assertFailedWithoutEffect(createSession(Duration.ofNanos(1)).submitCommand(COMMAND), "TIMEOUT");
+
+    assertThat(attempts).isEmpty();
+  }
+
+  private static void assertFailedWithoutEffect(CompletableFuture<byte[]> result, String text) {
+    assertThat(result).isCompletedExceptionally();
+    assertThat(result.exceptionNow())
+        .hasMessageContaining(text)
+        .isInstanceOfSatisfying(
+            RequestFailedException.class,
+            failure -> assertThat(failure.isOutcomeUnknown()).isFalse());
+  }
+
+  @SuppressWarnings("unchecked") // The second parameter of submit has this type.
+  private AsyncNodeSession createSession(Duration timeout) {
+    var node =
+        (SunlogNode)
+            Proxy.newProxyInstance(
+                SunlogNode.class.getClassLoader(),
+                new Class<?>[] {SunlogNode.class},
+                (_, method, arguments) -> {
+                  assertThat(method.getName()).isEqualTo("submit");
+                  handleRequest((Request) arguments[0], (Consumer<Outcome>) arguments[1]);
+                  return null;
+                });
+    return new AsyncNodeSession(node, timeout);
+  }
+
+  private void handleRequest(Request request, Consumer<Outcome> callback) {
+    if (!(request instanceof Request.Write(Payload.ClientCommand command))) {
+      callback.accept(new Outcome.ClientIdIssued(new ClientId(++issuedIdCount, 1)));
+    } else if (command.command().length == 0) {
+      throw new IllegalArgumentException("the command has no key");
+    } else {
+      attempts.add(new Attempt(command, callback));
+    }
+  }
+}
