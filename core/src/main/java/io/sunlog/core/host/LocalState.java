@@ -2,6 +2,7 @@ package io.sunlog.core.host;
 
 import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.disk.RecoveredState;
+import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.LogPrefix;
 import io.sunlog.core.peer.PeerTable;
 import io.sunlog.core.peer.SlowReplicas;
@@ -27,14 +28,14 @@ public record LocalState(
     Metadata metadata = new Metadata(recovered.metadata(), context.getReplicaCount());
     // A snapshot can become durable before the term of its last entry does.
     metadata.raiseTerm(log.getLastPosition().term());
-    // Applying starts now rather than after an election. A damaged log may end in other entries.
     if (metadata.getCommitIndex() > log.getLastIndex() && recovered.damage() == null) {
       // Storage cannot detect the loss of its last write, which may have recorded earlier damage.
       metadata.flagDisk();
-      metadata.setCommitIndex(0);
+      metadata.setCommitIndex(findProvenCommitIndex(log, metadata));
     } else if (recovered.damage() != null) {
-      metadata.setCommitIndex(0);
+      metadata.setCommitIndex(findProvenCommitIndex(log, metadata));
     }
+    // Applying starts now rather than after an election.
     log.commitThrough(metadata.getCommitIndex());
     DiskWriter disk = new DiskWriter(context, log, metadata);
     log.addListener(disk);
@@ -49,5 +50,23 @@ public record LocalState(
         new SlowReplicas(context, peers),
         new Drain(context),
         new ElectionHistory(context, log, disk, terms, peers));
+  }
+
+  /**
+   * Returns how much of a damaged {@code log} is known to be committed, or 0. It may end in entries
+   * that were replaced before the commit index was saved. The entries of one term form one
+   * sequence, so those up to a committed position of their term are committed.
+   */
+  private static long findProvenCommitIndex(ReplicatedLog log, Metadata metadata) {
+    long index = Math.min(metadata.getCommitIndex(), log.getLastIndex());
+    while (index > log.getCommitIndex() && log.getTerm(index) != metadata.getLastCommittedTerm()) {
+      long term = log.getTerm(index);
+      LogPosition end = metadata.findTermEnd(term);
+      if (end.term() == term && index <= end.index()) {
+        break;
+      }
+      index = log.findLastPossibleMatch(end);
+    }
+    return index > log.getCommitIndex() && log.hasClientEntriesThrough(index) ? index : 0;
   }
 }

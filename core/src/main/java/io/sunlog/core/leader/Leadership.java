@@ -63,7 +63,7 @@ final class Leadership {
     this.log = local.log();
     this.applier = applier;
     this.replicator = replicator;
-    quorumChanger = new QuorumChanger(context, log, replicator);
+    quorumChanger = new QuorumChanger(context, log, replicator, applier::getPolicy);
     grantor = new Grantor(context, local, applier, replicator, holder);
     appendedBatches = new AppendedBatches(context.getReplicaCount());
     executionWindow = new ExecutionWindow(context, local, applier);
@@ -104,9 +104,15 @@ final class Leadership {
     return log.appendNew(replicator.getTerm(), payload);
   }
 
-  /** Returns whether the cluster has formed and the log's backlog is within its bounds. */
+  /**
+   * Returns whether the cluster has formed, {@code w} has its minimum, and the log's backlog is
+   * within its bounds.
+   */
   boolean acceptsCommands() {
-    return health.isClusterFormed() && !isBacklogFull() && !executionWindow.isFull();
+    return health.isClusterFormed()
+        && quorumChanger.isMinimumInForce()
+        && !isBacklogFull()
+        && !executionWindow.isFull();
   }
 
   /** Returns whether this leadership has recently appended the whole batch of {@code origin}. */

@@ -9,6 +9,9 @@ import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.quorum.QuorumConfiguration;
 import io.sunlog.core.replication.Replicator;
 import io.sunlog.core.state.ReplicatedLog;
+import io.sunlog.core.tuning.TuningPolicy;
+import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Moves a leader's quorum sizes toward a target, one safe configuration entry at a time. */
@@ -16,17 +19,24 @@ public final class QuorumChanger {
   private final ReplicaContext context;
   private final ReplicatedLog log;
   private final Replicator replicator;
+  private final Supplier<TuningPolicy> policy;
   private @Nullable QuorumConfiguration target;
 
-  public QuorumChanger(ReplicaContext context, ReplicatedLog log, Replicator replicator) {
+  public QuorumChanger(
+      ReplicaContext context,
+      ReplicatedLog log,
+      Replicator replicator,
+      Supplier<TuningPolicy> policy) {
     this.context = context;
     this.log = log;
     this.replicator = replicator;
+    this.policy = policy;
   }
 
   /**
    * Aims for {@code replicationQuorum}, within the legal range. It does not raise {@code w} beyond
-   * {@code caughtUpCount} replicas, since lowering it again would take a commit at that size.
+   * {@code caughtUpCount} replicas, since lowering it again would take a commit at that size. The
+   * policy's minimum is the exception: no commit may do without it.
    */
   public void setTarget(int replicationQuorum, int caughtUpCount) {
     Membership membership = context.getMembership();
@@ -41,9 +51,21 @@ public final class QuorumChanger {
             size > caughtUpCount ? Math.min(size, presentSize) : size);
   }
 
+  /** Returns whether {@code w} has reached the policy's {@code min_replication_quorum}. */
+  boolean isMinimumInForce() {
+    return log.getQuorums().replicationQuorum() >= getMinimumSize();
+  }
+
+  private int getMinimumSize() {
+    return policy.get().getLowestReplicationQuorum(context.getMembership());
+  }
+
   /** Appends the next step once the last one, and an entry of this leader, are committed. */
   public void appendNextStep() {
     QuorumConfiguration present = log.getQuorums();
+    if (Objects.requireNonNullElse(target, present).replicationQuorum() < getMinimumSize()) {
+      target = context.getMembership().getStableConfiguration(getMinimumSize());
+    }
     if (target == null
         || target.equals(present)
         || !replicator.isEstablished()

@@ -29,16 +29,23 @@ public final class CommitGuard {
   /** Records where committed terms start and end, for peers that return after a compaction. */
   public void recordTermBoundaries() {
     ReplicatedLog log = local.log();
-    long startIndex =
-        1
-            + log.findLastPossibleMatch(
-                new LogPosition(local.metadata().getLastCommittedTerm(), Long.MAX_VALUE));
-    if (startIndex <= log.getCommitIndex() && log.hasClientEntriesThrough(log.getCommitIndex())) {
+    // The saved commit index must be in the last recorded term.
+    for (long startIndex = findUnrecordedTermStart();
+        startIndex <= log.getCommitIndex() && log.hasClientEntriesThrough(log.getCommitIndex());
+        startIndex = findUnrecordedTermStart()) {
       if (startIndex > log.getBase().index() && local.metadata().getLastCommittedTerm() > 0) {
         local.metadata().addTermBoundary(log.getPosition(startIndex - 1));
       }
       local.metadata().addTermBoundary(log.getPosition(startIndex));
     }
+  }
+
+  private long findUnrecordedTermStart() {
+    return 1
+        + local
+            .log()
+            .findLastPossibleMatch(
+                new LogPosition(local.metadata().getLastCommittedTerm(), Long.MAX_VALUE));
   }
 
   /** Compares the committed entries with those of {@code sender}. */

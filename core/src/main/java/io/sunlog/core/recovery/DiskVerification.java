@@ -98,13 +98,11 @@ final class DiskVerification {
    */
   boolean mayElectLog(LogPosition lastPosition) {
     if (!metadata.getRequiredPosition().isAfter(lastPosition)) {
-      return true;
+      // A lost entry can reach a peer after that peer's binding reports.
+      return local.terms().getLeaderMessageCount() > 0 || !hasReplyingPeerAfter(lastPosition);
     }
     return hasHolderWaitEnded()
-        && local
-                .peers()
-                .countPeers(peer -> peerPositions[peer].isAfter(lastPosition) && isReplying(peer))
-            == 0
+        && !hasReplyingPeerAfter(lastPosition)
         && (!metadata.isCopied() || isMostUpToDateOfAll(lastPosition));
   }
 
@@ -130,6 +128,13 @@ final class DiskVerification {
     }
     replyNanos[peer] = clock.getElapsedNanos();
     replyWaits[peer].restart(Timeouts.CONTACT_TIMEOUT_NANOS);
+  }
+
+  private boolean hasReplyingPeerAfter(LogPosition position) {
+    return local
+            .peers()
+            .countPeers(peer -> peerPositions[peer].isAfter(position) && isReplying(peer))
+        > 0;
   }
 
   private boolean isReplying(int peer) {

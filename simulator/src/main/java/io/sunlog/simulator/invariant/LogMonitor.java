@@ -51,6 +51,9 @@ public final class LogMonitor {
   private long highestIndex;
   private boolean recoveryLossAccepted;
 
+  /** The term in which a machine was reverted with its memory, or a negative number. */
+  private long revertedTerm = -1;
+
   /** {@code clocks} will have one element for each replica. */
   public LogMonitor(
       Membership membership, Coverage coverage, LongSupplier trueClock, List<MachineClock> clocks) {
@@ -175,6 +178,11 @@ public final class LogMonitor {
     return node;
   }
 
+  /** Lets the leader of {@code term} write a position again. No replica may apply that entry. */
+  void observeRevert(long term) {
+    revertedTerm = term;
+  }
+
   boolean isKnown(LogPosition position) {
     return nodes.containsKey(position);
   }
@@ -194,7 +202,7 @@ public final class LogMonitor {
       parent =
           observeIndexes(
               parent, entry.equals(first.entry()) ? first.indexes() : entry.expandCommands());
-      if (!entry.equals(first.entry())) {
+      if (!entry.equals(first.entry()) && entry.getTerm() != revertedTerm) {
         throw new InvariantViolation(
             Kind.LOG_MISMATCH, "entry %s differs from entry %s".formatted(entry, first.entry()));
       }
@@ -220,7 +228,7 @@ public final class LogMonitor {
       EntryNode node = nodes.get(entry.getPosition());
       if (node == null) {
         node = addNode(parent, entry);
-      } else if (!Objects.equals(entry, node.entry)
+      } else if ((!Objects.equals(entry, node.entry) && entry.getTerm() != revertedTerm)
           || !node.getParent().position.equals(parent.position)) {
         throw new InvariantViolation(
             Kind.LOG_MISMATCH,

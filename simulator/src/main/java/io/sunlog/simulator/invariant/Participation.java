@@ -37,6 +37,5 @@ record Participation(
       LogPosition reportedPosition,
       long reportedTerm,
       LogPosition lastPosition,
-      long lastReplyNanos,
-      boolean electable) {}
+      long lastReplyNanos) {}
 }

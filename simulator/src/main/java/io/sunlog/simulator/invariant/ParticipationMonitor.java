@@ -17,7 +17,7 @@ final class ParticipationMonitor {
   private final int self;
   private final long startNanos;
   private final Map<Integer, Contact> contacts = new HashMap<>();
-  private final Map<Integer, Boolean> electablePeers = new HashMap<>();
+
   private long term;
 
   ParticipationMonitor(
@@ -38,9 +38,7 @@ final class ParticipationMonitor {
     if (disk.isIntact()) {
       return;
     }
-    if (message instanceof Message.Heartbeat heartbeat) {
-      electablePeers.put(sender, heartbeat.electable());
-    } else if (message instanceof Message.HeartbeatReply reply
+    if (message instanceof Message.HeartbeatReply reply
         && promotion.isHandled(sender, senderBootId, reply)) {
       observeReply(sender, reply);
     }
@@ -92,8 +90,7 @@ final class ParticipationMonitor {
                 ? reply.term()
                 : earlier.reportedTerm(),
             position,
-            audit.getNowNanos(),
-            electablePeers.getOrDefault(sender, false)));
+            audit.getNowNanos()));
   }
 
   private void recordParticipation(Kind kind, long subject) {

@@ -12,6 +12,7 @@ import io.sunlog.core.log.Payload;
 import io.sunlog.core.log.SnapshotDescriptor;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.quorum.QuorumConfiguration;
+import io.sunlog.core.state.Metadata;
 import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.simulator.invariant.InvariantViolation.Kind;
 import java.util.ArrayDeque;
@@ -37,6 +38,7 @@ public final class ProcessMonitor {
   private final Coverage coverage;
   private final int self;
   private final long bootId;
+  private final long savedCommitIndex;
   private final ArrayDeque<PendingWrite> pendingWrites = new ArrayDeque<>();
 
   /** The log as of the last submitted write. */
@@ -55,6 +57,8 @@ public final class ProcessMonitor {
     this.disk = disk;
     this.self = self;
     this.bootId = bootId;
+    byte[] metadata = recovered.metadata();
+    savedCommitIndex = metadata == null ? 0 : Metadata.decodeMetadata(metadata).getCommitIndex();
     coverage = logs.getCoverage();
     leases = new LeaseMessageMonitor(logs, self, bootId);
 
@@ -85,6 +89,7 @@ public final class ProcessMonitor {
     last = logs.getNode(snapshot.last.position);
     durable = last;
     promotion.observeRevert(snapshot.promotion);
+    logs.observeRevert(last.position.term());
   }
 
   public void observeFlushStart() {
@@ -225,6 +230,9 @@ public final class ProcessMonitor {
   private void observeFeedRecord(FeedRecord record) {
     Set<AppliedEntry.Disposition> dispositions = EnumSet.noneOf(AppliedEntry.Disposition.class);
     for (AppliedEntry applied : record.expandCommands()) {
+      if (isReplayOfAcceptedLoss(applied.entry())) {
+        continue;
+      }
       logs.observeApplied(applied);
       promotion.observeAppliedEntry(applied.entry());
       dispositions.add(applied.disposition());
@@ -233,6 +241,13 @@ public final class ProcessMonitor {
         && dispositions.contains(AppliedEntry.Disposition.DUPLICATE)) {
       coverage.countState(RareState.BATCH_PARTLY_DUPLICATE);
     }
+  }
+
+  /** A start applies its log up to its saved commit index, before it can hear of any loss. */
+  private boolean isReplayOfAcceptedLoss(LogEntry entry) {
+    return entry.getIndex() <= savedCommitIndex
+        && logs.isDiscarded(entry.getIndex())
+        && !logs.isCommitted(logs.getNode(entry.getPosition()));
   }
 
   private void observeHeartbeat(Message.Heartbeat heartbeat) {

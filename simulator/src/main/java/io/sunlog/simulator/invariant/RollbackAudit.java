@@ -136,22 +136,18 @@ public final class RollbackAudit {
           if (!containsEntry(contact.reportedPosition(), entry)) {
             return "received it only after it had verified";
           }
-          return isConnected(contact, participation)
-              ? "had replied, but still could not be elected when the wait for it ended"
-              : "was unreachable from " + formatTime(contact.lastReplyNanos());
+          return "was unreachable from " + formatTime(contact.lastReplyNanos());
         });
   }
 
-  /** A replica that was shown the entry may only give up on a holder that cannot be elected. */
+  /** A voter may only give up on a holder that no longer replies. */
   private boolean isEntryAvailable(EntryNode entry, Contact peer, Participation participation) {
     boolean shown = containsEntry(peer.reportedPosition(), entry);
     if (participation.kind() != Kind.VOTE) {
       return shown;
     }
     return (shown && participation.timeNanos() - participation.startNanos() < MIN_HOLDER_WAIT_NANOS)
-        || (containsEntry(peer.lastPosition(), entry)
-            && isConnected(peer, participation)
-            && peer.electable());
+        || (containsEntry(peer.lastPosition(), entry) && isConnected(peer, participation));
   }
 
   private @Nullable String traceLostVote(long term, Participation participation) {

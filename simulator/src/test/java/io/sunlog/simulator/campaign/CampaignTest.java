@@ -22,9 +22,7 @@ class CampaignTest {
 
     assertThat(summary.failures()).isEmpty();
     assertThat(summary.seedCount()).isEqualTo(seedCount);
-    assertThat(summary.excludedCount())
-        .as("runs outside the fault model")
-        .isLessThanOrEqualTo(1 + seedCount / 500);
+    assertThat(summary.excludedCount()).as("runs outside the fault model").isZero();
     if (seedCount >= DEFAULT_SEED_COUNT) {
       assertThat(summary.seedCounts())
           .allSatisfy((state, count) -> assertThat(count).as(state.name()).isPositive());
@@ -43,7 +41,7 @@ class CampaignTest {
                     seed, Simulation.ANY_REPLICA_COUNT, FaultProfile.ROLLBACKS, null));
 
     assertThat(summary.failures()).isEmpty();
-    assertThat(summary.excludedCount()).isLessThanOrEqualTo(1);
+    assertThat(summary.excludedCount()).isZero();
     assertThat(summary.seedCounts().get(RareState.OLD_DISK_REFUSED)).isGreaterThan(80);
   }
 

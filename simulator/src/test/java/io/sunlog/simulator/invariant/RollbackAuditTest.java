@@ -1,0 +1,61 @@
+package io.sunlog.simulator.invariant;
+
+import static java.time.Duration.ofMillis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sunlog.core.log.LogEntry;
+import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.log.Payload;
+import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.support.ReplicaSets;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RollbackAuditTest {
+  private static final int HOLDER = 1;
+  private static final int VOTER = 2;
+  private static final long VOTE_NANOS = 8_000_000_000L;
+
+  @ParameterizedTest(name = "last reply {0} ms before the vote, entry in the first reply: {1}")
+  @CsvSource({"100, true, false", "100, false, false", "3000, true, true"})
+  void excusesLostEntryOnlyIfItsHolderNoLongerReplies(
+      int silenceMillis, boolean inFirstReply, boolean excused) {
+    Membership membership =
+        new Membership(
+            IntStream.range(0, 9)
+                .mapToObj(index -> new Membership.Member("replica-" + index, "tokyo"))
+                .toList());
+    LogMonitor logs = new LogMonitor(membership, new Coverage(), () -> VOTE_NANOS, List.of());
+    EntryNode origin = logs.getNode(LogPosition.ORIGIN);
+    EntryNode lost =
+        logs.observeEntries(origin, List.of(LogEntry.create(1, 1, 0, new Payload.NoOp(0))));
+    EntryNode later =
+        logs.observeEntries(origin, List.of(LogEntry.create(1, 2, 0, new Payload.NoOp(3))));
+    lost.durableReplicas = ReplicaSets.ofAll(3);
+    RollbackAudit audit = logs.getRollbacks();
+    audit.recordLoss(
+        VOTER,
+        new DiskLoss(DiskMonitor.Alteration.BLOCK_LEVEL_ROLLBACK, false, 0, lost, origin, 1, 1));
+    Participation.Contact contact =
+        new Participation.Contact(
+            inFirstReply ? lost.position : origin.position,
+            1,
+            lost.position,
+            VOTE_NANOS - ofMillis(silenceMillis).toNanos());
+    audit.recordParticipation(
+        new Participation(
+            VOTER, Participation.Kind.VOTE, 2, 0, VOTE_NANOS, origin, Map.of(HOLDER, contact)));
+
+    String evidence =
+        audit.findEvidence(
+            InvariantViolation.createDivergence(
+                InvariantViolation.Kind.LOST_COMMITTED_ENTRY,
+                new Divergence.ForkedLog(lost, later),
+                "index 1"));
+
+    assertThat(evidence != null).as("evidence: %s", evidence).isEqualTo(excused);
+  }
+}

@@ -1,0 +1,52 @@
+package io.sunlog.simulator.scenario;
+
+import static io.sunlog.simulator.scenario.Messages.carriesEntry;
+import static io.sunlog.simulator.scenario.Messages.isTo;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sunlog.core.tuning.TuningPolicy;
+import io.sunlog.simulator.cluster.Call;
+import io.sunlog.simulator.cluster.SimulatedReplica;
+import org.junit.jupiter.api.Test;
+
+/** {@code min_replication_quorum: 4} takes effect in a cluster whose {@code w} is still 3. */
+class NewMinimumQuorumTest extends Scenario {
+  private static final TuningPolicy MINIMUM_OF_FOUR =
+      TuningPolicy.AUTOMATIC.withValue(TuningPolicy.Setting.MIN_REPLICATION_QUORUM, 4);
+
+  @Test
+  void threeReplicasAcknowledgeNoSaleWhileTheOthersLag() {
+    restartWithPolicy(MINIMUM_OF_FOUR, getReplicasExcept(TOKYO_1, TOKYO_2, SEOUL));
+
+    startRecordLoad(TOKYO_2, ofMillis(20), 10);
+    cluster.runFor(ofSeconds(8));
+
+    assertThat(loadCalls).noneMatch(Call::isOk);
+    healAndCheckHistory();
+  }
+
+  @Test
+  void minimumAppliesWhileHigherPinCannot() {
+    restartWithPolicy(
+        MINIMUM_OF_FOUR.withValue(TuningPolicy.Setting.PINNED_REPLICATION_QUORUM, 7),
+        FRANKFURT_1,
+        FRANKFURT_2,
+        LONDON_1);
+
+    assertWritesResume(TOKYO_2);
+
+    assertThat(cluster.getStatus(TOKYO_2).quorums().replicationQuorum()).isEqualTo(4);
+    healAndCheckHistory();
+  }
+
+  private void restartWithPolicy(TuningPolicy policy, int... laggingReplicas) {
+    startCluster();
+    network.dropMessages(isTo(laggingReplicas).and(carriesEntry(_ -> true)));
+    sellSeat(TOKYO_1, SEAT);
+    builder.setPolicy(policy);
+    applyToReplicas(SimulatedReplica::restartProcess, getAllReplicas());
+    awaitElection();
+  }
+}
