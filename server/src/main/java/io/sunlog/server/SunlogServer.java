@@ -8,6 +8,7 @@ import io.sunlog.node.SunlogNode;
 import io.sunlog.server.grpc.GrpcServer;
 import io.sunlog.server.http.HttpServer;
 import io.sunlog.server.monitoring.TrafficHistory;
+import io.sunlog.server.network.ClientMemory;
 import io.sunlog.server.network.ClientNetwork;
 import io.sunlog.server.network.DescriptorBudget;
 import io.sunlog.server.security.ClientSecurity;
@@ -121,10 +122,15 @@ public final class SunlogServer implements AutoCloseable {
     var _ = JsonMapper.builder().build().valueToTree(Map.of());
   }
 
-  private synchronized void startListeners(ServerConfiguration configuration, int maxConnections)
+  private synchronized void startListeners(ServerConfiguration configuration, int descriptorCount)
       throws IOException {
+    ClientMemory memory =
+        new ClientMemory(
+            ClientMemory.getHeapBytes(configuration.node().limits()), System::nanoTime);
+    int maxConnections = (int) Math.min(descriptorCount, memory.getMaxConnections());
     ClientNetwork network =
-        new ClientNetwork(maxConnections, node.getLoopBorrower(), node::getLoadIntervalNanos);
+        new ClientNetwork(
+            maxConnections, memory, node.getLoopBorrower(), node::getLoadIntervalNanos);
     stopActions.push(network::close);
     FeedService feed = new FeedService(node, configuration.node());
     stopActions.push(feed::close);

@@ -11,6 +11,7 @@ import io.sunlog.core.request.Outcome;
 import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.node.FeedPage;
 import io.sunlog.node.SunlogNode;
+import io.sunlog.server.network.ClientMemory;
 import io.sunlog.server.service.FeedService;
 import io.sunlog.server.translation.EncodedFields;
 import java.lang.reflect.Proxy;
@@ -161,7 +162,8 @@ class FeedStreamIndexTest {
             public void endStream() {
               streamEnd.complete(null);
             }
-          });
+          },
+          new ClientMemory(1L << 30, System::nanoTime).openAccount(() -> true, () -> {}));
       streamEnd.orTimeout(20, TimeUnit.SECONDS).join();
     }
     return responses;

@@ -30,6 +30,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
 
 /** A replica whose outcomes the test chooses. Its feed is compacted up to index 10. */
 final class ManualNode implements SunlogNode {
@@ -37,6 +38,8 @@ final class ManualNode implements SunlogNode {
 
   final BlockingQueue<Submission> submissions = new LinkedBlockingQueue<>();
   volatile boolean hasCredit = true;
+  volatile long lastFeedIndex = 10;
+  volatile LongFunction<FeedPage> feedPages = _ -> new FeedPage(11, 10, List.of());
 
   @Override
   public void submit(Request request, Consumer<Outcome> callback) {
@@ -118,7 +121,7 @@ final class ManualNode implements SunlogNode {
 
   @Override
   public long getLastFeedIndex() {
-    return 10;
+    return lastFeedIndex;
   }
 
   @Override
@@ -128,7 +131,7 @@ final class ManualNode implements SunlogNode {
 
   @Override
   public FeedPage readFeed(long fromIndex, int maxRecordCount, int maxBytes) {
-    return new FeedPage(11, 10, List.of());
+    return feedPages.apply(fromIndex);
   }
 
   @Override

@@ -26,7 +26,11 @@ final class RawHttpClient implements AutoCloseable {
   }
 
   RawHttpClient(InetSocketAddress address) throws IOException {
-    socket = new Socket(address.getAddress(), address.getPort());
+    this(new Socket(address.getAddress(), address.getPort()));
+  }
+
+  RawHttpClient(Socket socket) throws IOException {
+    this.socket = socket;
     socket.setSoTimeout(60_000);
     input = new BufferedInputStream(socket.getInputStream());
   }
@@ -71,11 +75,9 @@ final class RawHttpClient implements AutoCloseable {
       String[] parts = line.split(": ", 2);
       headers.put(parts[0].toLowerCase(Locale.ROOT), parts[1]);
     }
-    return new Answer(
-        status,
-        headers,
-        MAPPER.readTree(
-            input.readNBytes(Integer.parseInt(headers.getOrDefault("content-length", "0")))));
+    byte[] body = input.readNBytes(Integer.parseInt(headers.getOrDefault("content-length", "0")));
+    boolean text = headers.getOrDefault("content-type", "").startsWith("text/");
+    return new Answer(status, headers, text ? MAPPER.missingNode() : MAPPER.readTree(body));
   }
 
   @Override

@@ -29,7 +29,8 @@ public record DashboardDocument(
 
   /** Returns the query's {@code after}: the time of the last sample that the page has. */
   public static long parseAfter(QueryStringDecoder url) {
-    String text = url.parameters().getOrDefault("after", List.of("0")).getFirst();
+    String text =
+        HttpResource.getSingleValue("after", url.parameters().getOrDefault("after", List.of("0")));
     try {
       return Long.parseLong(text);
     } catch (NumberFormatException e) {

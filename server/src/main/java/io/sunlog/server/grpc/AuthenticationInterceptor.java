@@ -9,12 +9,19 @@ import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.Status;
 import io.grpc.health.v1.HealthGrpc;
+import io.sunlog.api.v1.Response;
+import io.sunlog.api.v1.SunlogGrpc;
+import io.sunlog.server.network.ConnectionLimiter;
 import io.sunlog.server.security.Caller;
 import io.sunlog.server.security.ClientSecurity;
+import io.sunlog.server.security.Role;
 import io.sunlog.server.translation.InvalidRequestException;
 import java.util.Objects;
 
-/** Refuses every call without a valid token before its messages are read, except health checks. */
+/**
+ * Refuses every call without a valid token before its messages are read, except health checks. It
+ * ends a call when its token is revoked.
+ */
 final class AuthenticationInterceptor implements ServerInterceptor {
   /** Not UNAUTHENTICATED: a client that has received its next token only has to reconnect. */
   static final Status REVOKED =
@@ -25,8 +32,10 @@ final class AuthenticationInterceptor implements ServerInterceptor {
       Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
 
   private final ClientSecurity security;
+  private final ConnectionLimiter limiter;
 
-  AuthenticationInterceptor(ClientSecurity security) {
+  AuthenticationInterceptor(ClientSecurity security, ConnectionLimiter limiter) {
+    this.limiter = limiter;
     this.security = security;
   }
 
@@ -48,26 +57,30 @@ final class AuthenticationInterceptor implements ServerInterceptor {
       call.close(Status.UNAUTHENTICATED.withDescription(refusal.getMessage()), new Metadata());
       return new ServerCall.Listener<>() {};
     }
+    limiter.recordCaller(GuardedCall.getCurrentConnection(), caller);
+    if (!SunlogGrpc.SERVICE_NAME.equals(call.getMethodDescriptor().getServiceName())) {
+      Response.Builder refusal = caller.admitOperation(Role.READ, "reflection");
+      if (refusal != null) {
+        call.close(Status.UNAVAILABLE.withDescription(refusal.getMessage()), new Metadata());
+        return new ServerCall.Listener<>() {};
+      }
+    }
     Context context = Context.current().withValue(CALLER, caller);
-    return new SimpleForwardingServerCallListener<>(
-        Contexts.interceptCall(context, call, headers, next)) {
-      private boolean closed;
-
+    ServerCall.Listener<Q> listener = Contexts.interceptCall(context, call, headers, next);
+    // The call is a GuardedCall, which any thread may close.
+    Runnable revocationListener = () -> call.close(REVOKED, new Metadata());
+    caller.addRevocationListener(revocationListener);
+    return new SimpleForwardingServerCallListener<>(listener) {
       @Override
-      public void onMessage(Q message) {
-        if (!caller.isRevoked()) {
-          super.onMessage(message);
-        } else if (!closed) {
-          closed = true;
-          call.close(REVOKED, new Metadata());
-        }
+      public void onCancel() {
+        caller.removeRevocationListener(revocationListener);
+        super.onCancel();
       }
 
       @Override
-      public void onHalfClose() {
-        if (!closed) {
-          super.onHalfClose();
-        }
+      public void onComplete() {
+        caller.removeRevocationListener(revocationListener);
+        super.onComplete();
       }
     };
   }

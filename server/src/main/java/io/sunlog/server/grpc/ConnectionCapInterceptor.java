@@ -1,6 +1,5 @@
 package io.sunlog.server.grpc;
 
-import io.grpc.Grpc;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
@@ -14,9 +13,7 @@ record ConnectionCapInterceptor(ConnectionLimiter limiter) implements ServerInte
   @Override
   public <Q, R> ServerCall.Listener<Q> interceptCall(
       ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
-    if (limiter.isExcessConnection(
-            call.getAttributes().get(Grpc.TRANSPORT_ATTR_LOCAL_ADDR),
-            call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR))
+    if (GuardedCall.getCurrentConnection().isExcess()
         && !HealthGrpc.SERVICE_NAME.equals(call.getMethodDescriptor().getServiceName())) {
       call.close(Status.UNAVAILABLE.withDescription(limiter.describeRefusal()), new Metadata());
       return new ServerCall.Listener<>() {};

@@ -1,6 +1,8 @@
 package io.sunlog.server.grpc;
 
+import io.grpc.BindableService;
 import io.grpc.Server;
+import io.grpc.ServerInterceptors;
 import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
 import io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.NettyServerBuilder;
@@ -22,7 +24,7 @@ import java.util.logging.Logger;
 
 /** Serves the API, reflection and the standard health service over gRPC. */
 public final class GrpcServer implements AutoCloseable {
-  private static final int MAX_MESSAGE_BYTES = 4 << 20;
+  static final int MAX_MESSAGE_BYTES = 4 << 20;
   private static final int MAX_CALLS_PER_CONNECTION = 4096;
   private static final int HEALTH_INTERVAL_MILLIS = 100;
 
@@ -67,10 +69,13 @@ public final class GrpcServer implements AutoCloseable {
             .keepAliveTime(1, TimeUnit.MINUTES)
             .permitKeepAliveTime(1, TimeUnit.SECONDS)
             .permitKeepAliveWithoutCalls(true)
-            .intercept(new AuthenticationInterceptor(security))
+            .addTransportFilter(GrpcConnection.createFilter(network.getConnectionLimiter()))
+            // The last interceptor runs first.
             .intercept(new ConnectionCapInterceptor(network.getConnectionLimiter()))
-            .addService(sunlogService)
-            .addService(health.getHealthService());
+            .intercept(new AuthenticationInterceptor(security, network.getConnectionLimiter()))
+            .intercept(new GuardedCall.Interceptor());
+    addService(builder, sunlogService);
+    addService(builder, health.getHealthService());
     SslContext sslContext = security.createSslContext(GrpcSslContexts::configure);
     if (sslContext != null) {
       builder.sslContext(sslContext);
@@ -101,9 +106,13 @@ public final class GrpcServer implements AutoCloseable {
 
   @SuppressWarnings("deprecation") // Many tools still speak only the v1alpha reflection protocol.
   private static void addReflection(NettyServerBuilder builder) {
-    builder
-        .addService(ProtoReflectionServiceV1.newInstance())
-        .addService(ProtoReflectionService.newInstance());
+    addService(builder, ProtoReflectionServiceV1.newInstance());
+    addService(builder, ProtoReflectionService.newInstance());
+  }
+
+  /** The interceptors get the messages of {@code service} before they are parsed. */
+  private static void addService(NettyServerBuilder builder, BindableService service) {
+    builder.addService(ServerInterceptors.useInputStreamMessages(service.bindService()));
   }
 
   private static void updateHealth(HealthStatusManager health, RequestService service) {

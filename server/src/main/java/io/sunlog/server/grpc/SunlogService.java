@@ -15,9 +15,9 @@ import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Response;
 import io.sunlog.api.v1.SunlogGrpc;
 import io.sunlog.server.network.ClientNetwork;
+import io.sunlog.server.network.MemoryAccount;
 import io.sunlog.server.security.Caller;
 import io.sunlog.server.security.Role;
-import io.sunlog.server.service.EncodedRequests;
 import io.sunlog.server.service.FeedService;
 import io.sunlog.server.service.RequestHandler;
 import io.sunlog.server.service.RequestService;
@@ -53,6 +53,7 @@ final class SunlogService implements BindableService {
                 new BatchStream(
                     this::createBatchExecutor,
                     (ServerCallStreamObserver<EncodedBatch>) call,
+                    getAccount(),
                     network.getCurrentEventLoop(),
                     network.getCurrentInputExecutor(),
                     openStreams)));
@@ -84,23 +85,27 @@ final class SunlogService implements BindableService {
     openStreams.forEach(BatchStream::startDrain);
   }
 
-  private Consumer<EncodedRequests> createBatchExecutor(ResponseSink sink) {
+  private BatchStream.BatchExecutor createBatchExecutor(ResponseSink sink) {
     Caller caller = AuthenticationInterceptor.getCaller();
-    RequestHandler handler = service.createHandler(sink);
-    return batch -> handler.executeBatch(caller, batch);
+    RequestHandler handler = service.createHandler(sink, getAccount());
+    return batch -> handler.startBatch(caller, batch);
+  }
+
+  private static MemoryAccount getAccount() {
+    return GuardedCall.getCurrentConnection().getAccount();
   }
 
   private void streamLog(ReadLogRequest request, StreamObserver<Response> call) {
     startStream(
         call,
         AuthenticationInterceptor.getCaller().admitOperation(Request.OperationCase.READ_LOG),
-        subscriber -> feed.streamPages(request, subscriber));
+        subscriber -> feed.streamPages(request, subscriber, getAccount()));
   }
 
   private void streamBackup(BackupRequest request, StreamObserver<Response> call) {
     startStream(
         call,
-        AuthenticationInterceptor.getCaller().requireRole(Role.ADMIN, "backup"),
+        AuthenticationInterceptor.getCaller().admitOperation(Role.ADMIN, "backup"),
         subscriber -> service.getBackupService().streamBackup(request, subscriber));
   }
 
@@ -139,10 +144,8 @@ final class SunlogService implements BindableService {
   }
 
   private void executeUnaryCall(Request request, StreamObserver<InputStream> call) {
-    // With a handler set, a response to a cancelled call is dropped instead of throwing.
-    ((ServerCallStreamObserver<InputStream>) call).setOnCancelHandler(() -> {});
     service
-        .createHandler(new UnaryCall(call))
+        .createHandler(new UnaryCall((ServerCallStreamObserver<InputStream>) call), getAccount())
         .executeRequest(AuthenticationInterceptor.getCaller(), request, 0);
   }
 }

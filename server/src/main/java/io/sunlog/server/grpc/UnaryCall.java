@@ -3,6 +3,7 @@ package io.sunlog.server.grpc;
 import com.google.protobuf.Message;
 import io.grpc.MethodDescriptor;
 import io.grpc.protobuf.ProtoUtils;
+import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.sunlog.api.v1.Response;
 import io.sunlog.api.v1.SunlogGrpc;
@@ -12,9 +13,10 @@ import java.io.InputStream;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Ends a unary call with its response. */
-record UnaryCall(StreamObserver<InputStream> call) implements ResponseSink {
+final class UnaryCall implements ResponseSink {
   /** Maps each generated unary method to one that sends a response in its wire form. */
   static final Map<MethodDescriptor<?, ?>, MethodDescriptor<Message, InputStream>> METHODS =
       SunlogGrpc.getServiceDescriptor().getMethods().stream()
@@ -39,6 +41,19 @@ record UnaryCall(StreamObserver<InputStream> call) implements ResponseSink {
     }
   }
 
+  /** Null once cancelled, since the pending request would retain memory that is not charged. */
+  private @Nullable StreamObserver<InputStream> call;
+
+  UnaryCall(ServerCallStreamObserver<InputStream> call) {
+    this.call = call;
+    call.setOnCancelHandler(() -> this.call = null);
+  }
+
+  @Override
+  public boolean isClosed() {
+    return call == null;
+  }
+
   @Override
   public <T> void addEncoded(long requestId, T value, BiConsumer<T, ProtoOutput> encoder) {
     ProtoOutput output = new ProtoOutput(INITIAL_RESPONSE_CAPACITY);
@@ -53,8 +68,11 @@ record UnaryCall(StreamObserver<InputStream> call) implements ResponseSink {
   }
 
   private void sendMessage(InputStream message) {
-    call.onNext(message);
-    call.onCompleted();
+    StreamObserver<InputStream> openCall = call;
+    if (openCall != null) {
+      openCall.onNext(message);
+      openCall.onCompleted();
+    }
   }
 
   @SuppressWarnings("unchecked") // Every request is a Message.

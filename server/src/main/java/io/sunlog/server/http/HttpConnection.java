@@ -17,8 +17,11 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.sunlog.api.v1.Response;
 import io.sunlog.inventory.Limits;
+import io.sunlog.server.network.ClientConnection;
 import io.sunlog.server.network.ConnectionLimiter;
+import io.sunlog.server.network.MemoryAccount;
 import io.sunlog.server.security.Caller;
+import io.sunlog.server.security.Role;
 import io.sunlog.server.service.CoalescedTask;
 import io.sunlog.server.service.FeedService;
 import io.sunlog.server.service.RequestHandler;
@@ -54,6 +57,15 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> imple
   private static final int MAX_BODY_BYTES = 1 << 20;
   private static final int MAX_IN_FLIGHT = 128;
   private static final int INITIAL_RESPONSE_CAPACITY = 256;
+
+  /** The objects of one request, and a body of {@link #MAX_UNCHARGED_BODY_BYTES}. */
+  private static final int EXCHANGE_OVERHEAD_BYTES = 1024;
+
+  private static final int MAX_UNCHARGED_BODY_BYTES = 256;
+
+  /** The JSON form of a feed page is about this many times as large as its encoding. */
+  private static final long JSON_EXPANSION_FACTOR = 4;
+
   private static final byte[] EMPTY_BODY = {};
   private static final byte[] CONTINUE_RESPONSE =
       "HTTP/1.1 100 Continue\r\n\r\n".getBytes(StandardCharsets.US_ASCII);
@@ -64,10 +76,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> imple
   private final HttpAccessControl accessControl;
   private final Channel channel;
   private final BooleanSupplier draining;
-
-  /** Why API requests are refused, on a connection beyond the cap. */
-  private final @Nullable String capRefusal;
-
+  private final ConnectionLimiter limiter;
+  private final ClientConnection connection;
+  private final MemoryAccount account;
   private final CoalescedTask advanceTask;
 
   /** The unanswered requests, oldest first. The first {@code startedCount} have been started. */
@@ -75,7 +86,6 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> imple
 
   private int startedCount;
   private long answeredCount;
-  private long unsentBytes;
 
   /** The request whose body is arriving, or null while a refused one is discarded. */
   private @Nullable Exchange incoming;
@@ -85,7 +95,6 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> imple
 
   private static final class Exchange {
     final HttpRequest head;
-    final QueryStringDecoder url;
     boolean keepAlive;
     @Nullable HttpResource resource;
     @Nullable Caller caller;
@@ -94,12 +103,36 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> imple
     /** Null while the request is unanswered. */
     @Nullable EncodedResponse response;
 
-    int responseBytes;
+    final MemoryAccount.Charge headCharge;
 
-    Exchange(HttpRequest head) {
+    /** Covers the request's body, and later the response. */
+    final MemoryAccount.Charge contentCharge;
+
+    Exchange(HttpRequest head, MemoryAccount account) {
       this.head = head;
-      url = HttpRoutes.parseUrl(head.uri());
       keepAlive = HttpUtil.isKeepAlive(head);
+      contentCharge = account.createTransferCharge();
+      headCharge = account.createProcessingCharge();
+      long sizeBytes = EXCHANGE_OVERHEAD_BYTES + 2L * head.uri().length();
+      for (var headers = head.headers().iteratorCharSequence(); headers.hasNext(); ) {
+        Map.Entry<CharSequence, CharSequence> header = headers.next();
+        sizeBytes +=
+            MeteredRequestDecoder.HEADER_OVERHEAD_BYTES
+                + header.getKey().length()
+                + header.getValue().length();
+      }
+      headCharge.setBytes(sizeBytes);
+    }
+
+    /** It is not retained, since its parameters can take many times the size of their text. */
+    QueryStringDecoder parseUrl() {
+      return HttpRoutes.parseUrl(head.uri());
+    }
+
+    void setResponse(EncodedResponse encoded) {
+      body = null;
+      response = encoded;
+      contentCharge.setBytes(encoded.getBodySize());
     }
 
     HttpMethod getMethod() {
@@ -107,7 +140,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> imple
     }
 
     void setRefusal(Response.Builder refusal) {
-      response = HttpResponses.encodeResponse(refusal.build(), isRead());
+      setResponse(HttpResponses.encodeResponse(refusal.build(), isRead()));
     }
 
     boolean isRead() {
@@ -120,19 +153,18 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> imple
       Map<String, HttpResource> resources,
       HttpAccessControl accessControl,
       ConnectionLimiter limiter,
-      Channel channel,
+      ClientConnection connection,
       BooleanSupplier draining) {
     this.draining = draining;
-    capRefusal =
-        limiter.isExcessConnection(channel.localAddress(), channel.remoteAddress())
-            ? limiter.describeRefusal()
-            : null;
+    this.limiter = limiter;
+    this.connection = connection;
+    account = connection.getAccount();
     this.accessControl = accessControl;
 
     this.resources = resources;
-    this.channel = channel;
+    channel = connection.getChannel();
     advanceTask = new CoalescedTask(channel.eventLoop(), this::advanceExchanges);
-    handler = service.createHandler(this);
+    handler = service.createHandler(this, account);
     feed = service.getFeedService();
   }
 
@@ -141,10 +173,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> imple
     ProtoOutput output = new ProtoOutput(INITIAL_RESPONSE_CAPACITY);
     encoder.accept(value, output);
     Exchange exchange = getExchange(requestId);
-    exchange.response =
+    exchange.setResponse(
         HttpResponses.encodeResponse(
-            MessageView.createResponseView(output.getArray(), output.getSize()), exchange.isRead());
-    setResponseBytes(exchange, exchange.response.getBodySize());
+            MessageView.createResponseView(output.getArray(), output.getSize()),
+            exchange.isRead()));
     advanceTask.scheduleTask();
   }
 
@@ -152,7 +184,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> imple
   public void addResponse(long requestId, Response response) {
     if (EncodedFields.hasEncodedPage(response)) {
       Exchange exchange = getExchange(requestId);
-      setResponseBytes(exchange, response.getSerializedSize());
+      exchange.contentCharge.setBytes(JSON_EXPANSION_FACTOR * response.getSerializedSize());
       // A page's JSON would stall this event loop's other connections for milliseconds.
       awaitResponse(
           exchange, feed.convertPage(response, page -> HttpResponses.encodeResponse(page, true)));
@@ -165,23 +197,26 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> imple
     return exchanges.get((int) (requestId - answeredCount));
   }
 
-  private void setResponseBytes(Exchange exchange, int responseBytes) {
-    exchange.responseBytes = responseBytes;
-    unsentBytes += responseBytes;
+  @Override
+  public boolean isClosed() {
+    return account.isClosed();
   }
 
+  /** Pending requests retain this handler, although the account no longer covers it. */
   @Override
-  public long getUnsentBytes() {
-    return unsentBytes;
+  public void channelInactive(ChannelHandlerContext context) {
+    exchanges.clear();
+    startedCount = 0;
+    incoming = null;
   }
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
-    if (inputEnded) {
+    if (inputEnded || isClosed()) {
       return;
     }
     if (message instanceof HttpRequest head) {
-      incoming = new Exchange(head);
+      incoming = new Exchange(head, account);
     }
     Exchange exchange = incoming;
     if (exchange == null) {
@@ -236,9 +271,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> imple
     boolean expectsContinue = HttpUtil.is100ContinueExpected(exchange.head);
     try {
       if (exchange.getMethod().equals(HttpMethod.GET)) {
-        exchange.resource = resources.get(exchange.url.rawPath());
+        exchange.resource = resources.get(exchange.parseUrl().rawPath());
       }
       exchange.caller = accessControl.admitRequest(exchange.head, exchange.resource);
+      if (exchange.caller != null) {
+        limiter.recordCaller(connection, exchange.caller);
+      }
       long length = HttpUtil.getContentLength(exchange.head, 0L);
       if (length > MAX_BODY_BYTES) {
         throw new InvalidRequestException(
@@ -257,18 +295,35 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> imple
   }
 
   private void readContent(Exchange exchange, HttpContent content) {
-    if (content.content().isReadable()) {
-      if (exchange.body == null) {
-        exchange.body = new ByteArrayOutputStream(content.content().readableBytes());
+    int addedBytes = content.content().readableBytes();
+    // A health check succeeds whatever its body, which is discarded.
+    if (addedBytes > 0 && exchange.caller != null) {
+      int sizeBytes = addedBytes + (exchange.body == null ? 0 : exchange.body.size());
+      if (exchange.isRead()) {
+        refuseExchange(
+            exchange,
+            Responses.INVALID_ARGUMENT,
+            "a GET takes its fields in the query string, but has a body");
+        return;
       }
-      exchange.body.writeBytes(ByteBufUtil.getBytes(content.content()));
-      if (exchange.body.size() > MAX_BODY_BYTES) {
+      if (sizeBytes > MAX_BODY_BYTES) {
         refuseExchange(
             exchange,
             Responses.TOO_LARGE,
             "the body must have at most " + MAX_BODY_BYTES + " bytes");
         return;
       }
+      // The buffer grows by doubling.
+      if (sizeBytes > MAX_UNCHARGED_BODY_BYTES
+          && !exchange.contentCharge.trySetBytes(2L * sizeBytes)) {
+        exchange.setRefusal(createMemoryRefusal());
+        enqueueExchange(exchange);
+        return;
+      }
+      if (exchange.body == null) {
+        exchange.body = new ByteArrayOutputStream(addedBytes);
+      }
+      exchange.body.writeBytes(ByteBufUtil.getBytes(content.content()));
     }
     if (content instanceof LastHttpContent) {
       enqueueExchange(exchange);
@@ -282,14 +337,23 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> imple
 
   private void enqueueExchange(Exchange exchange) {
     incoming = null;
-    exchange.keepAlive &= !draining.getAsBoolean() && capRefusal == null;
+    exchange.keepAlive &= !draining.getAsBoolean() && !connection.isExcess();
     inputEnded = !exchange.keepAlive;
     exchanges.add(exchange);
     advanceExchanges();
   }
 
   private void advanceExchanges() {
+    try {
+      if (!isClosed()) {
+        startAndAnswerExchanges();
+      }
+    } catch (RuntimeException | Error failure) {
+      account.failConnection(failure);
+    }
+  }
 
+  private void startAndAnswerExchanges() {
     boolean written = false;
     do {
       while (startedCount < Math.min(exchanges.size(), MAX_IN_FLIGHT)) {
@@ -334,7 +398,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> imple
     }
     exchanges.removeFirst();
     startedCount--;
-    unsentBytes -= exchange.responseBytes;
+    exchange.headCharge.setBytes(0);
+    exchange.contentCharge.setBytes(0);
     answeredCount++;
     return true;
   }
@@ -345,15 +410,20 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> imple
     }
     byte[] body = exchange.body == null ? EMPTY_BODY : exchange.body.toByteArray();
     exchange.body = null;
+    exchange.contentCharge.setBytes(0);
     try {
+      if (exchange.caller != null && exchange.caller.isRevoked()) {
+        exchange.caller = accessControl.admitRequest(exchange.head, exchange.resource);
+      }
       if (exchange.resource != null) {
-        startResource(exchange, exchange.resource, exchange.url);
-      } else if (capRefusal != null) {
-        exchange.setRefusal(Responses.createUnknown(Responses.OVERLOADED, capRefusal));
+        startResource(exchange, exchange.resource, exchange.parseUrl());
+      } else if (connection.isExcess()) {
+        exchange.setRefusal(
+            Responses.createUnknown(Responses.OVERLOADED, limiter.describeRefusal()));
       } else {
         handler.executeRequest(
             Objects.requireNonNull(exchange.caller),
-            HttpRoutes.parseRequest(exchange.getMethod(), exchange.url, body),
+            HttpRoutes.parseRequest(exchange.getMethod(), exchange.parseUrl(), body),
             requestId);
       }
     } catch (IllegalArgumentException invalid) {
@@ -362,9 +432,23 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> imple
   }
 
   private void startResource(Exchange exchange, HttpResource resource, QueryStringDecoder url) {
+    if (exchange.caller != null) {
+      Response.Builder refusal =
+          account.hasCapacity(0)
+              ? exchange.caller.admitOperation(Role.READ, url.rawPath())
+              : createMemoryRefusal();
+      if (refusal != null) {
+        exchange.setRefusal(refusal);
+        return;
+      }
+    }
     awaitResponse(
         exchange,
         resource.handler().getContent(url).thenApply(HttpResource.Content::encodeResponse));
+  }
+
+  private static Response.Builder createMemoryRefusal() {
+    return Responses.createUnknown(Responses.OVERLOADED, MemoryAccount.REFUSAL_MESSAGE);
   }
 
   private void awaitResponse(Exchange exchange, CompletableFuture<EncodedResponse> response) {
@@ -374,7 +458,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> imple
             channel.pipeline().fireExceptionCaught(failure);
             return;
           }
-          exchange.response = encoded;
+          exchange.setResponse(encoded);
           advanceExchanges();
         },
         channel.eventLoop());

@@ -2,6 +2,8 @@ package io.sunlog.server.http;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import io.sunlog.inventory.Limits;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -10,6 +12,22 @@ import java.util.concurrent.CompletableFuture;
  * @param isPublic whether it needs no token. All others need the read role
  */
 public record HttpResource(boolean isPublic, Handler handler) {
+  /**
+   * Returns the value of the query parameter {@code name}, or throws {@link
+   * IllegalArgumentException} if it has several.
+   */
+  public static String getSingleValue(String name, List<String> values) {
+    if (values.size() > 1) {
+      throw new IllegalArgumentException(
+          "%s is given twice, as %s and %s"
+              .formatted(
+                  Limits.quoteText(name),
+                  Limits.quoteText(values.get(0)),
+                  Limits.quoteText(values.get(1))));
+    }
+    return values.getFirst();
+  }
+
   /** Produces the content without blocking. */
   public interface Handler {
     /** Throws {@link IllegalArgumentException} for a malformed query. */

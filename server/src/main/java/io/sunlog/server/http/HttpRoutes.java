@@ -97,9 +97,11 @@ final class HttpRoutes {
       url.parameters()
           .forEach(
               (name, values) ->
-                  values.forEach(
-                      value ->
-                          JsonRequestReader.readParameter(name, decodeUtf8(value, url), message)));
+                  JsonRequestReader.readParameter(
+                      name,
+                      decodeUtf8(HttpResource.getSingleValue(name, values), url),
+                      false,
+                      message));
     } else if (url.rawQuery().isEmpty()) {
       JsonRequestReader.readBody(body, message);
     } else {
@@ -114,6 +116,7 @@ final class HttpRoutes {
             segment.substring(1),
             decodeUtf8(
                 QueryStringDecoder.decodeComponent(path[i], StandardCharsets.ISO_8859_1), url),
+            url.parameters().containsKey(segment.substring(1)),
             message);
       }
     }

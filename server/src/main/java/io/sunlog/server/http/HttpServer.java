@@ -6,9 +6,9 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ServerChannel;
-import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.IdleStateHandler;
+import io.sunlog.server.network.ClientConnection;
 import io.sunlog.server.network.ClientNetwork;
 import io.sunlog.server.security.ClientSecurity;
 import io.sunlog.server.service.RequestService;
@@ -44,6 +44,7 @@ public final class HttpServer implements AutoCloseable {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
+                    ClientConnection connection = channel.pipeline().get(ClientConnection.class);
                     if (sslContext != null) {
                       channel.pipeline().addLast(sslContext.newHandler(channel.alloc()));
                     }
@@ -52,13 +53,13 @@ public final class HttpServer implements AutoCloseable {
                         .addLast(
                             new IdleStateHandler(0, 0, IDLE_TIMEOUT_SECONDS),
                             // Not HttpServerCodec, which closes a deeply pipelined connection.
-                            new HttpRequestDecoder(),
+                            new MeteredRequestDecoder(connection),
                             new HttpConnection(
                                 service,
                                 resources,
                                 accessControl,
                                 network.getConnectionLimiter(),
-                                channel,
+                                connection,
                                 () -> draining));
                   }
                 })

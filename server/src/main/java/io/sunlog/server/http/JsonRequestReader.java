@@ -1,7 +1,9 @@
 package io.sunlog.server.http;
 
 import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -13,6 +15,8 @@ import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import io.sunlog.api.v1.SeatList;
 import io.sunlog.inventory.Limits;
+import io.sunlog.server.translation.InvalidRequestException;
+import io.sunlog.server.translation.Responses;
 import java.io.IOException;
 import java.util.Base64;
 import java.util.List;
@@ -23,6 +27,10 @@ import java.util.Map;
  */
 final class JsonRequestReader {
   private static final int MAX_NESTING_DEPTH = 8;
+
+  /** No valid body has more objects and arrays. Each takes about 150 bytes while it is parsed. */
+  private static final int MAX_CONTAINER_COUNT = 100_000;
+
   private static final ObjectMapper MAPPER =
       JsonMapper.builder(
               JsonFactory.builder()
@@ -39,6 +47,7 @@ final class JsonRequestReader {
   static void readBody(byte[] body, Message.Builder message) {
     JsonNode root;
     try {
+      checkContainerCount(body);
       root = MAPPER.readTree(body);
     } catch (IOException e) {
       String cause =
@@ -50,8 +59,13 @@ final class JsonRequestReader {
     }
   }
 
-  /** Sets a field from a path segment or a query parameter. It may repeat an equal value. */
-  static void readParameter(String name, String text, Message.Builder message) {
+  /**
+   * Sets a field from a path segment or a query parameter. It may repeat an equal value.
+   *
+   * @param alreadySet whether the query has set the field, which {@code message} cannot tell for a
+   *     default value
+   */
+  static void readParameter(String name, String text, boolean alreadySet, Message.Builder message) {
     FieldDescriptor field = findField(name, message);
     JsonNode node = MAPPER.getNodeFactory().textNode(text);
     if (field.getJavaType() != FieldDescriptor.JavaType.STRING) {
@@ -62,7 +76,7 @@ final class JsonRequestReader {
       }
     }
     Object value = readValue(field, node, message);
-    if (message.hasField(field) && !message.getField(field).equals(value)) {
+    if ((alreadySet || message.hasField(field)) && !message.getField(field).equals(value)) {
       throw new IllegalArgumentException(
           name
               + " is given twice, as "
@@ -71,6 +85,22 @@ final class JsonRequestReader {
               + Limits.quoteText(text));
     }
     message.setField(field, value);
+  }
+
+  private static void checkContainerCount(byte[] body) throws IOException {
+    if (body.length <= 2 * MAX_CONTAINER_COUNT) {
+      return;
+    }
+    try (JsonParser parser = MAPPER.createParser(body)) {
+      int containerCount = 0;
+      for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
+        if (token.isStructStart() && ++containerCount > MAX_CONTAINER_COUNT) {
+          throw new InvalidRequestException(
+              Responses.TOO_LARGE,
+              "the body must have at most " + MAX_CONTAINER_COUNT + " objects and arrays");
+        }
+      }
+    }
   }
 
   private static Message.Builder readObject(String name, JsonNode node, Message.Builder message) {

@@ -24,6 +24,9 @@ final class ClientLoop extends SingleThreadIoEventLoop implements LendableLoop {
   /** A lent loop's poll may be early or late by the interval divided by this. */
   private static final int TOLERANCE_DIVISOR = 4;
 
+  /** Netty itself runs tasks for a second, and at least 64 of them, before it polls again. */
+  private static final long MAX_TASK_PHASE_NANOS = Duration.ofMillis(10).toNanos();
+
   private final PollPacer pacer;
   private final PollPacer.LoopCounter counter;
   private final LoopBorrower borrower;
@@ -36,6 +39,7 @@ final class ClientLoop extends SingleThreadIoEventLoop implements LendableLoop {
   private volatile long intervalNanos;
   private long requestNanos;
   private long turnStartNanos;
+  private long tasksStartNanos = System.nanoTime();
 
   ClientLoop(
       IoEventLoopGroup parent,
@@ -74,7 +78,11 @@ final class ClientLoop extends SingleThreadIoEventLoop implements LendableLoop {
 
   @Override
   protected @Nullable Runnable pollTask() {
-    return isTurnOver() ? null : super.pollTask();
+    boolean pollOverdue =
+        borrowingThread == null
+            && System.nanoTime() - tasksStartNanos > MAX_TASK_PHASE_NANOS
+            && !isShuttingDown();
+    return pollOverdue || isTurnOver() ? null : super.pollTask();
   }
 
   @Override
@@ -84,6 +92,12 @@ final class ClientLoop extends SingleThreadIoEventLoop implements LendableLoop {
 
   @Override
   protected int runIo() {
+    int eventCount = pollSocketsIfDue();
+    tasksStartNanos = System.nanoTime();
+    return eventCount;
+  }
+
+  private int pollSocketsIfDue() {
     if (pollNanos + intervalNanos - System.nanoTime() > 0) {
       if (hasTasks() || isShuttingDown() || tryLendLoop() || !awaitNextPoll()) {
         return 0;

@@ -32,6 +32,18 @@ public final class ClientNetwork implements AutoCloseable {
 
   public ClientNetwork(
       int maxConnections, LoopBorrower borrower, LongSupplier clusterIntervalNanos) {
+    this(
+        maxConnections,
+        new ClientMemory(Runtime.getRuntime().maxMemory(), System::nanoTime),
+        borrower,
+        clusterIntervalNanos);
+  }
+
+  public ClientNetwork(
+      int maxConnections,
+      ClientMemory memory,
+      LoopBorrower borrower,
+      LongSupplier clusterIntervalNanos) {
     int coreCount = Runtime.getRuntime().availableProcessors();
     int threadCount =
         Math.clamp(
@@ -48,7 +60,7 @@ public final class ClientNetwork implements AutoCloseable {
             return new ClientLoop(this, executor, factory, pacer, borrower);
           }
         };
-    limiter = new ConnectionLimiter(maxConnections);
+    limiter = new ConnectionLimiter(maxConnections, memory);
   }
 
   public EventLoopGroup getEventLoops() {

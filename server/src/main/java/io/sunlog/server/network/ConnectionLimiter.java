@@ -4,10 +4,12 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler.Sharable;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.sunlog.server.security.Caller;
 import java.net.SocketAddress;
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
-import java.util.concurrent.Semaphore;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -16,7 +18,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Caps the client connections, so that they cannot use up the descriptors that the log and the
  * peers need. A connection beyond the cap is an excess connection: it may ask only for health
- * checks and metrics, and is closed after a timeout or to make room for later ones.
+ * checks and metrics, and is closed after a timeout or to make room for later ones. If it presents
+ * a valid token, it replaces the oldest connection that has presented none.
  *
  * <p>This handler belongs in the pipeline of listening channels.
  */
@@ -34,23 +37,31 @@ public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
   private record Endpoints(@Nullable SocketAddress local, @Nullable SocketAddress remote) {}
 
   private final int maxConnections;
-  private final Semaphore permits;
-  private final SequencedMap<Endpoints, Channel> excessChannels = new LinkedHashMap<>();
-  private volatile boolean hasExcessChannels;
+  private final ClientMemory memory;
+  private final Map<Endpoints, ClientConnection> connectionsByEndpoints = new HashMap<>();
+
+  // Both are in the order of arrival.
+  private final Set<ClientConnection> admittedConnections = new LinkedHashSet<>();
+  private final Set<ClientConnection> excessConnections = new LinkedHashSet<>();
+
   private long refusalCount;
 
-  ConnectionLimiter(int maxConnections) {
+  ConnectionLimiter(int maxConnections, ClientMemory memory) {
     this.maxConnections = maxConnections;
-    permits = new Semaphore(maxConnections);
+    this.memory = memory;
   }
 
-  /** Returns whether the connection from {@code remote} to {@code local} is beyond the cap. */
-  public boolean isExcessConnection(@Nullable SocketAddress local, @Nullable SocketAddress remote) {
-    if (!hasExcessChannels) {
-      return false;
-    }
-    synchronized (this) {
-      return excessChannels.containsKey(new Endpoints(local, remote));
+  /** Returns the open connection from {@code remote} to {@code local}, or null. */
+  public synchronized @Nullable ClientConnection findConnection(
+      @Nullable SocketAddress local, @Nullable SocketAddress remote) {
+    return connectionsByEndpoints.get(new Endpoints(local, remote));
+  }
+
+  /** Records that {@code caller} has been authenticated on {@code connection}. */
+  public void recordCaller(ClientConnection connection, Caller caller) {
+    connection.caller = caller;
+    if (connection.excess && caller.hasToken()) {
+      promoteConnection(connection);
     }
   }
 
@@ -59,60 +70,84 @@ public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
     return "the replica is at its cap of " + maxConnections + " client connections";
   }
 
-  int getConnectionCount() {
-    return maxConnections - permits.availablePermits();
+  synchronized int getConnectionCount() {
+    return admittedConnections.size();
   }
 
   @Override
-  public void channelRead(ChannelHandlerContext context, Object message) {
+  public synchronized void channelRead(ChannelHandlerContext context, Object message) {
     Channel accepted = (Channel) message;
-    if (permits.tryAcquire()) {
-      accepted.closeFuture().addListener(_ -> permits.release());
-      context.fireChannelRead(accepted);
-    } else {
-      acceptExcessConnection(context, accepted);
-    }
-  }
-
-  private synchronized void acceptExcessConnection(
-      ChannelHandlerContext context, Channel accepted) {
-    if (Long.bitCount(++refusalCount) == 1) {
+    boolean excess = admittedConnections.size() == maxConnections;
+    if (excess && Long.bitCount(++refusalCount) == 1) {
       LOGGER.warn(
           "{} client connections have exceeded the cap of {}", refusalCount, maxConnections);
     }
-    if (excessChannels.size() == MAX_EXCESS_CONNECTIONS) {
+    if (excess && excessConnections.size() == MAX_EXCESS_CONNECTIONS) {
       // The channel has no event loop yet, which an ordinary close needs.
       accepted.unsafe().closeForcibly();
       return;
     }
+    ClientConnection connection = new ClientConnection(accepted, memory);
     Endpoints endpoints = new Endpoints(accepted.localAddress(), accepted.remoteAddress());
-    excessChannels.putLast(endpoints, accepted);
-    hasExcessChannels = true;
+    connectionsByEndpoints.put(endpoints, connection);
+    classifyConnection(connection, excess);
+    accepted.closeFuture().addListener(_ -> removeConnection(endpoints, connection));
+    context.fireChannelRead(accepted);
+    if (excess) {
+      scheduleTimeout(connection);
+      excessConnections.stream()
+          .limit(Math.max(0, excessConnections.size() - MAX_OPEN_EXCESS_CONNECTIONS))
+          .toList()
+          .forEach(oldest -> oldest.getAccount().closeConnection());
+    }
+  }
+
+  private static void scheduleTimeout(ClientConnection connection) {
+    Channel channel = connection.getChannel();
     var timeout =
-        context
-            .executor()
+        channel
+            .eventLoop()
             .schedule(
                 () -> {
-                  accepted.close();
+                  if (connection.excess) {
+                    connection.getAccount().closeConnection();
+                  }
                 },
                 EXCESS_TIMEOUT_SECONDS,
                 TimeUnit.SECONDS);
-    accepted
-        .closeFuture()
-        .addListener(
-            _ -> {
-              timeout.cancel(false);
-              removeExcessConnection(endpoints, accepted);
-            });
-    context.fireChannelRead(accepted);
-    excessChannels.values().stream()
-        .limit(Math.max(0, excessChannels.size() - MAX_OPEN_EXCESS_CONNECTIONS))
-        .toList()
-        .forEach(Channel::close);
+    channel.closeFuture().addListener(_ -> timeout.cancel(false));
   }
 
-  private synchronized void removeExcessConnection(Endpoints endpoints, Channel channel) {
-    excessChannels.remove(endpoints, channel);
-    hasExcessChannels = !excessChannels.isEmpty();
+  /** The search is linear, so each connection gets one attempt. */
+  private synchronized void promoteConnection(ClientConnection connection) {
+    if (connection.promotionAttempted || connection.getAccount().isClosed()) {
+      return;
+    }
+    connection.promotionAttempted = true;
+    if (admittedConnections.size() == maxConnections) {
+      ClientConnection replaced =
+          admittedConnections.stream()
+              .filter(each -> !each.isAuthenticated())
+              .findFirst()
+              .orElse(null);
+      if (replaced == null) {
+        return;
+      }
+      classifyConnection(replaced, true);
+      replaced.getAccount().closeConnection();
+    }
+    classifyConnection(connection, false);
+  }
+
+  private void classifyConnection(ClientConnection connection, boolean excess) {
+    connection.excess = excess;
+    (excess ? admittedConnections : excessConnections).remove(connection);
+    (excess ? excessConnections : admittedConnections).add(connection);
+  }
+
+  private synchronized void removeConnection(Endpoints endpoints, ClientConnection connection) {
+    connectionsByEndpoints.remove(endpoints, connection);
+    admittedConnections.remove(connection);
+    excessConnections.remove(connection);
   }
 }

@@ -6,6 +6,8 @@ import io.sunlog.api.v1.Request.OperationCase;
 import io.sunlog.api.v1.Response;
 import io.sunlog.server.translation.Responses;
 import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** All clients that present one token. It is thread-safe. */
@@ -16,6 +18,7 @@ public final class Caller {
 
   private final TokenGrant grant;
   private final @Nullable RateLimiter rateLimiter;
+  private final Set<Runnable> revocationListeners = ConcurrentHashMap.newKeySet();
   private volatile boolean revoked;
 
   Caller(TokenGrant grant) {
@@ -31,14 +34,41 @@ public final class Caller {
     return revoked;
   }
 
+  /** Returns false on a replica that takes no tokens. */
+  public boolean hasToken() {
+    return !equals(UNRESTRICTED);
+  }
+
+  /** Runs {@code listener} at the revocation, on any thread, or at once if that has happened. */
+  public void addRevocationListener(Runnable listener) {
+    if (hasToken()) {
+      revocationListeners.add(listener);
+    }
+    if (revoked) {
+      notifyListener(listener);
+    }
+  }
+
+  public void removeRevocationListener(Runnable listener) {
+    revocationListeners.remove(listener);
+  }
+
   /** Counts one {@link Request} toward the rate, and returns its refusal or null. */
   public Response.@Nullable Builder admitOperation(OperationCase operation) {
-    Response.Builder refusal = requireRole(Role.getRequiredRole(operation), operation.name());
+    Role role = Role.getRequiredRole(operation);
+    // Clients probe liveness with the status, and would take a refusal for a failed replica.
+    return operation == OperationCase.GET_STATUS
+        ? requireRole(role, operation.name())
+        : admitOperation(role, operation.name());
+  }
+
+  /** Counts a request that needs {@code role} toward the rate, and returns its refusal or null. */
+  public Response.@Nullable Builder admitOperation(Role role, String operationName) {
+    Response.Builder refusal = requireRole(role, operationName);
     if (refusal != null) {
       return refusal;
     }
-    // Clients probe liveness with the status, and would take a refusal for a failed replica.
-    if (rateLimiter != null && operation != OperationCase.GET_STATUS && !rateLimiter.tryAcquire()) {
+    if (rateLimiter != null && !rateLimiter.tryAcquire()) {
       return Responses.createUnknown(
           Responses.OVERLOADED,
           "the token "
@@ -50,7 +80,13 @@ public final class Caller {
   }
 
   /** Returns the refusal of {@code operationName} if the token lacks {@code role}, or null. */
-  public Response.@Nullable Builder requireRole(Role role, String operationName) {
+  private Response.@Nullable Builder requireRole(Role role, String operationName) {
+    if (revoked) {
+      // The token may only have changed, so a resend can succeed.
+      return Responses.createUnknown(
+          Responses.OVERLOADED,
+          "the token " + grant.name() + " was revoked or changed during this request");
+    }
     if (grant.role().includesRole(role)) {
       return null;
     }
@@ -79,5 +115,12 @@ public final class Caller {
 
   void revoke() {
     revoked = true;
+    revocationListeners.forEach(this::notifyListener);
+  }
+
+  private void notifyListener(Runnable listener) {
+    if (revocationListeners.remove(listener)) {
+      listener.run();
+    }
   }
 }

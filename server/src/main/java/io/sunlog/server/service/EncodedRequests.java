@@ -1,14 +1,16 @@
 package io.sunlog.server.service;
 
+import com.google.common.collect.AbstractIterator;
 import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.DiscardUnknownFieldsParser;
+import com.google.protobuf.Parser;
 import com.google.protobuf.WireFormat;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.RequestBatch;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link RequestBatch} whose requests are parsed on demand, so that a refusal parses none. */
 public final class EncodedRequests {
@@ -17,33 +19,52 @@ public final class EncodedRequests {
   private static final int REQUEST_ID_TAG =
       (Request.REQUEST_ID_FIELD_NUMBER << 3) | WireFormat.WIRETYPE_VARINT;
 
+  /** Later unknown fields are discarded: parsed, they take many times their size. */
+  private static final int MAX_RETAINED_HEADER_BYTES = 1024;
+
+  private static final Parser<RequestBatch> KNOWN_FIELD_PARSER =
+      DiscardUnknownFieldsParser.wrap(RequestBatch.parser());
+
   /** The position of one request, and the fields that its refusal needs. */
   record Slice(int offset, int length, long requestId, Request.OperationCase operation) {}
 
   private final byte[] bytes;
-  private final List<Slice> slices = new ArrayList<>();
   private final RequestBatch header;
+  private int requestCount;
 
   /** Throws {@link IOException} if the outer fields of {@code bytes} are malformed. */
   public EncodedRequests(byte[] bytes) throws IOException {
     this.bytes = bytes;
     RequestBatch.Builder otherFields = RequestBatch.newBuilder();
     CodedInputStream input = CodedInputStream.newInstance(bytes);
+    int otherFieldBytes = 0;
     while (!input.isAtEnd()) {
       int offset = input.getTotalBytesRead();
       int tag = input.readTag();
       if (tag == REQUESTS_TAG) {
-        slices.add(readSlice(input));
+        var _ = readSlice(input);
+        requestCount++;
       } else {
         input.skipField(tag);
-        otherFields.mergeFrom(bytes, offset, input.getTotalBytesRead() - offset);
+        int length = input.getTotalBytesRead() - offset;
+        otherFieldBytes += length;
+        if (otherFieldBytes <= MAX_RETAINED_HEADER_BYTES) {
+          otherFields.mergeFrom(bytes, offset, length);
+        } else {
+          otherFields.mergeFrom(KNOWN_FIELD_PARSER.parseFrom(bytes, offset, length));
+        }
       }
     }
     header = otherFields.build();
   }
 
   public int getRequestCount() {
-    return slices.size();
+    return requestCount;
+  }
+
+  /** Returns the size of the message and of its parsed header. */
+  public int getSizeBytes() {
+    return bytes.length + header.getSerializedSize();
   }
 
   /** Returns the batch without its requests. */
@@ -51,8 +72,37 @@ public final class EncodedRequests {
     return header;
   }
 
-  List<Slice> getSlices() {
-    return slices;
+  /** Finds the slices during the iteration, since a message can have two million. */
+  Iterable<Slice> getSlices() {
+    return () ->
+        new AbstractIterator<>() {
+          private final CodedInputStream input = CodedInputStream.newInstance(bytes);
+
+          @Override
+          protected @Nullable Slice computeNext() {
+            try {
+              for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
+                if (tag == REQUESTS_TAG) {
+                  return readSlice(input);
+                }
+                input.skipField(tag);
+              }
+              return endOfData();
+            } catch (IOException e) {
+              throw new UncheckedIOException(e);
+            }
+          }
+        };
+  }
+
+  /** Throws {@link UncheckedIOException} if the request is malformed. */
+  boolean isTooLargeToParse(Slice slice) {
+    try {
+      return ParsedSizeLimit.isExceeded(
+          Request.getDescriptor(), bytes, slice.offset(), slice.length());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Throws {@link UncheckedIOException} if the request is malformed. */

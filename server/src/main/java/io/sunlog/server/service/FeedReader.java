@@ -1,5 +1,6 @@
 package io.sunlog.server.service;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.sunlog.api.v1.LogPage;
 import io.sunlog.api.v1.Outcome;
 import io.sunlog.api.v1.ReadLogRequest;
@@ -11,6 +12,7 @@ import io.sunlog.node.FeedPage;
 import io.sunlog.node.FeedUnavailableException;
 import io.sunlog.node.NodeConfiguration;
 import io.sunlog.node.SunlogNode;
+import io.sunlog.server.network.MemoryAccount;
 import io.sunlog.server.translation.FeedTranslator;
 import io.sunlog.server.translation.RequestTranslator;
 import io.sunlog.server.translation.Responses;
@@ -18,18 +20,35 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Builds the change feed's pages. Its methods block the calling thread. */
+/**
+ * Builds the change feed's pages. Its methods block the calling thread. They set their {@code
+ * charge} to the size of the page, and the caller releases it.
+ */
 final class FeedReader implements AutoCloseable {
   static final int MAX_LIMIT = 10_000;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(FeedReader.class);
   private static final int MAX_SCANNED_RECORDS = 100_000;
+
+  // A scan ends with the entries that it has found, well before a client takes it for a failure.
+  private static final long MAX_SCANNED_BYTES = 16L << 20;
+  private static final long MAX_SCAN_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** A page takes this part of the available memory, so pages shrink while many are unread. */
+  private static final int AVAILABLE_MEMORY_DIVISOR = 16;
+
+  private static final int MIN_PAGE_BYTES = 16 << 10;
+  private static final Duration SCAN_PERMIT_TIMEOUT = Duration.ofSeconds(3);
+  private static final String CAPACITY_REFUSAL =
+      "the replica has no memory for another feed page at present";
+
   private static final int READ_BYTES = 1 << 20;
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(5);
 
@@ -43,6 +62,7 @@ final class FeedReader implements AutoCloseable {
   private final RequestTranslator requests;
   private final FeedTranslator entries;
   private final Semaphore encodingPermits;
+  private final Semaphore scanPermits;
 
   /** Signals that the feed has grown or a barrier has completed. */
   private final Signal progress = new Signal();
@@ -50,8 +70,16 @@ final class FeedReader implements AutoCloseable {
   private final LongConsumer feedListener;
   private volatile boolean closed;
 
-  /** A thread holds one of {@code encodingPermits} while it converts entries. */
-  FeedReader(SunlogNode node, NodeConfiguration configuration, Semaphore encodingPermits) {
+  /**
+   * A thread holds one of {@code encodingPermits} while it converts entries, and one of {@code
+   * scanPermits} while it has records or a page that is not charged.
+   */
+  FeedReader(
+      SunlogNode node,
+      NodeConfiguration configuration,
+      Semaphore encodingPermits,
+      Semaphore scanPermits) {
+    this.scanPermits = scanPermits;
     this.encodingPermits = encodingPermits;
     this.node = node;
     requests = new RequestTranslator(configuration.clusterId());
@@ -74,12 +102,13 @@ final class FeedReader implements AutoCloseable {
   }
 
   /** Returns a page whose index covers every write acknowledged before the call. */
-  Response readPage(ReadLogRequest request) {
-    return readAfterBarrier(request, submitBarrier().join()).build();
+  Response readPage(ReadLogRequest request, MemoryAccount.Charge charge) {
+    return readAfterBarrier(request, submitBarrier().join(), charge).build();
   }
 
   /** Adds a page to the response {@code barrier}, unless that is not OK. */
-  Response.Builder readAfterBarrier(ReadLogRequest request, Response.Builder barrier) {
+  Response.Builder readAfterBarrier(
+      ReadLogRequest request, Response.Builder barrier, MemoryAccount.Charge charge) {
     if (barrier.getOutcome() != Outcome.OUTCOME_OK) {
       return barrier;
     }
@@ -89,7 +118,7 @@ final class FeedReader implements AutoCloseable {
           Responses.TIMEOUT,
           "this replica's feed has not reached index " + requiredIndex + "; try another replica");
     }
-    return scanPage(request, barrier);
+    return scanPage(request, barrier, charge);
   }
 
   boolean hasReachedIndex(long index) {
@@ -108,12 +137,17 @@ final class FeedReader implements AutoCloseable {
   }
 
   /** Adds a page to {@code response}, and raises its index to the feed's last one. */
-  Response.Builder scanPage(ReadLogRequest request, Response.Builder response) {
+  Response.Builder scanPage(
+      ReadLogRequest request, Response.Builder response, MemoryAccount.Charge charge) {
+    if (!Uninterruptibles.tryAcquireUninterruptibly(
+        scanPermits, SCAN_PERMIT_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)) {
+      return Responses.createUnknown(Responses.OVERLOADED, CAPACITY_REFUSAL);
+    }
     try {
       // The entries of a filtered page cannot show that earlier ones are missing.
       return request.getFrom() == 0 && request.getEvent().isEmpty()
-          ? fillFirstPage(request, response)
-          : fillPage(request, response);
+          ? fillFirstPage(request, response, charge)
+          : fillPage(request, response, charge);
     } catch (FeedUnavailableException e) {
       return Responses.createUnknown(Responses.TIMEOUT, e.getMessage() + "; try another replica");
     } catch (IOException | RuntimeException e) {
@@ -122,15 +156,24 @@ final class FeedReader implements AutoCloseable {
       }
       return Responses.createUnknown(
           Responses.OVERLOADED, "this replica cannot read its feed; try another replica");
+    } finally {
+      scanPermits.release();
     }
   }
 
+  /** Returns whether {@code response} lacks its page only because memory is short. */
+  static boolean isCapacityRefusal(Response response) {
+    return response.getMessage().equals(CAPACITY_REFUSAL);
+  }
+
   /** Starts at the first index kept, which can advance until the read. */
-  private Response.Builder fillFirstPage(ReadLogRequest request, Response.Builder response)
+  private Response.Builder fillFirstPage(
+      ReadLogRequest request, Response.Builder response, MemoryAccount.Charge charge)
       throws IOException {
     long firstIndex = node.getFirstFeedIndex();
     while (true) {
-      Response.Builder page = fillPage(request.toBuilder().setFrom(firstIndex).build(), response);
+      Response.Builder page =
+          fillPage(request.toBuilder().setFrom(firstIndex).build(), response, charge);
       if (!page.getReason().equals(Responses.LOG_COMPACTED)) {
         if (firstIndex > 1) {
           page.getLogPageBuilder().setTruncatedBefore(firstIndex);
@@ -141,11 +184,19 @@ final class FeedReader implements AutoCloseable {
     }
   }
 
-  private Response.Builder fillPage(ReadLogRequest request, Response.Builder response)
+  private Response.Builder fillPage(
+      ReadLogRequest request, Response.Builder response, MemoryAccount.Charge charge)
       throws IOException {
     boolean filtered = !request.getEvent().isEmpty();
     long from = Math.max(1, request.getFrom());
-    PageBuilder page = new PageBuilder(request, from, entries);
+    int targetBytes =
+        Math.clamp(
+            charge.getAccount().getAvailableBytes() / AVAILABLE_MEMORY_DIVISOR,
+            MIN_PAGE_BYTES,
+            PageBuilder.TARGET_PAGE_BYTES);
+    PageBuilder page = new PageBuilder(request, from, entries, targetBytes);
+    long scanStartNanos = System.nanoTime();
+    long scannedBytes = 0;
     int maxReadCount = SMALL_READ_COUNT;
     FeedPage batch;
     do {
@@ -183,11 +234,18 @@ final class FeedReader implements AutoCloseable {
       } finally {
         encodingPermits.release();
       }
+      for (AppliedEntry record : batch.records()) {
+        scannedBytes += record.entry().getEncoded().length + record.result().length;
+      }
     } while (!page.isFull()
         && !batch.records().isEmpty()
         && page.getNextIndex() <= batch.lastIndex()
-        && page.getNextIndex() - from < MAX_SCANNED_RECORDS);
-    return page.addPageTo(response);
+        && page.getNextIndex() - from < MAX_SCANNED_RECORDS
+        && scannedBytes < MAX_SCANNED_BYTES
+        && System.nanoTime() - scanStartNanos < MAX_SCAN_NANOS);
+    return charge.trySetBytes(page.getSizeBytes())
+        ? page.addPageTo(response)
+        : Responses.createUnknown(Responses.OVERLOADED, CAPACITY_REFUSAL);
   }
 
   private @Nullable AppliedEntry findRecoveryEntry(long index) throws IOException {

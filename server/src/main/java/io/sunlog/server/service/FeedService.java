@@ -5,8 +5,12 @@ import io.sunlog.api.v1.Response;
 import io.sunlog.inventory.Limits;
 import io.sunlog.node.NodeConfiguration;
 import io.sunlog.node.SunlogNode;
+import io.sunlog.server.network.ClientMemory;
+import io.sunlog.server.network.MemoryAccount;
 import io.sunlog.server.translation.EncodedFields;
 import io.sunlog.server.translation.Responses;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -32,6 +36,10 @@ public final class FeedService implements AutoCloseable {
   private static final int MAX_ENCODING_THREADS =
       Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 2);
 
+  /** A scan holds up to 6 MiB of records and entries before its page is charged. */
+  private static final long HEAP_BYTES_PER_SCAN = 64L << 20;
+
+  private final Set<Subscriber> subscribers = new LinkedHashSet<>();
   private final Semaphore pagePermits = new Semaphore(MAX_ENCODING_THREADS, true);
   private final FeedReader reader;
   private final FeedReader streamReader;
@@ -50,20 +58,41 @@ public final class FeedService implements AutoCloseable {
 
   private final ExecutorService readThreads =
       createThreadPool("sunlog-feed-read-", MAX_CONCURRENT_READS);
+
+  /** The thread of an evicted stream ends after its successor has started. */
   private final ExecutorService streamThreads =
-      createThreadPool("sunlog-feed-stream-", MAX_STREAMS);
+      createThreadPool("sunlog-feed-stream-", 2 * MAX_STREAMS);
 
   /** The receiver of a stream. One thread calls it. */
   public interface Subscriber {
     /** Sends {@code response} once there is room, and returns false if the receiver is gone. */
     boolean sendResponse(Response response);
 
+    /** Waits until {@link #sendResponse} would not, and returns false if the receiver is gone. */
+    default boolean waitUntilWritable() {
+      return true;
+    }
+
+    /**
+     * Treats a receiver that has stopped reading as gone, and returns whether it did. Any thread
+     * may call it.
+     */
+    default boolean evictIfStalled() {
+      return false;
+    }
+
     void endStream();
   }
 
   public FeedService(SunlogNode node, NodeConfiguration configuration) {
-    reader = new FeedReader(node, configuration, pagePermits);
-    streamReader = new FeedReader(node, configuration, new Semaphore(MAX_ENCODING_THREADS, true));
+    long heapBytes = ClientMemory.getHeapBytes(configuration.limits());
+    Semaphore scanPermits =
+        new Semaphore(
+            Math.clamp(heapBytes / HEAP_BYTES_PER_SCAN, 1, MAX_CONCURRENT_READS + MAX_STREAMS),
+            true);
+    reader = new FeedReader(node, configuration, pagePermits, scanPermits);
+    streamReader =
+        new FeedReader(node, configuration, new Semaphore(MAX_ENCODING_THREADS, true), scanPermits);
   }
 
   /** Applies {@code converter} to {@code page} on a feed thread. */
@@ -81,11 +110,11 @@ public final class FeedService implements AutoCloseable {
   }
 
   /** Sends pages to {@code subscriber} until it is gone or a response is not OK. */
-  public void streamPages(ReadLogRequest request, Subscriber subscriber) {
+  public void streamPages(ReadLogRequest request, Subscriber subscriber, MemoryAccount account) {
     Response.Builder refusal;
     try {
       ReadLogRequest validated = validateRequest(request);
-      streamThreads.execute(() -> new FeedStream(streamReader, validated).sendPages(subscriber));
+      startStream(new FeedStream(streamReader, validated, account), subscriber, account);
       return;
     } catch (IllegalArgumentException invalid) {
       refusal = Responses.createInvalid(invalid);
@@ -98,8 +127,38 @@ public final class FeedService implements AutoCloseable {
     subscriber.endStream();
   }
 
+  /** Throws {@link RejectedExecutionException} if {@link #MAX_STREAMS} are being read. */
+  private synchronized void startStream(
+      FeedStream stream, Subscriber subscriber, MemoryAccount account) {
+    if (subscribers.size() == MAX_STREAMS) {
+      subscribers.remove(
+          subscribers.stream()
+              .filter(Subscriber::evictIfStalled)
+              .findFirst()
+              .orElseThrow(RejectedExecutionException::new));
+    }
+    streamThreads.execute(
+        () -> {
+          try {
+            stream.sendPages(subscriber);
+          } catch (RuntimeException | Error failure) {
+            account.failConnection(failure);
+          } finally {
+            removeSubscriber(subscriber);
+          }
+        });
+    subscribers.add(subscriber);
+  }
+
+  private synchronized void removeSubscriber(Subscriber subscriber) {
+    subscribers.remove(subscriber);
+  }
+
   /** Replies with one page, or throws {@link IllegalArgumentException}. */
-  void readPage(ReadLogRequest request, Consumer<Response.Builder> callback) {
+  void readPage(
+      ReadLogRequest request,
+      MemoryAccount.Charge pageCharge,
+      Consumer<Response.Builder> callback) {
     ReadLogRequest validated = validateRequest(request);
     if (conversionThreads.getQueue().size() >= MAX_CONCURRENT_READS) {
       refuseRead(callback);
@@ -107,7 +166,7 @@ public final class FeedService implements AutoCloseable {
     }
     try {
       readThreads.execute(
-          () -> callback.accept(EncodedFields.encodePage(reader.readPage(validated))));
+          () -> callback.accept(EncodedFields.encodePage(reader.readPage(validated, pageCharge))));
     } catch (RejectedExecutionException full) {
       refuseRead(callback);
     }

@@ -1,12 +1,15 @@
 package io.sunlog.server.service;
 
+import io.sunlog.api.v1.LogPage;
 import io.sunlog.api.v1.Outcome;
 import io.sunlog.api.v1.ReadLogRequest;
 import io.sunlog.api.v1.Response;
+import io.sunlog.server.network.MemoryAccount;
 import io.sunlog.server.translation.EncodedFields;
 import io.sunlog.server.translation.Responses;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,38 +23,66 @@ final class FeedStream {
   /** How many consecutive barriers an overloaded gateway may refuse before the stream ends. */
   private static final int MAX_REFUSAL_COUNT = 3;
 
+  /** How long the stream waits after a page for which the replica had no memory. */
+  private static final Duration CAPACITY_RETRY_DELAY = Duration.ofMillis(250);
+
   private final FeedReader reader;
+  private final MemoryAccount.Charge pageCharge;
   private ReadLogRequest nextRequest;
   private long committedIndex;
   private long nextBarrierNanos;
   private int refusalCount;
   private @Nullable CompletableFuture<Response.Builder> pendingBarrier;
 
-  FeedStream(FeedReader reader, ReadLogRequest request) {
+  FeedStream(FeedReader reader, ReadLogRequest request, MemoryAccount account) {
+    pageCharge = account.createProcessingCharge();
     this.reader = reader;
     this.nextRequest = request;
   }
 
   /** Blocks until {@code subscriber} is gone or a response is not OK. */
   void sendPages(FeedService.Subscriber subscriber) {
-    Response response = advancePosition(reader.readPage(nextRequest));
-    scheduleBarrier();
-    while (subscriber.sendResponse(EncodedFields.encodePage(response).build())
-        && response.getOutcome() == Outcome.OUTCOME_OK) {
-      response = waitForPage();
+    try {
+      boolean open =
+          sendPage(subscriber, advancePosition(reader.readPage(nextRequest, pageCharge)));
+      scheduleBarrier();
+      // A page is built only when it can be sent, so a stalled stream holds none here.
+      while (open && subscriber.waitUntilWritable()) {
+        open = sendPage(subscriber, waitForPage());
+      }
+    } finally {
+      pageCharge.setBytes(0);
     }
     subscriber.endStream();
+  }
+
+  /** Returns whether the stream continues after {@code page}. */
+  private boolean sendPage(FeedService.Subscriber subscriber, Response page) {
+    boolean sent = subscriber.sendResponse(EncodedFields.encodePage(page).build());
+    pageCharge.setBytes(0);
+    return sent && page.getOutcome() == Outcome.OUTCOME_OK;
   }
 
   private Response waitForPage() {
     while (true) {
       Response.Builder barrier = pollBarrier();
       if (barrier != null) {
-        return advancePosition(reader.readAfterBarrier(nextRequest, barrier).build());
+        Response page = reader.readAfterBarrier(nextRequest, barrier, pageCharge).build();
+        return advancePosition(
+            FeedReader.isCapacityRefusal(page)
+                ? barrier
+                    .setLogPage(LogPage.newBuilder().setNextIndex(nextRequest.getFrom()))
+                    .build()
+                : page);
       }
       if (reader.hasReachedIndex(nextRequest.getFrom())) {
         Response.Builder header = Responses.createOk().setIndex(committedIndex);
-        Response page = advancePosition(reader.scanPage(nextRequest, header).build());
+        Response page = reader.scanPage(nextRequest, header, pageCharge).build();
+        if (FeedReader.isCapacityRefusal(page)) {
+          LockSupport.parkNanos(CAPACITY_RETRY_DELAY.toNanos());
+          continue;
+        }
+        advancePosition(page);
         if (page.getOutcome() != Outcome.OUTCOME_OK || EncodedFields.hasEntries(page)) {
           return page;
         }

@@ -16,18 +16,20 @@ import java.util.List;
  * sends the page only copies bytes.
  */
 final class PageBuilder {
-  private static final int TARGET_PAGE_BYTES = 2 << 20;
+  static final int TARGET_PAGE_BYTES = 2 << 20;
   private static final int BUFFER_BYTES = 1024;
 
   private final ReadLogRequest request;
   private final FeedTranslator translator;
+  private final int targetBytes;
   private final ByteString.Output entries = ByteString.newOutput();
   private final CodedOutputStream output = CodedOutputStream.newInstance(entries, BUFFER_BYTES);
   private int entryCount;
   private long nextIndex;
   private int byteCount;
 
-  PageBuilder(ReadLogRequest request, long fromIndex, FeedTranslator translator) {
+  PageBuilder(ReadLogRequest request, long fromIndex, FeedTranslator translator, int targetBytes) {
+    this.targetBytes = targetBytes;
     this.request = request;
     this.translator = translator;
     nextIndex = fromIndex;
@@ -41,8 +43,12 @@ final class PageBuilder {
     return entryCount;
   }
 
+  int getSizeBytes() {
+    return output.getTotalBytesWritten();
+  }
+
   boolean isFull() {
-    return entryCount == request.getLimit() || byteCount >= TARGET_PAGE_BYTES;
+    return entryCount == request.getLimit() || byteCount >= targetBytes;
   }
 
   /** Adds those of {@code records} that the request selects, until the page is full. */
@@ -53,7 +59,7 @@ final class PageBuilder {
         ByteString entry = translator.encodeEntry(record);
         byteCount += entry.size();
         // A seat map of 2 MiB at the end of a full page would exceed gRPC's default of 4 MiB.
-        if (byteCount > TARGET_PAGE_BYTES && entryCount > 0) {
+        if (byteCount > targetBytes && entryCount > 0) {
           return;
         }
         output.writeBytes(LogPage.ENTRIES_FIELD_NUMBER, entry);

@@ -9,17 +9,19 @@ import io.sunlog.core.request.OutcomeListener;
 import io.sunlog.core.request.Request;
 import io.sunlog.core.request.RequestSubmitter;
 import io.sunlog.server.network.ClientNetwork;
+import io.sunlog.server.network.MemoryAccount;
 import io.sunlog.server.network.PollPacer;
 import io.sunlog.server.security.Caller;
 import io.sunlog.server.translation.AnswerEncoder;
-import io.sunlog.server.translation.EncodedFields;
 import io.sunlog.server.translation.RequestTranslator;
 import io.sunlog.server.translation.Responses;
 import java.util.EnumSet;
+import java.util.Iterator;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.function.Consumer;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Admits and translates the requests of one connection or call, and their outcomes, on its event
@@ -37,11 +39,15 @@ public final class RequestHandler {
           OperationCase.RECOVER,
           OperationCase.EXPLAIN_CONTROLLER);
 
+  /** A refusal would be no smaller than an answer of this size. */
+  private static final int MAX_UNCONDITIONAL_ANSWER_BYTES = 128;
+
   private final RequestService service;
   private final RequestSubmitter submitter;
   private final RequestTranslator translator;
   private final ClientNetwork network;
   private final ResponseSink sink;
+  private final MemoryAccount account;
   private final PollPacer.LoopCounter counter;
   private final OutcomeListener listener = this::handleOutcome;
 
@@ -50,7 +56,9 @@ public final class RequestHandler {
       RequestSubmitter submitter,
       RequestTranslator translator,
       ClientNetwork network,
-      ResponseSink sink) {
+      ResponseSink sink,
+      MemoryAccount account) {
+    this.account = account;
     this.service = service;
     this.submitter = submitter;
     this.translator = translator;
@@ -60,15 +68,24 @@ public final class RequestHandler {
   }
 
   /**
-   * Gives the sink exactly one response for each request of {@code batch}, which has just arrived.
+   * Returns a function that starts the next request of {@code batch}, and returns false if there is
+   * none. The sink gets exactly one response for each.
    */
-  public void executeBatch(Caller caller, EncodedRequests batch) {
+  public BooleanSupplier startBatch(Caller caller, EncodedRequests batch) {
     BatchClock clock = service.createClock(batch.getHeader());
-    for (EncodedRequests.Slice slice : batch.getSlices()) {
-      if (admitOperation(slice.operation(), slice.requestId())) {
+    Iterator<EncodedRequests.Slice> slices = batch.getSlices().iterator();
+    return () -> {
+      if (!slices.hasNext()) {
+        return false;
+      }
+      EncodedRequests.Slice slice = slices.next();
+      if (batch.isTooLargeToParse(slice)) {
+        sendResponse(slice.requestId(), ParsedSizeLimit.createRefusal());
+      } else if (admitOperation(slice.operation(), slice.requestId())) {
         executeRequest(caller, batch.parseRequest(slice), slice.requestId(), clock);
       }
-    }
+      return true;
+    };
   }
 
   /** Gives the sink exactly one response. */
@@ -105,7 +122,7 @@ public final class RequestHandler {
         case GET_STATUS ->
             sendResponse(requestId, clock.issueToken().addFields(service.createStatus()));
         case READ_LOG, MOVE_LEADER, SET_POLICY, ANNOUNCE_SALE, RECOVER, EXPLAIN_CONTROLLER ->
-            service.executeUnbatched(request, createThreadSafeCallback(requestId));
+            executeUnbatched(request, requestId);
         default -> submitRequest(request, requestId, clock);
       }
     } catch (IllegalArgumentException invalid) {
@@ -129,65 +146,75 @@ public final class RequestHandler {
   }
 
   private void handleOutcome(long requestId, long sequence, Outcome outcome) {
-    if (outcome instanceof Outcome.Answered answer && !isSinkFull()) {
-      counter.recordReply();
-      sink.addEncoded(requestId, answer, AnswerEncoder::encodeAnswer);
-    } else if (outcome instanceof Outcome.Written written) {
-      counter.recordReply();
-      sink.addEncoded(requestId, written, AnswerEncoder::encodeWriteResult);
-    } else {
-      sendResponse(requestId, finishRequest(sequence, outcome));
-    }
+    handleOutcome(requestId, sequence, outcome, null);
   }
 
   private void handleOutcome(
-      long requestId, long sequence, Outcome outcome, BatchClock.IssuedToken token) {
-    if (outcome instanceof Outcome.Answered answer && !isSinkFull()) {
-      counter.recordReply();
-      sink.addEncoded(requestId, answer, token::encodeAnswer);
-    } else {
-      sendResponse(requestId, token.addFields(finishRequest(sequence, outcome)));
-    }
-  }
-
-  private Response.Builder finishRequest(long sequence, Outcome outcome) {
+      long requestId, long sequence, Outcome outcome, BatchClock.@Nullable IssuedToken token) {
     counter.recordReply();
-    if (outcome instanceof Outcome.Answered && isSinkFull()) {
-      return createBacklogRefusal();
+    try {
+      if (!isClientGone()) {
+        sendOutcome(requestId, sequence, outcome, token);
+      }
+    } catch (RuntimeException | Error failure) {
+      account.failConnection(failure);
     }
-    return translator.translateOutcome(sequence, outcome);
   }
 
-  private Consumer<Response.Builder> createThreadSafeCallback(long requestId) {
+  private void sendOutcome(
+      long requestId, long sequence, Outcome outcome, BatchClock.@Nullable IssuedToken token) {
+    if (outcome instanceof Outcome.Answered answer && hasCapacity(answer)) {
+      sink.addEncoded(
+          requestId, answer, token == null ? AnswerEncoder::encodeAnswer : token::encodeAnswer);
+    } else if (outcome instanceof Outcome.Written written) {
+      sink.addEncoded(requestId, written, AnswerEncoder::encodeWriteResult);
+    } else {
+      Response.Builder response =
+          outcome instanceof Outcome.Answered
+              ? Responses.createUnknown(Responses.OVERLOADED, MemoryAccount.REFUSAL_MESSAGE)
+              : translator.translateOutcome(sequence, outcome);
+      sendResponse(requestId, token == null ? response : token.addFields(response));
+    }
+  }
+
+  private boolean hasCapacity(Outcome.Answered answer) {
+    int sizeBytes = answer.result().length;
+    return sizeBytes <= MAX_UNCONDITIONAL_ANSWER_BYTES || account.hasCapacity(sizeBytes);
+  }
+
+  private void executeUnbatched(io.sunlog.api.v1.Request request, long requestId) {
     Executor eventLoop = network.getCurrentEventLoop();
-    return response -> {
-      try {
-        eventLoop.execute(
-            () ->
-                sendResponse(
-                    requestId,
-                    EncodedFields.hasEncodedPage(response) && isSinkFull()
-                        ? createBacklogRefusal()
-                        : response));
-      } catch (RejectedExecutionException stopped) {
-        // The server is stopping and has closed the connection.
+    MemoryAccount.Charge pageCharge = account.createProcessingCharge();
+    service.executeUnbatched(
+        request,
+        pageCharge,
+        response -> {
+          try {
+            eventLoop.execute(() -> finishUnbatched(requestId, response, pageCharge));
+          } catch (RejectedExecutionException stopped) {
+            // The server is stopping and has closed the connection.
+          }
+        });
+  }
+
+  private void finishUnbatched(
+      long requestId, Response.Builder response, MemoryAccount.Charge pageCharge) {
+    // The sink charges the page from here on.
+    pageCharge.setBytes(0);
+    try {
+      if (!isClientGone()) {
+        sendResponse(requestId, response);
       }
-    };
+    } catch (RuntimeException | Error failure) {
+      account.failConnection(failure);
+    }
   }
 
   private void sendResponse(long requestId, Response.Builder response) {
     sink.addResponse(requestId, response.build());
   }
 
-  private boolean isSinkFull() {
-    return sink.getUnsentBytes() > ResponseSink.MAX_UNSENT_BYTES;
-  }
-
-  private static Response.Builder createBacklogRefusal() {
-    return Responses.createUnknown(
-        Responses.OVERLOADED,
-        "this connection has more than "
-            + ResponseSink.MAX_UNSENT_BYTES
-            + " bytes of unread responses");
+  private boolean isClientGone() {
+    return account.isClosed() || sink.isClosed();
   }
 }

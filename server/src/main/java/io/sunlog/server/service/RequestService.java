@@ -14,6 +14,7 @@ import io.sunlog.server.monitoring.HealthChecks;
 import io.sunlog.server.monitoring.StatusTranslator;
 import io.sunlog.server.monitoring.TrafficHistory;
 import io.sunlog.server.network.ClientNetwork;
+import io.sunlog.server.network.MemoryAccount;
 import io.sunlog.server.translation.ChangeTranslator;
 import io.sunlog.server.translation.ExplanationTranslator;
 import io.sunlog.server.translation.RequestTranslator;
@@ -75,8 +76,8 @@ public final class RequestService {
   }
 
   /** Returns the handler of a connection or call of the calling event loop. */
-  public RequestHandler createHandler(ResponseSink sink) {
-    return new RequestHandler(this, getSubmitter(), requests, network, sink);
+  public RequestHandler createHandler(ResponseSink sink, MemoryAccount account) {
+    return new RequestHandler(this, getSubmitter(), requests, network, sink, account);
   }
 
   /** Returns the encoded response to a request without a credit. */
@@ -91,11 +92,15 @@ public final class RequestService {
   /**
    * Executes a feed read or an operator's request, and calls {@code callback} once, on any thread.
    *
+   * @param pageCharge gets the size of a feed page, which the caller must release
    * @throws IllegalArgumentException if {@code request} is invalid
    */
-  void executeUnbatched(io.sunlog.api.v1.Request request, Consumer<Response.Builder> callback) {
+  void executeUnbatched(
+      io.sunlog.api.v1.Request request,
+      MemoryAccount.Charge pageCharge,
+      Consumer<Response.Builder> callback) {
     switch (request.getOperationCase()) {
-      case READ_LOG -> feed.readPage(request.getReadLog(), callback);
+      case READ_LOG -> feed.readPage(request.getReadLog(), pageCharge, callback);
       case EXPLAIN_CONTROLLER ->
           getSubmitter()
               .submitRequest(

@@ -6,9 +6,6 @@ import java.util.function.BiConsumer;
 
 /** Takes the responses of one connection or call, on its event loop. */
 public interface ResponseSink {
-  /** Beyond this size of unsent responses, a connection's reads are refused. */
-  long MAX_UNSENT_BYTES = 32L << 20;
-
   /**
    * Takes the response whose fields {@code encoder} writes for {@code value}, without a request id.
    */
@@ -19,7 +16,6 @@ public interface ResponseSink {
     addEncoded(requestId, response, (message, output) -> output.writeFields(message));
   }
 
-  default long getUnsentBytes() {
-    return 0;
-  }
+  /** Returns whether the client is gone, so that further responses need no encoding. */
+  boolean isClosed();
 }

@@ -16,6 +16,7 @@ import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.ServerCalls;
 import io.sunlog.api.v1.RequestBatch;
 import io.sunlog.api.v1.SunlogGrpc;
+import io.sunlog.server.network.ClientMemory;
 import io.sunlog.server.service.EncodedRequests;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -65,8 +66,9 @@ class BatchStreamTest {
         ServerCalls.asyncBidiStreamingCall(
             responses ->
                 new BatchStream(
-                    _ -> _ -> {},
+                    _ -> _ -> () -> false,
                     (ServerCallStreamObserver<EncodedBatch>) responses,
+                    new ClientMemory(1L << 30, System::nanoTime).openAccount(() -> true, () -> {}),
                     Runnable::run,
                     Runnable::run,
                     openStreams));

@@ -92,6 +92,28 @@ class ClientLoopTest {
   }
 
   @Test
+  void readsItsSocketsBetweenSlowTasks() throws Exception {
+    exchangeByte(socket, 1);
+    CompletableFuture<Void> inputSent = new CompletableFuture<>();
+    CompletableFuture<Void> tasksStarted = new CompletableFuture<>();
+    loop.execute(
+        () -> {
+          tasksStarted.complete(null);
+          inputSent.join();
+        });
+    for (int count = 0; count < 20; count++) {
+      loop.execute(() -> LockSupport.parkNanos(11_000_000));
+    }
+    var countAfterTasks = loop.submit(useCount::get);
+    tasksStarted.join();
+
+    socket.getOutputStream().write(2);
+    inputSent.complete(null);
+
+    assertThat(countAfterTasks.get()).isEqualTo(2);
+  }
+
+  @Test
   void losesNoInputOrTaskWhileTheLoopChangesThreads() throws Exception {
     returningAtRandom = true;
     CompletableFuture<Void> finished = new CompletableFuture<>();

@@ -29,8 +29,8 @@ class PageBuilderTest {
         new PageBuilder(
             ReadLogRequest.newBuilder().setLimit(100).build(),
             1,
-            new FeedTranslator(
-                "cluster", new Membership(List.of(new Membership.Member("a", "r")))));
+            new FeedTranslator("cluster", new Membership(List.of(new Membership.Member("a", "r")))),
+            PageBuilder.TARGET_PAGE_BYTES);
 
     page.addRecords(
         IntStream.rangeClosed(1, 40)

@@ -1,0 +1,158 @@
+package io.sunlog.server.grpc;
+
+import io.grpc.Attributes;
+import io.grpc.Grpc;
+import io.grpc.ServerCall;
+import io.grpc.ServerTransportFilter;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufHolder;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
+import io.netty.handler.codec.http2.Http2Connection;
+import io.netty.handler.codec.http2.Http2ConnectionAdapter;
+import io.netty.handler.codec.http2.Http2ConnectionHandler;
+import io.netty.handler.codec.http2.Http2Exception;
+import io.netty.handler.codec.http2.Http2FrameListenerDecorator;
+import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.handler.codec.http2.Http2Stream;
+import io.sunlog.server.network.ClientConnection;
+import io.sunlog.server.network.ConnectionLimiter;
+import io.sunlog.server.network.MemoryAccount;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Charges what gRPC buffers for one connection to its account. gRPC's own API shows neither an
+ * incomplete message nor the unsent bytes, so this sees the HTTP/2 frames before gRPC does.
+ */
+final class GrpcConnection extends Http2FrameListenerDecorator {
+  private static final Attributes.Key<GrpcConnection> KEY = Attributes.Key.create("connection");
+
+  private final ClientConnection client;
+  private final Http2Connection streams;
+  private final Http2Connection.PropertyKey inputKey;
+
+  /** The input of the call that is starting. The server's direct executor starts it at once. */
+  private @Nullable CallInput startingInput;
+
+  private GrpcConnection(ClientConnection client, Http2ConnectionHandler handler) {
+    super(handler.decoder().frameListener());
+    this.client = client;
+    streams = handler.connection();
+    inputKey = streams.newKey();
+    streams.addListener(
+        new Http2ConnectionAdapter() {
+          @Override
+          public void onStreamClosed(Http2Stream stream) {
+            CallInput input = stream.getProperty(inputKey);
+            if (input != null) {
+              input.releaseMemory();
+            }
+          }
+        });
+    handler.decoder().frameListener(this);
+    client.meterDecoder(handler);
+    Channel channel = client.getChannel();
+    channel.config().setAllocator(new FrameAllocator(channel.alloc()));
+    channel.pipeline().addLast(new OutputMeter(client.getAccount().createTransferCharge()));
+  }
+
+  /** Returns the filter that attaches an instance to each connection, before its first call. */
+  static ServerTransportFilter createFilter(ConnectionLimiter limiter) {
+    return new ServerTransportFilter() {
+      @Override
+      public Attributes transportReady(Attributes attributes) {
+        ClientConnection client =
+            limiter.findConnection(
+                attributes.get(Grpc.TRANSPORT_ATTR_LOCAL_ADDR),
+                attributes.get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR));
+        if (client == null) {
+          return attributes;
+        }
+        var handler = client.getChannel().pipeline().get(Http2ConnectionHandler.class);
+        return attributes.toBuilder().set(KEY, new GrpcConnection(client, handler)).build();
+      }
+    };
+  }
+
+  /** Returns the connection of {@code call}, or null if it closed before its first frame. */
+  static @Nullable GrpcConnection findConnection(ServerCall<?, ?> call) {
+    return call.getAttributes().get(KEY);
+  }
+
+  ClientConnection getClient() {
+    return client;
+  }
+
+  CallInput getStartingInput() {
+    return Objects.requireNonNull(startingInput, "a call starts outside its HEADERS frame");
+  }
+
+  @Override
+  public void onHeadersRead(
+      ChannelHandlerContext context,
+      int streamId,
+      Http2Headers headers,
+      int streamDependency,
+      short weight,
+      boolean exclusive,
+      int padding,
+      boolean endOfStream)
+      throws Http2Exception {
+    Http2Stream stream = streams.stream(streamId);
+    if (stream.getProperty(inputKey) == null) {
+      startingInput =
+          new CallInput(
+              client.getAccount(),
+              headers,
+              () -> streams.local().flowController().unconsumedBytes(stream));
+      stream.setProperty(inputKey, startingInput);
+    }
+    try {
+      super.onHeadersRead(
+          context, streamId, headers, streamDependency, weight, exclusive, padding, endOfStream);
+    } finally {
+      startingInput = null;
+    }
+  }
+
+  @Override
+  public int onDataRead(
+      ChannelHandlerContext context, int streamId, ByteBuf data, int padding, boolean endOfStream)
+      throws Http2Exception {
+    CallInput input = streams.stream(streamId).getProperty(inputKey);
+    if (input == null || !input.admitFrame(data)) {
+      return data.readableBytes() + padding;
+    }
+    try {
+      // A slice of one byte would retain the socket's whole buffer.
+      ByteBuf copy = Unpooled.wrappedBuffer(ByteBufUtil.getBytes(data));
+      return super.onDataRead(context, streamId, copy, padding, endOfStream);
+    } finally {
+      input.updateCharge();
+    }
+  }
+
+  /** Charges the frames of messages, which wait for the client's flow control window. */
+  private static final class OutputMeter extends ChannelOutboundHandlerAdapter {
+    private final MemoryAccount.Charge unsentFrames;
+
+    OutputMeter(MemoryAccount.Charge unsentFrames) {
+      this.unsentFrames = unsentFrames;
+    }
+
+    @Override
+    public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+      if (message instanceof ByteBufHolder frame) {
+        int sizeBytes = frame.content().capacity() + ClientConnection.BUFFER_OVERHEAD_BYTES;
+        unsentFrames.addBytes(sizeBytes);
+        var _ = promise.addListener(_ -> unsentFrames.addBytes(-sizeBytes));
+      }
+      var _ = context.write(message, promise);
+    }
+  }
+}

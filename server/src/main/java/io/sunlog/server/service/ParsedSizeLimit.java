@@ -1,0 +1,65 @@
+package io.sunlog.server.service;
+
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.WireFormat;
+import io.sunlog.api.v1.Response;
+import io.sunlog.inventory.Limits;
+import io.sunlog.server.translation.Responses;
+import java.io.IOException;
+
+/**
+ * Bounds the objects of a parsed request. An empty nested message has two bytes on the wire, so a
+ * request of 4 MiB could otherwise take over 100 MiB before its validation.
+ */
+public final class ParsedSizeLimit {
+  /** The largest valid seat map has an estimate of under 12 MiB. */
+  private static final long MAX_PARSED_BYTES = 16L << 20;
+
+  private static final int FIELD_BYTES = 32;
+
+  /** For a nested message or an unknown field. */
+  private static final int OBJECT_BYTES = 128;
+
+  private ParsedSizeLimit() {}
+
+  /** Returns whether the message is too large to parse. */
+  public static boolean isExceeded(Descriptor type, byte[] bytes, int offset, int length)
+      throws IOException {
+    return (long) length * OBJECT_BYTES > MAX_PARSED_BYTES
+        && estimateBytes(type, CodedInputStream.newInstance(bytes, offset, length))
+            > MAX_PARSED_BYTES;
+  }
+
+  public static Response.Builder createRefusal() {
+    return Responses.createInvalid(
+        Responses.TOO_LARGE,
+        "the request has more fields than any valid one; a seat map may have %d sections and %d items"
+            .formatted(Limits.MAX_SECTIONS, Limits.MAX_REQUEST_MAP_ITEMS));
+  }
+
+  /** No request type contains itself, so the schema bounds the recursion. */
+  private static long estimateBytes(Descriptor type, CodedInputStream input) throws IOException {
+    long sizeBytes = 0;
+    while (sizeBytes <= MAX_PARSED_BYTES && !input.isAtEnd()) {
+      int tag = input.readTag();
+      int wireType = WireFormat.getTagWireType(tag);
+      boolean delimited = wireType == WireFormat.WIRETYPE_LENGTH_DELIMITED;
+      FieldDescriptor field = type.findFieldByNumber(WireFormat.getTagFieldNumber(tag));
+      if (field != null && delimited && field.getType() == FieldDescriptor.Type.MESSAGE) {
+        int outerLimit = input.pushLimit(input.readRawVarint32());
+        sizeBytes += OBJECT_BYTES + estimateBytes(field.getMessageType(), input);
+        input.popLimit(outerLimit);
+      } else if (wireType == WireFormat.WIRETYPE_START_GROUP) {
+        int startOffset = input.getTotalBytesRead();
+        input.skipField(tag);
+        sizeBytes += (long) OBJECT_BYTES * (input.getTotalBytesRead() - startOffset);
+      } else {
+        input.skipField(tag);
+        sizeBytes += field == null ? OBJECT_BYTES : FIELD_BYTES;
+      }
+    }
+    return sizeBytes;
+  }
+}

@@ -1,0 +1,134 @@
+package io.sunlog.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.sunlog.api.v1.ReadLogRequest;
+import io.sunlog.api.v1.Response;
+import io.sunlog.api.v1.SunlogGrpc;
+import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.log.ClientId;
+import io.sunlog.core.log.LogEntry;
+import io.sunlog.core.log.Payload;
+import io.sunlog.core.request.Outcome;
+import io.sunlog.core.tuning.ReadStrategy;
+import io.sunlog.inventory.Command;
+import io.sunlog.inventory.CommandCodec;
+import io.sunlog.inventory.Result;
+import io.sunlog.inventory.ResultCodec;
+import io.sunlog.node.FeedPage;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Tests the bounds on the work and memory of feed readers, on a feed of large records. */
+@Timeout(120)
+class FeedBoundsTest {
+  private static final int RECORD_BYTES = 65_536;
+  private static final long LAST_INDEX = 8000;
+  private static final ReadLogRequest ALL_ENTRIES = ReadLogRequest.newBuilder().setFrom(1).build();
+  private static final Payload RECORD =
+      new Payload.ClientCommand(
+          new ClientId(1, 2),
+          1,
+          0,
+          CommandCodec.encodeCommand(new Command.AppendRecord(new byte[RECORD_BYTES])));
+
+  private final AtomicLong readBytes = new AtomicLong();
+  private AdapterFixture fixture;
+  private Thread barrierThread;
+
+  @BeforeEach
+  void startAdapters(@TempDir Path directory) throws IOException {
+    fixture = new AdapterFixture(TestConfigurations.createCluster(directory, 1).getFirst(), 1000);
+    fixture.node.feedPages = this::readRecords;
+    fixture.node.lastFeedIndex = LAST_INDEX;
+    barrierThread = Thread.ofPlatform().daemon().start(this::answerBarriers);
+  }
+
+  @AfterEach
+  void closeResources() throws Exception {
+    fixture.closeResources();
+    barrierThread.interrupt();
+  }
+
+  @Test
+  void filteredPageEndsAfterABoundedScanWithItsProgress() throws Exception {
+    var stub = SunlogGrpc.newBlockingStub(fixture.connectGrpc(null));
+
+    Response page = stub.readLog(ALL_ENTRIES.toBuilder().setEvent("gala").build());
+
+    assertThat(readBytes.get()).isLessThan(32L << 20);
+    assertThat(page.getLogPage().getNextIndex()).isEqualTo(1 + readBytes.get() / RECORD_BYTES);
+    assertThat(page.getIndex()).isEqualTo(LAST_INDEX);
+  }
+
+  @Test
+  void stalledStreamsStayWithinTheBudgetAndGiveWayToAHealthyOne() throws Exception {
+    for (int count = 0; count < 64; count++) {
+      var stream = SunlogGrpc.newBlockingV2Stub(fixture.connectGrpc(null)).streamLog(ALL_ENTRIES);
+      assertThat(stream.read().getLogPage().getEntriesCount()).isPositive();
+    }
+    var stub = SunlogGrpc.newBlockingStub(fixture.connectGrpc(null));
+
+    assertThat(fixture.memory.getUsedBytes()).isBetween(1L << 20, fixture.memory.getLimitBytes());
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .until(() -> stub.streamLog(ALL_ENTRIES).next().hasLogPage());
+  }
+
+  @Test
+  void streamSkipsNoEntryWhileTheReplicaLacksMemoryForItsPages() throws Exception {
+    var stream = SunlogGrpc.newBlockingV2Stub(fixture.connectGrpc(null)).streamLog(ALL_ENTRIES);
+    long nextIndex = stream.read().getLogPage().getNextIndex();
+    var otherMemory = fixture.memory.openAccount(() -> true, () -> {}).createProcessingCharge();
+
+    otherMemory.setBytes(fixture.memory.getLimitBytes() / 4 * 3);
+    Response page;
+    do {
+      page = stream.read();
+      nextIndex += page.getLogPage().getEntriesCount();
+      assertThat(page.getLogPage().getNextIndex()).isEqualTo(nextIndex);
+    } while (page.getLogPage().getEntriesCount() > 0);
+    assertThat(nextIndex).isLessThan(page.getIndex());
+    otherMemory.setBytes(0);
+    while (page.getLogPage().getEntriesCount() == 0) {
+      page = stream.read();
+    }
+
+    assertThat(page.getLogPage().getEntries(0).getIndex()).isEqualTo(nextIndex);
+  }
+
+  private FeedPage readRecords(long fromIndex) {
+    byte[] result = ResultCodec.encodeResult(new Result.Done());
+    List<AppliedEntry> records =
+        LongStream.rangeClosed(fromIndex, LAST_INDEX)
+            .limit(16)
+            .mapToObj(
+                index ->
+                    new AppliedEntry(
+                        LogEntry.create(index, 1, 0, RECORD),
+                        AppliedEntry.Disposition.EXECUTED,
+                        result))
+            .toList();
+    readBytes.addAndGet((long) records.size() * RECORD_BYTES);
+    return new FeedPage(1, LAST_INDEX, records);
+  }
+
+  private void answerBarriers() {
+    try {
+      fixture.answerRequests(
+          Integer.MAX_VALUE, new Outcome.Answered(LAST_INDEX, ReadStrategy.LEADER, 0, new byte[0]));
+    } catch (InterruptedException finished) {
+      // The test has ended.
+    }
+  }
+}

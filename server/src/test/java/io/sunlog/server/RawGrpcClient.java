@@ -1,0 +1,80 @@
+package io.sunlog.server;
+
+import io.grpc.MethodDescriptor;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http2.DefaultHttp2Headers;
+import io.netty.handler.codec.http2.DefaultHttp2HeadersEncoder;
+import io.netty.handler.codec.http2.Http2CodecUtil;
+import io.netty.handler.codec.http2.Http2Exception;
+import io.netty.handler.codec.http2.Http2Flags;
+import io.netty.handler.codec.http2.Http2FrameTypes;
+import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.handler.codec.http2.Http2HeadersEncoder;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.Socket;
+
+/** An HTTP/2 connection that can leave messages incomplete. It never enlarges a window. */
+final class RawGrpcClient {
+  private final Socket socket;
+  private int lastStreamId = -1;
+
+  RawGrpcClient(Socket socket) throws IOException {
+    this.socket = socket;
+    socket.setSoTimeout(60_000);
+    socket.setTcpNoDelay(true);
+    socket.getOutputStream().write(ByteBufUtil.getBytes(Http2CodecUtil.connectionPrefaceBuf()));
+    exchangeSettings();
+    sendFrame(Http2FrameTypes.SETTINGS, new Http2Flags().ack(true), 0, new byte[0]);
+  }
+
+  /** Returns the stream id of a new call. */
+  int startCall(MethodDescriptor<?, ?> method) throws IOException, Http2Exception {
+    Http2Headers headers =
+        new DefaultHttp2Headers()
+            .method("POST")
+            .scheme("http")
+            .authority("localhost")
+            .path("/" + method.getFullMethodName())
+            .add("content-type", "application/grpc")
+            .add("te", "trailers");
+    lastStreamId += 2;
+    ByteBuf block = Unpooled.buffer();
+    try (var encoder = new DefaultHttp2HeadersEncoder(Http2HeadersEncoder.ALWAYS_SENSITIVE)) {
+      encoder.encodeHeaders(lastStreamId, headers, block);
+    }
+    sendFrame(
+        Http2FrameTypes.HEADERS,
+        new Http2Flags().endOfHeaders(true),
+        lastStreamId,
+        ByteBufUtil.getBytes(block));
+    return lastStreamId;
+  }
+
+  void sendData(int streamId, byte[] data) throws IOException {
+    sendFrame(Http2FrameTypes.DATA, new Http2Flags(), streamId, data);
+  }
+
+  /** Returns once the server has processed all earlier frames, or throws if it has closed. */
+  void exchangeSettings() throws IOException {
+    sendFrame(Http2FrameTypes.SETTINGS, new Http2Flags(), 0, new byte[0]);
+    var input = new DataInputStream(socket.getInputStream());
+    int lengthAndType;
+    Http2Flags flags;
+    do {
+      lengthAndType = input.readInt();
+      flags = new Http2Flags(input.readByte());
+      input.skipNBytes(Integer.BYTES);
+      input.skipNBytes(lengthAndType >>> Byte.SIZE);
+    } while ((byte) lengthAndType != Http2FrameTypes.SETTINGS || !flags.ack());
+  }
+
+  private void sendFrame(byte type, Http2Flags flags, int streamId, byte[] payload)
+      throws IOException {
+    ByteBuf frame = Unpooled.buffer();
+    Http2CodecUtil.writeFrameHeader(frame, payload.length, type, flags, streamId);
+    socket.getOutputStream().write(ByteBufUtil.getBytes(frame.writeBytes(payload)));
+  }
+}
