@@ -22,12 +22,12 @@ import io.sunlog.core.request.ResultBatch;
 import io.sunlog.core.request.ResultSink;
 import io.sunlog.core.state.FeedWriter;
 import io.sunlog.core.state.ReplicatedLog;
+import io.sunlog.core.support.ByteCounter;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.statemachine.Snapshot;
 import io.sunlog.statemachine.StateMachine;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -54,7 +54,7 @@ public final class Applier {
   private final ReplicatedLog log;
   private final FeedWriter feed;
   private final Listener listener;
-  private final AtomicLong protocolSinkBytes = new AtomicLong();
+  private final ByteCounter protocolSinkBytes = new ByteCounter();
   private final CallbackQueue callbacks = new CallbackQueue();
   private final ExecutionQueue queue;
   private final QueryScheduler queries;

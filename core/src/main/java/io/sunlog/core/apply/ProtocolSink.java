@@ -4,7 +4,7 @@ import io.sunlog.core.execution.CallbackQueue;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.ResultBatch;
 import io.sunlog.core.request.ResultSink;
-import java.util.concurrent.atomic.AtomicLong;
+import io.sunlog.core.support.ByteCounter;
 import java.util.function.Consumer;
 
 /**
@@ -12,7 +12,8 @@ import java.util.function.Consumer;
  *
  * @param queuedBytes the size of the answers in {@code callbacks}, of all sinks of the replica
  */
-record ProtocolSink(CallbackQueue callbacks, AtomicLong queuedBytes, Consumer<ResultBatch> consumer)
+record ProtocolSink(
+    CallbackQueue callbacks, ByteCounter queuedBytes, Consumer<ResultBatch> consumer)
     implements ResultSink {
   /** An eighth of the send buffer that the answers share with the log's entries. */
   private static final long MAX_QUEUED_BYTES = 4L << 20;
@@ -21,10 +22,10 @@ record ProtocolSink(CallbackQueue callbacks, AtomicLong queuedBytes, Consumer<Re
   public void acceptResults(ResultBatch results) {
     if (results.getOutcome(0) instanceof Outcome.Answered) {
       long sizeBytes = results.countAnswerBytes();
-      queuedBytes.addAndGet(sizeBytes);
+      queuedBytes.addBytes(sizeBytes);
       callbacks.addCallback(
           () -> {
-            queuedBytes.addAndGet(-sizeBytes);
+            queuedBytes.addBytes(-sizeBytes);
             consumer.accept(results);
           });
     }
@@ -32,6 +33,6 @@ record ProtocolSink(CallbackQueue callbacks, AtomicLong queuedBytes, Consumer<Re
 
   @Override
   public boolean isFull() {
-    return queuedBytes.get() > MAX_QUEUED_BYTES;
+    return queuedBytes.getBytes() > MAX_QUEUED_BYTES;
   }
 }

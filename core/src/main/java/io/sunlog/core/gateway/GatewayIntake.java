@@ -5,9 +5,9 @@ import io.sunlog.core.control.ScopeMeter;
 import io.sunlog.core.log.BatchOrigin;
 import io.sunlog.core.log.Grant;
 import io.sunlog.core.metrics.LoadMeter;
+import io.sunlog.core.support.ByteCounter;
 import io.sunlog.core.version.VersionGate;
 import java.util.Collection;
-import java.util.concurrent.atomic.AtomicLong;
 import org.agrona.collections.Long2LongHashMap;
 
 /** The state that a gateway shares with its {@link RequestChannel}s. It is thread-safe. */
@@ -22,7 +22,7 @@ public final class GatewayIntake {
   final ScopeMeter scopeMeter;
 
   /** The size of the results in all {@link ResultDispatcher}s. */
-  final AtomicLong queuedResultBytes = new AtomicLong();
+  final ByteCounter queuedResultBytes = new ByteCounter();
 
   final long maxResultBytes;
 

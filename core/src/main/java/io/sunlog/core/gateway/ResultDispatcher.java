@@ -54,7 +54,7 @@ final class ResultDispatcher {
   }
 
   boolean isFull() {
-    return intake.queuedResultBytes.get() > 2 * intake.maxResultBytes;
+    return intake.queuedResultBytes.getBytes() > 2 * intake.maxResultBytes;
   }
 
   /** Queues {@code results}. Any thread may call it. */
@@ -64,7 +64,7 @@ final class ResultDispatcher {
       addToQueue(smallResults, waiters, results);
       return;
     }
-    boolean refusesLargeAnswers = intake.queuedResultBytes.get() > intake.maxResultBytes;
+    boolean refusesLargeAnswers = intake.queuedResultBytes.getBytes() > intake.maxResultBytes;
     ResultBatch small = new ResultBatch(results.getCount());
     ResultBatch large = new ResultBatch(0);
     for (int offset = 0; offset < results.getCount(); offset++) {
@@ -131,7 +131,7 @@ final class ResultDispatcher {
       queue.addFirst(
           new QueuedResults(queued.waiters(), queued.results(), nextOffset, queued.sizeBytes()));
     } else {
-      intake.queuedResultBytes.addAndGet(-queued.sizeBytes());
+      intake.queuedResultBytes.addBytes(-queued.sizeBytes());
     }
   }
 
@@ -155,7 +155,7 @@ final class ResultDispatcher {
     for (int offset = 0; offset < results.getCount(); offset++) {
       sizeBytes += results.getResultBytes(offset);
     }
-    intake.queuedResultBytes.addAndGet(sizeBytes);
+    intake.queuedResultBytes.addBytes(sizeBytes);
     synchronized (this) {
       queue.addLast(new QueuedResults(waiters, results, 0, sizeBytes));
     }
