@@ -163,6 +163,20 @@ public final class LogCommand implements Callable<Integer> {
         }
       }
     }
+    printedEntryCount = printedCount;
+    inspector.readDiscardedEntries(
+        entry -> printDiscardedEntry(translator.translateStoredEntry(entry)));
+  }
+
+  private void printDiscardedEntry(LogEntry entry) {
+    if (entry.getIndex() >= from && printedEntryCount++ < limit) {
+      remote
+          .getOutput()
+          .println(
+              remote.isJson()
+                  ? "{\"discarded\":" + formatEntry(entry) + "}"
+                  : "discarded  " + formatEntry(entry));
+    }
   }
 
   private void printEntries(ChangeFeed feed, long lastIndex) throws InterruptedException {

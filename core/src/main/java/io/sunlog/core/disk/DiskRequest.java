@@ -33,7 +33,7 @@ public sealed interface DiskRequest {
 
   default Queue getQueue() {
     return switch (this) {
-      case Write _, CompactLog _ -> Queue.LOG;
+      case Write _, CompactLog _, SaveDiscardedEntries _ -> Queue.LOG;
       case AppendFeed _, SkipFeed _ -> Queue.FEED;
       case HistoryRequest _ -> Queue.HISTORY;
       case ReadEntries _, ReadSnapshotChunk _ -> Queue.READ;
@@ -66,6 +66,9 @@ public sealed interface DiskRequest {
       implements DiskRequest {
     public static final long NO_TRUNCATION = Long.MAX_VALUE;
   }
+
+  /** Durably keeps {@code entries} outside the log, before a later {@link Write} removes them. */
+  record SaveDiscardedEntries(List<LogEntry> entries) implements DiskRequest {}
 
   /** Allows the entries up to {@code throughIndex}, which a snapshot covers, to be deleted. */
   record CompactLog(long throughIndex) implements DiskRequest {}

@@ -4,6 +4,7 @@ import static io.sunlog.core.support.Invariants.checkInvariant;
 
 import io.sunlog.core.context.ProtocolEvent;
 import io.sunlog.core.context.ReplicaContext;
+import io.sunlog.core.disk.DiskRequest;
 import io.sunlog.core.disk.RecoveredState;
 import io.sunlog.core.log.CommandBatch;
 import io.sunlog.core.log.GrantTable;
@@ -226,8 +227,7 @@ public final class ReplicatedLog {
         "truncation from %d passes commit index %d",
         fromIndex,
         commitIndex);
-    context.reportEvent(
-        ProtocolEvent.LOG_TRUNCATED, "removed the entries " + fromIndex + " to " + getLastIndex());
+    reportTruncation(fromIndex, saveClientEntries(fromIndex));
     cache.removeFrom(fromIndex);
     termStarts.removeIf(start -> start.index() >= fromIndex);
     grants.observeTruncation(getTerm(getLastIndex()));
@@ -265,6 +265,9 @@ public final class ReplicatedLog {
         "the snapshot at %d contradicts the log, which is committed to %d",
         prefix.position().index(),
         commitIndex);
+    if (saveClientEntries(commitIndex + 1)) {
+      reportTruncation(commitIndex + 1, true);
+    }
     restartAfter(prefix);
     listeners.forEach(listener -> listener.onReset(prefix.position()));
   }
@@ -288,6 +291,31 @@ public final class ReplicatedLog {
     while (getBytesAfter(cache.getFirstIndex() - 1) > maxBytes) {
       cache.removeFirst();
     }
+  }
+
+  /**
+   * Keeps the clients' entries from {@code fromIndex} outside the log, and returns whether there
+   * are any. The commit index trails the commits, so one of them may have been acknowledged.
+   */
+  private boolean saveClientEntries(long fromIndex) {
+    List<LogEntry> entries =
+        getEntries(fromIndex, getLastIndex(), Long.MAX_VALUE).stream()
+            .filter(LogEntry::isClientCommand)
+            .toList();
+    if (!entries.isEmpty()) {
+      context.submitDiskRequest(new DiskRequest.SaveDiscardedEntries(entries));
+    }
+    return !entries.isEmpty();
+  }
+
+  private void reportTruncation(long fromIndex, boolean entriesSaved) {
+    context.reportEvent(
+        ProtocolEvent.LOG_TRUNCATED,
+        "removed the entries "
+            + fromIndex
+            + " to "
+            + getLastIndex()
+            + (entriesSaved ? "; a discarded-N file keeps the clients' writes among them" : ""));
   }
 
   private void restartAfter(LogPrefix prefix) {

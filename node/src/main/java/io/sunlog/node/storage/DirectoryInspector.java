@@ -18,6 +18,7 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Verifies and reads a stopped replica's data directory, and changes nothing in it. */
@@ -80,6 +81,7 @@ public final class DirectoryInspector implements Closeable {
       damage.add("an earlier start found: " + DirectoryRecords.readDamage(fileSystem));
     }
     verifyHeaders(FileKind.FILE_IDS, FileKind.ABSENT_INDEXES, FileKind.LOST_ENTRIES);
+    damage.addAll(DiscardedEntries.readEntries(fileSystem, _ -> {}));
     byte[] storedMetadata = log.getMetadata();
     Metadata metadata = storedMetadata == null ? null : Metadata.decodeMetadata(storedMetadata);
     LogIndex index = log.getIndex();
@@ -130,6 +132,11 @@ public final class DirectoryInspector implements Closeable {
         .stream()
         .flatMap(entry -> entry.expandCommands(fromIndex, Long.MAX_VALUE).stream())
         .toList();
+  }
+
+  /** Passes the {@link DiscardedEntries} to {@code consumer}, one for each index. */
+  public void readDiscardedEntries(Consumer<LogEntry> consumer) throws IOException {
+    DiscardedEntries.readEntries(fileSystem, entry -> entry.expandCommands().forEach(consumer));
   }
 
   /** Passes the content of one of {@link Report#snapshots} to {@code reader}. */

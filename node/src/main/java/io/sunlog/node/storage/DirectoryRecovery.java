@@ -42,12 +42,16 @@ final class DirectoryRecovery {
     this.names = fileSystem.listFiles();
   }
 
-  Result recoverDirectory(StorageOptions options, SnapshotReader reader) throws IOException {
+  Result recoverDirectory(StorageOptions options, SnapshotReader reader, ExternalMark externalMark)
+      throws IOException {
     boolean identityValid = names.contains(FileKind.IDENTITY.getName()) && records.verifyIdentity();
     SnapshotDescriptor snapshot = findNewestSnapshot();
     LogPosition position = snapshot == null ? LogPosition.ORIGIN : snapshot.position();
     boolean snapshotDamaged = !findings.isEmpty();
     LogRecovery log = scanLog(fileSystem, records.computeFingerprint(), position, snapshotDamaged);
+    if (identityValid) {
+      externalMark.verifyLog(log);
+    }
     findings.addAll(findLogDamage(fileSystem, log, identityValid, snapshot != null));
     boolean lostEntries =
         snapshotDamaged || log.getDamage() != null || (!findings.isEmpty() && !log.hasCheckpoint());
@@ -92,9 +96,11 @@ final class DirectoryRecovery {
     LogWriter writer = log.repairLog(options.logSegmentBytes());
     try {
       copyDetector.recordFiles(writer.getTail());
-      if (version < FileKind.IDENTITY.getWrittenVersion()) {
+      boolean markRetired = log.getDamage() != null && externalMark.retireMark();
+      if (markRetired || version < FileKind.IDENTITY.getWrittenVersion()) {
         records.writeIdentity();
       }
+      externalMark.startRecording(writer.getTail());
       RecoveredState state =
           new RecoveredState(
               damage,

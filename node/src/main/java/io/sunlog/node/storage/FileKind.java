@@ -14,6 +14,7 @@ enum FileKind {
   LOST_ENTRIES("lost-entries", 0x534c4c45, 0, 3),
   FILE_IDS("file-ids", 0x534c4649, 6, 2),
   ABSENT_INDEXES("absent-indexes", 0x534c4149, 0, 2),
+  DISCARDED("discarded-", 0x534c4445, 1, 3),
   LOG("log-", 0x534c4c47, 3, 2),
   SNAPSHOT("snapshot-", 0x534c534e, 2, 2),
   SNAPSHOT_DATA("snapshot-data-", 0x534c5344, 3, 2),

@@ -8,6 +8,7 @@ import io.sunlog.core.disk.RecoveredState;
 import io.sunlog.core.disk.SnapshotReader;
 import io.sunlog.core.log.FeedCoverage;
 import io.sunlog.core.log.FeedRecord;
+import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.SnapshotDescriptor;
 import java.io.Closeable;
@@ -27,6 +28,7 @@ public final class Storage implements Closeable {
   private final Closeable lock;
   private final DirectoryRecords directoryRecords;
   private final CopyDetector copyDetector;
+  private final ExternalMark externalMark;
   private final SnapshotStore snapshots;
   private final LogWriter logWriter;
   private final LogReader logReader;
@@ -45,8 +47,10 @@ public final class Storage implements Closeable {
       Closeable lock,
       DirectoryRecords directoryRecords,
       SnapshotStore snapshots,
+      ExternalMark externalMark,
       DirectoryRecovery.Result recovered,
       StorageOptions options) {
+    this.externalMark = externalMark;
     this.fileSystem = fileSystem;
     this.lock = lock;
     this.directoryRecords = directoryRecords;
@@ -74,14 +78,29 @@ public final class Storage implements Closeable {
       StorageOptions options,
       SnapshotReader snapshotReader)
       throws IOException {
+    return open(fileSystem, null, identity, options, snapshotReader);
+  }
+
+  /**
+   * Also keeps the directory's {@link ExternalMark} in {@code runtimeDirectory}, unless that is
+   * null.
+   */
+  public static Storage open(
+      FileSystem fileSystem,
+      @Nullable FileSystem runtimeDirectory,
+      StorageIdentity identity,
+      StorageOptions options,
+      SnapshotReader snapshotReader)
+      throws IOException {
     Closeable lock = fileSystem.lockDirectory();
     try {
       DirectoryRecords records = new DirectoryRecords(fileSystem, identity);
       SnapshotStore snapshots = new SnapshotStore(fileSystem);
+      ExternalMark externalMark = new ExternalMark(fileSystem, identity, runtimeDirectory);
       DirectoryRecovery.Result recovered =
           new DirectoryRecovery(fileSystem, records, snapshots)
-              .recoverDirectory(options, snapshotReader);
-      return new Storage(fileSystem, lock, records, snapshots, recovered, options);
+              .recoverDirectory(options, snapshotReader, externalMark);
+      return new Storage(fileSystem, lock, records, snapshots, externalMark, recovered, options);
     } catch (IOException e) {
       lock.close();
       throw isDiskFull(e) ? describeFailure(fileSystem, e) : e;
@@ -177,6 +196,7 @@ public final class Storage implements Closeable {
   public void close() throws IOException {
     try (lock;
         snapshots;
+        externalMark;
         feed) {
       logWriter.close();
     }
@@ -193,6 +213,8 @@ public final class Storage implements Closeable {
       checkInvariant(request.getQueue() == queue, "a disk request is in the wrong queue");
       switch (request) {
         case DiskRequest.Write write -> writes.add(write);
+        case DiskRequest.SaveDiscardedEntries(List<LogEntry> entries) ->
+            DiscardedEntries.saveEntries(fileSystem, entries);
         case DiskRequest.CompactLog(long index) -> compactIndex = Math.max(compactIndex, index);
         case DiskRequest.AppendFeed(List<FeedRecord> records) -> feedRecords.addAll(records);
         case DiskRequest.SkipFeed(long index) -> feedIndex = Math.max(feedIndex, index);
@@ -242,6 +264,7 @@ public final class Storage implements Closeable {
       deferredReset = null;
     }
     logWriter.writeBatch(writes);
+    externalMark.recordTail(logWriter.getTail());
     if ((!hasDamageFile && copyDetector.getEvidence() == null)
         || writes.stream().allMatch(write -> write.metadata() == null)) {
       return;

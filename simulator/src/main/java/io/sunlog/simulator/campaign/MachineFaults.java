@@ -147,7 +147,9 @@ final class MachineFaults {
           target,
           choices.drawBoolean(0.3)
               ? replica -> replica.restoreFiles(backup)
-              : replica -> replica.rollBackDisk(backup));
+              : choices.drawBoolean(0.2)
+                  ? replica -> replica.rollBackVolume(backup)
+                  : replica -> replica.rollBackDisk(backup));
     }
   }
 }

@@ -34,6 +34,7 @@ public final class SimulatedReplica {
   private final DiskMonitor diskMonitor;
   private final Set<DiskRequest.Queue> hungQueues = EnumSet.noneOf(DiskRequest.Queue.class);
   private MemoryFileSystem fileSystem;
+  private MemoryFileSystem runtimeDirectory = new MemoryFileSystem(0);
   private @Nullable ReplicaProcess process;
   private @Nullable String stopReason;
   private Instant storageTime = Instant.EPOCH;
@@ -131,6 +132,7 @@ public final class SimulatedReplica {
       Storage storage =
           Storage.open(
               fileSystem,
+              runtimeDirectory,
               new StorageIdentity(Environment.CLUSTER_ID, environment.membership.getId(index)),
               new StorageOptions(
                   options.segmentBytes,
@@ -185,6 +187,7 @@ public final class SimulatedReplica {
     endProcess();
     traceFault("power loss");
     fileSystem.losePower();
+    clearRuntimeDirectory();
   }
 
   /** Pauses the process. Its inputs queue up, and its clock continues. */
@@ -258,10 +261,34 @@ public final class SimulatedReplica {
     return fileSystem.copy();
   }
 
-  /** Ends the process, and returns its volume to {@code backup}. The files keep their ids. */
+  /** Ends the process, and returns its volume to {@code backup} while the machine keeps running. */
+  public void rollBackVolume(MemoryFileSystem backup) {
+    boolean hasMark = process != null && hasSameIdentityFile(backup);
+    killProcess();
+    traceFault("block-level rollback without a reboot");
+    fileSystem = backup.copy();
+    diskMonitor.observeAlteration(
+        hasMark ? Alteration.ROLLBACK_UNDER_MARK : Alteration.BLOCK_LEVEL_ROLLBACK);
+  }
+
+  private boolean hasSameIdentityFile(MemoryFileSystem backup) {
+    try {
+      return backup.copy().getFileId("identity").equals(fileSystem.copy().getFileId("identity"));
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  private void clearRuntimeDirectory() {
+    runtimeDirectory = new MemoryFileSystem(0);
+    diskMonitor.observeMarkLoss();
+  }
+
+  /** Reboots the machine, and returns its volume to {@code backup}. The files keep their ids. */
   public void rollBackDisk(MemoryFileSystem backup) {
     killProcess();
     traceFault("block-level rollback");
+    clearRuntimeDirectory();
     fileSystem = backup.copy();
     diskMonitor.observeAlteration(Alteration.BLOCK_LEVEL_ROLLBACK);
   }
@@ -287,6 +314,7 @@ public final class SimulatedReplica {
     traceFault("revert with memory");
     Objects.requireNonNull(process).revertMemory(Objects.requireNonNull(snapshot.process));
     fileSystem = snapshot.fileSystem;
+    runtimeDirectory = snapshot.runtimeDirectory;
     diskMonitor.observeAlteration(Alteration.BLOCK_LEVEL_ROLLBACK);
     if (revertsClocks) {
       long stepNanos = snapshot.clock.getNanos() - clock.getNanos();

@@ -26,7 +26,9 @@ public final class DiskMonitor {
     /** The files are replaced by copies, with new ids. */
     ROLLBACK_BY_COPY,
     /** The volume returns to an earlier state, in which the files keep their ids. */
-    BLOCK_LEVEL_ROLLBACK
+    BLOCK_LEVEL_ROLLBACK,
+    /** The same, but the runtime directory still has the mark. */
+    ROLLBACK_UNDER_MARK
   }
 
   private final Coverage coverage;
@@ -62,6 +64,12 @@ public final class DiskMonitor {
     altered = true;
   }
 
+  public void observeMarkLoss() {
+    if (lastAlteration == Alteration.ROLLBACK_UNDER_MARK) {
+      lastAlteration = Alteration.BLOCK_LEVEL_ROLLBACK;
+    }
+  }
+
   /** Returns what the disk has lost since the last start, or null if it was not altered. */
   @Nullable DiskLoss observeStart(RecoveredState recovered, EntryNode log, long nowNanos) {
     byte[] stored = recovered.metadata();
@@ -71,7 +79,11 @@ public final class DiskMonitor {
     if (altered) {
       // The injected fault decides, so that an undetected copy still fails the run.
       copied |= lastAlteration == Alteration.ROLLBACK_BY_COPY;
-      boolean evident = lastAlteration == Alteration.WIPE || copied || recovered.damage() != null;
+      boolean evident =
+          lastAlteration == Alteration.WIPE
+              || lastAlteration == Alteration.ROLLBACK_UNDER_MARK
+              || copied
+              || recovered.damage() != null;
       loss =
           new DiskLoss(
               lastAlteration,

@@ -1,14 +1,51 @@
 package io.sunlog.simulator.scenario;
 
 import static io.sunlog.core.context.ProtocolEvent.LEADER_STEPPED_DOWN;
+import static io.sunlog.core.context.ProtocolEvent.SNAPSHOT_SAVED;
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sunlog.core.log.LogEntry;
+import io.sunlog.node.storage.DiscardedEntries;
 import io.sunlog.simulator.cluster.SimulatedReplica;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The cluster has lost a sale to three failures and a reboot, and one of its holders returns. */
 class ReturningHolderTest extends CrashedHoldersScenario {
+  @ParameterizedTest(name = "the leader has compacted its log: {0}")
+  @ValueSource(booleans = {false, true})
+  void holderThatHadNotSavedTheCommitKeepsTheSaleOutsideItsLog(boolean compacted)
+      throws IOException {
+    builder.setLimits(SmallLimits.LIMITS);
+    startCluster();
+    sellSeatAndKillHolders();
+    LogEntry sale = cluster.getAppliedEntries().getLast().entry();
+    cluster.acceptLossAfter(saleIndex - 1);
+    getReplica(SEOUL).rollBackDisk(backup);
+    getReplica(SEOUL).startProcess();
+    assertWritesResume(getReplicasExcept(TOKYO_1, TOKYO_2));
+    if (compacted) {
+      startRecordLoad(LONDON_1, ofMillis(50), 2000);
+      pollUntil("four snapshots each", () -> getEvents(SNAPSHOT_SAVED).size() > 4 * REPLICA_COUNT);
+      stopLoad();
+    }
+
+    getReplica(TOKYO_2).startProcess();
+    awaitStatus("all to be ready", status -> status.ready());
+
+    List<LogEntry> discarded = new ArrayList<>();
+    assertThat(DiscardedEntries.readEntries(getReplica(TOKYO_2).getFileSystem(), discarded::add))
+        .isEmpty();
+    assertThat(discarded).extracting(LogEntry::getPosition).containsExactly(sale.getPosition());
+    assertThat(sale.getIndex()).isEqualTo(saleIndex);
+  }
+
   @Test
   void damagedHolderStopsAndKeepsItsCommittedEntries() {
     saleIndex = restartSeoulWithoutSale(SimulatedReplica::rollBackDisk);

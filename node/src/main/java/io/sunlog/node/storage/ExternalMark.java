@@ -1,0 +1,144 @@
+package io.sunlog.node.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.sunlog.node.storage.FileSystem.FileId;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the end of the synced log in a {@link RuntimeDirectory}, where a rollback of the data
+ * volume does not change it. A missing mark proves nothing, so no failure here stops the replica.
+ *
+ * <p>The file is named after the {@link FileId} of the data directory's {@code identity}. A volume
+ * snapshot keeps that id, and a new directory with the same path and owner has another. The file
+ * holds one record with the end of the log, and then the data directory's path.
+ */
+final class ExternalMark implements Closeable {
+  static final String NAME_PREFIX = "mark-";
+  static final int RECORD_BYTES = Records.HEADER_BYTES + 2 * Long.BYTES;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger("io.sunlog.node");
+
+  private final FileSystem dataDirectory;
+  private final StorageIdentity identity;
+  private final @Nullable FileSystem runtimeDirectory;
+  private final ByteBuffer record = ByteBuffer.allocate(RECORD_BYTES);
+  private FileSystem.@Nullable File file;
+  private LogWriter.@Nullable Tail earlierTail;
+
+  /** With a null {@code runtimeDirectory}, no mark is kept. */
+  ExternalMark(
+      FileSystem dataDirectory, StorageIdentity identity, @Nullable FileSystem runtimeDirectory) {
+    this.dataDirectory = dataDirectory;
+    this.identity = identity;
+    this.runtimeDirectory = runtimeDirectory;
+  }
+
+  /** Reports damage to {@code log} if it ends before the mark. The identity file must exist. */
+  void verifyLog(LogRecovery log) {
+    if (runtimeDirectory == null || log.getMetadata() == null) {
+      return;
+    }
+    try (FileSystem.File existing = runtimeDirectory.openFile(computeName())) {
+      ByteBuffer body = Records.readRecord(Records.readRange(existing, 0, RECORD_BYTES));
+      if (body != null && body.remaining() == 2 * Long.BYTES) {
+        earlierTail = new LogWriter.Tail(body.getLong(), body.getLong());
+        log.requireTail(earlierTail, runtimeDirectory.getPath(computeName()));
+      }
+    } catch (NoSuchFileException e) {
+      // The machine has restarted, or the directory has not run on it.
+    } catch (IOException e) {
+      logFailure(e);
+    }
+  }
+
+  /**
+   * Puts the mark beyond every state that the directory has had, and returns whether there is one.
+   * The caller must then write a new identity file, which starts a new mark. So the repair of a log
+   * does not erase the evidence against another volume snapshot.
+   */
+  boolean retireMark() throws IOException {
+    if (earlierTail == null) {
+      return false;
+    }
+    startRecording(new LogWriter.Tail(earlierTail.segment(), earlierTail.offset() + 1));
+    close();
+    return true;
+  }
+
+  /** Opens or creates the mark of the present identity file, and records {@code tail}. */
+  void startRecording(LogWriter.Tail tail) throws IOException {
+    if (runtimeDirectory == null) {
+      return;
+    }
+    String name = computeName();
+    try {
+      try {
+        file = runtimeDirectory.openFile(name);
+      } catch (NoSuchFileException e) {
+        file = runtimeDirectory.createFile(name);
+      }
+      byte[] path = dataDirectory.getPath("").getBytes(UTF_8);
+      file.write(ByteBuffer.wrap(path), RECORD_BYTES);
+      file.truncate((long) RECORD_BYTES + path.length);
+    } catch (IOException e) {
+      logFailure(e);
+      close();
+    }
+    recordTail(tail);
+  }
+
+  /** Call this after the fsync of {@code tail}, and before anything reports that as durable. */
+  void recordTail(LogWriter.Tail tail) throws IOException {
+    if (file == null) {
+      return;
+    }
+    int start = Records.beginRecord(record.clear());
+    Records.endRecord(record.putLong(tail.segment()).putLong(tail.offset()), start);
+    try {
+      file.write(record.flip(), 0);
+    } catch (IOException e) {
+      logFailure(e);
+      close();
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    FileSystem.File openFile = file;
+    file = null;
+    if (openFile != null) {
+      openFile.close();
+    }
+  }
+
+  static void logFailure(Exception cause) {
+    LOGGER.warn(
+        "the runtime directory is unusable, so a rollback of the data volume may go undetected; set"
+            + " {} to a private directory on another file system: {}",
+        RuntimeDirectory.VARIABLE_NAME,
+        cause.toString());
+  }
+
+  /** Without a birth time, only the path distinguishes equal inodes of two volumes. */
+  private String computeName() throws IOException {
+    FileId id = dataDirectory.getFileId(FileKind.IDENTITY.getName());
+    String key =
+        String.join(
+            "\0",
+            identity.clusterId(),
+            identity.replicaId(),
+            Long.toString(id.inode()),
+            id.birthTimeNanos() == FileId.UNKNOWN_BIRTH_TIME
+                ? dataDirectory.getPath("")
+                : Long.toString(id.birthTimeNanos()));
+    return NAME_PREFIX + UUID.nameUUIDFromBytes(key.getBytes(UTF_8));
+  }
+}

@@ -1,0 +1,119 @@
+package io.sunlog.node.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFileAttributes;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.nio.file.attribute.UserPrincipal;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The directory outside the data volume in which one user's replicas keep their {@link
+ * ExternalMark}.
+ */
+public final class RuntimeDirectory {
+  static final String VARIABLE_NAME = "SUNLOG_RUNTIME_DIRECTORY";
+
+  /** The newest marks stay even without their data directories, whose volumes may be unmounted. */
+  static final int RETAINED_MARK_COUNT = 256;
+
+  private static final Path SHARED_MEMORY = Path.of("/dev/shm");
+  private static final Set<PosixFilePermission> MODE = PosixFilePermissions.fromString("rwx------");
+
+  private record MarkFile(Path path, long modifiedMillis) {}
+
+  private RuntimeDirectory() {}
+
+  /** Opens the directory that the environment selects. It logs a failure, and then returns null. */
+  public static @Nullable FileSystem openDefault() {
+    String configured = System.getenv(VARIABLE_NAME);
+    try {
+      if (configured != null && !configured.isEmpty()) {
+        return openUnder(Path.of(configured));
+      }
+      return openUnder(
+          Files.isWritable(SHARED_MEMORY)
+              ? SHARED_MEMORY
+              : Path.of(System.getProperty("java.io.tmpdir")));
+    } catch (IOException e) {
+      ExternalMark.logFailure(e);
+      return null;
+    }
+  }
+
+  /** Opens this user's directory in {@code parent}, to which other users may be able to write. */
+  static FileSystem openUnder(Path parent) throws IOException {
+    UserPrincipal user = findUser(parent);
+    Path directory = parent.resolve("sunlog-" + user.getName());
+    Files.createDirectories(directory, PosixFilePermissions.asFileAttribute(MODE));
+    PosixFileAttributes attributes =
+        Files.readAttributes(directory, PosixFileAttributes.class, NOFOLLOW_LINKS);
+    if (!attributes.isDirectory()
+        || !attributes.owner().equals(user)
+        || !attributes.permissions().equals(MODE)) {
+      throw new IOException(
+          directory + " must be a directory of user " + user.getName() + " with mode 0700");
+    }
+    deleteObsoleteMarks(directory);
+    return LocalFileSystem.open(directory);
+  }
+
+  /** The property {@code user.name} is unusable for a user id without an account. */
+  private static UserPrincipal findUser(Path parent) throws IOException {
+    Path probe = Files.createTempFile(parent, "sunlog-", FileKind.TEMPORARY_SUFFIX);
+    try {
+      return Files.getOwner(probe);
+    } finally {
+      Files.delete(probe);
+    }
+  }
+
+  /** Deletes the older marks whose data directories were removed or replaced. */
+  private static void deleteObsoleteMarks(Path directory) throws IOException {
+    List<MarkFile> marks;
+    try (Stream<Path> paths = Files.list(directory)) {
+      marks =
+          paths
+              .filter(path -> path.toFile().getName().startsWith(ExternalMark.NAME_PREFIX))
+              .map(path -> new MarkFile(path, path.toFile().lastModified()))
+              .sorted(Comparator.comparingLong(MarkFile::modifiedMillis).reversed())
+              .toList();
+    }
+    if (marks.size() <= RETAINED_MARK_COUNT) {
+      return;
+    }
+    Set<String> dataPaths = new HashSet<>();
+    for (int rank = 0; rank < marks.size(); rank++) {
+      Path path = marks.get(rank).path();
+      String dataPath = readDataPath(path);
+      boolean replaced = !dataPaths.add(dataPath);
+      if (rank >= RETAINED_MARK_COUNT
+          && (replaced || !new File(dataPath, FileKind.IDENTITY.getName()).exists())) {
+        Files.deleteIfExists(path);
+      }
+    }
+  }
+
+  /** Returns the empty string for a mark that another process is creating or has deleted. */
+  private static String readDataPath(Path mark) throws IOException {
+    try {
+      byte[] bytes = Files.readAllBytes(mark);
+      int offset = Math.min(bytes.length, ExternalMark.RECORD_BYTES);
+      return new String(bytes, offset, bytes.length - offset, UTF_8);
+    } catch (NoSuchFileException e) {
+      return "";
+    }
+  }
+}

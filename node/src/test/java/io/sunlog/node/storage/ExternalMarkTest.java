@@ -1,0 +1,114 @@
+package io.sunlog.node.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import io.sunlog.core.disk.DiskRequest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ExternalMarkTest {
+  @TempDir Path root;
+  private Path dataDirectory;
+  private Path runtimeDirectory;
+
+  @BeforeEach
+  void createDirectories() throws IOException {
+    dataDirectory = root.resolve("data");
+    runtimeDirectory = Path.of(RuntimeDirectory.openUnder(root).getPath(""));
+    assertThat(startAndWrite(1)).isNull();
+  }
+
+  @Test
+  void reportsLossOfTheLastWriteOnce() throws IOException {
+    loseLastWrite();
+
+    assertThat(startAndWrite(1)).contains(runtimeDirectory.toString(), "had reached offset");
+    assertThat(startAndWrite(0)).isNull();
+  }
+
+  @Test
+  void doesNotApplyToAnotherDirectoryWithTheSamePathAndOwner() throws IOException {
+    Path earlier = Files.move(dataDirectory, root.resolve("earlier"));
+    assertThat(startAndWrite(10)).isNull();
+
+    Files.move(dataDirectory, root.resolve("later"));
+    Files.move(earlier, dataDirectory);
+
+    assertThat(startAndWrite(0)).isNull();
+  }
+
+  @Test
+  void corruptMarkProvesNothing() throws IOException {
+    Files.writeString(listMarks().getFirst(), "x".repeat(100));
+
+    assertThat(startAndWrite(1)).isNull();
+    loseLastWrite();
+    assertThat(startAndWrite(0)).isNotNull();
+  }
+
+  @Test
+  void deletesOnlyOldMarksOfAbsentDirectories() throws IOException {
+    Path mark = listMarks().getFirst();
+    Files.setLastModifiedTime(mark, FileTime.fromMillis(1000));
+    for (int number = 0; number < 2 * RuntimeDirectory.RETAINED_MARK_COUNT; number++) {
+      Files.writeString(
+          runtimeDirectory.resolve(ExternalMark.NAME_PREFIX + number),
+          "x".repeat(ExternalMark.RECORD_BYTES) + root.resolve("absent-" + number));
+    }
+
+    RuntimeDirectory.openUnder(root);
+
+    assertThat(listMarks()).hasSize(RuntimeDirectory.RETAINED_MARK_COUNT + 1).contains(mark);
+  }
+
+  @Test
+  void refusesDirectoryThatOtherUsersCanWrite() throws IOException {
+    Files.setPosixFilePermissions(runtimeDirectory, PosixFilePermissions.fromString("rwxrwxrwx"));
+
+    assertThatIOException()
+        .isThrownBy(() -> RuntimeDirectory.openUnder(root))
+        .withMessageContaining("mode 0700");
+  }
+
+  private void loseLastWrite() throws IOException {
+    Path segment = dataDirectory.resolve(FileKind.LOG.getName(1));
+    byte[] content = Files.readAllBytes(segment);
+    startAndWrite(1);
+    Files.write(segment, content);
+  }
+
+  /** Returns the damage that the start has found. */
+  private @Nullable String startAndWrite(int writeCount) throws IOException {
+    try (Storage storage =
+        Storage.open(
+            LocalFileSystem.open(dataDirectory),
+            RuntimeDirectory.openUnder(root),
+            new StorageIdentity("local", "tokyo-1"),
+            StorageOptions.DEFAULT,
+            _ -> {})) {
+      for (int sequence = 1; sequence <= writeCount; sequence++) {
+        DiskRequest write =
+            new DiskRequest.Write(
+                sequence, new byte[] {1}, null, DiskRequest.Write.NO_TRUNCATION, List.of());
+        storage.execute(DiskRequest.Queue.LOG, List.of(write), _ -> {});
+      }
+      return storage.getRecoveredState().damage();
+    }
+  }
+
+  private List<Path> listMarks() throws IOException {
+    try (Stream<Path> paths = Files.list(runtimeDirectory)) {
+      return paths.toList();
+    }
+  }
+}
