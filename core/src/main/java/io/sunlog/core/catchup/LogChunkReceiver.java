@@ -6,9 +6,15 @@ import io.sunlog.core.replication.Follower;
 import io.sunlog.core.state.ReplicatedLog;
 import io.sunlog.core.support.Timeouts;
 import io.sunlog.core.transfer.TransferPacer;
-import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
 
-/** Fetches the committed entries after the commit index from one source, in pipelined ranges. */
+/**
+ * Fetches the committed entries after the commit index from one source, in pipelined ranges. If the
+ * source shortens a response, only the rest of its range is requested again.
+ */
 final class LogChunkReceiver {
   /** A response may be this many times its estimated size before the source shortens it. */
   static final int SIZE_TOLERANCE = 3;
@@ -19,14 +25,26 @@ final class LogChunkReceiver {
   private static final long GROWTH_PERIOD_NANOS = 1000 * Timeouts.MILLISECOND;
   private static final long UNKNOWN_INDEX = -1;
 
+  /** The factor by which each chunk reduces the weight of the earlier ones in the size estimate. */
+  private static final double ESTIMATE_DECAY = 15.0 / 16;
+
   private final ReplicaContext context;
   private final ReplicatedLog log;
   private final Follower follower;
   private final int source;
   private final TransferPacer pacer;
-  private final ArrayDeque<Message.LogChunkRequest> pendingRequests = new ArrayDeque<>();
+
+  /** The last index of each requested range, by its first index. */
+  private final NavigableMap<Long, Long> pendingRanges = new TreeMap<>();
+
+  private final LogChunkBuffer buffer = new LogChunkBuffer();
+
+  /** Every lower index is committed, requested or buffered. */
+  private long searchStartIndex;
+
   private boolean initial;
-  private long bytesPerIndex;
+  private double recentBytes;
+  private double recentIndexCount;
 
   /** Follows the end of the source's committed log, until the requests have reached it once. */
   private long endIndex = UNKNOWN_INDEX;
@@ -62,8 +80,12 @@ final class LogChunkReceiver {
 
   void requestChunks() {
     if (!pacer.hasPendingRequests()) {
-      // The remaining requests were answered out of order.
       cancelRequests();
+    }
+
+    while (buffer.pollChunkStartingBy(log.getCommitIndex() + 1) != null) {
+      // An append has closed the gap before this chunk, so no response would release it.
+      searchStartIndex = 0;
     }
     while (hasRangeToRequest() && !follower.isBacklogFull()) {
       int sizeBytes = pacer.getRequestBytes();
@@ -71,11 +93,13 @@ final class LogChunkReceiver {
         return;
       }
       // The first request is for one entry. Its response tells the end of the source's log.
-      long fromIndex = getNextIndex();
+      long fromIndex = findMissingIndex();
+      double bytesPerIndex = recentIndexCount == 0 ? sizeBytes : recentBytes / recentIndexCount;
       long indexCount =
-          bytesPerIndex == 0
+          recentIndexCount == 0
               ? 1
-              : Math.clamp(sizeBytes / bytesPerIndex, 1, endIndex - fromIndex + 1);
+              : Math.clamp(
+                  (long) (sizeBytes / bytesPerIndex), 1, findGapEnd(fromIndex) - fromIndex + 1);
       Message.LogChunkRequest request =
           new Message.LogChunkRequest(
               log.getCommitIndex(),
@@ -84,20 +108,22 @@ final class LogChunkReceiver {
               SIZE_TOLERANCE * sizeBytes,
               initial);
       endRequested |= request.throughIndex() == endIndex;
-      pendingRequests.addLast(request);
-      pacer.recordRequest(fromIndex, (int) Math.max(sizeBytes, bytesPerIndex));
+      pendingRanges.put(fromIndex, request.throughIndex());
+      pacer.recordRequest(fromIndex, (int) Math.ceil(indexCount * bytesPerIndex));
       context.sendMessage(source, request);
     }
   }
 
-  /** Appends the entries of the next expected chunk, and returns their size; otherwise 0. */
+  /**
+   * Appends the entries that {@code chunk} connects to the commit index, and returns their size.
+   */
   int handleChunk(Message.LogChunk chunk) {
-    int sizeBytes = chunk.entries().stream().mapToInt(entry -> entry.getEncoded().length).sum();
+    int sizeBytes = LogChunkBuffer.computeSizeBytes(chunk);
     pacer.recordResponse(chunk.fromIndex(), sizeBytes);
-    if (pendingRequests.isEmpty() || pendingRequests.getFirst().fromIndex() != chunk.fromIndex()) {
+    Long throughIndex = pendingRanges.remove(chunk.fromIndex());
+    if (throughIndex == null) {
       return 0;
     }
-    long throughIndex = pendingRequests.removeFirst().throughIndex();
     initial = false;
     if (!endRequested || chunk.availableIndex() < endIndex) {
       endIndex = chunk.availableIndex();
@@ -105,19 +131,26 @@ final class LogChunkReceiver {
     if (!chunk.entries().isEmpty()) {
       long indexCount =
           chunk.entries().getLast().getLastIndex() - chunk.entries().getFirst().getFirstIndex() + 1;
-      bytesPerIndex = Math.ceilDiv(sizeBytes, indexCount);
+      recentBytes = ESTIMATE_DECAY * recentBytes + sizeBytes;
+      recentIndexCount = ESTIMATE_DECAY * recentIndexCount + indexCount;
       updateMinRate(chunk.availableIndex(), indexCount, sizeBytes);
-      follower.acceptCommittedEntries(chunk.entries());
     }
-    if (log.getCommitIndex() < throughIndex) {
-      cancelRequests();
+    if (!buffer.addChunk(chunk) || buffer.findNextMissingIndex(throughIndex) == throughIndex) {
+      searchStartIndex = 0;
     }
-    return sizeBytes;
+    int acceptedBytes = 0;
+    Message.LogChunk next;
+    while ((next = buffer.pollChunkStartingBy(log.getCommitIndex() + 1)) != null) {
+      follower.acceptCommittedEntries(next.entries());
+      acceptedBytes += LogChunkBuffer.computeSizeBytes(next);
+    }
+    return acceptedBytes;
   }
 
   /** Makes the next request start after the commit index. */
   void cancelRequests() {
-    pendingRequests.clear();
+    pendingRanges.clear();
+    searchStartIndex = 0;
   }
 
   private void updateMinRate(long availableIndex, long indexCount, int sizeBytes) {
@@ -137,13 +170,33 @@ final class LogChunkReceiver {
   }
 
   private boolean hasRangeToRequest() {
-    return endIndex == UNKNOWN_INDEX
-        ? pendingRequests.isEmpty()
-        : getNextIndex() <= endIndex && pendingRequests.size() < TransferPacer.MAX_PENDING_REQUESTS;
+    if (endIndex == UNKNOWN_INDEX) {
+      return pendingRanges.isEmpty();
+    }
+    long missingIndex = findMissingIndex();
+    return missingIndex <= endIndex
+        && pendingRanges.size() < TransferPacer.MAX_PENDING_REQUESTS
+        && buffer.hasCapacityFor(missingIndex);
   }
 
-  private long getNextIndex() {
-    long requestedIndex = pendingRequests.isEmpty() ? 0 : pendingRequests.getLast().throughIndex();
-    return Math.max(requestedIndex, log.getCommitIndex()) + 1;
+  /** Returns the first index that is not committed, requested or buffered. */
+  private long findMissingIndex() {
+    long index = Math.max(searchStartIndex, log.getCommitIndex() + 1);
+    do {
+      searchStartIndex = index;
+      Map.Entry<Long, Long> range = pendingRanges.floorEntry(index);
+      index =
+          buffer.findNextMissingIndex(
+              range == null ? index : Math.max(index, range.getValue() + 1));
+    } while (index > searchStartIndex);
+    return index;
+  }
+
+  /** Returns the last of the consecutive missing indexes from {@code missingIndex}. */
+  private long findGapEnd(long missingIndex) {
+    long requestedIndex =
+        Objects.requireNonNullElse(pendingRanges.higherKey(missingIndex), Long.MAX_VALUE);
+    return Math.min(
+        endIndex, Math.min(requestedIndex, buffer.findNextBufferedIndex(missingIndex)) - 1);
   }
 }

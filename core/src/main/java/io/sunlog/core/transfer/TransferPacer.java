@@ -56,6 +56,10 @@ public final class TransferPacer {
   private final Set<Long> repeatedKeys = new HashSet<>();
 
   private long pendingBytes;
+
+  /** The bytes that were charged for requests, but that their responses did not contain. */
+  private int overchargedBytes;
+
   private double bytesPerSecond = INITIAL_BYTES_PER_SECOND;
   private double minBytesPerSecond = MIN_BYTES_PER_SECOND;
   private double congestedBytesPerSecond;
@@ -136,7 +140,9 @@ public final class TransferPacer {
       urgentWindowRequests = Math.min(urgentWindowRequests + 1, MAX_URGENT_WINDOW_REQUESTS);
       return;
     }
-    chargeBytes(Math.max(0, sizeBytes - request.sizeBytes()));
+    int excessBytes = sizeBytes - request.sizeBytes() - overchargedBytes;
+    overchargedBytes = Math.clamp(-excessBytes, 0, context.getLimits().snapshotChunkBytes());
+    chargeBytes(Math.max(0, excessBytes));
     if (repeated) {
       return;
     }
@@ -149,7 +155,7 @@ public final class TransferPacer {
     if (verdict == QueueDetector.Verdict.STANDING_QUEUE) {
       decreaseRate();
     } else if (verdict == QueueDetector.Verdict.NO_QUEUE && request.paced()) {
-      increaseRate(Math.min(sizeBytes, request.sizeBytes()));
+      increaseRate(request.sizeBytes());
     }
   }
 
@@ -185,14 +191,14 @@ public final class TransferPacer {
     }
   }
 
-  private void increaseRate(int receivedBytes) {
+  private void increaseRate(int requestedBytes) {
     long growthNanos = MIN_GROWTH_TIME_NANOS + GROWTH_ROUND_TRIPS * detector.getBaseNanos();
     if (bytesPerSecond * DECREASE_FACTOR < congestedBytesPerSecond) {
       growthNanos *= PROBING_SLOWDOWN;
     }
     bytesPerSecond =
         Math.min(
-            bytesPerSecond + receivedBytes * NANOS_PER_SECOND / growthNanos, MAX_BYTES_PER_SECOND);
+            bytesPerSecond + requestedBytes * NANOS_PER_SECOND / growthNanos, MAX_BYTES_PER_SECOND);
   }
 
   private void decreaseRate() {
