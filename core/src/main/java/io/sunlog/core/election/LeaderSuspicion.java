@@ -77,12 +77,31 @@ public final class LeaderSuspicion {
     sinceHeartbeat[sender].restart();
   }
 
+  /**
+   * Counts a part of a message from {@code sender} as a leader's message, and returns true, if its
+   * heartbeat says that it still leads. On a slow link one entry can take longer than every
+   * timeout.
+   */
+  public boolean recordPartialMessage(int sender) {
+    boolean leading =
+        sender == terms.getLeader()
+            && peers.isConnected(
+                sender,
+                heartbeat ->
+                    heartbeat.term() == terms.getTerm()
+                        && heartbeat.monitoring().leader() == sender);
+    if (leading) {
+      terms.recordLeaderMessage();
+    }
+    return leading;
+  }
+
   public void recordLinkEvent(int peer, LinkEvent event) {
     local.elections().recordLinkEvent(peer, event);
     discardObsoleteEvidence();
     if (event == LinkEvent.DATA_STREAM_CLOSED) {
       closedStreams |= ReplicaSets.of(peer);
-    } else {
+    } else if (event == LinkEvent.CONNECT_FAILED) {
       failedConnects |= ReplicaSets.of(peer);
     }
   }

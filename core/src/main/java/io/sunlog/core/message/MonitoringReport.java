@@ -6,7 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The part of a heartbeat that only operators see. No protocol decision depends on it.
+ * The part of a heartbeat that operators see. Safety does not depend on it.
  *
  * @param leader the leader that the sender is in contact with, or {@link Membership#NO_REPLICA}
  * @param termLease whether the sender holds a term lease

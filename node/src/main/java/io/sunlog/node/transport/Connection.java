@@ -81,6 +81,9 @@ abstract class Connection extends ByteToMessageDecoder {
   /** Called with the body of each frame other than a keepalive. */
   abstract void handleSegment(ByteBuf body);
 
+  /** Called when the input ends within a frame. */
+  void handlePartialFrame() {}
+
   /** Called once, when the connection closes for any reason. */
   abstract void handleClose();
 
@@ -227,6 +230,9 @@ abstract class Connection extends ByteToMessageDecoder {
       while (state == State.ESTABLISHED) {
         ByteBuf body = Frames.readFrame(input, Segments.MAX_BODY_BYTES);
         if (body == null) {
+          if (input.isReadable()) {
+            handlePartialFrame();
+          }
           return;
         }
         if (body.isReadable()) {

@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The connections that carry one {@link SendStream}. A near peer gets one. A distant peer gets
  * several, because one congestion window is too small for the log when it is cold or packets are
- * lost (journal/separate-machines.md). The group closes with any connection that carries segments,
- * since the stream may then have a gap.
+ * lost (journal/separate-machines.md). The group closes with its first connection, and with any
+ * that has recently carried segments, since the stream may then have a gap.
  *
  * <p>On the first connection, segments follow the handshake without waiting for the peer's, which
  * saves a round trip: the peer decodes none of them unless it accepts the handshake.
@@ -28,6 +28,11 @@ final class ConnectionGroup {
 
   private static final long WINDOW_POLL_MILLIS = 2;
   private static final long CONNECT_RETRY_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /**
+   * A peer that has not read a segment for this long has also let the first connection time out.
+   */
+  private static final long DELIVERY_TIME_NANOS = Connection.IDLE_TIMEOUT.plusSeconds(1).toNanos();
 
   private final TransportContext context;
   private final Handshake handshake;
@@ -107,6 +112,7 @@ final class ConnectionGroup {
     if (context.isConnectionCheckDue()) {
       // Backwards, because a connection that closes removes itself.
       for (int index = connections.size() - 1; index >= 0 && !closed; index--) {
+        connections.get(index).checkDelivery();
         connections.get(index).checkTimers();
       }
     }
@@ -182,6 +188,11 @@ final class ConnectionGroup {
     private final boolean first;
     private boolean carriesSegments;
     private long retransmissionCount;
+    private long lastSegmentNanos;
+    private boolean hasWrittenSegments;
+
+    /** Whether the peer has all its segments, so that its failure leaves no gap in the stream. */
+    private boolean delivered;
 
     OutboundConnection(Channel channel, boolean first) {
       super(context, channel, handshake.receiverId());
@@ -216,6 +227,9 @@ final class ConnectionGroup {
 
     @Override
     public void writeBytes(long offset, ByteBuf bytes) {
+      lastSegmentNanos = context.getRunningNanos();
+      delivered = false;
+      hasWrittenSegments = true;
       writeFrames(Segments.encodeSegments(channel.alloc(), offset, bytes));
     }
 
@@ -267,11 +281,23 @@ final class ConnectionGroup {
     @Override
     void handleClose() {
       connections.remove(this);
-      handleFailure(first || carriesSegments);
+      stream.removeStripe(this);
+      handleFailure(first || (carriesSegments && !delivered));
+    }
+
+    private void checkDelivery() {
+      delivered =
+          delivered
+              || (!first
+                  && carriesSegments
+                  && context.getRunningNanos() - lastSegmentNanos >= DELIVERY_TIME_NANOS
+                  && !hasIncompleteWrite()
+                  && (!hasWrittenSegments || TcpState.isAcknowledged(channel)));
     }
 
     private void joinStream() {
       carriesSegments = true;
+      lastSegmentNanos = context.getRunningNanos();
       stream.addStripe(this);
     }
   }

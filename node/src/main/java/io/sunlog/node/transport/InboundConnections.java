@@ -8,7 +8,9 @@ import io.sunlog.core.message.Message;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.node.codec.MalformedMessageException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -24,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 final class InboundConnections {
   /** More than the lanes of the largest cluster. Beyond it, the oldest connection is closed. */
   static final int MAX_UNIDENTIFIED_COUNT = 128;
+
+  private static final long PROGRESS_REPORT_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
 
   /** Receives each accepted handshake. */
   interface ContactListener {
@@ -44,6 +48,9 @@ final class InboundConnections {
   /** The highest stream number of each link's latest boot, also after that stream has closed. */
   private final Map<LinkId, Long> lastStreamNumbers = new HashMap<>();
 
+  /** For each lane and peer, the time of the last message, or report of a partial one. */
+  private final Map<Lane, long[]> lastProgressNanos = new EnumMap<>(Lane.class);
+
   private long acceptCount;
 
   InboundConnections(TransportContext context, ContactListener contactListener) {
@@ -51,6 +58,9 @@ final class InboundConnections {
     this.contactListener = contactListener;
     this.peerBootIds = new long[context.membership.getReplicaCount()];
     this.bootAcceptNumbers = new long[peerBootIds.length];
+    for (Lane lane : Lane.values()) {
+      lastProgressNanos.put(lane, new long[peerBootIds.length]);
+    }
   }
 
   void acceptChannel(Channel channel) {
@@ -207,6 +217,21 @@ final class InboundConnections {
     @Override
     void handleSegment(ByteBuf body) {
       Objects.requireNonNull(stream).receiveSegment(body, this::deliverMessage);
+      if (stream.hasPartialFrame()) {
+        handlePartialFrame();
+      }
+    }
+
+    @Override
+    void handlePartialFrame() {
+      long[] progressNanos = Objects.requireNonNull(lastProgressNanos.get(lane));
+      if (lane != Lane.CONTROL
+          && context.getRunningNanos() - progressNanos[peer] >= PROGRESS_REPORT_INTERVAL_NANOS) {
+        progressNanos[peer] = context.getRunningNanos();
+        context.listener.reportLinkEvent(
+            peer,
+            lane == Lane.DATA ? LinkEvent.PARTIAL_DATA_MESSAGE : LinkEvent.PARTIAL_BULK_MESSAGE);
+      }
     }
 
     private void sendReply(String receiverId) {
@@ -220,6 +245,7 @@ final class InboundConnections {
         throw new MalformedMessageException(
             "a " + message.getLane() + " message arrived on the " + lane + " lane");
       }
+      Objects.requireNonNull(lastProgressNanos.get(lane))[peer] = context.getRunningNanos();
       context.listener.receiveMessage(peer, bootId, message);
     }
 

@@ -61,6 +61,10 @@ final class ReceiveStream {
     contiguous.discardReadBytes();
   }
 
+  boolean hasPartialFrame() {
+    return contiguous.getBytes().isReadable() || !outOfOrder.isEmpty();
+  }
+
   private static void deliverFrames(ByteBuf bytes, Consumer<ByteBuf> frameHandler) {
     ByteBuf frameBody;
     while ((frameBody = MessageFrames.readFrame(bytes)) != null) {

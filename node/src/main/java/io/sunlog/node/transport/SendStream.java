@@ -37,6 +37,10 @@ final class SendStream {
     stripes.add(stripe);
   }
 
+  void removeStripe(Stripe stripe) {
+    stripes.remove(stripe);
+  }
+
   /** Queues a frame with a copy of {@code body}, or returns false if it exceeds the capacity. */
   boolean offerFrame(ByteBuf body) {
     int frameBytes = MessageFrames.HEADER_BYTES + body.readableBytes();

@@ -21,6 +21,13 @@ record TcpState(long roundTripMicros, long freeWindowBytes, long retransmissionC
         : null;
   }
 
+  /** Returns whether the peer is known to have acknowledged every packet of {@code channel}. */
+  static boolean isAcknowledged(Channel channel) {
+    return channel instanceof EpollSocketChannel socket
+        && socket.isOpen()
+        && socket.tcpInfo().unacked() == 0;
+  }
+
   /** Returns null if {@code info} lacks the size of the congestion window. */
   static @Nullable TcpState decodeTcpInfo(EpollTcpInfo info) {
     // An emulation of Linux may leave fields at 0. A window of 0 bytes would never admit a write.

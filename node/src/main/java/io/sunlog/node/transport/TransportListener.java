@@ -7,7 +7,9 @@ import io.sunlog.core.message.Message;
 public interface TransportListener {
   void receiveMessage(int sender, long senderBootId, Message message);
 
-  /** Reports a sign that the process of {@code peer} has ended. */
+  /**
+   * Reports a sign that the process of {@code peer} has ended, or that its message is in transit.
+   */
   void reportLinkEvent(int peer, LinkEvent event);
 
   /** Reports a failed or refused connection, or dropped messages, at a limited rate. */

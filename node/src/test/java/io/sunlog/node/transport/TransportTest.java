@@ -13,6 +13,7 @@ import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.SnapshotDescriptor;
 import io.sunlog.core.message.DiskMark;
 import io.sunlog.core.message.Lane;
+import io.sunlog.core.message.LinkEvent;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.support.Limits;
@@ -222,6 +223,46 @@ final class TransportTest {
 
     fixture.waitUntil(() -> accepted.stream().filter(RawSocket::isClosed).count() == 4);
     assertThat(accepted.subList(3, 6)).allMatch(RawSocket::isClosed);
+  }
+
+  @Test
+  void keepsADistantLinkWhoseIdleConnectionTimesOut() throws IOException {
+    restartAWithDistantPeers();
+    List<RawSocket> accepted = acceptLanesAsB(200);
+    for (int count = 4; count <= 6; count++) {
+      advanceClockUntilAccepted(accepted, count);
+      accepted.getLast().sendBytes(encodeHandshakeOfB(200, Lane.DATA, 1));
+    }
+    RawSocket silent = accepted.remove(3);
+    List<RawSocket> others = List.copyOf(accepted);
+
+    fixture.waitUntil(
+        () -> {
+          others.forEach(socket -> socket.sendBytes(Frames.createKeepalive()));
+          fixture.advanceClock(Duration.ofMillis(100));
+          return silent.isClosed() && accepted.size() > others.size();
+        });
+
+    assertThat(others).noneMatch(RawSocket::isClosed);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DATA", "BULK"})
+  void reportsAMessageThatArrivesSlowly(Lane lane) {
+    RawSocket socket = connectAsB(200, lane);
+    ByteBuf segment =
+        encodeSegment(0, encodeFrame(lane == Lane.DATA ? DATA_MESSAGE : BULK_MESSAGE));
+    LinkEvent expected =
+        lane == Lane.DATA ? LinkEvent.PARTIAL_DATA_MESSAGE : LinkEvent.PARTIAL_BULK_MESSAGE;
+    fixture.advanceClock(Duration.ofMillis(100));
+
+    socket.sendBytes(segment.readRetainedSlice(10));
+    fixture.waitUntil(
+        () ->
+            endpointA.linkEvents.contains(new TransportFixture.ObservedLinkEvent(B, expected, 0)));
+    socket.sendBytes(segment);
+
+    fixture.waitUntil(() -> endpointA.deliveries.size() == 1);
   }
 
   @Test
