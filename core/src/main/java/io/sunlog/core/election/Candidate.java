@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 public final class Candidate {
   private static final long LOWER_RANK_DELAY_NANOS = 1000 * Timeouts.MILLISECOND;
   private static final long DRAINING_CANDIDATE_DELAY_NANOS = 2000 * Timeouts.MILLISECOND;
+  private static final long YIELDING_CANDIDATE_DELAY_NANOS = 3000 * Timeouts.MILLISECOND;
   private static final long RANK_DELAY_NANOS = 300 * Timeouts.MILLISECOND;
   private static final long MAX_JITTER_NANOS = 100 * Timeouts.MILLISECOND;
   private static final long PRE_VOTE_VALIDITY_NANOS = 1500 * Timeouts.MILLISECOND;
@@ -112,8 +113,17 @@ public final class Candidate {
     return recovery.isVoter()
         && recovery.mayElectLog(local.log().getLastPosition())
         && !local.disk().isStalled()
-        && (!local.drain().isStarted() || isNeededAsLeader())
+        && (!local.drain().isStarted() || isNeededAsLeader(DRAINING_CANDIDATE_DELAY_NANOS))
+        && (!isYielding() || isNeededAsLeader(YIELDING_CANDIDATE_DELAY_NANOS))
         && 1 + peers.countPeers(peers::isHealthy) >= context.getMembership().getElectionQuorum();
+  }
+
+  /**
+   * Returns whether an election is due, and enough others are better able to win it and to lead.
+   */
+  private boolean isYielding() {
+    return (!terms.hasRecentLeaderMessage() || terms.getSuspect() != Membership.NO_REPLICA)
+        && local.slowReplicas().shouldYieldElection(local.disk().getSyncMicros());
   }
 
   /**
@@ -122,9 +132,9 @@ public final class Candidate {
    * equal logs only a lower replica index counts, so that two draining replicas do not defer to
    * each other.
    */
-  private boolean isNeededAsLeader() {
+  private boolean isNeededAsLeader(long delayNanos) {
     LogPosition lastPosition = local.log().getLastPosition();
-    return terms.isLeaderSilentFor(DRAINING_CANDIDATE_DELAY_NANOS)
+    return terms.isLeaderSilentFor(delayNanos)
         && peers.countPeers(
                 peer ->
                     peers.isConnected(
@@ -251,7 +261,7 @@ public final class Candidate {
   }
 
   private Message.@Nullable VoteRequest createDuePreVote() {
-    if (!terms.allowsPreVote() || takeover.isInProgress()) {
+    if (!terms.allowsPreVote() || takeover.isInProgress() || isAwaitingVotes()) {
       return null;
     }
     boolean recoveryConfirmed =
@@ -280,6 +290,15 @@ public final class Candidate {
         local.log().getLastPosition(),
         unanimous ? getBootIds() : List.of(),
         unanimous && recoveryConfirmed);
+  }
+
+  /**
+   * The votes are requested only once the candidate's own is durable, so their timeout starts then.
+   */
+  private boolean isAwaitingVotes() {
+    return vote != null
+        && (!ReplicaSets.contains(vote.grants, context.getSelf())
+            || !vote.sinceStart.hasElapsed(Timeouts.MAX_LEASE_NANOS));
   }
 
   /**
@@ -386,6 +405,7 @@ public final class Candidate {
   private void countOwnVote(long term) {
     dropObsoleteBallots();
     if (vote != null && vote.request.term() == term) {
+      vote.sinceStart.restart();
       recordGrant(vote, context.getSelf());
       requestMissingGrants(vote);
     }

@@ -31,8 +31,13 @@ final class CreditController {
 
   private static final int MIN_LIMIT = 1024;
 
-  /** The weight of the latest interval in {@link #answersPerNano}. */
-  private static final double RATE_SMOOTHING = 0.25;
+  /** The number of intervals over which {@link #answersPerNano} is smoothed, if disks are fast. */
+  private static final double SMOOTHING_INTERVAL_COUNT = 4;
+
+  /**
+   * Keeps the latency target below the request timeout, as a queue at the disks raises their time.
+   */
+  private static final long MAX_SYNC_NANOS = Timeouts.DISK_STALL_TIMEOUT_NANOS;
 
   private record Sample(
       long nanos,
@@ -61,6 +66,7 @@ final class CreditController {
   private final ReplicaContext.Stopwatch sinceOverload;
   private final ReplicaContext.Stopwatch sinceLeaderReachable;
   private long latencyTargetNanos = QUEUEING_ALLOWANCE_NANOS;
+  private long syncNanos;
   private long answeredReadCount;
   private long answeredWriteCount;
   private boolean answeredLate;
@@ -89,6 +95,14 @@ final class CreditController {
   }
 
   /**
+   * Sets the mean time of a write on the disks that commits wait for. With a latency target below
+   * it, the limit would fall to its minimum and stay there.
+   */
+  void setSyncNanos(long newSyncNanos) {
+    syncNanos = Math.min(newSyncNanos, MAX_SYNC_NANOS);
+  }
+
+  /**
    * Ends a measuring interval.
    *
    * @param floorNanos the latency that the network alone can cause
@@ -96,7 +110,7 @@ final class CreditController {
    */
   void sampleLoad(
       long floorNanos, long oldestAgeNanos, long refusedCount, boolean leaderReachable) {
-    latencyTargetNanos = floorNanos + QUEUEING_ALLOWANCE_NANOS;
+    latencyTargetNanos = floorNanos + 2 * syncNanos + QUEUEING_ALLOWANCE_NANOS;
     Sample sample =
         new Sample(
             context.getNowNanos(),
@@ -139,7 +153,10 @@ final class CreditController {
     double sampledRate = sample.computeRateSince(previous);
     if (sampledRate > answersPerNano
         || 2.0 * previous.pendingCount() >= answersPerNano * latencyTargetNanos) {
-      answersPerNano += RATE_SMOOTHING * (sampledRate - answersPerNano);
+      // Slow disks answer in one burst for each fsync.
+      double intervalCount =
+          SMOOTHING_INTERVAL_COUNT + (double) syncNanos / Gateway.SCAN_INTERVAL_NANOS;
+      answersPerNano += (sampledRate - answersPerNano) / intervalCount;
     }
   }
 

@@ -37,6 +37,9 @@ public final class Gateway {
   /** The resend timeout's allowance for queueing, beyond two round trips to the farthest peer. */
   private static final long RESEND_ALLOWANCE_NANOS = 300 * Timeouts.MILLISECOND;
 
+  /** Its allowance for the transmission of a large batch, as at 8 Mbit/s. */
+  private static final long RESEND_ALLOWANCE_NANOS_PER_BYTE = 1000;
+
   private final ReplicaContext context;
   private final LocalState local;
   private final Recovery recovery;
@@ -160,6 +163,12 @@ public final class Gateway {
           batchesById.isEmpty()
               ? 0
               : context.getNowNanos() - batchesById.firstEntry().getValue().arrivalNanos;
+      creditController.setSyncNanos(
+          1000L
+              * local
+                  .peers()
+                  .computeQuorumSyncMicros(
+                      local.log().getQuorums().replicationQuorum(), local.disk().getSyncMicros()));
       creditController.sampleLoad(
           2 * roundTripNanos,
           oldestAgeNanos,
@@ -230,9 +239,11 @@ public final class Gateway {
         return;
       }
       if (ageNanos >= Timeouts.REQUEST_TIMEOUT_NANOS - batch.inheritedAgeNanos) {
+        router.recordTimeout(batch.attemptExecutor);
         batch.getResults().completeRemaining(router.createTimeoutOutcome());
       } else if (batch.attemptCount == 0
-          || getResendTimer(batch).getElapsedNanos(batch, nowNanos) >= resendTimeoutNanos) {
+          || getResendTimer(batch).getElapsedNanos(batch, nowNanos)
+              >= resendTimeoutNanos + batch.getSizeBytes() * RESEND_ALLOWANCE_NANOS_PER_BYTE) {
         // Another executor makes another entry, so an intact route gets a second attempt.
         boolean keepsRoute =
             batch.attemptCount == 1 && router.isPathToLeaderIntact(batch.attemptExecutor);

@@ -14,6 +14,8 @@ import io.sunlog.core.request.Request;
 import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.support.Timeouts;
 import io.sunlog.core.tuning.Observation;
+import java.util.List;
+import java.util.function.IntPredicate;
 
 /** Decides whether a gateway executes requests itself, or proxies them to a peer that can. */
 public final class Router {
@@ -44,7 +46,16 @@ public final class Router {
   private long sampledCommitIndex;
   private boolean lagging = true;
 
+  /**
+   * Whether the last tick had no contact with a leader, so that no sample shows what was missed.
+   */
+  private boolean contactLost;
+
+  private final ReplicaContext.Stopwatch sinceProxyChange;
   private int proxy = Membership.NO_REPLICA;
+
+  /** The last proxy at which a request has timed out, while this replica still needs one. */
+  private int failedProxy = Membership.NO_REPLICA;
 
   public Router(
       ReplicaContext context,
@@ -58,6 +69,7 @@ public final class Router {
     this.recovery = recovery;
     this.applier = applier;
     sinceSample = context.createStopwatch();
+    sinceProxyChange = context.createStopwatch();
   }
 
   /** Returns whether this replica is a voter that is in contact, and in sync, with a leader. */
@@ -65,9 +77,42 @@ public final class Router {
     int leader = local.terms().getLeader();
     return recovery.isVoter()
         && !lagging
+        && !hasMissedCommits()
         && !local.slowReplicas().hasSlowLinkTo(leader)
-        && local.terms().hasRecentLeaderMessage()
+        && hasLeaderContact();
+  }
+
+  private boolean hasLeaderContact() {
+    int leader = local.terms().getLeader();
+    return local.terms().hasRecentLeaderMessage()
         && (leader == context.getSelf() || local.peers().isConnected(leader));
+  }
+
+  private boolean hasMissedCommits() {
+    return contactLost && local.log().getCommitIndex() < findClusterCommitIndex();
+  }
+
+  /**
+   * Heartbeats overtake the leader's appends, which may be in a long queue. The leader's own report
+   * alone does not start a lag, as no proxy helps against a queue that all followers have.
+   */
+  private long findClusterCommitIndex() {
+    long reportedIndex = local.terms().getHighestKnownCommitIndex();
+    if (reportedIndex == 0) {
+      // A client id needs a commit index that a leader has announced.
+      return 0;
+    }
+    for (int peer = 0; peer < context.getReplicaCount(); peer++) {
+      Message.Heartbeat heartbeat = local.peers().getLastHeartbeat(peer);
+      if (heartbeat != null
+          && heartbeat.serving()
+          && heartbeat.term() == local.terms().getTerm()
+          && local.peers().isConnected(peer)
+          && (peer != local.terms().getLeader() || lagging || contactLost)) {
+        reportedIndex = Math.max(reportedIndex, heartbeat.monitoring().commitIndex());
+      }
+    }
+    return reportedIndex;
   }
 
   /** Returns the peer that executes this replica's requests, or {@link Membership#NO_REPLICA}. */
@@ -89,6 +134,15 @@ public final class Router {
   /** Returns whether this replica reaches a leader, directly or through its proxy. */
   boolean isLeaderReachable() {
     return local.terms().hasRecentLeaderMessage() || proxy != Membership.NO_REPLICA;
+  }
+
+  /**
+   * Avoids a proxy that has failed a request, as its heartbeats do not show a queue on its links.
+   */
+  void recordTimeout(int executor) {
+    if (executor == proxy && sinceProxyChange.hasElapsed(Timeouts.REQUEST_TIMEOUT_NANOS)) {
+      failedProxy = executor;
+    }
   }
 
   Outcome createTimeoutOutcome() {
@@ -130,12 +184,14 @@ public final class Router {
     int earlierProxy = proxy;
     if (isServing() || local.terms().getLeader() == context.getSelf()) {
       proxy = Membership.NO_REPLICA;
+      failedProxy = Membership.NO_REPLICA;
     } else if (proxy == Membership.NO_REPLICA
         ? !isAwaitingHandoff() && !isAwaitingElection()
         : !isPreferredProxy(proxy)) {
       proxy = chooseProxy();
     }
     if (proxy != earlierProxy) {
+      sinceProxyChange.restart();
       context.reportEvent(
           ProtocolEvent.ROUTE_CHANGED,
           proxy == Membership.NO_REPLICA
@@ -156,14 +212,26 @@ public final class Router {
     return recovery.isVoter() && local.terms().isElectionInProgress();
   }
 
+  /**
+   * A peer in contact with the leader prevents an election, so each of them is a possible proxy.
+   */
   private int chooseProxy() {
-    int follower =
-        local
-            .peers()
-            .findNearestPeer(peer -> isPreferredProxy(peer) && !hasStaleLeaderContact(peer));
-    return follower != Membership.NO_REPLICA
-        ? follower
-        : local.peers().findNearestPeer(peer -> canProxy(peer) && !hasStaleLeaderContact(peer));
+    List<IntPredicate> conditions =
+        List.of(
+            this::isPreferredProxy,
+            this::isRecoveredFollower,
+            this::canProxy,
+            this::offersService,
+            peer -> peer != failedProxy && isLastResortProxy(peer),
+            this::isLastResortProxy);
+    for (IntPredicate condition : conditions) {
+      int peer =
+          local.peers().findNearestPeer(condition.and(other -> !hasStaleLeaderContact(other)));
+      if (peer != Membership.NO_REPLICA) {
+        return peer;
+      }
+    }
+    return Membership.NO_REPLICA;
   }
 
   /**
@@ -179,21 +247,56 @@ public final class Router {
 
   /** The leader's replies would queue behind the entries with which this replica catches up. */
   private boolean isPreferredProxy(int peer) {
-    return peer != local.terms().getLeader() && canProxy(peer);
+    return peer != local.terms().getLeader() && peer != failedProxy && canProxy(peer);
+  }
+
+  /** A replica counts as slow for up to minutes after its last late response. */
+  private boolean isRecoveredFollower(int peer) {
+    return peer != local.terms().getLeader()
+        && peer != failedProxy
+        && offersService(peer)
+        && !local.slowReplicas().hasLateResponses(peer);
   }
 
   private boolean canProxy(int peer) {
-    return local.peers().isConnected(peer, Message.Heartbeat::serving)
-        && !local.slowReplicas().isSlow(peer);
+    return offersService(peer) && !local.slowReplicas().isSlow(peer);
+  }
+
+  private boolean offersService(int peer) {
+    return local.peers().isConnected(peer, Message.Heartbeat::serving);
+  }
+
+  /**
+   * A voter that prefers a proxy itself still executes what it is sent. A draining one is not
+   * electable.
+   */
+  private boolean isLastResortProxy(int peer) {
+    return !(recovery.isVoter() && hasLeaderContact())
+        && local
+            .peers()
+            .isConnected(
+                peer,
+                heartbeat -> {
+                  int leader = heartbeat.monitoring().leader();
+                  return heartbeat.electable()
+                      && leader != Membership.NO_REPLICA
+                      && heartbeat.roundTripMicros()[leader] != Observation.UNREACHABLE;
+                });
   }
 
   private void updateLag() {
+    long clusterCommitIndex = findClusterCommitIndex();
+    if (hasLeaderContact() && hasMissedCommits()) {
+      lagging = true;
+      sampledCommitIndex = clusterCommitIndex;
+      sinceSample.restart();
+    }
+    contactLost = !hasLeaderContact();
     boolean late = sinceSample.hasElapsed(Timeouts.CONTACT_TIMEOUT_NANOS);
     // The highest known commit index falls when a recovery has lost entries.
-    if (applier.getAppliedIndex()
-        >= Math.min(sampledCommitIndex, local.terms().getHighestKnownCommitIndex())) {
+    if (applier.getAppliedIndex() >= Math.min(sampledCommitIndex, clusterCommitIndex)) {
       lagging = sampledCommitIndex == 0 || (lagging && late);
-      sampledCommitIndex = local.terms().getHighestKnownCommitIndex();
+      sampledCommitIndex = clusterCommitIndex;
       sinceSample.restart();
     } else {
       lagging |=

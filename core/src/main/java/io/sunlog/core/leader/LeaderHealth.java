@@ -21,6 +21,7 @@ final class LeaderHealth {
   private final Applier applier;
   private final Replicator replicator;
   private final RejoinWait rejoinWait;
+  private final LinkHealth links;
   private final ReplicaContext.Stopwatch sinceCommitProgress;
   private final ReplicaContext.Stopwatch sinceCommit;
   private final ReplicaContext.Stopwatch sinceStart;
@@ -41,11 +42,16 @@ final class LeaderHealth {
     this.log = local.log();
     this.applier = applier;
     this.replicator = replicator;
+    links = new LinkHealth(context, local, replicator.createLinkBacklogs());
     rejoinWait = new RejoinWait(context, local, replicator, firstEntry);
     sinceCommitProgress = context.startStopwatch();
     sinceCommit = context.startStopwatch();
     sinceStart = context.startStopwatch();
     sinceApplied = context.startStopwatch();
+  }
+
+  LinkHealth getLinks() {
+    return links;
   }
 
   /** Returns why this leader cannot commit, or null if it can. */
@@ -57,7 +63,9 @@ final class LeaderHealth {
     }
     // Followers that are catching up are progress too, if another leader would wait for them.
     long quorumIndex = replicator.getIndexHeldByResponsiveQuorum();
-    if (committing || (quorumIndex != observedQuorumIndex && !hasBetterConnectedPeer())) {
+    if (committing
+        || ((quorumIndex != observedQuorumIndex || links.isAwaitingTransfer())
+            && !hasBetterConnectedPeer())) {
       observedQuorumIndex = quorumIndex;
       observedCommitIndex = log.getCommitIndex();
       sinceCommitProgress.restart();
@@ -65,7 +73,7 @@ final class LeaderHealth {
     if (!(replicator.isEstablished() && isClusterFormed()) && rejoinWait.checkWaiting()) {
       return null;
     }
-    if (!replicator.hasQuorumContact()) {
+    if (!replicator.hasQuorumContact() && !links.isAwaitingTransfer()) {
       return "fewer than " + log.getQuorums().replicationQuorum() + " voters reply";
     }
     if (!hasEnoughRecentReplies()) {

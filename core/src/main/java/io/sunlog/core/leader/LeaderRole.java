@@ -261,7 +261,9 @@ public final class LeaderRole {
     IntPredicate isEligible = peer -> handoff.findRefusalReason(replicator, peer) == null;
     String reason = active.getHealth().findReasonToStepDown();
     if (reason != null) {
-      stepDown(replicator, reason);
+      resignLeadership(active, reason);
+    } else if (active.getHealth().getLinks().checkBacklog()) {
+      leaveSlowLinks(active, isEligible);
     } else if (local.disk().isStalled() || active.getHealth().isLimitedByOwnDisk()) {
       int target = findSuccessor(isEligible);
       if (target != Membership.NO_REPLICA) {
@@ -283,11 +285,36 @@ public final class LeaderRole {
     }
   }
 
+  private void leaveSlowLinks(Leadership active, IntPredicate isEligible) {
+    local.slowReplicas().recordLinkBacklog();
+    int target = findSuccessor(isEligible);
+    if (target == Membership.NO_REPLICA) {
+      resignLeadership(active, "writes queue on its links");
+    } else {
+      tuner.recordSlowLeaderMove(target);
+      handOff(active.getReplicator(), target, "writes queue on the leader's links");
+    }
+  }
+
+  /** Steps down so that another replica is elected, although this one has the longest log. */
+  private void resignLeadership(Leadership active, String reason) {
+    local.slowReplicas().recordStepDown();
+    stepDown(active.getReplicator(), reason);
+    if (active.getHealth().getLinks().delaysElection()) {
+      // Heartbeats carry the term past the queued appends, which the followers then ignore.
+      terms.observeTerm(terms.getTerm() + 1);
+    }
+  }
+
   /** Returns whether it has handed off. Neither the controller nor a pin can prevent that. */
   private boolean handOffIfSlow(Replicator replicator, IntPredicate isEligible) {
     int successors = local.slowReplicas().findSuccessors(context.getSelf());
     int target =
         findSuccessor(peer -> ReplicaSets.contains(successors, peer) && isEligible.test(peer));
+    if (target != Membership.NO_REPLICA && isExcludedLeader(target)) {
+      // The neighbors only show that this leader is slow.
+      target = findSuccessor(isEligible.and(peer -> !local.slowReplicas().hasLateResponses(peer)));
+    }
     if (target == Membership.NO_REPLICA
         || (isExcludedLeader(target) && !isExcludedLeader(context.getSelf()))) {
       return false;

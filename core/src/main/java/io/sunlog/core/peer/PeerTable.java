@@ -11,6 +11,7 @@ import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.support.Timeouts;
 import io.sunlog.core.tuning.Observation;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -181,6 +182,21 @@ public final class PeerTable {
         peer, heartbeat -> heartbeat.voterState() == VoterState.VOTER && !heartbeat.diskStalled());
   }
 
+  /** Returns whether a peer reports an election quorum of replicas other than this one. */
+  public boolean canElectWithoutThisReplica() {
+    return countPeers(peer -> isConnected(peer, this::reachesQuorumWithoutThisReplica)) > 0;
+  }
+
+  /** A replica that only the sender of {@code heartbeat} reaches is assumed to be healthy. */
+  private boolean reachesQuorumWithoutThisReplica(Message.Heartbeat heartbeat) {
+    return heartbeat.electable()
+        && countPeers(
+                peer ->
+                    heartbeat.roundTripMicros()[peer] != Observation.UNREACHABLE
+                        && (isHealthy(peer) || !hasRecentReply(peer)))
+            >= context.getMembership().getElectionQuorum();
+  }
+
   public int countPeers(IntPredicate condition) {
     int count = 0;
     for (int peer : peersByDistance) {
@@ -260,6 +276,22 @@ public final class PeerTable {
       }
     }
     return longestMicros * 1000L;
+  }
+
+  /**
+   * Returns the mean write time of the slowest of the {@code quorumSize} fastest voters' disks, or
+   * 0 without that many.
+   */
+  public int computeQuorumSyncMicros(int quorumSize, int ownSyncMicros) {
+    IntStream peerMicros =
+        Arrays.stream(peersByDistance)
+            .filter(this::isConnectedVoter)
+            .map(peer -> Objects.requireNonNull(peers[peer].heartbeat).syncMicros());
+    return IntStream.concat(IntStream.of(ownSyncMicros), peerMicros)
+        .sorted()
+        .skip(quorumSize - 1L)
+        .findFirst()
+        .orElse(0);
   }
 
   /** An insertion sort, as at most one peer is out of order. */

@@ -33,6 +33,9 @@ public final class SlowReplicas {
   /** Without a leader, distant peers are excluded for this long, and then included for as long. */
   private static final long ELECTION_EXCLUSION_DURATION_NANOS = 5000 * Timeouts.MILLISECOND;
 
+  /** A disk is slow if its writes take this much longer than twice another's. */
+  private static final long SLOW_DISK_MARGIN_MICROS = 100_000;
+
   private final ReplicaContext context;
   private final PeerTable peers;
   private final int[] regionSets;
@@ -49,6 +52,14 @@ public final class SlowReplicas {
 
   /** The leader, if this replica reaches it far sooner through a peer; otherwise no replica. */
   private int leaderBehindSlowLink = Membership.NO_REPLICA;
+
+  /** Whether this replica has stepped down, and no leader has followed it yet. */
+  private boolean awaitingSuccessor;
+
+  /**
+   * Whether this replica counts as slow because of its links, which may still have their queues.
+   */
+  private boolean hadLinkBacklog;
 
   public SlowReplicas(ReplicaContext context, PeerTable peers) {
     this.context = context;
@@ -80,6 +91,45 @@ public final class SlowReplicas {
     return leader == leaderBehindSlowLink;
   }
 
+  /** Makes this replica count as slow, because writes have queued on its links while it led. */
+  public void recordLinkBacklog() {
+    if (!isSlow(context.getSelf())) {
+      context.reportEvent(ProtocolEvent.SLOWNESS_DETECTED, "writes queue on its links");
+    }
+    histories[context.getSelf()].recordLinkBacklog();
+    hadLinkBacklog = true;
+  }
+
+  /** Counts the peers that report a slowness which their response times do not show. */
+  public int countPeersWithLinkBacklog() {
+    return peers.countPeers(
+        peer -> !isSlow(peer) && peers.isConnected(peer, Message.Heartbeat::slow));
+  }
+
+  /** Records that this replica has stepped down because it could not commit in time. */
+  public void recordStepDown() {
+    awaitingSuccessor = true;
+  }
+
+  /**
+   * Returns whether this replica, whose writes take {@code syncMicros}, should leave the next
+   * election to an election quorum of better ones.
+   */
+  public boolean shouldYieldElection(int syncMicros) {
+    if ((awaitingSuccessor || hadLinkBacklog) && peers.canElectWithoutThisReplica()) {
+      return true;
+    }
+    int fasterCount =
+        peers.countPeers(
+            peer ->
+                peers.isHealthy(peer)
+                    && peers.isConnected(
+                        peer,
+                        heartbeat ->
+                            2L * heartbeat.syncMicros() + SLOW_DISK_MARGIN_MICROS < syncMicros));
+    return fasterCount >= context.getMembership().getElectionQuorum();
+  }
+
   public int getSlowSet() {
     return findReplicas(this::isSlow);
   }
@@ -98,6 +148,8 @@ public final class SlowReplicas {
    */
   public void advanceTime(
       int leader, boolean hasLeaderContact, boolean healthy, int replicationQuorum) {
+    awaitingSuccessor &= !hasLeaderContact;
+    hadLinkBacklog &= isSlow(context.getSelf());
     long elapsedNanos = Math.min(sinceComparison.getElapsedNanos(), MAX_EVIDENCE_STEP_NANOS);
     if (!sinceComparison.restartIfElapsed(COMPARISON_INTERVAL_NANOS)) {
       return;

@@ -17,6 +17,11 @@ final class SlownessHistory {
   private static final long MIN_RECOVERY_TIME_NANOS = 5000 * Timeouts.MILLISECOND;
   private static final long MAX_RECOVERY_TIME_NANOS = 32 * MIN_RECOVERY_TIME_NANOS;
 
+  /**
+   * Only another leadership can show whether a link has recovered, and writes fail if it has not.
+   */
+  private static final long MIN_BACKLOG_RECOVERY_TIME_NANOS = 8 * MIN_RECOVERY_TIME_NANOS;
+
   /** A replica that becomes slow again within this time needs twice as long to recover. */
   private static final long RECURRENCE_PERIOD_NANOS = 60_000 * Timeouts.MILLISECOND;
 
@@ -36,13 +41,21 @@ final class SlownessHistory {
       remainingRecoveryNanos =
           Math.min(recoveryNanos, remainingRecoveryNanos + LATE_PERIOD_WEIGHT * durationNanos);
     } else if (evidenceNanos + reportedEvidenceNanos >= REQUIRED_EVIDENCE_NANOS) {
-      recoveryNanos =
-          remainingRecurrenceNanos > 0
-              ? Math.min(MAX_RECOVERY_TIME_NANOS, 2 * recoveryNanos)
-              : MIN_RECOVERY_TIME_NANOS;
-      remainingRecoveryNanos = recoveryNanos;
-      remainingRecurrenceNanos = RECURRENCE_PERIOD_NANOS;
+      startSlowness(MIN_RECOVERY_TIME_NANOS);
     }
+  }
+
+  void recordLinkBacklog() {
+    startSlowness(MIN_BACKLOG_RECOVERY_TIME_NANOS);
+  }
+
+  private void startSlowness(long minRecoveryNanos) {
+    recoveryNanos =
+        remainingRecurrenceNanos > 0
+            ? Math.clamp(2 * recoveryNanos, minRecoveryNanos, MAX_RECOVERY_TIME_NANOS)
+            : minRecoveryNanos;
+    remainingRecoveryNanos = recoveryNanos;
+    remainingRecurrenceNanos = RECURRENCE_PERIOD_NANOS;
   }
 
   /** Records a period in which some observers, but fewer than half, had late responses. */

@@ -5,11 +5,13 @@ import io.netty.buffer.Unpooled;
 import io.sunlog.core.message.Lane;
 import io.sunlog.core.message.LinkEvent;
 import io.sunlog.core.message.Message;
+import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.node.codec.MessageCodec;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -23,6 +25,7 @@ import java.util.function.UnaryOperator;
  */
 public final class SimulatedNetwork {
   private static final int JITTER_DIVISOR = 25;
+  private static final long PROGRESS_REPORT_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
 
   /**
    * Random faults of every link. A duplicate or reordered message is late by up to {@code
@@ -78,6 +81,9 @@ public final class SimulatedNetwork {
   private final List<Rule> rules = new ArrayList<>();
   private final List<Trigger> triggers = new ArrayList<>();
   private final BandwidthCaps caps = new BandwidthCaps();
+  private final Map<FairQueue.Flow, Long> lastProgressNanos = new HashMap<>();
+  private final FairQueue[] uplinks;
+  private final FairQueue[] downlinks;
   private Noise noise = Noise.NONE;
   private UnaryOperator<Message> rewriter = UnaryOperator.identity();
   private long transmitNanosPerByte;
@@ -89,6 +95,10 @@ public final class SimulatedNetwork {
     codec = new MessageCodec(replicaCount);
     cut = new boolean[replicaCount][replicaCount];
     extraDelayNanos = new long[replicaCount][replicaCount];
+    uplinks = new FairQueue[replicaCount];
+    downlinks = new FairQueue[replicaCount];
+    Arrays.setAll(uplinks, _ -> new FairQueue(environment.scheduler));
+    Arrays.setAll(downlinks, _ -> new FairQueue(environment.scheduler));
     for (Lane lane : Lane.values()) {
       lastArrivalNanos.put(lane, new long[replicaCount][replicaCount]);
     }
@@ -137,7 +147,7 @@ public final class SimulatedNetwork {
     for (int replica = 0; replica < replicaCount; replica++) {
       Arrays.fill(cut[replica], false);
       Arrays.fill(extraDelayNanos[replica], 0);
-      caps.removeCap(replica);
+      removeLimits(replica);
     }
   }
 
@@ -161,9 +171,31 @@ public final class SimulatedNetwork {
     caps.setCap(replica, bytesPerSecond, maxQueueDelay);
   }
 
+  /**
+   * Limits all that {@code replica} sends to {@code bytesPerSecond}, with fair queueing and no
+   * loss.
+   */
+  public void limitUplink(int replica, long bytesPerSecond) {
+    environment.traceLine(replica, "FAULT uplink of " + bytesPerSecond + " bytes a second");
+    uplinks[replica].setRate(bytesPerSecond);
+  }
+
+  /** Like {@link #limitUplink}, for all that {@code replica} receives. */
+  public void limitDownlink(int replica, long bytesPerSecond) {
+    environment.traceLine(replica, "FAULT downlink of " + bytesPerSecond + " bytes a second");
+    downlinks[replica].setRate(bytesPerSecond);
+  }
+
+  /** Ends {@link #capBandwidth}, {@link #limitUplink} and {@link #limitDownlink}. */
   public void removeCap(int replica) {
     environment.traceLine(replica, "FAULT cap removed");
+    removeLimits(replica);
+  }
+
+  private void removeLimits(int replica) {
     caps.removeCap(replica);
+    uplinks[replica].removeLimit();
+    downlinks[replica].removeLimit();
   }
 
   public Rule dropMessages(Predicate<Envelope> predicate) {
@@ -230,7 +262,10 @@ public final class SimulatedNetwork {
   void sendMessage(int sender, long senderBootId, int recipients, Message message) {
     Message received = message;
     int sizeBytes = 0;
-    if (environment.options.encodesMessages || transmitNanosPerByte > 0 || caps.hasCaps()) {
+    if (environment.options.encodesMessages
+        || transmitNanosPerByte > 0
+        || caps.hasCaps()
+        || usesFairQueue(sender, recipients)) {
       codec.encodeMessage(message, buffer.clear());
       sizeBytes = buffer.readableBytes();
       received = codec.decodeMessage(buffer);
@@ -239,9 +274,57 @@ public final class SimulatedNetwork {
     for (int remaining = recipients; remaining != 0; remaining &= remaining - 1) {
       int recipient = Integer.numberOfTrailingZeros(remaining);
       if (!cut[sender][recipient] && !isDrawn(noise.lossProbability())) {
-        transmitMessage(
-            new Envelope(sender, senderBootId, recipient, received), arrivals, sizeBytes);
+        Envelope envelope = new Envelope(sender, senderBootId, recipient, received);
+        if (usesFairQueue(sender, ReplicaSets.of(recipient))) {
+          sendPackets(envelope, arrivals, sizeBytes);
+        } else {
+          transmitMessage(envelope, arrivals, sizeBytes);
+        }
       }
+    }
+  }
+
+  private boolean usesFairQueue(int sender, int recipients) {
+    boolean active = uplinks[sender].isActive();
+    for (int remaining = recipients; remaining != 0; remaining &= remaining - 1) {
+      active |= downlinks[Integer.numberOfTrailingZeros(remaining)].isActive();
+    }
+    return active;
+  }
+
+  /** Transmits {@code envelope} once its last packet has passed the queues at both ends. */
+  private void sendPackets(Envelope envelope, long[] arrivals, int sizeBytes) {
+    FairQueue.Flow flow =
+        new FairQueue.Flow(envelope.sender(), envelope.recipient(), envelope.message().getLane());
+    for (int offset = 0; offset < sizeBytes; offset += FairQueue.MAX_PACKET_BYTES) {
+      int packetBytes = Math.min(FairQueue.MAX_PACKET_BYTES, sizeBytes - offset);
+      Runnable arrival =
+          offset + packetBytes == sizeBytes
+              ? () -> {
+                lastProgressNanos.put(flow, environment.scheduler.getNowNanos());
+                transmitMessage(envelope, arrivals, sizeBytes);
+              }
+              : () -> reportPartialMessage(flow);
+      uplinks[flow.sender()].enqueuePacket(
+          flow,
+          packetBytes,
+          () -> downlinks[flow.recipient()].enqueuePacket(flow, packetBytes, arrival));
+    }
+  }
+
+  private void reportPartialMessage(FairQueue.Flow flow) {
+    long nowNanos = environment.scheduler.getNowNanos();
+    if (flow.lane() != Lane.CONTROL
+        && nowNanos - lastProgressNanos.getOrDefault(flow, 0L) >= PROGRESS_REPORT_INTERVAL_NANOS) {
+      lastProgressNanos.put(flow, nowNanos);
+      scheduleLinkEvent(
+          environment.options.topology.roundTripMicros()[flow.sender()][flow.recipient()] * 500L
+              + extraDelayNanos[flow.sender()][flow.recipient()],
+          flow.sender(),
+          flow.recipient(),
+          flow.lane() == Lane.DATA
+              ? LinkEvent.PARTIAL_DATA_MESSAGE
+              : LinkEvent.PARTIAL_BULK_MESSAGE);
     }
   }
 

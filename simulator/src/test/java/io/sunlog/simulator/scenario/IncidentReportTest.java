@@ -72,6 +72,7 @@ class IncidentReportTest extends Scenario {
     startCluster();
     startLoad(getAllReplicas());
 
+    network.dropMessages(Messages.hasType(Message.LogChunk.class));
     network.cutLink(TOKYO_1, LONDON_1);
     cluster.runFor(ofSeconds(5));
 

@@ -91,7 +91,13 @@ class SlowDiskTest extends Scenario {
     }
     appends.releaseMessages();
 
+    long startNanos = cluster.getNowNanos();
+
+    // The followers may catch up from their peers, and so allow commits, before the leader's
+    // timeout.
+    cluster.awaitEvent(LEADER_STEPPED_DOWN);
     assertWritesResume(getReplicasExcept(TOKYO_1));
+    assertThat(cluster.getNowNanos() - startNanos).isLessThan(ofSeconds(10).toNanos());
     assertThat(getReporters(LEADER_STEPPED_DOWN)).containsExactly(TOKYO_1);
     healAndCheckHistory();
   }

@@ -1,0 +1,50 @@
+package io.sunlog.simulator.scenario;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+/** A follower that withholds its vote must be usable as a proxy. */
+class ProxyFallbackTest extends LivenessScenario {
+  private static final int[] EUROPE = {FRANKFURT_1, FRANKFURT_2, LONDON_1, LONDON_2};
+
+  @Test
+  void replicasThatWereSlowServeAsTheOnlyProxies() {
+    startCluster();
+    for (int intervalSeconds : new int[] {1, 9, 14}) {
+      cluster.runFor(ofSeconds(intervalSeconds));
+      delayLinks(1400, VIRGINIA_1, getReplicasExcept(VIRGINIA_1, VIRGINIA_2));
+      delayLinks(1400, VIRGINIA_2, getReplicasExcept(VIRGINIA_1, VIRGINIA_2));
+      cluster.runFor(ofSeconds(4));
+      network.healAllLinks();
+    }
+    cluster.runFor(ofSeconds(2));
+
+    for (int replica : new int[] {TOKYO_1, TOKYO_2}) {
+      cutLinks(replica, EUROPE);
+      cutLinks(replica, SEOUL);
+    }
+
+    assertWritesResume(getReplicasExcept(TOKYO_1, TOKYO_2));
+    healAndCheckHistory();
+  }
+
+  @Test
+  void followersWithSlowLinksToTheLeaderServeAsTheOnlyProxies() {
+    startCluster();
+    moveLeader(SEOUL);
+
+    cutLinks(SEOUL, EUROPE);
+    cutLinks(TOKYO_1, EUROPE);
+    for (int extraMillis = 100; extraMillis <= 700; extraMillis += 100) {
+      delayLinks(extraMillis, SEOUL, TOKYO_2, VIRGINIA_1, VIRGINIA_2);
+      cluster.runFor(ofMillis(100));
+    }
+
+    assertThat(measureLongestWriteGap(ofSeconds(20), getReplicasExcept(SEOUL, TOKYO_1)))
+        .isLessThan(ofSeconds(4));
+    healAndCheckHistory();
+  }
+}
