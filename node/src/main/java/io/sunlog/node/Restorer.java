@@ -25,7 +25,7 @@ public final class Restorer {
 
   /**
    * Restores {@code backup} at the time {@code now}, and returns the index after which the new log
-   * starts. After a failure the directory is empty again.
+   * starts. After a failure no replica starts on the directory, and the restore can be repeated.
    *
    * @throws IOException also if the directory is not empty, the cluster id is that of the backup,
    *     or {@code now} is implausible
@@ -39,11 +39,12 @@ public final class Restorer {
     }
     long startIndex = computeStartIndex(backup, now);
     FileSystem fileSystem = LocalFileSystem.open(configuration.dataDirectory());
-    List<String> existingNames = listContent(fileSystem);
-    if (!existingNames.isEmpty()) {
-      throw new IOException(
-          "data directory %s is not empty: it contains %s"
-              .formatted(fileSystem.getPath(""), existingNames.getFirst()));
+    if (RestoreMarker.isRestoreInterrupted(configuration.dataDirectory())) {
+      try (var _ = fileSystem.lockDirectory()) {
+        deletePartialFiles(fileSystem);
+      }
+    } else {
+      markEmptyDirectory(fileSystem);
     }
     StateImage image =
         new StateImage(
@@ -64,13 +65,32 @@ public final class Restorer {
       try {
         storage.execute(DiskRequest.Queue.SNAPSHOT, List.of(save), _ -> {});
       } catch (IOException e) {
-        for (String name : listContent(fileSystem)) {
-          fileSystem.deleteFile(name);
-        }
+        deletePartialFiles(fileSystem);
         throw e;
       }
+      fileSystem.deleteFile(RestoreMarker.FILE_NAME);
+      fileSystem.syncDirectory();
     }
     return startIndex;
+  }
+
+  private static void markEmptyDirectory(FileSystem fileSystem) throws IOException {
+    List<String> existingNames = listContent(fileSystem);
+    if (!existingNames.isEmpty()) {
+      throw new IOException(
+          "data directory %s is not empty: it contains %s"
+              .formatted(fileSystem.getPath(""), existingNames.getFirst()));
+    }
+    fileSystem.createFile(RestoreMarker.FILE_NAME).close();
+    fileSystem.syncDirectory();
+  }
+
+  private static void deletePartialFiles(FileSystem fileSystem) throws IOException {
+    for (String name : listContent(fileSystem)) {
+      if (!name.equals(RestoreMarker.FILE_NAME)) {
+        fileSystem.deleteFile(name);
+      }
+    }
   }
 
   /**

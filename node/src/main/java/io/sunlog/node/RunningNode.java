@@ -113,6 +113,7 @@ final class RunningNode implements SunlogNode {
 
   static RunningNode start(NodeConfiguration configuration, StateMachineFactory factory)
       throws IOException {
+    RestoreMarker.prepareStart(configuration.dataDirectory());
     StateLoader loader = new StateLoader(factory, configuration.limits());
     File directory = configuration.dataDirectory().toFile();
     FeedSizeLimit feedSizeLimit =

@@ -9,7 +9,6 @@ import io.sunlog.core.message.Message;
 import io.sunlog.core.message.MonitoringReport;
 import io.sunlog.core.peer.PeerTable;
 import io.sunlog.core.quorum.Membership;
-import io.sunlog.core.recovery.Formation;
 import io.sunlog.core.state.DiskWriter;
 import io.sunlog.core.state.ReplicatedLog;
 import io.sunlog.core.state.TermState;
@@ -81,7 +80,9 @@ public final class ElectionHistory {
   /** Records that this replica has won the current term, before it appends {@code firstEntry}. */
   public void recordWin(Payload firstEntry) {
     LeaderLoss loss = findLatestLoss();
-    if (firstEntry instanceof Payload.RejoinAll && Formation.hasOwnClientEntries(log)) {
+    if (firstEntry instanceof Payload.RejoinAll
+        && log.hasClientEntries()
+        && !log.hasOnlyRestoredState()) {
       loss = new LeaderLoss(loss.leader(), LeaderLoss.Cause.RECOVERY, loss.silenceMillis());
     }
     addElection(new Election(terms.getTerm(), context.getSelf(), loss, 0));

@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 public final class SessionTable {
   private static final byte[] NO_RESULT = {};
 
-  /** Occupies a free slot during a restore. No client has it: issue indexes are not negative. */
-  private static final ClientId PLACEHOLDER_ID = new ClientId(-1, 0);
+  /** Marks the ids that occupy free slots during a restore. No client has a negative one. */
+  private static final long PLACEHOLDER_ISSUE_INDEX = -1;
 
   /** Above this part of the byte limit, a session's write drops its own old results. */
   private static final int SOFT_LIMIT_DIVISOR = 4;
@@ -179,7 +179,11 @@ public final class SessionTable {
     for (int remaining = input.readInt(); remaining > 0; remaining--) {
       Session session = SessionSlots.readSlot(input);
       freeSlotCount += session == null ? 1 : 0;
-      table.addSession(session == null ? new Session(PLACEHOLDER_ID, 0) : session);
+      // Equal placeholders would share one hash chain, which each removal traverses.
+      table.addSession(
+          session == null
+              ? new Session(new ClientId(PLACEHOLDER_ISSUE_INDEX, remaining), 0)
+              : session);
     }
     table
         .slots

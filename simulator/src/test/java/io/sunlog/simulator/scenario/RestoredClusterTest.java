@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sunlog.core.disk.DiskRequest;
 import io.sunlog.core.execution.AppliedState;
 import io.sunlog.core.execution.StateImage;
+import io.sunlog.core.host.ReplicaStatus;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.message.LeaderLoss;
 import io.sunlog.core.message.Message;
@@ -16,6 +17,7 @@ import io.sunlog.inventory.InventoryFactory;
 import io.sunlog.node.storage.Storage;
 import io.sunlog.node.storage.StorageIdentity;
 import io.sunlog.node.storage.StorageOptions;
+import io.sunlog.server.monitoring.Diagnosis;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.InventoryRequests;
 import io.sunlog.simulator.cluster.SimulatedReplica;
@@ -67,6 +69,7 @@ class RestoredClusterTest extends Scenario {
 
     awaitOutcome(submitWrite(TOKYO_2, InventoryRequests.appendRecord(1)));
     cluster.runFor(ofSeconds(5));
+    assertThat(getState(SEOUL)).isEqualTo(Diagnosis.State.STARTING);
     network.releaseAllRules();
 
     cluster.awaitReady();
@@ -107,8 +110,7 @@ class RestoredClusterTest extends Scenario {
   void reportsStartupAndNoRecovery() {
     getReplica(VIRGINIA_2).killProcess();
     cluster.runFor(ofSeconds(3));
-    assertThat(cluster.getStatus(SEOUL).peers().get(TOKYO_1).heartbeat().hasClientEntries())
-        .isFalse();
+    assertThat(getState(SEOUL)).isEqualTo(Diagnosis.State.STARTING);
 
     getReplica(VIRGINIA_2).startProcess();
 
@@ -142,6 +144,12 @@ class RestoredClusterTest extends Scenario {
     cluster.runFor(ofSeconds(10));
 
     assertThat(cluster.findLeader()).isNegative();
+  }
+
+  private Diagnosis.State getState(int viewer) {
+    ReplicaStatus status = cluster.getStatus(viewer);
+    return Diagnosis.diagnoseCluster(cluster.getMembership(), status, status.createdNanos())
+        .state();
   }
 
   private static void deleteLog(SimulatedReplica replica) throws IOException {
