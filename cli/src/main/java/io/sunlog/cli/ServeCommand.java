@@ -7,6 +7,7 @@ import io.sunlog.server.ServerConfiguration;
 import io.sunlog.server.SunlogServer;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
@@ -18,6 +19,9 @@ import picocli.CommandLine.Option;
     description = "Run one replica in the foreground, until SIGTERM or Ctrl-C drains it.")
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
 final class ServeCommand implements Callable<Integer> {
+  /** Leaves time to exit within 10 s of the signal. */
+  private static final Duration STOP_TIMEOUT = Duration.ofMillis(9500);
+
   @Option(
       names = "--config",
       required = true,
@@ -47,8 +51,27 @@ final class ServeCommand implements Callable<Integer> {
 
   /** Only {@link Runtime#halt} replaces the exit code that the JVM derives from a signal. */
   private static void stopServer(SunlogServer server) {
-    server.drainAndClose();
+    Thread stopper =
+        Thread.ofPlatform()
+            .name("sunlog-stop")
+            .uncaughtExceptionHandler(
+                (thread, failure) -> {
+                  thread.getThreadGroup().uncaughtException(thread, failure);
+                  Runtime.getRuntime().halt(1);
+                })
+            .start(() -> drainAndHalt(server));
     try {
+      stopper.join(STOP_TIMEOUT);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+    // A stalled disk blocks the stop, and could block a log message. A kill is safe at any time.
+    Runtime.getRuntime().halt(0);
+  }
+
+  private static void drainAndHalt(SunlogServer server) {
+    try {
+      server.drainAndClose();
       server.awaitTermination();
       Runtime.getRuntime().halt(0);
     } catch (IOException | InterruptedException failure) {
