@@ -185,8 +185,8 @@ public final class Replica {
             leaderRole.getProposals(),
             reads,
             new GatewayIntake(context, loadMeter, scopeMeter));
-    offerGate = new SnapshotOfferGate(local, applier::getAppliedIndex);
-    feedHistory = new FeedHistory(context, local, router::isServing);
+    offerGate = new SnapshotOfferGate(context, local, applier::getAppliedIndex);
+    feedHistory = new FeedHistory(context, local, offerGate, router::isServing);
     feedHistory.setDetachedIndexes(recovered.detachedFeed());
     versions =
         new VersionGuard(

@@ -107,6 +107,7 @@ record Reporter(
         router.getProxy(),
         isOfferingService()
             && applier.getState().getTerm() == local.terms().getTerm()
+            && !feedHistory.isRestoringCopies()
             && versions.isStartComplete(),
         local.drain().getPhase(),
         log.getQuorums(),

@@ -12,8 +12,8 @@ import io.sunlog.core.transfer.TransferTimer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fetches the feed's gaps, one {@link FeedExtent} at a time. The newest comes first, so the
- * transfer ends where this replica's retention does.
+ * Fetches the feed's gaps, one {@link FeedExtent} at a time. Records with too few copies come
+ * first. Then the newest do, so the transfer ends where this replica's retention does.
  */
 final class FeedFetcher {
   private static final class Transfer {
@@ -52,7 +52,9 @@ final class FeedFetcher {
     if (available.isEmpty()) {
       return;
     }
-    IndexSet.Range gap = available.ranges().getLast();
+    IndexSet underReplicated = peerFeeds.findUnderReplicated(available);
+    IndexSet.Range gap =
+        (underReplicated.isEmpty() ? available : underReplicated).ranges().getLast();
     int selected = peerFeeds.selectSource(gap.last());
     if (selected == Membership.NO_REPLICA) {
       return;

@@ -19,12 +19,15 @@ import org.jspecify.annotations.Nullable;
 public final class FeedHistory {
   private final ReplicaContext context;
   private final LocalState local;
+  private final SnapshotOfferGate offerGate;
   private final BooleanSupplier isInSync;
   private final PeerFeeds peerFeeds;
   private final FeedFetcher fetcher;
   private final FeedSender sender;
   private final RemoteFeedReads remoteReads;
   private final ReplicaContext.Stopwatch sinceAbsenceCheck;
+  private final long initialUnanimousVoteTerm;
+  private boolean restoringCopies;
   private FeedCoverage coverage = FeedCoverage.EMPTY;
   private IndexSet detachedIndexes = IndexSet.EMPTY;
   private boolean attaching;
@@ -37,9 +40,15 @@ public final class FeedHistory {
   private boolean hasGaps;
 
   /** {@code isInSync} tells whether the replica has caught up with the leader's log. */
-  public FeedHistory(ReplicaContext context, LocalState local, BooleanSupplier isInSync) {
+  public FeedHistory(
+      ReplicaContext context,
+      LocalState local,
+      SnapshotOfferGate offerGate,
+      BooleanSupplier isInSync) {
     this.context = context;
     this.local = local;
+    this.offerGate = offerGate;
+    initialUnanimousVoteTerm = local.metadata().getUnanimousVoteTerm();
     this.isInSync = isInSync;
     peerFeeds = new PeerFeeds(context, local);
     fetcher = new FeedFetcher(context, peerFeeds);
@@ -78,6 +87,14 @@ public final class FeedHistory {
             coverage.absent());
   }
 
+  /**
+   * Returns whether this replica has lost its disk, and has yet to fetch records that have too few
+   * copies. It is not ready until then, because the next replaced disk could have the last copy.
+   */
+  public boolean isRestoringCopies() {
+    return restoringCopies;
+  }
+
   /** Continues the feed after {@code snapshotIndex}, the index of an installed snapshot. */
   public void skipThrough(long snapshotIndex) {
     installedIndex = Math.max(installedIndex, snapshotIndex);
@@ -94,6 +111,8 @@ public final class FeedHistory {
     switch (message) {
       case Message.FeedRequest request -> sender.handleRequest(peer, request);
       case Message.FeedExtentReply reply -> fetcher.handleExtent(peer, reply);
+      case Message.TermEndsRequest request -> offerGate.handleRequest(peer, request);
+      case Message.TermEndsReply reply -> offerGate.handleReply(peer, reply);
       case Message.FeedChunk chunk -> fetcher.handleChunk(peer, chunk);
       case Message.FeedReadReply reply -> remoteReads.handleReply(peer, reply);
     }
@@ -113,6 +132,7 @@ public final class FeedHistory {
     IndexSet missing = coverage.getMissing();
     reportGaps(missing);
     attachLastCopies();
+    updateRestoringCopies();
     if (!savingAbsentIndexes
         && sinceAbsenceCheck.restartIfElapsed(Timeouts.HEARTBEAT_INTERVAL_NANOS)) {
       updateAbsentIndexes();
@@ -149,6 +169,18 @@ public final class FeedHistory {
       attaching = true;
       context.submitDiskRequest(
           new DiskRequest.AttachFeed(indexes, local.metadata().getGeneration()));
+    }
+  }
+
+  /** After an election by all replicas, too few others could take the clients in the meantime. */
+  private void updateRestoringCopies() {
+    if (local.metadata().getUnanimousVoteTerm() != initialUnanimousVoteTerm) {
+      restoringCopies = false;
+    } else if (local.metadata().isFlagged()) {
+      restoringCopies = true;
+    } else if (restoringCopies) {
+      restoringCopies =
+          !peerFeeds.findUnderReplicated(getReportedCoverage().getMissing()).isEmpty();
     }
   }
 

@@ -8,6 +8,7 @@ import io.sunlog.core.message.Message;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.transfer.TransferSources;
+import java.util.Arrays;
 import java.util.function.IntPredicate;
 
 /** Answers which peers store an index, from the {@link FeedCoverage} in their last heartbeats. */
@@ -24,6 +25,29 @@ final class PeerFeeds {
   /** Returns the indexes that a connected peer stores. */
   IndexSet getReachableIndexes() {
     return collectStoredIndexes(local.peers()::isConnected);
+  }
+
+  /**
+   * Returns those of {@code indexes} that a connected peer stores, but that the tolerated failures
+   * could destroy. A peer whose retention has deleted an index does not lack it.
+   */
+  IndexSet findUnderReplicated(IndexSet indexes) {
+    // Element i has the indexes with at least i copies.
+    IndexSet[] byCopyCount = new IndexSet[context.getMembership().getToleratedFailures() + 2];
+    Arrays.fill(byCopyCount, IndexSet.EMPTY);
+    byCopyCount[0] = indexes.intersectWith(getReachableIndexes());
+    for (int peer = 0; peer < context.getReplicaCount(); peer++) {
+      if (peer != context.getSelf() && local.peers().isConnected(peer)) {
+        FeedCoverage coverage = getCoverage(peer);
+        IndexSet copies =
+            coverage.stored().withIndexes(IndexSet.ofRange(1, coverage.retainedIndex() - 1));
+        for (int count = byCopyCount.length - 1; count > 0; count--) {
+          byCopyCount[count] =
+              byCopyCount[count].withIndexes(byCopyCount[count - 1].intersectWith(copies));
+        }
+      }
+    }
+    return byCopyCount[0].withoutIndexes(byCopyCount[byCopyCount.length - 1]);
   }
 
   /** Returns the nearest peer that stores {@code index}, or {@link Membership#NO_REPLICA}. */

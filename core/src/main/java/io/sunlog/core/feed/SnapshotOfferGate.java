@@ -1,9 +1,16 @@
 package io.sunlog.core.feed;
 
+import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.host.LocalState;
 import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.message.Message;
+import io.sunlog.core.peer.PeerTable;
 import io.sunlog.core.state.ReplicatedLog;
+import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.support.Timeouts;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +19,10 @@ import org.jspecify.annotations.Nullable;
  * discards the log, which may be one of an entry's few copies.
  */
 public final class SnapshotOfferGate {
+  private static final int TERM_ENDS_PROTOCOL_VERSION = 3;
+  private static final long REPLY_TIMEOUT_NANOS = 1000 * Timeouts.MILLISECOND;
+
+  private final ReplicaContext context;
   private final LocalState local;
   private final LongSupplier appliedIndex;
 
@@ -19,8 +30,16 @@ public final class SnapshotOfferGate {
   private final LogPosition[] termEnds;
 
   private @Nullable Runnable pendingHandler;
+  private LogPosition pendingSnapshot = LogPosition.ORIGIN;
 
-  public SnapshotOfferGate(LocalState local, LongSupplier appliedIndex) {
+  /** The set of the peers that have not answered the {@link Message.TermEndsRequest}. */
+  private int awaitedPeers = ReplicaSets.EMPTY;
+
+  private final ReplicaContext.Stopwatch sinceRequest;
+
+  public SnapshotOfferGate(ReplicaContext context, LocalState local, LongSupplier appliedIndex) {
+    this.context = context;
+    sinceRequest = context.createStopwatch();
     this.local = local;
     this.appliedIndex = appliedIndex;
     termEnds = new LogPosition[local.metadata().getReplicaCount()];
@@ -34,11 +53,12 @@ public final class SnapshotOfferGate {
   /** Runs {@code handler} now or in a later flush, unless another offer replaces it first. */
   public void deferOffer(LogPosition snapshot, Runnable handler) {
     commitCommonPrefix(snapshot);
+    pendingSnapshot = snapshot;
     for (LogPosition termEnd : termEnds) {
-      // A recovery may have discarded committed entries of an earlier generation.
-      if (termEnd.term() >= local.metadata().getGeneration() && snapshot.isAfter(termEnd)) {
-        commitCommonPrefix(termEnd);
-      }
+      commitThroughTermEnd(termEnd);
+    }
+    if (pendingHandler == null && hasSeveralUncommittedTerms()) {
+      requestTermEnds();
     }
     pendingHandler = handler;
     flush();
@@ -47,11 +67,64 @@ public final class SnapshotOfferGate {
   public void flush() {
     long commitIndex = local.log().getCommitIndex();
     if (pendingHandler != null
+        && !isAwaitingTermEnds()
         && appliedIndex.getAsLong() >= commitIndex
         && local.disk().getFeed().isWrittenThrough(commitIndex)) {
       Runnable handler = pendingHandler;
       pendingHandler = null;
       handler.run();
+    }
+  }
+
+  /** Heartbeat replies report the end of the log's last term only. */
+  private boolean hasSeveralUncommittedTerms() {
+    ReplicatedLog log = local.log();
+    return log.getCommitIndex() < log.getLastIndex()
+        && log.getTerm(log.getCommitIndex() + 1) < log.getLastPosition().term();
+  }
+
+  private boolean isAwaitingTermEnds() {
+    return awaitedPeers != ReplicaSets.EMPTY
+        && !sinceRequest.hasElapsed(REPLY_TIMEOUT_NANOS)
+        && hasSeveralUncommittedTerms();
+  }
+
+  private void requestTermEnds() {
+    PeerTable peers = local.peers();
+    awaitedPeers =
+        peers.findNearestPeers(
+            context.getReplicaCount(),
+            peer ->
+                peers.isConnected(peer)
+                    && peers.supportsProtocol(peer, TERM_ENDS_PROTOCOL_VERSION));
+    sinceRequest.restart();
+    if (awaitedPeers != ReplicaSets.EMPTY) {
+      context.multicastMessage(
+          awaitedPeers, new Message.TermEndsRequest(local.log().getLastPosition().term()));
+    }
+  }
+
+  void handleRequest(int peer, Message.TermEndsRequest request) {
+    List<LogPosition> ends = new ArrayList<>();
+    LogPosition end = local.metadata().findTermEnd(request.maxTerm());
+    while (end.term() > 0 && !local.metadata().isFlagged()) {
+      ends.add(end);
+      end = local.metadata().findTermEnd(end.term() - 1);
+    }
+    context.sendMessage(peer, new Message.TermEndsReply(ends));
+  }
+
+  void handleReply(int peer, Message.TermEndsReply reply) {
+    if (pendingHandler != null) {
+      awaitedPeers &= ~ReplicaSets.of(peer);
+      reply.termEnds().forEach(this::commitThroughTermEnd);
+    }
+  }
+
+  private void commitThroughTermEnd(LogPosition termEnd) {
+    // A recovery may have discarded committed entries of an earlier generation.
+    if (termEnd.term() >= local.metadata().getGeneration() && pendingSnapshot.isAfter(termEnd)) {
+      commitCommonPrefix(termEnd);
     }
   }
 

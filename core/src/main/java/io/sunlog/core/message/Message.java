@@ -388,6 +388,12 @@ public sealed interface Message {
   /** Asks for records on behalf of a client. */
   record FeedReadRequest(long fromIndex, int maxCount, int maxBytes) implements FeedRequest {}
 
+  /** Asks where the committed terms up to {@code maxTerm} end. It needs protocol version 3. */
+  record TermEndsRequest(long maxTerm) implements FeedMessage {}
+
+  /** The last committed entry that the sender has recorded of each requested term. */
+  record TermEndsReply(List<LogPosition> termEnds) implements FeedMessage {}
+
   /** Has no {@code records} if the sender does not store {@code fromIndex}. */
   record FeedReadReply(long fromIndex, List<AppliedEntry> records) implements FeedMessage {}
 }

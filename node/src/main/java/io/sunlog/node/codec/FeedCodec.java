@@ -7,6 +7,7 @@ import io.sunlog.core.log.FeedCoverage;
 import io.sunlog.core.log.FeedExtent;
 import io.sunlog.core.log.IndexSet;
 import io.sunlog.core.log.LogEntry;
+import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.transfer.TransferPacer;
 import java.util.ArrayList;
@@ -21,6 +22,8 @@ final class FeedCodec {
   private static final int CHUNK = 3;
   private static final int READ_REQUEST = 4;
   private static final int READ_REPLY = 5;
+  private static final int TERM_ENDS_REQUEST = 6;
+  private static final int TERM_ENDS_REPLY = 7;
 
   /** Bounds indexes and offsets, so that the sum of two cannot overflow. */
   private static final long MAX_VALUE = Long.MAX_VALUE / 2;
@@ -72,6 +75,18 @@ final class FeedCodec {
         writer.writeVarLong(chunk.offset());
         writer.writeBytes(chunk.data());
       }
+      case Message.TermEndsRequest request -> {
+        writer.writeByte(TERM_ENDS_REQUEST);
+        writer.writeVarLong(request.maxTerm());
+      }
+      case Message.TermEndsReply reply -> {
+        writer.writeByte(TERM_ENDS_REPLY);
+        writer.writeVarLong(reply.termEnds().size());
+        for (LogPosition termEnd : reply.termEnds()) {
+          writer.writeVarLong(termEnd.term());
+          writer.writeVarLong(termEnd.index());
+        }
+      }
       case Message.FeedReadRequest request -> {
         writer.writeByte(READ_REQUEST);
         writer.writeVarLong(request.fromIndex());
@@ -111,8 +126,19 @@ final class FeedCodec {
               reader.readInt("maxCount", 1, Integer.MAX_VALUE),
               readMaxBytes(reader));
       case READ_REPLY -> readRecords(reader, entryReader);
+      case TERM_ENDS_REQUEST -> new Message.TermEndsRequest(readBoundedLong(reader, "maxTerm", 0));
+      case TERM_ENDS_REPLY -> readTermEnds(reader);
       default -> throw new MalformedMessageException("unknown feed message tag " + tag);
     };
+  }
+
+  private static Message readTermEnds(WireReader reader) {
+    List<LogPosition> termEnds = new ArrayList<>();
+    for (int count = reader.readCount("termEnds.size", 2); count > 0; count--) {
+      termEnds.add(
+          new LogPosition(readBoundedLong(reader, "term", 0), readBoundedLong(reader, "index", 0)));
+    }
+    return new Message.TermEndsReply(termEnds);
   }
 
   private static Message readRecords(WireReader reader, Supplier<LogEntry> entryReader) {

@@ -186,6 +186,8 @@ final class MessageGenerator {
         new Message.FeedReadRequest(
             1L + nextSmallCount(), random.nextInt(1, 1000), random.nextInt(1, 1 << 20)),
         nextFeedReadReply(),
+        new Message.TermEndsRequest(nextSmallCount()),
+        new Message.TermEndsReply(List.of(new LogPosition(nextSmallCount(), nextSmallCount()))),
         new Message.SnapshotChunk(nextSnapshot(), nextCount(), nextBytes()));
   }
 

@@ -59,6 +59,14 @@ public final class HealthChecks {
       return new Failure(
           "no_leader", "the replica has no contact with a leader in term " + status.term());
     }
+    ReplicaStatus.PeerStatus self = status.peers().get(status.self());
+    if (self.isAvailable() && !self.hasCompleteFeed()) {
+      return new Failure(
+          "feed_incomplete",
+          "the replica is fetching change feed records that have fewer than "
+              + status.getRequiredFeedCopies()
+              + " copies");
+    }
     return new Failure(
         "lagging",
         "the replica is not in sync with its leader; its applied index is "

@@ -33,6 +33,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** {@link #healAndCheckHistory} reads every entry through every replica. */
 class FeedHistoryTest extends Scenario {
@@ -133,6 +134,87 @@ class FeedHistoryTest extends Scenario {
     assertThat(getReporters(SNAPSHOT_INSTALLED)).contains(TOKYO_2);
     assertThat(getCoverage(TOKYO_2).stored().containsIndex(index)).isTrue();
     assertThat(getCoverage(TOKYO_2).stored().containsIndex(index + 1)).isFalse();
+    healAndCheckHistory();
+  }
+
+  @Test
+  void installKeepsCommittedEntriesBeforeAnUncommittedTerm() {
+    startCluster();
+    network.isolateReplicas(TOKYO_1, TOKYO_2, SEOUL);
+    saleIndex = sellSeat(TOKYO_1, SEAT).getResponse().getIndex();
+    applyToReplicas(SimulatedReplica::killProcess, TOKYO_1, TOKYO_2, SEOUL);
+    Rule appends = network.dropMessages(Messages.carriesEntry(_ -> true));
+    cluster.runFor(ofSeconds(10));
+    network.healAllLinks();
+    for (int winner : new int[] {TOKYO_2, SEOUL}) {
+      getReplica(winner).startProcess();
+      assertThat(awaitElection()).isEqualTo(winner);
+      cluster.runFor(ofMillis(100));
+      getReplica(winner).killProcess();
+    }
+    appends.releaseMessages();
+    getReplica(TOKYO_2).startProcess();
+    writeUntilLogIsCompacted();
+    blockFetches(SEOUL);
+    getReplica(SEOUL).startProcess();
+    assertThat(cluster.getStatus(SEOUL).commitIndex()).isLessThan(saleIndex);
+    cluster.awaitReady();
+
+    assertThat(getReporters(SNAPSHOT_INSTALLED)).contains(SEOUL);
+    assertThat(getCoverage(SEOUL).stored().containsIndex(saleIndex)).isTrue();
+    healAndCheckHistory();
+  }
+
+  @Test
+  @ExpectedToFail(value = "LOSS-9", withExceptions = AssertionError.class)
+  void installKeepsCommittedEntriesOfATermThatThePeersNoLongerRecord() {
+    startCluster();
+    saleIndex = cluster.getStatus(TOKYO_1).lastIndex() + 1;
+    Rule commits =
+        network.dropMessages(Messages.announcesCommitOf(saleIndex).and(Messages.isTo(TOKYO_2)));
+    sellSeat(TOKYO_1, SEAT);
+    getReplica(TOKYO_2).killProcess();
+    for (int election = 0; election < 18; election++) {
+      getReplica(cluster.awaitReady()).restartProcess();
+      awaitElection();
+    }
+    writeUntilLogIsCompacted();
+    commits.releaseMessages();
+    blockFetches(TOKYO_2);
+    getReplica(TOKYO_2).startProcess();
+    cluster.awaitReady();
+
+    assertThat(getCoverage(TOKYO_2).stored().containsIndex(saleIndex)).isTrue();
+  }
+
+  @Test
+  void wipingEachReplicaAsSoonAsAllAreReadyLosesNoEntry() {
+    startClusterWithSale();
+    writeUntilLogIsCompacted();
+    Rule fetches = blockFetches(getAllReplicas());
+    cluster.scheduleAction(ofSeconds(25), fetches::releaseMessages);
+    for (int replica : getAllReplicas()) {
+      replaceDisk(replica);
+      cluster.awaitReady();
+    }
+    healAndCheckHistory();
+  }
+
+  @Test
+  void recordsWithTheFewestCopiesAreFetchedFirst() {
+    builder.setSegmentBytes(1024);
+    startClusterWithSale();
+    leaveOneCopyOn(TOKYO_1);
+    long lastIndex = cluster.getStatus(TOKYO_1).lastIndex();
+    appendRecords(TOKYO_1);
+    replaceDisk(LONDON_1);
+    network.releaseAllRules();
+    List<Envelope> chunks = recordMessages(hasType(FeedChunk.class).and(Messages.isTo(LONDON_1)));
+    blockFetches(getReplicasExcept(LONDON_1));
+    pollUntil("a chunk", () -> !chunks.isEmpty());
+
+    assertThat(((FeedChunk) chunks.getFirst().message()).extent().indexes().last())
+        .isLessThanOrEqualTo(lastIndex);
     healAndCheckHistory();
   }
 
@@ -435,7 +517,12 @@ class FeedHistoryTest extends Scenario {
   private void replaceDisk(int replica) {
     getReplica(replica).wipeDisk();
     getReplica(replica).startProcess();
-    cluster.awaitReady();
+    awaitServing();
+  }
+
+  /** Waits for all that readiness needs, except for the feed. */
+  private void awaitServing() {
+    awaitStatus("all to serve", status -> status.peers().get(status.self()).isAvailable());
   }
 
   private void leaveOneCopyOn(int holder) {
