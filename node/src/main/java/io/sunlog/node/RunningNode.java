@@ -26,6 +26,7 @@ import io.sunlog.node.storage.FeedReadResult.Missing;
 import io.sunlog.node.storage.FeedSizeLimit;
 import io.sunlog.node.storage.FeedUsage;
 import io.sunlog.node.storage.LocalFileSystem;
+import io.sunlog.node.storage.RuntimeDirectory;
 import io.sunlog.node.storage.Storage;
 import io.sunlog.node.storage.StorageIdentity;
 import io.sunlog.node.storage.StorageOptions;
@@ -122,6 +123,7 @@ final class RunningNode implements SunlogNode {
     Storage storage =
         Storage.open(
             LocalFileSystem.open(configuration.dataDirectory()),
+            RuntimeDirectory.openDefault(),
             new StorageIdentity(configuration.clusterId(), configuration.getReplicaId()),
             StorageOptions.DEFAULT.withFeedRetention(
                 feedSizeLimit.computeConfiguredLimit(), configuration.feedRetention().age()),
