@@ -7,7 +7,7 @@ import java.nio.file.Path;
 
 /** The empty file that a data directory has from before a restore's first write until its end. */
 final class RestoreMarker {
-  static final String FILE_NAME = "restore-incomplete";
+  static final String FILE_NAME = DirectoryInspector.RESTORE_MARKER_FILE;
 
   private RestoreMarker() {}
 

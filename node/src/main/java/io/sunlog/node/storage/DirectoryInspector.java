@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Verifies and reads a stopped replica's data directory, and changes nothing in it. */
 public final class DirectoryInspector implements Closeable {
+  /** The name of the file that exists until a restore is complete. */
+  public static final String RESTORE_MARKER_FILE = "restore-incomplete";
+
   private static final int PAGE_BYTES = 1 << 20;
 
   /** The indexes from {@code first} to {@code last}; empty if {@code last} is lower. */
@@ -84,9 +87,12 @@ public final class DirectoryInspector implements Closeable {
     damage.addAll(DiscardedEntries.readEntries(fileSystem, _ -> {}));
     byte[] storedMetadata = log.getMetadata();
     Metadata metadata = storedMetadata == null ? null : Metadata.decodeMetadata(storedMetadata);
-    LogIndex index = log.getIndex();
+    if (metadata == null && names.contains(RESTORE_MARKER_FILE)) {
+      damage.add(fileSystem.getPath("") + " holds an interrupted restore");
+    }
+    LogIndex index = log.getPrefixIndex();
     logReader = new LogReader(fileSystem, index);
-    entriesAfterSnapshot = index.containsPosition(snapshot) ? log.getEntries() : List.of();
+    entriesAfterSnapshot = log.getIndex().containsPosition(snapshot) ? log.getEntries() : List.of();
     report =
         new Report(
             identity,

@@ -30,6 +30,7 @@ final class LogRecovery {
   /** The segments before {@link #segments}, which have damage and which the snapshot replaces. */
   private List<Long> skippedSegments = List.of();
 
+  private LogIndex prefixIndex = index;
   private byte @Nullable [] metadata;
   private @Nullable String damage;
 
@@ -71,6 +72,7 @@ final class LogRecovery {
       return log;
     }
     later.damage = log.damage;
+    later.prefixIndex = log.index;
     later.skippedSegments = segments.subList(0, segments.size() - later.segments.size());
     return later;
   }
@@ -131,6 +133,11 @@ final class LogRecovery {
 
   LogIndex getIndex() {
     return index;
+  }
+
+  /** Returns the entries before any damage. {@link #getIndex} may have later ones instead. */
+  LogIndex getPrefixIndex() {
+    return prefixIndex;
   }
 
   List<LogEntry> getEntries() {

@@ -60,6 +60,27 @@ class LocalDirectoryTest {
     assertThat(findDamage()).singleElement().asString().contains(name + " is corrupt at offset");
   }
 
+  @Test
+  void inspectionReportsTheLossOfTheLastFrameBeforeAStop() throws IOException {
+    Path segment = directory.resolve("log-0000000000000000001");
+    byte[] earlierContent = Files.readAllBytes(segment);
+    try (StorageFixture fixture =
+        new StorageFixture(LocalFileSystem.open(directory), StorageFixture.createOptions(4096))) {
+      fixture.writeLog(null, StorageFixture.createEntries(11, 11));
+      fixture.storage.recordLogEnd();
+    }
+    Files.write(segment, earlierContent);
+
+    assertThat(findDamage()).singleElement().asString().contains("the log ends here");
+  }
+
+  @Test
+  void inspectionReportsAnInterruptedRestore() throws IOException {
+    Files.createFile(directory.resolve(DirectoryInspector.RESTORE_MARKER_FILE));
+
+    assertThat(findDamage()).singleElement().asString().contains("an interrupted restore");
+  }
+
   private List<String> findDamage() throws IOException {
     try (DirectoryInspector inspector = DirectoryInspector.open(directory)) {
       return inspector.getReport().damage();
