@@ -44,6 +44,8 @@ public sealed interface Message {
    * Every replica's periodic report to every other.
    *
    * @param generation the term of the last election by all replicas
+   * @param hasClientEntries whether the cluster may have any: the sender has one, or has stored that
+   *     the cluster has formed
    * @param electable whether the sender could win an election, its log aside
    * @param serving whether the sender executes requests itself, and so can be a proxy
    * @param slow whether the sender counts itself as slow, and so would hand off as a leader
