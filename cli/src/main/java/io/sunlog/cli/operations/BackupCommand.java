@@ -5,6 +5,7 @@ import io.sunlog.api.v1.BackupRequest;
 import io.sunlog.cli.remote.RemoteOptions;
 import io.sunlog.cli.remote.TextTable;
 import io.sunlog.client.SunlogClient;
+import io.sunlog.core.log.LogEntry;
 import io.sunlog.node.Backup;
 import io.sunlog.node.BackupFile;
 import io.sunlog.node.storage.DirectoryInspector.Report;
@@ -16,6 +17,8 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -61,6 +64,7 @@ public final class BackupCommand implements Callable<Integer> {
     Path temporary = Files.createTempFile(directory, ".sunlog-backup-", ".tmp");
     temporary.toFile().deleteOnExit();
     BackupFile backup;
+    LogEntry firstEntry;
     Report report = null;
     try (FileChannel channel = FileChannel.open(temporary, StandardOpenOption.WRITE)) {
       if (offline.isRequested()) {
@@ -72,6 +76,7 @@ public final class BackupCommand implements Callable<Integer> {
       }
       channel.force(true);
       backup = BackupFile.verifyFile(temporary);
+      firstEntry = readFirstEntry(backup);
       Files.move(temporary, file);
     } finally {
       Files.deleteIfExists(temporary);
@@ -89,12 +94,31 @@ public final class BackupCommand implements Callable<Integer> {
                 .formatted(file, report.damage().getFirst()));
       }
     }
+    if (firstEntry != null
+        && feedFrom > firstEntry.getPreviousIndex() + 1
+        && feedFrom < firstEntry.getIndex()) {
+      throw new IOException(
+          ("--feed-from is %s, but a recovery has lost the entries after index %s; discard them"
+                  + " from the archive. %s has the state and the entries from the recovery on")
+              .formatted(feedFrom, firstEntry.getPreviousIndex(), file));
+    }
     if (feedFrom > 0 && feedFrom < backup.getFirstFeedIndex()) {
       throw new IOException(
           "--feed-from is %s, but the first index kept is %s; %s has the state and the later entries"
               .formatted(feedFrom, backup.getFirstFeedIndex(), file));
     }
     return 0;
+  }
+
+  private static @Nullable LogEntry readFirstEntry(BackupFile backup) throws IOException {
+    List<LogEntry> entries = new ArrayList<>();
+    backup.readFeed(
+        1,
+        record -> {
+          entries.add(record.entry());
+          return false;
+        });
+    return entries.isEmpty() ? null : entries.getFirst();
   }
 
   private BackupRequest createRequest() {
