@@ -41,6 +41,13 @@ final class Call {
   boolean admitted;
 
   boolean completed;
+
+  /** The placeholder of a write that was not sent at first; see {@link PlaceholderTable}. */
+  @Nullable String placeholder;
+
+  /** The part of the timeout that an earlier step of the same request has used. */
+  long usedTimeoutNanos;
+
   int attemptCount;
   long attemptId;
   long attemptStartNanos;

@@ -147,7 +147,17 @@ public final class ChangeFeed implements AutoCloseable {
         return List.of();
       }
       acceptPage(current.endpoint(), response);
-      if (response.getLogPage().getEntriesCount() > 0) {
+      lastPageNanos = current.source().getResponseNanos();
+      // Only a new stream can show that the end of the log is still where this one says.
+      boolean outdated =
+          caughtUp
+              && current.source().hasFallenBehind()
+              && System.nanoTime() - lastPageNanos > stallTimeoutNanos / 2;
+      if (outdated) {
+        current.source().close();
+        subscription = null;
+      }
+      if (outdated || response.getLogPage().getEntriesCount() > 0) {
         return response.getLogPage().getEntriesList();
       }
     }
@@ -221,7 +231,6 @@ public final class ChangeFeed implements AutoCloseable {
     }
     nextIndex = page.getNextIndex();
     truncatedBefore = Math.max(truncatedBefore, page.getTruncatedBefore());
-    lastPageNanos = System.nanoTime();
     stallTimer.resetTime();
     outageTimer.resetTime();
     lastFailure = NO_REACHABLE_REPLICA;

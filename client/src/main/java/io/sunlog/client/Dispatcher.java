@@ -1,6 +1,7 @@
 package io.sunlog.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.channel.EventLoop;
 import io.sunlog.api.v1.Response;
@@ -63,6 +64,7 @@ final class Dispatcher {
   private final AtomicInteger inFlightCount = new AtomicInteger();
   private volatile boolean closed;
 
+  private final PlaceholderTable placeholders = new PlaceholderTable();
   private final CallList calls = new CallList();
   private final RetryBudget retryBudget = new RetryBudget();
   private final Set<Call> unroutedCalls = new LinkedHashSet<>();
@@ -114,6 +116,15 @@ final class Dispatcher {
 
   Connection openConnection(Endpoint endpoint, Connection.Listener listener) {
     return connector.apply(endpoint, listener);
+  }
+
+  /** Returns the present time. Any thread may call it. */
+  long getTimeNanos() {
+    return loop.ticker().nanoTime();
+  }
+
+  PlaceholderTable getPlaceholders() {
+    return placeholders;
   }
 
   Router getRouter() {
@@ -186,6 +197,13 @@ final class Dispatcher {
   void startCall(Call call) {
     call.startNanos = recentTimeNanos;
     calls.addCall(call);
+    if (call.usedTimeoutNanos > 0) {
+      var unused =
+          loop.schedule(
+              () -> completeCall(call, createTimeoutResponse(call)),
+              timeoutNanos - call.usedTimeoutNanos,
+              NANOSECONDS);
+    }
     if (call.sequencer == null) {
       sendCall(call);
     } else {
@@ -370,6 +388,7 @@ final class Dispatcher {
 
   /** Retries lost attempts, such as those on a silent connection that carries no probes. */
   private void expireAttempts(long nowNanos) {
+    gateways.forEach(gateway -> gateway.closeLinksSilentSince(nowNanos - ATTEMPT_TIMEOUT_NANOS));
     List<Call> lostCalls = new ArrayList<>();
     for (Call call = calls.getFirst();
         call != null && nowNanos - call.startNanos >= ATTEMPT_TIMEOUT_NANOS;
@@ -395,6 +414,12 @@ final class Dispatcher {
       tickTask.cancel(false);
     }
     gateways.forEach(Gateway::close);
+    endCalls();
+  }
+
+  /** Ends every call as unknown. Runs on the event loop, or after that has terminated. */
+  void endCalls() {
+    closed = true;
     for (Call call = calls.getFirst(); call != null; call = calls.getFirst()) {
       completeCall(call, CLOSED);
     }

@@ -220,6 +220,16 @@ final class Gateway {
     forEachLink(link -> link.abandonAttempts(response));
   }
 
+  /** Closes the links on which nothing has arrived since a request up to {@code limitNanos}. */
+  void closeLinksSilentSince(long limitNanos) {
+    for (int index = PROBE_LINK_INDEX + 1; index < links.length; index++) {
+      Link link = links[index];
+      if (link != null && link.isSilentSince(limitNanos)) {
+        link.onFailure("the connection is silent");
+      }
+    }
+  }
+
   void close() {
     forEachLink(Link::close);
   }

@@ -27,6 +27,10 @@ final class Link implements Connection.Listener {
   private boolean flushScheduled;
   private boolean flushDeferred;
   private boolean closed;
+  private boolean awaitsResponse;
+
+  /** The time of the first attempt since the last response. */
+  private long waitStartNanos;
 
   Link(Dispatcher dispatcher, Gateway gateway) {
     this.dispatcher = dispatcher;
@@ -34,6 +38,10 @@ final class Link implements Connection.Listener {
   }
 
   void sendAttempt(Call call) {
+    if (!awaitsResponse) {
+      awaitsResponse = true;
+      waitStartNanos = call.attemptStartNanos;
+    }
     call.link = this;
     call.attemptId = sendRequest(call.request);
     if (!gateway.hasBacklog()) {
@@ -102,6 +110,10 @@ final class Link implements Connection.Listener {
     }
   }
 
+  boolean isSilentSince(long limitNanos) {
+    return awaitsResponse && limitNanos - waitStartNanos >= 0;
+  }
+
   boolean isClosed() {
     return closed;
   }
@@ -150,6 +162,7 @@ final class Link implements Connection.Listener {
     if (closed) {
       return;
     }
+    awaitsResponse = false;
     highestAnsweredRequestId = Math.max(highestAnsweredRequestId, requestId);
     gateway.health.recordResponse(dispatcher.getRecentTimeNanos());
     if (requestId == probeRequestId) {

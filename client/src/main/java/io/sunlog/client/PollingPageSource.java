@@ -19,6 +19,7 @@ final class PollingPageSource implements PageSource {
   private final SunlogClient client;
   private final Endpoint endpoint;
   private ReadLogRequest nextRequest;
+  private long requestNanos;
   private long nextRequestNanos = System.nanoTime();
   private @Nullable CompletableFuture<Result<Response>> pendingResult;
 
@@ -37,6 +38,7 @@ final class PollingPageSource implements PageSource {
         return null;
       }
       Request request = Request.newBuilder().setReadLog(nextRequest).build();
+      requestNanos = System.nanoTime();
       pendingResult = client.executeAt(endpoint, request, Function.identity());
     }
     Response response;
@@ -54,6 +56,16 @@ final class PollingPageSource implements PageSource {
       nextRequestNanos = System.nanoTime() + POLL_INTERVAL_NANOS;
     }
     return response;
+  }
+
+  @Override
+  public long getResponseNanos() {
+    return requestNanos;
+  }
+
+  @Override
+  public boolean hasFallenBehind() {
+    return false;
   }
 
   @Override

@@ -42,7 +42,10 @@ public sealed interface Result<T> {
     return Optional.of(request())
         .filter(WriteIdentity::isWrite)
         .map(WriteIdentity::readFrom)
-        .filter(identity -> !identity.clientId().isEmpty());
+        .filter(
+            identity ->
+                !identity.clientId().isEmpty()
+                    && !PlaceholderTable.isPlaceholder(identity.clientId()));
   }
 
   /** Returns the value, or throws {@link SunlogException} if the outcome is not ok. */

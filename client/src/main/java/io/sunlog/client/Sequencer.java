@@ -9,6 +9,7 @@ import io.sunlog.api.v1.Response;
 import io.sunlog.client.transport.Responses;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Gives the writes of one session their client id and sequence. Owned by the event loop. */
@@ -43,6 +44,9 @@ final class Sequencer {
 
   /** Starts a new write, a resent write, or a request for the session's client id. */
   void startCall(Call call) {
+    if (resolvePlaceholder(call)) {
+      return;
+    }
     WriteIdentity identity = call.identity;
     if (identity != null) {
       if (window != null && window.hasClientId(identity.clientId())) {
@@ -89,7 +93,7 @@ final class Sequencer {
 
   /** Returns false if {@code call} must wait. */
   private boolean releaseCall(Call call) {
-    if (call.completed) {
+    if (call.completed || resolvePlaceholder(call)) {
       return true;
     }
     if (window == null) {
@@ -107,10 +111,34 @@ final class Sequencer {
     }
     WriteIdentity identity = window.takeSequence();
     state = window.getState();
+    if (call.placeholder != null) {
+      dispatcher.getPlaceholders().recordAssignment(call.placeholder, identity::applyTo);
+    }
     call.identity = identity;
     call.request = identity.applyTo(call.request);
     dispatcher.sendCall(call);
     return true;
+  }
+
+  /** Sends or ends {@code call} if it may not be the first resend of its placeholder. */
+  private boolean resolvePlaceholder(Call call) {
+    if (call.placeholder == null) {
+      return false;
+    }
+    if (dispatcher.getPlaceholders().isExpired(call.placeholder)) {
+      dispatcher.completeCall(call, PlaceholderTable.EXPIRED);
+      return true;
+    }
+    UnaryOperator<Request> assignment =
+        dispatcher.getPlaceholders().findAssignment(call.placeholder);
+    if (assignment != null) {
+      call.placeholder = null;
+      call.request = assignment.apply(call.request);
+      call.identity = WriteIdentity.readFrom(call.request);
+      call.uncertain = true;
+      startCall(call);
+    }
+    return assignment != null;
   }
 
   private void acquireClientId() {
@@ -126,7 +154,8 @@ final class Sequencer {
       SessionState initialState = new SessionState(clientId, 1);
       window = new SequenceWindow(initialState);
       state = initialState;
-    } else if (response.getOutcome() != Outcome.OUTCOME_UNKNOWN) {
+    } else if (response.getOutcome() != Outcome.OUTCOME_UNKNOWN
+        || RetryPolicy.isOverloaded(response)) {
       Response failure =
           response.getOutcome() == Outcome.OUTCOME_OK
               ? Responses.createUnreachable("the replica issued an empty client_id")

@@ -1,5 +1,6 @@
 package io.sunlog.client;
 
+import com.google.protobuf.Message;
 import io.sunlog.api.TicketFields;
 import io.sunlog.api.WriteIdentity;
 import io.sunlog.api.v1.Outcome;
@@ -10,6 +11,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One client id and its sequences. A session is thread-safe, holds no connection and needs no
@@ -48,20 +51,28 @@ public final class Session {
     if (call.write) {
       call.sequencer = sequencer;
       WriteIdentity identity = WriteIdentity.readFrom(request);
-      if (!identity.clientId().isEmpty()) {
+      if (PlaceholderTable.isPlaceholder(identity.clientId())) {
+        call.placeholder = identity.clientId();
+      } else if (!identity.clientId().isEmpty()) {
         call.identity = identity;
         call.uncertain = true;
       }
     }
     if (TicketFields.isChange(request)) {
       TicketFields fields = TicketFields.readFrom(request);
-      if (fields.equals(TicketFields.NONE)) {
+      if (fields.equals(TicketFields.NONE) || PlaceholderTable.isPlaceholder(fields.ticket())) {
         submitChange(request, callback);
         return;
       }
       call.uncertain = call.hasEffect();
     }
-    if (request.getOperationCase() == Request.OperationCase.OPERATION_NOT_SET) {
+    String malformedField = findMalformedField(request);
+    if (malformedField != null) {
+      String message = malformedField + " has an unpaired surrogate, which UTF-8 cannot encode";
+      callback.onResponse(
+          request,
+          RetryPolicy.getFinalResponse(call, Responses.createInvalid("invalid_argument", message)));
+    } else if (request.getOperationCase() == Request.OperationCase.OPERATION_NOT_SET) {
       callback.onResponse(
           request, Responses.createInvalid("invalid_argument", "operation is not set"));
     } else if (request.getSerializedSize() > MAX_REQUEST_BYTES) {
@@ -75,7 +86,7 @@ public final class Session {
 
   /** Gets a ticket first, so that all attempts at {@code change} take effect at most once. */
   private void submitChange(Request change, ResponseCallback callback) {
-    long startNanos = System.nanoTime();
+    long startNanos = dispatcher.getTimeNanos();
     submitRequest(
         TicketFields.PREPARE.applyTo(change),
         (prepared, response) -> {
@@ -88,11 +99,45 @@ public final class Session {
                     : response);
             return;
           }
-          long delayMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+          long elapsedNanos = dispatcher.getTimeNanos() - startNanos;
+          long delayMillis = TimeUnit.NANOSECONDS.toMillis(elapsedNanos);
           TicketFields fields =
               new TicketFields(false, response.getTicketResult().getTicket(), delayMillis);
-          dispatcher.submitCall(new Call(fields.applyTo(change), callback));
+          Call call = new Call(fields.applyTo(change), callback);
+          call.usedTimeoutNanos = elapsedNanos;
+          String placeholder = TicketFields.readFrom(change).ticket();
+          if (placeholder.isEmpty() || assignTicket(call, placeholder, fields)) {
+            dispatcher.submitCall(call);
+          } else {
+            callback.onResponse(change, PlaceholderTable.EXPIRED);
+          }
         });
+  }
+
+  /** Gives {@code call} the ticket of its first resend, or returns false if that is not known. */
+  private boolean assignTicket(Call call, String placeholder, TicketFields newFields) {
+    PlaceholderTable placeholders = dispatcher.getPlaceholders();
+    if (placeholders.isExpired(placeholder)) {
+      return false;
+    }
+    UnaryOperator<Request> assignment = placeholders.findAssignment(placeholder);
+    if (assignment == null) {
+      placeholders.recordAssignment(placeholder, newFields::applyTo);
+    } else {
+      call.request = assignment.apply(call.request);
+      call.uncertain = true;
+    }
+    return true;
+  }
+
+  /** The text of other requests is an id or a token, in which a question mark matches nothing. */
+  private static @Nullable String findMalformedField(Request request) {
+    if (!WriteIdentity.isWrite(request) && !request.hasListHolds() && !request.hasListOrders()) {
+      return null;
+    }
+    var operation =
+        Request.getDescriptor().findFieldByNumber(request.getOperationCase().getNumber());
+    return TextValidator.findMalformedField((Message) request.getField(operation));
   }
 
   /** Like {@link #submitRequest}, with a future that never completes exceptionally. */
@@ -103,7 +148,15 @@ public final class Session {
   <T> CompletableFuture<Result<T>> executeRequest(
       Request request, Function<Response, T> valueReader) {
     CompletableFuture<Result<T>> future = new CompletableFuture<>();
-    submitRequest(request, createCallback(future, valueReader));
+    ResponseCallback callback = createCallback(future, valueReader);
+    submitRequest(
+        request,
+        (sent, response) ->
+            callback.onResponse(
+                response.getOutcome() == Outcome.OUTCOME_UNKNOWN
+                    ? dispatcher.getPlaceholders().addPlaceholder(sent)
+                    : sent,
+                response));
     return future;
   }
 

@@ -22,11 +22,18 @@ import org.jspecify.annotations.Nullable;
 final class StreamingPageSource implements PageSource {
   private static final int PREFETCHED_PAGE_COUNT = 16;
 
-  private final BlockingQueue<Response> responses =
+  /** A replica sends a page every second, so after a longer gap pages may have been held up. */
+  private static final long MAX_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(2500);
+
+  private record Arrival(Response response, long timeNanos, boolean delayed) {}
+
+  private final BlockingQueue<Arrival> responses =
       new ArrayBlockingQueue<>(PREFETCHED_PAGE_COUNT + 1);
   private final ManagedChannel channel;
   private final ClientCall<?, Response> call;
   private volatile boolean closed;
+  private long responseNanos = System.nanoTime();
+  private boolean fallenBehind;
 
   <Q> StreamingPageSource(
       Endpoint endpoint,
@@ -41,19 +48,30 @@ final class StreamingPageSource implements PageSource {
     call = typedCall;
     call.start(
         new ClientCall.Listener<>() {
+          private long timeNanos = System.nanoTime();
+          private boolean delayed;
+
           @Override
           public void onMessage(Response response) {
             if (!closed) {
-              responses.add(response);
+              long nowNanos = System.nanoTime();
+              delayed |= nowNanos - timeNanos > MAX_GAP_NANOS;
+              timeNanos = delayed ? timeNanos : nowNanos;
+              responses.add(new Arrival(response, timeNanos, delayed));
+              // Further responses wait in the transport's buffers for an unknown time.
+              delayed |= responses.size() >= PREFETCHED_PAGE_COUNT;
             }
           }
 
           @Override
           public void onClose(Status status, Metadata trailers) {
             responses.add(
-                Objects.requireNonNullElse(
-                    Sockets.findRefusal(status),
-                    Responses.createUnreachable(Sockets.describeStatus(status))));
+                new Arrival(
+                    Objects.requireNonNullElse(
+                        Sockets.findRefusal(status),
+                        Responses.createUnreachable(Sockets.describeStatus(status))),
+                    timeNanos,
+                    delayed));
           }
         },
         new Metadata());
@@ -64,11 +82,24 @@ final class StreamingPageSource implements PageSource {
 
   @Override
   public @Nullable Response pollResponse(long timeoutNanos) throws InterruptedException {
-    Response response = responses.poll(timeoutNanos, TimeUnit.NANOSECONDS);
-    if (response != null) {
-      call.request(1);
+    Arrival arrival = responses.poll(timeoutNanos, TimeUnit.NANOSECONDS);
+    if (arrival == null) {
+      return null;
     }
-    return response;
+    call.request(1);
+    responseNanos = arrival.timeNanos();
+    fallenBehind = arrival.delayed();
+    return arrival.response();
+  }
+
+  @Override
+  public long getResponseNanos() {
+    return responseNanos;
+  }
+
+  @Override
+  public boolean hasFallenBehind() {
+    return fallenBehind;
   }
 
   @Override

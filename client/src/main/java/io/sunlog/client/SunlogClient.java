@@ -5,6 +5,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.FutureListener;
 import io.sunlog.api.v1.BackupRequest;
 import io.sunlog.api.v1.ReadLogRequest;
 import io.sunlog.api.v1.Request;
@@ -36,6 +37,10 @@ public final class SunlogClient implements AutoCloseable {
   private final Duration timeout;
   private final @Nullable Credentials credentials;
   private final Dispatcher dispatcher;
+
+  /** Ends the calls if a shared event loop stops before the client is closed. */
+  private final FutureListener<Object> terminationListener;
+
   private final AtomicInteger nextRoutingKey =
       new AtomicInteger(ThreadLocalRandom.current().nextInt(1 << 20));
   private final AtomicBoolean closed = new AtomicBoolean();
@@ -62,6 +67,8 @@ public final class SunlogClient implements AutoCloseable {
             credentials,
             options.areClockTokensEnabled());
     dispatcher = new Dispatcher(options, factory);
+    terminationListener = termination -> dispatcher.endCalls();
+    loop.terminationFuture().addListener(terminationListener);
     defaultSession = createSession();
     loop.execute(dispatcher::startTicks);
   }
@@ -234,7 +241,12 @@ public final class SunlogClient implements AutoCloseable {
     if (!closed.compareAndSet(false, true) || loop.isShutdown()) {
       return;
     }
-    var stopped = loop.submit(dispatcher::close);
+    var stopped =
+        loop.submit(
+            () -> {
+              dispatcher.close();
+              loop.terminationFuture().removeListener(terminationListener);
+            });
     if (!loop.inEventLoop()) {
       stopped.awaitUninterruptibly();
     }

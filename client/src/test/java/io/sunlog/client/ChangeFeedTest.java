@@ -65,6 +65,22 @@ class ChangeFeedTest extends ClientFixture {
   }
 
   @Test
+  void pageThatWaitedForTheStallTimeoutDoesNotMakeTheFeedCaughtUp() throws Exception {
+    Duration stallTimeout = Duration.ofSeconds(1);
+    near.feedHandler = request -> List.of(createPage(8, 7), createPage(9, 8));
+    far.feedHandler = near.feedHandler;
+    var request = ReadLogRequest.newBuilder().setFrom(7).build();
+    try (ChangeFeed feed = new ChangeFeed(connectClient(), request, stallTimeout)) {
+      assertThat(pollIndexes(feed)).containsExactly(7L);
+      Thread.sleep(2 * stallTimeout.toMillis());
+
+      assertThat(pollIndexes(feed)).containsExactly(8L);
+
+      assertThat(feed.isCaughtUp()).isFalse();
+    }
+  }
+
+  @Test
   void triesAnotherReplicaForACompactedIndex() throws Exception {
     near.feedHandler = request -> List.of(COMPACTED);
     try (ChangeFeed feed = connectClient().openChangeFeed(5)) {
