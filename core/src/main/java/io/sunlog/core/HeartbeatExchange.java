@@ -11,6 +11,7 @@ import io.sunlog.core.message.Message;
 import io.sunlog.core.recovery.CommitGuard;
 import io.sunlog.core.recovery.PeerMarks;
 import io.sunlog.core.recovery.Recovery;
+import io.sunlog.core.recovery.RevertDetector;
 import io.sunlog.core.replication.Replicator;
 import io.sunlog.core.state.TermState;
 import io.sunlog.core.support.Timeouts;
@@ -22,6 +23,7 @@ record HeartbeatExchange(
     LocalState local,
     Recovery recovery,
     PeerMarks peerMarks,
+    RevertDetector revertDetector,
     CommitGuard commitGuard,
     LeaderSuspicion suspicion,
     FastElection fastElection,
@@ -70,6 +72,7 @@ record HeartbeatExchange(
       // The peer accepts the reply only after a heartbeat.
       context.sendMessage(sender, reporter.createHeartbeat());
     }
+    revertDetector.recordHeartbeat(sender, senderBootId, heartbeat);
     context.sendMessage(
         sender,
         new Message.HeartbeatReply(
@@ -89,6 +92,7 @@ record HeartbeatExchange(
     if (reply.requesterBootId() == context.getBootId()) {
       reporter.versions().handleReport(sender, reply.versions());
       local.peers().recordReply(sender, reply);
+      revertDetector.recordReply(sender, reply);
       validateOwnState(sender, reply);
       leases.handleReply(sender, reply);
       Replicator replicator = leaderRole.getReplicator();

@@ -43,6 +43,7 @@ import io.sunlog.core.log.FeedCoverage;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.log.SnapshotDescriptor;
+import io.sunlog.core.message.Lane;
 import io.sunlog.core.message.LinkEvent;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.metrics.LatestReport;
@@ -53,6 +54,7 @@ import io.sunlog.core.recovery.CommitGuard;
 import io.sunlog.core.recovery.PeerMarks;
 import io.sunlog.core.recovery.Recovery;
 import io.sunlog.core.recovery.RecoveryTakeover;
+import io.sunlog.core.recovery.RevertDetector;
 import io.sunlog.core.replication.Follower;
 import io.sunlog.core.replication.Replicator;
 import io.sunlog.core.request.Outcome;
@@ -87,6 +89,7 @@ public final class Replica {
   private final TermState terms;
   private final Recovery recovery;
   private final PeerMarks peerMarks;
+  private final RevertDetector revertDetector;
   private final CommitGuard commitGuard;
   private final Applier applier;
   private final Snapshotter snapshotter;
@@ -139,6 +142,8 @@ public final class Replica {
     terms = local.terms();
     recovery = new Recovery(context, local, recovered);
     peerMarks = new PeerMarks(local);
+    revertDetector = new RevertDetector(context, local, recovery, peerMarks);
+    local.log().addListener(revertDetector);
     commitGuard = new CommitGuard(context, local, recovery);
     local.log().addListener(recovery);
     applier =
@@ -146,7 +151,7 @@ public final class Replica {
     snapshotter = new Snapshotter(context, local, applier, snapshot);
     snapshotSender = new SnapshotSender(context);
     snapshotReceiver = new SnapshotReceiver(context, local.log(), loader);
-    follower = new Follower(context, local, recovery, applier);
+    follower = new Follower(context, local, recovery, revertDetector, applier);
     logChunkSender = new LogChunkSender(context, local, snapshotter, snapshotSender);
     catchUp = new CatchUp(context, local, follower, snapshotReceiver);
     logTails = new LogTailExchange(context, local, recovery, follower, catchUp);
@@ -219,6 +224,7 @@ public final class Replica {
             local,
             recovery,
             peerMarks,
+            revertDetector,
             commitGuard,
             suspicion,
             fastElection,
@@ -256,11 +262,13 @@ public final class Replica {
 
   public void receiveMessage(int sender, long senderBootId, Message message, ClockReading now) {
     context.advanceClocks(now);
-    if (recovery.isStopping()) {
+    if (recovery.isStopping() || !revertDetector.admitMessage(sender, senderBootId, message)) {
       return;
     }
     if (message instanceof Message.Heartbeat heartbeat) {
       heartbeats.handleHeartbeat(sender, senderBootId, heartbeat);
+    } else if (message instanceof Message.ContinuityCheck check) {
+      revertDetector.handleCheck(sender, senderBootId, check);
     } else {
       dispatchUnlessFenced(sender, senderBootId, message);
     }
@@ -280,7 +288,12 @@ public final class Replica {
   /** Takes what the transport has observed on its links with {@code peer}. */
   public void handleLinkEvent(int peer, LinkEvent event, ClockReading now) {
     context.advanceClocks(now);
-    suspicion.recordLinkEvent(peer, event);
+    switch (event) {
+      case CONTROL_STREAM_REOPENED -> revertDetector.recordReopenedStream(peer, Lane.CONTROL);
+      case DATA_STREAM_REOPENED -> revertDetector.recordReopenedStream(peer, Lane.DATA);
+      case BULK_STREAM_REOPENED -> revertDetector.recordReopenedStream(peer, Lane.BULK);
+      default -> suspicion.recordLinkEvent(peer, event);
+    }
   }
 
   public void completeDiskRequest(DiskEvent event, ClockReading now) {
@@ -451,8 +464,8 @@ public final class Replica {
 
   private void dispatchMessage(int sender, long senderBootId, Message message) {
     switch (message) {
-      case Message.Heartbeat _ ->
-          throw new IllegalStateException("a heartbeat was dispatched twice");
+      case Message.Heartbeat _, Message.ContinuityCheck _ ->
+          throw new IllegalStateException("a heartbeat or a check was dispatched twice");
       case Message.HeartbeatReply reply -> {
         heartbeats.handleReply(sender, reply);
         offerGate.recordTermEnd(sender, reply.disk().termEnd());
@@ -522,7 +535,7 @@ public final class Replica {
         }
       }
       case Message.LogTailMessage tail -> logTails.handleMessage(sender, tail);
-      case Message.ContinuityCheck _ -> {}
+
       case Message.LogChunkRequest request -> logChunkSender.handleRequest(sender, request);
       case Message.LogChunk chunk -> {
         if (enterTerm(chunk.term()) && commitGuard.admitsSnapshot(sender, chunk.term())) {

@@ -1,8 +1,8 @@
 package io.sunlog.core.message;
 
 /**
- * What a transport observes on its links with a peer, besides messages. Safety does not depend on
- * it.
+ * What a transport observes on its links with a peer, besides messages. Safety depends only on the
+ * reopened streams.
  */
 public enum LinkEvent {
   /** The peer's {@link Lane#DATA} stream has closed, and its last message has been delivered. */
@@ -14,5 +14,20 @@ public enum LinkEvent {
    */
   PARTIAL_DATA_MESSAGE,
   /** Likewise on its {@link Lane#BULK} stream. */
-  PARTIAL_BULK_MESSAGE
+  PARTIAL_BULK_MESSAGE,
+  CONTROL_STREAM_REOPENED,
+  DATA_STREAM_REOPENED,
+  BULK_STREAM_REOPENED;
+
+  /**
+   * Returns the event that must precede the first message on a stream, if the same start of the
+   * peer has had an earlier one on {@code lane}.
+   */
+  public static LinkEvent getReopenedEvent(Lane lane) {
+    return switch (lane) {
+      case CONTROL -> CONTROL_STREAM_REOPENED;
+      case DATA -> DATA_STREAM_REOPENED;
+      case BULK -> BULK_STREAM_REOPENED;
+    };
+  }
 }

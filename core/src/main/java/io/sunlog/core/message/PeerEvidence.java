@@ -15,6 +15,6 @@ import java.util.List;
  */
 public record PeerEvidence(
     long bootId, DiskMark mark, List<Long> answeredSentNanos, List<EntryDigest> entries) {
-  /** The first 64 bits of the SHA-256 of the entry that ends at {@code position}. */
+  /** The first 64 bits of the SHA-256 of the entry that contains {@code position}. */
   public record EntryDigest(LogPosition position, long digest) {}
 }

@@ -66,6 +66,11 @@ public final class PeerMarks {
     local.metadata().raisePeerMark(peer, mark);
   }
 
+  /** Returns the latest mark that the start {@code bootId} of {@code peer} has sent. */
+  DiskMark getLatestMark(int peer, long bootId) {
+    return starts[peer].bootId == bootId ? starts[peer].latestMark : DiskMark.NONE;
+  }
+
   /** Returns whether to handle {@code message} from the last start of {@code peer}. */
   public boolean acceptsMessage(int peer, Message message) {
     PeerStart start = starts[peer];

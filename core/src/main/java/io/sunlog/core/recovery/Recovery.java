@@ -191,12 +191,7 @@ public final class Recovery implements LogListener {
     if (report.refused()
         || report.latestSentNanos() - lastSentNanos > 0
         || (laterMark && report.markOfSameStart())) {
-      // Handoffs, grants and acknowledgements name the boot id, so only a new start is safe.
-      String reason =
-          context.getReplicaId(peer)
-              + " has seen a later state of this process: the machine was reverted with its memory";
-      flagDisk(reason);
-      stopWhenDurable(reason + "; restart the replica, and it will rejoin");
+      stopAsReverted(context.getReplicaId(peer) + " has seen a later state of this process");
     }
     if (metadata.isFlagged() || rejoinPending) {
       return;
@@ -210,6 +205,21 @@ public final class Recovery implements LogListener {
       local.terms().observeTerm(reply.term());
       lastUnvotableTerm = Math.max(lastUnvotableTerm, reply.term());
     }
+  }
+
+  /** Handoffs, grants and acknowledgements name the boot id, so only a new start is safe. */
+  void stopAsReverted(String evidence) {
+    String reason = evidence + ": the machine was reverted with its memory";
+    flagDisk(reason);
+    if (metadata.hasOwnTail()) {
+      // Peers may have other entries at these positions. A new term keeps the mark from decreasing.
+      ReplicatedLog log = local.log();
+      local.terms().observeTerm(log.getLastPosition().term() + 1);
+      if (log.getLastIndex() > log.getCommitIndex()) {
+        log.truncateFrom(log.getCommitIndex() + 1);
+      }
+    }
+    stopWhenDurable(reason + "; restart the replica, and it will rejoin");
   }
 
   /** Returns whether the replica only waits for its disk before it stops. */

@@ -10,6 +10,7 @@ import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.recovery.Recovery;
+import io.sunlog.core.recovery.RevertDetector;
 import io.sunlog.core.state.DiskWriter;
 import io.sunlog.core.state.ReplicatedLog;
 import io.sunlog.core.state.TermState;
@@ -25,6 +26,7 @@ public final class Follower {
   private final DiskWriter disk;
   private final TermState terms;
   private final Recovery recovery;
+  private final RevertDetector revertDetector;
   private final Applier applier;
   private final LocalState local;
   private final ReplicaContext.Stopwatch sincePacingUpdate;
@@ -49,12 +51,18 @@ public final class Follower {
   private int pacedQuorum;
   private long writeIntervalNanos;
 
-  public Follower(ReplicaContext context, LocalState local, Recovery recovery, Applier applier) {
+  public Follower(
+      ReplicaContext context,
+      LocalState local,
+      Recovery recovery,
+      RevertDetector revertDetector,
+      Applier applier) {
     this.context = context;
     this.log = local.log();
     this.disk = local.disk();
     this.terms = local.terms();
     this.recovery = recovery;
+    this.revertDetector = revertDetector;
     this.applier = applier;
     this.local = local;
     sincePacingUpdate = context.createStopwatch();
@@ -77,13 +85,20 @@ public final class Follower {
       pendingReplyRecipients = ReplicaSets.EMPTY;
     }
     LogPosition previous = append.previous();
-    if (previous.index() > log.getCommitIndex() && !log.contains(previous)) {
-      long hintIndex = Math.max(log.findLastPossibleMatch(previous), log.getCommitIndex());
+    long trustedIndex = findTrustedIndex();
+    if (previous.index() > log.getCommitIndex()
+        && (previous.index() > trustedIndex || !log.contains(previous))) {
+      long hintIndex =
+          Math.clamp(log.findLastPossibleMatch(previous), log.getCommitIndex(), trustedIndex);
       context.sendMessage(
           sender,
           new Message.AppendRejected(append.term(), previous.index(), log.getPosition(hintIndex)));
       return;
     }
+    if (!revertDetector.admitEntries(append.entries())) {
+      return;
+    }
+    revertDetector.recordAppend(sender, append);
     // Entries beyond the memory bounds are treated as lost, and the leader sends them again.
     List<LogEntry> entries = isBacklogFull() ? List.of() : append.entries();
     entries.forEach(this::acceptEntry);
@@ -128,8 +143,10 @@ public final class Follower {
         "committed entry %d does not continue commit index %d",
         entries.getFirst().getFirstIndex(),
         log.getCommitIndex());
-    entries.forEach(this::acceptEntry);
-    log.commitThrough(entries.getLast().getLastIndex());
+    if (revertDetector.admitEntries(entries)) {
+      entries.forEach(this::acceptEntry);
+      log.commitThrough(entries.getLast().getLastIndex());
+    }
   }
 
   /**
@@ -137,11 +154,12 @@ public final class Follower {
    * ignores them if they contradict a committed entry.
    */
   public void acceptUncommittedEntries(List<LogEntry> entries) {
-    if (entries.stream()
-        .allMatch(
-            entry ->
-                entry.getFirstIndex() > log.getCommitIndex()
-                    || log.contains(entry.getPosition()))) {
+    if (revertDetector.admitEntries(entries)
+        && entries.stream()
+            .allMatch(
+                entry ->
+                    entry.getFirstIndex() > log.getCommitIndex()
+                        || log.contains(entry.getPosition()))) {
       entries.forEach(this::acceptEntry);
     }
   }
@@ -192,6 +210,17 @@ public final class Follower {
               getKnownBootIds()));
       pendingReplyRecipients = ReplicaSets.EMPTY;
     }
+  }
+
+  /**
+   * Returns the last index at which an equal term shows that the logs match. A machine that was
+   * reverted as a leader may have written a position twice, so the leader of a later term must send
+   * this replica's own uncommitted entries again.
+   */
+  private long findTrustedIndex() {
+    return local.metadata().hasOwnTail() && log.getLastPosition().term() < matchedTerm
+        ? Math.max(matchedIndex, log.getCommitIndex())
+        : log.getLastIndex();
   }
 
   private List<Long> getKnownBootIds() {

@@ -39,6 +39,7 @@ public final class Metadata {
   private boolean flagged;
   private boolean copied;
   private boolean clusterFormed;
+  private boolean ownTail;
   private LogPosition requiredPosition = LogPosition.ORIGIN;
   private LogPosition rejoin = LogPosition.ORIGIN;
   private @Nullable DiskMark startMark;
@@ -93,8 +94,9 @@ public final class Metadata {
       for (int remaining = input.get(); remaining > 0; remaining--) {
         termBoundaries.add(new LogPosition(input.getLong(), input.getLong()));
       }
-      // The previous release ignores this byte, and does not write it.
+      // The previous release ignores these bytes, and does not write them.
       clusterFormed = input.hasRemaining() && input.get() != 0;
+      ownTail = input.hasRemaining() && input.get() == 1;
     }
   }
 
@@ -139,6 +141,16 @@ public final class Metadata {
   public void recordFormation() {
     changed |= !clusterFormed;
     clusterFormed = true;
+  }
+
+  /** Returns whether the last leader to take over in this replica's log is this replica. */
+  public boolean hasOwnTail() {
+    return ownTail;
+  }
+
+  public void setOwnTail(boolean ownTail) {
+    changed |= this.ownTail != ownTail;
+    this.ownTail = ownTail;
   }
 
   /** Returns an index up to which the durable log was committed when this was last saved. */
@@ -287,8 +299,8 @@ public final class Metadata {
     output.putLong(requiredPosition.term()).putLong(requiredPosition.index());
     output.put((byte) termBoundaries.size());
     termBoundaries.forEach(boundary -> output.putLong(boundary.term()).putLong(boundary.index()));
-    if (clusterFormed) {
-      output.put((byte) 1);
+    if (clusterFormed || ownTail) {
+      output.put((byte) (clusterFormed ? 1 : 0)).put((byte) (ownTail ? 1 : 0));
     }
     return Arrays.copyOf(output.array(), output.position());
   }

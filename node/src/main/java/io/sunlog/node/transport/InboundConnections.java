@@ -114,7 +114,11 @@ final class InboundConnections {
       bootAcceptNumbers[peer] = connection.acceptNumber;
       lastStreamNumbers.keySet().removeIf(link -> link.peer() == peer);
     }
-    lastStreamNumbers.put(new LinkId(peer, connection.lane), connection.streamNumber);
+    Long formerStreamNumber =
+        lastStreamNumbers.put(new LinkId(peer, connection.lane), connection.streamNumber);
+    if (formerStreamNumber != null && formerStreamNumber != connection.streamNumber) {
+      context.listener.reportLinkEvent(peer, LinkEvent.getReopenedEvent(connection.lane));
+    }
     int siblingCount = 0;
     for (InboundConnection other : List.copyOf(identified)) {
       if (other.hasSameStream(connection)) {

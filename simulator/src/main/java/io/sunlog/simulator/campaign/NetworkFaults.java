@@ -85,6 +85,9 @@ final class NetworkFaults {
             ? network.holdMessages(predicate)
             : network.dropMessages(predicate);
     network.closeStreams(target, true);
+    if (choices.drawBoolean(0.5)) {
+      network.reopenStreams(target);
+    }
     scheduler.scheduleAction(choices.drawDuration(20, 2000), rule::releaseMessages);
     if (choices.drawBoolean(0.5)) {
       // The leader's entries then race the ballot.

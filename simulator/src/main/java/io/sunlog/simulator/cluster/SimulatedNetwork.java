@@ -241,6 +241,25 @@ public final class SimulatedNetwork {
     }
   }
 
+  /** Tells both ends of each link of {@code replica} that its streams were opened again. */
+  public void reopenStreams(int replica) {
+    for (int peer = 0; peer < replicaCount; peer++) {
+      if (peer != replica) {
+        reportReopenedStreams(replica, peer);
+        reportReopenedStreams(peer, replica);
+      }
+    }
+  }
+
+  private void reportReopenedStreams(int sender, int recipient) {
+    ReplicaProcess process = replicas.get(recipient).getProcess();
+    if (process != null) {
+      for (Lane lane : Lane.values()) {
+        process.receiveLinkEvent(sender, LinkEvent.getReopenedEvent(lane));
+      }
+    }
+  }
+
   private void scheduleLinkEvent(long delayNanos, int sender, int recipient, LinkEvent event) {
     if (sender != recipient && !cut[sender][recipient]) {
       environment.scheduler.scheduleAction(

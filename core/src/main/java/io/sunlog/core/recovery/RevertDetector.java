@@ -1,0 +1,282 @@
+package io.sunlog.core.recovery;
+
+import io.sunlog.core.context.ReplicaContext;
+import io.sunlog.core.host.LocalState;
+import io.sunlog.core.log.LogEntry;
+import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.log.Payload;
+import io.sunlog.core.message.Lane;
+import io.sunlog.core.message.Message;
+import io.sunlog.core.message.PeerEvidence;
+import io.sunlog.core.message.PeerEvidence.EntryDigest;
+import io.sunlog.core.state.LogListener;
+import io.sunlog.core.state.ReplicatedLog;
+import io.sunlog.core.support.Timeouts;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds machines that were reverted with their memory. These keep their boot ids, and can advance
+ * their clocks and their logs past the lost state by themselves.
+ *
+ * <p>A revert breaks the connections. So nothing on a reopened stream counts until its sender has
+ * shown that it remembers what this replica has seen of it. A reverted leader can also have
+ * appended other entries at positions that it had used, so its log is compared by content.
+ */
+public final class RevertDetector implements LogListener {
+  private static final long CHECK_INTERVAL_NANOS = 20 * Timeouts.MILLISECOND;
+
+  /** A late heartbeat of a peer's earlier start must not displace the present one. */
+  private static final int MAX_START_COUNT = 16;
+
+  /** The earliest and the latest of some heartbeats' {@code sentNanos}. */
+  private static final class SentRange {
+    private boolean empty = true;
+    private long firstNanos;
+    private long lastNanos;
+
+    void addTime(long sentNanos) {
+      firstNanos = empty || sentNanos - firstNanos < 0 ? sentNanos : firstNanos;
+      lastNanos = empty || sentNanos - lastNanos > 0 ? sentNanos : lastNanos;
+      empty = false;
+    }
+
+    boolean containsTime(long sentNanos) {
+      return !empty && sentNanos - firstNanos >= 0 && sentNanos - lastNanos <= 0;
+    }
+
+    List<Long> listBounds() {
+      return empty ? List.of() : List.of(firstNanos, lastNanos);
+    }
+  }
+
+  private static final class PeerStart {
+    /** Its heartbeats that this replica has answered. */
+    final SentRange receivedHeartbeats = new SentRange();
+
+    /** This replica's heartbeats that it has answered. */
+    final SentRange answeredHeartbeats = new SentRange();
+
+    /** For each reopened lane, the first check whose reply validates it. */
+    final Map<Lane, Long> requiredChecks = new EnumMap<>(Lane.class);
+
+    boolean needsLogComparison;
+  }
+
+  private static final class Peer {
+    final SequencedMap<Long, PeerStart> startsByBootId = new LinkedHashMap<>();
+    final ReplicaContext.Stopwatch sinceCheck;
+
+    /** The last entry that any start of the peer has sent as a leader. */
+    @Nullable LogEntry lastSentEntry;
+
+    Peer(ReplicaContext.Stopwatch sinceCheck) {
+      this.sinceCheck = sinceCheck;
+    }
+  }
+
+  private final ReplicaContext context;
+  private final LocalState local;
+  private final ReplicatedLog log;
+  private final Recovery recovery;
+  private final PeerMarks peerMarks;
+  private final Peer[] peers;
+  private long checkNumber;
+
+  public RevertDetector(
+      ReplicaContext context, LocalState local, Recovery recovery, PeerMarks peerMarks) {
+    this.context = context;
+    this.local = local;
+    this.recovery = recovery;
+    this.peerMarks = peerMarks;
+    log = local.log();
+    peers = new Peer[context.getReplicaCount()];
+    Arrays.setAll(peers, _ -> new Peer(context.createStopwatch()));
+  }
+
+  /** Ignores the {@code lane} of the present start of {@code peer}, until it passes a check. */
+  public void recordReopenedStream(int peer, Lane lane) {
+    PeerStart start = findPresentStart(peer);
+    if (start != null && local.peers().supportsProtocol(peer, 3)) {
+      start.requiredChecks.put(lane, ++checkNumber);
+      sendCheck(peer);
+    }
+  }
+
+  /** A heartbeat's reply is always handled, because it can expose a revert of this replica. */
+  public boolean admitMessage(int sender, long senderBootId, Message message) {
+    PeerStart start = peers[sender].startsByBootId.get(senderBootId);
+    if (start == null
+        || start.requiredChecks.isEmpty()
+        || message instanceof Message.HeartbeatReply
+        || message instanceof Message.ContinuityCheck
+        || !start.requiredChecks.containsKey(message.getLane())) {
+      return true;
+    }
+    if (peers[sender].sinceCheck.hasElapsed(CHECK_INTERVAL_NANOS)) {
+      sendCheck(sender);
+    }
+    return false;
+  }
+
+  /** Call this before the reply, which can verify the sender's disk. */
+  public void recordHeartbeat(int sender, long senderBootId, Message.Heartbeat heartbeat) {
+    SequencedMap<Long, PeerStart> starts = peers[sender].startsByBootId;
+    PeerStart start = starts.get(senderBootId);
+    if (start == null) {
+      start = new PeerStart();
+      start.needsLogComparison =
+          heartbeat.lastPosition().index() > heartbeat.monitoring().commitIndex();
+      starts.put(senderBootId, start);
+      if (starts.size() > MAX_START_COUNT) {
+        starts.pollFirstEntry();
+      }
+    }
+    start.receivedHeartbeats.addTime(heartbeat.sentNanos());
+    if (start.needsLogComparison && local.peers().supportsProtocol(sender, 3)) {
+      sendCheck(sender);
+    }
+  }
+
+  /** Records the reply to a heartbeat of this start of the replica. */
+  public void recordReply(int sender, Message.HeartbeatReply reply) {
+    PeerStart start = findPresentStart(sender);
+    if (start != null) {
+      start.answeredHeartbeats.addTime(reply.sentNanos());
+    }
+  }
+
+  public void recordAppend(int sender, Message.Append append) {
+    if (!append.entries().isEmpty()) {
+      peers[sender].lastSentEntry = append.entries().getLast();
+    }
+  }
+
+  public void handleCheck(int sender, long senderBootId, Message.ContinuityCheck check) {
+    PeerEvidence evidence = check.evidence();
+    PeerStart start = peers[sender].startsByBootId.get(senderBootId);
+    // An unknown start may be fenced, and its entries then prove nothing.
+    if (hasForgotten(evidence, start)
+        || (start != null && evidence.entries().stream().anyMatch(this::contradictsOwnEntries))) {
+      recovery.stopAsReverted(
+          context.getReplicaId(sender) + " has seen another state of this replica");
+    } else if (!check.reply()) {
+      context.sendMessage(
+          sender, new Message.ContinuityCheck(check.number(), true, collectEvidence(sender)));
+    } else if (start != null) {
+      start.requiredChecks.values().removeIf(number -> number <= check.number());
+      start.needsLogComparison = false;
+    }
+  }
+
+  /**
+   * Returns false if one of {@code entries} differs from the uncommitted entry with its term and
+   * index. If this replica wrote that one, it starts its stop.
+   */
+  public boolean admitEntries(List<LogEntry> entries) {
+    for (LogEntry entry : entries) {
+      long index = entry.getFirstIndex();
+      if (index > log.getLastIndex()) {
+        break;
+      }
+      if (index > log.getCommitIndex()
+          && log.getTerm(index) == entry.getTerm()
+          && !log.getEntry(index).equals(entry)) {
+        if (local.metadata().hasOwnTail() && !recovery.isStopping()) {
+          recovery.stopAsReverted(
+              "a peer has another entry %d of term %d".formatted(index, entry.getTerm()));
+        }
+        return false;
+      }
+    }
+    return true;
+  }
+
+  @Override
+  public void onProtocolEntryAppended(LogPosition position, Payload payload) {
+    switch (payload) {
+      case Payload.NoOp first -> local.metadata().setOwnTail(first.leader() == context.getSelf());
+      case Payload.RejoinAll first ->
+          local.metadata().setOwnTail(first.leader() == context.getSelf());
+      default -> {}
+    }
+  }
+
+  @Override
+  public void onReset(LogPosition base) {
+    local.metadata().setOwnTail(false);
+  }
+
+  private @Nullable PeerStart findPresentStart(int peer) {
+    return peers[peer].startsByBootId.get(local.peers().getBootId(peer));
+  }
+
+  private void sendCheck(int peer) {
+    peers[peer].sinceCheck.restart();
+    context.sendMessage(
+        peer, new Message.ContinuityCheck(checkNumber, false, collectEvidence(peer)));
+  }
+
+  private PeerEvidence collectEvidence(int peer) {
+    List<EntryDigest> digests = new ArrayList<>();
+    LogEntry sentEntry = peers[peer].lastSentEntry;
+    if (sentEntry != null && sentEntry.getTerm() >= local.metadata().getGeneration()) {
+      digests.add(
+          new EntryDigest(
+              new LogPosition(sentEntry.getTerm(), sentEntry.getFirstIndex()),
+              computeDigest(sentEntry)));
+    }
+    Message.Heartbeat heartbeat = local.peers().getLastHeartbeat(peer);
+    long index = heartbeat == null ? 0 : log.findLastPossibleMatch(heartbeat.lastPosition());
+    if (index >= log.getFirstCachedIndex() && index >= log.getBase().index()) {
+      digests.add(new EntryDigest(log.getPosition(index), computeDigest(log.getEntry(index))));
+    }
+    long bootId = local.peers().getBootId(peer);
+    PeerStart start = findPresentStart(peer);
+    return new PeerEvidence(
+        bootId,
+        peerMarks.getLatestMark(peer, bootId),
+        start == null ? List.of() : start.answeredHeartbeats.listBounds(),
+        digests);
+  }
+
+  /** {@code sender} is the start that has sent {@code evidence}. */
+  private boolean hasForgotten(PeerEvidence evidence, @Nullable PeerStart sender) {
+    return evidence.bootId() == context.getBootId()
+        && (evidence.mark().isAfter(recovery.getMark())
+            || !evidence.answeredSentNanos().stream()
+                .allMatch(
+                    nanos -> sender != null && sender.receivedHeartbeats.containsTime(nanos)));
+  }
+
+  private boolean contradictsOwnEntries(EntryDigest entry) {
+    LogPosition position = entry.position();
+    if (!local.metadata().hasOwnTail() || position.index() <= log.getCommitIndex()) {
+      return false;
+    }
+    if (log.contains(position)) {
+      return computeDigest(log.getEntry(position.index())) != entry.digest();
+    }
+    // A leader has every entry of its term.
+    return position.term() == local.terms().getTerm()
+        && local.terms().getLeader() == context.getSelf();
+  }
+
+  private static long computeDigest(LogEntry entry) {
+    try {
+      return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(entry.getEncoded()))
+          .getLong();
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("this Java runtime has no SHA-256", e);
+    }
+  }
+}

@@ -1,0 +1,181 @@
+package io.sunlog.simulator.scenario;
+
+import static io.sunlog.api.v1.SeatState.SEAT_STATE_SOLD;
+import static io.sunlog.core.context.ProtocolEvent.DISK_FLAGGED;
+import static io.sunlog.core.context.ProtocolEvent.REJOINED;
+import static io.sunlog.simulator.scenario.Messages.carriesEntry;
+import static io.sunlog.simulator.scenario.Messages.hasType;
+import static io.sunlog.simulator.scenario.Messages.isFrom;
+import static io.sunlog.simulator.scenario.Messages.isTo;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import io.sunlog.core.message.Lane;
+import io.sunlog.core.message.Message;
+import io.sunlog.simulator.cluster.Call;
+import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
+import io.sunlog.simulator.cluster.SimulatedReplica;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A machine is reverted with its memory, which breaks its connections, and acts at once. */
+class RevertedMachineTest extends GrantScenario {
+  enum Continuation {
+    RECONNECTS,
+    RECONNECTS_AFTER_ELECTION,
+    RESTARTS,
+    RESTARTS_WITH_ALL_PEERS,
+    /** No peer's check arrives, as if each had restarted and evicted the entry. */
+    RESTARTS_WITHOUT_CHECKS
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void leaderThatWritesBeforeItsFirstHeartbeatSellsNoSeatTwice(Continuation continuation) {
+    SimulatedReplica leader = revertMachinePastSale(this::startCluster, TOKYO_1, 500);
+    network.isolateReplicas(TOKYO_1);
+    Call secondSale = submitOrder(TOKYO_1, SEAT);
+    cluster.runFor(ofMillis(10));
+    submitOrder(TOKYO_1, OTHER_SEAT);
+    cluster.runFor(ofMillis(40));
+    leader.expectFailure();
+
+    switch (continuation) {
+      case RECONNECTS -> {}
+      case RECONNECTS_AFTER_ELECTION -> assertWritesResume(LONDON_1);
+      case RESTARTS -> leader.restartProcess();
+      case RESTARTS_WITH_ALL_PEERS ->
+          applyToReplicas(SimulatedReplica::restartProcess, getAllReplicas());
+      case RESTARTS_WITHOUT_CHECKS -> {
+        assertWritesResume(LONDON_1);
+        network.dropMessages(hasType(Message.ContinuityCheck.class));
+        leader.restartProcess();
+      }
+    }
+    network.healAllLinks();
+    network.reopenStreams(TOKYO_1);
+    cluster.runFor(ofSeconds(3));
+
+    assertThat(secondSale.isOk()).isFalse();
+    assertStopsAndRejoins(leader);
+  }
+
+  @ParameterizedTest(name = "reverted {0} ms after the sale")
+  @ValueSource(ints = {0, 500})
+  void leaderAnswersNoStaleRead(int delayMillis) {
+    SimulatedReplica leader = revertMachinePastSale(this::startCluster, TOKYO_1, delayMillis);
+
+    assertNoStaleRead(leader, TOKYO_2);
+  }
+
+  @Test
+  void leaseHolderAnswersNoStaleRead() {
+    SimulatedReplica holder = revertMachinePastSale(this::startClusterWithGrant, HOLDER, 0);
+
+    assertNoStaleRead(holder, NEIGHBOR);
+  }
+
+  /** The holder loses only an intent, which is in its memory, so its mark does not decrease. */
+  @Test
+  void leaseHolderThatNeverReceivedTheSaleAnswersNoStaleRead() {
+    SimulatedReplica holder =
+        revertMachinePastSale(
+            () -> {
+              startClusterWithGrant();
+              network.dropMessages(isTo(HOLDER).and(carriesEntry(_ -> true)));
+            },
+            HOLDER,
+            0);
+
+    assertNoStaleRead(holder, NEIGHBOR);
+  }
+
+  @Test
+  @ExpectedToFail(value = "WRONG-14", withExceptions = AssertionError.class)
+  void leaderThatReachesOnlyPeersWithoutEvidenceAnswersNoStaleRead() {
+    revertMachinePastSale(
+        () -> {
+          startCluster();
+          network.isolateReplicas(VIRGINIA_1, VIRGINIA_2);
+        },
+        TOKYO_1,
+        0);
+    network.healAllLinks();
+    network.isolateReplicas(TOKYO_1, VIRGINIA_1, VIRGINIA_2);
+    network.reopenStreams(TOKYO_1);
+
+    Call read = submitRead(TOKYO_1, SEAT);
+
+    assertThatCode(() -> cluster.runFor(ofSeconds(2))).doesNotThrowAnyException();
+    assertThat(read.isOk()).isFalse();
+  }
+
+  @Test
+  void reopenedStreamsWithoutRevertStopNoReplica() {
+    startClusterWithGrant();
+    startLoad(getAllReplicas());
+
+    for (int replica : getAllReplicas()) {
+      network.reopenStreams(replica);
+      cluster.runFor(ofSeconds(1));
+    }
+
+    assertLoadSucceeded(ofSeconds(3));
+    assertThat(getEvents(DISK_FLAGGED)).isEmpty();
+    healAndCheckHistory();
+  }
+
+  private void assertNoStaleRead(SimulatedReplica reverted, int neighbor) {
+    // The data connection is back before the one that carries heartbeats.
+    Rule control =
+        network.dropMessages(
+            isFrom(reverted.getIndex())
+                .or(isTo(reverted.getIndex()))
+                .and(envelope -> envelope.message().getLane() == Lane.CONTROL));
+    network.reopenStreams(reverted.getIndex());
+    reverted.expectFailure();
+    List<Call> reads = List.of(submitRead(reverted.getIndex(), SEAT), submitRead(neighbor, SEAT));
+    cluster.runFor(ofMillis(50));
+    control.releaseMessages();
+    List<Call> laterReads = pollSeat(neighbor);
+    cluster.runFor(ofSeconds(1));
+    stopLoad();
+
+    assertThat(Stream.concat(reads.stream(), laterReads.stream()).filter(Call::isOk))
+        .allMatch(read -> read.getResponse().getSeat().getState() == SEAT_STATE_SOLD);
+    assertStopsAndRejoins(reverted);
+  }
+
+  private void assertStopsAndRejoins(SimulatedReplica reverted) {
+    assertThat(reverted.getStopReason()).contains("reverted with its memory");
+    healCluster();
+    assertThat(getReporters(REJOINED)).containsExactly(reverted.getIndex());
+    assertThat(readSeat(reverted.getIndex(), SEAT)).isEqualTo(SEAT_STATE_SOLD);
+    healAndCheckHistory();
+  }
+
+  private SimulatedReplica revertMachinePastSale(
+      Runnable startScript, int target, int delayMillis) {
+    // Equal seeds give equal runs, so a first cluster that stops early holds the snapshot.
+    startScript.run();
+    SimulatedReplica snapshot = awaitIdleDisk(target);
+    startScript.run();
+    awaitIdleDisk(target);
+    sellSeat(TOKYO_1, SEAT);
+    cluster.runFor(ofMillis(delayMillis));
+    awaitIdleDisk(target).revertMachine(snapshot, target != TOKYO_1);
+    return getReplica(target);
+  }
+
+  private SimulatedReplica awaitIdleDisk(int replica) {
+    cluster.awaitCondition("an idle disk", getReplica(replica)::isDiskIdle);
+    return getReplica(replica);
+  }
+}
