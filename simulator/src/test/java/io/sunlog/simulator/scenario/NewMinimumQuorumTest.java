@@ -1,5 +1,6 @@
 package io.sunlog.simulator.scenario;
 
+import static io.sunlog.core.context.ProtocolEvent.ELECTION_WON;
 import static io.sunlog.simulator.scenario.Messages.carriesEntry;
 import static io.sunlog.simulator.scenario.Messages.isTo;
 import static java.time.Duration.ofMillis;
@@ -8,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.simulator.cluster.Call;
+import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import org.junit.jupiter.api.Test;
 
@@ -38,6 +40,20 @@ class NewMinimumQuorumTest extends Scenario {
     assertWritesResume(TOKYO_2);
 
     assertThat(cluster.getStatus(TOKYO_2).quorums().replicationQuorum()).isEqualTo(4);
+    healAndCheckHistory();
+  }
+
+  /** Such a command would commit with the leader's first entry, on three replicas. */
+  @Test
+  void leaderAppendsNoCommandBeforeItHasRaisedTheQuorum() {
+    restartWithPolicy(MINIMUM_OF_FOUR, getReplicasExcept(TOKYO_1, TOKYO_2, SEOUL));
+    Rule entries = network.dropMessages(carriesEntry(_ -> true));
+    Call order = submitOrder(getReporters(ELECTION_WON).getLast(), SEAT + 1);
+    cluster.runFor(ofMillis(500));
+
+    entries.releaseMessages();
+
+    assertThat(cluster.awaitCall(order).isOk()).isFalse();
     healAndCheckHistory();
   }
 
