@@ -77,6 +77,8 @@ launch_sunlog() {
   # The percentage follows a container's memory limit. The JVM commits the initial heap before it
   # runs any code, which can take seconds for each GiB.
   replica_heap=("$(choose_replica_heap /sys/fs/cgroup/memory.max)" -Xms32m)
+  # A command that loads a replica's state may use the largest share that a replica gets.
+  state_heap=-XX:MaxRAMPercentage=83
   replica_options=replica.options
   if [[ $main_class == io.sunlog.baselines.* ]]; then
     replica_options=baseline.options
@@ -110,9 +112,13 @@ launch_sunlog() {
     serve) java_options+=("@$option_files/$replica_options" -XX:+ExitOnOutOfMemoryError "${replica_heap[@]}" "$huge_pages") ;;
     # The demo's load is light, and on a small machine the C2 compiler would compete with the replicas.
     demo) java_options+=(-XX:+UseZGC -XX:TieredStopAtLevel=1) ;;
-    bench-merge | check | restore | simulate) java_options+=(-XX:+UseParallelGC -XX:MaxRAMPercentage=50 "$huge_pages") ;;
+    restore) java_options+=(-XX:+UseParallelGC "$state_heap" "$huge_pages") ;;
+    bench-merge | check | simulate) java_options+=(-XX:+UseParallelGC -XX:MaxRAMPercentage=50 "$huge_pages") ;;
     *)
       java_options+=(-XX:+UseSerialGC -XX:-UsePerfData)
+      if [[ " $* " =~ ^\ backup\ |\ --restore[\ =] ]]; then
+        java_options+=("$state_heap")
+      fi
       # Only the C2 compiler uses the CPU's SHA-256 instructions, which verify a backup.
       if [[ ! " $* " =~ ^\ backup\ |\ --(backup|restore)[\ =] ]]; then
         java_options+=(-XX:TieredStopAtLevel=1)

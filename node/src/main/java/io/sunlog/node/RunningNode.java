@@ -242,6 +242,11 @@ final class RunningNode implements SunlogNode {
   }
 
   @Override
+  public void pinFeed(long fromIndex) {
+    storage.pinFeed(fromIndex);
+  }
+
+  @Override
   public CompletableFuture<Backup> captureBackup() {
     CompletableFuture<Outcome> barrier = new CompletableFuture<>();
     CompletableFuture<Backup> backup = barrier.thenApply(this::captureAfterBarrier);

@@ -140,6 +140,12 @@ public interface SunlogNode extends AutoCloseable {
   CompletableFuture<Backup> captureBackup();
 
   /**
+   * Keeps retention from deleting the local change feed from {@code fromIndex} on, unless the
+   * volume is nearly full. Each call replaces the last, and {@link Long#MAX_VALUE} ends the pin.
+   */
+  void pinFeed(long fromIndex);
+
+  /**
    * Prepares a planned stop without blocking: the replica stops being ready, releases its grants
    * and hands off its leadership, but still answers requests. Call {@link #close} once {@link
    * #isDrained}, or after a timeout.

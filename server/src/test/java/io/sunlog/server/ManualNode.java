@@ -141,6 +141,9 @@ final class ManualNode implements SunlogNode {
   public void removeFeedListener(LongConsumer listener) {}
 
   @Override
+  public void pinFeed(long fromIndex) {}
+
+  @Override
   public CompletableFuture<Backup> captureBackup() {
     return new CompletableFuture<>();
   }

@@ -84,15 +84,29 @@ public final class BackupCommand implements Callable<Integer> {
     try (FileChannel channel = FileChannel.open(directory)) {
       channel.force(true);
     }
-    printSummary(backup);
+    long index = backup.getBackup().image().index();
+    // An archive continues after the printed index, and the cluster may replace uncommitted
+    // entries.
+    printSummary(backup, report == null ? index : Math.min(index, report.commitIndex()));
     if (report != null) {
-      DirectoryBackup.listWarnings(report, backup.getBackup().image().index())
-          .forEach(remote::printWarning);
+      DirectoryBackup.listWarnings(report, index).forEach(remote::printWarning);
       if (!report.damage().isEmpty()) {
         throw new IOException(
             "the data directory is damaged, and %s has only its readable part: %s"
                 .formatted(file, report.damage().getFirst()));
       }
+    }
+    checkFeed(backup, firstEntry);
+    return 0;
+  }
+
+  /** Throws unless the feed is the gapless continuation of an archive that ends before feedFrom. */
+  private void checkFeed(BackupFile backup, @Nullable LogEntry firstEntry) throws IOException {
+    long index = backup.getBackup().image().index();
+    if (feedFrom - 1 > index) {
+      throw new IOException(
+          "--feed-from is %s, but the log ends at index %s; %s has only the state"
+              .formatted(feedFrom, index, file));
     }
     if (firstEntry != null
         && feedFrom > firstEntry.getPreviousIndex() + 1
@@ -107,7 +121,11 @@ public final class BackupCommand implements Callable<Integer> {
           "--feed-from is %s, but the first index kept is %s; %s has the state and the later entries"
               .formatted(feedFrom, backup.getFirstFeedIndex(), file));
     }
-    return 0;
+    if (firstEntry != null && firstEntry.getIndex() < backup.getFirstFeedIndex()) {
+      throw new IOException(
+          "the change feed of %s starts at index %s, but has a gap before index %s"
+              .formatted(file, firstEntry.getIndex(), backup.getFirstFeedIndex()));
+    }
   }
 
   private static @Nullable LogEntry readFirstEntry(BackupFile backup) throws IOException {
@@ -141,7 +159,7 @@ public final class BackupCommand implements Callable<Integer> {
         .build();
   }
 
-  private void printSummary(BackupFile verified) throws IOException {
+  private void printSummary(BackupFile verified, long commitIndex) throws IOException {
     Backup backup = verified.getBackup();
     long firstFeedIndex = verified.getFirstFeedIndex();
     long index = backup.image().index();
@@ -151,16 +169,17 @@ public final class BackupCommand implements Callable<Integer> {
             ? JsonNodeFactory.instance
                 .objectNode()
                 .put("cluster_id", backup.clusterId())
-                .put("index", index)
+                .put("index", commitIndex)
                 .put("feed_first_index", firstFeedIndex)
                 .put("size_bytes", sizeBytes)
+                .put("last_index", index)
                 .toString()
             : TextTable.escapeText(
                 "wrote %s: cluster %s at index %d, %d bytes, %s"
                     .formatted(
                         file,
                         backup.clusterId(),
-                        index,
+                        commitIndex,
                         sizeBytes,
                         firstFeedIndex > index
                             ? "no change feed"

@@ -7,6 +7,7 @@ import io.sunlog.cli.Execution;
 import io.sunlog.client.Transport;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.node.BackupFile;
+import io.sunlog.node.storage.DirectoryInspector;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -44,6 +45,26 @@ class BackupAfterRecoveryTest {
           .contains("lost the entries after index " + recovery.getPreviousIndex());
       assertThat(executeBackup(deployment, recovery.getPreviousIndex() + 1).exitCode()).isZero();
       assertThat(executeBackup(deployment, recovery.getIndex()).exitCode()).isZero();
+    }
+  }
+
+  @Test
+  void archiveDoesNotContinueBeyondTheLog() throws Exception {
+    Path data = Fixture.getDataDirectory(Fixture.extractArchive("format-1.zip", directory), 0);
+
+    Execution backup =
+        executeCommand(
+            "backup",
+            getFile(0).toString(),
+            "--data-directory=" + data,
+            "--feed-from=1000000",
+            "--json");
+
+    assertThat(backup.exitCode()).isOne();
+    assertThat(backup.error()).contains("--feed-from is 1000000, but the log ends at index");
+    try (DirectoryInspector inspector = DirectoryInspector.open(data)) {
+      assertThat(backup.output())
+          .contains("\"index\":" + inspector.getReport().commitIndex() + ",");
     }
   }
 

@@ -60,6 +60,8 @@ final class Feed implements Closeable {
   private IndexSet absentIndexes;
   private long retainedIndex = 1;
   private volatile long sizeLimitBytes;
+  private volatile long pinnedIndex = Long.MAX_VALUE;
+  private volatile boolean pinAllowed = true;
   private volatile FeedUsage usage;
   private volatile long lastIndex;
   private volatile FeedCoverage coverage = FeedCoverage.EMPTY;
@@ -384,6 +386,14 @@ final class Feed implements Closeable {
     return new FeedUsage(sizeBytes, sizeLimitBytes, Duration.ofMillis(Math.max(0, ageMillis)));
   }
 
+  void setPinnedIndex(long index) {
+    pinnedIndex = index;
+  }
+
+  void setPinAllowed(boolean allowed) {
+    pinAllowed = allowed;
+  }
+
   void setSizeLimit(long limitBytes) {
     sizeLimitBytes = limitBytes;
   }
@@ -397,6 +407,9 @@ final class Feed implements Closeable {
       FeedSegment oldest = requireNonNull(segments.firstEntry()).getValue();
       FeedSegment next = requireNonNull(segments.higherEntry(segments.firstKey())).getValue();
       if (!exceedsSizeLimit(totalBytes, oldest) && !haveEarlierRecordsExpired(next)) {
+        break;
+      }
+      if (pinAllowed && oldest.lastIndex >= pinnedIndex) {
         break;
       }
       totalBytes -= oldest.sizeBytes;

@@ -41,6 +41,11 @@ public final class FeedSizeLimit {
         : Math.min(retention.maxBytes(), (long) (retention.volumeShare() * totalBytes));
   }
 
+  /** Returns whether the volume's reserve was free at the last {@link #computeLimit}. */
+  boolean isReserveFree() {
+    return reserveFree;
+  }
+
   /** Returns the limit for a feed that now has {@code feedBytes}. */
   long computeLimit(long feedBytes) {
     long limitBytes = computeConfiguredLimit();

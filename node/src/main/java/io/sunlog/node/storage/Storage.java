@@ -135,6 +135,7 @@ public final class Storage implements Closeable {
         () -> {
           if (feedSizeLimit != null) {
             feed.setSizeLimit(feedSizeLimit.computeLimit(feed.computeSizeBytes()));
+            feed.setPinAllowed(feedSizeLimit.isReserveFree());
           }
           feed.loadLogTimes();
           feed.applyRetention();
@@ -184,6 +185,13 @@ public final class Storage implements Closeable {
   /** Replaces the options' {@code feedRetentionBytes}. Call it before {@link #runMaintenance}. */
   public void setFeedSizeLimit(FeedSizeLimit limit) {
     feedSizeLimit = limit;
+  }
+
+  /**
+   * Defers retention from {@code fromIndex} on, while the volume has space. Any thread may call it.
+   */
+  public void pinFeed(long fromIndex) {
+    feed.setPinnedIndex(fromIndex);
   }
 
   /** Returns the change feed's size and age. Any thread may call it. */

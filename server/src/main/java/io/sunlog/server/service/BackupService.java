@@ -64,6 +64,7 @@ public final class BackupService {
         request.getMaxMibPerSecond() == 0 ? DEFAULT_MIB_PER_SECOND : request.getMaxMibPerSecond();
     Response.Builder lastResponse;
     try {
+      node.pinFeed(request.getFeedFrom());
       BackupWriter writer =
           BackupWriter.startFile(
               node.captureBackup().join(),
@@ -81,6 +82,7 @@ public final class BackupService {
       LOGGER.warn("{}", message);
       lastResponse = Responses.createUnknown(Responses.TIMEOUT, message);
     } finally {
+      node.pinFeed(Long.MAX_VALUE);
       permit.release();
     }
     subscriber.sendResponse(lastResponse.build());
@@ -89,6 +91,7 @@ public final class BackupService {
 
   /** Reads one page, after the feed, which is written behind the state, has reached it. */
   private FeedPage readFeedPage(long fromIndex) throws IOException {
+    node.pinFeed(fromIndex);
     long deadlineNanos = System.nanoTime() + FEED_TIMEOUT.toNanos();
     while (node.getLastFeedIndex() < fromIndex && System.nanoTime() - deadlineNanos < 0) {
       LockSupport.parkNanos(FEED_POLL_INTERVAL.toNanos());
