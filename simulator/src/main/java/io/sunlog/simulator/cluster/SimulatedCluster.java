@@ -301,16 +301,6 @@ public final class SimulatedCluster {
     environment.logs.acceptRecoveryLoss();
   }
 
-  /** Lets a recovery reuse the terms that only wiped replicas knew. All others must be running. */
-  public void forgetWipedTerms() {
-    environment.logs.forgetTermsAfter(
-        replicas.stream()
-            .filter(SimulatedReplica::isRunning)
-            .mapToLong(replica -> replica.getStatus().term())
-            .max()
-            .orElse(Long.MAX_VALUE));
-  }
-
   private boolean isLostInRecovery(Call call) {
     return call.isDone() && environment.logs.isDiscarded(call.getResponse().getIndex());
   }

@@ -141,10 +141,6 @@ public final class GrantMonitor {
     return grant != null && !grant.isOpen() && !grant.released;
   }
 
-  void forgetTermsAfter(long term) {
-    terms.keySet().removeIf(other -> other > term);
-  }
-
   /** Checks an entry that its leader has just appended. */
   void observeNewEntry(LogEntry entry) {
     if (entry.getTerm() > newestTerm) {

@@ -105,13 +105,6 @@ public final class LogMonitor {
     recoveryLossAccepted = true;
   }
 
-  /** Forgets the terms after {@code term}, of which no disk or process has a record. */
-  public void forgetTermsAfter(long term) {
-    winnersByTerm.keySet().removeIf(other -> other > term);
-    votersByTerm.keySet().removeIf(other -> other > term);
-    grants.forgetTermsAfter(term);
-  }
-
   /** Starts the committed log at the {@code position} of a restored snapshot. */
   public void observeRestore(LogPosition position) {
     newest = new EntryNode(committed.getFirst(), position);
