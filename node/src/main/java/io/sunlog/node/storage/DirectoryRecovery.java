@@ -90,6 +90,10 @@ final class DirectoryRecovery {
       detachedFeed.renameSegments();
       snapshots.deleteUnusedFiles();
     }
+    if (version == FileKind.MIN_FORMAT_VERSION) {
+      FeedRecovery.recordDeletedPrefix(
+          fileSystem, FileKind.FEED.findNumbers(names), position.index());
+    }
     IndexSet absentIndexes = FeedRecovery.recoverAbsentIndexes(fileSystem, position);
     fileSystem.syncDirectory();
 

@@ -60,6 +60,18 @@ final class FeedRecovery {
     return AbsentIndexFile.readIndexes(fileSystem);
   }
 
+  /** Version 1 kept one range of indexes, and did not record that it had deleted earlier ones. */
+  static void recordDeletedPrefix(
+      FileSystem fileSystem, List<Long> firstIndexes, long snapshotIndex) throws IOException {
+    long lastIndex =
+        firstIndexes.isEmpty()
+            ? snapshotIndex
+            : Math.min(snapshotIndex, firstIndexes.getFirst() - 1);
+    if (lastIndex > 0) {
+      AbsentIndexFile.writeIndexes(fileSystem, IndexSet.ofRange(1, lastIndex));
+    }
+  }
+
   /** Returns whether the file for {@code firstIndex} is still needed. */
   private boolean recoverFile(long firstIndex) throws IOException {
     String name = FileKind.FEED.getName(firstIndex);

@@ -43,7 +43,10 @@ final class LogRecovery {
   /** Whether the tail is an {@link LogFormat#END_OF_SEGMENT} trailer. */
   private boolean sealed;
 
-  /** The offset of that trailer in the segment before {@link #tailSegment}, or 0. */
+  /** Whether the tail is an {@link LogFormat#END_OF_LOG} trailer, or zeros. */
+  private boolean tailUnwritten;
+
+  /** The offset of the final trailer in the segment before {@link #tailSegment}, or 0. */
   private int previousSealOffset;
 
   /**
@@ -62,7 +65,8 @@ final class LogRecovery {
     LogRecovery log = new LogRecovery(fileSystem, fingerprint, segments, snapshot, maxEntryBytes);
     int skippedCount = Math.max(1, segments.indexOf(log.tailSegment) + 1);
     if (log.damage == null
-        || log.index.getLastPosition().index() >= snapshot.index()
+        || log.index.containsPosition(snapshot)
+        || log.lacksSnapshot()
         || skippedCount >= segments.size()) {
       return log;
     }
@@ -71,9 +75,14 @@ final class LogRecovery {
     if (!later.index.containsPosition(snapshot)) {
       return log;
     }
-    later.damage = log.damage;
-    later.prefixIndex = log.index;
     later.skippedSegments = segments.subList(0, segments.size() - later.segments.size());
+    // A copy in two passes leaves segments that the source has since completed and deleted.
+    boolean leftOver =
+        log.tailUnwritten || later.skippedSegments.getLast() + 1 < later.segments.getFirst();
+    if (!leftOver) {
+      later.damage = log.damage;
+      later.prefixIndex = log.index;
+    }
     return later;
   }
 
@@ -206,6 +215,9 @@ final class LogRecovery {
       length = LogFormat.readFrameLength(content, tailSegment, tailOffset);
     }
     sealed = length == LogFormat.END_OF_SEGMENT;
+    tailUnwritten =
+        length == LogFormat.END_OF_LOG
+            || (tailOffset <= content.limit() - Long.BYTES && content.getLong(tailOffset) == 0);
   }
 
   /** Scans bytes after the usable prefix, in which any valid header proves damage. */

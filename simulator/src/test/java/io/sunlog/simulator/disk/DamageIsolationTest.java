@@ -65,6 +65,25 @@ class DamageIsolationTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {7, 20})
+  void obsoleteSegmentOfAnEarlierCopyIsNoDamage(int compactedIndex) throws IOException {
+    MemoryFileSystem earlier = new MemoryFileSystem(2);
+    new StorageFixture(earlier, OPTIONS)
+        .writeLog(new byte[] {1}, StorageFixture.createEntries(1, 1));
+    ByteBuffer content = ByteBuffer.allocate(earlier.getFileSize(FIRST_LOG));
+    earlier.openFile(FIRST_LOG).read(content, 0);
+    StorageFixture fixture = writeDirectory();
+    fixture.execute(new DiskRequest.CompactLog(compactedIndex));
+    fixture.storage.runMaintenance();
+    disk.createFile(FIRST_LOG).write(content.flip(), 0);
+
+    fixture = restartStorage(OPTIONS);
+    assertThat(fixture.recovered.entries()).isEqualTo(StorageFixture.createEntries(21, 30));
+    assertThat(fixture.recovered.damage()).isNull();
+    assertThat(disk.listFiles()).doesNotContain(FIRST_LOG);
+  }
+
+  @ParameterizedTest
   @ValueSource(bytes = {0, 0x5a})
   void overwrittenEndOfTheLogIsDamage(byte value) throws IOException {
     StorageFixture fixture = new StorageFixture(disk, LARGE_SEGMENTS);

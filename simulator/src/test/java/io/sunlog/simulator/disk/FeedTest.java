@@ -14,12 +14,14 @@ import io.sunlog.core.message.Message;
 import io.sunlog.node.storage.FeedReadResult;
 import io.sunlog.node.storage.StorageOptions;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 
 class FeedTest {
@@ -100,6 +102,26 @@ class FeedTest {
     StorageFixture fixture = new StorageFixture(disk, createOptions(512));
     assertThat(fixture.storage.getFeedCoverage().isComplete()).isTrue();
     assertThat(fixture.storage.getFeedFirstIndex()).isEqualTo(1001);
+  }
+
+  @Test
+  void indexesThatADirectoryOfVersion1HasDeletedAreNoGap() throws IOException {
+    try (StorageFixture fixture = new StorageFixture(disk, createOptions(512))) {
+      fixture.appendFeed(50, 60);
+      fixture.saveSnapshot(new LogPosition(1, 60));
+    }
+    ByteBuffer header = ByteBuffer.allocate(disk.getFileSize("identity"));
+    disk.openFile("identity").read(header, 0);
+    CRC32C checksum = new CRC32C();
+    checksum.update(header.putInt(12, 1).position(8));
+    disk.openFile("identity").write(header.putInt(4, (int) checksum.getValue()).rewind(), 0);
+
+    for (int start = 0; start < 2; start++) {
+      try (StorageFixture fixture = new StorageFixture(disk, createOptions(512))) {
+        assertThat(fixture.storage.getFeedCoverage().isComplete()).isTrue();
+        assertThat(fixture.storage.getFeedFirstIndex()).isEqualTo(50);
+      }
+    }
   }
 
   @Test
