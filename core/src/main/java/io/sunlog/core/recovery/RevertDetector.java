@@ -92,6 +92,12 @@ public final class RevertDetector implements LogListener {
   private final Peer[] peers;
   private long checkNumber;
 
+  /**
+   * Whether this start has kept all its connections since it last took over, and so was not
+   * reverted.
+   */
+  private boolean connectedSinceTakeover;
+
   public RevertDetector(
       ReplicaContext context, LocalState local, Recovery recovery, PeerMarks peerMarks) {
     this.context = context;
@@ -105,6 +111,7 @@ public final class RevertDetector implements LogListener {
 
   /** Ignores the {@code lane} of the present start of {@code peer}, until it passes a check. */
   public void recordReopenedStream(int peer, Lane lane) {
+    connectedSinceTakeover = false;
     PeerStart start = findPresentStart(peer);
     if (start != null && local.peers().supportsProtocol(peer, 3)) {
       start.requiredChecks.put(lane, ++checkNumber);
@@ -133,6 +140,7 @@ public final class RevertDetector implements LogListener {
     SequencedMap<Long, PeerStart> starts = peers[sender].startsByBootId;
     PeerStart start = starts.get(senderBootId);
     if (start == null) {
+      connectedSinceTakeover = false;
       start = new PeerStart();
       start.needsLogComparison =
           heartbeat.lastPosition().index() > heartbeat.monitoring().commitIndex();
@@ -204,9 +212,8 @@ public final class RevertDetector implements LogListener {
   @Override
   public void onProtocolEntryAppended(LogPosition position, Payload payload) {
     switch (payload) {
-      case Payload.NoOp first -> local.metadata().setOwnTail(first.leader() == context.getSelf());
-      case Payload.RejoinAll first ->
-          local.metadata().setOwnTail(first.leader() == context.getSelf());
+      case Payload.NoOp first -> recordTakeover(first.leader());
+      case Payload.RejoinAll first -> recordTakeover(first.leader());
       default -> {}
     }
   }
@@ -214,6 +221,16 @@ public final class RevertDetector implements LogListener {
   @Override
   public void onReset(LogPosition base) {
     local.metadata().setOwnTail(false);
+  }
+
+  /** Returns whether this replica may have written its last entries as a reverted leader. */
+  public boolean mayHaveForkedLog() {
+    return local.metadata().hasOwnTail() && !connectedSinceTakeover;
+  }
+
+  private void recordTakeover(int leader) {
+    local.metadata().setOwnTail(leader == context.getSelf());
+    connectedSinceTakeover = true;
   }
 
   private @Nullable PeerStart findPresentStart(int peer) {

@@ -218,7 +218,7 @@ public final class Follower {
    * this replica's own uncommitted entries again.
    */
   private long findTrustedIndex() {
-    return local.metadata().hasOwnTail() && log.getLastPosition().term() < matchedTerm
+    return revertDetector.mayHaveForkedLog() && log.getLastPosition().term() < matchedTerm
         ? Math.max(matchedIndex, log.getCommitIndex())
         : log.getLastIndex();
   }
