@@ -1,0 +1,25 @@
+# WRONG-9: a manifest is misread in three ways
+
+Found by an independent tester of the box office (a model).
+
+## Symptom
+
+"Total seats" became a section, mixed steps gave false aisles, and numbers restarted after 112A.
+
+## Cause
+
+Sums were recognized only by names that end in "total" or "sum". One distance was guessed for a whole row. A run continued from the last seat's number, which is 0 for a label.
+
+## Fix
+
+`SumLines` refuses a line that has a word for a sum in its name and the sum of its adjoining lines as its value. Either alone gives a warning: a floor of 200 beside two stands of 100 is a valid manifest, and nothing in the file tells it from a sum with an unknown name. Each seat keeps its line's step. A run continues from the last number, in its direction.
+
+## Tests
+
+New cases in `SeatManifestTest`.
+
+On real processes, `manifest_sum_line.py` and `manifest_step_aisles.py` and `manifest_continued_numbers.py` pass.
+
+## Cost
+
+None.
