@@ -10,6 +10,7 @@ import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
+import java.security.PublicKey;
 import java.security.SecureRandom;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
@@ -30,8 +31,10 @@ import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.GeneralSubtree;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.asn1.x509.NameConstraints;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX500NameUtil;
 import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
@@ -73,9 +76,7 @@ final class KeyCertificate {
     // Two authorities of one cluster are trusted together during a rotation, so the names differ.
     X500Name name = createName(clusterId, "sunlog CA " + UUID.randomUUID());
     X509v3CertificateBuilder builder =
-        createBuilder(name, name, keys, Instant.now().plus(AUTHORITY_LIFETIME))
-            .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
-            .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
+        createAuthorityBuilder(name, keys.getPublic(), Instant.now().plus(AUTHORITY_LIFETIME));
     return new KeyCertificate(keys.getPrivate(), signCertificate(builder, keys.getPrivate()));
   }
 
@@ -102,7 +103,7 @@ final class KeyCertificate {
         createBuilder(
                 JcaX500NameUtil.getSubject(certificate),
                 createName(getClusterId(), replicaId),
-                keys,
+                keys.getPublic(),
                 expiry)
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
@@ -123,6 +124,25 @@ final class KeyCertificate {
                 false,
                 new GeneralNames(names.toArray(GeneralName[]::new)));
     return new KeyCertificate(keys.getPrivate(), signCertificate(builder, key));
+  }
+
+  /**
+   * Returns another certificate of this authority, valid only for servers at {@code hosts} and
+   * their subdomains. A type of name that does not occur in {@code hosts} would be unrestricted.
+   */
+  String formatConstrainedCertificate(Collection<String> hosts)
+      throws IOException, GeneralSecurityException {
+    GeneralSubtree[] permitted =
+        hosts.stream().map(KeyCertificate::createSubtree).toArray(GeneralSubtree[]::new);
+    X509v3CertificateBuilder builder =
+        createAuthorityBuilder(
+                JcaX500NameUtil.getSubject(certificate), certificate.getPublicKey(), getExpiry())
+            .addExtension(Extension.nameConstraints, true, new NameConstraints(permitted, null))
+            .addExtension(
+                Extension.extendedKeyUsage,
+                false,
+                new ExtendedKeyUsage(KeyPurposeId.id_kp_serverAuth));
+    return formatPem(signCertificate(builder, key));
   }
 
   String getClusterId() {
@@ -164,8 +184,24 @@ final class KeyCertificate {
         .build();
   }
 
+  private static X509v3CertificateBuilder createAuthorityBuilder(
+      X500Name name, PublicKey publicKey, Instant expiry)
+      throws IOException, GeneralSecurityException {
+    return createBuilder(name, name, publicKey, expiry)
+        .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+        .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
+  }
+
+  private static GeneralSubtree createSubtree(String host) {
+    if (!IPAddress.isValid(host)) {
+      return new GeneralSubtree(new GeneralName(GeneralName.dNSName, host));
+    }
+    String prefixLength = IPAddress.isValidIPv4(host) ? "/32" : "/128";
+    return new GeneralSubtree(new GeneralName(GeneralName.iPAddress, host + prefixLength));
+  }
+
   private static X509v3CertificateBuilder createBuilder(
-      X500Name issuer, X500Name subject, KeyPair keys, Instant expiry)
+      X500Name issuer, X500Name subject, PublicKey publicKey, Instant expiry)
       throws IOException, GeneralSecurityException {
     return new JcaX509v3CertificateBuilder(
             issuer,
@@ -173,11 +209,11 @@ final class KeyCertificate {
             Date.from(Instant.now().minus(CLOCK_TOLERANCE)),
             Date.from(expiry),
             subject,
-            keys.getPublic())
+            publicKey)
         .addExtension(
             Extension.subjectKeyIdentifier,
             false,
-            new JcaX509ExtensionUtils().createSubjectKeyIdentifier(keys.getPublic()));
+            new JcaX509ExtensionUtils().createSubjectKeyIdentifier(publicKey));
   }
 
   private static X509Certificate signCertificate(
