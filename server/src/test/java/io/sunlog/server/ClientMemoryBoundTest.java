@@ -238,6 +238,27 @@ class ClientMemoryBoundTest {
   }
 
   @Test
+  void pendingRequestsForClientIdsStayWithinTheBudget() throws Exception {
+    RequestBatch.Builder batch = RequestBatch.newBuilder();
+    while (batch.getRequestsCount() < 100_000) {
+      batch.addRequestsBuilder().getCreateClientBuilder();
+    }
+    batch.addRequestsBuilder().getGetStatusBuilder();
+    var call = SunlogGrpc.newBlockingV2Stub(fixture.connectGrpc(null)).execute();
+
+    call.write(batch.build());
+    List<Response> responses = new ArrayList<>();
+    while (responses.isEmpty() || !responses.getLast().hasStatus()) {
+      responses.addAll(call.read().getResponsesList());
+    }
+
+    assertThat(fixture.node.submissions.size())
+        .isBetween(10_000, 40_000)
+        .isEqualTo(batch.getRequestsCount() - responses.size());
+    assertThat(responses.getFirst().getReason()).isEqualTo("overloaded");
+  }
+
+  @Test
   void requestOfMillionsOfEmptyMessagesIsRefusedUnparsed() throws Exception {
     CreateEventRequest.Builder request = CreateEventRequest.newBuilder();
     request

@@ -53,6 +53,11 @@ public record Limits(
   /** 2.6 s at the 400,000 requests a second of a sale's gateway: longer than any election. */
   private static final int DEFAULT_MAX_PENDING_REQUESTS = 1 << 20;
 
+  /** A gateway's pending requests get this part of a small heap. */
+  private static final int PENDING_HEAP_DIVISOR = 32;
+
+  private static final long MIN_PENDING_BYTES = 8L << 20;
+
   /** The first three limits shape the replicated state, so all replicas must agree on them. */
   public static final Limits DEFAULT = new Builder().build();
 
@@ -60,7 +65,10 @@ public record Limits(
    * Returns the bound on a gateway's pending commands and queries, for {@link #maxPendingRequests}.
    */
   public long getMaxPendingBytes() {
-    return 2L * maxBacklogBytes;
+    long maxBytes = 2L * maxBacklogBytes;
+    return heapBytes == UNKNOWN_HEAP
+        ? maxBytes
+        : Math.min(maxBytes, Math.max(heapBytes / PENDING_HEAP_DIVISOR, MIN_PENDING_BYTES));
   }
 
   /** Returns the time after a snapshot in which the next one needs a second interval of log. */

@@ -9,6 +9,8 @@ import io.grpc.netty.NettyServerBuilder;
 import io.grpc.protobuf.services.HealthStatusManager;
 import io.grpc.protobuf.services.ProtoReflectionService;
 import io.grpc.protobuf.services.ProtoReflectionServiceV1;
+import io.netty.handler.codec.http2.Http2Error;
+import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.ssl.SslContext;
 import io.sunlog.api.v1.SunlogGrpc;
 import io.sunlog.server.network.ClientNetwork;
@@ -38,7 +40,14 @@ public final class GrpcServer implements AutoCloseable {
   private static final Logger CONNECTION_LOGGER =
       Logger.getLogger("io.grpc.netty.NettyServerTransport.connections");
 
+  /** Logs a stack trace for each call that has unsent frames when its connection closes. */
+  private static final Logger STREAM_LOGGER = Logger.getLogger("io.grpc.netty.NettyServerHandler");
+
   static {
+    STREAM_LOGGER.setFilter(
+        line ->
+            !(line.getThrown() instanceof Http2Exception cause
+                && cause.error() == Http2Error.STREAM_CLOSED));
     CONNECTION_LOGGER.setLevel(Level.WARNING);
   }
 

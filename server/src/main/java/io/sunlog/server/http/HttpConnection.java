@@ -103,6 +103,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> imple
     /** Null while the request is unanswered. */
     @Nullable EncodedResponse response;
 
+    final long headBytes;
+
+    /** Covers the head, and a feed page during its conversion. */
     final MemoryAccount.Charge headCharge;
 
     /** Covers the request's body, and later the response. */
@@ -121,7 +124,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> imple
                 + header.getKey().length()
                 + header.getValue().length();
       }
-      headCharge.setBytes(sizeBytes);
+      headBytes = sizeBytes;
+      headCharge.setBytes(headBytes);
     }
 
     /** It is not retained, since its parameters can take many times the size of their text. */
@@ -132,6 +136,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> imple
     void setResponse(EncodedResponse encoded) {
       body = null;
       response = encoded;
+      headCharge.setBytes(headBytes);
       contentCharge.setBytes(encoded.getBodySize());
     }
 
@@ -184,7 +189,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> imple
   public void addResponse(long requestId, Response response) {
     if (EncodedFields.hasEncodedPage(response)) {
       Exchange exchange = getExchange(requestId);
-      exchange.contentCharge.setBytes(JSON_EXPANSION_FACTOR * response.getSerializedSize());
+      exchange.headCharge.addBytes(JSON_EXPANSION_FACTOR * response.getSerializedSize());
       // A page's JSON would stall this event loop's other connections for milliseconds.
       awaitResponse(
           exchange, feed.convertPage(response, page -> HttpResponses.encodeResponse(page, true)));

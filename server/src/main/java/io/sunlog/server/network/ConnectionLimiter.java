@@ -75,31 +75,45 @@ public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
   }
 
   @Override
-  public synchronized void channelRead(ChannelHandlerContext context, Object message) {
+  public void channelRead(ChannelHandlerContext context, Object message) {
     Channel accepted = (Channel) message;
+    ClientConnection connection = addConnection(accepted);
+    if (connection == null) {
+      // The channel has no event loop yet, which an ordinary close needs.
+      accepted.unsafe().closeForcibly();
+      return;
+    }
+    // Outside this object's lock: gRPC takes its own lock here, and closes channels under it.
+    context.fireChannelRead(accepted);
+    if (connection.excess) {
+      scheduleTimeout(connection);
+      closeOldestExcessConnections();
+    }
+  }
+
+  /** Returns null if there is no room even for an excess connection. */
+  private synchronized @Nullable ClientConnection addConnection(Channel accepted) {
     boolean excess = admittedConnections.size() == maxConnections;
     if (excess && Long.bitCount(++refusalCount) == 1) {
       LOGGER.warn(
           "{} client connections have exceeded the cap of {}", refusalCount, maxConnections);
     }
     if (excess && excessConnections.size() == MAX_EXCESS_CONNECTIONS) {
-      // The channel has no event loop yet, which an ordinary close needs.
-      accepted.unsafe().closeForcibly();
-      return;
+      return null;
     }
     ClientConnection connection = new ClientConnection(accepted, memory);
     Endpoints endpoints = new Endpoints(accepted.localAddress(), accepted.remoteAddress());
     connectionsByEndpoints.put(endpoints, connection);
     classifyConnection(connection, excess);
     accepted.closeFuture().addListener(_ -> removeConnection(endpoints, connection));
-    context.fireChannelRead(accepted);
-    if (excess) {
-      scheduleTimeout(connection);
-      excessConnections.stream()
-          .limit(Math.max(0, excessConnections.size() - MAX_OPEN_EXCESS_CONNECTIONS))
-          .toList()
-          .forEach(oldest -> oldest.getAccount().closeConnection());
-    }
+    return connection;
+  }
+
+  private synchronized void closeOldestExcessConnections() {
+    excessConnections.stream()
+        .limit(Math.max(0, excessConnections.size() - MAX_OPEN_EXCESS_CONNECTIONS))
+        .filter(oldest -> oldest.getChannel().isRegistered())
+        .forEach(oldest -> oldest.getAccount().closeConnection());
   }
 
   private static void scheduleTimeout(ClientConnection connection) {
@@ -127,7 +141,7 @@ public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
     if (admittedConnections.size() == maxConnections) {
       ClientConnection replaced =
           admittedConnections.stream()
-              .filter(each -> !each.isAuthenticated())
+              .filter(each -> !each.isAuthenticated() && each.getChannel().isRegistered())
               .findFirst()
               .orElse(null);
       if (replaced == null) {

@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
 public final class MemoryAccount {
   /** The message for a request that {@link #hasCapacity} refuses. */
   public static final String REFUSAL_MESSAGE =
-      "unread responses and incomplete requests fill this connection's share of the memory";
+      "requests in progress and unread responses fill this connection's share of the memory";
 
   private static final Logger LOGGER = LoggerFactory.getLogger(MemoryAccount.class);
 

@@ -42,6 +42,9 @@ public final class RequestHandler {
   /** A refusal would be no smaller than an answer of this size. */
   private static final int MAX_UNCONDITIONAL_ANSWER_BYTES = 128;
 
+  /** What a request retains until its outcome, unless it is part of a batch with credits. */
+  private static final int UNBATCHED_REQUEST_BYTES = 512;
+
   private final RequestService service;
   private final RequestSubmitter submitter;
   private final RequestTranslator translator;
@@ -140,6 +143,16 @@ public final class RequestHandler {
         BatchClock.IssuedToken token = clock.issueToken();
         outcomeListener = (id, sequence, outcome) -> handleOutcome(id, sequence, outcome, token);
       }
+    } else if (translated instanceof Request.Control) {
+      MemoryAccount.Charge charge = chargeRequest(requestId);
+      if (charge == null) {
+        return;
+      }
+      outcomeListener =
+          (id, sequence, outcome) -> {
+            charge.setBytes(0);
+            handleOutcome(id, sequence, outcome);
+          };
     }
     counter.recordRequest();
     submitter.submitRequest(translated, outcomeListener, requestId);
@@ -184,23 +197,41 @@ public final class RequestHandler {
 
   private void executeUnbatched(io.sunlog.api.v1.Request request, long requestId) {
     Executor eventLoop = network.getCurrentEventLoop();
-    MemoryAccount.Charge pageCharge = account.createProcessingCharge();
-    service.executeUnbatched(
-        request,
-        pageCharge,
-        response -> {
-          try {
-            eventLoop.execute(() -> finishUnbatched(requestId, response, pageCharge));
-          } catch (RejectedExecutionException stopped) {
-            // The server is stopping and has closed the connection.
-          }
-        });
+    MemoryAccount.Charge charge = chargeRequest(requestId);
+    if (charge == null) {
+      return;
+    }
+    try {
+      service.executeUnbatched(
+          request,
+          charge,
+          response -> {
+            try {
+              eventLoop.execute(() -> finishUnbatched(requestId, response, charge));
+            } catch (RejectedExecutionException stopped) {
+              // The server is stopping and has closed the connection.
+            }
+          });
+    } catch (IllegalArgumentException invalid) {
+      finishUnbatched(requestId, Responses.createInvalid(invalid), charge);
+    }
+  }
+
+  /** Returns the charge of a request that takes no credit, or refuses it and returns null. */
+  private MemoryAccount.@Nullable Charge chargeRequest(long requestId) {
+    MemoryAccount.Charge charge = account.createProcessingCharge();
+    if (charge.trySetBytes(UNBATCHED_REQUEST_BYTES)) {
+      return charge;
+    }
+    sendResponse(
+        requestId, Responses.createUnknown(Responses.OVERLOADED, MemoryAccount.REFUSAL_MESSAGE));
+    return null;
   }
 
   private void finishUnbatched(
-      long requestId, Response.Builder response, MemoryAccount.Charge pageCharge) {
-    // The sink charges the page from here on.
-    pageCharge.setBytes(0);
+      long requestId, Response.Builder response, MemoryAccount.Charge charge) {
+    // The sink charges a feed page from here on.
+    charge.setBytes(0);
     try {
       if (!isClientGone()) {
         sendResponse(requestId, response);
