@@ -292,7 +292,14 @@ public final class Replica {
       case CONTROL_STREAM_REOPENED -> revertDetector.recordReopenedStream(peer, Lane.CONTROL);
       case DATA_STREAM_REOPENED -> revertDetector.recordReopenedStream(peer, Lane.DATA);
       case BULK_STREAM_REOPENED -> revertDetector.recordReopenedStream(peer, Lane.BULK);
-      default -> suspicion.recordLinkEvent(peer, event);
+
+      case DATA_STREAM_CLOSED, CONNECT_FAILED -> suspicion.recordLinkEvent(peer, event);
+      case PARTIAL_DATA_MESSAGE -> {
+        if (suspicion.recordPartialMessage(peer)) {
+          follower.requestReply(peer);
+        }
+      }
+      case PARTIAL_BULK_MESSAGE -> catchUp.recordPartialMessage(peer);
     }
   }
 
@@ -370,6 +377,9 @@ public final class Replica {
     if (!leaderRole.isLeading()) {
       candidate.advanceTime();
       follower.advanceTime();
+    }
+    if (leaderRole.getReplicator() == null) {
+      catchUp.startIfCutOffFromLeader();
     }
     catchUp.advanceTime();
     logTails.advanceTime();
@@ -491,6 +501,7 @@ public final class Replica {
             && leaderRole.yieldToSender(append)) {
           follower.relayAppend(sender, senderBootId, append);
           follower.handleAppend(sender, append);
+          catchUp.observeAppend(append);
           leaderRole.takeOverIfAddressed();
         }
       }

@@ -47,6 +47,11 @@ public final class LogTailExchange {
 
   private boolean needsCommittedEntries;
 
+  /**
+   * The log's end at the last request or chunk. A catch-up beyond it makes that request obsolete.
+   */
+  private LogPosition expectedPosition = LogPosition.ORIGIN;
+
   public LogTailExchange(
       ReplicaContext context,
       LocalState local,
@@ -77,9 +82,9 @@ public final class LogTailExchange {
       askedPeers = ReplicaSets.EMPTY;
       needsCommittedEntries = false;
       sinceFetchNeeded.restart();
-    } else if (sinceFetchNeeded.hasElapsed(FETCH_DELAY_NANOS)
+    } else if ((sinceFetchNeeded.hasElapsed(FETCH_DELAY_NANOS) || needsExcludedPeer())
         && sinceProgress.restartIfElapsed(
-            source == Membership.NO_REPLICA
+            source == Membership.NO_REPLICA || !expectedPosition.equals(log.getLastPosition())
                 ? Timeouts.HEARTBEAT_INTERVAL_NANOS
                 : RESPONSE_TIMEOUT_NANOS)) {
       askNextSource();
@@ -101,6 +106,12 @@ public final class LogTailExchange {
                 peer ->
                     peers.isHealthy(peer) && !peers.isConnected(peer, Message.Heartbeat::electable))
             > 0;
+  }
+
+  /** An excluded peer is not elected, and its round trip alone takes seconds. */
+  private boolean needsExcludedPeer() {
+    return !recovery.mayElectLog(log.getLastPosition())
+        && peers.countPeers(peer -> peers.isExcluded(peer) && isAhead(peer)) > 0;
   }
 
   private void askNextSource() {
@@ -129,6 +140,7 @@ public final class LogTailExchange {
 
   private void requestTail(int peer, LogPosition hint) {
     source = peer;
+    expectedPosition = log.getLastPosition();
     sinceProgress.restart();
     context.sendMessage(peer, new Message.LogTailRequest(hint));
   }
@@ -146,6 +158,7 @@ public final class LogTailExchange {
     } else if (log.contains(chunk.previous())) {
       LogPosition earlierPosition = log.getLastPosition();
       follower.acceptUncommittedEntries(chunk.entries());
+      expectedPosition = log.getLastPosition();
       if (!log.getLastPosition().equals(earlierPosition)) {
         sinceProgress.restart();
         if (chunk.endsResponse() && chunk.lastPosition().isAfter(log.getLastPosition())) {

@@ -20,6 +20,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LeaderReplacementTest extends LivenessScenario {
   @Test
@@ -54,7 +55,7 @@ class LeaderReplacementTest extends LivenessScenario {
   }
 
   @ParameterizedTest(name = "for {0} ms")
-  @ValueSource(ints = {500, 600, 700, 800, 900, 1000, 1100, 1200, 1300, 1500})
+  @ValueSource(ints = {200, 300, 350, 400, 450, 1000})
   void resetOfTheLinkToTheTargetCostsAHandoffAtMostOneElection(int outageMillis) {
     startCluster();
     startLoad(SEOUL, LONDON_1);
@@ -85,6 +86,25 @@ class LeaderReplacementTest extends LivenessScenario {
     loadCalls.clear();
     cluster.runFor(ofSeconds(3));
     assertLoadSucceeded(ofSeconds(1));
+  }
+
+  /** The restarted replica cannot know that the holder's last entry was never committed. */
+  @Test
+  @ExpectedToFail(value = "HANG-21", withExceptions = AssertionError.class)
+  void restartedVoterDoesNotWaitTenSecondsForADistantHolder() {
+    startCluster();
+    getReplica(TOKYO_2).killProcess();
+    network.dropMessages(isFrom(TOKYO_1).and(Messages.carriesEntry(_ -> true)));
+    submitOrder(TOKYO_1, SEAT);
+    getReplica(SEOUL).restartProcess();
+    cluster.runFor(ofMillis(150));
+
+    for (int extraMillis = 400; extraMillis <= 16_000; extraMillis += 400) {
+      delayLinks(extraMillis, TOKYO_1, getReplicasExcept(TOKYO_1));
+      cluster.runFor(ofMillis(100));
+    }
+
+    assertWritesResume(getReplicasExcept(TOKYO_1, TOKYO_2));
   }
 
   /** The stalls stand for processes that lack CPU time. */

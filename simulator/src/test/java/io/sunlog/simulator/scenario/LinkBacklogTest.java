@@ -12,7 +12,6 @@ import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Entries queue behind a slow link, while heartbeats pass without a delay. */
 class LinkBacklogTest extends LivenessScenario {
@@ -93,7 +92,6 @@ class LinkBacklogTest extends LivenessScenario {
   }
 
   @Test
-  @ExpectedToFail(value = "HANG-7", withExceptions = AssertionError.class)
   void loadAboveEveryUplinkReplacesAtMostTwoLeadersInFortySeconds() {
     startSale();
 
