@@ -2,11 +2,13 @@ package io.sunlog.inventory;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * newest holds wait in arrays, so that one which ends early never enters the slower sorted map.
  */
 final class ExpirySchedule {
+  /** Bounds the work of one call to a few milliseconds. */
+  private static final int MAX_OMITTED_HOLDS = 1 << 18;
+
   private static final int MAX_DUE_HOLDS = 4096;
 
   /** It bounds the duration of an expiry, and the size of its result. */
@@ -84,8 +89,11 @@ final class ExpirySchedule {
     minRecentDeadline = Arrays.stream(recentDeadlines, 0, recentCount).min().orElse(Long.MAX_VALUE);
   }
 
-  /** Returns one command for each event, for the earliest holds due at {@code logTimeMillis}. */
-  List<byte[]> getDueCommands(long logTimeMillis) {
+  /**
+   * Returns one command for each event, for the earliest holds due at {@code logTimeMillis}. It
+   * omits the events whose commands meet {@code isOmitted}.
+   */
+  List<byte[]> getDueCommands(long logTimeMillis, Predicate<byte[]> isOmitted) {
     while (recentCount > 0 && minRecentDeadline <= logTimeMillis) {
       moveOldestToMap(Math.min(MOVE_COUNT, recentCount));
     }
@@ -93,9 +101,19 @@ final class ExpirySchedule {
       return List.of();
     }
     Map<String, List<Long>> holdIdsByEvent = new LinkedHashMap<>();
+    Map<String, Boolean> omissionsByEvent = new HashMap<>();
+    int omittedCount = 0;
     int holdCount = 0;
     int seatCount = 0;
     for (Map.Entry<Deadline, String> entry : eventIds.entrySet()) {
+      if (entry.getKey().millis() <= logTimeMillis
+          && omittedCount < MAX_OMITTED_HOLDS
+          && omissionsByEvent.computeIfAbsent(
+              entry.getValue(),
+              eventId -> isOmitted.test(encodeExpiry(eventId, List.of(entry.getKey().holdId()))))) {
+        omittedCount++;
+        continue;
+      }
       seatCount += entry.getKey().seatCount();
       if (entry.getKey().millis() > logTimeMillis
           || holdCount++ == MAX_DUE_HOLDS
@@ -107,12 +125,12 @@ final class ExpirySchedule {
           .add(entry.getKey().holdId());
     }
     List<byte[]> commands = new ArrayList<>();
-    holdIdsByEvent.forEach(
-        (eventId, holdIds) ->
-            commands.add(
-                CommandCodec.encodeCommand(
-                    new Command.ExpireHolds(
-                        eventId, holdIds.stream().mapToLong(Long::longValue).toArray()))));
+    holdIdsByEvent.forEach((eventId, holdIds) -> commands.add(encodeExpiry(eventId, holdIds)));
     return commands;
+  }
+
+  private static byte[] encodeExpiry(String eventId, List<Long> holdIds) {
+    return CommandCodec.encodeCommand(
+        new Command.ExpireHolds(eventId, holdIds.stream().mapToLong(Long::longValue).toArray()));
   }
 }

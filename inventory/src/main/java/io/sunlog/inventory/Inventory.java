@@ -32,6 +32,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -170,7 +171,13 @@ public final class Inventory implements StateMachine {
 
   @Override
   public List<byte[]> getDueCommands(long logTimeMillis) {
-    return schedule.getDueCommands(logTimeMillis);
+    return getDueCommands(logTimeMillis, Set.of());
+  }
+
+  @Override
+  public List<byte[]> getDueCommands(long logTimeMillis, Set<Long> pendingScopes) {
+    return schedule.getDueCommands(
+        logTimeMillis, command -> pendingScopes.contains(computeScope(command)));
   }
 
   @Override

@@ -44,7 +44,7 @@ final class ExpiryScheduleTest {
   }
 
   private long[] listDueIds() {
-    return schedule.getDueCommands(DUE_MILLIS).stream()
+    return schedule.getDueCommands(DUE_MILLIS, _ -> false).stream()
         .flatMapToLong(
             command -> Arrays.stream(((ExpireHolds) CommandCodec.decodeCommand(command)).holdIds()))
         .toArray();

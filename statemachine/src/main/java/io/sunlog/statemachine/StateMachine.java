@@ -1,6 +1,7 @@
 package io.sunlog.statemachine;
 
 import java.util.List;
+import java.util.Set;
 
 /**
  * The application state that a log replicates.
@@ -131,6 +132,15 @@ public interface StateMachine {
    */
   default List<byte[]> getDueCommands(long logTimeMillis) {
     return List.of();
+  }
+
+  /**
+   * Like {@link #getDueCommands(long)}, but may omit the commands of {@code pendingScopes}, which
+   * the leader discards because earlier ones are still on their way to the log. They then do not
+   * use up the list's bound.
+   */
+  default List<byte[]> getDueCommands(long logTimeMillis, Set<Long> pendingScopes) {
+    return getDueCommands(logTimeMillis);
   }
 
   /**

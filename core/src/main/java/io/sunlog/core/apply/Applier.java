@@ -28,6 +28,7 @@ import io.sunlog.statemachine.Snapshot;
 import io.sunlog.statemachine.StateMachine;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -174,10 +175,11 @@ public final class Applier {
   }
 
   /** Passes the commands that are due at {@code logTimeMillis}, if any, to {@code callback}. */
-  public void requestDueCommands(long logTimeMillis, Consumer<List<byte[]>> callback) {
+  public void requestDueCommands(
+      long logTimeMillis, Set<Long> pendingScopes, Consumer<List<byte[]>> callback) {
     queue.addTask(
         _ -> {
-          List<byte[]> commands = executor.getState().getDueCommands(logTimeMillis);
+          List<byte[]> commands = executor.getState().getDueCommands(logTimeMillis, pendingScopes);
           if (!commands.isEmpty()) {
             callbacks.addCallback(
                 () -> {

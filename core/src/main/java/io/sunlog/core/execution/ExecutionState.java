@@ -15,6 +15,7 @@ import io.sunlog.core.session.SessionTable;
 import io.sunlog.statemachine.Snapshot;
 import io.sunlog.statemachine.StateMachine;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -73,8 +74,8 @@ public final class ExecutionState {
     return new MemoryUse(stateMachine.getModelledBytes(), sessions.getModelledBytes(), budget);
   }
 
-  public List<byte[]> getDueCommands(long logTimeMillis) {
-    return List.copyOf(stateMachine.getDueCommands(logTimeMillis));
+  public List<byte[]> getDueCommands(long logTimeMillis, Set<Long> pendingScopes) {
+    return List.copyOf(stateMachine.getDueCommands(logTimeMillis, pendingScopes));
   }
 
   public Capture captureSnapshot() {

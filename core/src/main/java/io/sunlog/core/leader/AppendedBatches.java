@@ -1,7 +1,10 @@
 package io.sunlog.core.leader;
 
 import io.sunlog.core.log.BatchOrigin;
+import io.sunlog.core.log.CommandBatch;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 
 /**
  * The recent batches that one leadership has appended, as a window of bits for each gateway. It
@@ -11,6 +14,12 @@ final class AppendedBatches {
   /** 32,768 numbers: the request timeout at more than 6,000 batches a second. */
   private static final int WORD_COUNT = 512;
 
+  private static final int MAX_PART_SCOPE_COUNT = 32_768;
+
+  /** A split keeps the commands of a scope together, however the grants change between resends. */
+  private record PartScope(BatchOrigin origin, long scope) {}
+
+  private final SequencedSet<PartScope> partScopes = new LinkedHashSet<>();
   private final long[] bootIds;
 
   /** For each gateway and slot, the batch number divided by 64 to which {@link #words} belongs. */
@@ -22,6 +31,28 @@ final class AppendedBatches {
     bootIds = new long[replicaCount];
     wordNumbers = new long[replicaCount][WORD_COUNT];
     words = new long[replicaCount][WORD_COUNT];
+  }
+
+  /** Returns whether all commands of {@code batch} were appended, in a whole batch or in parts. */
+  boolean containsBatch(CommandBatch batch) {
+    boolean hasAllScopes = !partScopes.isEmpty() && batch.getScopeCount() > 0;
+    for (int slot = 0; hasAllScopes && slot < batch.getScopeCount(); slot++) {
+      hasAllScopes = partScopes.contains(new PartScope(batch.getOrigin(), batch.getScope(slot)));
+    }
+    return hasAllScopes || containsOrigin(batch.getOrigin());
+  }
+
+  void addBatch(CommandBatch batch) {
+    if (!batch.isPartial()) {
+      addOrigin(batch.getOrigin());
+    } else if (batch.getOrigin().hasGateway()) {
+      for (int slot = 0; slot < batch.getScopeCount(); slot++) {
+        partScopes.add(new PartScope(batch.getOrigin(), batch.getScope(slot)));
+        if (partScopes.size() > MAX_PART_SCOPE_COUNT) {
+          partScopes.removeFirst();
+        }
+      }
+    }
   }
 
   boolean containsOrigin(BatchOrigin origin) {

@@ -8,7 +8,6 @@ import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.host.LocalState;
 import io.sunlog.core.lease.Grantor;
 import io.sunlog.core.lease.LeaseHolder;
-import io.sunlog.core.log.BatchOrigin;
 import io.sunlog.core.log.CommandBatch;
 import io.sunlog.core.log.IntentId;
 import io.sunlog.core.log.Payload;
@@ -115,17 +114,15 @@ final class Leadership {
         && !executionWindow.isFull();
   }
 
-  /** Returns whether this leadership has recently appended the whole batch of {@code origin}. */
-  boolean hasAppended(BatchOrigin origin) {
-    return appendedBatches.containsOrigin(origin);
+  /** Returns whether this leadership has recently appended all commands of {@code batch}. */
+  boolean hasAppended(CommandBatch batch) {
+    return appendedBatches.containsBatch(batch);
   }
 
   void appendBatch(CommandBatch batch, @Nullable IntentId intent) {
     checkInvariant(replicator.isLeading(), "a batch follows the leader's handoff entry");
     long lastIndex = log.appendBatch(replicator.getTerm(), batch, intent);
-    if (!batch.isPartial()) {
-      appendedBatches.addOrigin(batch.getOrigin());
-    }
+    appendedBatches.addBatch(batch);
     if (batch.isScheduled()) {
       lastScheduledIndex = lastIndex;
       for (int slot = 0; slot < batch.getScopeCount(); slot++) {
@@ -165,6 +162,7 @@ final class Leadership {
     // Log times are rounded down, so the last full millisecond is the one that has surely passed.
     applier.requestDueCommands(
         log.getLogTimeMillis() - 1,
+        scopesInFlight,
         dueCommands -> proposeCommands(dueCommands, scopesInFlight, proposals));
   }
 

@@ -128,7 +128,7 @@ final class ProposalRouter {
             grant.getIndex());
         leadership.appendBatch(batch, intent);
       }
-    } else if (!leadership.hasAppended(batch.getOrigin())) {
+    } else if (!leadership.hasAppended(batch)) {
       appendOrRouteUnregistered(proposal, grant, leadership);
     }
   }

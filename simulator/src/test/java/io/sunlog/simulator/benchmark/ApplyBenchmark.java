@@ -83,7 +83,10 @@ public final class ApplyBenchmark {
         costs.measureCost(
             "due",
             EXPIRY_INTERVAL_ENTRIES * SurgeTraffic.COMMANDS_PER_ENTRY,
-            () -> state.getDueCommands(entry.getLogTimeMillis()).forEach(resultChecksum::update));
+            () ->
+                state
+                    .getDueCommands(entry.getLogTimeMillis(), Set.of())
+                    .forEach(resultChecksum::update));
       }
       if (number % SNAPSHOT_INTERVAL_ENTRIES == 0) {
         costs.measureCost(
