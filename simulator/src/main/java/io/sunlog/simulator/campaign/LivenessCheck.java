@@ -36,8 +36,11 @@ final class LivenessCheck {
     network = cluster.getNetwork();
   }
 
-  /** Connects only {@code N - f} replicas with intact disks, and requires a write through each. */
-  void requireWritesToResume() {
+  /**
+   * Connects only {@code N - f} replicas with intact disks, and requires a write through each.
+   * {@code startLoad} runs once the network is stable.
+   */
+  void requireWritesToResume(Runnable startLoad) {
     List<SimulatedReplica> quorum =
         new ArrayList<>(
             cluster.getReplicas().stream().filter(SimulatedReplica::isDiskIntact).toList());
@@ -65,6 +68,7 @@ final class LivenessCheck {
       increaseDelays(
           cluster.getReplicas().stream().filter(replica -> !quorum.contains(replica)).toList());
     }
+    startLoad.run();
     requireWrites(quorum, RESUMPTION_TIMEOUT);
     cluster.getCoverage().countState(RareState.WRITES_RESUMED);
     if (delaysOthers) {

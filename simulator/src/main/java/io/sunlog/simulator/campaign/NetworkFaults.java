@@ -125,7 +125,14 @@ final class NetworkFaults {
             .filter(replica -> replica == target || choices.drawBoolean(otherProbability))
             .boxed()
             .toList();
-    replicas.forEach(replica -> network.capBandwidth(replica, bytesPerSecond, maxQueueDelay));
+    int queueKind = choices.drawIndex(4);
+    for (int replica : replicas) {
+      switch (queueKind) {
+        case 0 -> network.limitUplink(replica, bytesPerSecond);
+        case 1 -> network.limitDownlink(replica, bytesPerSecond);
+        default -> network.capBandwidth(replica, bytesPerSecond, maxQueueDelay);
+      }
+    }
     scheduler.scheduleAction(
         scheduler.drawFaultDuration(), () -> replicas.forEach(network::removeCap));
   }

@@ -72,9 +72,10 @@ public final class Simulation {
     faults.startFaults();
     cluster.runFor(choices.drawDuration(6000, 20_000));
     faults.stopFaults();
-    workload.stopClients();
+    workload.pauseClients();
     LivenessCheck liveness = new LivenessCheck(cluster, choices.split());
-    liveness.requireWritesToResume();
+    liveness.requireWritesToResume(workload::resumeClientsWithoutNewSessions);
+    workload.stopClients();
     liveness.requireConvergence();
     cluster.checkHistory();
     if (cluster.getMembership().getToleratedFailures() > 0 && choices.drawBoolean(0.15)) {

@@ -29,6 +29,8 @@ final class Workload {
   private final int meanGapMicros;
   private List<Integer> holders = List.of();
   private boolean stopped;
+  private boolean paused;
+  private boolean createsSessions = true;
 
   Workload(SimulatedCluster cluster, RandomChoices choices) {
     this.cluster = cluster;
@@ -63,6 +65,16 @@ final class Workload {
     cluster.scheduleAction(Duration.ZERO, this::sendNextRequest);
   }
 
+  void pauseClients() {
+    paused = true;
+  }
+
+  /** New sessions would evict those of a liveness check from a small session table. */
+  void resumeClientsWithoutNewSessions() {
+    paused = false;
+    createsSessions = false;
+  }
+
   void stopClients() {
     stopped = true;
   }
@@ -73,6 +85,9 @@ final class Workload {
     }
     cluster.scheduleAction(
         Duration.ofNanos(1000L * choices.drawIndex(2 * meanGapMicros)), this::sendNextRequest);
+    if (paused) {
+      return;
+    }
     int client = choices.drawIndex(sessions.length);
     ClientSession session = sessions[client];
     if (session == null || choices.drawBoolean(0.02)) {
@@ -106,6 +121,9 @@ final class Workload {
   }
 
   private void requestSession(int client) {
+    if (!createsSessions) {
+      return;
+    }
     Call call =
         cluster.submitRequest(drawGateway(), new io.sunlog.core.request.Request.IssueClientId());
     call.setCallback(

@@ -42,7 +42,7 @@ public final class SimulatedReplica {
   private long diskLatencySpreadNanos;
   private boolean crashLosesPower;
   private boolean syncFailureScheduled;
-  private boolean mayBeCorrupt;
+
   private boolean failureExpected;
 
   SimulatedReplica(Environment environment, SimulatedNetwork network, int index) {
@@ -331,7 +331,7 @@ public final class SimulatedReplica {
   public void corruptDisk(Consumer<MemoryFileSystem> corruption) {
     traceFault("corruption");
     corruption.accept(fileSystem);
-    mayBeCorrupt = true;
+
     diskMonitor.observeAlteration(Alteration.CORRUPTION);
   }
 
@@ -430,7 +430,9 @@ public final class SimulatedReplica {
       environment.coverage.countState(RareState.FSYNC_FAILED);
     } else if (failureExpected) {
       failureExpected = false;
-    } else if (!(mayBeCorrupt && process != null && failure instanceof IOException)) {
+    } else if (!(process != null
+        && failure instanceof IOException
+        && fileSystem.namesCorruptedFile(stopReason))) {
       throw new InvariantViolation(
           InvariantViolation.Kind.REPLICA_FAILURE,
           environment.membership.getId(index) + " threw " + failure,

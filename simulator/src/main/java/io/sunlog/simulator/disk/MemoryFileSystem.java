@@ -9,8 +9,10 @@ import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +56,7 @@ public final class MemoryFileSystem implements FileSystem {
   private final Map<String, MemoryFile> files = new TreeMap<>();
   private final Map<String, MemoryFile> durableFiles = new TreeMap<>();
   private final List<DirectoryChange> unsyncedChanges = new ArrayList<>();
+  private final Set<String> corruptedNames = new TreeSet<>();
   private long processNumber;
   private boolean locked;
   private boolean crashed;
@@ -119,6 +122,7 @@ public final class MemoryFileSystem implements FileSystem {
     MemoryFileSystem copy = new MemoryFileSystem(random.nextLong());
     files.forEach((name, file) -> copy.files.put(name, file.copy(chooseId.apply(file))));
     copy.durableFiles.putAll(copy.files);
+    copy.corruptedNames.addAll(corruptedNames);
     return copy;
   }
 
@@ -155,6 +159,7 @@ public final class MemoryFileSystem implements FileSystem {
 
   /** Durably inverts bit {@code bit} (0 to 7) of the byte at {@code offset}. */
   public void flipBit(String name, int offset, int bit) throws IOException {
+    corruptedNames.add(name);
     findFile(name).flipBit(offset, bit);
   }
 
@@ -169,8 +174,16 @@ public final class MemoryFileSystem implements FileSystem {
         files.values().stream().filter(file -> file.getSize() > 0).toList();
     if (!candidates.isEmpty()) {
       MemoryFile file = candidates.get(random.nextInt(candidates.size()));
+      files.keySet().stream()
+          .filter(name -> file.equals(files.get(name)))
+          .forEach(corruptedNames::add);
       file.flipBit(random.nextInt(file.getSize()), random.nextInt(Byte.SIZE));
     }
+  }
+
+  /** Returns whether {@code message} has the path of a file in which a bit was flipped. */
+  public boolean namesCorruptedFile(String message) {
+    return corruptedNames.stream().map(this::getPath).anyMatch(message::contains);
   }
 
   @Override
@@ -217,6 +230,9 @@ public final class MemoryFileSystem implements FileSystem {
 
   @Override
   public void renameFile(String source, String target) throws IOException {
+    if (corruptedNames.contains(source)) {
+      corruptedNames.add(target);
+    }
     changeDirectory(new DirectoryChange(source, target, findFile(source)));
   }
 

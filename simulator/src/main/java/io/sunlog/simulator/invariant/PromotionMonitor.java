@@ -45,6 +45,7 @@ final class PromotionMonitor {
     audit = logs.getRollbacks();
     startNanos = audit.getNowNanos();
     copied = disk.isCopied();
+    generation = new Metadata(recovered.metadata(), membership.getReplicaCount()).getGeneration();
     peerBootIds = new long[membership.getReplicaCount()];
     // Taken from the disk, so that a core which overlooks damage does not also weaken the check.
     flagged = recovered.damage() != null || recovered.metadata() == null;
