@@ -1,0 +1,22 @@
+# HANG-24: short stalls of a restarted replica stop writes for 19 s
+
+An independent tester of clocks (a model) found it on real processes. With Tokyo dead, a restarted replica was stopped for 150 ms after each 50 ms.
+
+## Cause
+
+With six peers, a start waits 4 s for absent holders. That wait used the capped clock, to which a step of over 100 ms adds nothing.
+
+## Fix
+
+`VerificationClock` adds the time that both the boot clock and one peer's heartbeat times show. Two options were rejected by reasoning:
+the boot clock alone lets a clock jump end the wait, and a change to the capped clock would affect leases and holds.
+
+The 1 s for which a start withholds its vote protects leases, and stays on the capped clock. It overlaps the 4 s, and lasts as long as they do at a
+share of 25% of the time. A replica that runs for much less than that, between stalls of over 100 ms, still delays an election that needs it.
+
+It costs no speed, and changes no format.
+
+## Tests
+
+`ConnectedHolderTest.shortStallsDoNotProlongTheWaitForAbsentHolders` failed before the fix, and `clockStepsDoNotShortenTheWaitForAbsentHolders` guards the other direction.
+The planted bug is `stalls-prolong-verification`. The original script passed on real processes, in one run.

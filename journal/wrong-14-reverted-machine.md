@@ -1,0 +1,49 @@
+# WRONG-14: a machine that is reverted with its memory gives wrong answers
+
+An independent tester of clocks (a model) found both cases on real processes, whose memory it saved and restored.
+
+- A reverted leader that took a write before its first heartbeat was never refused. It sold seats twice, and stayed diverged after a restart.
+- A reverted holder of a regional lease reported a sold seat as free.
+
+## Cause
+
+The detection compared the mark and the clock, which the reverted machine advances by itself. Its new entries had the terms and indexes of the lost ones.
+New connections carried its messages before any heartbeat.
+
+## Fix
+
+A revert breaks the connections. `RevertDetector` ignores a reopened stream until its sender has passed a check, which names the heartbeats that it had answered,
+its mark, and the SHA-256 of the last entry that it had sent. It cannot advance the first by itself, because it accepts no heartbeat on a reopened stream before that exchange.
+
+A reverted leader appends before anything can warn it, and may restart before it is exposed. So:
+
+- Peers compare a restarted replica's last entries with theirs by digest, before the reply that verifies it.
+- After a restart or a reconnection, a former leader has its own uncommitted entries sent again, and compares the bytes. The metadata records that they are its own.
+- An exposed leader discards them before it stops.
+
+## Options
+
+- A checksum chain in each append needs a stored value for every entry, which old logs and snapshots lack. It would also miss a lease holder that has lost only an intent. It was not built.
+- Waiting for one heartbeat after a reconnection has the same gap.
+- The first version compared every former leader's entries again. That broke `BatchEntryTest` for some minutes after it had landed, and cost a round trip without a possible revert.
+
+## What remains
+
+A reverted leader may reach only peers that heard nothing from it since its snapshot, because they were cut off or down. They have no evidence, and two of them
+confirm its stale reads and, by reasoning, commit its entries. That lasts until any other peer reaches it, and those two can stay diverged.
+Requiring checks by an election quorum after all connections break would narrow it, but a peer that has restarted reports no reopened stream. It was not built.
+`RevertedMachineTest.leaderThatReachesOnlyPeersWithoutEvidenceAnswersNoStaleRead` is expected to fail.
+
+A connection that carried no byte between the snapshot and the revert survives. Keepalives limit that to a machine that ran for less than 750 ms in between.
+
+## Cost
+
+After a reconnection, a stream's messages are dropped for one more round trip. One new message, in protocol 3, and one more byte of metadata, which e15b2a44 ignores.
+
+## Tests
+
+`RevertedMachineTest`, and `TransportTest.reportsOnlyLaterStreamsOfTheSameBootAsReopened`. Planted bugs: `reopened-stream-trusted`, `answered-heartbeats-not-checked`,
+`restarted-log-not-compared`, `own-entries-matched-by-term`. The campaign reopens streams, but cannot revert memory, which takes a second, equal run.
+`LogMonitor` now lets a reverted leader write a position twice; applying such an entry is still a violation.
+
+Both original scripts passed on real processes: the leader was refused in 3 of 3 reverts, and none of 200 reads was stale in 5 reverts of the holder.
