@@ -174,12 +174,14 @@ public final class SunlogCommand {
     if (System.getenv(DEBUG_VARIABLE) != null) {
       failure.printStackTrace(command.getErr());
     }
-    for (Object mixin : command.getMixins().values()) {
-      if (mixin instanceof RemoteOptions remote) {
-        remote.printFailure(failure);
-      }
-    }
+    List<RemoteOptions> remotes =
+        command.getMixins().values().stream()
+            .filter(RemoteOptions.class::isInstance)
+            .map(RemoteOptions.class::cast)
+            .toList();
+    remotes.forEach(remote -> remote.printFailure(failure));
     printError(command, describeFailure(failure));
+    remotes.forEach(RemoteOptions::clearInterruptMessage);
     return CommandLine.ExitCode.SOFTWARE;
   }
 

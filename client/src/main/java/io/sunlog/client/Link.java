@@ -17,6 +17,10 @@ final class Link implements Connection.Listener {
   private final Gateway gateway;
   private final AttemptTable attempts = new AttemptTable();
   private @Nullable Connection connection;
+
+  /** Reported at the next flush, when the request that caused it is registered. */
+  private @Nullable String openFailure;
+
   private long lastRequestId;
   private long highestAnsweredRequestId;
 
@@ -67,10 +71,17 @@ final class Link implements Connection.Listener {
   }
 
   private long sendRequest(Request request) {
-    if (connection == null) {
-      connection = gateway.openConnection(this);
+    if (connection == null && openFailure == null) {
+      try {
+        connection = gateway.openConnection(this);
+      } catch (RuntimeException failure) {
+        openFailure = "cannot open a connection: " + failure.getMessage();
+      }
     }
-    connection.sendRequest(++lastRequestId, request);
+    lastRequestId++;
+    if (connection != null) {
+      connection.sendRequest(lastRequestId, request);
+    }
     return lastRequestId;
   }
 
@@ -86,6 +97,8 @@ final class Link implements Connection.Listener {
     flushDeferred = false;
     if (connection != null) {
       connection.flushRequests();
+    } else if (openFailure != null) {
+      onFailure(openFailure);
     }
   }
 

@@ -17,6 +17,7 @@ final class ManifestRow {
   private static final int MAX_SEATS = 1000;
   private static final int MAX_SEAT_NUMBER = 1_000_000;
   private static final int MAX_LABEL_BYTES = 16;
+  private static final Pattern FINAL_DIGITS = Pattern.compile("[0-9]{1,8}$");
   private static final Pattern SEVERAL_NUMBERS =
       Pattern.compile("[0-9]+ *([-–,;]|\\.\\.|to) *[0-9].*");
 
@@ -27,7 +28,18 @@ final class ManifestRow {
    * @param distance the difference between adjacent seats' numbers that the line states, or 0
    */
   private record ListedSeat(
-      String label, int number, int distance, String category, boolean hasAisleAfter) {}
+      String label, int number, int distance, String category, boolean hasAisleAfter) {
+    /** Returns the label without its final digits, as B of B12. */
+    String getPrefix() {
+      return number > 0 ? "" : FINAL_DIGITS.matcher(label).replaceFirst("");
+    }
+
+    /** Returns the number after the prefix, or 0. */
+    int getSuffixNumber() {
+      String digits = label.substring(getPrefix().length());
+      return number > 0 || digits.isEmpty() ? number : Integer.parseInt(digits);
+    }
+  }
 
   private final List<ListedSeat> seats = new ArrayList<>();
   private final Map<String, Integer> lineNumbersByLabel = new HashMap<>();
@@ -159,10 +171,10 @@ final class ManifestRow {
   }
 
   private void requireSeatOrder() throws IOException {
-    if (seats.stream().allMatch(seat -> seat.number() > 0)
+    if (IntStream.range(1, seats.size()).allMatch(position -> getStep(position) != 0)
         && isSorted(Comparator.comparing(ListedSeat::label))
-        && !isSorted(Comparator.comparingInt(ListedSeat::number))
-        && seats.getFirst().number() < seats.getLast().number()) {
+        && !isSorted(Comparator.comparingInt(ListedSeat::getSuffixNumber))
+        && seats.getFirst().getSuffixNumber() < seats.getLast().getSuffixNumber()) {
       throw firstLine.createError(
           Column.ROW, "has its seats sorted as text (1, 10, 2); list them in their physical order");
     }
@@ -172,11 +184,18 @@ final class ManifestRow {
     return seats.stream().sorted(order).toList().equals(seats);
   }
 
-  /** Returns the next seat's number minus that at {@code position}, or 0 if one has none. */
+  /**
+   * Returns the next seat's number minus that at {@code position}, or 0 if one has none or their
+   * prefixes differ.
+   */
   private int getStep(int position) {
-    int number = seats.get(position - 1).number();
-    int nextNumber = seats.get(position).number();
-    return number == 0 || nextNumber == 0 ? 0 : nextNumber - number;
+    ListedSeat seat = seats.get(position - 1);
+    ListedSeat next = seats.get(position);
+    int number = seat.getSuffixNumber();
+    int nextNumber = next.getSuffixNumber();
+    return number == 0 || nextNumber == 0 || !seat.getPrefix().equals(next.getPrefix())
+        ? 0
+        : nextNumber - number;
   }
 
   /**

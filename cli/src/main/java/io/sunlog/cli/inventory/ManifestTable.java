@@ -102,6 +102,8 @@ record ManifestTable(List<ManifestLine> lines, List<String> ignoredHeadings) {
     /** The line on which the last record starts. */
     private int lineNumber;
 
+    private boolean headerFound;
+
     RecordReader(Path file, CsvParser parser) {
       this.file = file;
       this.parser = parser;
@@ -118,6 +120,7 @@ record ManifestTable(List<ManifestLine> lines, List<String> ignoredHeadings) {
               && (columns.contains(Column.SEAT)
                   || columns.contains(Column.FIRST_SEAT)
                   || columns.contains(Column.SEATS))) {
+            headerFound = true;
             return Optional.of(cells);
           }
         }
@@ -140,11 +143,24 @@ record ManifestTable(List<ManifestLine> lines, List<String> ignoredHeadings) {
       return new ManifestLine(file, lineNumber, Map.of()).createError(problem);
     }
 
+    /** Two ditto marks or inch signs in one column quote the lines between them. */
+    private void requireNoRecordInCell(String cell, int columnIndex) throws IOException {
+      CharMatcher separator = CharMatcher.is(parser.getSchema().getColumnSeparator());
+      if (headerFound
+          && cell.lines().count() > 1
+          && separator.countIn(cell) >= 2
+          && separator.countIn(cell.lines().toList().getLast()) >= columnIndex) {
+        throw createError(
+            "a quoted cell contains another line of cells; remove its quotation mark");
+      }
+    }
+
     private List<String> parseRecord() throws IOException {
       List<String> cells = new ArrayList<>();
       while (cells.isEmpty() && parser.nextToken() == JsonToken.START_ARRAY) {
         lineNumber = parser.currentLocation().getLineNr();
         while (parser.nextToken() != JsonToken.END_ARRAY) {
+          requireNoRecordInCell(parser.getText(), cells.size());
           String text = CharMatcher.whitespace().trimAndCollapseFrom(parser.getText(), ' ');
           cells.add(Normalizer.normalize(text, Normalizer.Form.NFC));
         }

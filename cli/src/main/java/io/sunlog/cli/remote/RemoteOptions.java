@@ -48,6 +48,7 @@ public final class RemoteOptions {
   @Mixin private CredentialOptions credentials = new CredentialOptions();
   @Mixin private JsonOutput json = new JsonOutput();
   private @Nullable Response printedResponse;
+  private @Nullable ShutdownHook interruptHook;
 
   public boolean isJson() {
     return json.isEnabled();
@@ -132,6 +133,23 @@ public final class RemoteOptions {
     if (isJson() && !response.equals(printedResponse)) {
       printedResponse = response;
       printLine(ProtoJson.convertResponse(response).toString());
+    }
+  }
+
+  /** Makes Ctrl-C print {@code message}, until {@link #clearInterruptMessage}. */
+  void setInterruptMessage(String message) {
+    interruptHook = new ShutdownHook(() -> System.err.println("sunlog: interrupted; " + message));
+  }
+
+  boolean hasInterruptMessage() {
+    return interruptHook != null;
+  }
+
+  /** Call it once the command's result or error has been printed. */
+  public void clearInterruptMessage() {
+    if (interruptHook != null) {
+      interruptHook.close();
+      interruptHook = null;
     }
   }
 

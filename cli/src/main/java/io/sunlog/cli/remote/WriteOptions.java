@@ -46,35 +46,42 @@ public final class WriteOptions {
     } else if (clientId != null || sequence != null) {
       throw remote.createUsageError("give both --client-id and a --sequence from 1, or neither");
     }
-    Result<Response> result;
     try (SunlogClient client = remote.connectClient()) {
-      result = executeWrite(remote, client.getDefaultSession(), request);
+      executeWrite(remote, client.getDefaultSession(), request, formatter);
     }
+  }
+
+  private void printResult(
+      RemoteOptions remote, Result<Response> result, Function<Response, String> formatter)
+      throws IOException {
     try {
       remote.printResult(result, formatter);
     } catch (SunlogException failure) {
       Optional<WriteIdentity> identity = result.getWriteIdentity();
       if (!(result instanceof Result.Unknown<?>)
           || identity.isEmpty()
-          || result.getReason().equals("session_expired")) {
+          || result.getReason().equals("session_expired")
+          || result.getReason().equals("invalid_client_id")) {
         throw failure;
       }
       throw new IOException(failure.getMessage() + "; " + describeResend(identity.get()), failure);
     }
   }
 
-  /** Determines the write's identity before sending it, so that Ctrl-C can print it. */
-  private Result<Response> executeWrite(RemoteOptions remote, Session session, Request request)
+  /**
+   * Determines the write's identity before sending it, so that Ctrl-C can print it until the result
+   * is printed.
+   */
+  private void executeWrite(
+      RemoteOptions remote, Session session, Request request, Function<Response, String> formatter)
       throws IOException {
     WriteIdentity identity =
         clientId != null && sequence != null
             ? new WriteIdentity(clientId, sequence, 0)
             : new WriteIdentity(acquireClientId(remote, session), 1, 0);
-    try (ShutdownHook _ =
-        new ShutdownHook(
-            () -> System.err.println("sunlog: interrupted; " + describeResend(identity)))) {
-      return session.executeRequest(request).join();
-    }
+    remote.setInterruptMessage(describeResend(identity));
+    printResult(remote, session.executeRequest(request).join(), formatter);
+    remote.clearInterruptMessage();
   }
 
   private static String acquireClientId(RemoteOptions remote, Session session) throws IOException {

@@ -111,6 +111,8 @@ class SeatManifestTest {
           seat/S,A,3/S,A,1/S,A,101/S,A,102/S,A,103/S,A,104 | [2]
           seat/S,A,9/S,A,7/S,A,5/S,A,3/S,A,101/S,A,102/S,A,104/S,A,105 | [4, 6]
           seat/S,A,3/S,A,1/S,A,2/S,A,4 | []
+          seat/S,A,B1/S,A,B2/S,A,B7/S,A,B8/S,A,W1 | [2]
+          seat/S,A,B1/S,A,B3/S,A,B5 | []
           """)
   void findsTheAislesOfARowWithMixedSteps(String lines, String expected) throws IOException {
     SeatMap map = parseManifest("section,row," + lines.replace('/', '\n'), UTF_8);
@@ -147,6 +149,8 @@ class SeatManifestTest {
           seat/S,,1 | line 2: section 'S' needs a row
           seat/S,A,1-12 | line 2: seat '1-12' must be one seat
           seat/S,A,1/S,A,10/S,A,2 | line 2: row 'A' has its seats sorted as text
+          seat/S,A,B1/S,A,B10/S,A,B2 | line 2: row 'A' has its seats sorted as text
+          seats,notes/S,A,5,"/S,B,5,"/S,C,5 | line 2: a quoted cell contains another line of cells
           seat/S,A,1/S,"A,2/S,A,3 | line 3: Missing closing quote
           seat/S,12345678901234567,1 | line 2: row '12345678901234567' is longer than 16 bytes
           seats/S,A,ten | line 2: seats 'ten' must be a whole number from 1 to 1000

@@ -22,14 +22,17 @@ import java.io.OutputStream;
 import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.io.Writer;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -37,6 +40,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
 
 /** Runs the commands against a scripted gRPC server. Messages are in protobuf text format. */
 @Timeout(60)
@@ -79,6 +83,34 @@ class RemoteCommandsTest {
       assertThat(execution.error()).isEmpty();
       assertThat(execution.exitCode()).isZero();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {OK, "outcome: OUTCOME_REJECTED reason: 'event_not_found'"})
+  void interruptNamesAWriteUntilItsOutcomeIsPrinted(String response) {
+    responses.add(response);
+    CommandLine root = SunlogCommand.createCommandLine();
+    CommandLine open = root.getSubcommands().get("event").getSubcommands().get("open");
+    BooleanSupplier hasMessage =
+        () ->
+            open.getMixins().values().stream()
+                .anyMatch(
+                    mixin -> mixin instanceof RemoteOptions remote && remote.hasInterruptMessage());
+    List<Boolean> statesAtOutput = new ArrayList<>();
+    PrintWriter output =
+        new PrintWriter(Writer.nullWriter()) {
+          @Override
+          public void println(String line) {
+            statesAtOutput.add(hasMessage.getAsBoolean());
+          }
+        };
+
+    root.setOut(output)
+        .setErr(output)
+        .execute("event", "open", "e", "--endpoints", "127.0.0.1:" + server.getPort());
+
+    assertThat(statesAtOutput).containsExactly(true);
+    assertThat(hasMessage.getAsBoolean()).isFalse();
   }
 
   @Test

@@ -28,7 +28,8 @@ public record ReplicaTime(long bootNanos, long rawNanos, long cappedNanos, long 
   public ReplicaTime advanceTo(ClockReading reading) {
     long stepNanos = reading.rawNanos() - rawNanos;
     long bootStepNanos = reading.bootNanos() - bootNanos;
-    if (stepNanos == 0 && bootStepNanos == 0) {
+    // Returning to a slightly older reading would count the time since then twice.
+    if (stepNanos <= 0 && stepNanos >= -MAX_STEP_NANOS && bootStepNanos <= 0) {
       return this;
     }
     boolean counted = stepNanos >= 0 && stepNanos <= MAX_STEP_NANOS;

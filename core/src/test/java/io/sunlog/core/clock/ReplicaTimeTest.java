@@ -23,6 +23,15 @@ class ReplicaTimeTest {
   }
 
   @Test
+  void outdatedReadingCountsNoTimeTwice() {
+    ClockReading first = new ClockReading(0, time.rawNanos());
+    ClockReading second = new ClockReading(60, time.rawNanos() + 60);
+
+    assertThat(time.advanceTo(second).advanceTo(first).advanceTo(second).cappedNanos())
+        .isEqualTo(60);
+  }
+
+  @Test
   void leaseClockCoversStepWithSlewAndSuspend() {
     long runningNanos = 50_000_000;
     long suspendedNanos = 10_000_000;
@@ -47,7 +56,8 @@ class ReplicaTimeTest {
 
   @Test
   void backwardStepOfBothClocksDoesNotSetTheLeaseClockBack() {
-    time = time.advanceTo(new ClockReading(-1000, time.rawNanos() - 1000));
+    time =
+        time.advanceTo(new ClockReading(-2 * MAX_STEP_NANOS, time.rawNanos() - 2 * MAX_STEP_NANOS));
 
     assertThat(time.leaseNanos()).isNotNegative();
   }

@@ -295,6 +295,8 @@ public final class ProtocolLoop {
     if (nowNanos - nextTickNanos >= -TICK_SLACK_NANOS) {
       nextTickNanos = nowNanos + TICK_NANOS;
       transport.advanceTime(nowNanos);
+      // A link event may have passed a later reading to the replica.
+      now = ProtocolClock.readClocks();
       if (drainRequested) {
         replica.startDrain(now);
       }
