@@ -299,7 +299,10 @@ public final class Replica {
           follower.requestReply(peer);
         }
       }
-      case PARTIAL_BULK_MESSAGE -> catchUp.recordPartialMessage(peer);
+      case PARTIAL_BULK_MESSAGE -> {
+        catchUp.recordPartialMessage(peer);
+        logTails.recordPartialMessage(peer);
+      }
     }
   }
 
@@ -565,7 +568,10 @@ public final class Replica {
       }
       case Message.ProxyRequest request ->
           controlRequests.handleProxyRequest(sender, senderBootId, request);
-      case Message.FeedMessage feed -> feedHistory.handleMessage(sender, feed);
+      case Message.FeedMessage feed -> {
+        commitGuard.handleFeedMessage(sender, feed);
+        feedHistory.handleMessage(sender, feed);
+      }
       case Message.ProxyReply reply -> controlRequests.handleProxyReply(reply);
       case Message.ProxyBatchMessage batch -> gateway.handleMessage(sender, senderBootId, batch);
       case Message.SnapshotChunkRequest request -> snapshotSender.handleRequest(sender, request);

@@ -76,6 +76,13 @@ public final class LogTailExchange {
     }
   }
 
+  /** A chunk that is still arriving on a slow link must not be requested again. */
+  public void recordPartialMessage(int peer) {
+    if (peer == source) {
+      sinceProgress.restart();
+    }
+  }
+
   public void advanceTime() {
     if (!isFetchNeeded()) {
       source = Membership.NO_REPLICA;

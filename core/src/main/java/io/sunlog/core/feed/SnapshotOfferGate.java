@@ -72,6 +72,7 @@ public final class SnapshotOfferGate {
         && local.disk().getFeed().isWrittenThrough(commitIndex)) {
       Runnable handler = pendingHandler;
       pendingHandler = null;
+      local.log().prepareForSnapshot(pendingSnapshot);
       handler.run();
     }
   }

@@ -2,16 +2,24 @@ package io.sunlog.core.recovery;
 
 import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.host.LocalState;
+import io.sunlog.core.log.AppliedEntry;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.state.ReplicatedLog;
+import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.support.Timeouts;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stops a replica whose leader lacks an entry that the replica knows to be committed. The cluster
  * has then lost that entry, and this disk may hold its last copy.
  */
 public final class CommitGuard {
+  /** How long a snapshot waits for its sender's feed record. */
+  private static final long FEED_COMPARISON_TIMEOUT_NANOS = 3000 * Timeouts.MILLISECOND;
+
   private final ReplicaContext context;
   private final LocalState local;
   private final Recovery recovery;
@@ -19,11 +27,17 @@ public final class CommitGuard {
   /** The term of each peer's last heartbeat reply. */
   private final long[] comparedTerms;
 
+  /** For each peer, the time since the first request for its feed record, or null. */
+  private final ReplicaContext.@Nullable Stopwatch[] sinceFeedRequests;
+
+  private int peersWithComparedFeed = ReplicaSets.EMPTY;
+
   public CommitGuard(ReplicaContext context, LocalState local, Recovery recovery) {
     this.context = context;
     this.local = local;
     this.recovery = recovery;
     comparedTerms = new long[context.getReplicaCount()];
+    sinceFeedRequests = new ReplicaContext.Stopwatch[comparedTerms.length];
   }
 
   /** Records where committed terms start and end, for peers that return after a compaction. */
@@ -54,7 +68,44 @@ public final class CommitGuard {
     if (start.index() > 0 && start.term() >= local.metadata().getGeneration()) {
       admitPosition(sender, start);
     }
-    comparedTerms[sender] = reply.term();
+    // The peer no longer knows where this log's last term ended, but its feed may.
+    if (start.index() > 0 && reply.disk().termEnd().index() == 0 && needsFeedComparison(sender)) {
+      context.sendMessage(sender, new Message.FeedReadRequest(local.log().getCommitIndex(), 1, 1));
+    } else {
+      comparedTerms[sender] = reply.term();
+    }
+  }
+
+  /** Compares a feed record of {@code sender} that this guard has requested. */
+  public void handleFeedMessage(int sender, Message.FeedMessage message) {
+    ReplicatedLog log = local.log();
+    if (sinceFeedRequests[sender] == null
+        || !(message instanceof Message.FeedReadReply reply)
+        || reply.fromIndex() != log.getCommitIndex()) {
+      return;
+    }
+    peersWithComparedFeed |= ReplicaSets.of(sender);
+    for (AppliedEntry record : reply.records()) {
+      LogPosition position = record.entry().getPosition();
+      // Of two entries at one index, the cluster has lost the earlier term's.
+      if (position.term() > log.getTerm(log.getCommitIndex())
+          && position.term() >= local.metadata().getGeneration()) {
+        admitPosition(sender, position);
+      }
+    }
+  }
+
+  private boolean needsFeedComparison(int peer) {
+    ReplicatedLog log = local.log();
+    if (ReplicaSets.contains(peersWithComparedFeed, peer)
+        || log.hasOnlyRestoredState()
+        || !log.hasClientEntriesThrough(log.getCommitIndex())) {
+      return false;
+    }
+    ReplicaContext.Stopwatch sinceRequest =
+        Objects.requireNonNullElseGet(sinceFeedRequests[peer], context::startStopwatch);
+    sinceFeedRequests[peer] = sinceRequest;
+    return !sinceRequest.hasElapsed(FEED_COMPARISON_TIMEOUT_NANOS);
   }
 
   /**

@@ -49,6 +49,9 @@ public final class ReplicatedLog {
   private long firstClientIndex;
   private boolean onlyRestoredState;
 
+  /** The first and the last entry of the latest {@link DiskRequest.SaveDiscardedEntries}. */
+  private List<LogPosition> savedEntryBounds = List.of();
+
   // The log time is anchorMillis at the local time anchorNanos.
   private long anchorMillis;
   private long anchorNanos;
@@ -254,6 +257,16 @@ public final class ReplicatedLog {
     }
   }
 
+  /**
+   * Saves the clients' entries that {@link #acceptSnapshot} would discard. A crash after the
+   * install of the snapshot at {@code position} discards them too.
+   */
+  public void prepareForSnapshot(LogPosition position) {
+    if (!contains(position)) {
+      saveClientEntries(commitIndex + 1);
+    }
+  }
+
   /** Commits the entries of an installed snapshot, and discards the log if it lacks the last. */
   public void acceptSnapshot(LogPrefix prefix) {
     if (contains(prefix.position())) {
@@ -302,10 +315,16 @@ public final class ReplicatedLog {
         getEntries(fromIndex, getLastIndex(), Long.MAX_VALUE).stream()
             .filter(LogEntry::isClientCommand)
             .toList();
-    if (!entries.isEmpty()) {
+    if (entries.isEmpty()) {
+      return false;
+    }
+    List<LogPosition> bounds =
+        List.of(entries.getFirst().getPosition(), entries.getLast().getPosition());
+    if (!bounds.equals(savedEntryBounds)) {
+      savedEntryBounds = bounds;
       context.submitDiskRequest(new DiskRequest.SaveDiscardedEntries(entries));
     }
-    return !entries.isEmpty();
+    return true;
   }
 
   private void reportTruncation(long fromIndex, boolean entriesSaved) {

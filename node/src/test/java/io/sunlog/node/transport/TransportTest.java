@@ -102,6 +102,21 @@ final class TransportTest {
   }
 
   @Test
+  void reportsOnlyLaterStreamsOfTheSameBootAsReopened() {
+    connectAsB(200, Lane.DATA, 1);
+    connectAsB(200, Lane.DATA, 1);
+    connectAsB(201, Lane.DATA, 2);
+    connectAsB(201, Lane.CONTROL, 3);
+
+    connectAsB(201, Lane.DATA, 4);
+
+    assertThat(endpointA.linkEvents)
+        .extracting(TransportFixture.ObservedLinkEvent::event)
+        .containsOnlyOnce(LinkEvent.DATA_STREAM_REOPENED)
+        .doesNotContain(LinkEvent.CONTROL_STREAM_REOPENED);
+  }
+
+  @Test
   void replacesHalfOpenConnectionsAfterTheIdleTimeout() {
     List<RawSocket> accepted = acceptLanesAsB(200);
     RawSocket inbound = connectAsB(200, Lane.DATA);

@@ -2,12 +2,14 @@ package io.sunlog.simulator.scenario;
 
 import static io.sunlog.core.context.ProtocolEvent.LEADER_STEPPED_DOWN;
 import static io.sunlog.core.context.ProtocolEvent.SNAPSHOT_SAVED;
+import static io.sunlog.simulator.scenario.Messages.isFrom;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.node.storage.DiscardedEntries;
+import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -44,6 +46,37 @@ class ReturningHolderTest extends CrashedHoldersScenario {
         .isEmpty();
     assertThat(discarded).extracting(LogEntry::getPosition).containsExactly(sale.getPosition());
     assertThat(sale.getIndex()).isEqualTo(saleIndex);
+  }
+
+  /** The peers have compacted their logs, and forgotten where the sale's term ended. */
+  @Test
+  void holderStopsAlsoAfterTwentyTerms() {
+    builder.setLimits(SmallLimits.LIMITS);
+    saleIndex = restartSeoulWithoutSale(SimulatedReplica::rollBackDisk);
+    cluster.awaitEvent(LEADER_STEPPED_DOWN);
+    cluster.acceptLossAfter(saleIndex - 1);
+    int[] survivors = getReplicasExcept(TOKYO_1, TOKYO_2);
+    assertWritesResume(survivors);
+    for (int termCount = 0; termCount < 20; termCount++) {
+      int leader = cluster.getStatus(LONDON_1).leader();
+      Rule silence = network.dropMessages(isFrom(leader));
+      cluster.runFor(ofSeconds(3));
+      silence.releaseMessages();
+      assertWritesResume(LONDON_1);
+    }
+    int snapshotCount = getEvents(SNAPSHOT_SAVED).size();
+    startRecordLoad(LONDON_1, ofMillis(50), 2000);
+    pollUntil(
+        "four snapshots each",
+        () -> getEvents(SNAPSHOT_SAVED).size() > snapshotCount + 4 * REPLICA_COUNT);
+    stopLoad();
+    applyToReplicas(SimulatedReplica::expectFailure, TOKYO_1, TOKYO_2);
+
+    network.healAllLinks();
+    cluster.runFor(ofSeconds(5));
+
+    assertThat(getReplica(TOKYO_2).getStopReason())
+        .contains("the indexes %d to %d".formatted(saleIndex, saleIndex));
   }
 
   @Test
