@@ -78,6 +78,9 @@ public final class DirectoryInspector implements Closeable {
     LogRecovery log =
         DirectoryRecovery.scanLog(
             fileSystem, findFingerprint(identity), snapshot, !damage.isEmpty());
+    if (identity != null) {
+      new ExternalMark(fileSystem, identity, RuntimeDirectory.openDefault()).verifyLog(log);
+    }
     damage.addAll(
         DirectoryRecovery.findLogDamage(fileSystem, log, identity != null, !snapshots.isEmpty()));
     if (names.contains(FileKind.DAMAGE.getName())) {

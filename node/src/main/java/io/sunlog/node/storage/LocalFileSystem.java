@@ -137,7 +137,8 @@ public final class LocalFileSystem implements FileSystem {
   @Override
   public synchronized FileId getFileId(String name) throws IOException {
     if (hasBirthTimes == null) {
-      hasBirthTimes = probeBirthTimes();
+      // A reader must not create the probe. Without birth times, its ids match no recorded one.
+      hasBirthTimes = readOnly || probeBirthTimes();
     }
     Path file = directory.resolve(name);
     return new FileId(

@@ -7,6 +7,8 @@ import io.sunlog.core.log.IndexSet;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.node.storage.DirectoryInspector;
 import io.sunlog.node.storage.LocalFileSystem;
+import io.sunlog.node.storage.RuntimeDirectory;
+import io.sunlog.node.storage.Storage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -70,6 +72,30 @@ class LocalDirectoryTest {
       fixture.storage.recordLogEnd();
     }
     Files.write(segment, earlierContent);
+
+    assertThat(findDamage()).singleElement().asString().contains("the log ends here");
+  }
+
+  @Test
+  void inspectionReportsTheLossOfTheLastFrameBeforeAKill() throws IOException {
+    Path segment = directory.resolve("log-0000000000000000001");
+    // Metadata of version 1, for one replica.
+    byte[] metadata = Arrays.copyOf(new byte[] {1, 1}, 84);
+    List<DiskRequest> write =
+        List.of(
+            new DiskRequest.Write(1, metadata, null, DiskRequest.Write.NO_TRUNCATION, List.of()));
+    try (Storage storage =
+        Storage.open(
+            LocalFileSystem.open(directory),
+            RuntimeDirectory.openDefault(),
+            StorageFixture.IDENTITY,
+            StorageFixture.createOptions(4096),
+            _ -> {})) {
+      storage.execute(DiskRequest.Queue.LOG, write, _ -> {});
+      byte[] earlierContent = Files.readAllBytes(segment);
+      storage.execute(DiskRequest.Queue.LOG, write, _ -> {});
+      Files.write(segment, earlierContent);
+    }
 
     assertThat(findDamage()).singleElement().asString().contains("the log ends here");
   }
