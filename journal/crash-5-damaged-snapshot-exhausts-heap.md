@@ -1,0 +1,15 @@
+# CRASH-5: a damaged snapshot with a long log exhausted the heap
+
+**Found by.** An independent tester of storage (a model).
+
+**Symptom.** With 256 MiB of log and of heap, every start ended in `OutOfMemoryError`.
+
+**Cause.** Without a snapshot the scan held every entry in memory, only to discard them.
+
+**Fix.** The scan keeps no entries of a log that starts after the valid snapshot. After a damaged snapshot, it replays any other log only if that fits in a quarter of the heap.
+
+**Cost and limits.** A larger log is fetched from a peer again, or needs a larger heap. A log from index 1 whose manifest was deleted shows no damage, and is loaded whole.
+
+**Tests.** `DamagedSnapshotHeapTest`, in a JVM with 32 MiB.
+
+**Rerun.** `damaged_snapshot_exhausts_heap_at_start.py` passes, with 256 MiB of log (one run; it can pass without a fix).
