@@ -8,7 +8,9 @@
 
 **Fix.** The scan keeps no entries of a log that starts after the valid snapshot. After a damaged snapshot, it replays any other log only if that fits in a quarter of the heap.
 
-**Cost and limits.** A larger log is fetched from a peer again, or needs a larger heap. A log from index 1 whose manifest was deleted shows no damage, and is loaded whole.
+**Attempts and alternatives.** The first version still loaded a log from index 1 whose manifest was deleted, for which an independent tester of the fix (a model) wrote a script. Without any snapshot, a log of over half the heap now counts as damage.
+
+**Cost and limits.** A larger log is fetched from a peer again, or needs a larger heap.
 
 **Tests.** `DamagedSnapshotHeapTest`, in a JVM with 32 MiB.
 

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Tracks the coverage of this replica's change feed, and dispatches the work on its gaps. */
 public final class FeedHistory {
+  private static final long ATTACH_RETRY_NANOS = 1000 * Timeouts.MILLISECOND;
+
   private final ReplicaContext context;
   private final LocalState local;
   private final SnapshotOfferGate offerGate;
@@ -26,11 +28,14 @@ public final class FeedHistory {
   private final FeedSender sender;
   private final RemoteFeedReads remoteReads;
   private final ReplicaContext.Stopwatch sinceAbsenceCheck;
+  private final ReplicaContext.Stopwatch sinceFailedAttach;
   private final long initialUnanimousVoteTerm;
   private boolean restoringCopies;
   private FeedCoverage coverage = FeedCoverage.EMPTY;
   private IndexSet detachedIndexes = IndexSet.EMPTY;
-  private boolean attaching;
+
+  /** The indexes of the pending {@link DiskRequest.AttachFeed}. */
+  private IndexSet attachingIndexes = IndexSet.EMPTY;
 
   /** The next {@link #detachedIndexes}, once the coverage includes what was attached. */
   private @Nullable IndexSet remainingDetachedIndexes;
@@ -54,6 +59,7 @@ public final class FeedHistory {
     fetcher = new FeedFetcher(context, peerFeeds);
     sender = new FeedSender(context);
     remoteReads = new RemoteFeedReads(context, peerFeeds);
+    sinceFailedAttach = context.createStopwatch();
     sinceAbsenceCheck = context.createStopwatch();
   }
 
@@ -63,11 +69,24 @@ public final class FeedHistory {
   }
 
   public void setCoverage(FeedCoverage coverage) {
+    // Storage may have detached the records that it no longer reports.
+    IndexSet removed =
+        this.coverage
+            .stored()
+            .withoutIndexes(coverage.stored())
+            .withoutIndexes(IndexSet.ofRange(1, coverage.retainedIndex() - 1));
+    if (!removed.isEmpty()) {
+      detachedIndexes = detachedIndexes.withIndexes(removed);
+    }
     this.coverage = coverage;
     if (remainingDetachedIndexes != null) {
-      detachedIndexes = remainingDetachedIndexes;
+      if (attachingIndexes.withoutIndexes(remainingDetachedIndexes).isEmpty()) {
+        sinceFailedAttach.restart();
+      }
+      detachedIndexes =
+          detachedIndexes.withoutIndexes(attachingIndexes).withIndexes(remainingDetachedIndexes);
       remainingDetachedIndexes = null;
-      attaching = false;
+      attachingIndexes = IndexSet.EMPTY;
     }
   }
 
@@ -165,8 +184,11 @@ public final class FeedHistory {
    */
   private void attachLastCopies() {
     IndexSet indexes = findLastCopies(coverage.lastIndex());
-    if (!attaching && !indexes.isEmpty() && isInSync.getAsBoolean()) {
-      attaching = true;
+    if (attachingIndexes.isEmpty()
+        && sinceFailedAttach.hasElapsed(ATTACH_RETRY_NANOS)
+        && !indexes.isEmpty()
+        && isInSync.getAsBoolean()) {
+      attachingIndexes = indexes;
       context.submitDiskRequest(
           new DiskRequest.AttachFeed(indexes, local.metadata().getGeneration()));
     }
@@ -201,7 +223,7 @@ public final class FeedHistory {
     IndexSet absent =
         peerFeeds
             .computeAbsentIndexes(coverage)
-            .withoutIndexes(findLastCopies(coverage.lastIndex()).withoutIndexes(coverage.absent()));
+            .withoutIndexes(detachedIndexes.intersectWith(coverage.getMissing()));
     if (!absent.equals(coverage.absent())) {
       savingAbsentIndexes = true;
       context.submitDiskRequest(new DiskRequest.SaveAbsentIndexes(absent));

@@ -5,9 +5,12 @@ import io.sunlog.core.log.FeedCoverage;
 import io.sunlog.core.log.IndexSet;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.regex.Matcher;
@@ -22,14 +25,20 @@ final class DetachedFeed {
   private static final Pattern NAME_PATTERN =
       Pattern.compile("detached-feed-([1-9][0-9]{0,17})-([1-9][0-9]{0,17})");
 
+  /** After this many attempts, the unreadable blocks of a partly readable file count as lost. */
+  private static final int MAX_FAILED_ATTEMPTS = 30;
+
   /** {@code untried} are the {@code indexes} that no request has tried to attach. */
-  private record Segment(IndexSet.Range indexes, IndexSet untried) {}
+  private record Segment(IndexSet.Range indexes, IndexSet untried, int failedAttempts) {}
 
   private final FileSystem fileSystem;
   private final ConcurrentNavigableMap<String, Segment> segments = new ConcurrentSkipListMap<>();
 
   /** The new name of each segment that still has its name in the feed. */
   private final Map<String, String> pendingRenames = new TreeMap<>();
+
+  /** The segments that this start has served, so no recovery has discarded their records. */
+  private final Set<IndexSet.Range> servedSegments = ConcurrentHashMap.newKeySet();
 
   DetachedFeed(FileSystem fileSystem, List<String> names) {
     this.fileSystem = fileSystem;
@@ -51,7 +60,13 @@ final class DetachedFeed {
 
   /** Adds the file that has the name for {@code indexes}. */
   void addSegment(IndexSet.Range indexes) {
-    segments.put(getName(indexes), new Segment(indexes, new IndexSet(List.of(indexes))));
+    segments.put(getName(indexes), new Segment(indexes, new IndexSet(List.of(indexes)), 0));
+  }
+
+  /** As {@link #addSegment}, for a segment that was part of the feed until a read failed. */
+  void addUnreadableSegment(IndexSet.Range indexes) {
+    servedSegments.add(indexes);
+    addSegment(indexes);
   }
 
   /** Adds a segment that keeps its name in the feed until {@link #renameSegments}. */
@@ -79,24 +94,31 @@ final class DetachedFeed {
 
   void attachSegment(DiskRequest.AttachFeed request, Feed feed) throws IOException {
     renameSegments();
-    for (Segment segment : segments.values()) {
-      IndexSet indexes = segment.untried().intersectWith(request.indexes());
-      if (!indexes.isEmpty()) {
-        copyRecords(segment, indexes, request.minTerm(), feed);
-        segments.replace(
-            getName(segment.indexes()),
-            new Segment(segment.indexes(), segment.untried().withoutIndexes(indexes)));
-        return;
-      }
+    Segment segment =
+        segments.values().stream()
+            .filter(each -> !each.untried().intersectWith(request.indexes()).isEmpty())
+            .min(Comparator.comparingInt(Segment::failedAttempts))
+            .orElse(null);
+    if (segment == null) {
+      return;
     }
+    IndexSet indexes = segment.untried().intersectWith(request.indexes());
+    long minTerm = servedSegments.contains(segment.indexes()) ? 0 : request.minTerm();
+    segments.replace(
+        getName(segment.indexes()),
+        copyRecords(segment, indexes, minTerm, feed)
+            ? new Segment(segment.indexes(), segment.untried().withoutIndexes(indexes), 0)
+            : new Segment(segment.indexes(), segment.untried(), segment.failedAttempts() + 1));
   }
 
-  private void copyRecords(Segment segment, IndexSet indexes, long minTerm, Feed feed)
+  /** Returns false if a read error calls for another attempt. */
+  private boolean copyRecords(Segment segment, IndexSet indexes, long minTerm, Feed feed)
       throws IOException {
     String name = getName(segment.indexes());
     try (FeedFile file = new FeedFile(fileSystem, name)) {
       FeedSalvage salvage = new FeedSalvage(fileSystem, file, name);
-      for (FeedSegment part : salvage.findIntactParts(segment.indexes().first())) {
+      List<FeedSegment> parts = salvage.findIntactParts(segment.indexes().first());
+      for (FeedSegment part : parts) {
         for (IndexSet.Range gap : indexes.withoutIndexes(feed.getCoverage().stored()).ranges()) {
           try (FeedSalvage.Copy copy =
               salvage.copyRecords(part, gap, minTerm, part.header.createdMillis())) {
@@ -106,8 +128,10 @@ final class DetachedFeed {
           }
         }
       }
+      return !file.hasReadFailed()
+          || (!parts.isEmpty() && segment.failedAttempts() >= MAX_FAILED_ATTEMPTS);
     } catch (NoSuchFileException | FileKind.VersionException _) {
-      // The segment has nothing to attach.
+      return true;
     }
   }
 
@@ -121,6 +145,7 @@ final class DetachedFeed {
       if (coverage.stored().findNextExcluded(firstIndex) > indexes.last()) {
         fileSystem.deleteFile(getName(indexes));
         segments.remove(getName(indexes));
+        servedSegments.remove(indexes);
         return true;
       }
     }

@@ -150,13 +150,14 @@ final class DirectoryRecovery {
       FileSystem fileSystem, int fingerprint, LogPosition snapshot, boolean snapshotDamaged)
       throws IOException {
     List<String> names = fileSystem.listFiles();
+    long maxEntryBytes = Long.MAX_VALUE;
+    if (snapshotDamaged || snapshot.index() == 0) {
+      // A deleted snapshot leaves no evidence but the size of the log.
+      maxEntryBytes = Runtime.getRuntime().maxMemory() / (snapshotDamaged ? 4 : 2);
+    }
     LogRecovery log =
         LogRecovery.scanLog(
-            fileSystem,
-            fingerprint,
-            FileKind.LOG.findNumbers(names),
-            snapshot,
-            snapshotDamaged ? Runtime.getRuntime().maxMemory() / 4 : Long.MAX_VALUE);
+            fileSystem, fingerprint, FileKind.LOG.findNumbers(names), snapshot, maxEntryBytes);
     String name = FileKind.FILE_IDS.getName();
     LogWriter.Tail tail = names.contains(name) ? CopyDetector.readRecordedTail(fileSystem) : null;
     if (tail != null) {

@@ -277,18 +277,22 @@ final class Feed implements Closeable {
         }
         IndexSet.Range indexes = new IndexSet.Range(segment.header.firstIndex(), segment.lastIndex);
         try (FeedFile file = new FeedFile(fileSystem, segment.name)) {
-          FeedSegment suffix =
+          FeedSalvage.Split split =
               new FeedSalvage(fileSystem, file, segment.name)
                   .splitFile(
-                      cursor.getOffset(),
+                      segment.header,
+                      new FeedSalvage.Prefix(cursor.getOffset(), invalidIndex),
                       IndexSet.ofRange(invalidIndex + 1, segment.lastIndex),
                       findTimeBoundMillis(invalidIndex + 1),
                       readFailed ? DetachedFeed.getName(indexes) : null);
-          segment.sizeBytes = cursor.getOffset();
-          recordSplit(segment, invalidIndex, suffix);
-        }
-        if (readFailed) {
-          detached.addSegment(indexes);
+          segment.sizeBytes = split.prefix().sizeBytes();
+          // A request to attach the new gap must find the detached segment.
+          synchronized (detached) {
+            recordSplit(segment, split.prefix().nextIndex(), split.suffix());
+            if (readFailed) {
+              detached.addUnreadableSegment(indexes);
+            }
+          }
         }
       }
     }

@@ -136,21 +136,27 @@ final class FeedRecovery {
     if (detachedIndexes == null && file.hasReadFailed()) {
       detachedIndexes = new IndexSet.Range(firstIndex, maxIndex);
     }
-    FeedSegment suffix =
+    FeedSalvage.Split split =
         new FeedSalvage(fileSystem, file, FileKind.FEED.getName(firstIndex))
             .splitFile(
-                segment == null ? 0 : segment.sizeBytes,
+                segment == null ? null : segment.header,
+                segment == null
+                    ? new FeedSalvage.Prefix(0, firstIndex)
+                    : new FeedSalvage.Prefix(segment.sizeBytes, segment.lastIndex + 1),
                 IndexSet.ofRange(segment == null ? firstIndex : segment.lastIndex + 2, maxIndex),
                 successor == null ? nowMillis : successor.header.createdMillis(),
                 detachedIndexes == null ? null : DetachedFeed.getName(detachedIndexes));
     if (detachedIndexes != null) {
       detached.addSegment(detachedIndexes);
     }
+    FeedSegment suffix = split.suffix();
     if (suffix != null) {
       suffix.syncedBytes = suffix.sizeBytes;
       segments.add(suffix);
     }
-    if (segment != null && segment.lastIndex >= firstIndex) {
+    if (segment != null && split.prefix().nextIndex() > firstIndex) {
+      segment.lastIndex = split.prefix().nextIndex() - 1;
+      segment.sizeBytes = split.prefix().sizeBytes();
       segments.add(segment);
     }
   }

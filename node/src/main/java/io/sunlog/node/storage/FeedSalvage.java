@@ -17,6 +17,14 @@ final class FeedSalvage {
     }
   }
 
+  /**
+   * The start of a file up to {@code sizeBytes}, which has the indexes before {@code nextIndex}.
+   */
+  record Prefix(long sizeBytes, long nextIndex) {}
+
+  /** What remains of a file, and the segment that has its later records, if any. */
+  record Split(Prefix prefix, @Nullable FeedSegment suffix) {}
+
   private final FileSystem fileSystem;
   private final FeedFile file;
   private final String name;
@@ -50,8 +58,8 @@ final class FeedSalvage {
   }
 
   /**
-   * Copies the records of {@code part} within {@code range}. Returns null if there are none, or if
-   * they end in a term before {@code minTerm}.
+   * Copies the records of {@code part} within {@code range}. Returns null if there are none, if
+   * they have become unreadable, or if they end in a term before {@code minTerm}.
    */
   @Nullable Copy copyRecords(
       FeedSegment part, IndexSet.Range range, long minTerm, long createdMillis) throws IOException {
@@ -72,35 +80,62 @@ final class FeedSalvage {
     try {
       copy.appendBytes(header.encode());
       copy.appendRange(file, startOffset, cursor.getOffset());
+      FeedSegment segment = verifyCopy(copy, firstIndex);
+      if (segment != null && segment.lastIndex == lastIndex) {
+        return new Copy(segment, copy);
+      }
     } catch (IOException e) {
       copy.close();
       throw e;
     }
-    FeedSegment segment = new FeedSegment(header, copy.getSize());
-    segment.lastIndex = lastIndex;
-    return new Copy(segment, copy);
+    copy.close();
+    fileSystem.deleteFile(copy.getName());
+    return null;
   }
 
   /**
-   * Ends the file at {@code offset}. The intact records after it that are among {@code
-   * suffixIndexes} become a segment of their own, which is returned.
+   * Returns the valid records at the start of {@code copy}, or null if its header is invalid. A
+   * block that has failed since its verification was copied as zeros.
+   */
+  private @Nullable FeedSegment verifyCopy(TemporaryFile copy, long firstIndex) throws IOException {
+    try (FeedFile written = new FeedFile(fileSystem, copy.getName())) {
+      FeedSegment.Header header =
+          FeedSegment.Header.readHeader(written, fileSystem.getPath(name), firstIndex);
+      if (header == null) {
+        return null;
+      }
+      FeedSegment segment = new FeedSegment(header, copy.getSize());
+      FeedSegment.Cursor cursor = segment.openCursor(written, firstIndex);
+      segment.lastIndex = cursor.verifyThrough(Long.MAX_VALUE);
+      segment.sizeBytes = cursor.getOffset();
+      return segment;
+    }
+  }
+
+  /**
+   * Ends the file after {@code prefix}, or earlier if that is unreadable. The intact records after
+   * it that are among {@code suffixIndexes} become a segment of their own.
    *
+   * @param header the file's header, or null if that is corrupt
    * @param detachedName a name under which the whole file is kept, or null
    */
-  @Nullable FeedSegment splitFile(
-      long offset, IndexSet suffixIndexes, long createdMillis, @Nullable String detachedName)
+  Split splitFile(
+      FeedSegment.@Nullable Header header,
+      Prefix prefix,
+      IndexSet suffixIndexes,
+      long createdMillis,
+      @Nullable String detachedName)
       throws IOException {
-    try (Copy suffix = copySuffix(offset, suffixIndexes, createdMillis)) {
-      if (detachedName != null) {
-        replaceByPrefix(offset, detachedName);
-      }
+    try (Copy suffix = copySuffix(prefix.sizeBytes(), suffixIndexes, createdMillis)) {
+      Prefix remaining =
+          detachedName == null ? prefix : replaceByPrefix(header, prefix, detachedName);
       if (suffix != null) {
         suffix.file().publishAs(suffix.segment().name);
       }
       if (detachedName == null) {
-        file.truncate(offset);
+        file.truncate(prefix.sizeBytes());
       }
-      return suffix == null ? null : suffix.segment();
+      return new Split(remaining, suffix == null ? null : suffix.segment());
     }
   }
 
@@ -114,12 +149,26 @@ final class FeedSalvage {
     return suffix == null ? null : copyRecords(suffix, range, 0, createdMillis);
   }
 
-  private void replaceByPrefix(long sizeBytes, String detachedName) throws IOException {
-    try (TemporaryFile prefix = new TemporaryFile(fileSystem, name + "-prefix")) {
-      prefix.appendRange(file, 0, sizeBytes);
+  /** Returns the valid part of the copy of {@code prefix} that replaces the file. */
+  private Prefix replaceByPrefix(
+      FeedSegment.@Nullable Header header, Prefix prefix, String detachedName) throws IOException {
+    try (TemporaryFile copy = new TemporaryFile(fileSystem, name + "-prefix")) {
+      Prefix valid = prefix;
+      if (header != null) {
+        copy.appendBytes(header.encode());
+        copy.appendRange(file, header.getSizeBytes(), prefix.sizeBytes());
+        FeedSegment segment = verifyCopy(copy, header.firstIndex());
+        valid =
+            segment == null
+                ? new Prefix(header.getSizeBytes(), header.firstIndex())
+                : new Prefix(segment.sizeBytes, segment.lastIndex + 1);
+        // With its former size, a start would take the file as complete.
+        copy.truncateFile(valid.sizeBytes());
+      }
       fileSystem.renameFile(name, detachedName);
       fileSystem.syncDirectory();
-      prefix.publishAs(name);
+      copy.publishAs(name);
+      return valid;
     }
   }
 }

@@ -109,6 +109,11 @@ final class LogRecovery {
           "%s starts after index %d, but the newest snapshot ends at index %d: a segment or a snapshot is missing"
               .formatted(getPath(segments.getFirst()), index.getBase().index(), snapshot.index());
     }
+    if (damage == null && entryBytes > maxEntryBytes) {
+      damage =
+          "the log from %s has %d bytes of entries, of which the heap can replay %d: a snapshot is missing"
+              .formatted(getPath(segments.getFirst()), entryBytes, maxEntryBytes);
+    }
   }
 
   /**

@@ -50,6 +50,11 @@ final class TemporaryFile implements Closeable {
     }
   }
 
+  void truncateFile(long newSizeBytes) throws IOException {
+    file.truncate(newSizeBytes);
+    sizeBytes = Math.min(sizeBytes, newSizeBytes);
+  }
+
   void publishAs(String finalName) throws IOException {
     file.sync();
     fileSystem.renameFile(name, finalName);

@@ -18,7 +18,8 @@ final class MemoryFile {
   private final List<Change> unsyncedChanges = new ArrayList<>();
   private Content cached = new Content();
   private Content durable = new Content();
-  private int unreadableOffset = -1;
+  private int unreadableStart;
+  private int unreadableEnd;
 
   MemoryFile(int blockBytes, FileId id) {
     this.blockBytes = blockBytes;
@@ -33,12 +34,14 @@ final class MemoryFile {
     return cached.size;
   }
 
-  void setUnreadableOffset(int offset) {
-    unreadableOffset = offset;
+  void setUnreadableRange(int offset, int length) {
+    unreadableStart = offset;
+    unreadableEnd = offset + length;
   }
 
   void read(ByteBuffer target, long position) throws IOException {
-    if (position <= unreadableOffset && unreadableOffset < position + target.remaining()) {
+    if (Math.max(position, unreadableStart)
+        < Math.min(position + target.remaining(), unreadableEnd)) {
       throw new IOException("Input/output error");
     }
     if (position < cached.size) {

@@ -163,9 +163,9 @@ public final class MemoryFileSystem implements FileSystem {
     findFile(name).flipBit(offset, bit);
   }
 
-  /** Fails every read of the byte at {@code offset}; none if that is negative. */
-  public void setUnreadableOffset(String name, int offset) throws IOException {
-    findFile(name).setUnreadableOffset(offset);
+  /** Fails every read of the {@code length} bytes at {@code offset}, and no other. */
+  public void setUnreadableRange(String name, int offset, int length) throws IOException {
+    findFile(name).setUnreadableRange(offset, length);
   }
 
   /** Inverts a random bit of a random file, if any has content. The bit may be in unused space. */

@@ -146,7 +146,7 @@ class DamageIsolationTest {
   @CsvSource({"false, 10", "false, 9000", "true, 10", "true, 9000"})
   void unreadableFeedSectorBecomesAGap(boolean restarts, int offset) throws IOException {
     StorageFixture fixture = writeLargeFeed(disk);
-    disk.setUnreadableOffset(FIRST_FEED, restarts ? offset : offset + 100);
+    disk.setUnreadableRange(FIRST_FEED, restarts ? offset : offset + 100, 1);
     if (restarts) {
       fixture = restartStorage(LARGE_SEGMENTS);
     }
@@ -160,6 +160,20 @@ class DamageIsolationTest {
     fixture.storage.runMaintenance();
     assertThat(disk.listFiles()).noneMatch(name -> name.startsWith("detached"));
     fixture = restartStorage(LARGE_SEGMENTS);
+    assertThat(fixture.storage.getFeedCoverage().stored()).isEqualTo(IndexSet.ofRange(1, 500));
+    fixture.checkFeed();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 9000})
+  void temporaryReadErrorLeavesNoUnverifiedCopy(int offset) throws IOException {
+    StorageFixture fixture = writeLargeFeed(disk);
+    disk.setUnreadableRange(FIRST_FEED, offset, 1 << 20);
+    assertThat(fixture.storage.readFeed(500, 1, 1)).isInstanceOf(FeedReadResult.Missing.class);
+    fixture.checkFeed();
+
+    disk.setUnreadableRange("detached-feed-1-500", 0, 0);
+    fixture.execute(new DiskRequest.AttachFeed(IndexSet.ofRange(1, 500), 1));
     assertThat(fixture.storage.getFeedCoverage().stored()).isEqualTo(IndexSet.ofRange(1, 500));
     fixture.checkFeed();
   }

@@ -15,7 +15,7 @@ import java.nio.file.Path;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A start without its snapshot does not load a log that is larger than the heap. */
 class DamagedSnapshotHeapTest {
@@ -23,8 +23,13 @@ class DamagedSnapshotHeapTest {
   private static final int ENTRY_COUNT = 800;
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 100})
-  void startReportsTheDamage(int compactedIndex, @TempDir Path directory) throws Exception {
+  @CsvSource({
+    "0, snapshot-data-0000000000000000001",
+    "100, snapshot-data-0000000000000000001",
+    "0, snapshot-0000000000000000800"
+  })
+  void startReportsTheDamage(int compactedIndex, String deletedName, @TempDir Path directory)
+      throws Exception {
     try (StorageFixture fixture = new StorageFixture(LocalFileSystem.open(directory), OPTIONS)) {
       Payload payload = new Payload.ScheduledCommand(new byte[60_000]);
       for (long index = 1; index <= ENTRY_COUNT; index += 16) {
@@ -38,7 +43,7 @@ class DamagedSnapshotHeapTest {
       fixture.execute(new DiskRequest.CompactLog(compactedIndex));
       fixture.storage.runMaintenance();
     }
-    Files.delete(directory.resolve("snapshot-data-0000000000000000001"));
+    Files.delete(directory.resolve(deletedName));
 
     Process process =
         new ProcessBuilder(
@@ -51,7 +56,7 @@ class DamagedSnapshotHeapTest {
             .redirectErrorStream(true)
             .start();
     assertThat(new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
-        .contains("snapshot-data-0000000000000000001 is missing");
+        .contains("snapshot", " is missing");
     assertThat(process.waitFor()).isZero();
   }
 

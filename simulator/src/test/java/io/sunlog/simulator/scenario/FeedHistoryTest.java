@@ -336,6 +336,27 @@ class FeedHistoryTest extends Scenario {
   }
 
   @Test
+  void temporaryReadErrorOnEveryReplicaLosesNoRecord() throws IOException {
+    startClusterWithSale();
+    for (int replica : getAllReplicas()) {
+      getReplica(replica)
+          .getFileSystem()
+          .setUnreadableRange("feed-0000000000000000001", 0, 1 << 20);
+    }
+    for (int replica : getAllReplicas()) {
+      assertThat(readSale(replica)).isInstanceOf(FeedReadResult.Missing.class);
+    }
+    for (int replica : getAllReplicas()) {
+      MemoryFileSystem disk = getReplica(replica).getFileSystem();
+      for (String name : disk.listFiles()) {
+        disk.setUnreadableRange(name, 0, 0);
+      }
+    }
+    cluster.runFor(ofSeconds(5));
+    healAndCheckHistory();
+  }
+
+  @Test
   void corruptAndMissingSegmentsAreFetchedWithoutARead() throws IOException {
     builder.setSegmentBytes(1024);
     startClusterWithSale();
