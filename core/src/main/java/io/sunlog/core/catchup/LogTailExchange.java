@@ -27,7 +27,9 @@ public final class LogTailExchange {
   private static final long FETCH_DELAY_NANOS = 1500 * Timeouts.MILLISECOND;
 
   private static final long RESPONSE_TIMEOUT_NANOS = 1000 * Timeouts.MILLISECOND;
-  private static final int MAX_RESPONSE_CHUNK_COUNT = 16;
+
+  /** Half of the bulk lane's send buffer. Each further request costs a round trip. */
+  private static final long MAX_RESPONSE_BYTES = 8 << 20;
 
   private final ReplicaContext context;
   private final LocalState local;
@@ -191,14 +193,14 @@ public final class LogTailExchange {
       return;
     }
     nextIndex = log.findEntryStart(nextIndex);
-    for (int count = 1;
-        count <= MAX_RESPONSE_CHUNK_COUNT && nextIndex <= lastPosition.index();
-        count++) {
+    long excessBytes = Math.max(0, log.getBytesAfter(nextIndex - 1) - MAX_RESPONSE_BYTES);
+    boolean endsResponse = nextIndex > lastPosition.index();
+    while (!endsResponse) {
       LogPosition previous = log.getPosition(nextIndex - 1);
       List<LogEntry> entries =
           log.getEntries(nextIndex, lastPosition.index(), context.getLimits().maxBatchBytes());
       nextIndex = entries.getLast().getLastIndex() + 1;
-      boolean endsResponse = count == MAX_RESPONSE_CHUNK_COUNT || nextIndex > lastPosition.index();
+      endsResponse = log.getBytesAfter(nextIndex - 1) <= excessBytes;
       context.sendMessage(
           peer, new Message.LogTailChunk(term, previous, entries, lastPosition, endsResponse));
     }

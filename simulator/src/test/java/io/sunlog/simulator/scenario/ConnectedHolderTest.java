@@ -10,6 +10,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.core.message.Message;
+import io.sunlog.core.support.Limits;
 import io.sunlog.simulator.cluster.ProcessThrottle;
 import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
 import io.sunlog.simulator.cluster.SimulatedReplica;
@@ -88,6 +89,26 @@ class ConnectedHolderTest extends CrashedHoldersScenario {
     }
 
     getReplica(SEOUL).startProcess();
+
+    assertWritesResume(getReplicasExcept(TOKYO_1, TOKYO_2));
+    healAndCheckHistory();
+  }
+
+  @Test
+  void distantHolderSendsManyBatchesInOneRoundTrip() {
+    builder.setLimits(new Limits.Builder().setMaxBatchBytes(1000).build());
+    startCluster();
+    network.isolateReplicas(TOKYO_1, TOKYO_2);
+    startRecordLoad(TOKYO_1, ofMillis(5), 2000);
+    cluster.runFor(ofMillis(400));
+    stopLoad();
+    getReplica(TOKYO_1).killProcess();
+    network.healAllLinks();
+    for (int peer : getReplicasExcept(TOKYO_2)) {
+      network.delayOneWay(TOKYO_2, peer, ofSeconds(3));
+    }
+
+    getReplica(SEOUL).restartProcess();
 
     assertWritesResume(getReplicasExcept(TOKYO_1, TOKYO_2));
     healAndCheckHistory();

@@ -1,12 +1,15 @@
 package io.sunlog.simulator.scenario;
 
-import static io.sunlog.core.context.ProtocolEvent.ELECTION_WON;
+import static io.sunlog.core.context.ProtocolEvent.HANDOFF_COMPLETED;
 import static io.sunlog.simulator.scenario.Messages.carriesEntry;
+import static io.sunlog.simulator.scenario.Messages.hasType;
 import static io.sunlog.simulator.scenario.Messages.isTo;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sunlog.core.message.Message.AppendAccepted;
+import io.sunlog.core.request.Request.MoveLeader;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
@@ -46,12 +49,18 @@ class NewMinimumQuorumTest extends Scenario {
   /** Such a command would commit with the leader's first entry, on three replicas. */
   @Test
   void leaderAppendsNoCommandBeforeItHasRaisedTheQuorum() {
-    restartWithPolicy(MINIMUM_OF_FOUR, getReplicasExcept(TOKYO_1, TOKYO_2, SEOUL));
-    Rule entries = network.dropMessages(carriesEntry(_ -> true));
-    Call order = submitOrder(getReporters(ELECTION_WON).getLast(), SEAT + 1);
-    cluster.runFor(ofMillis(500));
+    startCluster();
+    builder.setPolicy(MINIMUM_OF_FOUR);
+    getReplica(TOKYO_2).restartProcess();
+    cluster.runFor(ofSeconds(3));
+    cluster.submitRequest(TOKYO_1, new MoveLeader(TOKYO_2));
+    cluster.awaitEvent(HANDOFF_COMPLETED);
+    network.isolateReplicas(TOKYO_1, TOKYO_2, SEOUL);
+    Rule acknowledgements = network.dropMessages(hasType(AppendAccepted.class));
+    Call order = submitOrder(TOKYO_2, SEAT);
+    cluster.runFor(ofMillis(200));
 
-    entries.releaseMessages();
+    acknowledgements.releaseMessages();
 
     assertThat(cluster.awaitCall(order).isOk()).isFalse();
     healAndCheckHistory();

@@ -139,6 +139,8 @@ class RevertedMachineTest extends GrantScenario {
             isFrom(reverted.getIndex())
                 .or(isTo(reverted.getIndex()))
                 .and(envelope -> envelope.message().getLane() == Lane.CONTROL));
+    // The replies that were in flight are lost with their connections.
+    network.dropMessages(isTo(reverted.getIndex()).and(hasType(Message.HeartbeatReply.class)));
     network.reopenStreams(reverted.getIndex());
     reverted.expectFailure();
     List<Call> reads = List.of(submitRead(reverted.getIndex(), SEAT), submitRead(neighbor, SEAT));
