@@ -1,6 +1,7 @@
 package io.sunlog.node;
 
 import io.sunlog.core.disk.UnsupportedVersionException;
+import io.sunlog.core.execution.CheckedFactory;
 import io.sunlog.core.execution.StateImage;
 import io.sunlog.core.log.AppliedEntry;
 import io.sunlog.core.log.Payload.ClusterVersion;
@@ -15,6 +16,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UTFDataFormatException;
+import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -146,12 +148,10 @@ public final class BackupFile {
         new ClusterVersion(Versions.MIN_PROTOCOL, backup.image().version()),
         ClusterVersion.getSupported(factory.createEmpty()));
     try (FileChannel channel = FileChannel.open(file).position(stateOffset)) {
-      var input = new PositionedInputStream(channel);
-      var _ = factory.restoreSnapshot(new DataInputStream(input));
-      if (input.getPosition() != feedOffset) {
-        throw new IOException(
-            "it ends at offset " + input.getPosition() + "; expected " + feedOffset);
-      }
+      var input =
+          new BufferedInputStream(
+              new RangeInputStream(channel, feedOffset), BackupFormat.BUFFER_BYTES);
+      var _ = new CheckedFactory(factory).restoreSnapshot(new DataInputStream(input));
     } catch (IOException e) {
       String cause = e instanceof EOFException ? "it is incomplete" : e.getMessage();
       throw new IOException(file + " has a state that cannot be restored: " + cause, e);
@@ -159,7 +159,10 @@ public final class BackupFile {
   }
 
   private DataInputStream openInput(long offset) throws IOException {
-    return new DataInputStream(new PositionedInputStream(FileChannel.open(file).position(offset)));
+    return new DataInputStream(
+        new BufferedInputStream(
+            Channels.newInputStream(FileChannel.open(file).position(offset)),
+            BackupFormat.BUFFER_BYTES));
   }
 
   private void copyState(OutputStream output) throws IOException {
@@ -193,17 +196,33 @@ public final class BackupFile {
     }
   }
 
-  /** A buffered stream that knows its offset in the file. */
-  private static final class PositionedInputStream extends BufferedInputStream {
+  /** Ends with the state, as the stream of a snapshot does. */
+  private static final class RangeInputStream extends InputStream {
     private final FileChannel channel;
+    private final long endOffset;
 
-    PositionedInputStream(FileChannel channel) {
-      super(Channels.newInputStream(channel), BackupFormat.BUFFER_BYTES);
+    RangeInputStream(FileChannel channel, long endOffset) {
       this.channel = channel;
+      this.endOffset = endOffset;
     }
 
-    long getPosition() throws IOException {
-      return channel.position() - (count - pos);
+    @Override
+    public int available() throws IOException {
+      return Math.clamp(endOffset - channel.position(), 0, Integer.MAX_VALUE);
+    }
+
+    @Override
+    public int read() throws IOException {
+      byte[] bytes = readNBytes(1);
+      return bytes.length == 0 ? -1 : Byte.toUnsignedInt(bytes[0]);
+    }
+
+    @Override
+    public int read(byte[] bytes, int start, int length) throws IOException {
+      int byteCount = Math.min(length, available());
+      return length > 0 && byteCount == 0
+          ? -1
+          : channel.read(ByteBuffer.wrap(bytes, start, byteCount));
     }
   }
 }

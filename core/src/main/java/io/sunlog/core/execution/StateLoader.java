@@ -28,7 +28,7 @@ public final class StateLoader implements SnapshotReader {
   private volatile @Nullable AppliedState loaded;
 
   public StateLoader(StateMachineFactory factory, Limits limits) {
-    this.factory = factory;
+    this.factory = new CheckedFactory(factory);
     this.limits = limits;
   }
 

@@ -57,6 +57,11 @@ final class SnapshotInput extends InputStream {
   }
 
   @Override
+  public int available() {
+    return Math.clamp(endOffset - offset + buffer.remaining(), 0, Integer.MAX_VALUE);
+  }
+
+  @Override
   public void close() throws IOException {
     closeFiles();
   }
