@@ -90,7 +90,6 @@ record Reporter(
 
   ReplicaStatus createStatus(int pendingRequestCount) {
     ReplicatedLog log = local.log();
-    PeerTable peers = local.peers();
     SnapshotDescriptor snapshot = snapshotter.getLatestSnapshot();
     int electionQuorum = context.getMembership().getElectionQuorum();
     long highestCommitIndex = findHighestCommitIndex();
@@ -121,7 +120,7 @@ record Reporter(
         log.getGrants().getSummary(local.terms().getTerm()),
         applier.getPolicy(),
         tuner.getLatestState(),
-        (recovery.isVoter() ? 1 : 0) + peers.countPeers(peers::isHealthy) - electionQuorum,
+        countToleratedFailures(),
         pendingRequestCount,
         context.getNowNanos(),
         latest.getMeasurements(),
@@ -131,6 +130,19 @@ record Reporter(
         IntStream.range(0, context.getReplicaCount())
             .mapToObj(replica -> createPeerStatus(replica, highestCommitIndex))
             .toList());
+  }
+
+  /** An electable peer reaches an election quorum, even if this replica does not. */
+  private int countToleratedFailures() {
+    PeerTable peers = local.peers();
+    int count =
+        (recovery.isVoter() && !local.disk().isStalled() ? 1 : 0)
+            + peers.countPeers(peers::isHealthy)
+            - context.getMembership().getElectionQuorum();
+    return count < 0
+            && peers.countPeers(peer -> peers.isConnected(peer, Message.Heartbeat::electable)) > 0
+        ? 0
+        : count;
   }
 
   private boolean isOfferingService() {

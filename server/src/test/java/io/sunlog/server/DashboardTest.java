@@ -78,6 +78,7 @@ class DashboardTest extends BrowserFixture {
 
     cluster.stopReplica(0);
     waitUntil(() -> assertThat(readText("#incident")).contains("does not answer"));
+    assertThat(browser.getTitle()).startsWith("no answer");
     cluster.startReplica(0);
     waitUntil(() -> assertThat(readText("#incident")).startsWith("This replica is cut off"));
   }
@@ -125,6 +126,11 @@ class DashboardTest extends BrowserFixture {
     enterToken("wrong");
     waitUntil(() -> assertThat(readText("#token-error")).contains("refused"));
     assertThat(readText("#dashboard")).isEmpty();
+    for (String token : List.of("x".repeat(9000), "€")) {
+      browser.executeScript("sessionStorage.setItem('sunlog-token', arguments[0])", token);
+      browser.navigate().refresh();
+      waitUntil(() -> assertThat(readText("#token-error")).contains("refused"));
+    }
     enterToken(" secret ");
     waitUntil(() -> assertThat(readText("#headline")).contains("replica-0 leads"));
     browser.navigate().refresh();

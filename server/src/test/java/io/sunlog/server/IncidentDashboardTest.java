@@ -76,6 +76,8 @@ class IncidentDashboardTest extends BrowserFixture {
           assertThat(cluster.sumSeries(2, "sunlog_lag_entries", "")).isEqualTo((double) lag);
           assertThat(readText("#replicas tr:last-child td:nth-child(4)")).isEqualTo("" + lag);
           assertThat(readTile("Leader")).isEqualTo("replica-0");
+          assertThat(readTile("Failures tolerated")).isEqualTo("unknown");
+          assertThat(findTexts("#map .region > text", "true")).contains("region-0unknown");
         });
   }
 

@@ -27,6 +27,8 @@ public final class ElectionHistory {
   /** Heartbeats carry the history for this long after it has grown, or a peer has connected. */
   private static final long REPORT_PERIOD_NANOS = 1000 * Timeouts.MILLISECOND;
 
+  private static final long MAX_AGE_ERROR_MILLIS = 500;
+
   private record Entry(Election election, long arrivalNanos) {}
 
   private final ReplicaContext context;
@@ -113,7 +115,24 @@ public final class ElectionHistory {
         latest = loss;
       }
     }
-    return latest;
+    // The leader's own side of a partition sees it step down.
+    return latest.cause() == LeaderLoss.Cause.LEADER_STEPPED_DOWN
+            && countReports(latest.leader(), LeaderLoss.Cause.LEADER_UNREACHABLE)
+                > countReports(latest.leader(), latest.cause())
+        ? new LeaderLoss(
+            latest.leader(), LeaderLoss.Cause.LEADER_UNREACHABLE, latest.silenceMillis())
+        : latest;
+  }
+
+  private int countReports(int leader, LeaderLoss.Cause cause) {
+    return peers.countPeers(
+        peer ->
+            peers.isConnected(
+                peer,
+                heartbeat -> {
+                  LeaderLoss loss = heartbeat.monitoring().leaderLoss();
+                  return loss != null && loss.leader() == leader && loss.cause() == cause;
+                }));
   }
 
   /** The margin exceeds the age of a connected peer's heartbeat. */
@@ -124,8 +143,13 @@ public final class ElectionHistory {
   }
 
   private void addElection(Election election) {
-    if (entriesByTerm.putIfAbsent(election.term(), new Entry(election, context.getNowNanos()))
-        != null) {
+    Entry entry = new Entry(election, context.getNowNanos());
+    Entry known = entriesByTerm.putIfAbsent(election.term(), entry);
+    if (known != null) {
+      // A report omits the time for which it was queued, as during a pause of this replica.
+      if (election.ageMillis() - updateAge(known).ageMillis() > MAX_AGE_ERROR_MILLIS) {
+        entriesByTerm.put(election.term(), entry);
+      }
       return;
     }
     if (entriesByTerm.size() > MonitoringReport.MAX_ELECTION_COUNT) {

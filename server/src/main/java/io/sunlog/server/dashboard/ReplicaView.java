@@ -55,7 +55,9 @@ record ReplicaView(
               status.isRestartSafe(replica),
               heartbeat != null && heartbeat.monitoring().termLease(),
               peer.lagEntries(),
-              heartbeat == null ? null : Double.valueOf(heartbeat.syncMicros() / 1000.0),
+              heartbeat == null || heartbeat.diskStalled()
+                  ? null
+                  : Double.valueOf(heartbeat.syncMicros() / 1000.0),
               roundTrips));
     }
     return views;

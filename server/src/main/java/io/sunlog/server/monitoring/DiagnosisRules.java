@@ -73,7 +73,7 @@ final class DiagnosisRules {
     } else if (findReplicas(DISK_FLAGGED).size() > membership.getToleratedFailures()) {
       return diagnoseLostDisks();
     } else if (status.toleratedFailures() < 0) {
-      return diagnoseLostQuorum();
+      return mayHaveUnseenLeader() ? diagnoseCutOff() : diagnoseLostQuorum();
     }
     return createLeaderless(
         State.ELECTING, "The replicas are electing a leader. " + describeVoters(), "", List.of());
@@ -162,14 +162,14 @@ final class DiagnosisRules {
         leader);
   }
 
-  /** A replica cannot distinguish its own isolation from the failure of most of its peers. */
+  /** A replica cannot distinguish its own isolation from the failure of those peers. */
   private Diagnosis diagnoseCutOff() {
     return createLeaderless(
         State.CUT_OFF,
         "%s is cut off from %s of the %s replicas, and cannot tell whether they have a leader."
             .formatted(getSelfId(), disconnected.size(), replicaCount),
-        "Ask one of those replicas for the cluster's state. If none answers, bring them back: an"
-            + " election needs "
+        "Ask one of those replicas for the cluster's state, and check the network. If none answers,"
+            + " bring them back: an election needs "
             + status.electionQuorum()
             + " voters.",
         disconnected);
@@ -203,12 +203,16 @@ final class DiagnosisRules {
         State.NO_QUORUM,
         joinSentences(
             "Writes have stopped.", describeVoters(), describeNonVoters(), describeUnseenLeader()),
-        formatSentence(
-            "Bring back "
-                + quantity
-                + "%s, with the data intact. If the disks are lost, start on empty directories and"
-                + " run `sunlog recover`.",
-            repairable),
+        joinSentences(
+            formatSentence(
+                (states.contains(DISK_STALLED) ? "Repair " : "Bring back ")
+                    + quantity
+                    + "%s, with the data intact.",
+                repairable),
+            formatSentence("Check the disk of %s.", findReplicas(DISK_STALLED)),
+            repairable.isEmpty()
+                ? ""
+                : "If the disks are lost, start on empty directories and run `sunlog recover`."),
         repairable);
   }
 
@@ -236,12 +240,16 @@ final class DiagnosisRules {
   }
 
   /** A leader remains with a write quorum, and replies from {@code min(f + 1, e - 1)} peers. */
-  private String describeUnseenLeader() {
+  private boolean mayHaveUnseenLeader() {
     int minGroupSize =
         Math.max(
             status.quorums().replicationQuorum(),
             Math.min(membership.getToleratedFailures() + 2, status.electionQuorum()));
-    return disconnected.size() >= minGroupSize
+    return disconnected.size() >= minGroupSize;
+  }
+
+  private String describeUnseenLeader() {
+    return mayHaveUnseenLeader()
         ? "If this is a partition, its other side may still have a leader."
         : "";
   }

@@ -20,20 +20,28 @@ const REQUEST_TIMEOUT_MS = 4000;
 const HISTORY_MS = 300_000;
 const MIN_VISIBLE_DEMAND_MS = 45_000;
 const TOKEN_KEY = 'sunlog-token';
+/** The token is the only part of the request that can exceed a size limit. */
+const REFUSED_TOKEN_STATUSES = [401, 413];
 
 const getElement = (id) => document.getElementById(id);
 
 let samples = [];
 let model = null;
+let isAnswering = true;
+
+function renderTitle() {
+  const state = isAnswering ? model.status.diagnosis.state : 'no_answer';
+  document.title = [state !== 'healthy' && state.replaceAll('_', ' '), model?.status.id, 'sunlog']
+    .filter(Boolean)
+    .join(' · ');
+}
 
 function renderPage() {
   if (!model || getElement('dashboard').hidden) {
     return;
   }
   const { status } = model;
-  const { state } = status.diagnosis;
-  const titlePrefix = state === 'healthy' ? '' : `${state.replaceAll('_', ' ')} · `;
-  document.title = `${titlePrefix}${status.id} · sunlog`;
+  renderTitle();
   const readiness = status.ready
     ? ''
     : ` (not ready: ${status.not_ready_reason.replace('_', ' ')})`;
@@ -92,6 +100,10 @@ async function promptForToken(errorMessage) {
 async function fetchReport() {
   for (;;) {
     const token = sessionStorage.getItem(TOKEN_KEY);
+    if (/[^ -~]/.test(token ?? '')) {
+      await promptForToken('The token was refused: it must consist of printable ASCII characters');
+      continue;
+    }
     const response = await fetch(`v1/dashboard?after=${samples.at(-1)?.time_ms ?? 0}`, {
       headers: token ? { Authorization: `Bearer ${token}` } : {},
       signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
@@ -100,7 +112,7 @@ async function fetchReport() {
     if (response.ok) {
       return body;
     }
-    if (response.status !== 401) {
+    if (!REFUSED_TOKEN_STATUSES.includes(response.status)) {
       throw new Error(body.message);
     }
     await promptForToken(token && `The token was refused: ${body.message}`);
@@ -112,9 +124,12 @@ async function refreshPage() {
   try {
     report = await fetchReport();
   } catch (error) {
+    isAnswering = false;
+    renderTitle();
     showIncident(renderConnectionError(model, error.message), true);
     return;
   }
+  isAnswering = true;
   // A replica that restarts with an earlier clock would otherwise add no samples.
   samples = [...samples, ...report.samples].filter(
     (sample) => sample.time_ms > report.time_ms - HISTORY_MS && sample.time_ms <= report.time_ms,

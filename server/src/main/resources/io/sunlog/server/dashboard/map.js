@@ -3,7 +3,7 @@
 import { createNode } from './dom.js';
 import { formatCount, formatMillis, truncateText } from './format.js';
 import { computeLayout, measureDistance } from './layout.js';
-import { findRoundTrip, getRate } from './model.js';
+import { findRoundTrip, getRate, hasUnlinkedReplica } from './model.js';
 
 const REPLICA_RADIUS = 10;
 const LABEL_HEIGHT = 40;
@@ -156,7 +156,8 @@ function renderRoundTrip(model, region, home, placed) {
 function renderRegion(model, region) {
   const { traffic, radius, labelTop } = region;
   const isReachable = region.replicas.some((replica) => replica.state !== 'unreachable');
-  const idleText = isReachable ? 'idle' : 'unreachable';
+  const reachableText = hasUnlinkedReplica(region.replicas) ? 'unknown' : 'idle';
+  const idleText = isReachable ? reachableText : 'unreachable';
   const isBusy = getRate(traffic) > 0;
   return createNode(
     'g',

@@ -21,6 +21,11 @@ export function isConnected(replica) {
   return replica.state !== 'unreachable' && replica.state !== 'no_link';
 }
 
+/** Returns whether one of `replicas` runs, but is omitted from this replica's figures. */
+export function hasUnlinkedReplica(replicas) {
+  return replicas.some((replica) => replica.state === 'no_link');
+}
+
 /** Returns the element with the highest rate and its share of all, or null if all are idle. */
 export function findBusiest(traffic) {
   const total = sumValues(traffic, getRate);

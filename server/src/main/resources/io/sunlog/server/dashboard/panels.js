@@ -2,7 +2,13 @@
 
 import { createNode } from './dom.js';
 import { formatCount, formatList, formatMillis, formatPercent, formatQuantity } from './format.js';
-import { findBusiest, getCompletedRate, isConnected, sumValues } from './model.js';
+import {
+  findBusiest,
+  getCompletedRate,
+  hasUnlinkedReplica,
+  isConnected,
+  sumValues,
+} from './model.js';
 
 // A restored cluster's log indexes have 16 digits.
 const LONG_NUMBER = /^[\d,]{12,}$/;
@@ -55,7 +61,8 @@ export function renderHeadline(model) {
   if (!leader || !model.replicas.some((replica) => replica.in_quorum)) {
     return null;
   }
-  const busiest = findBusiest(model.traffic);
+  const isDemandKnown = !hasUnlinkedReplica(model.replicas);
+  const busiest = isDemandKnown ? findBusiest(model.traffic) : null;
   const quorumRegions = model.regions.filter((region) =>
     region.replicas.some((replica) => replica.in_quorum),
   );
@@ -66,7 +73,7 @@ export function renderHeadline(model) {
           renderName(busiest.region, model.getRegionColor(busiest.region)),
           ` has ${formatPercent(busiest.share)} of the demand. `,
         ]
-      : 'There is no demand. ',
+      : isDemandKnown && 'There is no demand. ',
     renderReplicaName(model, leader.id),
     ` leads and commits on ${formatQuantity(status.replication_quorum, 'replica')} in ${
       quorumNames.length > 3 ? `${quorumNames.length} regions` : formatList(quorumNames)
@@ -99,14 +106,16 @@ export function renderTiles(model) {
       `${status.replication_quorum} of ${replicas.length}`,
       `read ${status.read_quorum}, election ${status.election_quorum}`,
     ],
-    describeCluster(
-      'Failures tolerated',
-      tolerated < 0 ? 'exceeded' : `${tolerated} more`,
-      `${tolerated + status.election_quorum} of ${replicas.length} can vote`,
-      tolerated < 0
-        ? 'bad'
-        : tolerated === 0 && status.election_quorum < replicas.length && 'caution',
-    ),
+    hasUnlinkedReplica(replicas)
+      ? ['Failures tolerated', 'unknown']
+      : describeCluster(
+          'Failures tolerated',
+          tolerated < 0 ? 'exceeded' : `${tolerated} more`,
+          `${tolerated + status.election_quorum} of ${replicas.length} can vote`,
+          tolerated < 0
+            ? 'bad'
+            : tolerated === 0 && status.election_quorum < replicas.length && 'caution',
+        ),
     describeCluster(
       'Completed a second',
       formatCount(completedRate),
