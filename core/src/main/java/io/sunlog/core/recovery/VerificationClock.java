@@ -5,8 +5,8 @@ import io.sunlog.core.support.Timeouts;
 
 /**
  * Measures for how long this start could hear its peers. That is the capped clock's time, plus the
- * stalls that it omits if both the boot clock and a peer's heartbeats show them. So no jump of one
- * machine's clocks counts.
+ * stalls that it omits if both monotonic clocks and a peer's heartbeats show them. So no jump of
+ * one machine's clocks counts.
  */
 final class VerificationClock {
   /** A longer interval between two heartbeats of a peer was a loss of contact. */
@@ -14,6 +14,7 @@ final class VerificationClock {
 
   private final ReplicaContext context;
   private final ReplicaContext.Stopwatch sinceStart;
+  private final long startRawNanos;
   private final long[] bootIds;
   private final long[] lastSentNanos;
 
@@ -25,6 +26,7 @@ final class VerificationClock {
   VerificationClock(ReplicaContext context) {
     this.context = context;
     sinceStart = context.startStopwatch();
+    startRawNanos = context.getTime().rawNanos();
     bootIds = new long[context.getReplicaCount()];
     lastSentNanos = new long[bootIds.length];
     peerNanos = new long[bootIds.length];
@@ -43,7 +45,9 @@ final class VerificationClock {
       return;
     }
     peerNanos[peer] += gapNanos;
-    long confirmedNanos = Math.min(peerNanos[peer], sinceStart.getElapsedNanos());
+    long localNanos =
+        Math.min(sinceStart.getElapsedNanos(), context.getTime().rawNanos() - startRawNanos);
+    long confirmedNanos = Math.min(peerNanos[peer], localNanos);
     stallNanos += Math.max(0, confirmedNanos - getElapsedNanos());
   }
 }
