@@ -8,11 +8,13 @@ import io.sunlog.core.leader.LeaderRole;
 import io.sunlog.core.lease.LeaseDuration;
 import io.sunlog.core.lease.Leases;
 import io.sunlog.core.message.Message;
+import io.sunlog.core.peer.ReportedLogTimes;
 import io.sunlog.core.recovery.CommitGuard;
 import io.sunlog.core.recovery.PeerMarks;
 import io.sunlog.core.recovery.Recovery;
 import io.sunlog.core.recovery.RevertDetector;
 import io.sunlog.core.replication.Replicator;
+import io.sunlog.core.state.ReplicatedLog;
 import io.sunlog.core.state.TermState;
 import io.sunlog.core.support.Timeouts;
 import java.util.Objects;
@@ -62,6 +64,7 @@ record HeartbeatExchange(
       suspicion.recordHeartbeat(sender);
       local.peers().recordHeartbeat(sender, senderBootId, heartbeat);
       local.elections().recordHeartbeat(sender, heartbeat);
+      synchronizeLogTime(sender, senderBootId, heartbeat);
     }
 
     if (newStart && sender == terms.getLeader()) {
@@ -92,6 +95,11 @@ record HeartbeatExchange(
     if (reply.requesterBootId() == context.getBootId()) {
       reporter.versions().handleReport(sender, reply.versions());
       local.peers().recordReply(sender, reply);
+      ReplicatedLog log = local.log();
+      local
+          .peers()
+          .getLogTimes()
+          .observeLog(log.getLastIndex(), log.getCommitIndex(), log.getLogTimeMillis());
       revertDetector.recordReply(sender, reply);
       validateOwnState(sender, reply);
       leases.handleReply(sender, reply);
@@ -99,6 +107,22 @@ record HeartbeatExchange(
       if (replicator != null) {
         replicator.recordHeartbeatReply(sender, reply.sentNanos());
       }
+    }
+  }
+
+  private void synchronizeLogTime(int sender, long senderBootId, Message.Heartbeat heartbeat) {
+    context.getLogClock().recordHeartbeat(sender, senderBootId, heartbeat.sentNanos());
+    long peerMillis =
+        local
+            .peers()
+            .getLogTimes()
+            .getReported()
+            .recordHeartbeat(sender, senderBootId, heartbeat.lastPosition());
+    boolean fromLeader = sender == local.terms().getLeader();
+    if (peerMillis != ReportedLogTimes.UNKNOWN
+        && heartbeat.lastPosition().equals(local.log().getLastPosition())
+        && (fromLeader || !local.terms().hasRecentLeaderMessage())) {
+      local.log().adoptLogTime(peerMillis, fromLeader);
     }
   }
 

@@ -190,10 +190,18 @@ public final class Applier {
         });
   }
 
-  /** Waits for the started work, and captures the state machine. It publishes nothing. */
+  /**
+   * Waits for the started work, and captures the state machine with the present log time. It
+   * publishes nothing.
+   */
   public StateImage captureStateMachine() {
     queue.awaitStartedTasks();
-    return executor.captureStateMachine();
+    StateImage image = executor.captureStateMachine();
+    return new StateImage(
+        image.index(),
+        Math.max(image.logTimeMillis(), log.getLogTimeMillis()),
+        image.version(),
+        image.stateMachine());
   }
 
   /** Returns whether another flush would queue any entry. */

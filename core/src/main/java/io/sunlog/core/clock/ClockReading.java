@@ -6,7 +6,7 @@ package io.sunlog.core.clock;
  * @param bootNanos a clock that counts a suspend of the machine, and that NTP may slew
  * @param rawNanos a clock that NTP does not slew, and that may stop during a suspend
  * @param wallTimeMillis the time since the Unix epoch, or 0 if it is unknown. It is copied into
- *     entries, and no rule depends on it
+ *     entries, and can keep a step of the other clocks out of the {@link LogClock}
  */
 public record ClockReading(long bootNanos, long rawNanos, long wallTimeMillis) {
   /** Creates the reading of a host without a wall clock. */

@@ -3,6 +3,7 @@ package io.sunlog.core.context;
 import static io.sunlog.core.support.Invariants.checkInvariant;
 
 import io.sunlog.core.clock.ClockReading;
+import io.sunlog.core.clock.LogClock;
 import io.sunlog.core.clock.ReplicaTime;
 import io.sunlog.core.disk.DiskRequest;
 import io.sunlog.core.message.Message;
@@ -11,6 +12,7 @@ import io.sunlog.core.support.Limits;
 import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.support.Versions;
 import io.sunlog.core.tuning.TuningPolicy;
+import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 
 /** What all parts of one replica share: its identity, the present time and its outputs. */
@@ -18,6 +20,7 @@ public final class ReplicaContext {
   private final ReplicaOptions options;
   private final RandomGenerator random;
   private final Effects effects;
+  private final LogClock logClock;
   private ReplicaTime time;
   private long wallTimeMillis;
   private boolean flushRequested;
@@ -29,6 +32,7 @@ public final class ReplicaContext {
     this.options = options;
     this.random = random;
     this.effects = effects;
+    logClock = new LogClock(options.membership().getReplicaCount());
     time = ReplicaTime.startAt(now);
     wallTimeMillis = now.wallTimeMillis();
   }
@@ -120,13 +124,24 @@ public final class ReplicaContext {
   }
 
   public void advanceClocks(ClockReading now) {
+    long previousNanos = time.cappedNanos();
     time = time.advanceTo(now);
+    long stepNanos = time.cappedNanos() - previousNanos;
+    logClock.addStep(
+        stepNanos,
+        now.wallTimeMillis() == 0
+            ? stepNanos
+            : TimeUnit.MILLISECONDS.toNanos(now.wallTimeMillis() - wallTimeMillis));
     wallTimeMillis = now.wallTimeMillis();
   }
 
   /** Returns {@link ClockReading#wallTimeMillis}, on which no decision may depend. */
   public long getWallTimeMillis() {
     return wallTimeMillis;
+  }
+
+  public LogClock getLogClock() {
+    return logClock;
   }
 
   public ReplicaTime getTime() {

@@ -159,9 +159,9 @@ final class Leadership {
         .values()
         .removeIf(sinceProposal -> sinceProposal.hasElapsed(Timeouts.RESEND_INTERVAL_NANOS));
     Set<Long> scopesInFlight = Set.copyOf(scheduledScopes.keySet());
-    // Log times are rounded down, so the last full millisecond is the one that has surely passed.
+
     applier.requestDueCommands(
-        log.getLogTimeMillis() - 1,
+        log.getConfirmedLogTimeMillis(),
         scopesInFlight,
         dueCommands -> proposeCommands(dueCommands, scopesInFlight, proposals));
   }

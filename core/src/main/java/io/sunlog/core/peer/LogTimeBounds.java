@@ -2,6 +2,7 @@ package io.sunlog.core.peer;
 
 import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.support.Timeouts;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * such bound: it continues from the last entry received, however old that was on arrival.
  */
 public final class LogTimeBounds {
-  /** A peer counts while its last reply is at most this much older than the newest of any peer. */
+  /** A peer is silent if its last reply is this much older than the newest of any peer. */
   private static final long MAX_REPLY_LAG_NANOS = 2000 * Timeouts.MILLISECOND;
 
   /** The local clock may be slow by this part, over the time between two replies. */
@@ -29,16 +30,29 @@ public final class LogTimeBounds {
   private final ReplicaContext context;
   private final @Nullable Sample[] samples;
   private final long[] replyNanos;
+  private final ReportedLogTimes reported;
   private long newestReplyNanos;
+
+  /** Bounds a log time that continues from the entry at {@link #nextEntryIndex}, or a later one. */
+  private @Nullable Sample nextEntrySample;
+
+  private long nextEntryIndex;
 
   LogTimeBounds(ReplicaContext context) {
     this.context = context;
     samples = new Sample[context.getReplicaCount()];
     replyNanos = new long[samples.length];
+    Arrays.fill(replyNanos, context.getNowNanos());
+    reported = new ReportedLogTimes(context);
+  }
+
+  public ReportedLogTimes getReported() {
+    return reported;
   }
 
   /** Records the log time at which {@code peer} answered a heartbeat sent at {@code sentNanos}. */
   void recordReply(int peer, long sentNanos, long logTimeMillis) {
+    reported.recordReply(peer, sentNanos, logTimeMillis);
     long nowNanos = context.getNowNanos();
     replyNanos[peer] = nowNanos;
     newestReplyNanos = nowNanos;
@@ -53,15 +67,42 @@ public final class LogTimeBounds {
   }
 
   /**
+   * Renews the samples of silent peers. Such a peer may be elected with its own log time, until an
+   * entry commits that it must first receive.
+   */
+  public void observeLog(long lastIndex, long commitIndex, long ownLogTimeMillis) {
+    if (nextEntrySample != null && commitIndex >= nextEntryIndex) {
+      for (int peer = 0; peer < samples.length; peer++) {
+        if (peer != context.getSelf() && isSilent(peer)) {
+          samples[peer] = nextEntrySample;
+        }
+      }
+    }
+    if (commitIndex >= nextEntryIndex || lastIndex < nextEntryIndex) {
+      long nowNanos = context.getNowNanos();
+      nextEntrySample = new Sample(computeBound(ownLogTimeMillis, nowNanos, false), nowNanos);
+      nextEntryIndex = lastIndex + 1;
+    }
+  }
+
+  /**
    * Returns a time T such that no log time reaches T + d before {@code atNanos} + d.
    *
    * @param ownLogTimeMillis this replica's present log time
    */
   public long getUpperBoundMillis(long ownLogTimeMillis, long atNanos) {
+    return computeBound(ownLogTimeMillis, atNanos, true);
+  }
+
+  private boolean isSilent(int peer) {
+    return newestReplyNanos - replyNanos[peer] > MAX_REPLY_LAG_NANOS;
+  }
+
+  private long computeBound(long ownLogTimeMillis, long atNanos, boolean includesSilentPeers) {
     long boundMillis = new Sample(ownLogTimeMillis, context.getNowNanos()).extrapolateTo(atNanos);
     for (int peer = 0; peer < samples.length; peer++) {
       Sample sample = samples[peer];
-      if (sample != null && newestReplyNanos - replyNanos[peer] <= MAX_REPLY_LAG_NANOS) {
+      if (sample != null && (includesSilentPeers || !isSilent(peer))) {
         boundMillis = Math.max(boundMillis, sample.extrapolateTo(atNanos));
       }
     }

@@ -2,6 +2,7 @@ package io.sunlog.core.state;
 
 import static io.sunlog.core.support.Invariants.checkInvariant;
 
+import io.sunlog.core.clock.LogClock;
 import io.sunlog.core.context.ProtocolEvent;
 import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.disk.DiskRequest;
@@ -31,6 +32,12 @@ public final class ReplicatedLog {
   /** Allows for an oscillator that is 0.1% fast, as NTP does not correct the capped clock. */
   private static final long NANOS_PER_LOG_MILLISECOND = Timeouts.MILLISECOND * 1001 / 1000;
 
+  /** Covers the lead that a former leader's {@link LogClock} had yet to discard. */
+  private static final long INHERITED_LEAD_MILLIS = 100;
+
+  /** Exceeds any such lead, so that replicas cannot raise each other's log time in turns. */
+  private static final long MIN_ADOPTED_MILLIS = 500;
+
   private record ConfigurationEntry(long index, QuorumConfiguration quorums) {}
 
   private final ReplicaContext context;
@@ -52,9 +59,17 @@ public final class ReplicatedLog {
   /** The first and the last entry of the latest {@link DiskRequest.SaveDiscardedEntries}. */
   private List<LogPosition> savedEntryBounds = List.of();
 
-  // The log time is anchorMillis at the local time anchorNanos.
+  // The log time is anchorMillis at the reading anchorNanos of the log clock.
   private long anchorMillis;
   private long anchorNanos;
+
+  private long lastEntryMillis;
+
+  /** The highest log time since the last entry received, or since this replica's election. */
+  private long highestMillis;
+
+  /** Whether the log time is a leader's, rather than that of an entry of unknown age. */
+  private boolean logTimeSynchronized;
 
   /** The offset after this replica's last entry as a leader. */
   private WallClockOffset wallClockOffset = WallClockOffset.UNKNOWN;
@@ -200,15 +215,40 @@ public final class ReplicatedLog {
 
   /**
    * Returns the present log time. It continues from the last entry received, slightly slower than
-   * the capped clock, and so never runs ahead of real time.
+   * the {@link LogClock}, and so never runs ahead of real time.
    */
   public long getLogTimeMillis() {
-    return anchorMillis
-        + (context.getTime().cappedNanos() - anchorNanos) / NANOS_PER_LOG_MILLISECOND;
+    highestMillis = Math.max(highestMillis, computeLogTime(context.getLogClock().getNanos()));
+    return highestMillis;
+  }
+
+  /** Returns a log time that has passed by a peer's clock too. Commands become due by it. */
+  public long getConfirmedLogTimeMillis() {
+    return computeLogTime(context.getLogClock().getConfirmedNanos()) - INHERITED_LEAD_MILLIS;
+  }
+
+  /**
+   * Catches up with {@code peerMillis}, the log time of a peer with the same last entry. That entry
+   * may have been old when this replica received or reloaded it.
+   */
+  public void adoptLogTime(long peerMillis, boolean fromLeader) {
+    if ((fromLeader || !logTimeSynchronized)
+        && peerMillis - computeLogTime(context.getLogClock().getNanos()) >= MIN_ADOPTED_MILLIS) {
+      setLogTime(peerMillis);
+    }
+    logTimeSynchronized |= fromLeader;
   }
 
   /** Appends a new entry as the leader of {@code term}, and returns its index. */
   public long appendNew(long term, Payload payload) {
+    if (term > getTerm(getLastIndex())) {
+      // What this replica's clock has gained during a partition must not enter the log.
+      context.getLogClock().discardLead();
+      highestMillis = lastEntryMillis;
+      if (computeLogTime(context.getLogClock().getNanos()) < lastEntryMillis) {
+        setLogTime(lastEntryMillis);
+      }
+    }
     return appendOwnEntry(LogEntry.create(getLastIndex() + 1, term, getLogTimeMillis(), payload));
   }
 
@@ -348,17 +388,25 @@ public final class ReplicatedLog {
     // Only a log with client entries is ever put into a snapshot.
     firstClientIndex = base.index() > 0 ? 0 : Long.MAX_VALUE;
     onlyRestoredState = base.index() > 0 && base.term() == 0;
+    lastEntryMillis = prefix.logTimeMillis();
     setLogTime(prefix.logTimeMillis());
   }
 
   private void setLogTime(long logTimeMillis) {
     anchorMillis = logTimeMillis;
-    anchorNanos = context.getTime().cappedNanos();
+    anchorNanos = context.getLogClock().getNanos();
+    highestMillis = logTimeMillis;
+    logTimeSynchronized = false;
+  }
+
+  private long computeLogTime(long clockNanos) {
+    return anchorMillis + Math.floorDiv(clockNanos - anchorNanos, NANOS_PER_LOG_MILLISECOND);
   }
 
   private long appendOwnEntry(LogEntry entry) {
     LogEntry stamped = wallClockOffset.stampEntry(entry, context.getWallTimeMillis());
     wallClockOffset = wallClockOffset.advanceTo(stamped);
+    logTimeSynchronized = true;
     appendEntry(stamped);
     return getLastIndex();
   }
@@ -373,6 +421,7 @@ public final class ReplicatedLog {
       termStarts.add(entry.getPosition());
     }
     cache.addEntry(entry);
+    lastEntryMillis = entry.getLogTimeMillis();
     grants.observeEntry(entry);
     if (entry.isClientCommand()) {
       firstClientIndex = Math.min(firstClientIndex, index);

@@ -1,0 +1,31 @@
+# WRONG-18: jumping or fast clocks end a hold early
+
+Found by an independent tester of clocks (a model).
+
+## Symptom
+
+A 10 s hold ended after 7.6 s when the monotonic clocks jumped in steps of 80 ms, and after 9.6 s when all clocks ran 5% fast.
+
+## Cause
+
+Log time followed the leader's capped clock alone, which counts every step of up to 100 ms.
+
+## Fix
+
+Log time has a clock of its own, `LogClock`, which other clocks can only slow down.
+
+- A step that exceeds the wall clock's by 15 ms counts only as long as the wall clock's.
+- Heartbeats already carry their sender's boot clock. A command becomes due only at a log time that one peer's clock confirms.
+- A lead over all peers that lasts for 400 ms is discarded, and so is a new leader's lead before its first entry. A further 100 ms before each expiry cover what a failed leader had yet to discard; that suffices for a clock that is 10% fast.
+
+Comparing the followers' log times was the first idea. It proves nothing under load, since each entry resets them to the leader's.
+
+**What remains:** if every clock of the leader and of a peer is equally fast, holds are short by that rate. The tester's script does this to all replicas. Such a run is identical, for every process, to one with correct clocks on a slightly slower network, so no fix exists. A wider margin only moves the rate at which it shows, and lengthens every hold.
+
+## Tests
+
+`LogTimeTest` and `LocalLogTimeTest`; `equallyFastClocksOnAllReplicasDoNotShortenHold` is expected to fail. The planted bugs are `log-time-counts-short-jumps`, `log-clock-keeps-lead` and `expiry-by-own-clock`. Four older planted bugs of the capped clock now name `LocalLogTimeTest`, as peers would mask them. The campaign does not inject fast clocks, which are outside the leases' assumption.
+
+## Cost
+
+Holds and other due commands are 100 to 200 ms later. If the delay of every peer's heartbeats rises by more than 20 ms for 400 ms, log time loses the excess. No message or format changes.

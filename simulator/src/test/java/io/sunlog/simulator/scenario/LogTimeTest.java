@@ -1,0 +1,215 @@
+package io.sunlog.simulator.scenario;
+
+import static io.sunlog.api.v1.SeatState.SEAT_STATE_FREE;
+import static io.sunlog.api.v1.SeatState.SEAT_STATE_HELD;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofNanos;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sunlog.api.v1.Request;
+import io.sunlog.core.message.Message;
+import io.sunlog.simulator.cluster.InventoryRequests;
+import io.sunlog.simulator.cluster.SimulatedReplica;
+import io.sunlog.simulator.cluster.SimulatedTopology;
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The duration of a hold on three replicas, through failovers and with wrong clocks. */
+class LogTimeTest extends Scenario {
+  private static final int LEADER = 0;
+  private static final int SUCCESSOR = 1;
+  private static final int GATEWAY = 2;
+  private static final int TTL_SECONDS = 30;
+
+  private long holdNanos;
+  private String holdId;
+
+  @BeforeEach
+  void createHold() {
+    SimulatedTopology topology = SimulatedTopology.createUniform(3, 30);
+    topology.roundTripMicros()[LEADER][SUCCESSOR] = 4000;
+    topology.roundTripMicros()[SUCCESSOR][LEADER] = 4000;
+    builder.setTopology(topology);
+    controller.setReplicationQuorum(2);
+    startCluster();
+    holdNanos = cluster.getNowNanos();
+    holdId =
+        awaitOk(
+                submitWrite(
+                    LEADER, InventoryRequests.createHold(EVENT_ID, "ann", SEAT, TTL_SECONDS)))
+            .getResponse()
+            .getHoldResult()
+            .getHoldId();
+  }
+
+  @Test
+  void restartedSuccessorContinuesTheLeadersLogTime() {
+    cluster.runFor(ofSeconds(15));
+    getReplica(SUCCESSOR).restartProcess();
+    cluster.runFor(ofSeconds(3));
+    failOverToSuccessor();
+    assertHoldEndsOnTime();
+  }
+
+  @Test
+  void successorThatReceivedTheLastEntryLateContinuesTheLeadersLogTime() {
+    isolateReplica(SUCCESSOR);
+    sellSeat(LEADER, SEAT + 1);
+    cluster.runFor(ofSeconds(15));
+    network.releaseAllRules();
+    cluster.runFor(ofSeconds(5));
+    failOverToSuccessor();
+    assertHoldEndsOnTime();
+  }
+
+  @Test
+  void logTimeSurvivesOnOneFollower() {
+    cluster.runFor(ofSeconds(15));
+    network.dropMessages(
+        envelope ->
+            envelope.sender() == GATEWAY && envelope.message() instanceof Message.VoteRequest);
+    applyToReplicas(SimulatedReplica::restartProcess, LEADER, SUCCESSOR);
+    assertThat(awaitElection()).isNotEqualTo(GATEWAY);
+    assertHoldEndsOnTime();
+  }
+
+  @Test
+  void remainingTimeCoversAnIsolatedSuccessorsLaterLogTime() {
+    isolateReplica(SUCCESSOR);
+    pauseLeaderAndGateway();
+    assertRemainingTimeOutlastsFailover();
+  }
+
+  @Test
+  @ExpectedToFail(value = "WRONG-10", withExceptions = AssertionError.class)
+  void remainingTimeCoversASuccessorThatTheGatewayHasNeverReached() {
+    network.dropMessages(
+        envelope -> envelope.sender() == SUCCESSOR && envelope.recipient() == GATEWAY);
+    getReplica(GATEWAY).restartProcess();
+    cluster.runFor(ofSeconds(6));
+    isolateReplica(SUCCESSOR);
+    pauseLeaderAndGateway();
+    assertRemainingTimeOutlastsFailover();
+  }
+
+  @Test
+  void remainingTimeIgnoresASilentPeerThatLacksACommittedEntry() {
+    isolateReplica(SUCCESSOR);
+    pauseLeaderAndGateway();
+    long remainingSeconds = readRemainingSeconds();
+    sellSeat(LEADER, SEAT + 1);
+    cluster.runFor(ofSeconds(1));
+    assertThat(readRemainingSeconds()).isGreaterThan(remainingSeconds);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 40})
+  void leadersFastClocksDoNotShortenHold(int gainPercent) {
+    accelerateClocks(gainPercent, LEADER);
+    startRecordLoad(GATEWAY, ofMillis(50), 8);
+    assertHoldEndsOnTime();
+  }
+
+  @Test
+  void jumpsJustBeforeTheDeadlineDoNotShortenHold() {
+    cluster.runFor(ofMillis(29_300));
+    for (int count = 0; count < 12; count++) {
+      getReplica(LEADER).stepClocks(ofMillis(70), ofMillis(70));
+      cluster.runFor(ofMillis(25));
+    }
+    assertHeldUntil(holdNanos + ofSeconds(TTL_SECONDS).toNanos());
+  }
+
+  @Test
+  void successorDoesNotInheritTheGainOfFastClocks() {
+    accelerateClocks(10, LEADER);
+    startRecordLoad(GATEWAY, ofMillis(50), 8);
+    cluster.runFor(ofSeconds(20));
+    failOverToSuccessor();
+    assertHoldEndsOnTime();
+  }
+
+  @Test
+  void gainOfAnIsolatedSuccessorDoesNotShortenHold() {
+    cluster.runFor(ofSeconds(1));
+    isolateReplica(SUCCESSOR);
+    accelerateClocks(10, SUCCESSOR);
+    cluster.runFor(ofSeconds(20));
+    network.releaseAllRules();
+    network.dropMessages(
+        envelope ->
+            envelope.sender() == GATEWAY && envelope.message() instanceof Message.VoteRequest);
+    failOverToSuccessor();
+    assertHoldEndsOnTime();
+  }
+
+  @Test
+  @ExpectedToFail(value = "WRONG-18", withExceptions = AssertionError.class)
+  void equallyFastClocksOnAllReplicasDoNotShortenHold() {
+    accelerateClocks(5, LEADER, SUCCESSOR, GATEWAY);
+    assertHoldEndsOnTime();
+  }
+
+  /** The wall clocks gain as much as the monotonic ones. */
+  private void accelerateClocks(int gainPercent, int... replicas) {
+    Duration step = ofMillis(2L * gainPercent);
+    repeatAction(
+        ofMillis(200), () -> applyToReplicas(replica -> replica.stepClocks(step, step), replicas));
+  }
+
+  private void isolateReplica(int replica) {
+    network.dropMessages(
+        envelope -> envelope.sender() == replica || envelope.recipient() == replica);
+  }
+
+  /** Their log times omit 6 s, in pauses that are too short for an election. */
+  private void pauseLeaderAndGateway() {
+    for (int count = 0; count < 20; count++) {
+      applyToReplicas(SimulatedReplica::pauseProcess, LEADER, GATEWAY);
+      cluster.runFor(ofMillis(300));
+      applyToReplicas(SimulatedReplica::resumeProcess, LEADER, GATEWAY);
+      cluster.runFor(ofMillis(200));
+    }
+    cluster.runFor(ofSeconds(3));
+  }
+
+  private long readRemainingSeconds() {
+    Request.Builder request = Request.newBuilder();
+    request.getGetHoldBuilder().setEventId(EVENT_ID).setHoldId(holdId);
+    return awaitOk(cluster.submitRequest(GATEWAY, request.build()))
+        .getResponse()
+        .getHold()
+        .getExpiresInS();
+  }
+
+  private void assertRemainingTimeOutlastsFailover() {
+    long readNanos = cluster.getNowNanos();
+    long remainingSeconds = readRemainingSeconds();
+    network.releaseAllRules();
+    cluster.runFor(ofSeconds(2));
+    failOverToSuccessor();
+    assertHeldUntil(readNanos + ofSeconds(remainingSeconds).toNanos());
+  }
+
+  private void failOverToSuccessor() {
+    getReplica(LEADER).killProcess();
+    assertThat(awaitElection()).isEqualTo(SUCCESSOR);
+  }
+
+  private void assertHeldUntil(long endNanos) {
+    cluster.runFor(ofNanos(endNanos - cluster.getNowNanos()).minusMillis(5));
+    assertThat(readSeat(cluster.findLeader(), SEAT)).isEqualTo(SEAT_STATE_HELD);
+  }
+
+  private void assertHoldEndsOnTime() {
+    assertHeldUntil(holdNanos + ofSeconds(TTL_SECONDS).toNanos());
+    cluster.runFor(ofSeconds(1));
+    assertThat(readSeat(GATEWAY, SEAT)).isEqualTo(SEAT_STATE_FREE);
+    cluster.checkHistory();
+  }
+}
