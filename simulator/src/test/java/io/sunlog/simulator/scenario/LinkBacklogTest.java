@@ -43,6 +43,17 @@ class LinkBacklogTest extends LivenessScenario {
   }
 
   @Test
+  void onlyBusyGatewayOfALeaderWithSlowDownlinkKeepsWriting() {
+    startCluster();
+    startRecordLoad(TOKYO_2, ofMillis(20), 10_000);
+
+    network.limitDownlink(TOKYO_1, 2 * MEGABIT);
+
+    assertThat(measureLongestWriteGap(ofSeconds(25), TOKYO_2)).isLessThan(MAX_WRITE_GAP);
+    assertThat(countLeaderChanges()).isOne();
+  }
+
+  @Test
   void pinDoesNotReturnLeadershipToSlowUplinkAtOnce() {
     startSale();
     changePolicy(TuningPolicy.Setting.PINNED_LEADERS, ReplicaSets.of(TOKYO_1));

@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sunlog.simulator.cluster.SimulatedReplica;
 import org.junit.jupiter.api.Test;
 
 /** A follower that withholds its vote must be usable as a proxy. */
@@ -29,6 +30,21 @@ class ProxyFallbackTest extends LivenessScenario {
 
     assertWritesResume(getReplicasExcept(TOKYO_1, TOKYO_2));
     healAndCheckHistory();
+  }
+
+  @Test
+  void gatewayLeavesAProxyWhoseUplinkIsTooSlow() {
+    startCluster();
+    network.cutLink(TOKYO_1, VIRGINIA_2);
+    pollUntil("virginia-2 to proxy", () -> cluster.getStatus(VIRGINIA_2).proxy() == VIRGINIA_1);
+    // Without a possible successor, the leader cannot react to the proxy's backlog.
+    applyToReplicas(SimulatedReplica::killProcess, LONDON_1, LONDON_2);
+
+    network.limitUplink(VIRGINIA_1, 2 * MEGABIT);
+    startRecordLoad(VIRGINIA_1, ofMillis(20), 10_000);
+
+    assertThat(measureLongestWriteGap(ofSeconds(25), VIRGINIA_2)).isLessThan(MAX_WRITE_GAP);
+    assertThat(cluster.getStatus(VIRGINIA_2).proxy()).isNotEqualTo(VIRGINIA_1);
   }
 
   @Test
