@@ -25,6 +25,9 @@ final class AppendSender {
   /** A read of one batch that takes this long shows a failing disk. */
   private static final long SLOW_READ_NANOS = 200 * Timeouts.MILLISECOND;
 
+  /** A larger first append follows an empty one, which makes the leader known at once. */
+  private static final int MAX_FIRST_APPEND_BYTES = 16 << 10;
+
   private final ReplicaContext context;
   private final LocalState local;
   private final ReplicatedLog log;
@@ -38,6 +41,7 @@ final class AppendSender {
   private final BooleanSupplier leading;
 
   private boolean lastReadSlow;
+  private int contactedFollowers = ReplicaSets.EMPTY;
 
   /** The followers that get a read round's reply from the present flush. */
   private int readingGateways = ReplicaSets.EMPTY;
@@ -278,6 +282,14 @@ final class AppendSender {
   }
 
   private void sendAppend(int recipients, long nextIndex, List<LogEntry> entries) {
+    int newFollowers = recipients & ~contactedFollowers;
+    contactedFollowers |= recipients;
+    if (newFollowers != ReplicaSets.EMPTY
+        && entries.stream().mapToLong(entry -> entry.getEncoded().length).sum()
+            > MAX_FIRST_APPEND_BYTES) {
+      // A partial message counts as contact only if it is from the known leader.
+      context.multicastMessage(newFollowers, createAppend(nextIndex, List.of(), false));
+    }
     boolean replyRequested = false;
     for (FollowerProgress progress : followers) {
       if (ReplicaSets.contains(recipients, progress.follower)) {

@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sunlog.core.context.ProtocolEvent;
 import io.sunlog.simulator.cluster.Call;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,6 +27,21 @@ class LargeEntryTest extends LivenessScenario {
     assertThat(cluster.getStatus(TOKYO_1).term()).isEqualTo(term);
     awaitOk(creation);
     healAndCheckHistory();
+  }
+
+  @Test
+  void winnerWhoseFirstAppendHasTheLargestEventKeepsItsTerm() {
+    startCluster();
+    for (int replica : getAllReplicas()) {
+      network.limitUplink(replica, 35 * MEGABIT);
+    }
+
+    getReplica(TOKYO_1).killProcess();
+    submitWrite(TOKYO_2, createLargestEvent());
+    cluster.runFor(ofSeconds(6));
+
+    assertThat(countLeaderChanges()).isOne();
+    assertThat(getEvents(ProtocolEvent.LEADER_STEPPED_DOWN)).isEmpty();
   }
 
   @Test
