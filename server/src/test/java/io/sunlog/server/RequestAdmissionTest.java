@@ -108,6 +108,18 @@ class RequestAdmissionTest {
     assertThat(sendGet(first, "/v1/status", "").status()).isEqualTo(200);
   }
 
+  @Test
+  void idleConnectionWithATokenGivesWayToANewOne() throws Exception {
+    for (int count = 0; count < MAX_CONNECTIONS; count++) {
+      assertThat(sendGet(fixture.connectHttp(), "/v1/status", "").status()).isEqualTo(200);
+    }
+    fixture.waitForQueuedTasks();
+
+    fixture.clockNanos.addAndGet(Duration.ofSeconds(10).toNanos());
+
+    assertThat(sendGet(fixture.connectHttp(), "/v1/status", "").status()).isEqualTo(200);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"/metrics", "/v1/dashboard"})
   void monitoringCountsTowardTheRate(String url) throws Exception {

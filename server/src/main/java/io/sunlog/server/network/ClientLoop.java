@@ -46,12 +46,15 @@ final class ClientLoop extends SingleThreadIoEventLoop implements LendableLoop {
       Executor executor,
       IoHandlerFactory handlers,
       PollPacer pacer,
-      LoopBorrower borrower) {
+      LoopBorrower borrower,
+      ClientMemory memory) {
     super(
         parent,
         executor,
         loop ->
-            new RedirectingIoHandler(handlers.newHandler(loop), ((ClientLoop) loop)::isTurnOver));
+            new RedirectingIoHandler(
+                handlers.newHandler(loop),
+                () -> ((ClientLoop) loop).isTurnOver() || memory.isReleasePending()));
     this.pacer = pacer;
     this.borrower = borrower;
     counter = pacer.addCounter();

@@ -32,7 +32,12 @@ public final class ClientMemory {
   private static final long MAX_LIMIT_BYTES = 1L << 30;
 
   /** An idle connection uses about a fifth of this, outside the budget. */
-  private static final int HEAP_BYTES_PER_CONNECTION = 48 << 10;
+  private static final int HEAP_BYTES_PER_CONNECTION = 64 << 10;
+
+  /** The part of any heap that the replica's queues need, and so holds no connections. */
+  private static final long RESERVED_HEAP_BYTES = 128L << 20;
+
+  private static final int MIN_CONNECTIONS = 1024;
 
   private static final long SCAN_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
 
@@ -43,6 +48,10 @@ public final class ClientMemory {
   private final long limitBytes;
   private final LongSupplier clock;
   private final AtomicLong usedBytes = new AtomicLong();
+
+  /** What closed accounts hold until their event loops have closed the sockets. */
+  private final AtomicLong closingBytes = new AtomicLong();
+
   private final Set<MemoryAccount> accounts = ConcurrentHashMap.newKeySet();
   private volatile long nextScanNanos;
   private long evictionCount;
@@ -70,7 +79,7 @@ public final class ClientMemory {
 
   /** Returns the number of client connections that the heap can hold. */
   public long getMaxConnections() {
-    return heapBytes / HEAP_BYTES_PER_CONNECTION;
+    return Math.max(MIN_CONNECTIONS, (heapBytes - RESERVED_HEAP_BYTES) / HEAP_BYTES_PER_CONNECTION);
   }
 
   public long getLimitBytes() {
@@ -100,6 +109,15 @@ public final class ClientMemory {
 
   void addUsedBytes(long sizeBytes) {
     usedBytes.addAndGet(sizeBytes);
+  }
+
+  void addClosingBytes(long sizeBytes) {
+    closingBytes.addAndGet(sizeBytes);
+  }
+
+  /** Returns whether the event loops must close connections before they read more input. */
+  boolean isReleasePending() {
+    return closingBytes.get() > limitBytes / 8;
   }
 
   void removeAccount(MemoryAccount account) {

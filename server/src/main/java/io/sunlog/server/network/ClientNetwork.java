@@ -57,7 +57,7 @@ public final class ClientNetwork implements AutoCloseable {
           @Override
           protected IoEventLoop newChild(
               Executor executor, IoHandlerFactory factory, Object... arguments) {
-            return new ClientLoop(this, executor, factory, pacer, borrower);
+            return new ClientLoop(this, executor, factory, pacer, borrower, memory);
           }
         };
     limiter = new ConnectionLimiter(maxConnections, memory);

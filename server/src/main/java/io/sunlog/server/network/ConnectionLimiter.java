@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
  * Caps the client connections, so that they cannot use up the descriptors that the log and the
  * peers need. A connection beyond the cap is an excess connection: it may ask only for health
  * checks and metrics, and is closed after a timeout or to make room for later ones. If it presents
- * a valid token, it replaces the oldest connection that has presented none.
+ * a valid token, it replaces the oldest connection that has presented none or is idle.
  *
  * <p>This handler belongs in the pipeline of listening channels.
  */
@@ -60,8 +60,8 @@ public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
   /** Records that {@code caller} has been authenticated on {@code connection}. */
   public void recordCaller(ClientConnection connection, Caller caller) {
     connection.caller = caller;
-    if (connection.excess && caller.hasToken()) {
-      promoteConnection(connection);
+    if (connection.excess) {
+      promoteConnection(connection, caller);
     }
   }
 
@@ -133,7 +133,7 @@ public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
   }
 
   /** The search is linear, so each connection gets one attempt. */
-  private synchronized void promoteConnection(ClientConnection connection) {
+  private synchronized void promoteConnection(ClientConnection connection, Caller caller) {
     if (connection.promotionAttempted || connection.getAccount().isClosed()) {
       return;
     }
@@ -141,7 +141,10 @@ public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
     if (admittedConnections.size() == maxConnections) {
       ClientConnection replaced =
           admittedConnections.stream()
-              .filter(each -> !each.isAuthenticated() && each.getChannel().isRegistered())
+              .filter(each -> each.getChannel().isRegistered())
+              .filter(
+                  each ->
+                      (caller.hasToken() && !each.isAuthenticated()) || each.getAccount().isIdle())
               .findFirst()
               .orElse(null);
       if (replaced == null) {

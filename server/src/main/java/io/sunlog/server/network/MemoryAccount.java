@@ -40,6 +40,7 @@ public final class MemoryAccount {
   private final Runnable closeAction;
   private volatile long usedBytes;
   private volatile boolean closed;
+  private long closingBytes;
   private long transferBytes;
   private long progressBytes;
   private long progressNanos;
@@ -134,7 +135,7 @@ public final class MemoryAccount {
 
   /** Releases the memory, and closes the connection without sending its remaining responses. */
   public void closeConnection() {
-    releaseMemory();
+    markClosed();
     closeAction.run();
   }
 
@@ -147,8 +148,17 @@ public final class MemoryAccount {
     }
   }
 
+  /** Records that the socket has closed. */
   synchronized void releaseMemory() {
+    markClosed();
+    memory.addClosingBytes(-closingBytes);
+    closingBytes = 0;
+  }
+
+  private synchronized void markClosed() {
     closed = true;
+    closingBytes += usedBytes;
+    memory.addClosingBytes(usedBytes);
     memory.addUsedBytes(-usedBytes);
     usedBytes = 0;
     transferBytes = 0;
@@ -165,6 +175,11 @@ public final class MemoryAccount {
     if (progressBytes >= MIN_PROGRESS_BYTES || transferBytes == 0) {
       restartTimeout();
     }
+  }
+
+  /** Returns whether the connection has made no progress for longer than any request takes. */
+  synchronized boolean isIdle() {
+    return clock.getAsLong() - progressNanos >= IDLE_TIMEOUT_NANOS;
   }
 
   /** Returns whether the connection holds memory although it is stalled, idle or has no token. */

@@ -66,6 +66,17 @@ class ClientMemoryTest {
     assertThat(memory.getUsedBytes()).isEqualTo(13 * MIB);
   }
 
+  @Test
+  void inputWaitsUntilTheSocketOfAnEvictedConnectionHasClosed() {
+    MemoryAccount evicted = openAccount(true, 33 * MIB);
+    assertThat(memory.isReleasePending()).isTrue();
+
+    evicted.releaseMemory();
+    evicted.closeConnection();
+
+    assertThat(memory.isReleasePending()).isFalse();
+  }
+
   private MemoryAccount openAccount(boolean authenticated, long unsentBytes) {
     MemoryAccount account = memory.openAccount(() -> authenticated, () -> {});
     account.createTransferCharge().setBytes(unsentBytes);
