@@ -14,4 +14,4 @@
 
 **Tests.** `DamagedSnapshotHeapTest`, in a JVM with 32 MiB.
 
-**Rerun.** `damaged_snapshot_exhausts_heap_at_start.py` passes, with 256 MiB of log (one run; it can pass without a fix).
+**Rerun.** `damaged_snapshot_exhausts_heap_at_start.py` passed twice, with 256 MiB of log in the first run (it can pass without a fix). The one run of `missing_snapshot_exhausts_heap_at_start.py` failed in its set-up, because the log no longer started at segment 1.

@@ -14,4 +14,4 @@
 
 **Tests.** `FeedHistoryTest.temporaryReadErrorOnEveryReplicaLosesNoRecord`, `DamageIsolationTest.unreadableFeedSectorBecomesAGap`, `temporaryReadErrorLeavesNoUnverifiedCopy`, `corruptFeedBytesCostOnlyTheirRecords`, `crashDuringTheRepairOfAFeedSegmentCostsNoIntactRecord` and `recordInsideTheDataOfACorruptRecordIsNotServed`.
 
-**Rerun.** `unreadable_feed_sector_stops_replica.py` passes (one run).
+**Rerun.** `unreadable_feed_sector_stops_replica.py` passes, and so does `transient_read_error_erases_feed.py`, also with `--simultaneous` (one run each on the final code).
