@@ -20,4 +20,5 @@ Writes wait for a fourth replica. The first leader with the setting takes comman
 ## Tests
 
 `NewMinimumQuorumTest`, whose first two tests failed before the fix. Planted bugs: `minimum-quorum-only-a-target`, `minimum-quorum-awaits-followers`.
+The first of those survived the first test written for it, which submitted its order after a restart of all replicas. The test now uses a handoff.
 The original script passed on real processes, in one run; its `--pin` variant ran only as a scenario.

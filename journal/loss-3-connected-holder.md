@@ -27,6 +27,8 @@ Copying is safe because the source's log is more up to date. It would get every 
   `ElectionTest` and `IncidentReportTest`. The delay now counts from when an election quorum is connected and one voter is blocked.
 - The first version waited only below the required position. An entry can reach a connected peer after its binding replies, so a start now waits
   for any better log until it first hears a leader. That case comes from reasoning, and has no test of its own.
+- A response first had at most 16 batches. With small batches and a round trip of 4.8 s, the second request cost the 10 s in a campaign (seed 2428 at de98b351).
+  It now has up to 8 MiB, and that seed passes.
 
 ## Cost
 

@@ -46,4 +46,7 @@ After a reconnection, a stream's messages are dropped for one more round trip. O
 `restarted-log-not-compared`, `own-entries-matched-by-term`. The campaign reopens streams, but cannot revert memory, which takes a second, equal run.
 `LogMonitor` now lets a reverted leader write a position twice; applying such an entry is still a violation.
 
+`answered-heartbeats-not-checked` first survived, until the test also dropped the heartbeat replies, which expose a reverted clock by the older rule.
+
 Both original scripts passed on real processes: the leader was refused in 3 of 3 reverts, and none of 200 reads was stale in 5 reverts of the holder.
+The leader's script also passed with `--revert-clocks --isolation-s 3`.
