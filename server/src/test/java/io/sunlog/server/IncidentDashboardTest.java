@@ -68,10 +68,15 @@ class IncidentDashboardTest extends BrowserFixture {
       cluster.sendTraffic(0);
     }
 
+    long commitIndex = cluster.getJson(0, "/v1/status").get("commit_index").asLong();
+
+    // It fetches the entries from the other follower, so its lag ends.
     waitUntil(
         () -> {
+          assertThat(cluster.getJson(2, "/v1/status").get("commit_index").asLong())
+              .isGreaterThanOrEqualTo(Math.max(20, commitIndex));
           long lag = cluster.getJson(1, "/v1/status").at("/peers/1/lag").asLong();
-          assertThat(lag).isGreaterThanOrEqualTo(20);
+          assertThat(lag).isZero();
           assertThat(cluster.getJson(2, "/v1/status").get("lag").asLong()).isEqualTo(lag);
           assertThat(cluster.sumSeries(2, "sunlog_lag_entries", "")).isEqualTo((double) lag);
           assertThat(readText("#replicas tr:last-child td:nth-child(4)")).isEqualTo("" + lag);
