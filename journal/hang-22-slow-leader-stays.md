@@ -1,0 +1,27 @@
+# HANG-22: slow leaders that stayed (partly fixed)
+
+## Found by
+The fault workloads, and independent testers of consensus and of histories (models).
+
+## Symptom
+A slow leader with an excluded neighbour stayed. A second delayed leader stays about 4 s, and under load many outcomes are unknown.
+
+## Cause
+Only the neighbour counted as a successor. The second leader's silence of 500 ms raises no suspicion after a fast term, so only the comparison of round trips replaces it.
+
+## Fix
+If the neighbours are excluded, the leader hands off to the nearest permitted replica that is not late.
+
+## Not fixed
+In the simulator the second leader was replaced after 3.7 s, and no request at the 7 other gateways failed, at 100 requests a second.
+The unknown outcomes under real load were not examined; the benchmark's Tokyo clients know only the two delayed gateways, which may explain them.
+The 10 s without suspicion stay, as they keep a busy cluster from repeating elections. The starved, pinned leader and seed 9507 were not examined.
+
+## Cost
+None known.
+
+## Test
+`LeaderReplacementTest.slowPinnedLeaderWithExcludedNeighborHandsOff` and `secondDelayedLeaderFailsNoRequestAtTheOtherGateways`. The second passed before the fix too.
+
+## Rerun
+The excluded neighbour's script passes, with a handoff after 2.9 s. The second leader's was not rerun.

@@ -1,0 +1,14 @@
+# HANG-25: slow return of 7 replicas after a stop of all (not reproduced)
+
+## Found by
+An independent check on separate machines, and in part an independent tester of histories (models).
+
+## Symptom
+Writes resumed after 9 to 14 s, and unknown outcomes went on for 11 s more.
+
+## Attempts
+In the simulator, under 600 requests a second, the longest gap was 5.4 s, and no request failed from 8 s on. The wait for absent holders takes 4 s of that, and protects against a rollback.
+The simulator has no start of a JVM and no CPU limit, which are the likely rest. The script was not rerun, and nothing was changed.
+
+## Test
+`LeaderReplacementTest.sevenReplicasServeTheirLoadWithinTenSecondsOfARestartOfAll` passes, as it did before this round.
