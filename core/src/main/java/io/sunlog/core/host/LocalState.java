@@ -4,9 +4,11 @@ import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.disk.RecoveredState;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.LogPrefix;
+import io.sunlog.core.log.Payload;
 import io.sunlog.core.peer.PeerTable;
 import io.sunlog.core.peer.SlowReplicas;
 import io.sunlog.core.state.DiskWriter;
+import io.sunlog.core.state.LogListener;
 import io.sunlog.core.state.Metadata;
 import io.sunlog.core.state.ReplicatedLog;
 import io.sunlog.core.state.TermState;
@@ -21,6 +23,24 @@ public record LocalState(
     SlowReplicas slowReplicas,
     Drain drain,
     ElectionHistory elections) {
+  /**
+   * Storage keeps a log that lacks its snapshot until a leader replaces it, and the snapshot may be
+   * put back. So the saved commit index is reset only with that replacement.
+   */
+  private record CommitIndexReset(ReplicatedLog log, Metadata metadata) implements LogListener {
+    @Override
+    public void onProtocolEntryAppended(LogPosition position, Payload payload) {
+      onReset(position);
+    }
+
+    @Override
+    public void onReset(LogPosition position) {
+      if (metadata.getCommitIndex() > log.getCommitIndex()) {
+        metadata.setCommitIndex(0);
+      }
+    }
+  }
+
   /** Builds the state from what storage recovered; {@code prefix} is that of its snapshot. */
   public static LocalState recover(
       ReplicaContext context, RecoveredState recovered, LogPrefix prefix) {
@@ -32,11 +52,13 @@ public record LocalState(
       // Storage cannot detect the loss of its last write, which may have recorded earlier damage.
       metadata.flagDisk();
       metadata.setCommitIndex(findProvenCommitIndex(log, metadata));
+    } else if (recovered.damage() != null && log.getLastIndex() == 0) {
+      log.addListener(new CommitIndexReset(log, metadata));
     } else if (recovered.damage() != null) {
       metadata.setCommitIndex(findProvenCommitIndex(log, metadata));
     }
     // Applying starts now rather than after an election.
-    log.commitThrough(metadata.getCommitIndex());
+    log.commitThrough(Math.min(metadata.getCommitIndex(), log.getLastIndex()));
     DiskWriter disk = new DiskWriter(context, log, metadata);
     log.addListener(disk);
     PeerTable peers = new PeerTable(context);

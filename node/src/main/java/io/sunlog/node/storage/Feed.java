@@ -435,7 +435,9 @@ final class Feed implements Closeable {
    * log time. A wall clock can be wrong by any amount, but log time does not run ahead.
    */
   private synchronized boolean haveEarlierRecordsExpired(FeedSegment segment) {
-    return options.clock().millis() - segment.header.createdMillis() > retentionMillis
+    long wallAgeMillis = options.clock().millis() - segment.header.createdMillis();
+    // A creation time in the far future is wrong, and would block the expiry of all later records.
+    return Math.abs(wallAgeMillis) > retentionMillis
         && segment.firstLogTimeMillis != FeedSegment.UNKNOWN_LOG_TIME
         && logTimeMillis - segment.firstLogTimeMillis > retentionMillis;
   }

@@ -50,6 +50,17 @@ class FeedClockTest {
   }
 
   @Test
+  void clockThatWasAheadDoesNotBlockTheExpiry() throws IOException {
+    StorageFixture fixture = openStorage(disk);
+    wallHours = 9000;
+    fixture.appendFeed(1, 20);
+    wallHours = 0;
+    fixture.appendFeed(21, 150);
+    wallHours = 150;
+    assertThat(findFirstIndex(fixture)).isBetween(42L, 150L - RETENTION_HOURS);
+  }
+
+  @Test
   void recordsFromBeforeARestartExpireByLogTime() throws IOException {
     StorageFixture fixture = openStorage(disk);
     fixture.appendFeed(1, 149);

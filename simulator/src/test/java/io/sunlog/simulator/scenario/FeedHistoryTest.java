@@ -357,6 +357,26 @@ class FeedHistoryTest extends Scenario {
   }
 
   @Test
+  void startWithoutTheSnapshotKeepsTheSavedCommitIndex() throws IOException {
+    builder.setSegmentBytes(1024);
+    startCluster();
+    writeUntilLogIsCompacted();
+    saleIndex = sellSeat(TOKYO_1, SEAT).getResponse().getIndex();
+    cluster.runFor(ofSeconds(3));
+    assertThat(cluster.getStatus(LONDON_1).snapshotIndex()).isLessThan(saleIndex);
+    network.isolateReplicas(LONDON_1);
+    // The second bit flip undoes the first.
+    for (int start = 0; start < 2; start++) {
+      damageSnapshots(LONDON_1);
+      getReplica(LONDON_1).startProcess();
+      cluster.runFor(ofSeconds(2));
+    }
+
+    assertThat(cluster.getStatus(LONDON_1).commitIndex()).isGreaterThanOrEqualTo(saleIndex);
+    healAndCheckHistory();
+  }
+
+  @Test
   void corruptAndMissingSegmentsAreFetchedWithoutARead() throws IOException {
     builder.setSegmentBytes(1024);
     startClusterWithSale();
