@@ -18,7 +18,7 @@ Failing on every unread byte would stop correct programs, since a decoder such a
 
 ## Tests
 
-`SnapshotRestoreTest`.
+`SnapshotRestoreTest`. On real processes, `unread_snapshot_is_accepted.py` passed, in one run.
 
 ## Cost
 

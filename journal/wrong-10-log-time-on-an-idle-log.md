@@ -24,6 +24,8 @@ An offline backup still has its last entry's time, as does a restart of all repl
 
 `LogTimeTest` and `LocalLogTimeTest.backupHasThePresentLogTime`. The planted bugs are `log-time-not-adopted` and `log-time-bound-omits-silent-peer`.
 
+On real processes, `expires_in_too_high.py`, `hold_outlasts_failover.py`, `hold_time_reset.py` and `restore_extends_holds.py` passed, in one run each.
+
 ## Cost
 
 No message or format changes. While a peer is silent and the log idle, `expires_in_s` can be too low by the leader's pauses.

@@ -26,6 +26,8 @@ Comparing the followers' log times was the first idea. It proves nothing under l
 
 `LogTimeTest` and `LocalLogTimeTest`; `equallyFastClocksOnAllReplicasDoNotShortenHold` is expected to fail. The planted bugs are `log-time-counts-short-jumps`, `log-clock-keeps-lead` and `expiry-by-own-clock`. Four older planted bugs of the capped clock now name `LocalLogTimeTest`, as peers would mask them. The campaign does not inject fast clocks, which are outside the leases' assumption.
 
+On real processes, `k9_hold_expires_early.py` still fails, but only for 5% on all replicas (9.74 s). With its jumps the hold lasts 10.33 s. `tools/reproductions/clocks/hold_expires_early.py` gives the leader alone those faults in all its clocks, and passes.
+
 ## Cost
 
 Holds and other due commands are 100 to 200 ms later. If the delay of every peer's heartbeats rises by more than 20 ms for 400 ms, log time loses the excess. No message or format changes.

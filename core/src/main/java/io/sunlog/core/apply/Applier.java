@@ -7,6 +7,7 @@ import io.sunlog.core.execution.AppliedState;
 import io.sunlog.core.execution.BatchExecutor;
 import io.sunlog.core.execution.CallbackQueue;
 import io.sunlog.core.execution.ExecutionState;
+import io.sunlog.core.execution.ExecutionTimer;
 import io.sunlog.core.execution.StateExecutor;
 import io.sunlog.core.execution.StateImage;
 import io.sunlog.core.host.LocalState;
@@ -51,6 +52,50 @@ public final class Applier {
     default void handleProtocolEntry(LogEntry entry, Payload payload) {}
   }
 
+  /** Applies {@code entries}, in several runs if a slice ends before them. */
+  private final class EntryTask implements ExecutionQueue.Task {
+    private final List<LogEntry> entries;
+    private final List<@Nullable PendingResults> recipients;
+    private final List<FeedRecord> records;
+    private long durationNanos;
+
+    EntryTask(List<LogEntry> entries, List<@Nullable PendingResults> recipients) {
+      this.entries = entries;
+      this.recipients = recipients;
+      records = new ArrayList<>(entries.size());
+    }
+
+    @Override
+    public void runTask(boolean inBackground) {
+      ExecutionTimer timer = queue.getTimer();
+      long startNanos = timer.readNanos();
+      for (int offset = records.size(); offset < entries.size(); offset++) {
+        FeedRecord record = executor.applyEntry(entries.get(offset), recipients.get(offset), timer);
+        if (record == null) {
+          break;
+        }
+        records.add(record);
+      }
+      durationNanos += timer.readNanos() - startNanos;
+      if (!isInterrupted()) {
+        MemoryUse newMemoryUse = executor.getState().measureMemoryUse();
+        callbacks.addCallback(
+            () -> {
+              costs.recordExecution(
+                  entries.getLast().getLastIndex() - entries.getFirst().getFirstIndex() + 1,
+                  durationNanos);
+              publishRecords(records, newMemoryUse);
+              costs.finishRound(state.getIndex());
+            });
+      }
+    }
+
+    @Override
+    public boolean isInterrupted() {
+      return records.size() < entries.size();
+    }
+  }
+
   private final ReplicaContext context;
   private final ReplicatedLog log;
   private final FeedWriter feed;
@@ -59,6 +104,7 @@ public final class Applier {
   private final CallbackQueue callbacks = new CallbackQueue();
   private final ExecutionQueue queue;
   private final QueryScheduler queries;
+  private final CommandCosts costs;
 
   /** Only tasks of {@link #queue} may use it. */
   private final StateExecutor executor;
@@ -93,7 +139,9 @@ public final class Applier {
     memoryUse = state.getExecutionState().measureMemoryUse();
     policy = state.overridePolicy(context.getConfiguredPolicy());
     executor = new StateExecutor(state.getExecutionState(), prefix, callbacks);
-    queue = new ExecutionQueue(context, batchExecutor, callbacks);
+    ExecutionTimer timer = new ExecutionTimer(batchExecutor.getClock());
+    queue = new ExecutionQueue(context, batchExecutor, callbacks, timer);
+    costs = new CommandCosts(context, timer.hasClock());
     LogTimeBounds logTimes = local.peers().getLogTimes();
     queries =
         new QueryScheduler(
@@ -112,6 +160,10 @@ public final class Applier {
 
   public QueryScheduler getQueries() {
     return queries;
+  }
+
+  public CommandCosts getCosts() {
+    return costs;
   }
 
   public long getAppliedIndex() {
@@ -222,6 +274,7 @@ public final class Applier {
 
   /** Starts applying the next committed entries. */
   public void applyCommitted() {
+    costs.startRound(state.getIndex(), log.getLastIndex());
     if (hasWork()) {
       startEntries(log.getEntries(queuedPosition.index() + 1, getQueueLimit(), Long.MAX_VALUE));
     }
@@ -273,15 +326,7 @@ public final class Applier {
       recipients.add(entry.hasCommands() ? listener.findResults(entry) : null);
     }
     queuedPosition = entries.getLast().getPosition();
-    queue.addTask(
-        _ -> {
-          List<FeedRecord> records = new ArrayList<>(entries.size());
-          for (int offset = 0; offset < entries.size(); offset++) {
-            records.add(executor.applyEntry(entries.get(offset), recipients.get(offset)));
-          }
-          MemoryUse newMemoryUse = executor.getState().measureMemoryUse();
-          callbacks.addCallback(() -> publishRecords(records, newMemoryUse));
-        });
+    queue.addTask(new EntryTask(entries, recipients));
     queue.startTasks();
   }
 

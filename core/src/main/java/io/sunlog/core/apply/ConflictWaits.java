@@ -69,7 +69,9 @@ public final class ConflictWaits {
    * Returns false if it has dropped them instead.
    */
   public boolean offerReads(SelectedQueries queries, long throughId) {
-    return startAttempt(new Wait(queries, new ConflictTest(commands, throughId)), false);
+    return startAttempt(
+        new Wait(queries, new ConflictTest(commands, throughId, applier.getQueries().getTimer())),
+        false);
   }
 
   private void retestReads() {

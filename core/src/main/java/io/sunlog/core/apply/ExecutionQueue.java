@@ -5,6 +5,7 @@ import static io.sunlog.core.support.Invariants.checkInvariant;
 import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.execution.BatchExecutor;
 import io.sunlog.core.execution.CallbackQueue;
+import io.sunlog.core.execution.ExecutionTimer;
 import io.sunlog.core.support.Timeouts;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -20,6 +21,46 @@ final class ExecutionQueue {
   interface Task {
     /** {@code inBackground} tells whether the host considers the replica busy. */
     void runTask(boolean inBackground);
+
+    /** Returns whether the end of a slice has interrupted the task, so that it must run again. */
+    default boolean isInterrupted() {
+      return false;
+    }
+  }
+
+  private final class TaskBatch implements BatchExecutor.Batch {
+    private final List<Task> tasks;
+    private int nextIndex;
+
+    TaskBatch(List<Task> tasks) {
+      this.tasks = tasks;
+    }
+
+    @Override
+    public void runBatch(boolean inBackground) {
+      timer.startRun(false);
+      runTasks(inBackground);
+    }
+
+    @Override
+    public boolean runSlice() {
+      timer.startRun(true);
+      runTasks(false);
+      return nextIndex == tasks.size();
+    }
+
+    private void runTasks(boolean inBackground) {
+      checkNoBatchFailed();
+      batchUnfinished = true;
+      for (; nextIndex < tasks.size(); nextIndex++) {
+        Task task = tasks.get(nextIndex);
+        task.runTask(inBackground);
+        if (task.isInterrupted()) {
+          break;
+        }
+      }
+      batchUnfinished = false;
+    }
   }
 
   private record StartedBatch(BatchExecutor.RunningBatch running, long startNanos) {}
@@ -27,18 +68,29 @@ final class ExecutionQueue {
   private final ReplicaContext context;
   private final BatchExecutor executor;
   private final CallbackQueue callbacks;
+  private final ExecutionTimer timer;
   private final ArrayDeque<StartedBatch> startedBatches = new ArrayDeque<>();
   private final ReplicaContext.Stopwatch sinceProgress;
   private List<Task> newTasks = new ArrayList<>();
+  private long observedCommandCount;
 
   /** Stays true if a task throws. It belongs to the thread that runs the tasks. */
   private boolean batchUnfinished;
 
-  ExecutionQueue(ReplicaContext context, BatchExecutor executor, CallbackQueue callbacks) {
+  ExecutionQueue(
+      ReplicaContext context,
+      BatchExecutor executor,
+      CallbackQueue callbacks,
+      ExecutionTimer timer) {
     this.context = context;
+    this.timer = timer;
     this.executor = executor;
     this.callbacks = callbacks;
     sinceProgress = context.createStopwatch();
+  }
+
+  ExecutionTimer getTimer() {
+    return timer;
   }
 
   void addTask(Task task) {
@@ -56,21 +108,24 @@ final class ExecutionQueue {
       sinceProgress.restart();
     }
     startedBatches.addLast(
-        new StartedBatch(
-            executor.startBatch(inBackground -> runTasks(tasks, inBackground)),
-            context.getNowNanos()));
+        new StartedBatch(executor.startBatch(new TaskBatch(tasks)), context.getNowNanos()));
     pollTasks();
   }
 
   /**
-   * Runs the callbacks of the tasks that are done. It waits for a batch that makes no progress, so
-   * that a state machine that hangs stops the heartbeats, and the replica's roles fail over.
+   * Runs the callbacks of the tasks that are done. It waits for a batch that completes no command,
+   * so that a state machine that hangs stops the heartbeats, and the replica's roles fail over.
    */
   void pollTasks() {
-    while (!startedBatches.isEmpty()
-        && (startedBatches.getFirst().running().isDone()
-            || sinceProgress.hasElapsed(Timeouts.CONTACT_TIMEOUT_NANOS))) {
-      awaitOldestBatch();
+    while (!startedBatches.isEmpty()) {
+      BatchExecutor.RunningBatch oldest = startedBatches.getFirst().running();
+      if (oldest.isDone()) {
+        awaitOldestBatch();
+      } else if (observeProgress() || !sinceProgress.hasElapsed(Timeouts.CONTACT_TIMEOUT_NANOS)) {
+        break;
+      } else {
+        oldest.awaitProgress(this::observeProgress);
+      }
     }
     callbacks.runCallbacks();
   }
@@ -95,13 +150,14 @@ final class ExecutionQueue {
     sinceProgress.restart();
   }
 
-  private void runTasks(List<Task> tasks, boolean inBackground) {
-    checkNoBatchFailed();
-    batchUnfinished = true;
-    for (Task task : tasks) {
-      task.runTask(inBackground);
+  private boolean observeProgress() {
+    long commandCount = timer.getCommandCount();
+    if (commandCount == observedCommandCount) {
+      return false;
     }
-    batchUnfinished = false;
+    observedCommandCount = commandCount;
+    sinceProgress.restart();
+    return true;
   }
 
   private void checkNoBatchFailed() {

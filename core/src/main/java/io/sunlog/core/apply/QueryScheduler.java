@@ -3,6 +3,7 @@ package io.sunlog.core.apply;
 import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.execution.CallbackQueue;
 import io.sunlog.core.execution.ConflictTest;
+import io.sunlog.core.execution.ExecutionTimer;
 import io.sunlog.core.execution.QueryTask;
 import io.sunlog.core.execution.SelectedQueries;
 import io.sunlog.core.execution.StateExecutor;
@@ -62,6 +63,10 @@ public final class QueryScheduler {
     queueTask(queries, strategy, null, () -> {});
   }
 
+  ExecutionTimer getTimer() {
+    return queue.getTimer();
+  }
+
   /** As {@link #queueReads}, for the queries that pass {@code test}. */
   void queueTest(
       SelectedQueries queries, ReadStrategy strategy, ConflictTest test, Runnable callback) {
@@ -81,7 +86,11 @@ public final class QueryScheduler {
             logTimeBound.getAsLong(),
             test,
             () -> {
-              recordDelay(context.getNowNanos() - queueNanos);
+              // The context's time stands still during a task on the protocol thread.
+              recordDelay(
+                  test != null && test.hasTimedOut()
+                      ? Long.MAX_VALUE
+                      : context.getNowNanos() - queueNanos);
               callback.run();
             });
     int queryCount = queries.batch().getCount();

@@ -1,5 +1,9 @@
 package io.sunlog.core.execution;
 
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Runs the work that uses a replica's state machine, on the thread of the host's choice. Batches
  * run one at a time and in order, and each sees the effects of the earlier ones.
@@ -18,6 +22,15 @@ public interface BatchExecutor {
   interface Batch {
     /** {@code inBackground} is false if this call runs within {@link #startBatch}. */
     void runBatch(boolean inBackground);
+
+    /**
+     * Runs within {@link #startBatch} for a short time, and returns whether the batch is done.
+     * Otherwise the next call of either method continues it.
+     */
+    default boolean runSlice() {
+      runBatch(false);
+      return true;
+    }
   }
 
   /** A batch that has been started. */
@@ -38,8 +51,18 @@ public interface BatchExecutor {
 
     /** Blocks until the batch has run, makes its writes visible, and throws what it threw. */
     void awaitCompletion();
+
+    /** Blocks until {@code hasProgress} holds, or at most until the batch has run. */
+    default void awaitProgress(BooleanSupplier hasProgress) {
+      awaitCompletion();
+    }
   }
 
   /** Runs {@code batch} now, or in the background and then flushes the replica. */
   RunningBatch startBatch(Batch batch);
+
+  /** Returns a thread-safe clock in nanoseconds, or null if no time passes during a batch. */
+  default @Nullable LongSupplier getClock() {
+    return null;
+  }
 }

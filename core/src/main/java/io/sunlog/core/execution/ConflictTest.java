@@ -2,6 +2,8 @@ package io.sunlog.core.execution;
 
 import static io.sunlog.statemachine.PendingCommands.NO_CONFLICT;
 
+import io.sunlog.core.support.Timeouts;
+
 /**
  * Restricts a {@link QueryTask} to the queries that no command of a {@link PendingSet} can affect,
  * and keeps the conflicts of the others for the next attempt. It belongs to the task from {@link
@@ -10,6 +12,10 @@ import static io.sunlog.statemachine.PendingCommands.NO_CONFLICT;
 public final class ConflictTest {
   private static final long[] NO_IDS = {};
 
+  /** An attempt drops the queries that it has not tested this long after it was queued. */
+  private static final long TIMEOUT_NANOS = 100 * Timeouts.MILLISECOND;
+
+  private final ExecutionTimer timer;
   private final PendingSet commands;
   private final long throughId;
 
@@ -20,9 +26,12 @@ public final class ConflictTest {
   private long firstConflictId;
   private int testCount;
   private int conflictCount;
+  private long attemptNanos;
+  private boolean timedOut;
 
   /** Tests against those of {@code commands} with an id up to {@code throughId}. */
-  public ConflictTest(PendingSet commands, long throughId) {
+  public ConflictTest(PendingSet commands, long throughId, ExecutionTimer timer) {
+    this.timer = timer;
     this.commands = commands;
     this.throughId = throughId;
   }
@@ -33,6 +42,19 @@ public final class ConflictTest {
     firstConflictId = Long.MAX_VALUE;
     testCount = 0;
     conflictCount = 0;
+    attemptNanos = timer.readNanos();
+    timedOut = false;
+  }
+
+  /** Returns whether the last attempt has left queries untested. */
+  public boolean hasTimedOut() {
+    return timedOut;
+  }
+
+  /** Returns whether the attempt may test another query. */
+  boolean checkTimeRemaining() {
+    timedOut = timedOut || timer.readNanos() - attemptNanos >= TIMEOUT_NANOS;
+    return !timedOut;
   }
 
   /** Returns the number of queries that the last attempt tested. */

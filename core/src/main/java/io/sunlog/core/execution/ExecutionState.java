@@ -15,6 +15,7 @@ import io.sunlog.core.session.SessionTable;
 import io.sunlog.statemachine.Snapshot;
 import io.sunlog.statemachine.StateMachine;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +51,9 @@ public final class ExecutionState {
   private Payload.@Nullable MemoryBudget budget;
   private int enabledVersion = StateMachine.INITIAL_VERSION;
   private WallClockOffset wallClockOffset = WallClockOffset.UNKNOWN;
+
+  /** The number of executed commands of the entry that is being applied. */
+  private int nextOrdinal;
 
   public ExecutionState(SessionTable sessions, StateMachine stateMachine) {
     this.sessions = sessions;
@@ -91,6 +95,14 @@ public final class ExecutionState {
    * Applies {@code entry}, and adds its commands' outcomes to {@code outcomes} unless it is null.
    */
   public FeedRecord applyEntry(LogEntry entry, @Nullable ResultBatch outcomes) {
+    return Objects.requireNonNull(applyEntry(entry, outcomes, new ExecutionTimer(null)));
+  }
+
+  /**
+   * Returns null if the slice of {@code timer} ends first. The same call then continues the entry.
+   */
+  @Nullable FeedRecord applyEntry(
+      LogEntry entry, @Nullable ResultBatch outcomes, ExecutionTimer timer) {
     wallClockOffset = wallClockOffset.advanceTo(entry);
     LogEntry feedEntry = entry.withWallTime(wallClockOffset.computeWallTime(entry));
     CommandBatch batch = entry.getBatch();
@@ -99,14 +111,22 @@ public final class ExecutionState {
       return feedRecord.build(feedEntry);
     }
     CommandCursor cursor = batch.openCursor();
-    for (int ordinal = 0; ordinal < batch.getCommandCount(); ordinal += GROUP_COMMAND_COUNT) {
+    while (cursor.getOrdinal() + 1 < nextOrdinal) {
+      cursor.moveToNext();
+    }
+    while (nextOrdinal < batch.getCommandCount()) {
       applyGroup(
           entry,
           batch,
           cursor,
-          Math.min(GROUP_COMMAND_COUNT, batch.getCommandCount() - ordinal),
-          outcomes);
+          Math.min(GROUP_COMMAND_COUNT, batch.getCommandCount() - nextOrdinal),
+          outcomes,
+          timer);
+      if (nextOrdinal <= cursor.getOrdinal()) {
+        return null;
+      }
     }
+    nextOrdinal = 0;
     return feedRecord.build(feedEntry);
   }
 
@@ -133,13 +153,17 @@ public final class ExecutionState {
         : stateMachine.getCommandScope(cursor.copyCommand());
   }
 
-  /** Applies the {@code count} commands of {@code batch} that follow {@code cursor}. */
+  /**
+   * Applies the {@code count} commands of {@code batch} that follow {@code cursor}, until the slice
+   * ends.
+   */
   private void applyGroup(
       LogEntry entry,
       CommandBatch batch,
       CommandCursor cursor,
       int count,
-      @Nullable ResultBatch outcomes) {
+      @Nullable ResultBatch outcomes,
+      ExecutionTimer timer) {
     long firstIndex = entry.getFirstIndex() + cursor.getOrdinal() + 1;
     Payload.Command[] payloads = new Payload.Command[count];
     long[] scopes = new long[count];
@@ -150,7 +174,7 @@ public final class ExecutionState {
       positions[offset] = cursor.getPosition();
     }
     sessions.prefetchSessions(payloads);
-    for (int offset = 0; offset < count; offset++) {
+    for (int offset = 0; offset < count && !timer.isSliceOver(); offset++) {
       SessionTable.Execution execution;
       long appliedIndex = ScopeLocks.INCOMPLETE;
       ScopeLocks.Stripe[] stripes = locks.lockForCommand(scopes[offset]);
@@ -160,6 +184,8 @@ public final class ExecutionState {
       } finally {
         ScopeLocks.unlockAfterCommand(stripes, appliedIndex);
       }
+      nextOrdinal++;
+      timer.recordCommand();
       feedRecord.addResult(execution.disposition(), execution.result());
       if (outcomes != null) {
         outcomes.addOutcome(positions[offset], createOutcome(execution));

@@ -145,7 +145,7 @@ public final class QueryTask {
     }
     ConflictTest test = permit.test();
     if (!permit.queries().containsPosition(position)
-        || (test != null && test.retainConflict(position))) {
+        || (test != null && (test.retainConflict(position) || !test.checkTimeRemaining()))) {
       return;
     }
     byte[] query = batch.getQuery(position);

@@ -7,6 +7,7 @@ import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPrefix;
 import io.sunlog.core.request.PendingResults;
 import io.sunlog.core.request.ResultBatch;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,9 @@ public final class StateExecutor {
   private ExecutionState state;
   private long index;
   private long logTimeMillis;
+
+  /** Those of the entry that is being applied, if a client waits for them. */
+  private @Nullable ResultBatch outcomes;
 
   /** {@code state} has applied the entries of {@code prefix}. */
   public StateExecutor(ExecutionState state, LogPrefix prefix, CallbackQueue callbacks) {
@@ -47,19 +51,30 @@ public final class StateExecutor {
 
   /** Applies the next committed entry. {@code recipients} is null unless a client waits here. */
   public FeedRecord applyEntry(LogEntry entry, @Nullable PendingResults recipients) {
+    return Objects.requireNonNull(applyEntry(entry, recipients, new ExecutionTimer(null)));
+  }
+
+  /** Returns null if the slice of {@code timer} ends first. The next call must then be the same. */
+  public @Nullable FeedRecord applyEntry(
+      LogEntry entry, @Nullable PendingResults recipients, ExecutionTimer timer) {
     checkInvariant(
         entry.getPreviousIndex() == index,
         "entry %d is executed after %d",
         entry.getFirstIndex(),
         index);
+    if (recipients != null && outcomes == null) {
+      outcomes = new ResultBatch(entry.getIndexCount());
+    }
+    FeedRecord record = state.applyEntry(entry, outcomes, timer);
+    if (record == null) {
+      return null;
+    }
     index = entry.getLastIndex();
     logTimeMillis = entry.getLogTimeMillis();
-    if (recipients == null) {
-      return state.applyEntry(entry, null);
+    if (recipients != null) {
+      recipients.deliverResults(Objects.requireNonNull(outcomes));
+      outcomes = null;
     }
-    ResultBatch outcomes = new ResultBatch(entry.getIndexCount());
-    FeedRecord record = state.applyEntry(entry, outcomes);
-    recipients.deliverResults(outcomes);
     return record;
   }
 

@@ -31,6 +31,14 @@ final class CreditController {
 
   private static final int MIN_LIMIT = 1024;
 
+  /**
+   * At {@link #MIN_LIMIT} credits return so slowly that one client's retries would take them all.
+   */
+  private static final int RESERVE_COUNT = 256;
+
+  /** Each client may use the reserve for one write in this interval. */
+  private static final long RESERVE_INTERVAL_NANOS = 1000 * Timeouts.MILLISECOND;
+
   /** The number of intervals over which {@link #answersPerNano} is smoothed, if disks are fast. */
   private static final double SMOOTHING_INTERVAL_COUNT = 4;
 
@@ -64,6 +72,7 @@ final class CreditController {
   private final ReplicaContext context;
   private final Credits credits;
   private final ReplicaContext.Stopwatch sinceOverload;
+  private final ReplicaContext.Stopwatch sinceReserveRenewal;
   private final ReplicaContext.Stopwatch sinceLeaderReachable;
   private long latencyTargetNanos = QUEUEING_ALLOWANCE_NANOS;
   private long syncNanos;
@@ -80,6 +89,7 @@ final class CreditController {
     this.context = context;
     this.credits = credits;
     sinceOverload = context.createStopwatch();
+    sinceReserveRenewal = context.createStopwatch();
     sinceLeaderReachable = context.startStopwatch();
     previous = new Sample(context.getNowNanos(), 0, 0, 0, 0, 0);
   }
@@ -145,7 +155,11 @@ final class CreditController {
     } else if (isOverloaded()) {
       limit = Math.max(MIN_LIMIT, (long) (answersPerNano * latencyTargetNanos));
     }
+    if (sinceReserveRenewal.restartIfElapsed(RESERVE_INTERVAL_NANOS)) {
+      credits.renewReserveSlots();
+    }
     credits.setLimit(limit);
+    credits.setReserveLimit(leaderReachable && limit == MIN_LIMIT ? MIN_LIMIT + RESERVE_COUNT : 0);
   }
 
   /** While most credits are free, a low answer rate shows the demand, not the capacity. */

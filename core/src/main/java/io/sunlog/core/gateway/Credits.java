@@ -2,7 +2,9 @@ package io.sunlog.core.gateway;
 
 import static io.sunlog.core.support.Invariants.checkInvariant;
 
+import io.sunlog.core.log.ClientId;
 import io.sunlog.core.support.Limits;
+import java.util.BitSet;
 
 /**
  * Counts a gateway's pending requests against its one limit. It is thread-safe. A channel tests it
@@ -14,9 +16,15 @@ final class Credits {
   /** A pending request retains about a tenth of this, beside its command or query. */
   private static final int HEAP_BYTES_PER_REQUEST = 1024;
 
+  private static final int RESERVE_SLOT_COUNT = 4096;
+
+  /** The hashes of the client ids that have used the reserve since it was last renewed. */
+  private final BitSet reserveSlots = new BitSet();
+
   private final int maxLimit;
   private final long maxBytes;
   private volatile int limit;
+  private volatile int reserveLimit;
   private volatile int usedCount;
   private volatile long usedBytes;
   private int usedWriteCount;
@@ -34,6 +42,26 @@ final class Credits {
   /** Returns whether a request may join {@code openCount} requests that are not counted yet. */
   boolean hasCredit(int openCount, long openBytes) {
     return usedCount + openCount < limit && usedBytes + openBytes < maxBytes;
+  }
+
+  /** As {@link #hasCredit}, for the credits beyond the limit that are shared among the clients. */
+  boolean hasReserveCredit(int openCount, long openBytes) {
+    return usedCount + openCount < reserveLimit && usedBytes + openBytes < maxBytes;
+  }
+
+  /**
+   * Returns true once for each client until {@link #renewReserveSlots}, unless another has its
+   * hash.
+   */
+  synchronized boolean claimReserveSlot(ClientId clientId) {
+    int slot = Math.floorMod(clientId.randomBits(), RESERVE_SLOT_COUNT);
+    boolean unused = !reserveSlots.get(slot);
+    reserveSlots.set(slot);
+    return unused;
+  }
+
+  synchronized void renewReserveSlots() {
+    reserveSlots.clear();
   }
 
   synchronized void acquireCredits(PendingBatch batch) {
@@ -57,6 +85,11 @@ final class Credits {
   /** Returns the share of the used credits that writes hold. */
   synchronized double getWriteShare() {
     return (double) usedWriteCount / Math.max(1, usedCount);
+  }
+
+  /** Sets the limit that includes the reserve, or 0 for no reserve. */
+  void setReserveLimit(int newLimit) {
+    reserveLimit = Math.min(newLimit, maxLimit);
   }
 
   void setLimit(long newLimit) {

@@ -52,13 +52,18 @@ public final class RequestChannel {
    */
   public boolean checkCredit(boolean write) {
     scheduleFlush();
-    if (intake.credits.hasCredit(openCount, openBytes)) {
+    if (intake.credits.hasCredit(openCount, openBytes)
+        || (write && intake.credits.hasReserveCredit(openCount, openBytes))) {
       return true;
     }
+    recordRefusal(write);
+    return false;
+  }
+
+  private void recordRefusal(boolean write) {
     refusedWriteCount += write ? 1 : 0;
     refusedReadCount += write ? 0 : 1;
     host.recordUnknownOutcome(OVERLOADED);
-    return false;
   }
 
   /**
@@ -79,7 +84,9 @@ public final class RequestChannel {
     if (notEnabled != null) {
       return notEnabled;
     }
-    if (!checkCredit(request instanceof Request.Write)) {
+    scheduleFlush();
+    if (!intake.credits.hasCredit(openCount, openBytes) && !claimReserveCredit(request)) {
+      recordRefusal(request instanceof Request.Write);
       return OVERLOADED;
     }
     if (!tryCollectRequest(request, listener, requestId)) {
@@ -105,6 +112,12 @@ public final class RequestChannel {
   /** Calls the listeners of the outcomes that have arrived. */
   public void deliverResults() {
     dispatcher.deliverResults();
+  }
+
+  private boolean claimReserveCredit(Request request) {
+    return request instanceof Request.Write write
+        && intake.credits.hasReserveCredit(openCount, openBytes)
+        && intake.credits.claimReserveSlot(write.command().clientId());
   }
 
   private void scheduleFlush() {

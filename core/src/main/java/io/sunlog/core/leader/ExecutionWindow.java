@@ -23,6 +23,12 @@ final class ExecutionWindow {
 
   private static final int MIN_INDEX_COUNT = 4096;
 
+  /** A batch is not split into entries of less than this part of the limit. */
+  private static final int MIN_PART_DIVISOR = 4;
+
+  /** From this mean cost, a full queue of proposals outlasts the requests' timeout. */
+  private static final long SLOW_COMMAND_NANOS = 20_000;
+
   /** The weight of the latest sample in {@link #indexesPerNano}. */
   private static final double RATE_SMOOTHING = 0.25;
 
@@ -34,6 +40,7 @@ final class ExecutionWindow {
   private long sampledCommitIndex;
   private double indexesPerNano;
   private long maxIndexCount = Long.MAX_VALUE;
+  private long windowNanos;
 
   ExecutionWindow(ReplicaContext context, LocalState local, Applier applier) {
     this.local = local;
@@ -41,10 +48,22 @@ final class ExecutionWindow {
     sinceSample = context.startStopwatch();
     sinceBacklog = context.createStopwatch();
     sampledAppliedIndex = applier.getAppliedIndex();
+    windowNanos = getCommitNanos() + BACKLOG_DURATION_NANOS;
   }
 
   boolean isFull() {
-    return local.log().getLastIndex() - applier.getAppliedIndex() >= maxIndexCount;
+    return countUnappliedIndexes()
+        >= Math.min(maxIndexCount, applier.getCosts().estimateCommandCount(windowNanos));
+  }
+
+  /** Returns the number of commands that the next entry may have, which is at least 1. */
+  long countAdmittedCommands() {
+    long limit = applier.getCosts().estimateCommandCount(windowNanos);
+    return Math.max(limit - countUnappliedIndexes(), Math.ceilDiv(limit, MIN_PART_DIVISOR));
+  }
+
+  boolean hasSlowCommands() {
+    return applier.getCosts().getMeanNanos() >= SLOW_COMMAND_NANOS;
   }
 
   void advanceTime() {
@@ -60,12 +79,15 @@ final class ExecutionWindow {
     }
     sampledAppliedIndex = appliedIndex;
     sampledCommitIndex = local.log().getCommitIndex();
+    windowNanos = getCommitNanos() + BACKLOG_DURATION_NANOS;
     maxIndexCount =
         sinceBacklog.hasElapsed(RETENTION_NANOS)
             ? Long.MAX_VALUE
-            : Math.max(
-                MIN_INDEX_COUNT,
-                (long) (indexesPerNano * (getCommitNanos() + BACKLOG_DURATION_NANOS)));
+            : Math.max(MIN_INDEX_COUNT, (long) (indexesPerNano * windowNanos));
+  }
+
+  private long countUnappliedIndexes() {
+    return local.log().getLastIndex() - applier.getAppliedIndex();
   }
 
   private long getCommitNanos() {

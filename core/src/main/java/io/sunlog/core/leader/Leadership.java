@@ -11,6 +11,7 @@ import io.sunlog.core.lease.LeaseHolder;
 import io.sunlog.core.log.CommandBatch;
 import io.sunlog.core.log.IntentId;
 import io.sunlog.core.log.Payload;
+import io.sunlog.core.message.Proposal;
 import io.sunlog.core.message.VoterState;
 import io.sunlog.core.replication.Replicator;
 import io.sunlog.core.state.ReplicatedLog;
@@ -37,6 +38,7 @@ final class Leadership {
   private final Grantor grantor;
   private final ReportedVersions versions;
   private final AppendedBatches appendedBatches;
+  private final BatchSlicer slicer = new BatchSlicer();
   private final ExecutionWindow executionWindow;
   private final LeaderHealth health;
   private final ReplicaContext.Stopwatch sinceScheduling;
@@ -129,6 +131,38 @@ final class Leadership {
         scheduledScopes.remove(batch.getScope(slot));
       }
     }
+  }
+
+  /**
+   * Appends the commands of {@code proposal} that the window admits, and returns it to {@code
+   * queue} if any remain.
+   */
+  void appendAdmittedCommands(Proposal proposal, ProposalQueue queue) {
+    CommandBatch batch = proposal.batch();
+    if (batch.isScheduled()) {
+      appendBatch(batch, null);
+      return;
+    }
+    checkInvariant(replicator.isLeading(), "a batch follows the leader's handoff entry");
+    BatchSlicer.Slice slice = slicer.takeSlice(batch, executionWindow.countAdmittedCommands());
+    log.appendBatch(replicator.getTerm(), slice.commands(), null);
+    if (slice.last()) {
+      appendedBatches.addBatch(proposal.batch());
+    } else {
+      queue.restoreFirst(proposal);
+    }
+  }
+
+  /** The entries that the present flush applies make room for further proposals. */
+  void requestFlushAfterExecution() {
+    if (applier.hasWork()) {
+      context.requestFlushBy(context.getNowNanos());
+    }
+  }
+
+  /** Returns whether the cost of the recent commands makes proposals wait for seconds. */
+  boolean hasSlowCommands() {
+    return executionWindow.hasSlowCommands();
   }
 
   /** Appends or schedules the entries that the leader itself originates. */

@@ -6,6 +6,7 @@ import io.sunlog.core.log.CommandBatchBuilder;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.message.Proposal;
+import io.sunlog.core.support.Timeouts;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,18 +17,24 @@ public final class ProposalQueue {
   /** Forwards beyond this many can only come from replicas that disagree on the leader. */
   public static final int MAX_HOP_COUNT = 5;
 
+  /** The delay from which the queue is reordered, and the interval between two such passes. */
+  private static final long REORDER_INTERVAL_NANOS = 250 * Timeouts.MILLISECOND;
+
   private final ReplicaContext context;
-  private final ArrayDeque<Proposal> proposals = new ArrayDeque<>();
+  private final ReplicaContext.Stopwatch sinceReorder;
+  private final ArrayDeque<QueuedProposal> proposals = new ArrayDeque<>();
   private long sizeBytes;
+  private long removedArrivalNanos;
 
   ProposalQueue(ReplicaContext context) {
     this.context = context;
+    sinceReorder = context.createStopwatch();
   }
 
   /** Queues {@code proposal}, or drops it if the queue is full; its source will send it again. */
   public void addProposal(Proposal proposal) {
     if (sizeBytes < context.getLimits().maxBacklogBytes() && proposal.hopCount() <= MAX_HOP_COUNT) {
-      proposals.addLast(proposal);
+      proposals.addLast(new QueuedProposal(proposal, context.getNowNanos()));
       sizeBytes += Proposal.getSizeBytes(proposal.batch());
     }
   }
@@ -51,9 +58,39 @@ public final class ProposalQueue {
   }
 
   Proposal removeFirst() {
-    Proposal proposal = proposals.removeFirst();
+    removedArrivalNanos = proposals.getFirst().arrivalNanos();
+    Proposal proposal = proposals.removeFirst().proposal();
     sizeBytes -= Proposal.getSizeBytes(proposal.batch());
     return proposal;
+  }
+
+  /** Puts back the last result of {@link #removeFirst}, or a part of it. */
+  void restoreFirst(Proposal proposal) {
+    proposals.addFirst(new QueuedProposal(proposal, removedArrivalNanos));
+    sizeBytes += Proposal.getSizeBytes(proposal.batch());
+  }
+
+  /**
+   * Lets other clients' writes pass a burst. It also drops the proposals whose requests have timed
+   * out, and those that would leave no room for new ones.
+   */
+  void reorderIfDelayed() {
+    long nowNanos = context.getNowNanos();
+    if (!sinceReorder.restartIfElapsed(REORDER_INTERVAL_NANOS)
+        || proposals.stream()
+            .allMatch(queued -> nowNanos - queued.arrivalNanos() < REORDER_INTERVAL_NANOS)) {
+      return;
+    }
+    List<QueuedProposal> current = ProposalOrder.removeCopies(proposals);
+    current.removeIf(queued -> nowNanos - queued.arrivalNanos() >= Timeouts.REQUEST_TIMEOUT_NANOS);
+    proposals.clear();
+    sizeBytes = 0;
+    for (QueuedProposal queued : ProposalOrder.sortByBacklog(current)) {
+      if (sizeBytes < context.getLimits().maxBacklogBytes() / 2) {
+        proposals.addLast(queued);
+        sizeBytes += Proposal.getSizeBytes(queued.proposal().batch());
+      }
+    }
   }
 
   /** Sends all proposals to {@code recipient}. */

@@ -72,8 +72,14 @@ final class ProposalRouter {
   /** Appends the queued batches, or routes them to their holders, while the log has room. */
   void appendProposals(Leadership leadership) {
     requeueProposals();
+    if (leadership.hasSlowCommands()) {
+      incoming.reorderIfDelayed();
+    }
     while (!incoming.isEmpty() && leadership.acceptsCommands()) {
       appendOrRoute(incoming.removeFirst(), leadership);
+    }
+    if (!incoming.isEmpty()) {
+      leadership.requestFlushAfterExecution();
     }
   }
 
@@ -142,10 +148,10 @@ final class ProposalRouter {
         && !leadership.getGrantor().admitGlobalCommand()) {
       deferred.addProposal(proposal);
     } else if (grant == null) {
-      leadership.appendBatch(proposal.batch(), null);
+      leadership.appendAdmittedCommands(proposal, incoming);
     } else if (!grant.isActive()) {
       // Its gateway sent it before receiving the grant, and a detour would double its latency.
-      leadership.appendBatch(proposal.batch(), null);
+      leadership.appendAdmittedCommands(proposal, incoming);
     } else if (holder.isOwnGrant(grant)) {
       registerIntent(grant, proposal);
     } else if (leadership.getGrantor().isRevoking(grant) || !holder.canReachHolder(grant)) {

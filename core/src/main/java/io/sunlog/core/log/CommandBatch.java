@@ -1,11 +1,13 @@
 package io.sunlog.core.log;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Predicate;
 
 /**
  * Immutable commands in the encoding that their gateway gave them. The same bytes go to the leader,
@@ -95,7 +97,10 @@ public final class CommandBatch {
     return (flags & SCHEDULED) != 0;
   }
 
-  /** Returns whether this is one of several parts that {@link #split} returned. */
+  /**
+   * Returns whether this is one of several parts that {@link #split} or {@link #sliceCommands}
+   * returned.
+   */
   public boolean isPartial() {
     return (flags & PARTIAL) != 0;
   }
@@ -168,12 +173,37 @@ public final class CommandBatch {
         : builders.values().stream().map(builder -> builder.build(origin)).toList();
   }
 
+  /** Returns the part with the commands from {@code fromOrdinal} to before {@code toOrdinal}. */
+  public CommandBatch sliceCommands(int fromOrdinal, int toOrdinal) {
+    if (fromOrdinal == 0 && toOrdinal == commandCount) {
+      return this;
+    }
+    return selectCommands(
+            cursor -> cursor.getOrdinal() >= fromOrdinal && cursor.getOrdinal() < toOrdinal)
+        .build(origin);
+  }
+
+  private CommandBatchBuilder selectCommands(Predicate<CommandCursor> isSelected) {
+    CommandBatchBuilder builder = new CommandBatchBuilder();
+    for (CommandCursor cursor = openCursor(); cursor.moveToNext(); ) {
+      if (isSelected.test(cursor)) {
+        builder.addSplitCommand(cursor);
+      }
+    }
+    return builder;
+  }
+
   /** Returns whether {@code other} equals this batch, or is a part that was split from it. */
   public boolean containsBatch(CommandBatch other) {
     if (!other.isPartial()) {
       return equals(other);
     }
-    return split(scope -> other.mayContainScope(scope) ? 1 : 0).contains(other);
+    BitSet positions = new BitSet();
+    for (CommandCursor cursor = other.openCursor(); cursor.moveToNext(); ) {
+      positions.set(cursor.getPosition());
+    }
+    CommandBatchBuilder part = selectCommands(cursor -> positions.get(cursor.getPosition()));
+    return !part.isEmpty() && part.build(origin).equals(other);
   }
 
   @Override

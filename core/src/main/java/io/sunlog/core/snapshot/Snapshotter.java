@@ -8,6 +8,7 @@ import io.sunlog.core.disk.DiskRequest;
 import io.sunlog.core.host.LocalState;
 import io.sunlog.core.log.SnapshotDescriptor;
 import io.sunlog.core.support.Limits;
+import io.sunlog.core.support.Timeouts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -24,6 +25,9 @@ public final class Snapshotter {
 
   /** The log that is always kept is this part of the snapshot's size, which it saves sending. */
   private static final int KEPT_LOG_DIVISOR = 4;
+
+  /** Bounds the replay of commands that are too slow for the interval in bytes to do so. */
+  private static final long MAX_REPLAY_NANOS = 2000 * Timeouts.MILLISECOND;
 
   /** A snapshot, and {@link Applier#getAppliedBytes} when it was captured or installed. */
   private record Checkpoint(SnapshotDescriptor snapshot, long appliedBytes) {
@@ -42,6 +46,7 @@ public final class Snapshotter {
 
   private DiskRequest.@Nullable SaveSnapshot captured;
   private long capturedAppliedBytes;
+  private long capturedExecutionNanos;
   private boolean saving;
   private long nextSnapshotBytes;
   private long requestedIndex;
@@ -92,6 +97,7 @@ public final class Snapshotter {
             captured =
                 new DiskRequest.SaveSnapshot(applier.getState().getPrefix().position(), snapshot);
             capturedAppliedBytes = applier.getAppliedBytes();
+            capturedExecutionNanos = applier.getCosts().getTotalNanos();
           });
     }
     if (captured != null && local.disk().getFeed().isWrittenThrough(captured.position().index())) {
@@ -179,7 +185,8 @@ public final class Snapshotter {
             ? 0
             : limits.snapshotIntervalBytes();
     return isSnapshotRequested()
-        || (applier.getAppliedBytes() >= nextSnapshotBytes + extraBytes
+        || ((applier.getAppliedBytes() >= nextSnapshotBytes + extraBytes
+                || applier.getCosts().getTotalNanos() - capturedExecutionNanos >= MAX_REPLAY_NANOS)
             && local.log().hasClientEntriesThrough(applier.getAppliedIndex()));
   }
 

@@ -9,11 +9,14 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /** Runs a busy replica's state machine beside the protocol thread, and any other's on it. */
 final class ExecutionThread implements BatchExecutor, AutoCloseable {
   private static final long INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long PROGRESS_POLL_NANOS = Duration.ofMillis(1).toNanos();
 
   private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
   private final ExecutorService executor =
@@ -44,15 +47,22 @@ final class ExecutionThread implements BatchExecutor, AutoCloseable {
     }
     if (!placement.isInBackground() && lastBatch.isDone()) {
       lastBatch.awaitCompletion();
-      batch.runBatch(false);
+      boolean done = batch.runSlice();
       inlineNanos += System.nanoTime() - startNanos;
-      return RunningBatch.DONE;
+      if (done) {
+        return RunningBatch.DONE;
+      }
     }
     CompletableFuture<Void> completion =
         CompletableFuture.runAsync(() -> runInBackground(batch), executor);
     var _ = completion.whenComplete((_, _) -> completionListener.run());
     lastBatch = new SubmittedBatch(completion);
     return lastBatch;
+  }
+
+  @Override
+  public LongSupplier getClock() {
+    return System::nanoTime;
   }
 
   boolean isInBackground() {
@@ -87,6 +97,13 @@ final class ExecutionThread implements BatchExecutor, AutoCloseable {
     @Override
     public boolean isDone() {
       return completion.isDone();
+    }
+
+    @Override
+    public void awaitProgress(BooleanSupplier hasProgress) {
+      while (!isDone() && !hasProgress.getAsBoolean()) {
+        LockSupport.parkNanos(PROGRESS_POLL_NANOS);
+      }
     }
 
     @Override

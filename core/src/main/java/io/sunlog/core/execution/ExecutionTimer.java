@@ -1,0 +1,50 @@
+package io.sunlog.core.execution;
+
+import io.sunlog.core.support.Timeouts;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Measures the time and the progress of execution. No result may depend on it. */
+public final class ExecutionTimer {
+  /** Well below the silence after which followers suspect their leader. */
+  private static final long SLICE_NANOS = 20 * Timeouts.MILLISECOND;
+
+  private final @Nullable LongSupplier clock;
+  private final AtomicLong commandCount = new AtomicLong();
+  private boolean sliced;
+  private long startNanos;
+
+  /** {@code clock} is that of {@link BatchExecutor#getClock}. */
+  public ExecutionTimer(@Nullable LongSupplier clock) {
+    this.clock = clock;
+  }
+
+  public boolean hasClock() {
+    return clock != null;
+  }
+
+  /** Any thread may call it. */
+  public long readNanos() {
+    return clock == null ? 0 : clock.getAsLong();
+  }
+
+  /** Returns the number of executed commands. Any thread may call it. */
+  public long getCommandCount() {
+    return commandCount.getOpaque();
+  }
+
+  /** Starts a run of the executing thread, which has a time limit only if it is {@code sliced}. */
+  public void startRun(boolean sliced) {
+    this.sliced = sliced;
+    startNanos = readNanos();
+  }
+
+  boolean isSliceOver() {
+    return sliced && readNanos() - startNanos >= SLICE_NANOS;
+  }
+
+  void recordCommand() {
+    commandCount.setOpaque(commandCount.getPlain() + 1);
+  }
+}
