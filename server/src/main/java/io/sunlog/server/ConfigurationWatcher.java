@@ -80,8 +80,7 @@ final class ConfigurationWatcher implements AutoCloseable {
   }
 
   private boolean reloadPeerAddresses(Path file) throws IOException {
-    List<InetSocketAddress> addresses =
-        ServerConfiguration.readPeerAddresses(file, configuration.node().membership());
+    List<InetSocketAddress> addresses = configuration.readPeerAddresses(file);
     httpAddresses = ServerConfiguration.readHttpAddresses(file);
     boolean changed = !addresses.equals(peerAddresses);
     peerAddresses = addresses;

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -109,14 +110,30 @@ public record ServerConfiguration(
     return new ClientSecurity(node.tls(), tokens);
   }
 
-  /** Returns the peers' addresses in {@code file}, which must still list {@code membership}. */
-  static List<InetSocketAddress> readPeerAddresses(Path file, Membership membership)
-      throws IOException {
-    YamlValue replicas = YamlValue.read(file).getValue("replicas");
+  /**
+   * Returns the peers' addresses in {@code changedFile}, with which this replica must be able to
+   * restart.
+   */
+  List<InetSocketAddress> readPeerAddresses(Path changedFile) throws IOException {
+    YamlValue root = YamlValue.read(changedFile);
+    Membership membership = node.membership();
+    requireUnchanged(root.getValue("cluster_id"), node.clusterId());
+    requireUnchanged(root.getValue("replica_id"), membership.getId(node.self()));
+    YamlValue replicas = root.getValue("replicas");
     if (!parseMembership(replicas).equals(membership)) {
       throw replicas.createError("the ids, regions and order of the replicas cannot change");
     }
-    return parsePeerAddresses(replicas);
+    boolean insecure =
+        node.tls() == null
+            && !Stream.of(node.listenAddress(), grpcAddress, httpAddress)
+                .allMatch(address -> address.getAddress().isLoopbackAddress());
+    return load(changedFile, insecure).node().peerAddresses();
+  }
+
+  private static void requireUnchanged(YamlValue value, String expected) {
+    if (!value.asString().equals(expected)) {
+      throw value.createTypeError(expected + ", as at the start of this replica");
+    }
   }
 
   /** Returns the optional {@code http} address of each replica id in {@code file}. */

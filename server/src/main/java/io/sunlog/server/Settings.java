@@ -43,6 +43,7 @@ public record Settings(TuningPolicy policy, FeedRetention feedRetention) {
         policy = policy.withValue(setting, translator.parseValue(setting, text));
       }
     }
+    policy.validateFor(membership);
     policy.validateLeaders(membership);
     if (values.containsKey(PolicyTranslator.getSettingName(TuningPolicy.Setting.LEASES_ENABLED))) {
       policy.validateReadStrategy();

@@ -3,6 +3,7 @@ package io.sunlog.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.tuning.LeaseMode;
 import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.core.tuning.TuningPolicy;
@@ -12,7 +13,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -52,6 +55,42 @@ class ServerConfigurationTest {
     assertThat(policy.allowsStrategy(ReadStrategy.LEASE)).isFalse();
     assertThat(policy.allowsStrategy(ReadStrategy.LEADER)).isTrue();
     assertRefused("strategy: quorum", "strategy: lease, leases: false", "while leases is false");
+  }
+
+  @Test
+  void reloadRefusesFileWithWhichThisReplicaCannotRestart() throws IOException {
+    ServerConfiguration running = loadDocument(DOCUMENT);
+    Path file = directory.resolve("changed.yaml");
+    Files.writeString(file, DOCUMENT.replace(":7020", ":7120"));
+    assertThat(running.readPeerAddresses(file).getLast().getPort()).isEqualTo(7120);
+
+    for (var edit :
+        Map.of(
+                "cluster_id: test",
+                "cluster_id: staging",
+                "replica_id: b-1",
+                "replica_id: b-2",
+                "leader: b",
+                "leader: mars",
+                "grpc: \"127.0.0.1",
+                "grpc: \"0.0.0.0")
+            .entrySet()) {
+      Files.writeString(file, DOCUMENT.replace(edit.getKey(), edit.getValue()));
+      assertThatThrownBy(() -> running.readPeerAddresses(file))
+          .hasMessageContaining(edit.getKey().substring(0, edit.getKey().indexOf(':')));
+    }
+  }
+
+  @Test
+  void quorumBelowItsMinimumIsRefused() {
+    List<Membership.Member> replicas =
+        IntStream.range(0, 9).mapToObj(index -> new Membership.Member("a-" + index, "a")).toList();
+
+    assertThatThrownBy(
+            () ->
+                Settings.parse(
+                    Map.of("replication_quorum", "3", "min_replication_quorum", "4"), replicas))
+        .hasMessageContaining("while min_replication_quorum is 4");
   }
 
   @Test

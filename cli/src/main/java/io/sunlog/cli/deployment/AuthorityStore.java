@@ -23,10 +23,14 @@ final class AuthorityStore {
   private final Path nextFile;
   private final Path previousFile;
 
+  /** Names a step from its start until all files have been written. */
+  private final Path incompleteStepFile;
+
   AuthorityStore(Path directory) {
     currentFile = directory.resolve("current.pem");
     nextFile = directory.resolve("next.pem");
     previousFile = directory.resolve("previous.pem");
+    incompleteStepFile = directory.resolve("incomplete-step");
   }
 
   boolean hasAuthority() {
@@ -50,6 +54,45 @@ final class AuthorityStore {
   void rotateAuthority(RotationStep step, String clusterId)
       throws IOException, GeneralSecurityException {
     var _ = loadAuthority(clusterId);
+    if (Files.exists(incompleteStepFile)) {
+      requireIncompleteStep(step);
+    } else {
+      requireNextStep(step);
+      PrivateFiles.writeFile(incompleteStepFile, step.name());
+    }
+    // An interrupted run may have changed the authorities already.
+    switch (step) {
+      case TRUST -> {
+        if (!Files.exists(nextFile)) {
+          createAuthority(nextFile, clusterId);
+        }
+      }
+      case SWITCH -> {
+        if (Files.exists(nextFile)) {
+          PrivateFiles.writeFile(previousFile, Files.readString(currentFile));
+          PrivateFiles.moveFile(nextFile, currentFile);
+        }
+      }
+      case FINISH -> Files.deleteIfExists(previousFile);
+    }
+  }
+
+  /** Records that the files of all replicas and clients have the present authorities. */
+  void completeStep() throws IOException {
+    Files.deleteIfExists(incompleteStepFile);
+  }
+
+  private void requireIncompleteStep(RotationStep step) throws IOException {
+    String incompleteStep = Files.readString(incompleteStepFile);
+    if (!incompleteStep.equals(step.name())) {
+      throw new IllegalArgumentException(
+          "--rotate-ca %s was interrupted; repeat it before %s"
+              .formatted(incompleteStep, step)
+              .toLowerCase(Locale.ROOT));
+    }
+  }
+
+  private void requireNextStep(RotationStep step) {
     RotationStep expected =
         Files.exists(nextFile)
             ? RotationStep.SWITCH
@@ -59,14 +102,6 @@ final class AuthorityStore {
           "the next step of --rotate-ca is %s, not %s"
               .formatted(expected, step)
               .toLowerCase(Locale.ROOT));
-    }
-    switch (step) {
-      case TRUST -> createAuthority(nextFile, clusterId);
-      case SWITCH -> {
-        PrivateFiles.writeFile(previousFile, Files.readString(currentFile));
-        PrivateFiles.moveFile(nextFile, currentFile);
-      }
-      case FINISH -> Files.delete(previousFile);
     }
   }
 

@@ -121,6 +121,7 @@ public final class InitCommand implements Callable<Integer> {
     PrivateFiles.writeFile(
         paths.getClientDirectory().resolve("endpoints"),
         String.join(",", summary.endpoints()) + "\n");
+    credentials.getAuthorities().completeStep();
     json.printResult(spec.commandLine().getOut(), summary, formatSummary(summary));
     return 0;
   }

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -82,6 +83,35 @@ class InitCommandTest {
     assertRefused("cluster_id", "cluster_id", "belongs to the cluster 'test'");
     assertThat(deployment.executeInit(deployment.formatDocument(), "--rotate-ca", "finish").error())
         .contains("is trust, not finish");
+  }
+
+  @Test
+  void interruptedRotationStepIsCompletedByItsRepetition() throws IOException {
+    deployment.writeFiles("");
+    String document = deployment.formatDocument();
+    String oldAuthority = Files.readString(deployment.getCaFile());
+    Path caFile = deployment.getReplicaFile(1, "ca.crt");
+    List<String> steps = List.of("trust", "switch", "finish");
+
+    for (int index = 0; index < steps.size(); index++) {
+      // A file cannot replace a directory, so the step fails after it has begun.
+      Files.delete(caFile);
+      Files.createDirectory(caFile);
+      assertThat(deployment.executeInit(document, "--rotate-ca", steps.get(index)).exitCode())
+          .isOne();
+      Files.delete(caFile);
+
+      assertThat(
+              deployment.executeInit(document, "--rotate-ca", steps.get((index + 1) % 3)).error())
+          .contains(steps.get(index) + " was interrupted");
+      assertThat(deployment.executeInit(document, "--rotate-ca", steps.get(index)).error())
+          .isEmpty();
+    }
+
+    assertThat(Files.readString(caFile))
+        .doesNotContain(oldAuthority)
+        .containsOnlyOnce("BEGIN CERTIFICATE");
+    assertThat(deployment.loadConfiguration(1).node().tls()).isNotNull();
   }
 
   @Test
