@@ -431,4 +431,8 @@ final class Dispatcher {
       notifyCaller(call, CLOSED);
     }
   }
+
+  long getTimeoutNanos() {
+    return timeoutNanos;
+  }
 }

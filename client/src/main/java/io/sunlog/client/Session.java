@@ -22,6 +22,11 @@ public final class Session {
   /** A gRPC message is at most 4 MiB; the rest is reserved for the session fields. */
   private static final int MAX_REQUEST_BYTES = (4 << 20) - 1024;
 
+  /** The error of a ticket's time that the leader tolerates. */
+  private static final long SLOW_TICKET_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private static final int MAX_TICKET_ATTEMPT_COUNT = 2;
+
   private final SunlogClient client;
   private final Dispatcher dispatcher;
   private final Sequencer sequencer;
@@ -86,9 +91,17 @@ public final class Session {
 
   /** Gets a ticket first, so that all attempts at {@code change} take effect at most once. */
   private void submitChange(Request change, ResponseCallback callback) {
-    long startNanos = dispatcher.getTimeNanos();
-    submitRequest(
-        TicketFields.PREPARE.applyTo(change),
+    requestTicket(change, callback, dispatcher.getTimeNanos(), 1);
+  }
+
+  /**
+   * A reply that was delayed on its way back would date the change too early, so a slow attempt is
+   * repeated.
+   */
+  private void requestTicket(
+      Request change, ResponseCallback callback, long startNanos, int attempt) {
+    long attemptNanos = dispatcher.getTimeNanos();
+    ResponseCallback executeChange =
         (prepared, response) -> {
           if (!response.hasTicketResult()) {
             callback.onResponse(
@@ -100,6 +113,13 @@ public final class Session {
             return;
           }
           long elapsedNanos = dispatcher.getTimeNanos() - startNanos;
+          long waitNanos = dispatcher.getTimeNanos() - attemptNanos;
+          if (waitNanos > SLOW_TICKET_NANOS
+              && attempt < MAX_TICKET_ATTEMPT_COUNT
+              && elapsedNanos + 2 * waitNanos < dispatcher.getTimeoutNanos()) {
+            requestTicket(change, callback, startNanos, attempt + 1);
+            return;
+          }
           long delayMillis = TimeUnit.NANOSECONDS.toMillis(elapsedNanos);
           TicketFields fields =
               new TicketFields(false, response.getTicketResult().getTicket(), delayMillis);
@@ -111,7 +131,15 @@ public final class Session {
           } else {
             callback.onResponse(change, PlaceholderTable.EXPIRED);
           }
-        });
+        };
+    Request prepare = TicketFields.PREPARE.applyTo(change);
+    if (attempt == 1) {
+      submitRequest(prepare, executeChange);
+    } else {
+      Call repetition = new Call(prepare, executeChange);
+      repetition.usedTimeoutNanos = attemptNanos - startNanos;
+      dispatcher.submitCall(repetition);
+    }
   }
 
   /** Gives {@code call} the ticket of its first resend, or returns false if that is not known. */

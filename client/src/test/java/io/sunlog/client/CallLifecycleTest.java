@@ -25,6 +25,8 @@ class CallLifecycleTest {
   private final EmbeddedChannel channel = new EmbeddedChannel();
   private final List<Request> receivedRequests = new ArrayList<>();
   private Predicate<Request> unansweredRequests = request -> false;
+  private final List<String> issuedTickets = new ArrayList<>();
+  private long ticketDelayMillis = TIMEOUT_MILLIS / 2;
   private int connectionCount;
   private int silentConnectionNumber = -1;
   private boolean refusesClientIds;
@@ -72,6 +74,23 @@ class CallLifecycleTest {
         .hasSize(2)
         .containsOnly(tickets.get(0))
         .allMatch(text -> text.startsWith("issued"));
+  }
+
+  @Test
+  void ticketThatArrivesLateIsReplaced() {
+    runFor(1000);
+    ticketDelayMillis = 400;
+    var result = session.executeRequest(createMove());
+    runFor(100);
+    ticketDelayMillis = 1;
+
+    assertThat(awaitResult(result)).isInstanceOf(Result.Ok.class);
+
+    assertThat(issuedTickets).hasSize(2);
+    assertThat(receivedRequests)
+        .map(request -> request.getMoveLeader().getTicket())
+        .contains(issuedTickets.get(1))
+        .doesNotContain(issuedTickets.get(0));
   }
 
   @Test
@@ -192,6 +211,7 @@ class CallLifecycleTest {
       response.getClientBuilder().setClientId("issued-" + receivedRequests.size());
     } else if (request.hasMoveLeader() && TicketFields.readFrom(request).prepare()) {
       response.getTicketResultBuilder().setTicket("issued-" + receivedRequests.size());
+      issuedTickets.add(response.getTicketResult().getTicket());
     }
     return response.build();
   }
@@ -209,7 +229,7 @@ class CallLifecycleTest {
       receivedRequests.add(request);
       Response response = createResponse(request);
       if (number != silentConnectionNumber && !unansweredRequests.test(request)) {
-        long delayMillis = response.hasTicketResult() ? TIMEOUT_MILLIS / 2 : 1;
+        long delayMillis = response.hasTicketResult() ? ticketDelayMillis : 1;
         var unused =
             channel
                 .eventLoop()

@@ -5,6 +5,7 @@ import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.tuning.Controller;
 import io.sunlog.core.tuning.Observation;
+import io.sunlog.core.tuning.PendingSale;
 import io.sunlog.core.tuning.Plan;
 import io.sunlog.core.tuning.ScopeDemand;
 import io.sunlog.core.tuning.TuningPolicy;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AdaptiveController implements Controller {
   private static final double MANUAL_MOVE_SECONDS = 60;
-  private static final double ANNOUNCEMENT_LEAD_SECONDS = 2;
+  private static final double ANNOUNCEMENT_LEAD_SECONDS = SALE_LEAD_MILLIS / 1e3;
 
   /** One interval between plans, and the new leader's first commit. */
   private static final double MIN_ANNOUNCEMENT_LEAD_SECONDS = 0.25;
@@ -55,7 +56,12 @@ public final class AdaptiveController implements Controller {
     this.membership = membership;
     regions = new Regions(membership);
     grants = new GrantPlanner(membership.getReplicaCount(), regions);
-    failover = new Failover(regions, Membership.NO_REPLICA, /* handoff= */ false);
+    failover =
+        new Failover(
+            regions,
+            Membership.NO_REPLICA,
+            new double[membership.getReplicaCount()],
+            /* handoff= */ false);
     restoreState(
         ControllerState.createInitial(membership.getReplicaCount(), regions.getCount()), 0, 0);
   }
@@ -67,7 +73,11 @@ public final class AdaptiveController implements Controller {
         ControllerState.decodeOrCreate(
             inheritedState, membership.getReplicaCount(), regions.getCount());
     restoreState(handoff ? state : state.discardVolatileState(), stateAgeNanos, nowNanos);
-    failover = new Failover(regions, state.leader(), handoff);
+    double[] formerRates =
+        state.demand().gateways().stream()
+            .mapToDouble(rates -> rates.reads() + rates.writes())
+            .toArray();
+    failover = new Failover(regions, state.leader(), formerRates, handoff);
   }
 
   @Override
@@ -82,7 +92,12 @@ public final class AdaptiveController implements Controller {
     failures.recordHealth(
         observation, evidenceSeconds, overload.isOverloaded(), failover.getDeposedLeader());
     outages.recordHealth(failures, evidenceSeconds);
-    Demand demand = estimator.estimateDemand(observation, elapsed, overload.isOverloaded());
+    Demand demand =
+        estimator.estimateDemand(
+            observation,
+            elapsed,
+            overload.isOverloaded(),
+            failover.computeUnreachableRate(observation));
     history.advanceTime(elapsed, demand.measuredLatencyMs());
 
     int leader = observation.leader();
@@ -207,11 +222,17 @@ public final class AdaptiveController implements Controller {
   /** Returns an encoded {@link Explanation} of the latest observation. */
   @Override
   public byte[] explainPlan(long nowNanos) {
+    return explainPlan(List.of(), nowNanos);
+  }
+
+  @Override
+  public byte[] explainPlan(List<PendingSale> pendingSales, long nowNanos) {
     return new Explainer(membership, regions, estimator, failures, announcements, history)
         .createExplanation(
             latest,
             quorumReaders,
             latest == null ? "the leader's first observation" : describeWait(latest),
+            pendingSales,
             nowNanos)
         .encode();
   }

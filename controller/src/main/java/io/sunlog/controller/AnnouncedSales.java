@@ -2,6 +2,7 @@ package io.sunlog.controller;
 
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.tuning.ExportedState;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -24,7 +25,7 @@ public final class AnnouncedSales {
   /** Returns the sales that are pending at {@code nowNanos}, earliest first. */
   public List<Explanation.AnnouncedSale> listSales(ExportedState state, long nowNanos) {
     Decoded decoded = latest;
-    if (!decoded.state().equals(state)) {
+    if (!Arrays.equals(decoded.state().encoded(), state.encoded())) {
       decoded =
           new Decoded(
               state,
@@ -32,6 +33,7 @@ public final class AnnouncedSales {
                   .sales());
       latest = decoded;
     }
-    return new Announcements(decoded.sales(), state.exportNanos()).describeSales(regions, nowNanos);
+    return new Announcements(decoded.sales(), state.exportNanos())
+        .describeSales(regions, state.pendingSales(), nowNanos);
   }
 }

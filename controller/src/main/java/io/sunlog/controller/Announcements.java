@@ -1,18 +1,17 @@
 package io.sunlog.controller;
 
 import io.sunlog.core.tuning.Controller;
+import io.sunlog.core.tuning.PendingSale;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntToDoubleFunction;
+import java.util.stream.Stream;
 
 /** The sales that an operator has announced, each until measurement takes over from it. */
 final class Announcements {
-  /** How long after its opening an unconfirmed sale keeps the leader. */
-  private static final double HOLD_SECONDS = 5;
-
-  /** A second announcement for the same region, this close to the first, replaces it. */
-  private static final double DUPLICATE_SECONDS = 5;
+  private static final double HOLD_SECONDS = Controller.SALE_HOLD_MILLIS / 1e3;
+  private static final double DUPLICATE_SECONDS = Controller.DUPLICATE_SALE_MILLIS / 1e3;
 
   /**
    * One sale.
@@ -20,7 +19,12 @@ final class Announcements {
    * @param remainingSeconds the time until it opens; negative afterwards
    * @param holding whether the leader is being moved to, or kept in, its region
    */
-  record Sale(int region, double remainingSeconds, boolean holding) {}
+  record Sale(int region, double remainingSeconds, boolean holding) {
+    boolean isDuplicateOf(Sale other) {
+      return region == other.region
+          && Math.abs(remainingSeconds - other.remainingSeconds) < DUPLICATE_SECONDS;
+    }
+  }
 
   /** In order of opening. */
   private final List<Sale> sales;
@@ -38,8 +42,23 @@ final class Announcements {
     return List.copyOf(sales);
   }
 
-  List<Explanation.AnnouncedSale> describeSales(Regions regions, long nowNanos) {
-    return listSales(nowNanos).stream()
+  /** Describes {@code pendingSales}, and those of this object's sales that are not among them. */
+  List<Explanation.AnnouncedSale> describeSales(
+      Regions regions, List<PendingSale> pendingSales, long nowNanos) {
+    List<Sale> pending =
+        pendingSales.stream()
+            .map(
+                sale ->
+                    new Sale(
+                        regions.findRegion(sale.region()),
+                        (sale.openingNanos() - nowNanos) / 1e9,
+                        false))
+            .toList();
+    return Stream.concat(
+            pending.stream(),
+            listSales(nowNanos).stream()
+                .filter(sale -> pending.stream().noneMatch(sale::isDuplicateOf)))
+        .sorted(Comparator.comparingDouble(Sale::remainingSeconds))
         .map(
             sale ->
                 new Explanation.AnnouncedSale(
@@ -50,15 +69,12 @@ final class Announcements {
   /** Returns false if too many sales are announced already. */
   boolean addSale(int region, long delayNanos, long nowNanos) {
     advanceTime(nowNanos);
-    double seconds = delayNanos / 1e9;
-    sales.removeIf(
-        sale ->
-            sale.region() == region
-                && Math.abs(sale.remainingSeconds() - seconds) < DUPLICATE_SECONDS);
+    Sale sale = new Sale(region, delayNanos / 1e9, false);
+    sales.removeIf(sale::isDuplicateOf);
     if (sales.size() >= Controller.MAX_ANNOUNCEMENT_COUNT) {
       return false;
     }
-    sales.add(new Sale(region, seconds, false));
+    sales.add(sale);
     sales.sort(Comparator.comparingDouble(Sale::remainingSeconds));
     return true;
   }

@@ -118,7 +118,12 @@ final class DemandEstimator {
     return measureLatency(gateways, Rates::writeSeconds, Rates::answeredWrites);
   }
 
-  Demand estimateDemand(Observation observation, double elapsedSeconds, boolean overloaded) {
+  /**
+   * {@code unreachableRate} is demand that was lost before the election, and that no meter has
+   * seen.
+   */
+  Demand estimateDemand(
+      Observation observation, double elapsedSeconds, boolean overloaded, double unreachableRate) {
     long arrivalCount = 0;
     double totalRate = 0;
     double totalConcurrency = 0;
@@ -164,7 +169,8 @@ final class DemandEstimator {
       writes[gateway] = rates.writes() * scale;
     }
     boolean incomplete =
-        meters.stream().mapToDouble(GatewayMeter::getLostRate).sum() > MAX_LOST_SHARE * totalRate;
+        meters.stream().mapToDouble(GatewayMeter::getLostRate).sum() + unreachableRate
+            > MAX_LOST_SHARE * totalRate;
     Double latencyMs = answers > 0.1 ? Double.valueOf(1000 * latency / answers) : null;
     return new Demand(
         reads,

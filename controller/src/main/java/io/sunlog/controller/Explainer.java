@@ -5,6 +5,7 @@ import io.sunlog.controller.Explanation.RegionObservation;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.tuning.OpenGrant;
+import io.sunlog.core.tuning.PendingSale;
 import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.core.tuning.TuningPolicy;
 import java.util.ArrayList;
@@ -23,7 +24,11 @@ record Explainer(
     DecisionHistory history) {
   /** {@code latest} is null before the leader's first observation. */
   Explanation createExplanation(
-      @Nullable Evaluation latest, int quorumReaders, String waitingFor, long nowNanos) {
+      @Nullable Evaluation latest,
+      int quorumReaders,
+      String waitingFor,
+      List<PendingSale> pendingSales,
+      long nowNanos) {
     TuningPolicy policy = latest == null ? TuningPolicy.AUTOMATIC : latest.observation().policy();
     Demand demand =
         latest == null ? Demand.createEmpty(membership.getReplicaCount()) : latest.demand();
@@ -44,7 +49,7 @@ record Explainer(
         getReplicaIds(
             failures.getAvoidedReplicas(FailureTracker.RECOVERY_SECONDS)
                 | (latest == null ? ReplicaSets.EMPTY : latest.observation().slowReplicas())),
-        announcements.describeSales(regions, nowNanos),
+        announcements.describeSales(regions, pendingSales, nowNanos),
         history.getDecisions());
   }
 

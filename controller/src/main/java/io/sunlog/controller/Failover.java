@@ -2,6 +2,8 @@ package io.sunlog.controller;
 
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.tuning.Observation;
+import java.util.Arrays;
 
 /**
  * The period after an election in which the leadership may return to its former region without
@@ -12,10 +14,12 @@ final class Failover {
 
   private final Regions regions;
   private final int formerLeader;
+  private final double[] formerRatesByRegion;
   private double remainingSeconds;
 
   /** The period is empty after a handoff, and if no former leader is known. */
-  Failover(Regions regions, int formerLeader, boolean handoff) {
+  Failover(Regions regions, int formerLeader, double[] formerRates, boolean handoff) {
+    formerRatesByRegion = regions.sumByRegion(formerRates);
     this.regions = regions;
     this.formerLeader = formerLeader;
     remainingSeconds = handoff || formerLeader == Membership.NO_REPLICA ? 0 : DURATION_SECONDS;
@@ -36,6 +40,20 @@ final class Failover {
 
   boolean allowsImmediateMove(int target) {
     return ReplicaSets.contains(getFormerRegionReplicas(), target);
+  }
+
+  /** Returns the former leader's rate of the regions that have no healthy replica now. */
+  double computeUnreachableRate(Observation observation) {
+    if (remainingSeconds == 0) {
+      return 0;
+    }
+    double[] rates = formerRatesByRegion.clone();
+    for (int replica = 0; replica < observation.replicas().size(); replica++) {
+      if (observation.replicas().get(replica).healthy()) {
+        rates[regions.getRegionOf(replica)] = 0;
+      }
+    }
+    return Arrays.stream(rates).sum();
   }
 
   /** Returns the set of replicas that have failed too recently to lead. */

@@ -178,6 +178,7 @@ public final class Replica {
         new ControlRequests(
             context,
             terms,
+            local.peers(),
             router,
             administrator,
             new DisasterRecovery(context, local, recovery, candidate));
@@ -267,6 +268,7 @@ public final class Replica {
     }
     if (message instanceof Message.Heartbeat heartbeat) {
       heartbeats.handleHeartbeat(sender, senderBootId, heartbeat);
+      tuner.getHosts().recordHeartbeat(sender, senderBootId, heartbeat);
     } else if (message instanceof Message.ContinuityCheck check) {
       revertDetector.handleCheck(sender, senderBootId, check);
     } else {
@@ -391,6 +393,7 @@ public final class Replica {
     gateway.advanceTime();
     controlRequests.advanceTime();
     heartbeats.advanceTime();
+    tuner.getHosts().advanceTime();
     ScopeDemand demand = scopeMeter.takeDemandIfDue();
     if (demand != null) {
       tuner.reportScopeDemand(demand);
@@ -556,6 +559,7 @@ public final class Replica {
           catchUp.handleLogChunk(sender, chunk);
         }
       }
+      case Message.HostReport report -> tuner.getHosts().recordReport(sender, senderBootId, report);
       case Message.DemandReport report -> tuner.receiveScopeDemand(sender, report.demand());
       case Message.Propose propose -> leaderRole.receiveProposals(sender, propose);
       case Message.ReadMessage read -> reads.handleMessage(sender, senderBootId, read);

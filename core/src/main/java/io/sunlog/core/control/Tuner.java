@@ -40,6 +40,8 @@ public final class Tuner {
   private final Applier applier;
   private final LoadMeter loadMeter;
   private final Controller controller;
+  private final HostReports hosts;
+  private final SaleDispatcher sales;
   private ReplicaContext.Stopwatch sincePlan;
   private final ReplicaContext.Stopwatch sinceStateSent;
   private ExportedState latestState = ExportedState.NONE;
@@ -55,17 +57,23 @@ public final class Tuner {
     this.applier = applier;
     this.loadMeter = loadMeter;
     this.controller = controller;
+    hosts = new HostReports(context, local, applier);
+    sales = new SaleDispatcher(context, applier, hosts, controller);
     sincePlan = context.createStopwatch();
     sinceStateSent = context.createStopwatch();
   }
 
+  public HostReports getHosts() {
+    return hosts;
+  }
+
   public void startLeadership(boolean handoff) {
     reports.clear();
+    long stateAgeNanos = context.getNowNanos() - latestState.exportNanos();
+    sales.startLeadership(
+        handoff && latestState.encoded().length > 0 && stateAgeNanos < STATE_INTERVAL_NANOS);
     controller.startLeadership(
-        latestState.encoded(),
-        context.getNowNanos() - latestState.exportNanos(),
-        handoff,
-        context.getNowNanos());
+        latestState.encoded(), stateAgeNanos, handoff, context.getNowNanos());
     sincePlan = context.createStopwatch();
   }
 
@@ -76,6 +84,7 @@ public final class Tuner {
       deliverNextReport();
       return null;
     }
+    sales.dispatchDueSales();
     List<Observation.ReplicaObservation> replicas =
         IntStream.range(0, context.getReplicaCount())
             .mapToObj(
@@ -130,22 +139,25 @@ public final class Tuner {
   }
 
   public ExportedState getLatestState() {
-    return latestState;
+    return new ExportedState(
+        latestState.encoded(), latestState.exportNanos(), sales.listPendingSales());
   }
 
   public void sendState(int recipients) {
+    sales.dispatchDueSales();
     latestState =
-        new ExportedState(controller.exportState(context.getNowNanos()), context.getNowNanos());
+        new ExportedState(
+            controller.exportState(context.getNowNanos()), context.getNowNanos(), List.of());
     context.multicastMessage(
         recipients, new Message.ControllerState(local.terms().getTerm(), latestState.encoded()));
   }
 
   public void receiveState(int sender, byte[] state) {
     long transitNanos = Math.max(0, local.peers().getRoundTripMicros(sender)) * 1000L / 2;
-    latestState = new ExportedState(state, context.getNowNanos() - transitNanos);
+    latestState = new ExportedState(state, context.getNowNanos() - transitNanos, List.of());
   }
 
-  /** Returns whether the controller took the announcement. Every peer gets it at once. */
+  /** Announces a sale in memory only, before protocol 3. Returns whether the controller took it. */
   public boolean announceSale(String region, long delayNanos) {
     boolean accepted = controller.announceSale(region, delayNanos, context.getNowNanos());
     sendState(context.getPeerSet());
@@ -166,7 +178,7 @@ public final class Tuner {
   }
 
   public byte[] explainPlan() {
-    return controller.explainPlan(context.getNowNanos());
+    return controller.explainPlan(sales.listPendingSales(), context.getNowNanos());
   }
 
   private void deliverNextReport() {
@@ -197,7 +209,9 @@ public final class Tuner {
     return new Observation.ReplicaObservation(
         peers.getBootId(peer),
         peers.isHealthy(peer),
-        eligibleLeader && !local.slowReplicas().hasLateResponses(peer),
+        eligibleLeader
+            && !local.slowReplicas().hasLateResponses(peer)
+            && !hosts.rejectsLeadership(peer),
         heartbeat.roundTripMicros(),
         heartbeat.syncMicros(),
         heartbeat.load());

@@ -34,15 +34,17 @@ import org.jspecify.annotations.Nullable;
 public final class AppliedState {
   /**
    * Version 1 has no cluster version, no memory budget, no wall clock offset and no {@link
-   * ChangeHistory}.
+   * ChangeHistory}. Version 2, which is written before protocol 3, has no {@link SaleSchedule}, and
+   * one configured value for each setting.
    */
-  private static final byte FORMAT_VERSION = 2;
+  private static final byte FORMAT_VERSION = 3;
 
   private final ExecutionState executionState;
   private final GrantTable grants;
   private final Map<TuningPolicy.Setting, Payload.PolicyChange> policyChanges =
       new EnumMap<>(TuningPolicy.Setting.class);
   private ChangeHistory changeHistory = new ChangeHistory();
+  private SaleSchedule saleSchedule = SaleSchedule.EMPTY;
   private long index;
   private long term;
   private long logTimeMillis;
@@ -82,6 +84,15 @@ public final class AppliedState {
     return changeHistory;
   }
 
+  public SaleSchedule getSaleSchedule() {
+    return saleSchedule;
+  }
+
+  /** Returns the last change of each setting. */
+  public List<Payload.PolicyChange> listPolicyChanges() {
+    return List.copyOf(policyChanges.values());
+  }
+
   public ExecutionState getExecutionState() {
     return executionState;
   }
@@ -90,7 +101,7 @@ public final class AppliedState {
   public TuningPolicy overridePolicy(TuningPolicy configured) {
     TuningPolicy policy = configured;
     for (Payload.PolicyChange change : policyChanges.values()) {
-      if (change.configuredValue() == configured.getValue(change.setting())) {
+      if (change.listConfiguredValues().contains(configured.getValue(change.setting()))) {
         policy = policy.withValue(change.setting(), change.value());
       }
     }
@@ -120,6 +131,7 @@ public final class AppliedState {
     switch (payload) {
       case Payload.Configuration configuration -> quorums = configuration.quorums();
       case Payload.PolicyChange change -> policyChanges.put(change.setting(), change);
+      case Payload.OperatorAction action -> saleSchedule = saleSchedule.applyAction(action);
       case Payload.ClusterVersion next -> {
         checkInvariant(
             next.includesVersion(clusterVersion),
@@ -131,7 +143,6 @@ public final class AppliedState {
       case Payload.Command _,
           Payload.NoOp _,
           Payload.MemoryBudget _,
-          Payload.OperatorAction _,
           Payload.Recovery _,
           Payload.Handoff _,
           Payload.Rejoin _,
@@ -150,7 +161,7 @@ public final class AppliedState {
   /** Returns the snapshot of which {@code capture}, taken at this index, is a part. */
   public Snapshot createSnapshot(ExecutionState.Capture capture) {
     return assembleSnapshot(
-        clusterVersion, getPrefix(), List.copyOf(policyChanges.values()), capture, changeHistory);
+        clusterVersion, getPrefix(), listPolicyChanges(), capture, changeHistory, saleSchedule);
   }
 
   /**
@@ -175,7 +186,8 @@ public final class AppliedState {
         prefix,
         List.of(),
         capture,
-        new ChangeHistory());
+        new ChangeHistory(),
+        SaleSchedule.EMPTY);
   }
 
   private static Snapshot assembleSnapshot(
@@ -183,11 +195,17 @@ public final class AppliedState {
       LogPrefix prefix,
       List<Payload.PolicyChange> changes,
       ExecutionState.Capture capture,
-      ChangeHistory history) {
+      ChangeHistory history,
+      SaleSchedule sales) {
     List<Snapshot> snapshots =
         List.of(
             captureProtocolState(
-                clusterVersion, prefix, changes, capture, history.captureSnapshot()),
+                clusterVersion,
+                prefix,
+                changes,
+                capture,
+                history.captureSnapshot(),
+                sales.captureSnapshot()),
             capture.sessions(),
             capture.stateMachine());
     return Snapshot.concatenateParts(
@@ -199,11 +217,13 @@ public final class AppliedState {
       LogPrefix prefix,
       List<Payload.PolicyChange> changes,
       ExecutionState.Capture capture,
-      Snapshot history) {
+      Snapshot history,
+      Snapshot sales) {
+    int version = clusterVersion.protocol() >= 3 ? FORMAT_VERSION : 2;
     Payload.MemoryBudget budget = capture.budget();
     long wallClockOffsetMillis = capture.wallClockOffset().millis();
     return output -> {
-      output.writeByte(FORMAT_VERSION);
+      output.writeByte(version);
       output.writeInt(clusterVersion.protocol());
       output.writeInt(clusterVersion.stateMachine());
       output.writeLong(prefix.position().term());
@@ -216,7 +236,12 @@ public final class AppliedState {
       for (Payload.PolicyChange change : changes) {
         output.writeByte(change.setting().getCode());
         output.writeInt(change.value());
-        output.writeInt(change.configuredValue());
+        if (version >= 3) {
+          output.writeByte(change.otherConfiguredValues().size());
+        }
+        for (int configuredValue : change.listConfiguredValues()) {
+          output.writeInt(configuredValue);
+        }
       }
       output.writeBoolean(budget != null);
       if (budget != null) {
@@ -226,6 +251,9 @@ public final class AppliedState {
       }
       history.writeTo(output);
       output.writeLong(wallClockOffsetMillis);
+      if (version >= 3) {
+        sales.writeTo(output);
+      }
     };
   }
 
@@ -250,18 +278,14 @@ public final class AppliedState {
             GrantTable.readGrants(position.term(), input));
     List<Payload.PolicyChange> changes = new ArrayList<>();
     for (int remaining = input.readByte(); remaining > 0; remaining--) {
-      changes.add(
-          new Payload.PolicyChange(
-              TuningPolicy.Setting.fromCode(input.readByte()),
-              input.readInt(),
-              input.readInt(),
-              null));
+      changes.add(readPolicyChange(input, version));
     }
     Payload.MemoryBudget budget = version > 1 && input.readBoolean() ? readBudget(input) : null;
     ChangeHistory history =
         version == 1 ? new ChangeHistory() : ChangeHistory.restoreSnapshot(input);
     WallClockOffset wallClockOffset =
         version == 1 ? WallClockOffset.UNKNOWN : new WallClockOffset(input.readLong());
+    SaleSchedule sales = version >= 3 ? SaleSchedule.restoreSnapshot(input) : SaleSchedule.EMPTY;
     AppliedState state =
         new AppliedState(
             prefix, SessionTable.restoreSnapshot(input, limits), factory.restoreSnapshot(input));
@@ -273,7 +297,21 @@ public final class AppliedState {
     state.clusterVersion = clusterVersion;
     state.executionState.enableVersion(clusterVersion);
     state.changeHistory = history;
+    state.saleSchedule = sales;
     return state;
+  }
+
+  private static Payload.PolicyChange readPolicyChange(DataInputStream input, int version)
+      throws IOException {
+    TuningPolicy.Setting setting = TuningPolicy.Setting.fromCode(input.readByte());
+    int value = input.readInt();
+    List<Integer> configuredValues = new ArrayList<>();
+    for (int remaining = version >= 3 ? 1 + input.readUnsignedByte() : 1;
+        remaining > 0;
+        remaining--) {
+      configuredValues.add(input.readInt());
+    }
+    return Payload.PolicyChange.create(setting, value, configuredValues, null);
   }
 
   private static Payload.ClusterVersion readClusterVersion(DataInputStream input)

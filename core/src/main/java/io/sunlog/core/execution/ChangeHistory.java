@@ -33,13 +33,15 @@ public final class ChangeHistory {
     }
 
     /**
-     * Log time orders the tickets of one term. That of a deposed leader is comparable with no
-     * other, so its ticket counts as issued when its entry was appended.
+     * The cluster time continues from term to term. Before protocol 3 tickets have log time, and a
+     * deposed leader's is comparable with no other, so its ticket counts as issued when its entry
+     * was appended.
      */
-    boolean isLaterThan(Ticket other) {
+    boolean isLaterThan(Ticket other, boolean usesClusterTime) {
       return ticket.term() >= other.term()
           ? isIssuedAfter(ticket, other)
-          : entry.getLogTimeMillis() > other.logTimeMillis();
+          : (usesClusterTime ? ticket.logTimeMillis() : entry.getLogTimeMillis())
+              > other.logTimeMillis();
     }
   }
 
@@ -64,10 +66,20 @@ public final class ChangeHistory {
   }
 
   /** Returns whether a later change that {@code conflicts} has run, or may have been evicted. */
-  public boolean isSuperseded(Ticket ticket, Predicate<Payload> conflicts) {
+  public boolean isSuperseded(
+      Ticket ticket, boolean usesClusterTime, Predicate<Payload> conflicts) {
     return !isIssuedAfter(ticket, latestEvictedTicket)
         || records.stream()
-            .anyMatch(change -> change.isLaterThan(ticket) && conflicts.test(change.payload));
+            .anyMatch(
+                change ->
+                    change.isLaterThan(ticket, usesClusterTime) && conflicts.test(change.payload));
+  }
+
+  /** Returns the highest time of a ticket in this history. */
+  public long getLatestTicketMillis() {
+    return records.stream()
+        .mapToLong(change -> change.ticket.logTimeMillis())
+        .reduce(latestEvictedTicket.logTimeMillis(), Math::max);
   }
 
   void observeEntry(LogEntry entry, Payload payload) {

@@ -6,6 +6,7 @@ import io.sunlog.core.leader.Administrator;
 import io.sunlog.core.log.ClientId;
 import io.sunlog.core.log.Ticket;
 import io.sunlog.core.message.Message;
+import io.sunlog.core.peer.PeerTable;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
@@ -25,6 +26,11 @@ import org.jspecify.annotations.Nullable;
 public final class ControlRequests {
   private static final int MAX_CLIENT_ID_REQUEST_COUNT = 1 << 17;
   private static final int MAX_OPERATOR_REQUEST_COUNT = 1024;
+
+  /** A ticket that takes this much longer than the round trip dates its request too vaguely. */
+  private static final long MAX_TICKET_JITTER_NANOS = 40 * Timeouts.MILLISECOND;
+
+  private static final int MAX_TICKET_ATTEMPT_COUNT = 3;
 
   private static final class PendingRequest {
     final long id;
@@ -56,6 +62,7 @@ public final class ControlRequests {
 
   private final ReplicaContext context;
   private final TermState terms;
+  private final PeerTable peers;
   private final Router router;
   private final Administrator administrator;
   private final DisasterRecovery disasterRecovery;
@@ -69,11 +76,13 @@ public final class ControlRequests {
   public ControlRequests(
       ReplicaContext context,
       TermState terms,
+      PeerTable peers,
       Router router,
       Administrator administrator,
       DisasterRecovery disasterRecovery) {
     this.context = context;
     this.terms = terms;
+    this.peers = peers;
     this.router = router;
     this.administrator = administrator;
     this.disasterRecovery = disasterRecovery;
@@ -89,6 +98,8 @@ public final class ControlRequests {
     if (request instanceof Request.Change change
         && !(change instanceof Request.Recover recover && !recover.confirmed())) {
       submitChange(change, callback);
+    } else if (request instanceof Request.PrepareChange prepare) {
+      requestTicket(prepare, callback, context.getNowNanos(), 1);
     } else {
       admitRequest(request, callback, null, context.getNowNanos());
     }
@@ -152,10 +163,10 @@ public final class ControlRequests {
     long arrivalNanos = context.getNowNanos();
     Consumer<Outcome> executeChange =
         outcome -> {
-          if (outcome instanceof Outcome.TicketIssued(Ticket ticket)) {
+          if (outcome instanceof Outcome.TicketIssued issued) {
             long delayMillis = (context.getNowNanos() - arrivalNanos) / Timeouts.MILLISECOND;
             admitRequest(
-                new Request.ExecuteChange(change, ticket.subtractDelay(delayMillis)),
+                new Request.ExecuteChange(change, issued.subtractWait(delayMillis)),
                 callback,
                 null,
                 arrivalNanos);
@@ -163,7 +174,60 @@ public final class ControlRequests {
             callback.accept(outcome);
           }
         };
-    admitRequest(new Request.PrepareChange(change), executeChange, null, arrivalNanos);
+    requestTicket(new Request.PrepareChange(change), executeChange, arrivalNanos, 1);
+  }
+
+  /**
+   * Gets a ticket that is dated at {@code arrivalNanos}. A slow attempt may have been delayed
+   * before or after the leader read its clock, so it is repeated.
+   */
+  private void requestTicket(
+      Request.PrepareChange request, Consumer<Outcome> callback, long arrivalNanos, int attempt) {
+    long attemptNanos = context.getNowNanos();
+    Consumer<Outcome> dateTicket =
+        outcome -> {
+          if (!(outcome instanceof Outcome.TicketIssued issued)
+              || !context.isProtocolEnabled(3)
+              || DisasterRecovery.isRecovery(request)) {
+            callback.accept(outcome);
+            return;
+          }
+          long roundTripNanos = estimateRoundTripToLeader();
+          if (context.getNowNanos() - attemptNanos > roundTripNanos + MAX_TICKET_JITTER_NANOS
+              && attempt < MAX_TICKET_ATTEMPT_COUNT) {
+            requestTicket(request, callback, arrivalNanos, attempt + 1);
+            return;
+          }
+          long delayMillis =
+              (attemptNanos - arrivalNanos) / Timeouts.MILLISECOND
+                  + Math.min(roundTripNanos / 2 / Timeouts.MILLISECOND, Ticket.MAX_TRANSIT_MILLIS);
+          int ageMillis =
+              Math.clamp(
+                  (context.getNowNanos() - arrivalNanos) / Timeouts.MILLISECOND,
+                  0,
+                  Integer.MAX_VALUE);
+          callback.accept(
+              new Outcome.TicketIssued(issued.ticket().subtractMillis(delayMillis), ageMillis));
+        };
+    admitRequest(request, dateTicket, null, arrivalNanos);
+  }
+
+  /** Returns the round trip in nanoseconds, through the proxy if there is one. */
+  private long estimateRoundTripToLeader() {
+    int executor = router.getRoute().executor();
+    int leader = terms.getLeader();
+    if (executor == Membership.NO_REPLICA) {
+      return 0;
+    }
+    long micros = Math.max(0, peers.getRoundTripMicros(executor));
+    if (leader != Membership.NO_REPLICA) {
+      Message.Heartbeat proxy = peers.getLastHeartbeat(executor);
+      micros +=
+          Math.max(
+              0,
+              proxy == null ? peers.getRoundTripMicros(leader) : proxy.roundTripMicros()[leader]);
+    }
+    return micros * 1000;
   }
 
   private void admitRequest(
@@ -197,10 +261,12 @@ public final class ControlRequests {
       executeLocally(pending);
     } else if (executor != Membership.NO_REPLICA) {
       long ageNanos = context.getNowNanos() - pending.arrivalNanos;
-      context.sendMessage(
-          executor,
-          new Message.ProxyRequest(
-              pending.id, router.adjustDelay(pending.request, ageNanos, executor)));
+      // From protocol 3 on, an announcement's delay counts from the time of its ticket.
+      Request.Control request =
+          context.isProtocolEnabled(3)
+              ? pending.request
+              : router.adjustDelay(pending.request, ageNanos, executor);
+      context.sendMessage(executor, new Message.ProxyRequest(pending.id, request));
     }
   }
 

@@ -11,6 +11,7 @@ import io.sunlog.core.log.Ticket;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
 import io.sunlog.core.state.ReplicatedLog;
+import io.sunlog.core.support.Timeouts;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.Objects;
@@ -24,6 +25,11 @@ import org.jspecify.annotations.Nullable;
 public final class Administrator {
 
   private static final int MAX_QUEUED_CHANGES = 256;
+
+  /** Covers the error of a ticket's time, besides that of the transit from its gateway. */
+  private static final long TICKET_ERROR_MILLIS = 100;
+
+  private record DeferredAnswer(long dueNanos, Consumer<Outcome> callback, Outcome outcome) {}
 
   private static final class QueuedChange {
     final Request.Change change;
@@ -48,6 +54,8 @@ public final class Administrator {
   private final Tuner tuner;
   private final ChangeExecutor executor;
   private final ArrayDeque<QueuedChange> queue = new ArrayDeque<>();
+  private final ArrayDeque<DeferredAnswer> deferredAnswers = new ArrayDeque<>();
+  private final ReplicaContext.Stopwatch sinceFileComparison;
   private LogPosition lastChangePosition = LogPosition.ORIGIN;
 
   public Administrator(
@@ -61,6 +69,7 @@ public final class Administrator {
     this.applier = applier;
     this.leaderRole = leaderRole;
     this.tuner = tuner;
+    sinceFileComparison = context.createStopwatch();
     executor = new ChangeExecutor(context, applier, leaderRole, tuner);
   }
 
@@ -85,12 +94,25 @@ public final class Administrator {
 
   /** Answers the changes that have been applied, and executes the next. */
   public void advanceChanges() {
+    while (!deferredAnswers.isEmpty()
+        && context.getNowNanos() - deferredAnswers.getFirst().dueNanos() >= 0) {
+      DeferredAnswer answer = deferredAnswers.removeFirst();
+      answer.callback().accept(answer.outcome());
+    }
+    if (leaderRole.isLeading()
+        && isHistoryCurrent()
+        && sinceFileComparison.restartIfElapsed(Timeouts.HEARTBEAT_INTERVAL_NANOS)
+        && executor.recordFileEdits()) {
+      lastChangePosition = log.getLastPosition();
+    }
     while (!queue.isEmpty() && leaderRole.isLeading() && isHistoryCurrent()) {
       QueuedChange next = queue.getFirst();
       Ticket ticket = next.ticket;
       Outcome outcome = ticket == null ? issueTicket(next.change) : findOutcome(next, ticket);
       if (outcome != null) {
-        queue.removeFirst().callback.accept(outcome);
+        answerChange(queue.removeFirst(), outcome);
+      } else if (executor.isDelayed(next.change)) {
+        break;
       } else {
         next.refusalReason = executor.executeChange(next.change, Objects.requireNonNull(ticket));
         lastChangePosition = log.getLastPosition();
@@ -101,8 +123,31 @@ public final class Administrator {
     }
   }
 
+  /**
+   * Acknowledges a change only once its ticket is older than the error of any ticket's time. A
+   * change that is submitted after the acknowledgement thus has a later ticket.
+   */
+  private void answerChange(QueuedChange queued, Outcome outcome) {
+    long waitMillis = 0;
+    if (queued.ticket != null
+        && outcome instanceof Outcome.Completed
+        && context.isProtocolEnabled(3)) {
+      long errorMillis =
+          TICKET_ERROR_MILLIS
+              + tuner.getHosts().estimateTransitNanos(context.getPeerSet()) / Timeouts.MILLISECOND;
+      waitMillis = errorMillis - executor.computeAgeMillis(queued.ticket);
+    }
+    if (waitMillis > 0) {
+      deferredAnswers.addLast(
+          new DeferredAnswer(
+              context.getNowNanos() + waitMillis * Timeouts.MILLISECOND, queued.callback, outcome));
+    } else {
+      queued.callback.accept(outcome);
+    }
+  }
+
   private void queueChange(QueuedChange change) {
-    if (queue.size() >= MAX_QUEUED_CHANGES) {
+    if (queue.size() + deferredAnswers.size() >= MAX_QUEUED_CHANGES) {
       change.callback.accept(new Outcome.Unknown(Outcome.Reason.OVERLOADED));
     } else {
       queue.addLast(change);
@@ -123,7 +168,9 @@ public final class Administrator {
         : new Outcome.TicketIssued(
             new Ticket(
                 log.getLastPosition().term(),
-                log.getLogTimeMillis(),
+                context.isProtocolEnabled(3)
+                    ? tuner.getHosts().issueTicketTime()
+                    : log.getLogTimeMillis(),
                 context.getRandom().nextLong()));
   }
 
@@ -144,9 +191,17 @@ public final class Administrator {
       return new Outcome.Completed(
           entry.getIndex(), executor.findWarning(queued.change).getBytes(StandardCharsets.UTF_8));
     }
-    return history.isSuperseded(ticket, payload -> executor.isConflict(queued.change, payload))
+    return isSuperseded(queued.change, ticket)
         ? new Outcome.Unknown(Outcome.Reason.SUPERSEDED)
         : null;
+  }
+
+  private boolean isSuperseded(Request.Change change, Ticket ticket) {
+    return applier
+        .getState()
+        .getChangeHistory()
+        .isSuperseded(
+            ticket, context.isProtocolEnabled(3), payload -> executor.isConflict(change, payload));
   }
 
   /** This leader's first entry is applied, so an earlier handoff can no longer complete. */

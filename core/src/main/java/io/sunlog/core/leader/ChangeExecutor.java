@@ -3,6 +3,8 @@ package io.sunlog.core.leader;
 import io.sunlog.core.apply.Applier;
 import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.control.Tuner;
+import io.sunlog.core.execution.SaleSchedule;
+import io.sunlog.core.lease.Grantor;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.log.Payload.OperatorAction.Kind;
 import io.sunlog.core.log.Ticket;
@@ -11,11 +13,14 @@ import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.support.Timeouts;
 import io.sunlog.core.tuning.Controller;
 import io.sunlog.core.tuning.TuningPolicy;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Validates and executes operators' changes on the leader. Each leaves its ticket in the log. */
 final class ChangeExecutor {
+  private static final long MAX_TICKET_AGE_MILLIS = 3650L * 24 * 3600 * 1000;
+
   private final ReplicaContext context;
   private final Applier applier;
   private final LeaderRole leaderRole;
@@ -42,6 +47,15 @@ final class ChangeExecutor {
     };
   }
 
+  /** Returns whether {@code change} is a move that must wait for the revocation of a grant. */
+  boolean isDelayed(Request.Change change) {
+    Grantor grantor = leaderRole.getGrantor();
+    return change instanceof Request.MoveLeader(int target)
+        && target != context.getSelf()
+        && grantor != null
+        && grantor.delaysHandoff();
+  }
+
   /** Executes {@code change} and returns null, or appends its refusal and returns the reason. */
   @Nullable String executeChange(Request.Change change, Ticket ticket) {
     String refusalReason = findRefusalReason(change);
@@ -51,7 +65,7 @@ final class ChangeExecutor {
         case Request.ChangePolicy policy -> changePolicy(policy, ticket);
         case Request.AnnounceSale sale -> refusalReason = announceSale(sale, ticket);
         case Request.CancelAnnouncements(int replica) -> {
-          appendAction(Kind.CANCEL_ANNOUNCEMENTS, replica, ticket);
+          appendAction(Kind.CANCEL_ANNOUNCEMENTS, findFirstInRegion(replica), ticket);
           tuner.cancelAnnouncements(getRegion(replica));
         }
         case Request.Recover _ ->
@@ -62,6 +76,36 @@ final class ChangeExecutor {
       appendAction(Kind.REFUSE_REQUEST, context.getSelf(), ticket);
     }
     return refusalReason;
+  }
+
+  /**
+   * Removes from each operator's change the configured values that no file has any more, so that a
+   * return to such a value counts as an edit. Returns whether it has appended an entry.
+   */
+  boolean recordFileEdits() {
+    boolean appended = false;
+    for (Payload.PolicyChange change : applier.getState().listPolicyChanges()) {
+      TuningPolicy.Setting setting = change.setting();
+      List<Integer> formerValues = change.listConfiguredValues();
+      List<Integer> remainingValues =
+          formerValues.stream()
+              .filter(value -> tuner.getHosts().mayBeConfigured(setting, value))
+              .toList();
+      if (!remainingValues.equals(formerValues) && !formerValues.equals(List.of(change.value()))) {
+        int ownValue = context.getConfiguredPolicy().getValue(setting);
+        leaderRole.appendEntry(
+            remainingValues.isEmpty()
+                ? new Payload.PolicyChange(setting, ownValue, ownValue, null)
+                : Payload.PolicyChange.create(setting, change.value(), remainingValues, null));
+        appended = true;
+      }
+    }
+    return appended;
+  }
+
+  /** Returns the time since the submission of the request that has {@code ticket}. */
+  long computeAgeMillis(Ticket ticket) {
+    return Math.max(0, tuner.getHosts().getTicketTimeMillis() - ticket.logTimeMillis());
   }
 
   /** Returns a warning about the completed {@code change}, or an empty string. */
@@ -173,6 +217,7 @@ final class ChangeExecutor {
   private void moveLeader(int target, Ticket ticket) {
     if (target == context.getSelf()) {
       appendAction(Kind.KEEP_LEADER, target, ticket);
+      tuner.recordManualMove(target);
     } else {
       appendAction(Kind.MOVE_LEADER, target, ticket);
       leaderRole.moveLeader(target);
@@ -187,18 +232,58 @@ final class ChangeExecutor {
             (setting, value) -> {
               if (!hasChangedSetting(ticket, setting)) {
                 leaderRole.appendEntry(
-                    new Payload.PolicyChange(
-                        setting, value, context.getConfiguredPolicy().getValue(setting), ticket));
+                    Payload.PolicyChange.create(
+                        setting, value, listConfiguredValues(setting), ticket));
               }
             });
   }
 
   private @Nullable String announceSale(Request.AnnounceSale sale, Ticket ticket) {
-    if (!tuner.announceSale(getRegion(sale.replica()), sale.delayMillis() * Timeouts.MILLISECOND)) {
+    int replica = findFirstInRegion(sale.replica());
+    Long openingMillis = null;
+    boolean accepted;
+    if (isProtocol3InLog()) {
+      openingMillis = computeOpeningMillis(sale, ticket);
+      accepted = hasCapacityFor(new SaleSchedule.Sale(replica, openingMillis));
+    } else {
+      accepted = tuner.announceSale(getRegion(replica), sale.delayMillis() * Timeouts.MILLISECOND);
+    }
+    if (!accepted) {
       return "at most " + Controller.MAX_ANNOUNCEMENT_COUNT + " sales can be announced at a time";
     }
-    appendAction(Kind.ANNOUNCE_SALE, sale.replica(), ticket);
+    leaderRole.appendEntry(
+        new Payload.OperatorAction(Kind.ANNOUNCE_SALE, replica, ticket, openingMillis));
     return null;
+  }
+
+  /** A ticket from before protocol 3 has a log time, by which it would be decades old. */
+  private long computeOpeningMillis(Request.AnnounceSale sale, Ticket ticket) {
+    long ageMillis = computeAgeMillis(ticket);
+    return tuner.getHosts().getClusterTimeMillis()
+        + sale.delayMillis()
+        - (ageMillis > MAX_TICKET_AGE_MILLIS ? 0 : ageMillis);
+  }
+
+  private boolean hasCapacityFor(SaleSchedule.Sale sale) {
+    long endedMillis = tuner.getHosts().getClusterTimeMillis() - Controller.SALE_HOLD_MILLIS;
+    return applier.getState().getSaleSchedule().sales().stream()
+            .filter(other -> other.openingMillis() > endedMillis && !sale.replacesSale(other))
+            .count()
+        < Controller.MAX_ANNOUNCEMENT_COUNT;
+  }
+
+  private List<Integer> listConfiguredValues(TuningPolicy.Setting setting) {
+    return isProtocol3InLog()
+        ? tuner.getHosts().listConfiguredValues(setting)
+        : List.of(context.getConfiguredPolicy().getValue(setting));
+  }
+
+  private boolean isProtocol3InLog() {
+    return applier.getState().getClusterVersion().protocol() >= 3;
+  }
+
+  private int findFirstInRegion(int replica) {
+    return Integer.numberOfTrailingZeros(context.getMembership().findReplicas(getRegion(replica)));
   }
 
   private void appendAction(Kind kind, int replica, Ticket ticket) {

@@ -36,6 +36,9 @@ public final class Grantor {
   /** No scope is granted for this long after a global command, as the next would revoke it. */
   private static final long GLOBAL_COMMAND_BACKOFF_NANOS = 10_000 * Timeouts.MILLISECOND;
 
+  /** A holder that releases a grant unasked may be draining, which its next heartbeat shows. */
+  private static final long RELEASE_BACKOFF_NANOS = 2 * Timeouts.HEARTBEAT_INTERVAL_NANOS;
+
   private final ReplicaContext context;
   private final LocalState local;
   private final Applier applier;
@@ -44,6 +47,7 @@ public final class Grantor {
   private final ReplicaContext.Stopwatch sinceScan;
   private final ReplicaContext.Stopwatch sinceGlobalCommand;
   private final ReplicaContext.Stopwatch[] sinceInSync;
+  private final ReplicaContext.Stopwatch[] sinceUnrequestedRelease;
 
   /**
    * The grants that are no longer renewed, by index, with the wait for their expiry. A predecessor
@@ -76,6 +80,8 @@ public final class Grantor {
     renewalWait = context.startMinimumWait(Timeouts.MAX_LEASE_NANOS);
     sinceInSync = new ReplicaContext.Stopwatch[context.getReplicaCount()];
     Arrays.setAll(sinceInSync, _ -> context.startStopwatch());
+    sinceUnrequestedRelease = new ReplicaContext.Stopwatch[context.getReplicaCount()];
+    Arrays.setAll(sinceUnrequestedRelease, _ -> context.createStopwatch());
   }
 
   /** Renews the grants for the present lease duration, and returns their ascending indexes. */
@@ -142,6 +148,9 @@ public final class Grantor {
     for (long index : release.grants()) {
       Grant grant = findGrant(release.term(), index);
       if (grant != null && grant.getHolder() == sender && grant.getHolderBootId() == senderBootId) {
+        if (!isRevoking(grant)) {
+          sinceUnrequestedRelease[sender].restart();
+        }
         appendRevocation(grant, ProtocolEvent.GRANT_RELEASED);
       }
     }
@@ -207,6 +216,7 @@ public final class Grantor {
         || holder < 0
         || holder >= context.getReplicaCount()
         || !isInSync(holder)
+        || !sinceUnrequestedRelease[holder].hasElapsed(RELEASE_BACKOFF_NANOS)
         || getGrants().size() >= Grant.MAX_OPEN_COUNT) {
       return;
     }

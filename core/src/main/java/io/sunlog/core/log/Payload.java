@@ -5,6 +5,7 @@ import io.sunlog.core.support.Versions;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.statemachine.StateMachine;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a log entry says. */
@@ -44,17 +45,61 @@ public sealed interface Payload {
    * An operator's change to the {@link TuningPolicy}. It holds on replicas whose configuration file
    * gives {@code configuredValue} for the setting, so a later edit of the file takes precedence.
    *
-   * @param ticket null in an entry of data directory version 1, and in a snapshot's policy
+   * @param ticket null in an entry of data directory version 1, in one that records an edit of the
+   *     files, and in a snapshot's policy
+   * @param otherConfiguredValues the values in the other files during a rolling edit, on which it
+   *     also holds; empty before protocol 3
    */
   record PolicyChange(
-      TuningPolicy.Setting setting, int value, int configuredValue, @Nullable Ticket ticket)
-      implements Payload {}
+      TuningPolicy.Setting setting,
+      int value,
+      int configuredValue,
+      @Nullable Ticket ticket,
+      List<Integer> otherConfiguredValues)
+      implements Payload {
+    public PolicyChange(
+        TuningPolicy.Setting setting, int value, int configuredValue, @Nullable Ticket ticket) {
+      this(setting, value, configuredValue, ticket, List.of());
+    }
+
+    /** Returns a change that holds on the files with one of {@code configuredValues}. */
+    public static PolicyChange create(
+        TuningPolicy.Setting setting,
+        int value,
+        List<Integer> configuredValues,
+        @Nullable Ticket ticket) {
+      return new PolicyChange(
+          setting,
+          value,
+          configuredValues.getFirst(),
+          ticket,
+          List.copyOf(configuredValues.subList(1, configuredValues.size())));
+    }
+
+    public List<Integer> listConfiguredValues() {
+      return Stream.concat(Stream.of(configuredValue), otherConfiguredValues.stream()).toList();
+    }
+  }
 
   /**
-   * Records an operator's request whose effect is outside the applied state. {@code replica} is the
-   * target of a move, or the first replica of a sale's region.
+   * Records an operator's request other than a change of the policy. {@code replica} is the target
+   * of a move, or the first replica of a sale's region.
+   *
+   * @param openingMillis the cluster time at which an announced sale opens; null for other kinds,
+   *     and before protocol 3
    */
-  record OperatorAction(Kind kind, int replica, Ticket ticket) implements Payload {
+  record OperatorAction(Kind kind, int replica, Ticket ticket, @Nullable Long openingMillis)
+      implements Payload {
+    public OperatorAction {
+      if (openingMillis != null && kind != Kind.ANNOUNCE_SALE) {
+        throw new IllegalArgumentException("openingMillis must be null for " + kind);
+      }
+    }
+
+    public OperatorAction(Kind kind, int replica, Ticket ticket) {
+      this(kind, replica, ticket, null);
+    }
+
     /** The ordinals are stored. */
     public enum Kind {
       MOVE_LEADER,

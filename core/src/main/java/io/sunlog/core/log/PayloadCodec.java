@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Encodes a {@link Payload} as a kind byte and its fields. A command fills the remaining bytes. */
 final class PayloadCodec {
@@ -24,6 +25,8 @@ final class PayloadCodec {
   private static final byte MEMORY_BUDGET = 20;
   private static final byte CLUSTER_VERSION = 21;
   private static final byte OPERATOR_ACTION = 12;
+  private static final byte ANNOUNCEMENT = 25;
+  private static final byte POLICY_CHANGE_DURING_EDIT = 26;
   static final byte RECOVERY = 13;
 
   /** Precedes a {@link CommandBatch}, which is not a payload. */
@@ -48,8 +51,13 @@ final class PayloadCodec {
           case Payload.Handoff _, Payload.Rejoin _ -> 1 + Long.BYTES;
           case Payload.RejoinAll all -> 1 + Long.BYTES * all.bootIds().size();
           case Payload.PolicyChange change ->
-              1 + 2 * Integer.BYTES + (change.ticket() == null ? 0 : TICKET_BYTES);
-          case Payload.OperatorAction _ -> 2 + TICKET_BYTES;
+              1
+                  + 2 * Integer.BYTES
+                  + (change.ticket() == null ? 0 : TICKET_BYTES)
+                  + (change.otherConfiguredValues().isEmpty() ? 0 : 1)
+                  + Integer.BYTES * change.otherConfiguredValues().size();
+          case Payload.OperatorAction action ->
+              1 + TICKET_BYTES + (action.openingMillis() == null ? 1 : Long.BYTES);
           case Payload.Recovery _ -> Long.BYTES;
           case Payload.GrantScopes grant -> 1 + Long.BYTES * (1 + grant.scopes().length);
           case Payload.ActivateGrant _, Payload.RevokeGrant _ -> Long.BYTES;
@@ -82,8 +90,13 @@ final class PayloadCodec {
         bootIds.forEach(output::putLong);
       }
       case Payload.PolicyChange change -> {
+        if (change.otherConfiguredValues().isEmpty()) {
+          output.put(POLICY_CHANGE);
+        } else {
+          output.put(POLICY_CHANGE_DURING_EDIT).put((byte) change.otherConfiguredValues().size());
+          change.otherConfiguredValues().forEach(output::putInt);
+        }
         output
-            .put(POLICY_CHANGE)
             .put(change.setting().getCode())
             .putInt(change.value())
             .putInt(change.configuredValue());
@@ -92,10 +105,13 @@ final class PayloadCodec {
         }
       }
       case Payload.OperatorAction action -> {
-        output
-            .put(OPERATOR_ACTION)
-            .put((byte) ACTION_KINDS.indexOf(action.kind()))
-            .put((byte) action.replica());
+        Long openingMillis = action.openingMillis();
+        if (openingMillis == null) {
+          output.put(OPERATOR_ACTION).put((byte) ACTION_KINDS.indexOf(action.kind()));
+        } else {
+          output.put(ANNOUNCEMENT).putLong(openingMillis);
+        }
+        output.put((byte) action.replica());
         writeTicket(action.ticket(), output);
       }
       case Payload.Recovery(long lastKeptIndex) -> output.put(RECOVERY).putLong(lastKeptIndex);
@@ -149,14 +165,18 @@ final class PayloadCodec {
       case HANDOFF -> new Payload.Handoff(input.get(), input.getLong());
       case REJOIN -> new Payload.Rejoin(input.get(), input.getLong());
       case REJOIN_ALL -> new Payload.RejoinAll(input.get(), readRemainingLongs(input));
-      case POLICY_CHANGE ->
-          new Payload.PolicyChange(
-              TuningPolicy.Setting.fromCode(input.get()),
-              input.getInt(),
-              input.getInt(),
-              input.hasRemaining() ? readTicket(input) : null);
+      case POLICY_CHANGE -> readPolicyChange(List.of(), input);
+      case POLICY_CHANGE_DURING_EDIT -> readPolicyChange(readConfiguredValues(input), input);
       case OPERATOR_ACTION ->
           new Payload.OperatorAction(readActionKind(input), input.get(), readTicket(input));
+      case ANNOUNCEMENT -> {
+        long openingMillis = input.getLong();
+        yield new Payload.OperatorAction(
+            Payload.OperatorAction.Kind.ANNOUNCE_SALE,
+            input.get(),
+            readTicket(input),
+            openingMillis);
+      }
       case RECOVERY -> new Payload.Recovery(input.getLong());
       case GRANT_SCOPES ->
           new Payload.GrantScopes(
@@ -169,6 +189,23 @@ final class PayloadCodec {
       case CLUSTER_VERSION -> new Payload.ClusterVersion(input.getInt(), input.getInt());
       default -> throw new IllegalArgumentException("unknown entry kind " + kind);
     };
+  }
+
+  private static Payload readPolicyChange(List<Integer> otherConfiguredValues, ByteBuffer input) {
+    return new Payload.PolicyChange(
+        TuningPolicy.Setting.fromCode(input.get()),
+        input.getInt(),
+        input.getInt(),
+        input.hasRemaining() ? readTicket(input) : null,
+        otherConfiguredValues);
+  }
+
+  private static List<Integer> readConfiguredValues(ByteBuffer input) {
+    int count = input.get();
+    if (count < 1) {
+      throw new IllegalArgumentException("otherConfiguredValues cannot have size " + count);
+    }
+    return Stream.generate(input::getInt).limit(count).toList();
   }
 
   private static void writeTicket(Ticket ticket, ByteBuffer output) {

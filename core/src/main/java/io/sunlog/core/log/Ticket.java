@@ -5,15 +5,23 @@ package io.sunlog.core.log;
  * a ticket, and all of its copies carry the same one.
  *
  * @param term the term in which it was issued; for a recovery, the generation
- * @param logTimeMillis the issuer's log time at the submission of the request
+ * @param logTimeMillis the cluster time at the submission of the request; before protocol 3, the
+ *     issuer's log time
  */
 public record Ticket(long term, long logTimeMillis, long randomBits) {
   /** Covers the transit from the issuer, which must not order a request before its predecessor. */
-  private static final long MAX_TRANSIT_MILLIS = 250;
+  public static final long MAX_TRANSIT_MILLIS = 250;
 
-  /** Returns the ticket of a request that was submitted {@code delayMillis} before this arrived. */
+  /**
+   * Returns, before protocol 3, the ticket of a request that waited {@code delayMillis} for this
+   * one.
+   */
   public Ticket subtractDelay(long delayMillis) {
-    return new Ticket(
-        term, logTimeMillis - Math.max(0, delayMillis - MAX_TRANSIT_MILLIS), randomBits);
+    return subtractMillis(delayMillis - MAX_TRANSIT_MILLIS);
+  }
+
+  /** Returns this ticket, dated {@code millis} earlier if that is positive. */
+  public Ticket subtractMillis(long millis) {
+    return new Ticket(term, logTimeMillis - Math.max(0, millis), randomBits);
   }
 }

@@ -15,6 +15,7 @@ import io.sunlog.core.tuning.Controller;
 import io.sunlog.core.tuning.GatewayLoad;
 import io.sunlog.core.tuning.Plan;
 import io.sunlog.core.tuning.ScopeDemand;
+import io.sunlog.core.tuning.TuningPolicy;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +27,7 @@ public sealed interface Message {
           Lane.BULK;
       case Heartbeat _, HeartbeatReply _, VoteRequest _, VoteReply _, FastVote _ -> Lane.CONTROL;
       case LogTailMessage _ -> Lane.BULK;
-      case ContinuityCheck _ -> Lane.CONTROL;
+      case ContinuityCheck _, HostReport _ -> Lane.CONTROL;
       default -> Lane.DATA;
     };
   }
@@ -44,8 +45,8 @@ public sealed interface Message {
    * Every replica's periodic report to every other.
    *
    * @param generation the term of the last election by all replicas
-   * @param hasClientEntries whether the cluster may have any: the sender has one, or has stored that
-   *     the cluster has formed
+   * @param hasClientEntries whether the cluster may have any: the sender has one, or has stored
+   *     that the cluster has formed
    * @param electable whether the sender could win an election, its log aside
    * @param serving whether the sender executes requests itself, and so can be a proxy
    * @param slow whether the sender counts itself as slow, and so would hand off as a leader
@@ -248,6 +249,17 @@ public sealed interface Message {
 
   /** Carries the result of {@link Controller#exportState} to possible successors. */
   record ControllerState(long term, byte[] state) implements Message {}
+
+  /**
+   * Every replica's report of its clock and its configuration file. Needs protocol 3.
+   *
+   * @param timeMillis the sender's time at {@code bootNanos}, on the clock of {@link
+   *     Heartbeat#sentNanos}
+   * @param established whether that is the cluster time, and not the sender's wall clock
+   */
+  record HostReport(
+      long bootNanos, long timeMillis, boolean established, TuningPolicy configuredPolicy)
+      implements Message {}
 
   /** Carries a gateway's demand to the leader's controller. */
   record DemandReport(ScopeDemand demand) implements Message {}

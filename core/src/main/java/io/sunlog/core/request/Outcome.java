@@ -25,7 +25,26 @@ public sealed interface Outcome {
 
   record ClientIdIssued(ClientId clientId) implements Outcome {}
 
-  record TicketIssued(Ticket ticket) implements Outcome {}
+  /**
+   * A change has its ticket.
+   *
+   * @param ageMillis the time since the request reached its gateway, if {@code ticket} is dated at
+   *     that arrival, or else {@link #NO_AGE}. It is not sent to peers
+   */
+  record TicketIssued(Ticket ticket, int ageMillis) implements Outcome {
+    public static final int NO_AGE = -1;
+
+    public TicketIssued(Ticket ticket) {
+      this(ticket, NO_AGE);
+    }
+
+    /** Returns the ticket of a sender that waited {@code waitMillis} for this outcome. */
+    public Ticket subtractWait(long waitMillis) {
+      return ageMillis == NO_AGE
+          ? ticket.subtractDelay(waitMillis)
+          : ticket.subtractMillis(waitMillis - ageMillis);
+    }
+  }
 
   /** An administrative request took effect. */
   record Completed(long index, byte[] detail) implements Outcome {}

@@ -1,11 +1,22 @@
 package io.sunlog.core.tuning;
 
+import java.util.List;
+
 /**
  * Chooses the {@link Plan}. It is deterministic, and only the protocol thread calls it. No decision
  * can violate safety.
  */
 public interface Controller {
   int MAX_ANNOUNCEMENT_COUNT = 64;
+
+  /** How long before its opening an announced sale gets the leader, at the earliest. */
+  long SALE_LEAD_MILLIS = 2000;
+
+  /** How long after its opening an unconfirmed sale keeps the leader. */
+  long SALE_HOLD_MILLIS = 5000;
+
+  /** A second announcement for the same region, this close to the first, replaces it. */
+  long DUPLICATE_SALE_MILLIS = 5000;
 
   /**
    * Returns the plan to follow now, pins included. A leader calls this about every 100 ms, and at
@@ -49,4 +60,9 @@ public interface Controller {
 
   /** Returns the reasons for the present plan, in the controller's own encoding. */
   byte[] explainPlan(long nowNanos);
+
+  /** Like {@link #explainPlan(long)}, and also lists {@code pendingSales}. */
+  default byte[] explainPlan(List<PendingSale> pendingSales, long nowNanos) {
+    return explainPlan(nowNanos);
+  }
 }

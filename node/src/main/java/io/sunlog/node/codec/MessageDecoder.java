@@ -21,6 +21,7 @@ import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.support.Timeouts;
 import io.sunlog.core.tuning.GatewayLoad;
 import io.sunlog.core.tuning.Observation;
+import io.sunlog.core.tuning.TuningPolicy;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -78,6 +79,12 @@ final class MessageDecoder {
       case MessageTags.APPEND_REJECTED ->
           new Message.AppendRejected(
               readTerm(), reader.readNonNegativeLong("previousIndex"), readPosition());
+      case MessageTags.HOST_REPORT ->
+          new Message.HostReport(
+              reader.readFixedLong("bootNanos"),
+              reader.readFixedLong("timeMillis"),
+              reader.readBoolean("established"),
+              readPolicy());
       case MessageTags.CONTROLLER_STATE ->
           new Message.ControllerState(readTerm(), reader.readBytes("state"));
       case MessageTags.PROPOSE ->
@@ -417,5 +424,21 @@ final class MessageDecoder {
 
   private SnapshotDescriptor readSnapshot() {
     return new SnapshotDescriptor(readPosition(), reader.readNonNegativeLong("sizeBytes"));
+  }
+
+  private TuningPolicy readPolicy() {
+    TuningPolicy policy = TuningPolicy.AUTOMATIC;
+    for (TuningPolicy.Setting setting : TuningPolicy.Setting.values()) {
+      int value = reader.readSignedInt("configuredPolicy");
+      try {
+        policy = policy.withValue(setting, value);
+      } catch (IllegalArgumentException e) {
+        throw new MalformedMessageException(setting + " cannot be " + value, e);
+      }
+      if (policy.getValue(setting) != value) {
+        throw new MalformedMessageException(setting + " cannot be " + value);
+      }
+    }
+    return policy;
   }
 }

@@ -8,6 +8,7 @@ import io.sunlog.core.message.FastBallot;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.message.PeerEvidence;
 import io.sunlog.core.tuning.GatewayLoad;
+import io.sunlog.core.tuning.TuningPolicy;
 
 /** Writes a message as its tag followed by its record components, in declaration order. */
 final class MessageEncoder {
@@ -79,6 +80,15 @@ final class MessageEncoder {
         writer.writeVarLong(rejected.term());
         writer.writeVarLong(rejected.previousIndex());
         writePosition(rejected.hint());
+      }
+      case Message.HostReport report -> {
+        writer.writeByte(MessageTags.HOST_REPORT);
+        writer.writeFixedLong(report.bootNanos());
+        writer.writeFixedLong(report.timeMillis());
+        writer.writeBoolean(report.established());
+        for (TuningPolicy.Setting setting : TuningPolicy.Setting.values()) {
+          writer.writeSigned(report.configuredPolicy().getValue(setting));
+        }
       }
       case Message.ControllerState state -> {
         writer.writeByte(MessageTags.CONTROLLER_STATE);

@@ -123,6 +123,12 @@ final class MessageGenerator {
         new Message.LogTailRequest(nextPosition()),
         nextLogTailChunk(),
         new Message.AppendRejected(nextCount(), nextCount(), nextPosition()),
+        new Message.HostReport(
+            random.nextLong(),
+            random.nextLong(),
+            random.nextBoolean(),
+            TuningPolicy.AUTOMATIC_WITH_LEASES.withValue(
+                TuningPolicy.Setting.PINNED_LEADERS, 1 << nextReplica())),
         new Message.ControllerState(nextCount(), nextBytes()),
         new Message.Propose(Stream.generate(this::nextProposal).limit(random.nextInt(4)).toList()),
         new Message.DemandReport(
@@ -376,6 +382,13 @@ final class MessageGenerator {
           new Payload.RejoinAll(nextReplica(), nextBootIds()),
           new Payload.PolicyChange(TuningPolicy.Setting.CONTROLLER_ENABLED, 0, 1, null),
           new Payload.PolicyChange(TuningPolicy.Setting.CONTROLLER_ENABLED, 0, 1, nextTicket()),
+          Payload.PolicyChange.create(
+              TuningPolicy.Setting.PINNED_LEADERS, 1, List.of(0, 2, 4), nextTicket()),
+          new Payload.OperatorAction(
+              Payload.OperatorAction.Kind.ANNOUNCE_SALE,
+              nextReplica(),
+              nextTicket(),
+              random.nextLong()),
           new Payload.OperatorAction(
               nextElement(Payload.OperatorAction.Kind.values()), nextReplica(), nextTicket()),
           new Payload.Recovery(nextCount()),

@@ -22,8 +22,10 @@ import java.util.zip.CRC32C;
  * the cluster id and the change, to catch mistakes. It is thread-safe.
  */
 public final class ChangeTranslator {
-  private static final int CHECKED_BYTES = 3 * Long.BYTES;
-  private static final int TICKET_BYTES = CHECKED_BYTES + Integer.BYTES;
+  private static final int TICKET_BYTES = 3 * Long.BYTES + Integer.BYTES;
+
+  /** From protocol 3 on, {@link Outcome.TicketIssued#ageMillis} precedes the checksum. */
+  private static final int TICKET_WITH_AGE_BYTES = TICKET_BYTES + Integer.BYTES;
 
   private final byte[] clusterId;
   private final Membership membership;
@@ -52,15 +54,14 @@ public final class ChangeTranslator {
     return fields.prepare()
         ? new Request.PrepareChange(change)
         : new Request.ExecuteChange(
-            change,
-            parseTicket(fields.ticket(), request).subtractDelay(fields.ticketDelayMillis()));
+            change, parseTicket(fields.ticket(), request).subtractWait(fields.ticketDelayMillis()));
   }
 
   /** Adds the result in {@code outcome}, if it has one, to the response to {@code request}. */
   public Response.Builder addResult(
       io.sunlog.api.v1.Request request, Outcome outcome, Response.Builder response) {
-    if (outcome instanceof Outcome.TicketIssued(Ticket ticket)) {
-      response.setTicketResult(TicketResult.newBuilder().setTicket(formatTicket(ticket, request)));
+    if (outcome instanceof Outcome.TicketIssued issued) {
+      response.setTicketResult(TicketResult.newBuilder().setTicket(formatTicket(issued, request)));
     } else if (outcome instanceof Outcome.Completed completed && request.hasAnnounceSale()) {
       response.setMessage(new String(completed.detail(), StandardCharsets.UTF_8));
     } else if (outcome instanceof Outcome.Completed completed && request.hasRecover()) {
@@ -98,15 +99,20 @@ public final class ChangeTranslator {
     return replica;
   }
 
-  private String formatTicket(Ticket ticket, io.sunlog.api.v1.Request request) {
-    byte[] bytes = new byte[TICKET_BYTES];
+  private String formatTicket(Outcome.TicketIssued issued, io.sunlog.api.v1.Request request) {
+    Ticket ticket = issued.ticket();
+    boolean hasAge = issued.ageMillis() != Outcome.TicketIssued.NO_AGE;
+    byte[] bytes = new byte[hasAge ? TICKET_WITH_AGE_BYTES : TICKET_BYTES];
     ByteBuffer buffer = ByteBuffer.wrap(bytes);
     buffer.putLong(ticket.term()).putLong(ticket.logTimeMillis()).putLong(ticket.randomBits());
+    if (hasAge) {
+      buffer.putInt(issued.ageMillis());
+    }
     buffer.putInt(computeChecksum(bytes, request));
     return Base64.getUrlEncoder().withoutPadding().encodeToString(bytes);
   }
 
-  private Ticket parseTicket(String text, io.sunlog.api.v1.Request request) {
+  private Outcome.TicketIssued parseTicket(String text, io.sunlog.api.v1.Request request) {
     byte[] bytes;
     try {
       bytes = Base64.getUrlDecoder().decode(text);
@@ -114,14 +120,16 @@ public final class ChangeTranslator {
       bytes = new byte[0];
     }
     ByteBuffer buffer = ByteBuffer.wrap(bytes);
-    if (bytes.length != TICKET_BYTES
-        || buffer.getInt(CHECKED_BYTES) != computeChecksum(bytes, request)) {
+    if ((bytes.length != TICKET_BYTES && bytes.length != TICKET_WITH_AGE_BYTES)
+        || buffer.getInt(bytes.length - Integer.BYTES) != computeChecksum(bytes, request)) {
       throw new IllegalArgumentException(
           "ticket "
               + Limits.quoteText(text)
               + " was not issued by this cluster for this request; get one with prepare");
     }
-    return new Ticket(buffer.getLong(), buffer.getLong(), buffer.getLong());
+    return new Outcome.TicketIssued(
+        new Ticket(buffer.getLong(), buffer.getLong(), buffer.getLong()),
+        bytes.length == TICKET_BYTES ? Outcome.TicketIssued.NO_AGE : buffer.getInt());
   }
 
   private int computeChecksum(byte[] ticket, io.sunlog.api.v1.Request request) {
@@ -129,7 +137,7 @@ public final class ChangeTranslator {
     checksum.update(clusterId);
     checksum.update(
         TicketFields.NONE.applyTo(request).toBuilder().clearRequestId().build().toByteArray());
-    checksum.update(ticket, 0, CHECKED_BYTES);
+    checksum.update(ticket, 0, ticket.length - Integer.BYTES);
     return (int) checksum.getValue();
   }
 }

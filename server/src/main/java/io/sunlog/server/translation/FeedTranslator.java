@@ -153,9 +153,12 @@ public final class FeedTranslator {
               OperatorActionEntry.newBuilder()
                   .setAction(Responses.formatName(action.kind()))
                   .setTarget(
-                      action.kind() == Payload.OperatorAction.Kind.MOVE_LEADER
-                          ? membership.getId(action.replica())
-                          : membership.getRegion(action.replica())));
+                      switch (action.kind()) {
+                        case MOVE_LEADER, KEEP_LEADER, REFUSE_REQUEST ->
+                            membership.getId(action.replica());
+                        case ANNOUNCE_SALE, CANCEL_ANNOUNCEMENTS ->
+                            membership.getRegion(action.replica());
+                      }));
       case Payload.Recovery(long lastKeptIndex) ->
           entry.setRecovery(RecoveryEntry.newBuilder().setLastKeptIndex(lastKeptIndex));
       case Payload.PolicyChange change ->

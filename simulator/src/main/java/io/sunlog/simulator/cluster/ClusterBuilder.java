@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterBuilder {
   long seed = 1;
   SimulatedTopology topology = SimulatedTopology.createPaired();
+  boolean synchronizesWallClocks;
   TuningPolicy policy = TuningPolicy.AUTOMATIC_WITH_LEASES;
   Limits limits = Limits.DEFAULT;
   IntToLongFunction heapSizes = _ -> Limits.UNKNOWN_HEAP;
@@ -46,6 +47,12 @@ public final class ClusterBuilder {
   /** Sets the settings of every replica's configuration file. */
   public ClusterBuilder setPolicy(TuningPolicy policy) {
     this.policy = policy;
+    return this;
+  }
+
+  /** Gives all wall clocks the same origin, which restarts keep. */
+  public ClusterBuilder synchronizeWallClocks() {
+    synchronizesWallClocks = true;
     return this;
   }
 

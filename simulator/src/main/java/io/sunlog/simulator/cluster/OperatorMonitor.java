@@ -144,6 +144,8 @@ final class OperatorMonitor {
   private @Nullable Effect findEffect(List<AppliedEntry> records, int offset) {
     LogEntry entry = records.get(offset).entry();
     return switch (entry.decodePayload()) {
+      // No request causes the entry that records an edit of the files.
+      case Payload.PolicyChange change when change.ticket() == null -> null;
       case Payload.PolicyChange change -> new Effect(change.setting().name(), change.value());
       case Payload.OperatorAction action ->
           switch (action.kind()) {

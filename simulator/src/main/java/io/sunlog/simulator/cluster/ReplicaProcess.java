@@ -82,9 +82,12 @@ final class ReplicaProcess implements Effects {
     self = host.getIndex();
     bootId = environment.random.nextLong() | 1;
     long originNanos = environment.random.nextLong();
-    // The wall clocks of two starts differ by up to two years.
+    // By default the wall clocks of two starts differ by up to two years.
     clockOrigin =
-        new ClockReading(originNanos, Long.reverse(originNanos), (1L << 41) + (originNanos >> 28));
+        new ClockReading(
+            originNanos,
+            Long.reverse(originNanos),
+            (1L << 41) + (environment.options.synchronizesWallClocks ? 0 : originNanos >> 28));
     RecoveredState recovered = storage.getRecoveredState();
     monitor = new ProcessMonitor(environment.logs, host.getDiskMonitor(), self, bootId, recovered);
     ClusterBuilder options = environment.options;

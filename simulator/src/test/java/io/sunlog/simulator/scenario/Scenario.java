@@ -123,9 +123,23 @@ abstract class Scenario {
   void startCluster() {
     startProcesses();
     cluster.awaitReady();
-    moveLeader(TOKYO_1);
+    cluster.runFor(ofSeconds(1));
+    long formerIndex = cluster.getStatus(TOKYO_1).lastIndex();
+    Call move = cluster.submitRequest(TOKYO_1, new MoveLeader(TOKYO_1));
+    // The leader defers the acknowledgement, for which the set-up need not wait.
+    cluster.awaitCondition(
+        "tokyo-1 to apply the move",
+        () -> {
+          ReplicaStatus status = cluster.getStatus(TOKYO_1);
+          return move.isDone()
+              || (status.role() == ReplicaStatus.Role.LEADER
+                  && status.appliedIndex() > formerIndex
+                  && status.appliedIndex() == status.lastIndex());
+        });
+    assertThat(cluster.awaitReady()).isEqualTo(TOKYO_1);
     createEvent();
     cluster.runFor(ofSeconds(1));
+    awaitOk(move);
     scriptStartNanos = cluster.getNowNanos();
   }
 

@@ -1,0 +1,162 @@
+package io.sunlog.core.control;
+
+import io.sunlog.core.apply.Applier;
+import io.sunlog.core.context.ReplicaContext;
+import io.sunlog.core.host.LocalState;
+import io.sunlog.core.log.Ticket;
+import io.sunlog.core.message.Message;
+import io.sunlog.core.peer.PeerTable;
+import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.support.Timeouts;
+import io.sunlog.core.tuning.TuningPolicy;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Exchanges {@link Message.HostReport}s, and gives the cluster time and the peers' settings. */
+public final class HostReports {
+  private static final long REPORT_INTERVAL_NANOS = 1000 * Timeouts.MILLISECOND;
+
+  /** The age of the latest ticket from which {@link #ticketOffsetMillis} is no longer needed. */
+  private static final long TICKET_OFFSET_RETENTION_MILLIS = 60_000;
+
+  /** A previous ticket that is further ahead was dated by a wrong clock. */
+  private static final long MAX_TIE_MILLIS = 50;
+
+  private final ReplicaContext context;
+  private final LocalState local;
+  private final PeerTable peers;
+  private final Applier applier;
+  private final ClusterClock clock;
+  private final @Nullable TuningPolicy[] configuredPolicies;
+
+  /** For each peer, the start to which the present report has been sent, or 0. */
+  private final long[] informedBootIds;
+
+  private final ReplicaContext.Stopwatch sinceReport;
+  private final ReplicaContext.Stopwatch sinceClockUpdate;
+  private boolean reportedEstablished;
+  private long lastIssuedMillis;
+
+  /** Positive only after a wrong clock has dated a ticket ahead of the cluster time. */
+  private long ticketOffsetMillis;
+
+  HostReports(ReplicaContext context, LocalState local, Applier applier) {
+    this.context = context;
+    this.local = local;
+    this.peers = local.peers();
+    this.applier = applier;
+    clock = new ClusterClock(context);
+    configuredPolicies = new TuningPolicy[context.getReplicaCount()];
+    configuredPolicies[context.getSelf()] = context.getConfiguredPolicy();
+    informedBootIds = new long[context.getReplicaCount()];
+    sinceReport = context.startStopwatch();
+    sinceClockUpdate = context.startStopwatch();
+  }
+
+  public void recordHeartbeat(int sender, long bootId, Message.Heartbeat heartbeat) {
+    if (peers.getBootId(sender) == bootId) {
+      clock.recordReading(
+          sender, bootId, heartbeat.sentNanos() + estimateTransitNanos(ReplicaSets.of(sender)));
+    }
+  }
+
+  /** Returns the one-way delay from the farthest of {@code replicas}. */
+  public long estimateTransitNanos(int replicas) {
+    return Math.min(
+        peers.getLongestRoundTripNanos(replicas) / 2,
+        Ticket.MAX_TRANSIT_MILLIS * Timeouts.MILLISECOND);
+  }
+
+  public void recordReport(int sender, long bootId, Message.HostReport report) {
+    clock.recordReport(sender, bootId, report);
+    configuredPolicies[sender] = report.configuredPolicy();
+  }
+
+  public void advanceTime() {
+    if (sinceClockUpdate.restartIfElapsed(Timeouts.HEARTBEAT_INTERVAL_NANOS)) {
+      clock.advanceTime();
+      if (local.terms().getLeader() == context.getSelf()
+          && applier.getState().getTerm() == local.terms().getTerm()) {
+        getTicketTimeMillis();
+      }
+    }
+    if (sinceReport.restartIfElapsed(REPORT_INTERVAL_NANOS)
+        || reportedEstablished != clock.isEstablished()) {
+      reportedEstablished = clock.isEstablished();
+      Arrays.fill(informedBootIds, 0);
+    }
+    int recipients = ReplicaSets.EMPTY;
+    for (int peer = 0; peer < informedBootIds.length; peer++) {
+      if (informedBootIds[peer] != peers.getBootId(peer)
+          && peers.isConnected(peer)
+          && peers.supportsProtocol(peer, 3)) {
+        informedBootIds[peer] = peers.getBootId(peer);
+        recipients |= ReplicaSets.of(peer);
+      }
+    }
+    if (recipients != ReplicaSets.EMPTY) {
+      context.multicastMessage(recipients, clock.createReport());
+    }
+  }
+
+  /** Returns the time of the {@link ClusterClock}. */
+  public long getClusterTimeMillis() {
+    return clock.getTimeMillis();
+  }
+
+  /** Returns, on the leader, the cluster time with an offset that keeps it after all tickets. */
+  public long getTicketTimeMillis() {
+    long latestMillis = applier.getState().getChangeHistory().getLatestTicketMillis();
+    clock.startIfUnknown(Math.max(latestMillis, local.log().getLogTimeMillis()));
+    long timeMillis = clock.getTimeMillis();
+    ticketOffsetMillis =
+        timeMillis - latestMillis > TICKET_OFFSET_RETENTION_MILLIS
+            ? 0
+            : Math.max(ticketOffsetMillis, latestMillis + 1 - timeMillis);
+    return timeMillis + ticketOffsetMillis;
+  }
+
+  /** Returns the time of a new ticket, which breaks a tie with the previous one. */
+  public long issueTicketTime() {
+    long timeMillis = getTicketTimeMillis();
+    boolean tied = timeMillis <= lastIssuedMillis && lastIssuedMillis - timeMillis < MAX_TIE_MILLIS;
+    lastIssuedMillis = tied ? lastIssuedMillis + 1 : timeMillis;
+    return lastIssuedMillis;
+  }
+
+  /** Returns the distinct values of {@code setting} in the known files. */
+  public List<Integer> listConfiguredValues(TuningPolicy.Setting setting) {
+    return Arrays.stream(configuredPolicies)
+        .filter(Objects::nonNull)
+        .map(policy -> policy.getValue(setting))
+        .distinct()
+        .toList();
+  }
+
+  /** Returns whether a file is known to have {@code value}, or a connected peer's is not known. */
+  public boolean mayBeConfigured(TuningPolicy.Setting setting, int value) {
+    for (int replica = 0; replica < configuredPolicies.length; replica++) {
+      TuningPolicy policy = configuredPolicies[replica];
+      if (policy == null ? peers.isConnected(replica) : policy.getValue(setting) == value) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether {@code peer} has other settings, by which it would hand the leadership on. */
+  boolean rejectsLeadership(int peer) {
+    TuningPolicy configured = configuredPolicies[peer];
+    if (configured == null || configured.equals(context.getConfiguredPolicy())) {
+      return false;
+    }
+    TuningPolicy policy = applier.getState().overridePolicy(configured);
+    int pinned = policy.pinnedLeaders();
+    return policy.excludesLeader(peer)
+        || (pinned != TuningPolicy.UNPINNED
+            && pinned != applier.getPolicy().pinnedLeaders()
+            && !ReplicaSets.contains(pinned, peer));
+  }
+}

@@ -1,0 +1,129 @@
+package io.sunlog.simulator.scenario;
+
+import static io.sunlog.simulator.scenario.Messages.hasType;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sunlog.core.message.Message;
+import io.sunlog.core.request.Outcome;
+import io.sunlog.core.request.Request;
+import io.sunlog.core.support.Timeouts;
+import io.sunlog.core.tuning.TuningPolicy.Setting;
+import io.sunlog.simulator.cluster.Call;
+import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
+import io.sunlog.simulator.cluster.SimulatedReplica;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Of two conflicting operators' changes, the one that was submitted later stays in force. */
+class ChangeOrderTest extends Scenario {
+  private static final Outcome SUPERSEDED = new Outcome.Unknown(Outcome.Reason.SUPERSEDED);
+  private static final Request.Change EARLIER =
+      new Request.ChangePolicy(Setting.PINNED_REPLICATION_QUORUM, 4);
+  private static final Request.Change LATER =
+      new Request.ChangePolicy(Setting.PINNED_REPLICATION_QUORUM, 3);
+
+  @Test
+  void changeInTransitDoesNotUndoLaterOne() {
+    startCluster();
+    Call earlier = cluster.submitRequest(FRANKFURT_1, EARLIER);
+    cluster.runFor(ofMillis(30));
+
+    awaitOk(cluster.submitRequest(TOKYO_1, LATER));
+
+    assertThat(awaitOutcome(earlier)).isEqualTo(SUPERSEDED);
+  }
+
+  @ParameterizedTest(name = "clocks stop: {0}")
+  @ValueSource(booleans = {false, true})
+  void changeDuringLeadersPauseIsLaterThanThoseBefore(boolean stopsClocks) {
+    startCluster();
+    cluster.runFor(ofSeconds(2));
+    applyToReplicas(SimulatedReplica::killProcess, LONDON_1, LONDON_2);
+    awaitOk(cluster.submitRequest(FRANKFURT_1, EARLIER));
+    Request prepared = prepareChange(FRANKFURT_1, EARLIER);
+    applyToReplicas(
+        stopsClocks ? SimulatedReplica::freezeMachine : SimulatedReplica::pauseProcess, TOKYO_1);
+    cluster.scheduleAction(ofMillis(1700), getReplica(TOKYO_1)::resumeProcess);
+
+    awaitOk(cluster.submitRequest(FRANKFURT_1, LATER));
+
+    assertThat(awaitOutcome(cluster.submitRequest(FRANKFURT_1, prepared))).isEqualTo(SUPERSEDED);
+  }
+
+  @Test
+  void changeThatIsDelayedOnItsWayDoesNotUndoLaterOne() {
+    startCluster();
+    Rule requests = network.holdMessages(hasType(Message.ProxyRequest.class));
+    Call earlier = cluster.submitRequest(FRANKFURT_1, EARLIER);
+    cluster.runFor(ofMillis(30));
+    awaitOk(cluster.submitRequest(TOKYO_1, LATER));
+
+    requests.releaseMessages();
+
+    assertThat(awaitOutcome(earlier)).isEqualTo(SUPERSEDED);
+  }
+
+  @Test
+  void changeWhoseTicketIsDelayedOnItsReturnIsNotSuperseded() {
+    startCluster();
+    awaitOk(cluster.submitRequest(TOKYO_1, EARLIER));
+    Rule replies = network.holdMessages(hasType(Message.ProxyReply.class));
+    cluster.scheduleAction(ofSeconds(2), replies::releaseMessages);
+
+    awaitOk(cluster.submitRequest(FRANKFURT_1, LATER));
+  }
+
+  @Test
+  void changeOverAsymmetricLinkIsNotSuperseded() {
+    startCluster();
+    network.delayOneWay(TOKYO_1, SEOUL, ofMillis(420));
+    cluster.runFor(ofSeconds(2));
+    awaitOk(cluster.submitRequest(TOKYO_1, EARLIER));
+
+    awaitOk(cluster.submitRequest(SEOUL, LATER));
+  }
+
+  @Test
+  void changeOfDistantCallerIsNotSuperseded() {
+    startCluster();
+    awaitOk(cluster.submitRequest(TOKYO_1, EARLIER));
+    Outcome.TicketIssued issued = awaitTicket(TOKYO_1, LATER);
+    cluster.runFor(ofMillis(120));
+
+    awaitOk(
+        cluster.submitRequest(TOKYO_1, new Request.ExecuteChange(LATER, issued.subtractWait(120))));
+  }
+
+  @ParameterizedTest(name = "submitted first: {0}")
+  @ValueSource(booleans = {false, true})
+  void changeThatWaitedThroughRestartOfAllKeepsItsOrder(boolean submittedFirst) {
+    builder.synchronizeWallClocks();
+    startCluster();
+    long startNanos = cluster.getNowNanos();
+    cluster.runFor(ofSeconds(1));
+    awaitOk(cluster.submitRequest(SEOUL, submittedFirst ? LATER : EARLIER));
+    long submitNanos = submittedFirst ? startNanos : cluster.getNowNanos();
+    applyToReplicas(SimulatedReplica::killProcess, getAllReplicas());
+    cluster.runFor(ofSeconds(15));
+    healCluster();
+
+    Request.Change change = submittedFirst ? EARLIER : LATER;
+    Outcome.TicketIssued issued = awaitTicket(SEOUL, change);
+    long waitMillis = (cluster.getNowNanos() - submitNanos) / Timeouts.MILLISECOND;
+    Outcome outcome =
+        awaitOutcome(
+            cluster.submitRequest(
+                SEOUL, new Request.ExecuteChange(change, issued.subtractWait(waitMillis))));
+
+    assertThat(outcome)
+        .matches(submittedFirst ? SUPERSEDED::equals : Outcome.Completed.class::isInstance);
+  }
+
+  private Outcome.TicketIssued awaitTicket(int gateway, Request.Change change) {
+    return (Outcome.TicketIssued)
+        awaitOutcome(cluster.submitRequest(gateway, new Request.PrepareChange(change)));
+  }
+}

@@ -1,0 +1,126 @@
+package io.sunlog.simulator.scenario;
+
+import static io.sunlog.core.context.ProtocolEvent.HANDOFF_COMPLETED;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sunlog.controller.AdaptiveController;
+import io.sunlog.core.request.Request.ChangePolicy;
+import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.tuning.TuningPolicy;
+import io.sunlog.core.tuning.TuningPolicy.Setting;
+import io.sunlog.simulator.cluster.SimulatedReplica;
+import org.junit.jupiter.api.Test;
+
+/** Edits of the configuration files, pins and manual moves. */
+class SettingsEditTest extends Scenario {
+  private static final Setting QUORUM = Setting.PINNED_REPLICATION_QUORUM;
+
+  @Test
+  void rollingEditOfLeaderDoesNotMakeLeadershipAlternate() {
+    builder.setControllerFactory(AdaptiveController::new);
+    editFiles(Setting.PINNED_LEADERS, ReplicaSets.of(TOKYO_1));
+    startCluster();
+
+    editFiles(Setting.PINNED_LEADERS, ReplicaSets.of(FRANKFURT_1));
+    restartReplicas(TOKYO_1);
+    cluster.runFor(ofSeconds(20));
+    assertThat(getEvents(HANDOFF_COMPLETED)).hasSizeLessThanOrEqualTo(1);
+
+    restartReplicas(getReplicasExcept(TOKYO_1));
+    pollUntil("frankfurt-1 to lead", () -> cluster.findLeader() == FRANKFURT_1);
+  }
+
+  @Test
+  void pinThatAnEditReplacedDoesNotReturn() {
+    startCluster();
+    awaitOk(cluster.submitRequest(SEOUL, new ChangePolicy(QUORUM, 7)));
+    editFiles(QUORUM, 4);
+    restartReplicas(getAllReplicas());
+    assertThat(cluster.getStatus(SEOUL).policy().pinnedReplicationQuorum()).isEqualTo(4);
+
+    editFiles(QUORUM, TuningPolicy.UNPINNED);
+    restartReplicas(getAllReplicas());
+
+    assertThat(cluster.getStatus(SEOUL).policy().pinnedReplicationQuorum())
+        .isEqualTo(TuningPolicy.UNPINNED);
+    healAndCheckHistory();
+  }
+
+  @Test
+  void pinDuringRollingEditHoldsUntilALaterEdit() {
+    builder.setLimits(SmallLimits.LIMITS);
+    startCluster();
+    editFiles(QUORUM, 4);
+    restartReplicas(SEOUL, LONDON_1);
+
+    awaitOk(cluster.submitRequest(SEOUL, new ChangePolicy(QUORUM, 7)));
+    startRecordLoad(TOKYO_1, ofMillis(20), 4096);
+    cluster.runFor(ofSeconds(3));
+    stopLoad();
+
+    assertThat(cluster.getStatus(SEOUL).policy().pinnedReplicationQuorum()).isEqualTo(7);
+    restartReplicas(getAllReplicas());
+    assertThat(cluster.getStatus(TOKYO_1).policy().pinnedReplicationQuorum()).isEqualTo(7);
+    editFiles(QUORUM, TuningPolicy.UNPINNED);
+    restartReplicas(getAllReplicas());
+    assertThat(cluster.getStatus(TOKYO_1).policy().pinnedReplicationQuorum())
+        .isEqualTo(TuningPolicy.UNPINNED);
+  }
+
+  @Test
+  void editThatExcludesPinnedLeaderDoesNotMakeLeadershipAlternate() {
+    builder.setControllerFactory(AdaptiveController::new);
+    startCluster();
+    awaitOk(
+        cluster.submitRequest(
+            SEOUL, new ChangePolicy(Setting.PINNED_LEADERS, ReplicaSets.of(TOKYO_1))));
+
+    editFiles(Setting.EXCLUDED_LEADERS, ReplicaSets.of(TOKYO_1));
+    restartReplicas(TOKYO_1);
+    cluster.runFor(ofSeconds(20));
+
+    assertThat(getEvents(HANDOFF_COMPLETED)).hasSizeLessThanOrEqualTo(1);
+    assertThat(cluster.findLeader()).isNotEqualTo(TOKYO_1);
+  }
+
+  @Test
+  void oneLeaderWithAnotherFileDoesNotEndPin() {
+    startCluster();
+    awaitOk(cluster.submitRequest(SEOUL, new ChangePolicy(QUORUM, 7)));
+    editFiles(QUORUM, 4);
+    restartReplicas(TOKYO_2);
+
+    moveLeader(TOKYO_2);
+    moveLeader(TOKYO_1);
+
+    assertThat(cluster.getStatus(TOKYO_1).policy().pinnedReplicationQuorum()).isEqualTo(7);
+  }
+
+  @Test
+  void moveToPresentLeaderKeepsItThere() {
+    builder.setControllerFactory(AdaptiveController::new);
+    startProcesses();
+    int leader = cluster.awaitReady();
+    createEvent();
+
+    moveLeader(leader);
+    startLoad(leader <= SEOUL ? FRANKFURT_1 : TOKYO_1);
+    cluster.runFor(ofSeconds(55));
+
+    assertThat(cluster.findLeader()).isEqualTo(leader);
+    pollUntil("the leader to follow the demand", () -> cluster.findLeader() != leader);
+  }
+
+  /** Takes effect on each replica at its next start. */
+  private void editFiles(Setting setting, int value) {
+    builder.setPolicy(TuningPolicy.AUTOMATIC_WITH_LEASES.withValue(setting, value));
+  }
+
+  private void restartReplicas(int... replicas) {
+    applyToReplicas(SimulatedReplica::restartProcess, replicas);
+    cluster.awaitReady();
+    cluster.runFor(ofSeconds(2));
+  }
+}
