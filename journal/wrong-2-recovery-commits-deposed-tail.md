@@ -13,7 +13,7 @@ The winner committed its whole log, as if that were a prefix of the lost history
 
 ## Fix
 
-`RecoveryPlanner` keeps an uncommitted entry only if no later leader can have replaced it: either `f + 1` surviving disks exclude a later term, or `f + 1` intact disks
+`RecoveryPlanner` keeps an uncommitted entry only if no later leader can have replaced it: either `f + 1` intact disks exclude a later term, or `f + 1` disks
 hold it and at most two terms have begun since. The dry run names the boundary and the discarded entries.
 
 ## Attempts and what remains
@@ -21,7 +21,10 @@ hold it and at most two terms have begun since. The dry run names the boundary a
 - Executing the tail at new indexes was rejected by reasoning: its refunds and purchases name ids in the tail, and would replay to other results.
 - The first version lacked the second rule. In a scenario, a failed fast election then made it discard a sale that all six survivors held.
 - The second version counted every flagged disk whose log reached the last term. Four of 2,000 seeds failed, in which the deposed leader still led when the wiped disks started.
-  Such a disk now counts only if it started in that term.
+  The third version counted it only if it had started in that term.
+- An independent tester of the fixes (a model) broke that version twice on real processes. An older copy of a voter's disk counted against a later leader; now no flagged or copied disk does,
+  and a flagged one counts only as a holder of what it started with. And after the winner's crash, the first recovery's term counted as a later leader's, so the second discarded 57 acknowledged sales.
+  The metadata now keeps the last term that no recovery began. `RecoveryTailTest` has both cases.
 
 Survivors that were themselves rolled back without evidence still count.
 

@@ -40,6 +40,8 @@ public final class PeerTable {
     /** False from a restart, which may have installed an older release, until the next reply. */
     boolean versionsCurrent;
 
+    boolean diskReliable;
+
     Peer(ReplicaContext.Stopwatch sinceReply) {
       this.sinceReply = sinceReply;
       Arrays.fill(samplesMicros, Integer.MAX_VALUE);
@@ -117,6 +119,7 @@ public final class PeerTable {
     heaps.recordHeap(sender, reply.heapBytes());
     peer.versions = reply.versions();
     peer.versionsCurrent = true;
+    peer.diskReliable = reply.disk().reliable();
     peer.leaderContactNanos = sentNanos + reply.withholdingNanos() - reply.leaseNanos();
     peer.samplesMicros[peer.nextSample] =
         Math.clamp((context.getNowNanos() - sentNanos) / 1000, 0, Integer.MAX_VALUE);
@@ -170,6 +173,11 @@ public final class PeerTable {
    */
   public long getLeaderSilenceNanos(int peer) {
     return context.getNowNanos() - peers[peer].leaderContactNanos;
+  }
+
+  /** Returns whether {@code peer} is connected, and its disk is neither flagged nor an old copy. */
+  public boolean hasReliableDisk(int peer) {
+    return isConnected(peer) && peers[peer].diskReliable;
   }
 
   public boolean isConnectedVoter(int peer) {

@@ -7,6 +7,7 @@ import io.sunlog.core.message.DiskMark;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.message.VoterState;
 import io.sunlog.core.peer.PeerTable;
+import io.sunlog.core.state.Metadata;
 import io.sunlog.core.state.ReplicatedLog;
 import io.sunlog.core.support.Timeouts;
 import java.util.ArrayList;
@@ -27,7 +28,7 @@ public final class RecoveryPlanner {
    * Two ranges never start within a second, so this step does not pass a correct clock. A later
    * restore, which starts at the clock, relies on that.
    */
-  private static final long MIN_TERM_STEP = 1000;
+  private static final long MIN_TERM_STEP = Metadata.MIN_RECOVERY_TERM_STEP;
 
   /** The step if the clock is missing, or is before a term or an index that has been reached. */
   private static final long TERM_STEP_WITHOUT_CLOCK = 60_000;
@@ -63,7 +64,7 @@ public final class RecoveryPlanner {
         wallClockMicros == 0 || clockMillis + MAX_CLOCK_AGE_MILLIS < reachedTerm
             ? reachedTerm + TERM_STEP_WITHOUT_CLOCK
             : Math.max(clockMillis, reachedTerm + MIN_TERM_STEP);
-    plannedTerm = Math.max(term, local.terms().getTerm() + 1);
+    plannedTerm = Math.max(term, local.terms().getTerm() + MIN_TERM_STEP);
     return plannedTerm;
   }
 
@@ -93,46 +94,39 @@ public final class RecoveryPlanner {
 
   /**
    * Any {@code f + 1} disks include one that voted for each leader, and heartbeats would have
-   * spread its term. A flagged disk counts only if it started in the last term: a deposed leader
-   * can have filled an empty one.
+   * spread its term. A flagged or copied disk may have forgotten that vote. The winner of an
+   * earlier recovery does not count, as it wrote nothing in this index range.
    */
   private boolean isLaterLeaderExcluded() {
-    long lastTerm = log.getLastPosition().term();
-    int survivingPeerCount =
-        peers.countPeers(
-            peer ->
-                peers.isConnected(
-                    peer,
-                    heartbeat ->
-                        heartbeat.voterState() != VoterState.REJOIN_REQUIRED
-                            || heartbeat.mark().term() == lastTerm));
-    DiskMark startMark = local.metadata().getStartMark();
-    boolean selfSurvives =
-        !local.metadata().isFlagged() || (startMark != null && startMark.term() == lastTerm);
-    return getTermBeforeOwnElections() == lastTerm
-        && survivingPeerCount + (selfSurvives ? 1 : 0)
-            > context.getMembership().getToleratedFailures();
+    Metadata metadata = local.metadata();
+    int reliableCount =
+        (metadata.isFlagged() || metadata.isCopied() ? 0 : 1)
+            + peers.countPeers(peers::hasReliableDisk);
+    return metadata.getLastOrdinaryTerm() <= log.getLastPosition().term()
+        && reliableCount > context.getMembership().getToleratedFailures();
   }
 
   /**
-   * Returns the last index of the last term that {@code f + 1} intact disks hold, or 0. One of them
+   * Returns the last index of the last term that {@code f + 1} disks have held, or 0. One of them
    * voted for each later leader. It takes three further terms to replace such an entry: one writes
    * another, one spreads this one, and one elects the first log.
    */
   private long findIndexInEveryLaterLeader() {
     LogPosition last = log.getLastPosition();
-    if (getTermBeforeOwnElections() > last.term() + 2) {
+    if (local.metadata().getLastOrdinaryTerm() > last.term() + 2) {
       return 0;
     }
     List<Long> lastIndexes = new ArrayList<>();
-    if (!local.metadata().isFlagged()) {
-      lastIndexes.add(last.index());
-    }
+    DiskMark startMark = local.metadata().getStartMark();
+    lastIndexes.add(
+        local.metadata().isFlagged() && startMark != null
+            ? getIndexAtStart(startMark)
+            : last.index());
     for (int peer = 0; peer < context.getReplicaCount(); peer++) {
       Message.Heartbeat heartbeat = peers.getLastHeartbeat(peer);
-      if (heartbeat != null
-          && heartbeat.voterState() != VoterState.REJOIN_REQUIRED
-          && heartbeat.lastPosition().term() == last.term()) {
+      if (heartbeat != null && heartbeat.voterState() == VoterState.REJOIN_REQUIRED) {
+        lastIndexes.add(getIndexAtStart(heartbeat.mark()));
+      } else if (heartbeat != null && heartbeat.lastPosition().term() == last.term()) {
         lastIndexes.add(Math.min(last.index(), heartbeat.lastPosition().index()));
       }
     }
@@ -141,6 +135,14 @@ public final class RecoveryPlanner {
         .skip(context.getMembership().getToleratedFailures())
         .findFirst()
         .orElse(0L);
+  }
+
+  /**
+   * A flagged disk counts with its start mark, because a deposed leader can have filled it since.
+   */
+  private long getIndexAtStart(DiskMark startMark) {
+    LogPosition last = log.getLastPosition();
+    return startMark.term() == last.term() ? Math.min(startMark.index(), last.index()) : 0;
   }
 
   /** Omits the terms of this replica's failed recovery elections, which had no leader. */

@@ -19,6 +19,10 @@ import org.jspecify.annotations.Nullable;
 public final class Metadata {
   private static final byte FORMAT_VERSION = 2;
   private static final byte MIN_FORMAT_VERSION = 1;
+
+  /** A recovery raises the term by at least this much, and any other election by 1 or 2. */
+  public static final long MIN_RECOVERY_TERM_STEP = 1000;
+
   private static final int MARK_BYTES = 4 * Long.BYTES;
 
   /** Two for each of 16 terms. */
@@ -33,6 +37,7 @@ public final class Metadata {
   private final List<LogPosition> termBoundaries = new ArrayList<>();
 
   private long term;
+  private long lastOrdinaryTerm;
   private long generation;
   private long unanimousVoteTerm;
   private long commitIndex;
@@ -98,6 +103,7 @@ public final class Metadata {
       clusterFormed = input.hasRemaining() && input.get() != 0;
       ownTail = input.hasRemaining() && input.get() == 1;
     }
+    lastOrdinaryTerm = input.hasRemaining() ? input.getLong() : term;
   }
 
   public int getReplicaCount() {
@@ -108,7 +114,15 @@ public final class Metadata {
     return term;
   }
 
+  /** Returns the last term that this disk entered other than by the step of a recovery. */
+  public long getLastOrdinaryTerm() {
+    return lastOrdinaryTerm;
+  }
+
   public void raiseTerm(long newTerm) {
+    if (newTerm > term && newTerm - term < MIN_RECOVERY_TERM_STEP) {
+      lastOrdinaryTerm = newTerm;
+    }
     changed |= newTerm > term;
     term = Math.max(term, newTerm);
   }
@@ -299,8 +313,11 @@ public final class Metadata {
     output.putLong(requiredPosition.term()).putLong(requiredPosition.index());
     output.put((byte) termBoundaries.size());
     termBoundaries.forEach(boundary -> output.putLong(boundary.term()).putLong(boundary.index()));
-    if (clusterFormed || ownTail) {
+    if (clusterFormed || ownTail || lastOrdinaryTerm != term) {
       output.put((byte) (clusterFormed ? 1 : 0)).put((byte) (ownTail ? 1 : 0));
+    }
+    if (lastOrdinaryTerm != term) {
+      output.putLong(lastOrdinaryTerm);
     }
     return Arrays.copyOf(output.array(), output.position());
   }

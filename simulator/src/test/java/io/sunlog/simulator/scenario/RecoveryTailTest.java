@@ -15,6 +15,8 @@ import io.sunlog.core.request.Request.Recover;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import java.nio.charset.StandardCharsets;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a recovery does with the entries after the survivors' commit index. */
 class RecoveryTailTest extends Scenario {
@@ -100,6 +102,45 @@ class RecoveryTailTest extends Scenario {
     cluster.runFor(ofSeconds(5));
     assertThat(cluster.getStatus(SEOUL).lastIndex())
         .isEqualTo(cluster.getStatus(TOKYO_1).lastIndex());
+
+    awaitOk(cluster.submitRequest(LONDON_1, new Recover(true)));
+
+    assertThat(readSeat(TOKYO_1, FIRST_TAIL_SEAT)).isEqualTo(SEAT_STATE_FREE);
+  }
+
+  @Test
+  void tailIsKeptIfTheWinnerCrashesAndTheRecoveryIsRepeated() {
+    sellSeatWithoutAnnouncingTheCommitTo(getAllReplicas());
+    replaceDisks(TOKYO_1, TOKYO_2, SEOUL);
+    cluster.submitRequest(LONDON_1, new Recover(true));
+    getReplica(awaitElection()).restartProcess();
+    cluster.runFor(ofSeconds(8));
+
+    awaitOk(cluster.submitRequest(LONDON_1, new Recover(true)));
+
+    assertThat(readSeat(TOKYO_1, SEAT)).isEqualTo(SEAT_STATE_SOLD);
+  }
+
+  /** A copy that lacks a write is flagged by its peers' marks, and a current one is verified. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copyOfVotersDiskDoesNotExcludeLaterLeader(boolean lacksWrite) {
+    startCluster();
+    var copy = getReplica(SEOUL).copyDisk();
+    if (lacksWrite) {
+      sellSeat(TOKYO_1, SEAT + 1);
+    }
+    network.isolateReplicas(TOKYO_1, TOKYO_2);
+    for (int offset = 0; offset < 20; offset++) {
+      submitOrder(TOKYO_1, FIRST_TAIL_SEAT + offset);
+    }
+    cluster.runFor(ofSeconds(6));
+    sellSeat(LONDON_1, SEAT);
+    cluster.acceptRecoveryLoss();
+    getReplica(SEOUL).restoreFiles(copy);
+    replaceDisks(getReplicasExcept(TOKYO_1, TOKYO_2, SEOUL));
+    getReplica(SEOUL).startProcess();
+    cluster.runFor(ofSeconds(5));
 
     awaitOk(cluster.submitRequest(LONDON_1, new Recover(true)));
 
