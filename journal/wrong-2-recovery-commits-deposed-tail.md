@@ -27,6 +27,8 @@ hold it and at most two terms have begun since. The dry run names the boundary a
   The metadata now keeps the last term that no recovery began. `RecoveryTailTest` has both cases.
 
 Survivors that were themselves rolled back without evidence still count.
+One start without its snapshot erases a replica's saved commit index. If the file is then put back and at most `f` disks survive, a recovery discards the committed entries after the snapshot.
+That is open, with an expected failure in `RecoveryTailTest`.
 
 ## Cost
 

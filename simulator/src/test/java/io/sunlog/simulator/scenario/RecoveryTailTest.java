@@ -12,11 +12,14 @@ import io.sunlog.core.log.Payload;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request.Recover;
+import io.sunlog.simulator.cluster.InventoryRequests;
 import io.sunlog.simulator.cluster.SimulatedReplica;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a recovery does with the entries after the survivors' commit index. */
 class RecoveryTailTest extends Scenario {
@@ -145,6 +148,36 @@ class RecoveryTailTest extends Scenario {
     awaitOk(cluster.submitRequest(LONDON_1, new Recover(true)));
 
     assertThat(readSeat(TOKYO_1, FIRST_TAIL_SEAT)).isEqualTo(SEAT_STATE_FREE);
+  }
+
+  @Test
+  @ExpectedToFail(value = "LOSS-2", withExceptions = AssertionError.class)
+  void startWithoutSnapshotDoesNotMakeRecoveryDiscardCommittedSales() throws IOException {
+    builder.setLimits(SmallLimits.LIMITS);
+    startCluster();
+    for (int count = 0; count < 50; count++) {
+      awaitOk(submitWrite(TOKYO_1, InventoryRequests.appendRecord(8 << 10)));
+    }
+    cluster.runFor(ofSeconds(3));
+    long saleIndex = sellSeat(TOKYO_1, SEAT).getResponse().getIndex();
+    cluster.runFor(ofSeconds(3));
+    String manifest = "snapshot-%019d".formatted(cluster.getStatus(LONDON_1).snapshotIndex());
+    applyToReplicas(SimulatedReplica::killProcess, getAllReplicas());
+    SimulatedReplica survivor = getReplica(LONDON_1);
+    // This only tells the monitors that the files change.
+    survivor.corruptDisk(_ -> {});
+    survivor.getFileSystem().renameFile(manifest, "moved");
+    survivor.startProcess();
+    cluster.runFor(ofSeconds(2));
+    survivor.killProcess();
+    survivor.getFileSystem().renameFile("moved", manifest);
+    survivor.startProcess();
+    replaceDisks(getReplicasExcept(LONDON_1));
+
+    Outcome report = awaitOutcome(cluster.submitRequest(LONDON_1, new Recover(false)));
+
+    assertThat(new String(((Outcome.Completed) report).detail(), StandardCharsets.UTF_8))
+        .contains("ends at index " + saleIndex + ".");
   }
 
   private void sellSeatWithoutAnnouncingTheCommitTo(int... replicas) {
