@@ -29,7 +29,7 @@ That passed the tester's scripts. `tools/reproductions/limits/smallest_heap_unde
 
 `ClientMemoryBoundTest.stalledHttpReadersShareOneBudgetAndYieldItToHealthyOnes` and `ResultDispatcherTest.resultsOfWritesAreBoundedAndNeverReportedAsRefused` failed on the old code. `ClientMemoryTest` and `FeedBoundsTest` cover the budget's rules.
 
-On real processes, `unread_http_responses.py`, `small_heap_reads.py` and `feed_streams_memory.py` (560 MiB) passed before the four steps above. `smallest_heap_under_load.py` passed twice after them. No run had a snapshot install forced during the load, or an enforced container limit.
+On real processes, `unread_http_responses.py`, `small_heap_reads.py` and `feed_streams_memory.py` (560 MiB) pass. `smallest_heap_under_load.py` passed twice at 256 MiB after step 3, and with the final options at 716 MiB, where the process ended at 977 MiB. No run had a snapshot install forced during the load, or an enforced container limit.
 
 ## Cost
 
