@@ -1,0 +1,25 @@
+# WRONG-22: ditto marks remove rows from a manifest
+
+Found by an independent tester of the clients (a model).
+
+## Symptom
+
+With `"` in an ignored column of four rows, two of them were missing from the event, without an error.
+
+## Cause
+
+Two such marks are a valid quoted cell that contains the lines between them.
+
+## Fix
+
+A cell of several lines whose last line has the separators of a record is an error that names the line.
+
+## Tests
+
+A new case in `SeatManifestTest`.
+
+On real processes, `tools/reproductions/clients/manifest_quote_drops_rows.py` passes.
+
+## Cost
+
+A real note of that shape is refused too.
