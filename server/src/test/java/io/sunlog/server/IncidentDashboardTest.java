@@ -6,11 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.Socket;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
@@ -22,19 +21,24 @@ import org.junit.jupiter.api.Timeout;
 /** Requires that the page, the status and the metrics describe an incident alike. */
 @Timeout(180)
 class IncidentDashboardTest extends BrowserFixture {
-  /** Owns a port that refuses connections. A link is cut by moving the peer's address to it. */
-  private final Socket refusingSocket = new Socket();
+  private record Link(int sender, int recipient) {}
+
+  private final Map<Link, TcpForwarder> forwarders = new HashMap<>();
+  private boolean usesForwarders;
 
   private List<ServerConfiguration> templates;
 
   @AfterEach
   void resetFixture() throws IOException {
     browser.executeCdpCommand("Emulation.clearDeviceMetricsOverride", Map.of());
-    refusingSocket.close();
+    for (TcpForwarder forwarder : forwarders.values()) {
+      forwarder.close();
+    }
   }
 
   @Test
   void isolatedReplicaGreysItsFiguresAndLinksToTheOthers() throws Exception {
+    usesForwarders = true;
     startCluster(3);
 
     cutLinks(2, peer -> peer != 2);
@@ -60,6 +64,7 @@ class IncidentDashboardTest extends BrowserFixture {
 
   @Test
   void replicaCutFromTheLeaderShowsItsRealLag() throws Exception {
+    usesForwarders = true;
     startCluster(3);
     cutLinks(2, peer -> peer == 0);
     waitUntil(() -> assertDiagnosis(2, "no_leader_link", "This replica is cut from the leader"));
@@ -177,11 +182,10 @@ class IncidentDashboardTest extends BrowserFixture {
 
   /** Starts replicas from files, pins the leader to the first, and opens the last one's page. */
   private void startCluster(int replicaCount) throws Exception {
-    refusingSocket.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
     templates = TestConfigurations.createCluster(directory, replicaCount);
     List<ServerConfiguration> configurations = new ArrayList<>();
     for (int replica = 0; replica < replicaCount; replica++) {
-      configurations.add(ServerConfiguration.load(writeConfiguration(replica, _ -> false)));
+      configurations.add(ServerConfiguration.load(writeConfiguration(replica)));
     }
     cluster = new MonitoredCluster(configurations);
     cluster.startCluster();
@@ -195,21 +199,24 @@ class IncidentDashboardTest extends BrowserFixture {
   }
 
   /** Cuts the links between {@code replica} and the peers that meet {@code isCut}, and no other. */
-  private void cutLinks(int replica, IntPredicate isCut) throws IOException {
-    for (int other = 0; other < templates.size(); other++) {
-      boolean isOtherCut = isCut.test(other);
-      writeConfiguration(other, other == replica ? isCut : peer -> isOtherCut && peer == replica);
-    }
+  private void cutLinks(int replica, IntPredicate isCut) {
+    forwarders.forEach(
+        (link, forwarder) ->
+            forwarder.setCut(
+                (link.sender() == replica && isCut.test(link.recipient()))
+                    || (link.recipient() == replica && isCut.test(link.sender()))));
   }
 
-  private Path writeConfiguration(int replica, IntPredicate isCut) throws IOException {
+  private Path writeConfiguration(int replica) throws IOException {
     ServerConfiguration own = templates.get(replica);
     List<Map<String, String>> replicas = new ArrayList<>();
     for (int peer = 0; peer < templates.size(); peer++) {
-      InetSocketAddress address =
-          isCut.test(peer)
-              ? (InetSocketAddress) refusingSocket.getLocalSocketAddress()
-              : templates.get(peer).node().listenAddress();
+      InetSocketAddress address = templates.get(peer).node().listenAddress();
+      if (usesForwarders && peer != replica) {
+        TcpForwarder forwarder = new TcpForwarder(address);
+        forwarders.put(new Link(replica, peer), forwarder);
+        address = forwarder.getAddress();
+      }
       replicas.add(
           Map.of(
               "id",

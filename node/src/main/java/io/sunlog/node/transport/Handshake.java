@@ -12,6 +12,7 @@ import io.sunlog.core.support.Versions;
 import io.sunlog.node.codec.MalformedMessageException;
 import io.sunlog.node.codec.WireReader;
 import io.sunlog.node.codec.WireWriter;
+import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -27,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param streamNumber counts the connecting replica's streams on this link since its start. All
  *     connections of a stream have the same number
+ * @param formerAddress where the sender listens until it restarts, if its configuration has another
+ *     address by now
  */
 record Handshake(
     String clusterId,
@@ -38,13 +41,40 @@ record Handshake(
     String receiverId,
     Lane lane,
     long streamNumber,
-    long bootId) {
+    long bootId,
+    @Nullable InetSocketAddress formerAddress) {
   /** "SUNL" in ASCII. */
   private static final int MAGIC = 0x53554E4C;
 
   private static final int PREAMBLE_BYTES = Integer.BYTES + 2 * Short.BYTES;
   private static final int MAX_BODY_BYTES = 4096;
   private static final List<Lane> LANES = List.of(Lane.values());
+
+  /** Creates the handshake of a replica whose address has not changed. */
+  Handshake(
+      String clusterId,
+      long membershipDigest,
+      long sessionWindow,
+      long maxSessionCount,
+      long maxSessionBytes,
+      String senderId,
+      String receiverId,
+      Lane lane,
+      long streamNumber,
+      long bootId) {
+    this(
+        clusterId,
+        membershipDigest,
+        sessionWindow,
+        maxSessionCount,
+        maxSessionBytes,
+        senderId,
+        receiverId,
+        lane,
+        streamNumber,
+        bootId,
+        null);
+  }
 
   /** Returns this replica's handshake, which {@link #addressTo} completes. */
   static Handshake createLocal(TransportOptions options) {
@@ -109,7 +139,8 @@ record Handshake(
             reader.readString("receiverId"),
             reader.readEnum("lane", LANES),
             reader.readVarLong("streamNumber"),
-            reader.readFixedLong("bootId"));
+            reader.readFixedLong("bootId"),
+            maxVersion >= 3 ? readAddress(reader) : null);
     if (maxVersion <= Versions.PROTOCOL) {
       reader.requireEnd();
     }
@@ -126,7 +157,23 @@ record Handshake(
         : "%s is \"%s\", expected \"%s\"".formatted(field, actual, expected);
   }
 
+  /** Port 0 stands for no address. */
+  private static @Nullable InetSocketAddress readAddress(WireReader reader) {
+    int port = reader.readInt("formerAddress.port", 0, 65_535);
+    return port == 0
+        ? null
+        : InetSocketAddress.createUnresolved(reader.readString("formerAddress.host"), port);
+  }
+
   Handshake addressTo(String newReceiverId, Lane newLane, long newStreamNumber) {
+    return addressTo(newReceiverId, newLane, newStreamNumber, null);
+  }
+
+  Handshake addressTo(
+      String newReceiverId,
+      Lane newLane,
+      long newStreamNumber,
+      @Nullable InetSocketAddress newFormerAddress) {
     return new Handshake(
         clusterId,
         membershipDigest,
@@ -137,7 +184,8 @@ record Handshake(
         newReceiverId,
         newLane,
         newStreamNumber,
-        bootId);
+        bootId,
+        newFormerAddress);
   }
 
   ByteBuf encode() {
@@ -158,6 +206,10 @@ record Handshake(
     writer.writeEnum(lane);
     writer.writeVarLong(streamNumber);
     writer.writeFixedLong(bootId);
+    writer.writeVarLong(formerAddress == null ? 0 : formerAddress.getPort());
+    if (formerAddress != null && formerAddress.getPort() != 0) {
+      writer.writeString(formerAddress.getHostString());
+    }
     Frames.endFrame(output, headerIndex);
     return output;
   }

@@ -31,7 +31,8 @@ final class InboundConnections {
 
   /** Receives each accepted handshake. */
   interface ContactListener {
-    void handlePeerContact(int peer, long bootId, boolean restarted);
+    void handlePeerContact(
+        int peer, long bootId, boolean restarted, @Nullable InetSocketAddress formerAddress);
   }
 
   private record LinkId(int peer, Lane lane) {}
@@ -137,7 +138,8 @@ final class InboundConnections {
     }
     unidentified.remove(connection);
     identified.add(connection);
-    contactListener.handlePeerContact(peer, connection.bootId, newBoot && formerBootId != 0);
+    contactListener.handlePeerContact(
+        peer, connection.bootId, newBoot && formerBootId != 0, connection.formerAddress);
   }
 
   private final class InboundConnection extends Connection {
@@ -147,6 +149,7 @@ final class InboundConnections {
     private Lane lane = Lane.CONTROL;
     private long bootId;
     private long streamNumber;
+    private @Nullable InetSocketAddress formerAddress;
     private DeltaCodec deltaCodec = new DeltaCodec();
 
     /** Whether this end closes it, because the peer has opened a later stream. */
@@ -200,6 +203,7 @@ final class InboundConnections {
       peer = context.membership.findReplica(handshake.senderId());
       lane = handshake.lane();
       bootId = handshake.bootId();
+      formerAddress = handshake.formerAddress();
       streamNumber = handshake.streamNumber();
       stream = new ReceiveStream(OutboundLink.getCapacityBytes(lane));
       if (isSuperseded(this)) {

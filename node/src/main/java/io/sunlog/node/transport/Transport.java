@@ -156,7 +156,11 @@ public final class Transport implements AutoCloseable {
     messageBuffer.release();
   }
 
-  private void handlePeerContact(int peer, long bootId, boolean restarted) {
-    linksByPeer.get(peer).values().forEach(link -> link.handlePeerContact(bootId, restarted));
+  private void handlePeerContact(
+      int peer, long bootId, boolean restarted, @Nullable InetSocketAddress formerAddress) {
+    linksByPeer
+        .get(peer)
+        .values()
+        .forEach(link -> link.handlePeerContact(bootId, restarted, formerAddress));
   }
 }

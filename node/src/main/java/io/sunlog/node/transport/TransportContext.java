@@ -5,8 +5,10 @@ import io.sunlog.core.quorum.Membership;
 import io.sunlog.node.codec.MessageCodec;
 import io.sunlog.node.tls.ReplicaTls;
 import io.sunlog.node.tls.TlsContexts;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -25,6 +27,8 @@ final class TransportContext {
   final Membership membership;
   final int self;
   final Handshake localHandshake;
+  private final List<InetSocketAddress> configuredAddresses;
+  private final InetSocketAddress initialAddress;
   final MessageCodec codec;
   final TransportListener listener;
   final @Nullable ReplicaTls tls;
@@ -44,6 +48,8 @@ final class TransportContext {
     this.membership = options.replica().membership();
     this.self = options.replica().self();
     this.localHandshake = Handshake.createLocal(options);
+    this.configuredAddresses = options.peerAddresses();
+    this.initialAddress = configuredAddresses.get(options.replica().self());
     this.codec = new MessageCodec(membership.getReplicaCount());
     this.listener = listener;
     this.tls = options.tls();
@@ -90,5 +96,10 @@ final class TransportContext {
     if (reportedWarnings.size() < MAX_WARNINGS_PER_PERIOD && reportedWarnings.add(warning)) {
       listener.reportWarning(CONTROL_CHARACTERS.matcher(warning).replaceAll("?"));
     }
+  }
+
+  /** See {@link Handshake#formerAddress}. */
+  @Nullable InetSocketAddress findFormerAddress() {
+    return initialAddress.equals(configuredAddresses.get(self)) ? null : initialAddress;
   }
 }
