@@ -19,7 +19,6 @@ import java.nio.charset.StandardCharsets;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a recovery does with the entries after the survivors' commit index. */
 class RecoveryTailTest extends Scenario {
@@ -151,7 +150,6 @@ class RecoveryTailTest extends Scenario {
   }
 
   @Test
-  @ExpectedToFail(value = "LOSS-2", withExceptions = AssertionError.class)
   void startWithoutSnapshotDoesNotMakeRecoveryDiscardCommittedSales() throws IOException {
     builder.setLimits(SmallLimits.LIMITS);
     startCluster();
