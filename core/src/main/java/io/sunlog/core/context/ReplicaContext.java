@@ -10,9 +10,9 @@ import io.sunlog.core.message.Message;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.support.Limits;
 import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.support.Timeouts;
 import io.sunlog.core.support.Versions;
 import io.sunlog.core.tuning.TuningPolicy;
-import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 
 /** What all parts of one replica share: its identity, the present time and its outputs. */
@@ -131,7 +131,8 @@ public final class ReplicaContext {
         stepNanos,
         now.wallTimeMillis() == 0
             ? stepNanos
-            : TimeUnit.MILLISECONDS.toNanos(now.wallTimeMillis() - wallTimeMillis));
+            : Math.clamp(now.wallTimeMillis() - wallTimeMillis, 0, Integer.MAX_VALUE)
+                * Timeouts.MILLISECOND);
     wallTimeMillis = now.wallTimeMillis();
   }
 
