@@ -1,7 +1,6 @@
 package io.sunlog.core.execution;
 
 import io.sunlog.core.support.Timeouts;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -11,7 +10,8 @@ public final class ExecutionTimer {
   private static final long SLICE_NANOS = 20 * Timeouts.MILLISECOND;
 
   private final @Nullable LongSupplier clock;
-  private final AtomicLong commandCount = new AtomicLong();
+  private long commandCount;
+  private volatile long publishedCommandCount;
   private boolean sliced;
   private long startNanos;
 
@@ -31,7 +31,7 @@ public final class ExecutionTimer {
 
   /** Returns the number of executed commands. Any thread may call it. */
   public long getCommandCount() {
-    return commandCount.getOpaque();
+    return publishedCommandCount;
   }
 
   /** Starts a run of the executing thread, which has a time limit only if it is {@code sliced}. */
@@ -45,6 +45,6 @@ public final class ExecutionTimer {
   }
 
   void recordCommand() {
-    commandCount.setOpaque(commandCount.getPlain() + 1);
+    publishedCommandCount = ++commandCount;
   }
 }
