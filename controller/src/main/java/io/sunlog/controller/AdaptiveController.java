@@ -47,6 +47,9 @@ public final class AdaptiveController implements Controller {
   private int quorumReaders;
   private long previousNanos;
 
+  /** The time to which the ages in {@link #history} refer. */
+  private long historyNanos;
+
   public AdaptiveController(Membership membership) {
     this(membership, DecisionRule.GRADED);
   }
@@ -98,7 +101,9 @@ public final class AdaptiveController implements Controller {
             elapsed,
             overload.isOverloaded(),
             failover.computeUnreachableRate(observation));
-    history.advanceTime(elapsed, demand.measuredLatencyMs());
+    history.advanceTime(
+        Math.max(0, observation.nowNanos() - historyNanos) / 1e9, demand.measuredLatencyMs());
+    historyNanos = observation.nowNanos();
 
     int leader = observation.leader();
     var costs =
@@ -178,8 +183,8 @@ public final class AdaptiveController implements Controller {
   }
 
   @Override
-  public void recordSlowLeaderMove(int target) {
-    recordExternalMove(target, "slow leader");
+  public void recordForcedMove(int target, String reason) {
+    recordExternalMove(target, reason);
   }
 
   private void recordExternalMove(int target, String reason) {
@@ -259,6 +264,8 @@ public final class AdaptiveController implements Controller {
     overload = new OverloadTracker(state.overload());
     timers = new DecisionTimers(rule, state.timers());
     history = new DecisionHistory(state.decisions());
+    history.advanceTime(Math.max(0, stateAgeNanos) / 1e9, null);
+    historyNanos = nowNanos;
     transition = state.transition();
     manualLeader = state.manualLeader();
     manualSeconds = state.manualSeconds();

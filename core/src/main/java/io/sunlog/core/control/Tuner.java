@@ -173,8 +173,8 @@ public final class Tuner {
     controller.recordManualMove(target, context.getNowNanos());
   }
 
-  public void recordSlowLeaderMove(int target) {
-    controller.recordSlowLeaderMove(target);
+  public void recordForcedMove(int target, String reason) {
+    controller.recordForcedMove(target, reason);
   }
 
   public byte[] explainPlan() {

@@ -267,6 +267,7 @@ public final class LeaderRole {
     } else if (local.disk().isStalled() || active.getHealth().isLimitedByOwnDisk()) {
       int target = findSuccessor(isEligible);
       if (target != Membership.NO_REPLICA) {
+        tuner.recordForcedMove(target, "slow disk");
         handOff(replicator, target, "the leader's disk is too slow");
       } else if (sinceDiskProgress.hasElapsed(Timeouts.DISK_STALL_TIMEOUT_NANOS)) {
         stepDown(replicator, "its disk has stalled");
@@ -274,6 +275,7 @@ public final class LeaderRole {
     } else if (active.getHealth().isReplayingLog()) {
       int target = findSuccessor(isEligible);
       if (target != Membership.NO_REPLICA) {
+        tuner.recordForcedMove(target, "log replay");
         handOff(replicator, target, "the leader is still replaying its log");
       }
     } else if (!handOffIfSlow(replicator, isEligible) && replicator.isEstablished()) {
@@ -291,7 +293,7 @@ public final class LeaderRole {
     if (target == Membership.NO_REPLICA) {
       resignLeadership(active, "writes queue on its links");
     } else {
-      tuner.recordSlowLeaderMove(target);
+      tuner.recordForcedMove(target, "slow leader");
       handOff(active.getReplicator(), target, "writes queue on the leader's links");
     }
   }
@@ -319,7 +321,7 @@ public final class LeaderRole {
         || (isExcludedLeader(target) && !isExcludedLeader(context.getSelf()))) {
       return false;
     }
-    tuner.recordSlowLeaderMove(target);
+    tuner.recordForcedMove(target, "slow leader");
     handOff(replicator, target, "the leader responds slowly");
     return true;
   }
@@ -343,6 +345,7 @@ public final class LeaderRole {
     if (target == Membership.NO_REPLICA || active.getGrantor().delaysHandoff()) {
       return false;
     }
+    tuner.recordForcedMove(target, "draining leader");
     handOff(active.getReplicator(), target, "the leader is draining");
     return true;
   }

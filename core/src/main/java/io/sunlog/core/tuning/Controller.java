@@ -41,8 +41,8 @@ public interface Controller {
   /** Reports that an operator is moving the leader to {@code target}, before the export. */
   void recordManualMove(int target, long nowNanos);
 
-  /** Reports that the leader hands off to {@code target} because it is slow, before the export. */
-  default void recordSlowLeaderMove(int target) {}
+  /** Reports that the leader hands off to {@code target} for {@code reason}, before the export. */
+  default void recordForcedMove(int target, String reason) {}
 
   /**
    * Reports that a sale opens in {@code region} after {@code delayNanos}. Returns false if {@link

@@ -16,7 +16,6 @@ import io.sunlog.server.monitoring.Diagnosis.State;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replica reports nothing false if it is itself faulty, or sees only a part of the cluster. */
 class DiagnosisTest extends Scenario {
@@ -77,7 +76,6 @@ class DiagnosisTest extends Scenario {
   }
 
   @Test
-  @ExpectedToFail(value = "OTHER-16", withExceptions = AssertionError.class)
   void ageOfADecisionIncludesTheTimeWithoutALeader() {
     builder.setControllerFactory(AdaptiveController::new);
     startCluster();
@@ -94,7 +92,6 @@ class DiagnosisTest extends Scenario {
   }
 
   @Test
-  @ExpectedToFail(value = "OTHER-16", withExceptions = AssertionError.class)
   void handoffsForADrainAndADiskAreListedWithTheirReasons() {
     builder.setControllerFactory(AdaptiveController::new);
     startCluster();
