@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The parameters of a {@link SimulatedCluster}. The defaults are those of production. */
@@ -29,6 +30,7 @@ public final class ClusterBuilder {
   long diskLatencyNanos = Timeouts.MILLISECOND;
   long maxFlushDelayNanos;
   long maxBatchNanos;
+  @Nullable ToLongFunction<byte[]> commandNanos;
   int segmentBytes = 4096;
   long feedRetentionBytes = Long.MAX_VALUE;
   boolean encodesMessages = true;
@@ -104,6 +106,15 @@ public final class ClusterBuilder {
   /** Runs most batches of the state machine in the background, each for up to {@code duration}. */
   public ClusterBuilder setMaxBatchDuration(Duration duration) {
     maxBatchNanos = duration.toNanos();
+    return this;
+  }
+
+  /**
+   * Gives each command a duration, which the replicas measure. It replaces {@link
+   * #setMaxBatchDuration}.
+   */
+  public ClusterBuilder setCommandNanos(ToLongFunction<byte[]> commandNanos) {
+    this.commandNanos = commandNanos;
     return this;
   }
 

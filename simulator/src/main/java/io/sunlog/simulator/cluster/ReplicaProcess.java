@@ -104,17 +104,25 @@ final class ReplicaProcess implements Effects {
             options.controllerFactory.apply(environment.membership),
             environment.random.split(),
             effects,
-            options.maxBatchNanos == 0
-                ? BatchExecutor.NONE
-                : new SimulatedBatchExecutor(
-                    environment.random.split(),
-                    options.maxBatchNanos,
-                    this::scheduleAction,
-                    this::requestFlush),
+            createBatchExecutor(options),
             readClocks());
     channel = openChannel();
     scheduleAction(environment.random.nextLong(options.tickNanos), this::runTick);
     scheduleAction(MAINTENANCE_INTERVAL_NANOS, this::runMaintenance);
+  }
+
+  private BatchExecutor createBatchExecutor(ClusterBuilder options) {
+    if (options.commandNanos != null) {
+      return new TimedBatchExecutor(
+          host.getExecutionClock(), this::scheduleAction, this::requestFlush);
+    }
+    return options.maxBatchNanos == 0
+        ? BatchExecutor.NONE
+        : new SimulatedBatchExecutor(
+            environment.random.split(),
+            options.maxBatchNanos,
+            this::scheduleAction,
+            this::requestFlush);
   }
 
   ReplicaStatus getStatus() {

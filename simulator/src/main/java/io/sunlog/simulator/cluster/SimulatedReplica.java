@@ -13,6 +13,7 @@ import io.sunlog.simulator.invariant.DiskMonitor.Alteration;
 import io.sunlog.simulator.invariant.InvariantViolation;
 import io.sunlog.simulator.invariant.MachineClock;
 import io.sunlog.simulator.invariant.RareState;
+import io.sunlog.statemachine.StateMachineFactory;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -31,6 +32,7 @@ public final class SimulatedReplica {
   private final SimulatedNetwork network;
   private final int index;
   private final MachineClock clock;
+  private final ExecutionClock executionClock = new ExecutionClock();
   private final DiskMonitor diskMonitor;
   private final Set<DiskRequest.Queue> hungQueues = EnumSet.noneOf(DiskRequest.Queue.class);
   private MemoryFileSystem fileSystem;
@@ -127,7 +129,13 @@ public final class SimulatedReplica {
     }
     traceFault("start");
     ClusterBuilder options = environment.options;
-    StateLoader loader = new StateLoader(options.stateMachines.apply(index), options.limits);
+    StateMachineFactory factory = options.stateMachines.apply(index);
+    StateLoader loader =
+        new StateLoader(
+            options.commandNanos == null
+                ? factory
+                : executionClock.wrapFactory(factory, options.commandNanos),
+            options.limits);
     try {
       Storage storage =
           Storage.open(
@@ -396,6 +404,10 @@ public final class SimulatedReplica {
 
   DiskMonitor getDiskMonitor() {
     return diskMonitor;
+  }
+
+  ExecutionClock getExecutionClock() {
+    return executionClock;
   }
 
   MachineClock getClock() {
