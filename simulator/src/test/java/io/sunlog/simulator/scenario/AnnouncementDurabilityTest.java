@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An acknowledged announcement keeps its opening time through restarts and clock faults. */
 class AnnouncementDurabilityTest extends Scenario {
@@ -77,6 +78,19 @@ class AnnouncementDurabilityTest extends Scenario {
     }
 
     cluster.awaitReady();
+    assertOpeningIsUnchanged();
+  }
+
+  /** Only the wall clocks measure an outage of all replicas. */
+  @Test
+  @ExpectedToFail(value = "OTHER-8", withExceptions = AssertionError.class)
+  void restartOfAllWithWrongWallClocksKeepsOpening() {
+    startCluster();
+    awaitOk(cluster.submitRequest(SEOUL, createAnnouncement(ofMinutes(5))));
+
+    applyToReplicas(SimulatedReplica::killProcess, getAllReplicas());
+    healCluster();
+
     assertOpeningIsUnchanged();
   }
 

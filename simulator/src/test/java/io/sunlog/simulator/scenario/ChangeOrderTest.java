@@ -16,6 +16,7 @@ import io.sunlog.simulator.cluster.SimulatedReplica;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Of two conflicting operators' changes, the one that was submitted later stays in force. */
 class ChangeOrderTest extends Scenario {
@@ -62,6 +63,21 @@ class ChangeOrderTest extends Scenario {
     awaitOk(cluster.submitRequest(TOKYO_1, LATER));
 
     requests.releaseMessages();
+
+    assertThat(awaitOutcome(earlier)).isEqualTo(SUPERSEDED);
+  }
+
+  /** No replica can tell in which direction a round trip was delayed. */
+  @Test
+  @ExpectedToFail(value = "WRONG-7", withExceptions = AssertionError.class)
+  void changesCloserThanTheLinksAsymmetryKeepTheirOrder() {
+    startCluster();
+    network.delayOneWay(FRANKFURT_1, TOKYO_1, ofMillis(60));
+    cluster.runFor(ofSeconds(2));
+    Call earlier = cluster.submitRequest(FRANKFURT_1, EARLIER);
+    cluster.runFor(ofMillis(10));
+
+    awaitOk(cluster.submitRequest(TOKYO_1, LATER));
 
     assertThat(awaitOutcome(earlier)).isEqualTo(SUPERSEDED);
   }
