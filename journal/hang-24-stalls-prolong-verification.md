@@ -14,7 +14,7 @@ the boot clock alone lets a clock jump end the wait, and a change to the capped 
 The 1 s for which a start withholds its vote protects leases, and stays on the capped clock. It overlaps the 4 s, and lasts as long as they do at a
 share of 25% of the time. A replica that runs for much less than that, between stalls of over 100 ms, still delays an election that needs it.
 
-A campaign seed then stepped the boot clocks of the replica and of a peer together, and the wait ended 0.8 s early. The raw clock must now show the stall too (`VerificationClockTest`). A jump of both clocks, together with one of a peer's, still counts as a stall.
+A campaign seed then stepped the boot clocks of the replica and of a peer together, and the wait ended 0.8 s early. The raw clock must now show the stall too (`VerificationClockTest`). Another seed stepped the raw clock as well, so each heartbeat now shows at most 200 ms. Longer stalls of all replicas at once therefore prolong the wait.
 
 It costs no speed, and changes no format.
 

@@ -29,6 +29,7 @@ public final class PeerTable {
     int nextSample;
     int roundTripMicros = Integer.MAX_VALUE;
     long bootId;
+    long heartbeatCount;
     long leaderContactNanos;
 
     /** The end of its last restart or long silence. Earlier heartbeats measure only that outage. */
@@ -103,6 +104,7 @@ public final class PeerTable {
       }
       peer.bootId = bootId;
       peer.heartbeat = heartbeat;
+      peer.heartbeatCount++;
       requestRates.recordLoad(sender, heartbeat.load());
     }
   }
@@ -137,6 +139,10 @@ public final class PeerTable {
   /** Returns the boot id of the peer's latest heartbeat, or 0 if there was none. */
   public long getBootId(int peer) {
     return peers[peer].bootId;
+  }
+
+  public long getHeartbeatCount(int peer) {
+    return peers[peer].heartbeatCount;
   }
 
   public Message.@Nullable Heartbeat getLastHeartbeat(int peer) {

@@ -124,7 +124,11 @@ final class DiskVerification {
   private void recordContact(int peer) {
     Message.Heartbeat heartbeat = local.peers().getLastHeartbeat(peer);
     if (heartbeat != null) {
-      clock.recordHeartbeat(peer, local.peers().getBootId(peer), heartbeat.sentNanos());
+      clock.recordHeartbeat(
+          peer,
+          local.peers().getBootId(peer),
+          heartbeat.sentNanos(),
+          local.peers().getHeartbeatCount(peer));
     }
     replyNanos[peer] = clock.getElapsedNanos();
     replyWaits[peer].restart(Timeouts.CONTACT_TIMEOUT_NANOS);

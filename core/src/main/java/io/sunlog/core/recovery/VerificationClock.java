@@ -12,11 +12,17 @@ final class VerificationClock {
   /** A longer interval between two heartbeats of a peer was a loss of contact. */
   private static final long MAX_HEARTBEAT_GAP_NANOS = 1000 * Timeouts.MILLISECOND;
 
+  /**
+   * One heartbeat shows at most this much time, so that a jump of its sender's clock adds little.
+   */
+  private static final long MAX_NANOS_PER_HEARTBEAT = 2 * Timeouts.HEARTBEAT_INTERVAL_NANOS;
+
   private final ReplicaContext context;
   private final ReplicaContext.Stopwatch sinceStart;
   private final long startRawNanos;
   private final long[] bootIds;
   private final long[] lastSentNanos;
+  private final long[] heartbeatCounts;
 
   /** For each peer, this clock's time according to its heartbeats. */
   private final long[] peerNanos;
@@ -29,6 +35,7 @@ final class VerificationClock {
     startRawNanos = context.getTime().rawNanos();
     bootIds = new long[context.getReplicaCount()];
     lastSentNanos = new long[bootIds.length];
+    heartbeatCounts = new long[bootIds.length];
     peerNanos = new long[bootIds.length];
   }
 
@@ -36,7 +43,10 @@ final class VerificationClock {
     return context.getTime().cappedNanos() + stallNanos;
   }
 
-  void recordHeartbeat(int peer, long bootId, long sentNanos) {
+  /** Records the latest of the {@code heartbeatCount} heartbeats that {@code peer} has sent. */
+  void recordHeartbeat(int peer, long bootId, long sentNanos, long heartbeatCount) {
+    long maxGapNanos = (heartbeatCount - heartbeatCounts[peer]) * MAX_NANOS_PER_HEARTBEAT;
+    heartbeatCounts[peer] = heartbeatCount;
     long gapNanos = sentNanos - lastSentNanos[peer];
     lastSentNanos[peer] = sentNanos;
     if (bootIds[peer] != bootId || gapNanos < 0 || gapNanos > MAX_HEARTBEAT_GAP_NANOS) {
@@ -44,7 +54,7 @@ final class VerificationClock {
       peerNanos[peer] = getElapsedNanos();
       return;
     }
-    peerNanos[peer] += gapNanos;
+    peerNanos[peer] += Math.min(gapNanos, maxGapNanos);
     long localNanos =
         Math.min(sinceStart.getElapsedNanos(), context.getTime().rawNanos() - startRawNanos);
     long confirmedNanos = Math.min(peerNanos[peer], localNanos);

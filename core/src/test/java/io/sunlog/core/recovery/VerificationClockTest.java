@@ -13,9 +13,19 @@ final class VerificationClockTest {
   void jumpOfTwoBootClocksIsNoStall() {
     ReplicaContext context = ApplierFixture.createFixture(new EchoStateMachine()).context();
     VerificationClock clock = new VerificationClock(context);
-    clock.recordHeartbeat(0, 1, 0);
+    clock.recordHeartbeat(0, 1, 0, 1);
     context.advanceClocks(new ClockReading(900_000_000, 0));
-    clock.recordHeartbeat(0, 1, 900_000_000);
+    clock.recordHeartbeat(0, 1, 900_000_000, 2);
     assertThat(clock.getElapsedNanos()).isZero();
+  }
+
+  @Test
+  void jumpOfAllClocksCountsOnlyAsLongAsItsHeartbeats() {
+    ReplicaContext context = ApplierFixture.createFixture(new EchoStateMachine()).context();
+    VerificationClock clock = new VerificationClock(context);
+    clock.recordHeartbeat(0, 1, 0, 1);
+    context.advanceClocks(new ClockReading(900_000_000, 900_000_000));
+    clock.recordHeartbeat(0, 1, 900_000_000, 2);
+    assertThat(clock.getElapsedNanos()).isLessThanOrEqualTo(200_000_000);
   }
 }
