@@ -23,13 +23,13 @@ The host now lends the core a clock for execution. No result depends on it.
 
 We rejected a cost estimate by the state machine, which existing embedded ones do not have.
 
-**What remains:** a committed command cannot be abandoned, so the first window always runs. It exceeds 10 s from about 40 ms a command on an idle cluster, and from less within 2 s of a high rate of cheap writes. By reading: a lease holder's batch, of up to 1,024 commands, is not divided; one command of over 500 ms still counts as a hang; and slow queries have no time bound.
+**What remains:** a committed command cannot be abandoned, so the first window always runs. It exceeds 10 s from about 40 ms a command on an idle cluster, and from less within 2 s of a high rate of cheap writes. The burst's own gateway answers `overloaded` to reads, and to most writes, for as long as the burst is retried. By reading: a lease holder's batch, of up to 1,024 commands, is not divided; one command of over 500 ms still counts as a hang; and slow queries have no time bound.
 
 ## Tests
 
-`SlowExecutionTest` and `SlowCommandTest`, whose `writesResumeAfterAFirstWindowOfVerySlowCommands` is expected to fail. A simulated replica measures execution, and so has the new window, only if its cluster gives commands a duration.
+`SlowExecutionTest` and `SlowCommandTest`, whose `writesResumeAfterAFirstWindowOfVerySlowCommands` is expected to fail. A simulated replica measures execution, and so has the new window, only if its cluster gives commands a duration. The campaign does not. In a trial with 1 to 5 ms on a tenth of 2,000 seeds, seed 924 missed the 10 s: its election began after 9.6 s, while a restarted replica fetched entries over a link with a round trip of 7 s. That is open. The planted bugs are `window-ignores-cost`, `burst-keeps-its-order`, `no-credit-reserve`, `replay-bounded-in-bytes`, `conflict-test-without-timeout` and `slice-restarts-batch`.
 
-`tools/reproductions/clients/slow_command_burst.py` fails at e15b2a44. Now the first other write takes 5.8 s and the rest at most 0.4 s, without an election.
+`tools/reproductions/clients/slow_command_burst.py` fails at e15b2a44. Now the first other write takes 5.8 s and the rest at most 0.4 s, without an election. `costly_write_burst.py` passes with both kinds. Each ran once on the final code.
 
 ## Cost
 
