@@ -42,6 +42,9 @@ final class Call {
 
   boolean completed;
 
+  /** Whether an attempt has left a replica that was stalled, but not unreachable. */
+  boolean movedByStall;
+
   /** The placeholder of a write that was not sent at first; see {@link PlaceholderTable}. */
   @Nullable String placeholder;
 

@@ -393,7 +393,9 @@ final class Dispatcher {
     for (Call call = calls.getFirst();
         call != null && nowNanos - call.startNanos >= ATTEMPT_TIMEOUT_NANOS;
         call = call.next) {
-      if (call.link != null && nowNanos - call.attemptStartNanos >= ATTEMPT_TIMEOUT_NANOS) {
+      if (call.link != null
+          && nowNanos - call.attemptStartNanos >= ATTEMPT_TIMEOUT_NANOS
+          && !call.link.isReceivingSince(nowNanos - ATTEMPT_TIMEOUT_NANOS)) {
         lostCalls.add(call);
       }
     }

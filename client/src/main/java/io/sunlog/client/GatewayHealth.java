@@ -34,6 +34,11 @@ final class GatewayHealth {
 
   private static final long MAX_COPY_DELAY_NANOS = MILLISECONDS.toNanos(300);
 
+  private static final int MIN_LARGE_REQUEST_BYTES = 32 << 10;
+
+  /** The time that a probe may wait behind a large request, as at 4 Mbit/s. */
+  private static final long UPLOAD_NANOS_PER_BYTE = 2_000;
+
   private static final long OVERLOAD_GRACE_NANOS = MILLISECONDS.toNanos(1_000);
   private static final long OVERLOAD_RETENTION_NANOS = MILLISECONDS.toNanos(5_000);
 
@@ -56,6 +61,12 @@ final class GatewayHealth {
   private boolean probeOutstanding;
   private long probeStartNanos;
   private long silenceNanos;
+
+  /** The size of the large requests since the last probe. */
+  private long largeRequestBytes;
+
+  /** The silence that the large requests before the outstanding probe can explain. */
+  private long uploadNanos;
 
   /** The age of the outstanding probe, without pauses of this process. */
   private long probeAgeNanos;
@@ -125,7 +136,7 @@ final class GatewayHealth {
 
   /** Returns whether nothing has arrived for a few round trips, although a probe is outstanding. */
   boolean isOverdue() {
-    return silenceNanos >= MIN_STALL_TIMEOUT_NANOS + 3 * roundTripNanos;
+    return silenceNanos >= MIN_STALL_TIMEOUT_NANOS + 3 * roundTripNanos + uploadNanos;
   }
 
   /** Returns whether this replica responded in the second half of the silence of {@code other}. */
@@ -184,7 +195,15 @@ final class GatewayHealth {
     return silenceNanos >= RECONNECT_TIMEOUT_NANOS;
   }
 
+  void recordRequest(int sizeBytes) {
+    if (sizeBytes >= MIN_LARGE_REQUEST_BYTES) {
+      largeRequestBytes += sizeBytes;
+    }
+  }
+
   void recordProbeStart(long nowNanos) {
+    uploadNanos = largeRequestBytes * UPLOAD_NANOS_PER_BYTE;
+    largeRequestBytes = 0;
     probed = true;
     probeOutstanding = true;
     probeStartNanos = nowNanos;
@@ -235,7 +254,8 @@ final class GatewayHealth {
     // A saturated replica serves its connections in turns, and leaving it would export the
     // overload.
     long graceNanos = wasRecentlyOverloaded() && isReady() ? OVERLOAD_GRACE_NANOS : 0;
-    if (status == null || silenceNanos < livenessTimeoutNanos + graceNanos) {
+    long timeoutNanos = Math.min(MAX_LIVENESS_TIMEOUT_NANOS, livenessTimeoutNanos + uploadNanos);
+    if (status == null || silenceNanos < timeoutNanos + graceNanos) {
       return false;
     }
     status = null;

@@ -32,8 +32,9 @@ final class Link implements Connection.Listener {
   private boolean flushDeferred;
   private boolean closed;
   private boolean awaitsResponse;
+  private boolean receivingResponse;
 
-  /** The time of the first attempt since the last response. */
+  /** The time of the first attempt since the last response, or of a partial one's last bytes. */
   private long waitStartNanos;
 
   Link(Dispatcher dispatcher, Gateway gateway) {
@@ -47,6 +48,7 @@ final class Link implements Connection.Listener {
       waitStartNanos = call.attemptStartNanos;
     }
     call.link = this;
+    gateway.health.recordRequest(call.request.getSerializedSize());
     call.attemptId = sendRequest(call.request);
     if (!gateway.hasBacklog()) {
       scheduleFlush();
@@ -114,10 +116,15 @@ final class Link implements Connection.Listener {
     return highestAnsweredRequestId > call.attemptId;
   }
 
-  /** Ends the attempts with {@code response}. Pinned ones stay unless the link is closed. */
+  /**
+   * Ends the attempts with {@code response}. Unless the link is closed, pinned ones stay, and a
+   * stall moves each call once: a call that causes the stall would cause it at every replica.
+   */
   void abandonAttempts(Response response) {
+    boolean onlyStalled = !closed && gateway.stalled && gateway.health.isReady();
     for (Call call : attempts.listCalls()) {
-      if (closed || call.pinnedGateway == null) {
+      if (closed || (call.pinnedGateway == null && !(onlyStalled && call.movedByStall))) {
+        call.movedByStall |= onlyStalled;
         dispatcher.finishAttempt(call, response);
       }
     }
@@ -125,6 +132,11 @@ final class Link implements Connection.Listener {
 
   boolean isSilentSince(long limitNanos) {
     return awaitsResponse && limitNanos - waitStartNanos >= 0;
+  }
+
+  /** Returns whether an incomplete response has advanced after {@code limitNanos}. */
+  boolean isReceivingSince(long limitNanos) {
+    return receivingResponse && !isSilentSince(limitNanos);
   }
 
   boolean isClosed() {
@@ -171,11 +183,22 @@ final class Link implements Connection.Listener {
   }
 
   @Override
+  public void onResponseBytes() {
+    if (!closed) {
+      awaitsResponse = true;
+      receivingResponse = true;
+      waitStartNanos = dispatcher.getRecentTimeNanos();
+      gateway.health.recordResponse(waitStartNanos);
+    }
+  }
+
+  @Override
   public void onResponse(long requestId, Response response) {
     if (closed) {
       return;
     }
     awaitsResponse = false;
+    receivingResponse = false;
     highestAnsweredRequestId = Math.max(highestAnsweredRequestId, requestId);
     gateway.health.recordResponse(dispatcher.getRecentTimeNanos());
     if (requestId == probeRequestId) {

@@ -54,6 +54,11 @@ public interface Connection {
       onResponse(requestId, response);
     }
 
+    /**
+     * Reports that bytes of a response have arrived. A response that arrives whole needs no call.
+     */
+    default void onResponseBytes() {}
+
     /** Reports where a request was encoded. That part of {@code array} never changes. */
     default void onRequestEncoded(long requestId, byte[] array, int offset, int length) {}
 

@@ -151,7 +151,13 @@ public final class HttpConnectionPool implements Connection {
       return;
     }
     String authority = (host.contains(":") ? "[" + host + "]" : host) + ":" + port;
-    HttpSocket socket = new HttpSocket(channel, authority, credentials, this::forwardResponse);
+    HttpSocket socket =
+        new HttpSocket(
+            channel,
+            authority,
+            credentials,
+            this::forwardResponse,
+            () -> runOnLoop(listener::onResponseBytes));
     channel.pipeline().addLast(new HttpObjectAggregator(Sockets.MAX_RESPONSE_BYTES), socket);
     var unused =
         channel.closeFuture().addListener(future -> runOnLoop(() -> removeSocket(channel, socket)));

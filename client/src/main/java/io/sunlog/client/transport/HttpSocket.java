@@ -27,13 +27,20 @@ final class HttpSocket extends SimpleChannelInboundHandler<FullHttpResponse> {
   private final String authority;
   private final @Nullable Credentials credentials;
   private final Owner owner;
+  private final Runnable partialResponseListener;
   private @Nullable Request pendingRequest;
 
-  HttpSocket(Channel channel, String authority, @Nullable Credentials credentials, Owner owner) {
+  HttpSocket(
+      Channel channel,
+      String authority,
+      @Nullable Credentials credentials,
+      Owner owner,
+      Runnable partialResponseListener) {
     this.credentials = credentials;
     this.channel = channel;
     this.authority = authority;
     this.owner = owner;
+    this.partialResponseListener = partialResponseListener;
   }
 
   /** Starts an exchange, which ends with one call to the owner. Any thread may call it. */
@@ -72,6 +79,14 @@ final class HttpSocket extends SimpleChannelInboundHandler<FullHttpResponse> {
     } catch (IOException e) {
       failExchange("HTTP " + http.status().code() + " is not a sunlog response: " + e.getMessage());
     }
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    if (pendingRequest != null) {
+      partialResponseListener.run();
+    }
+    context.fireChannelReadComplete();
   }
 
   @Override

@@ -1,6 +1,9 @@
 package io.sunlog.client.transport;
 
+import io.grpc.CallOptions;
+import io.grpc.ClientStreamTracer;
 import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.netty.NettyChannelBuilder;
 import io.netty.channel.EventLoop;
@@ -48,6 +51,26 @@ public final class Sockets {
         .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
         .maxInboundMessageSize(MAX_RESPONSE_BYTES)
         .build();
+  }
+
+  /**
+   * Returns options with which a call runs {@code listener}, on its I/O thread, for each part of a
+   * message that it reads.
+   */
+  static CallOptions observeInboundBytes(Runnable listener) {
+    return CallOptions.DEFAULT.withStreamTracerFactory(
+        new ClientStreamTracer.Factory() {
+          @Override
+          public ClientStreamTracer newClientStreamTracer(
+              ClientStreamTracer.StreamInfo info, Metadata headers) {
+            return new ClientStreamTracer() {
+              @Override
+              public void inboundWireSize(long byteCount) {
+                listener.run();
+              }
+            };
+          }
+        });
   }
 
   /** Returns {@code status} and its cause as one line. */

@@ -4,7 +4,6 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.ExtensionRegistryLite;
 import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
-import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
@@ -38,7 +37,9 @@ public final class StreamConnection implements Connection {
     this.listener = listener;
     unsentRequests = new UnsentRequests(listener);
     channel = Sockets.createGrpcChannel(host, port, credentials, loop, loop);
-    call = channel.newCall(BatchEncoder.EXECUTE_METHOD, CallOptions.DEFAULT);
+    call =
+        channel.newCall(
+            BatchEncoder.EXECUTE_METHOD, Sockets.observeInboundBytes(listener::onResponseBytes));
     call.start(new StreamListener(), new Metadata());
     call.request(PREFETCHED_BATCH_COUNT);
   }

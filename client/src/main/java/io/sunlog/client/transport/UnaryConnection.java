@@ -1,7 +1,6 @@
 package io.sunlog.client.transport;
 
 import com.google.protobuf.Descriptors.FieldDescriptor;
-import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
@@ -30,6 +29,7 @@ public final class UnaryConnection implements Connection {
   private static final int MAX_CONCURRENT_CALLS = 4096;
 
   private final Listener listener;
+  private final EventLoop loop;
   private final ManagedChannel channel;
   private final UnsentRequests unsentRequests;
   private int activeCallCount;
@@ -43,6 +43,7 @@ public final class UnaryConnection implements Connection {
       EventLoop loop,
       Listener listener) {
     this.listener = listener;
+    this.loop = loop;
     unsentRequests = new UnsentRequests(listener);
     channel = Sockets.createGrpcChannel(host, port, credentials, ioLoop, loop);
   }
@@ -75,8 +76,10 @@ public final class UnaryConnection implements Connection {
   private void startCall(long requestId, Request request) {
     activeCallCount++;
     Operation operation = Objects.requireNonNull(OPERATIONS.get(request.getOperationCase()));
-    ClientCall<Object, Response> call = channel.newCall(operation.method(), CallOptions.DEFAULT);
-    call.start(new CallListener(requestId), new Metadata());
+    CallListener callListener = new CallListener(requestId);
+    ClientCall<Object, Response> call =
+        channel.newCall(operation.method(), Sockets.observeInboundBytes(callListener::reportBytes));
+    call.start(callListener, new Metadata());
     call.request(1);
     call.sendMessage(listener.addClockFields(request).getField(operation.field()));
     call.halfClose();
@@ -106,9 +109,23 @@ public final class UnaryConnection implements Connection {
   private final class CallListener extends ClientCall.Listener<Response> {
     private final long requestId;
     private @Nullable Response response;
+    private boolean hasReadBytes;
 
     CallListener(long requestId) {
       this.requestId = requestId;
+    }
+
+    /** Runs on the I/O thread. Most responses have one part, which needs no report. */
+    void reportBytes() {
+      if (hasReadBytes && !loop.isShuttingDown()) {
+        loop.execute(
+            () -> {
+              if (response == null) {
+                listener.onResponseBytes();
+              }
+            });
+      }
+      hasReadBytes = true;
     }
 
     @Override

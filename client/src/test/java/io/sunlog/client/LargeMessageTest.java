@@ -1,0 +1,117 @@
+package io.sunlog.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.sunlog.api.v1.ReadLogRequest;
+import io.sunlog.api.v1.Response;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Three healthy replicas behind links of 1 MB/s, on which probes wait behind a large message. */
+class LargeMessageTest extends ClientFixture {
+  private static final int BYTES_PER_MILLISECOND = 1000;
+
+  private final ExecutorService executor = Executors.newCachedThreadPool();
+  private final List<ServerSocket> listeners = new ArrayList<>();
+
+  @ParameterizedTest
+  @EnumSource(names = {"STREAM", "GRPC"})
+  void largeResponseArrives(Transport transport) throws Exception {
+    assertResponseArrives(transport, 1_500_000);
+  }
+
+  @Test
+  void responseOutlastsTheAttemptTimeout() throws Exception {
+    assertResponseArrives(Transport.STREAM, 9_000_000);
+  }
+
+  @Test
+  void largeRequestIsAnswered() throws Exception {
+    SunlogClient client = connectThroughProxies(Transport.STREAM, FakeReplica.OK);
+
+    Result<?> result = client.getInventory().appendRecord(ByteString.copyFrom(new byte[1_500_000]));
+
+    assertThat(result.getReason()).isEmpty();
+  }
+
+  @AfterEach
+  void stopProxies() throws IOException {
+    for (ServerSocket listener : listeners) {
+      listener.close();
+    }
+    executor.shutdownNow();
+  }
+
+  private void assertResponseArrives(Transport transport, int sizeBytes) throws Exception {
+    Response response = FakeReplica.OK.toBuilder().setMessage("x".repeat(sizeBytes)).build();
+    SunlogClient client = connectThroughProxies(transport, response);
+
+    Result<?> result = client.getInventory().readLog(ReadLogRequest.getDefaultInstance());
+
+    assertThat(result.getReason()).isEmpty();
+    assertThat(result.response().getMessage().length()).isEqualTo(sizeBytes);
+  }
+
+  private SunlogClient connectThroughProxies(Transport transport, Response response)
+      throws Exception {
+    List<String> endpoints = new ArrayList<>();
+    for (String id : List.of("a", "b", "c")) {
+      FakeReplica replica = startReplica(id, 0);
+      replica.handler = request -> response;
+      endpoints.add(startProxy(Integer.parseInt(replica.getAddress().split(":", -1)[1])));
+    }
+    SunlogClient client =
+        connectClient(
+            new ClientOptions(endpoints)
+                .setTransport(transport)
+                .setTimeout(Duration.ofSeconds(30)));
+    waitUntil(() -> client.getReachableReplicas().size() == endpoints.size());
+    return client;
+  }
+
+  private String startProxy(int targetPort) throws IOException {
+    InetAddress loopback = InetAddress.getLoopbackAddress();
+    ServerSocket listener = new ServerSocket(0, 8, loopback);
+    listeners.add(listener);
+    executor.execute(
+        () -> {
+          try {
+            while (true) {
+              Socket client = listener.accept();
+              Socket replica = new Socket(loopback, targetPort);
+              executor.execute(() -> copyBytes(client, replica));
+              executor.execute(() -> copyBytes(replica, client));
+            }
+          } catch (IOException expected) {
+            // The test has ended.
+          }
+        });
+    return "127.0.0.1:" + listener.getLocalPort();
+  }
+
+  private static void copyBytes(Socket source, Socket target) {
+    byte[] buffer = new byte[16 * BYTES_PER_MILLISECOND];
+    try (source;
+        target) {
+      target.setTcpNoDelay(true);
+      for (int length; (length = source.getInputStream().read(buffer)) >= 0; ) {
+        target.getOutputStream().write(buffer, 0, length);
+        Thread.sleep(length / BYTES_PER_MILLISECOND);
+      }
+    } catch (IOException | InterruptedException expected) {
+      // One end has closed, or the test has ended.
+    }
+  }
+}
