@@ -56,6 +56,9 @@ final class PeerAuthenticator extends ChannelInboundHandlerAdapter {
     PeerAuthenticator authenticator =
         new PeerAuthenticator(
             context.tls, context.localHandshake.clusterId(), channel, expectedPeerId);
+    if (expectedPeerId == null) {
+      channel.pipeline().addLast(context.handshakeLimiter.createHandler(authenticator.sslHandler));
+    }
     channel.pipeline().addLast(authenticator.sslHandler, authenticator);
     return authenticator;
   }

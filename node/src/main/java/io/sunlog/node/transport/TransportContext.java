@@ -34,6 +34,7 @@ final class TransportContext {
   final @Nullable ReplicaTls tls;
   final EventLoop eventLoop;
   final long distantRoundTripMicros;
+  final HandshakeLimiter handshakeLimiter = new HandshakeLimiter();
 
   private final Set<String> reportedWarnings = new HashSet<>();
   private long warningPeriodStartNanos;
@@ -77,6 +78,7 @@ final class TransportContext {
   void advanceTime(long nowNanos) {
     runningNanos += Math.min(nowNanos - lastClockNanos, MAX_CLOCK_STEP_NANOS);
     lastClockNanos = nowNanos;
+    handshakeLimiter.startTick();
     TlsContexts tlsContexts = tls == null ? null : tls.getContexts();
     connectionCheckDue =
         runningNanos >= nextConnectionCheckNanos

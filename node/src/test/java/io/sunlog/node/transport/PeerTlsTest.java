@@ -2,6 +2,7 @@ package io.sunlog.node.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.Unpooled;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import io.sunlog.core.log.LogPosition;
@@ -12,10 +13,16 @@ import io.sunlog.node.tls.CertificateIdentity;
 import io.sunlog.node.tls.ReplicaTls;
 import io.sunlog.node.tls.TlsFiles;
 import io.sunlog.node.transport.TransportFixture.Endpoint;
+import io.sunlog.node.transport.TransportFixture.RawSocket;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -90,6 +97,30 @@ final class PeerTlsTest {
         });
     assertThat(endpointA.hasWarning("no longer trusted")).isTrue();
     assertThat(endpointA.deliveries).isEmpty();
+  }
+
+  @Test
+  void answersABurstOfHandshakesOverSeveralTicks() throws Exception {
+    startEndpoint(A, createTls("cluster", "a", authority, authority));
+    List<RawSocket> sockets = Stream.generate(() -> fixture.connectRawSocket(A)).limit(64).toList();
+    SSLEngine engine = SSLContext.getDefault().createSSLEngine();
+    engine.setUseClientMode(true);
+    ByteBuffer hello = ByteBuffer.allocate(engine.getSession().getPacketBufferSize());
+    engine.wrap(ByteBuffer.allocate(0), hello);
+    hello.flip();
+
+    sockets.forEach(socket -> socket.sendBytes(Unpooled.copiedBuffer(hello)));
+    fixture.waitUntil(() -> countAnswers(sockets) > 0);
+    fixture.advanceClock(Duration.ofMillis(30));
+
+    assertThat(countAnswers(sockets)).as("handshakes in 4 ticks").isLessThanOrEqualTo(32);
+    fixture.advanceClock(Duration.ofMillis(100));
+    fixture.waitUntil(() -> countAnswers(sockets) == sockets.size());
+    assertThat(sockets).noneMatch(RawSocket::isClosed);
+  }
+
+  private static long countAnswers(List<RawSocket> sockets) {
+    return sockets.stream().filter(socket -> socket.input.isReadable()).count();
   }
 
   /** Requires that a refuses b in both directions, and that no message passes. */
