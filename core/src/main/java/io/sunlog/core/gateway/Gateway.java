@@ -47,6 +47,7 @@ public final class Gateway {
   private final ReadCoordinator reads;
   private final GatewayIntake intake;
   private final CommandProposer proposer;
+  private final ResultChunkSender chunkSender;
   private final CreditController creditController;
   private final ReplicaContext.Stopwatch sinceScan;
   private final Mailbox<PendingBatch.Delivery> deliveries;
@@ -79,6 +80,7 @@ public final class Gateway {
     this.intake = intake;
     deliveries = new Mailbox<>(intake.maxResultBytes);
     proposer = new CommandProposer(intake, local.terms(), proposals, reads);
+    chunkSender = new ResultChunkSender(context);
     creditController = new CreditController(context, intake.credits);
     sinceScan = context.startStopwatch();
     resendTimers = new ResendTimer[2 * context.getReplicaCount()];
@@ -112,6 +114,17 @@ public final class Gateway {
           batch.getResults().deliverResults(ProxyReplies.readResults(reply));
         }
       }
+      case Message.ProxyResultChunk chunk -> {
+        PendingBatch batch = batchesById.get(chunk.batchId());
+        if (batch != null && chunk.requesterBootId() == context.getBootId()) {
+          if (batch.resultAssembler == null) {
+            batch.resultAssembler = new ResultAssembler(context, batch.getResults());
+          }
+          batch.resultAssembler.addChunk(origin, chunk);
+        }
+      }
+      case Message.ProxyChunkAcknowledgement acknowledgement ->
+          chunkSender.sendNextChunk(origin, acknowledgement.transferId());
       case Message.ProxyBatchMessage _ when proxyOrigins.contains(origin) -> {}
       // The peer's own entry may already be applied here, so this replica needs another.
       case Message.ProxyCommands proxied ->
@@ -158,6 +171,7 @@ public final class Gateway {
       intake.minTokenAgeNanos = roundTripNanos + 3 * Timeouts.HEARTBEAT_INTERVAL_NANOS;
       handleOverdueBatches(
           Math.min(2 * roundTripNanos + RESEND_ALLOWANCE_NANOS, Timeouts.RESEND_INTERVAL_NANOS));
+      chunkSender.removeIdleTransfers();
       collectResults();
       long oldestAgeNanos =
           batchesById.isEmpty()
@@ -199,7 +213,7 @@ public final class Gateway {
       PendingBatch batch = delivery.batch();
       recordResults(batch, delivery.results());
       if (batch.proxyOrigin != null) {
-        ProxyReplies.sendResults(context, batch.proxyOrigin, delivery.results());
+        ProxyReplies.sendResults(context, chunkSender, batch.proxyOrigin, delivery.results());
       }
       batch.outcomeCount += delivery.results().getCount();
       checkInvariant(
@@ -227,7 +241,10 @@ public final class Gateway {
       submitBatch(batch);
     } else {
       ProxyReplies.sendResults(
-          context, origin, batch.getResults().completeRemaining(RequestChannel.OVERLOADED));
+          context,
+          chunkSender,
+          origin,
+          batch.getResults().completeRemaining(RequestChannel.OVERLOADED));
     }
   }
 
@@ -237,6 +254,9 @@ public final class Gateway {
       long ageNanos = nowNanos - batch.arrivalNanos;
       if (ageNanos < resendTimeoutNanos) {
         return;
+      }
+      if (batch.resultAssembler != null && batch.resultAssembler.isReceiving()) {
+        continue;
       }
       if (ageNanos >= Timeouts.REQUEST_TIMEOUT_NANOS - batch.inheritedAgeNanos) {
         router.recordTimeout(batch.attemptExecutor);

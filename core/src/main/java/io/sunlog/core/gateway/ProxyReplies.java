@@ -9,10 +9,17 @@ import java.util.List;
 
 /** Converts between the results of a proxied batch and the messages that return them. */
 final class ProxyReplies {
+  /** The transport's limit on a message, less the other fields. */
+  private static final int MAX_RESULT_BYTES = (4 << 20) - 1024;
+
   private ProxyReplies() {}
 
   /** Sends {@code results} in messages of about {@code maxBatchBytes}. */
-  static void sendResults(ReplicaContext context, ProxyOrigin origin, ResultBatch results) {
+  static void sendResults(
+      ReplicaContext context,
+      ResultChunkSender chunkSender,
+      ProxyOrigin origin,
+      ResultBatch results) {
     List<Message.ProxyResults.Result> part = new ArrayList<>();
     long sizeBytes = 0;
     for (int offset = 0; offset < results.getCount(); offset++) {
@@ -21,12 +28,33 @@ final class ProxyReplies {
       sizeBytes += results.getResultBytes(offset);
       if (offset + 1 == results.getCount()
           || sizeBytes + results.getResultBytes(offset + 1) > context.getLimits().maxBatchBytes()) {
-        context.sendMessage(
-            origin.sender(), new Message.ProxyResults(origin.bootId(), origin.id(), part));
+        if (part.size() == 1 && sizeBytes > MAX_RESULT_BYTES && context.isProtocolEnabled(3)) {
+          chunkSender.startTransfer(origin, part.getFirst());
+        } else {
+          context.sendMessage(
+              origin.sender(), new Message.ProxyResults(origin.bootId(), origin.id(), part));
+        }
         part = new ArrayList<>();
         sizeBytes = 0;
       }
     }
+  }
+
+  /** Returns the state machine's bytes in {@code outcome}, which may have none. */
+  static byte[] getResultBytes(Outcome outcome) {
+    if (outcome instanceof Outcome.Answered answer) {
+      return answer.result();
+    }
+    return outcome instanceof Outcome.Written written ? written.result() : new byte[0];
+  }
+
+  static Outcome replaceResultBytes(Outcome outcome, byte[] bytes) {
+    if (outcome instanceof Outcome.Answered answer) {
+      return new Outcome.Answered(answer.index(), answer.strategy(), answer.logTimeMillis(), bytes);
+    }
+    return outcome instanceof Outcome.Written written
+        ? new Outcome.Written(written.index(), bytes)
+        : outcome;
   }
 
   static ResultBatch readResults(Message.ProxyResults message) {

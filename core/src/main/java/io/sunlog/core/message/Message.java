@@ -350,6 +350,23 @@ public sealed interface Message {
   }
 
   /**
+   * A part of a result that exceeds a message. Requires protocol 3.
+   *
+   * @param result its outcome has the state machine's bytes from {@code offset}
+   */
+  record ProxyResultChunk(
+      long requesterBootId,
+      long batchId,
+      long transferId,
+      int totalBytes,
+      int offset,
+      ProxyResults.Result result)
+      implements ProxyBatchMessage {}
+
+  /** Lets the proxy send one more {@link ProxyResultChunk}. */
+  record ProxyChunkAcknowledgement(long batchId, long transferId) implements ProxyBatchMessage {}
+
+  /**
    * Tells a follower that is far behind to fetch the committed entries from a peer of its choice.
    *
    * @param urgent whether commits wait for the follower

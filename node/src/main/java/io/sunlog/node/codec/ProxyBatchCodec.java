@@ -11,6 +11,8 @@ final class ProxyBatchCodec {
   private static final int COMMANDS = 1;
   private static final int QUERIES = 2;
   private static final int RESULTS = 3;
+  private static final int RESULT_CHUNK = 120;
+  private static final int CHUNK_ACKNOWLEDGEMENT = 121;
 
   private ProxyBatchCodec() {}
 
@@ -33,10 +35,19 @@ final class ProxyBatchCodec {
         writer.writeByte(RESULTS);
         writer.writeFixedLong(reply.requesterBootId());
         writer.writeVarLong(reply.results().size());
-        for (Message.ProxyResults.Result result : reply.results()) {
-          writer.writeVarLong(result.position());
-          OutcomeCodec.writeOutcome(result.outcome(), writer);
-        }
+        reply.results().forEach(result -> writeResult(result, writer));
+      }
+      case Message.ProxyResultChunk chunk -> {
+        writer.writeByte(RESULT_CHUNK);
+        writer.writeFixedLong(chunk.requesterBootId());
+        writer.writeVarLong(chunk.transferId());
+        writer.writeVarLong(chunk.totalBytes());
+        writer.writeVarLong(chunk.offset());
+        writeResult(chunk.result(), writer);
+      }
+      case Message.ProxyChunkAcknowledgement acknowledgement -> {
+        writer.writeByte(CHUNK_ACKNOWLEDGEMENT);
+        writer.writeVarLong(acknowledgement.transferId());
       }
     }
   }
@@ -59,6 +70,16 @@ final class ProxyBatchCodec {
               reader.readFixedLong("requesterBootId"),
               batchId,
               readList("results.size", reader, ProxyBatchCodec::readResult));
+      case RESULT_CHUNK ->
+          new Message.ProxyResultChunk(
+              reader.readFixedLong("requesterBootId"),
+              batchId,
+              reader.readVarLong("transferId"),
+              reader.readInt("totalBytes", 0, Integer.MAX_VALUE),
+              reader.readInt("offset", 0, Integer.MAX_VALUE),
+              readResult(reader));
+      case CHUNK_ACKNOWLEDGEMENT ->
+          new Message.ProxyChunkAcknowledgement(batchId, reader.readVarLong("transferId"));
       default -> throw new MalformedMessageException("unknown proxy batch tag " + tag);
     };
   }
@@ -85,6 +106,11 @@ final class ProxyBatchCodec {
     return new Message.ProxyQueries.Query(
         reader.readBoolean("hasQuery") ? reader.readBytes("query") : null,
         reader.readFixedLong("scope"));
+  }
+
+  private static void writeResult(Message.ProxyResults.Result result, WireWriter writer) {
+    writer.writeVarLong(result.position());
+    OutcomeCodec.writeOutcome(result.outcome(), writer);
   }
 
   private static Message.ProxyResults.Result readResult(WireReader reader) {

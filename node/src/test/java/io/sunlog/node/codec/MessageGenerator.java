@@ -162,6 +162,15 @@ final class MessageGenerator {
             generateOutcomes().stream()
                 .map(outcome -> new Message.ProxyResults.Result(random.nextInt(1024), outcome))
                 .toList()),
+        new Message.ProxyResultChunk(
+            random.nextLong(),
+            nextCount(),
+            nextCount(),
+            random.nextInt(1 << 30),
+            random.nextInt(1 << 30),
+            new Message.ProxyResults.Result(
+                random.nextInt(1024), new Outcome.Written(nextCount(), nextBytes()))),
+        new Message.ProxyChunkAcknowledgement(nextCount(), nextCount()),
         new Message.ReleaseRequest(nextCount(), nextIndexes()),
         new Message.Release(nextCount(), nextIndexes()),
         new Message.ReadProbe(

@@ -1,0 +1,85 @@
+package io.sunlog.core.gateway;
+
+import io.sunlog.core.context.ReplicaContext;
+import io.sunlog.core.message.Message;
+import io.sunlog.core.message.Message.ProxyResults;
+import io.sunlog.core.support.Timeouts;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Sends a proxy's large results to the {@link ResultAssembler} of their gateways. The windows of
+ * all transfers together fit in half of a link's send buffer.
+ */
+final class ResultChunkSender {
+  /** After this long without progress, both ends abandon a transfer. */
+  static final long IDLE_TIMEOUT_NANOS = 2000 * Timeouts.MILLISECOND;
+
+  private static final int CHUNK_BYTES = 128 << 10;
+  private static final int WINDOW_CHUNK_COUNT = 16;
+  private static final int MAX_TRANSFER_COUNT = 8;
+
+  private record Transfer(ProxyOrigin origin, long id) {}
+
+  private final class Progress {
+    final ProxyResults.Result result;
+    final ReplicaContext.Stopwatch sinceChunk = context.startStopwatch();
+    int sentBytes;
+
+    Progress(ProxyResults.Result result) {
+      this.result = result;
+    }
+  }
+
+  private final ReplicaContext context;
+  private final Map<Transfer, Progress> transfers = new HashMap<>();
+  private long lastTransferId;
+
+  ResultChunkSender(ReplicaContext context) {
+    this.context = context;
+  }
+
+  void startTransfer(ProxyOrigin origin, ProxyResults.Result result) {
+    if (transfers.size() == MAX_TRANSFER_COUNT) {
+      var refusal = new ProxyResults.Result(result.position(), RequestChannel.OVERLOADED);
+      context.sendMessage(
+          origin.sender(), new ProxyResults(origin.bootId(), origin.id(), List.of(refusal)));
+      return;
+    }
+    transfers.put(new Transfer(origin, ++lastTransferId), new Progress(result));
+    for (int count = 0; count < WINDOW_CHUNK_COUNT; count++) {
+      sendNextChunk(origin, lastTransferId);
+    }
+  }
+
+  /** Does nothing if the transfer has ended. */
+  void sendNextChunk(ProxyOrigin origin, long transferId) {
+    Transfer transfer = new Transfer(origin, transferId);
+    Progress progress = transfers.get(transfer);
+    if (progress == null) {
+      return;
+    }
+    byte[] bytes = ProxyReplies.getResultBytes(progress.result.outcome());
+    int offset = progress.sentBytes;
+    progress.sentBytes += Math.min(CHUNK_BYTES, bytes.length - offset);
+    progress.sinceChunk.restart();
+    var part =
+        new ProxyResults.Result(
+            progress.result.position(),
+            ProxyReplies.replaceResultBytes(
+                progress.result.outcome(), Arrays.copyOfRange(bytes, offset, progress.sentBytes)));
+    context.sendMessage(
+        origin.sender(),
+        new Message.ProxyResultChunk(
+            origin.bootId(), origin.id(), transferId, bytes.length, offset, part));
+    if (progress.sentBytes == bytes.length) {
+      transfers.remove(transfer);
+    }
+  }
+
+  void removeIdleTransfers() {
+    transfers.values().removeIf(progress -> progress.sinceChunk.hasElapsed(IDLE_TIMEOUT_NANOS));
+  }
+}
