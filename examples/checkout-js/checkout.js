@@ -4,6 +4,7 @@ const HOLD_SEQUENCE = 1;
 const PURCHASE_SEQUENCE = 2;
 const RELEASE_SEQUENCE = 3;
 const FAILED = 'failed: ';
+const MISSING = 'missing: ';
 
 /**
  * Holds seats, charges a card and purchases the hold. After a crash or an exception, run it again
@@ -11,7 +12,9 @@ const FAILED = 'failed: ';
  * restore or a `sunlog recover`, which can lose an order, run a completed checkout again too.
  *
  * The client id is saved before the first write, and each write has a fixed sequence, so a
- * repeated write returns its first result. Returns the order id, or "failed: " and a reason.
+ * repeated write returns its first result. Returns the order id; "failed: " and a reason; or
+ * "missing: " and the id of an order that no longer exists, and whose charge stays because nothing
+ * shows that the cluster lost it.
  */
 export async function completeCheckout({ client, store, payments, cart, reportStep }) {
   const { eventId, buyer } = cart;
@@ -34,14 +37,13 @@ export async function completeCheckout({ client, store, payments, cart, reportSt
     }
     const orderId = store.findValue(`${cart.id}.failure`) ?? (await purchaseHold(clientId, holdId));
     await reportStep(`purchase ${orderId}`);
-    return orderId.startsWith(FAILED) ? cancelPurchase(orderId) : orderId;
+    return orderId.startsWith(FAILED) ? cancelPurchase(holdId, orderId) : orderId;
   }
 
-  async function cancelPurchase(failure) {
+  async function cancelPurchase(holdId, failure) {
     // Saved before the refund, so that no later run purchases seats for a refunded charge.
     const savedFailure = await executeOnce('failure', () => failure);
-    await payments.refundCharge(cart.id);
-    await reportStep('refund completed');
+    await releaseHold(holdId);
     // A second restore, from a newer backup, can contain the order that the first one lost.
     const order = await findOrder();
     if (order) {
@@ -49,7 +51,16 @@ export async function completeCheckout({ client, store, payments, cart, reportSt
       const response = await client.callMethod('RefundOrder', { ...identity, eventId, buyer, orderId: order.orderId });
       if (response.outcome !== 'OUTCOME_OK') throw new Error(`RefundOrder: ${response.reason}`);
     }
+    await payments.refundCharge(cart.id);
+    await reportStep('refund completed');
     return savedFailure;
+  }
+
+  /** Ensures that no session, such as a payment webhook's, can purchase the hold any more. */
+  async function releaseHold(holdId) {
+    const identity = { clientId: await createClientId(), sequence: 1 };
+    const response = await client.callMethod('ReleaseHold', { ...identity, eventId, buyer, holdId });
+    if (hasSessionEnded(response)) throw new Error(`ReleaseHold: ${response.reason}`);
   }
 
   async function createClientId() {
@@ -69,9 +80,20 @@ export async function completeCheckout({ client, store, payments, cart, reportSt
     const response = await client.callMethod('PurchaseHold', { ...request, paymentReference: cart.id });
     // Another session, such as a payment webhook's, may have purchased the hold for this payment.
     if (response.order?.paymentReference === cart.id) return response.order.orderId;
-    // If the session has ended, the purchase will never run again, so a look-up is conclusive.
-    const order = hasSessionEnded(response) ? await findOrder() : response.orderResult;
-    return order?.orderId ?? FAILED + response.reason;
+    if (!hasSessionEnded(response)) return response.orderResult?.orderId ?? FAILED + response.reason;
+    // Without the hold no purchase can succeed, so a look-up is conclusive.
+    await releaseHold(holdId);
+    return (await findOrder())?.orderId ?? classifyAbsentOrder(FAILED + response.reason);
+  }
+
+  /** Returns `failure`, unless the checkout has completed and the shop may have refunded or deleted its order. */
+  async function classifyAbsentOrder(failure) {
+    const orderId = store.findValue(`${cart.id}.result`) ?? failure;
+    if (orderId.startsWith(FAILED)) return failure;
+    // An order id is "o" and the log index of its purchase.
+    const { logPage } = await client.callMethod('ReadLog', { from: orderId.slice(1), limit: 1 });
+    if (logPage.lostAfter !== undefined || logPage.entries.some((entry) => entry.recovery)) return failure;
+    return logPage.entries.length > 0 ? orderId : MISSING + orderId;
   }
 
   async function findOrder() {

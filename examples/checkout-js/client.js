@@ -44,9 +44,10 @@ export class Client {
   }
 
   /**
-   * Returns a response that is ok, rejected or ends the session, and throws on any other. While the
-   * outcome is unknown it resends `request` unchanged, each time to the next replica. It does not
-   * wait for a silent replica, but still takes its response: a copy of a write is harmless.
+   * Returns a response that is ok, rejected, ends the session or reports a gap in the change feed,
+   * and throws on any other. While the outcome is unknown it resends `request` unchanged, each time
+   * to the next replica. It does not wait for a silent replica, but still takes its response: a
+   * copy of a write is harmless.
    */
   async callMethod(method, request) {
     const deadline = performance.now() + TIMEOUT_MS;
@@ -59,7 +60,7 @@ export class Client {
       if (!attempt) continue;
       const { stubIndex, response } = attempt;
       attempts.delete(stubIndex);
-      if (['OUTCOME_OK', 'OUTCOME_REJECTED'].includes(response.outcome) || hasSessionEnded(response)) {
+      if (['OUTCOME_OK', 'OUTCOME_REJECTED'].includes(response.outcome) || hasSessionEnded(response) || response.logPage) {
         this.#stubIndex = stubIndex;
         return response;
       }

@@ -115,6 +115,7 @@ record Reporter(
         log.getCommitIndex(),
         applier.getAppliedIndex(),
         snapshot == null ? 0 : snapshot.position().index(),
+        applier.getState().getIndexesLostByRestore(),
         reads.getQuorumReaders(),
         leases.holdsTermLease(),
         log.getGrants().getSummary(local.terms().getTerm()),

@@ -55,7 +55,8 @@ public final class Restorer {
     DiskRequest save =
         new DiskRequest.SaveSnapshot(
             new LogPosition(0, startIndex),
-            AppliedState.createRestoredSnapshot(image, configuration.membership()));
+            AppliedState.createRestoredSnapshot(
+                image, backup.image().index(), configuration.membership()));
     try (Storage storage =
         Storage.open(
             fileSystem,

@@ -3,6 +3,7 @@ package io.sunlog.server;
 import io.sunlog.core.clock.ClockToken;
 import io.sunlog.core.host.Drain;
 import io.sunlog.core.host.ReplicaStatus;
+import io.sunlog.core.log.IndexSet;
 import io.sunlog.core.memory.MemoryUse;
 import io.sunlog.core.message.VersionReport;
 import io.sunlog.core.message.VoterState;
@@ -86,6 +87,7 @@ final class ManualNode implements SunlogNode {
         0,
         0,
         0,
+        IndexSet.EMPTY,
         0,
         false,
         List.of(),

@@ -4,6 +4,7 @@ import static io.sunlog.core.support.Invariants.checkInvariant;
 
 import io.sunlog.core.disk.UnsupportedVersionException;
 import io.sunlog.core.log.GrantTable;
+import io.sunlog.core.log.IndexSet;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.LogPrefix;
@@ -34,8 +35,8 @@ import org.jspecify.annotations.Nullable;
 public final class AppliedState {
   /**
    * Version 1 has no cluster version, no memory budget, no wall clock offset and no {@link
-   * ChangeHistory}. Version 2, which is written before protocol 3, has no {@link SaleSchedule}, and
-   * one configured value for each setting.
+   * ChangeHistory}. Version 2, which is written before protocol 3, has no {@link SaleSchedule}, no
+   * indexes lost by a restore, and one configured value for each setting.
    */
   private static final byte FORMAT_VERSION = 3;
 
@@ -45,6 +46,7 @@ public final class AppliedState {
       new EnumMap<>(TuningPolicy.Setting.class);
   private ChangeHistory changeHistory = new ChangeHistory();
   private SaleSchedule saleSchedule = SaleSchedule.EMPTY;
+  private IndexSet indexesLostByRestore = IndexSet.EMPTY;
   private long index;
   private long term;
   private long logTimeMillis;
@@ -82,6 +84,11 @@ public final class AppliedState {
 
   public ChangeHistory getChangeHistory() {
     return changeHistory;
+  }
+
+  /** Returns the indexes between the backup from which this cluster started, and its log. */
+  public IndexSet getIndexesLostByRestore() {
+    return indexesLostByRestore;
   }
 
   public SaleSchedule getSaleSchedule() {
@@ -161,14 +168,23 @@ public final class AppliedState {
   /** Returns the snapshot of which {@code capture}, taken at this index, is a part. */
   public Snapshot createSnapshot(ExecutionState.Capture capture) {
     return assembleSnapshot(
-        clusterVersion, getPrefix(), listPolicyChanges(), capture, changeHistory, saleSchedule);
+        clusterVersion,
+        getPrefix(),
+        listPolicyChanges(),
+        capture,
+        changeHistory,
+        saleSchedule,
+        indexesLostByRestore);
   }
 
   /**
    * Returns the snapshot from which a restored cluster starts. It has term 0, in which no leader
    * writes, and neither grants, pins nor sessions.
+   *
+   * @param backupIndex the index of the state in the former cluster
    */
-  public static Snapshot createRestoredSnapshot(StateImage image, Membership membership) {
+  public static Snapshot createRestoredSnapshot(
+      StateImage image, long backupIndex, Membership membership) {
     LogPrefix prefix =
         new LogPrefix(
             new LogPosition(0, image.index()),
@@ -182,12 +198,13 @@ public final class AppliedState {
             SessionTable.createExpiredThrough(image.index() - 1).captureSnapshot(),
             image.stateMachine());
     return assembleSnapshot(
-        new Payload.ClusterVersion(Versions.MIN_PROTOCOL, image.version()),
+        new Payload.ClusterVersion(Versions.PROTOCOL, image.version()),
         prefix,
         List.of(),
         capture,
         new ChangeHistory(),
-        SaleSchedule.EMPTY);
+        SaleSchedule.EMPTY,
+        IndexSet.ofRange(backupIndex + 1, image.index()));
   }
 
   private static Snapshot assembleSnapshot(
@@ -196,7 +213,8 @@ public final class AppliedState {
       List<Payload.PolicyChange> changes,
       ExecutionState.Capture capture,
       ChangeHistory history,
-      SaleSchedule sales) {
+      SaleSchedule sales,
+      IndexSet indexesLostByRestore) {
     List<Snapshot> snapshots =
         List.of(
             captureProtocolState(
@@ -205,7 +223,8 @@ public final class AppliedState {
                 changes,
                 capture,
                 history.captureSnapshot(),
-                sales.captureSnapshot()),
+                sales.captureSnapshot(),
+                indexesLostByRestore),
             capture.sessions(),
             capture.stateMachine());
     return Snapshot.concatenateParts(
@@ -218,7 +237,8 @@ public final class AppliedState {
       List<Payload.PolicyChange> changes,
       ExecutionState.Capture capture,
       Snapshot history,
-      Snapshot sales) {
+      Snapshot sales,
+      IndexSet indexesLostByRestore) {
     int version = clusterVersion.protocol() >= 3 ? FORMAT_VERSION : 2;
     Payload.MemoryBudget budget = capture.budget();
     long wallClockOffsetMillis = capture.wallClockOffset().millis();
@@ -253,6 +273,11 @@ public final class AppliedState {
       output.writeLong(wallClockOffsetMillis);
       if (version >= 3) {
         sales.writeTo(output);
+        output.writeByte(indexesLostByRestore.ranges().size());
+        for (IndexSet.Range range : indexesLostByRestore.ranges()) {
+          output.writeLong(range.first());
+          output.writeLong(range.last());
+        }
       }
     };
   }
@@ -286,6 +311,7 @@ public final class AppliedState {
     WallClockOffset wallClockOffset =
         version == 1 ? WallClockOffset.UNKNOWN : new WallClockOffset(input.readLong());
     SaleSchedule sales = version >= 3 ? SaleSchedule.restoreSnapshot(input) : SaleSchedule.EMPTY;
+    IndexSet indexesLostByRestore = version >= 3 ? readIndexes(input) : IndexSet.EMPTY;
     AppliedState state =
         new AppliedState(
             prefix, SessionTable.restoreSnapshot(input, limits), factory.restoreSnapshot(input));
@@ -298,7 +324,21 @@ public final class AppliedState {
     state.executionState.enableVersion(clusterVersion);
     state.changeHistory = history;
     state.saleSchedule = sales;
+    state.indexesLostByRestore = indexesLostByRestore;
     return state;
+  }
+
+  private static IndexSet readIndexes(DataInputStream input) throws IOException {
+    IndexSet indexes = IndexSet.EMPTY;
+    for (int remaining = input.readByte(); remaining > 0; remaining--) {
+      try {
+        indexes = indexes.withIndexes(IndexSet.ofRange(input.readLong(), input.readLong()));
+      } catch (IllegalArgumentException malformed) {
+        throw new IOException(
+            "the snapshot's lost indexes are malformed: " + malformed.getMessage(), malformed);
+      }
+    }
+    return indexes;
   }
 
   private static Payload.PolicyChange readPolicyChange(DataInputStream input, int version)

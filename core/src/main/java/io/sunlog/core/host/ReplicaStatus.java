@@ -1,6 +1,7 @@
 package io.sunlog.core.host;
 
 import io.sunlog.core.log.Grant;
+import io.sunlog.core.log.IndexSet;
 import io.sunlog.core.memory.MemoryUse;
 import io.sunlog.core.message.Election;
 import io.sunlog.core.message.Message;
@@ -51,6 +52,7 @@ public record ReplicaStatus(
     long commitIndex,
     long appliedIndex,
     long snapshotIndex,
+    IndexSet indexesLostByRestore,
     int quorumReaders,
     boolean termLease,
     List<Grant.Summary> grants,

@@ -6,6 +6,7 @@ import io.sunlog.api.v1.Outcome;
 import io.sunlog.api.v1.ReadLogRequest;
 import io.sunlog.api.v1.Response;
 import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.log.IndexSet;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.request.Request;
 import io.sunlog.node.FeedPage;
@@ -219,13 +220,18 @@ final class FeedReader implements AutoCloseable {
         if (recovery != null && from > recovery.entry().getPreviousIndex()) {
           return crossRecovery(request, recovery, response);
         }
+        LogPage.Builder gap = LogPage.newBuilder().setNextIndex(batch.firstIndex());
+        IndexSet lostIndexes = node.getStatus().indexesLostByRestore();
+        if (lostIndexes.containsIndex(from)) {
+          gap.setLostAfter(lostIndexes.ranges().getFirst().first() - 1);
+        }
         return Responses.createInvalid(
                 Responses.LOG_COMPACTED,
                 (request.getFrom() == 0 ? "with event, from defaults to " : "from is ")
                     + from
                     + ", but the first index kept is "
                     + batch.firstIndex())
-            .setLogPage(LogPage.newBuilder().setNextIndex(batch.firstIndex()));
+            .setLogPage(gap);
       }
       response.setIndex(Math.max(response.getIndex(), batch.lastIndex()));
       encodingPermits.acquireUninterruptibly();

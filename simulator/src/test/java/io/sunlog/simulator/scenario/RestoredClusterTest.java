@@ -46,7 +46,8 @@ class RestoredClusterTest extends Scenario {
             new InventoryFactory().createEmpty().captureSnapshot());
     DiskRequest save =
         new DiskRequest.SaveSnapshot(
-            RESTORED_POSITION, AppliedState.createRestoredSnapshot(image, cluster.getMembership()));
+            RESTORED_POSITION,
+            AppliedState.createRestoredSnapshot(image, 100, cluster.getMembership()));
     try (Storage storage =
         Storage.open(
             replica.getFileSystem(),

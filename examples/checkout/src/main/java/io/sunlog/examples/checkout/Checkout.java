@@ -3,10 +3,13 @@ package io.sunlog.examples.checkout;
 import io.sunlog.api.v1.CreateHoldRequest;
 import io.sunlog.api.v1.HoldResult;
 import io.sunlog.api.v1.ListOrdersRequest;
+import io.sunlog.api.v1.LogEntry;
+import io.sunlog.api.v1.LogPage;
 import io.sunlog.api.v1.Order;
 import io.sunlog.api.v1.OrderPage;
 import io.sunlog.api.v1.OrderResult;
 import io.sunlog.api.v1.PurchaseHoldRequest;
+import io.sunlog.api.v1.ReadLogRequest;
 import io.sunlog.client.Result;
 import io.sunlog.client.SunlogClient;
 import java.io.IOException;
@@ -34,6 +37,7 @@ record Checkout(
   private static final long PURCHASE_SEQUENCE = 2;
   private static final long RELEASE_SEQUENCE = 3;
   private static final String FAILED = "failed: ";
+  private static final String MISSING = "missing: ";
 
   /**
    * What to buy. {@code id} names this checkout in the store, the payment and the order. An empty
@@ -46,7 +50,10 @@ record Checkout(
     String execute() throws IOException;
   }
 
-  /** Returns the order id, or "failed: " and a reason. */
+  /**
+   * Returns the order id; "failed: " and a reason; or "missing: " and the id of an order that no
+   * longer exists, and whose charge stays because nothing shows that the cluster lost it.
+   */
   String completeCheckout() throws IOException {
     // A saved result does not skip buySeats, because the cluster may have lost its order since.
     String result = buySeats();
@@ -70,17 +77,16 @@ record Checkout(
           .releaseHold(cart.eventId(), holdId, cart.buyer());
       return FAILED + "card_declined";
     }
-    String orderId =
-        store.findValue(cart.id() + ".failure").orElseGet(() -> purchaseHold(clientId, holdId));
+    Optional<String> failure = store.findValue(cart.id() + ".failure");
+    String orderId = failure.isPresent() ? failure.get() : purchaseHold(clientId, holdId);
     stepListener.accept("purchase " + orderId);
-    return orderId.startsWith(FAILED) ? cancelPurchase(orderId) : orderId;
+    return orderId.startsWith(FAILED) ? cancelPurchase(holdId, orderId) : orderId;
   }
 
-  private String cancelPurchase(String failure) throws IOException {
+  private String cancelPurchase(String holdId, String failure) throws IOException {
     // Saved before the refund, so that no later run purchases seats for a refunded charge.
     String savedFailure = executeOnce("failure", () -> failure);
-    payments.refundCharge(cart.id());
-    stepListener.accept("refund completed");
+    releaseHold(holdId);
     // A second restore, from a newer backup, can contain the order that the first one lost.
     Optional<String> orderId = findOrderId();
     if (orderId.isPresent()) {
@@ -89,7 +95,17 @@ record Checkout(
           .refundOrder(cart.eventId(), orderId.get(), cart.buyer())
           .getValueOrThrow();
     }
+    payments.refundCharge(cart.id());
+    stepListener.accept("refund completed");
     return savedFailure;
+  }
+
+  /** Ensures that no session, such as a payment webhook's, can purchase the hold any more. */
+  private void releaseHold(String holdId) {
+    Result<?> release = client.getInventory().releaseHold(cart.eventId(), holdId, cart.buyer());
+    if (!(release instanceof Result.Rejected)) {
+      release.getValueOrThrow();
+    }
   }
 
   private String holdSeats(String clientId) {
@@ -108,7 +124,7 @@ record Checkout(
     return hold.getValueOrThrow().getHoldId();
   }
 
-  private String purchaseHold(String clientId, String holdId) {
+  private String purchaseHold(String clientId, String holdId) throws IOException {
     var request =
         PurchaseHoldRequest.newBuilder()
             .setEventId(cart.eventId())
@@ -121,8 +137,10 @@ record Checkout(
             .withIdentity(clientId, PURCHASE_SEQUENCE)
             .purchaseHold(request.build());
     if (hasSessionEnded(order)) {
-      // The purchase will never run again, so a look-up is conclusive.
-      return findOrderId().orElse(FAILED + order.getReason());
+      // Without the hold no purchase can succeed, so a look-up is conclusive.
+      releaseHold(holdId);
+      Optional<String> orderId = findOrderId();
+      return orderId.isPresent() ? orderId.get() : classifyAbsentOrder(FAILED + order.getReason());
     }
     if (order instanceof Result.Rejected) {
       // Another session, such as a payment webhook's, may have purchased the hold for this payment.
@@ -133,6 +151,29 @@ record Checkout(
     }
     // Any other unknown outcome throws. A refund would be wrong: the purchase may still commit.
     return order.getValueOrThrow().getOrderId();
+  }
+
+  /**
+   * Returns {@code failure}, unless the checkout has completed and the shop may have refunded or
+   * deleted its order.
+   */
+  private String classifyAbsentOrder(String failure) throws IOException {
+    String orderId = store.findValue(cart.id() + ".result").orElse(failure);
+    if (orderId.startsWith(FAILED)) {
+      return failure;
+    }
+    // An order id is "o" and the log index of its purchase.
+    var request =
+        ReadLogRequest.newBuilder().setFrom(Long.parseLong(orderId.substring(1))).setLimit(1);
+    Result<LogPage> result = client.getInventory().readLog(request.build());
+    LogPage page = result.response().getLogPage();
+    if (page.hasLostAfter() || page.getEntriesList().stream().anyMatch(LogEntry::hasRecovery)) {
+      return failure;
+    }
+    if (result.getReason().equals("log_compacted")) {
+      return MISSING + orderId;
+    }
+    return result.getValueOrThrow().getEntriesCount() > 0 ? orderId : MISSING + orderId;
   }
 
   private Optional<String> findOrderId() {

@@ -9,21 +9,26 @@ import io.sunlog.api.v1.EventSummary;
 import io.sunlog.api.v1.PurchaseHoldRequest;
 import io.sunlog.api.v1.Section;
 import io.sunlog.client.Inventory;
+import io.sunlog.client.Result;
 import io.sunlog.client.SunlogClient;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.node.Backup;
 import io.sunlog.node.NodeBuilder;
 import io.sunlog.node.NodeConfiguration;
 import io.sunlog.node.Restorer;
+import io.sunlog.node.transport.LoopbackAddresses;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -168,7 +173,7 @@ abstract class CheckoutContract {
     expireResults();
 
     assertThat(killAfterStep("done")).isEqualTo("failed: session_expired");
-    assertSeatCounts(2, 0);
+    assertSeatCounts(0, 0);
     assertThat(getPaymentFile("refund")).exists();
   }
 
@@ -197,7 +202,7 @@ abstract class CheckoutContract {
     killAfterStep("saved failure");
 
     assertThat(killAfterStep("done")).isEqualTo("failed: invalid_client_id");
-    assertSeatCounts(2, 0);
+    assertSeatCounts(0, 0);
     assertThat(getPaymentFile("refund")).exists();
   }
 
@@ -236,15 +241,109 @@ abstract class CheckoutContract {
     assertThat(getPaymentFile("refund")).exists();
   }
 
-  /** The state after a {@code sunlog recover} that discards the purchase. */
   @Test
-  void refundsACompletedCheckoutWhoseOrderAndSessionAreGone() throws Exception {
-    inventory.refundOrder(id, killAfterStep("done"), BUYER).getValueOrThrow();
-    expireResults();
+  void releasesTheSurvivingHoldOfALostOrder() throws Exception {
+    killAfterStep("charge");
+    Backup withHold = takeBackup();
+    assertPaidOrder(killAfterStep("done"));
+    restoreBackup(withHold);
+    killAfterStep("refund");
 
-    assertThat(killAfterStep("done")).isEqualTo("failed: session_expired");
     assertSeatCounts(0, 0);
     assertThat(getPaymentFile("refund")).exists();
+  }
+
+  @Test
+  void refundsACompletedCheckoutWhoseOrderARecoveryLost() throws Exception {
+    String clusterId = "test-" + ++clusterCount;
+    List<InetSocketAddress> addresses = LoopbackAddresses.findUnusedAddresses(3);
+    List<TestServer> peers = new ArrayList<>();
+    try {
+      restartReplicas(clusterId, addresses, "first", peers);
+      createEvent();
+      killAfterStep("charge");
+      // Only replica 0 keeps a directory, which ends before the purchase.
+      stopServer();
+      copyDirectory(
+          directory.resolve(clusterId + "-first-0"), directory.resolve(clusterId + "-second-0"));
+      startServer(createReplicaConfiguration(clusterId, addresses, "first", 0));
+      assertThat(client.waitUntilReady(Duration.ofMinutes(1))).isTrue();
+      assertPaidOrder(killAfterStep("done"));
+      restartReplicas(clusterId, addresses, "second", peers);
+      while (client.getAdmin().recoverCluster(true).join() instanceof Result.Invalid) {
+        Thread.sleep(100);
+      }
+      assertThat(client.waitUntilReady(Duration.ofMinutes(1))).isTrue();
+
+      assertThat(killAfterStep("done")).isEqualTo("failed: session_expired");
+      // The recovery may also have discarded the hold and the event, if their commit was not saved.
+      assertThat(inventory.releaseHold(id, readSavedValue("hold"), BUYER))
+          .isInstanceOf(Result.Rejected.class);
+      assertThat(getPaymentFile("refund")).exists();
+    } finally {
+      peers.forEach(TestServer::close);
+      stopServer();
+      startFirstServer();
+    }
+  }
+
+  @Test
+  void doesNotRefundAnOrderThatTheShopRefunded() throws Exception {
+    String orderId = killAfterStep("done");
+    inventory.refundOrder(id, orderId, BUYER).getValueOrThrow();
+    expireResults();
+    assertThat(killAfterStep("done")).isEqualTo(orderId);
+
+    restoreBackup(takeBackup());
+    assertThat(killAfterStep("done")).isEqualTo("missing: " + orderId);
+    assertThat(getPaymentFile("refund")).doesNotExist();
+  }
+
+  @Test
+  void doesNotRefundAnOrderOfADeletedEvent() throws Exception {
+    String orderId = killAfterStep("done");
+    inventory.forceDeleteEvent(id).getValueOrThrow();
+    restoreBackup(takeBackup());
+
+    assertThat(killAfterStep("done")).isEqualTo("missing: " + orderId);
+    assertThat(getPaymentFile("refund")).doesNotExist();
+  }
+
+  /** Replaces the running replicas with three on the directories of {@code generation}. */
+  private static void restartReplicas(
+      String clusterId,
+      List<InetSocketAddress> addresses,
+      String generation,
+      List<TestServer> peers)
+      throws IOException {
+    stopServer();
+    peers.forEach(TestServer::close);
+    peers.clear();
+    startServer(createReplicaConfiguration(clusterId, addresses, generation, 0));
+    for (int replica = 1; replica < addresses.size(); replica++) {
+      peers.add(
+          TestServer.startServer(
+              createReplicaConfiguration(clusterId, addresses, generation, replica)));
+    }
+  }
+
+  private static NodeConfiguration createReplicaConfiguration(
+      String clusterId, List<InetSocketAddress> addresses, String generation, int self) {
+    Path dataDirectory = directory.resolve(clusterId + "-" + generation + "-" + self);
+    var builder = new NodeBuilder(clusterId, "replica-" + self, dataDirectory);
+    for (int replica = 0; replica < addresses.size(); replica++) {
+      builder.addReplica(
+          "replica-" + replica, "local", "127.0.0.1", addresses.get(replica).getPort());
+    }
+    return builder.buildConfiguration();
+  }
+
+  private static void copyDirectory(Path source, Path target) throws IOException {
+    try (Stream<Path> files = Files.walk(source)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, target.resolve(source.relativize(file)));
+      }
+    }
   }
 
   private String purchaseInAnotherSession(String paymentReference) throws IOException {
