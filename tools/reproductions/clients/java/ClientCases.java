@@ -16,7 +16,8 @@ public final class ClientCases {
     }
     switch (arguments[0]) {
       case "endpoint_status" -> readAfterEndpointStatuses(options);
-      case "http_rounds" -> runHttpRounds(options, Integer.parseInt(arguments[2]), Integer.parseInt(arguments[3]));
+      case "http_rounds" ->
+          runHttpRounds(options, Integer.parseInt(arguments[2]), Integer.parseInt(arguments[3]));
       case "burst" -> sendBurst(options, arguments[2], Integer.parseInt(arguments[3]));
       default -> throw new IllegalArgumentException("unknown case " + arguments[0]);
     }
@@ -36,13 +37,16 @@ public final class ClientCases {
   }
 
   /** Sends writeCount concurrent writes for each input line. A poolSize of 0 keeps the default. */
-  private static void runHttpRounds(ClientOptions options, int poolSize, int writeCount) throws Exception {
+  private static void runHttpRounds(ClientOptions options, int poolSize, int writeCount)
+      throws Exception {
     options.setTransport(Transport.HTTP);
-    SunlogClient client = SunlogClient.connect(poolSize == 0 ? options : options.setConnectionsPerReplica(poolSize));
+    SunlogClient client =
+        SunlogClient.connect(poolSize == 0 ? options : options.setConnectionsPerReplica(poolSize));
     client.waitUntilReady(Duration.ofSeconds(30));
     client.getDefaultSession().acquireClientId().join();
     IO.println("ready");
-    Request write = Request.newBuilder().setAppendRecord(AppendRecordRequest.getDefaultInstance()).build();
+    Request write =
+        Request.newBuilder().setAppendRecord(AppendRecordRequest.getDefaultInstance()).build();
     while (IO.readln() != null) {
       List<CompletableFuture<Result<Response>>> futures = new ArrayList<>();
       for (int index = 0; index < writeCount; index++) {
@@ -53,7 +57,8 @@ public final class ClientCases {
   }
 
   /** Prepares the event "e", waits for an input line, and submits writeCount writes of one kind. */
-  private static void sendBurst(ClientOptions options, String kind, int writeCount) throws Exception {
+  private static void sendBurst(ClientOptions options, String kind, int writeCount)
+      throws Exception {
     SunlogClient client = SunlogClient.connect(options);
     Inventory inventory = client.getInventory();
     var event = CreateEventRequest.newBuilder().setEventId("e");
@@ -66,7 +71,12 @@ public final class ClientCases {
     if (kind.startsWith("unblock")) {
       write.getUnblockSeatsBuilder().setEventId("e").setCount(2500 * sectionCount);
     } else if (kind.startsWith("add_sections")) {
-      write.getAddSectionsBuilder().setEventId("e").addSectionsBuilder().setName("s" + (sectionCount - 1)).setSeats(1);
+      write
+          .getAddSectionsBuilder()
+          .setEventId("e")
+          .addSectionsBuilder()
+          .setName("s" + (sectionCount - 1))
+          .setSeats(1);
     } else {
       var hold = CreateHoldRequest.newBuilder().setEventId("e").setBuyer("agency").setCount(1000);
       String holdId = inventory.createHold(hold.build()).getValueOrThrow().getHoldId();
@@ -74,7 +84,12 @@ public final class ClientCases {
         write.getExtendHoldBuilder().setEventId("e").setBuyer("agency").setHoldId(holdId);
       } else {
         inventory.releaseHold("e", holdId, "agency").getValueOrThrow();
-        var order = CreateOrderRequest.newBuilder().setEventId("e").setBuyer("agency").setCount(1000).build();
+        var order =
+            CreateOrderRequest.newBuilder()
+                .setEventId("e")
+                .setBuyer("agency")
+                .setCount(1000)
+                .build();
         List<CompletableFuture<Result<OrderResult>>> orders = new ArrayList<>();
         for (int index = 0; index < Math.min(1000, sectionCount); index++) {
           orders.add(client.getAsyncInventory().createOrder(order));
@@ -97,13 +112,15 @@ public final class ClientCases {
     IO.println("results " + countResults(futures));
   }
 
-  private static Map<String, Integer> countResults(List<CompletableFuture<Result<Response>>> futures) {
+  private static Map<String, Integer> countResults(
+      List<CompletableFuture<Result<Response>>> futures) {
     Map<String, Integer> counts = new TreeMap<>();
     futures.forEach(future -> counts.merge(describeResult(future.join()), 1, Integer::sum));
     return counts;
   }
 
-  private static String awaitResult(CompletableFuture<? extends Result<?>> future) throws Exception {
+  private static String awaitResult(CompletableFuture<? extends Result<?>> future)
+      throws Exception {
     try {
       return describeResult(future.get(20, TimeUnit.SECONDS));
     } catch (TimeoutException e) {

@@ -15,6 +15,7 @@ public final class EvictionLoad {
     long index;
     int resultHash;
     boolean expired;
+
     /** The index of a write that was submitted after this one was reported as expired. */
     long indexAfterExpiry = Long.MAX_VALUE;
   }
@@ -29,9 +30,16 @@ public final class EvictionLoad {
   public static void main(String[] arguments) throws Exception {
     List<String> endpoints = List.of(arguments[0].split(","));
     client = SunlogClient.connect(new ClientOptions(endpoints).setTimeout(Duration.ofSeconds(2)));
-    Inventory setup = SunlogClient.connect(new ClientOptions(endpoints).setTimeout(Duration.ofSeconds(60))).getInventory();
-    setup.createEvent(CreateEventRequest.newBuilder().setEventId("e")
-        .addSections(Section.newBuilder().setName("floor").setSeats(10_000_000)).build()).getValueOrThrow();
+    Inventory setup =
+        SunlogClient.connect(new ClientOptions(endpoints).setTimeout(Duration.ofSeconds(60)))
+            .getInventory();
+    setup
+        .createEvent(
+            CreateEventRequest.newBuilder()
+                .setEventId("e")
+                .addSections(Section.newBuilder().setName("floor").setSeats(10_000_000))
+                .build())
+        .getValueOrThrow();
     IO.println("started");
     Random random = new Random(1);
     for (long count = 0; count % 100 != 0 || System.in.available() == 0; count++) {
@@ -64,39 +72,57 @@ public final class EvictionLoad {
   }
 
   private static CompletableFuture<Void> startSession(int seatCount) {
-    Request create = Request.newBuilder().setCreateClient(CreateClientRequest.getDefaultInstance()).build();
-    return client.getDefaultSession().executeRequest(create).thenCompose(result -> {
-      String clientId = result.response().getClient().getClientId();
-      if (clientId.isEmpty()) {
-        return CompletableFuture.completedFuture(null);
-      }
-      Write write = new Write();
-      write.request = Request.newBuilder().setCreateHold(CreateHoldRequest.newBuilder().setClientId(clientId)
-          .setSequence(1).setEventId("e").setBuyer(clientId).setCount(seatCount).setTtlS(1)).build();
-      if (WRITES_BY_IDENTITY.put(clientId, write) != null) {
-        incrementCount("VIOLATION client id issued twice");
-      }
-      WRITES.add(write);
-      return sendWrite(write);
-    });
+    Request create =
+        Request.newBuilder().setCreateClient(CreateClientRequest.getDefaultInstance()).build();
+    return client
+        .getDefaultSession()
+        .executeRequest(create)
+        .thenCompose(
+            result -> {
+              String clientId = result.response().getClient().getClientId();
+              if (clientId.isEmpty()) {
+                return CompletableFuture.completedFuture(null);
+              }
+              Write write = new Write();
+              write.request =
+                  Request.newBuilder()
+                      .setCreateHold(
+                          CreateHoldRequest.newBuilder()
+                              .setClientId(clientId)
+                              .setSequence(1)
+                              .setEventId("e")
+                              .setBuyer(clientId)
+                              .setCount(seatCount)
+                              .setTtlS(1))
+                      .build();
+              if (WRITES_BY_IDENTITY.put(clientId, write) != null) {
+                incrementCount("VIOLATION client id issued twice");
+              }
+              WRITES.add(write);
+              return sendWrite(write);
+            });
   }
 
   private static CompletableFuture<Void> sendWrite(Write write) {
-    return client.getDefaultSession().executeRequest(write.request).thenAccept(result -> {
-      incrementCount(result.getClass().getSimpleName() + " " + result.getReason());
-      if (result instanceof Result.Ok || result instanceof Result.Rejected) {
-        if (write.index != 0 && write.resultHash != hashResult(result.response())) {
-          incrementCount("VIOLATION a resend has another result");
-        }
-        write.index = result.getIndex();
-        write.resultHash = hashResult(result.response());
-      } else if (result instanceof Result.Invalid) {
-        incrementCount("VIOLATION a valid write is invalid");
-      } else if (result.getReason().equals("session_expired") && !write.expired) {
-        write.expired = true;
-        EXPIRED_WRITES.add(write);
-      }
-    });
+    return client
+        .getDefaultSession()
+        .executeRequest(write.request)
+        .thenAccept(
+            result -> {
+              incrementCount(result.getClass().getSimpleName() + " " + result.getReason());
+              if (result instanceof Result.Ok || result instanceof Result.Rejected) {
+                if (write.index != 0 && write.resultHash != hashResult(result.response())) {
+                  incrementCount("VIOLATION a resend has another result");
+                }
+                write.index = result.getIndex();
+                write.resultHash = hashResult(result.response());
+              } else if (result instanceof Result.Invalid) {
+                incrementCount("VIOLATION a valid write is invalid");
+              } else if (result.getReason().equals("session_expired") && !write.expired) {
+                write.expired = true;
+                EXPIRED_WRITES.add(write);
+              }
+            });
   }
 
   private static void recordExpiryBound() {
@@ -104,11 +130,15 @@ public final class EvictionLoad {
     for (Write write = EXPIRED_WRITES.poll(); write != null; write = EXPIRED_WRITES.poll()) {
       expired.add(write);
     }
-    client.getAsyncInventory().appendRecord(com.google.protobuf.ByteString.EMPTY).thenAccept(result -> {
-      if (result instanceof Result.Ok) {
-        expired.forEach(write -> write.indexAfterExpiry = result.getIndex());
-      }
-    });
+    client
+        .getAsyncInventory()
+        .appendRecord(com.google.protobuf.ByteString.EMPTY)
+        .thenAccept(
+            result -> {
+              if (result instanceof Result.Ok) {
+                expired.forEach(write -> write.indexAfterExpiry = result.getIndex());
+              }
+            });
   }
 
   /** Returns a hash of the replica's entries through lastIndex. */
@@ -116,7 +146,8 @@ public final class EvictionLoad {
     Set<Write> executed = new HashSet<>();
     long hash = 0;
     var options = new ClientOptions(List.of(endpoint)).setTimeout(Duration.ofSeconds(90));
-    try (SunlogClient reader = SunlogClient.connect(options); ChangeFeed feed = reader.openChangeFeed(1)) {
+    try (SunlogClient reader = SunlogClient.connect(options);
+        ChangeFeed feed = reader.openChangeFeed(1)) {
       while (feed.getNextIndex() <= lastIndex) {
         for (LogEntry entry : feed.pollEntries(Duration.ofSeconds(1))) {
           hash = entry.getIndex() <= lastIndex ? 31 * hash + entry.hashCode() : hash;
@@ -127,7 +158,8 @@ public final class EvictionLoad {
             incrementCount("VIOLATION executed twice");
           } else if (entry.getIndex() > write.indexAfterExpiry) {
             incrementCount("VIOLATION executed after session_expired");
-          } else if (write.index != 0 && write.resultHash != hashResult(entry.getWrite().getResult())) {
+          } else if (write.index != 0
+              && write.resultHash != hashResult(entry.getWrite().getResult())) {
             incrementCount("VIOLATION the result differs from the feed");
           }
         }
@@ -140,7 +172,8 @@ public final class EvictionLoad {
   }
 
   private static int hashResult(Response response) {
-    return Objects.hash(response.getIndex(), response.getReason(), response.getHoldResult().getSeatsList());
+    return Objects.hash(
+        response.getIndex(), response.getReason(), response.getHoldResult().getSeatsList());
   }
 
   private static void incrementCount(String name) {

@@ -9,8 +9,8 @@ import java.util.*;
 
 /**
  * An embedded set of keys. Its snapshot is one writeUTF for each key, and the system property
- * "restore" selects how restoreSnapshot finds the end: "available" or "eof".
- * Arguments: DATA_DIRECTORY OWN_INDEX PORT...
+ * "restore" selects how restoreSnapshot finds the end: "available" or "eof". Arguments:
+ * DATA_DIRECTORY OWN_INDEX PORT...
  */
 public final class SnapshotStreams implements StateMachine, StateMachineFactory {
   private final Set<String> keys = new TreeSet<>();
@@ -57,7 +57,8 @@ public final class SnapshotStreams implements StateMachine, StateMachineFactory 
   public static void main(String[] arguments) throws Exception {
     var builder = new NodeBuilder("keys", "replica-" + arguments[1], Path.of(arguments[0]));
     for (int index = 0; index < arguments.length - 2; index++) {
-      builder.addReplica("replica-" + index, "local", "127.0.0.1", Integer.parseInt(arguments[index + 2]));
+      builder.addReplica(
+          "replica-" + index, "local", "127.0.0.1", Integer.parseInt(arguments[index + 2]));
     }
     try (SunlogNode node = SunlogNode.start(builder.buildConfiguration(), new SnapshotStreams())) {
       while (!node.isReady()) {
