@@ -3,6 +3,7 @@ package io.sunlog.core;
 import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.election.FastElection;
 import io.sunlog.core.election.LeaderSuspicion;
+import io.sunlog.core.feed.SnapshotOfferGate;
 import io.sunlog.core.host.LocalState;
 import io.sunlog.core.leader.LeaderRole;
 import io.sunlog.core.lease.LeaseDuration;
@@ -27,6 +28,7 @@ record HeartbeatExchange(
     PeerMarks peerMarks,
     RevertDetector revertDetector,
     CommitGuard commitGuard,
+    SnapshotOfferGate offerGate,
     LeaderSuspicion suspicion,
     FastElection fastElection,
     LeaderRole leaderRole,
@@ -102,6 +104,7 @@ record HeartbeatExchange(
           .observeLog(log.getLastIndex(), log.getCommitIndex(), log.getLogTimeMillis());
       revertDetector.recordReply(sender, reply);
       validateOwnState(sender, reply);
+      offerGate.recordTermEnd(sender, reply.disk().termEnd());
       leases.handleReply(sender, reply);
       Replicator replicator = leaderRole.getReplicator();
       if (replicator != null) {

@@ -227,6 +227,7 @@ public final class Replica {
             peerMarks,
             revertDetector,
             commitGuard,
+            offerGate,
             suspicion,
             fastElection,
             leaderRole,
@@ -482,10 +483,7 @@ public final class Replica {
     switch (message) {
       case Message.Heartbeat _, Message.ContinuityCheck _ ->
           throw new IllegalStateException("a heartbeat or a check was dispatched twice");
-      case Message.HeartbeatReply reply -> {
-        heartbeats.handleReply(sender, reply);
-        offerGate.recordTermEnd(sender, reply.disk().termEnd());
-      }
+      case Message.HeartbeatReply reply -> heartbeats.handleReply(sender, reply);
       case Message.VoteRequest request -> {
         if (!request.preVote()) {
           terms.observeTerm(request.term());

@@ -28,6 +28,8 @@ class NodeSessionTest {
   private final List<Payload.ClientCommand> commands = new ArrayList<>();
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
 
+  private volatile Duration writeDuration = Duration.ZERO;
+
   /** Returns a session whose node answers with {@code outcomes}, in order. */
   @SuppressWarnings("unchecked")
   private NodeSession createSession(Duration timeout, Outcome... outcomes) {
@@ -42,6 +44,7 @@ class NodeSessionTest {
               }
               if (arguments[0] instanceof Request.Write write) {
                 commands.add(write.command());
+                Thread.sleep(writeDuration);
               }
               ((Consumer<Outcome>) arguments[1]).accept(remaining.next());
               return null;
@@ -86,6 +89,14 @@ class NodeSessionTest {
 
     termination.complete(null);
     assertThat(catchFailure(createSession(LONG_TIMEOUT, UNKNOWN)).isOutcomeUnknown()).isFalse();
+  }
+
+  @Test
+  void doesNotRetryAnAttemptThatEndsAfterTheTimeout() {
+    writeDuration = Duration.ofMillis(500);
+
+    assertThat(catchFailure(createSession(writeDuration, FIRST_ID, UNKNOWN, WRITTEN))).isNotNull();
+    assertThat(commands).hasSizeLessThan(2);
   }
 
   @Test

@@ -8,6 +8,7 @@ import io.sunlog.core.host.LocalState;
 import io.sunlog.core.log.AppliedEntry;
 import io.sunlog.core.log.FeedCoverage;
 import io.sunlog.core.log.IndexSet;
+import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.support.Timeouts;
 import java.util.List;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** Tracks the coverage of this replica's change feed, and dispatches the work on its gaps. */
 public final class FeedHistory {
   private static final long ATTACH_RETRY_NANOS = 1000 * Timeouts.MILLISECOND;
+  private static final long ABSENT_RETRY_NANOS = 60_000 * Timeouts.MILLISECOND;
 
   private final ReplicaContext context;
   private final LocalState local;
@@ -29,10 +31,18 @@ public final class FeedHistory {
   private final RemoteFeedReads remoteReads;
   private final ReplicaContext.Stopwatch sinceAbsenceCheck;
   private final ReplicaContext.Stopwatch sinceFailedAttach;
+  private final ReplicaContext.Stopwatch sinceAbsentRetry;
   private final long initialUnanimousVoteTerm;
+
+  /** The indexes up to a rejoin of an earlier start, whose fetch this start continues. */
+  private final IndexSet indexesBeforeRejoin;
+
   private boolean restoringCopies;
   private FeedCoverage coverage = FeedCoverage.EMPTY;
   private IndexSet detachedIndexes = IndexSet.EMPTY;
+
+  /** The indexes that storage no longer offers to attach, possibly because of read errors. */
+  private IndexSet attemptedIndexes = IndexSet.EMPTY;
 
   /** The indexes of the pending {@link DiskRequest.AttachFeed}. */
   private IndexSet attachingIndexes = IndexSet.EMPTY;
@@ -54,12 +64,16 @@ public final class FeedHistory {
     this.local = local;
     this.offerGate = offerGate;
     initialUnanimousVoteTerm = local.metadata().getUnanimousVoteTerm();
+    LogPosition rejoin = local.metadata().getMark(local.log().getLastPosition()).rejoin();
+    indexesBeforeRejoin =
+        IndexSet.ofRange(1, rejoin.term() > initialUnanimousVoteTerm ? rejoin.index() : 0);
     this.isInSync = isInSync;
     peerFeeds = new PeerFeeds(context, local);
     fetcher = new FeedFetcher(context, peerFeeds);
     sender = new FeedSender(context);
     remoteReads = new RemoteFeedReads(context, peerFeeds);
     sinceFailedAttach = context.createStopwatch();
+    sinceAbsentRetry = context.startStopwatch();
     sinceAbsenceCheck = context.createStopwatch();
   }
 
@@ -85,6 +99,8 @@ public final class FeedHistory {
       }
       detachedIndexes =
           detachedIndexes.withoutIndexes(attachingIndexes).withIndexes(remainingDetachedIndexes);
+      attemptedIndexes =
+          attemptedIndexes.withIndexes(attachingIndexes.withoutIndexes(remainingDetachedIndexes));
       remainingDetachedIndexes = null;
       attachingIndexes = IndexSet.EMPTY;
     }
@@ -150,6 +166,9 @@ public final class FeedHistory {
   public void advanceTime() {
     IndexSet missing = coverage.getMissing();
     reportGaps(missing);
+    if (sinceAbsentRetry.restartIfElapsed(ABSENT_RETRY_NANOS)) {
+      retryAbsentIndexes();
+    }
     attachLastCopies();
     updateRestoringCopies();
     if (!savingAbsentIndexes
@@ -194,6 +213,16 @@ public final class FeedHistory {
     }
   }
 
+  /** A read error can end at any time, so records that count as lost are tried again. */
+  private void retryAbsentIndexes() {
+    attemptedIndexes =
+        attemptedIndexes
+            .withoutIndexes(coverage.stored())
+            .withoutIndexes(IndexSet.ofRange(1, coverage.retainedIndex() - 1));
+    detachedIndexes =
+        detachedIndexes.withIndexes(attemptedIndexes.intersectWith(coverage.absent()));
+  }
+
   /** After an election by all replicas, too few others could take the clients in the meantime. */
   private void updateRestoringCopies() {
     if (local.metadata().getUnanimousVoteTerm() != initialUnanimousVoteTerm) {
@@ -203,6 +232,11 @@ public final class FeedHistory {
     } else if (restoringCopies) {
       restoringCopies =
           !peerFeeds.findUnderReplicated(getReportedCoverage().getMissing()).isEmpty();
+    } else if (hasGaps && !indexesBeforeRejoin.isEmpty()) {
+      restoringCopies =
+          !peerFeeds
+              .findUnderReplicated(coverage.getMissing().intersectWith(indexesBeforeRejoin))
+              .isEmpty();
     }
   }
 

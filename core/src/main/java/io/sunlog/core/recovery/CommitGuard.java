@@ -69,7 +69,10 @@ public final class CommitGuard {
       admitPosition(sender, start);
     }
     // The peer no longer knows where this log's last term ended, but its feed may.
-    if (start.index() > 0 && reply.disk().termEnd().index() == 0 && needsFeedComparison(sender)) {
+    // It may report the end of an earlier term instead, which it keeps for another replica.
+    LogPosition termEnd = reply.disk().termEnd();
+    boolean termEndKnown = termEnd.index() > 0 && termEnd.index() + 1 == start.index();
+    if (start.index() > 0 && !termEndKnown && needsFeedComparison(sender)) {
       context.sendMessage(sender, new Message.FeedReadRequest(local.log().getCommitIndex(), 1, 1));
     } else {
       comparedTerms[sender] = reply.term();

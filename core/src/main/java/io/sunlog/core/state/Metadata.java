@@ -28,11 +28,14 @@ public final class Metadata {
   /** Two for each of 16 terms. */
   private static final int MAX_TERM_BOUNDARIES = 32;
 
+  /** Two for each of the last 4 terms that a peer is known to have reached. */
+  private static final int TERM_BOUNDARIES_PER_PEER = 8;
+
   private final DiskMark[] peerMarks;
 
   /**
-   * The first and last known committed entries of recent terms, ascending. These outlast a
-   * compaction.
+   * The first and last known committed entries of recent terms and of each peer's last terms,
+   * ascending. These outlast a compaction.
    */
   private final List<LogPosition> termBoundaries = new ArrayList<>();
 
@@ -183,11 +186,25 @@ public final class Metadata {
   }
 
   public void addTermBoundary(LogPosition boundary) {
-    if (termBoundaries.size() >= MAX_TERM_BOUNDARIES) {
+    termBoundaries.add(boundary);
+    for (int slot = termBoundaries.size() - MAX_TERM_BOUNDARIES - 1; slot >= 0; slot--) {
+      if (!isBoundaryNeededByPeer(slot)) {
+        termBoundaries.remove(slot);
+      }
+    }
+    // The encoding has one byte for their count.
+    if (termBoundaries.size() > Byte.MAX_VALUE) {
       termBoundaries.removeFirst();
     }
-    termBoundaries.add(boundary);
     changed = true;
+  }
+
+  /** A peer that returns learns from the ends of its last terms which of its entries committed. */
+  private boolean isBoundaryNeededByPeer(int slot) {
+    long minTerm = termBoundaries.get(slot).term();
+    long laterTerm = termBoundaries.get(slot + TERM_BOUNDARIES_PER_PEER).term();
+    return Arrays.stream(peerMarks)
+        .anyMatch(mark -> minTerm <= mark.term() && mark.term() < laterTerm);
   }
 
   /** Returns the first recorded start of a term after {@code earlierTerm}, or the origin. */

@@ -23,13 +23,20 @@ import java.util.regex.Pattern;
  */
 final class DetachedFeed {
   private static final Pattern NAME_PATTERN =
-      Pattern.compile("detached-feed-([1-9][0-9]{0,17})-([1-9][0-9]{0,17})");
+      Pattern.compile("detached-feed-([1-9][0-9]{0,17})-([1-9][0-9]{0,17})(-[0-9]+)?");
 
   /** After this many attempts, the unreadable blocks of a partly readable file count as lost. */
   private static final int MAX_FAILED_ATTEMPTS = 30;
 
-  /** {@code untried} are the {@code indexes} that no request has tried to attach. */
-  private record Segment(IndexSet.Range indexes, IndexSet untried, int failedAttempts) {}
+  private enum AttachResult {
+    COMPLETE,
+    PARTLY_READABLE,
+    FAILED
+  }
+
+  /** {@code untried} are the {@code indexes} for which no attempt to attach has completed. */
+  private record Segment(
+      String name, IndexSet.Range indexes, IndexSet untried, int failedAttempts) {}
 
   private final FileSystem fileSystem;
   private final ConcurrentNavigableMap<String, Segment> segments = new ConcurrentSkipListMap<>();
@@ -38,7 +45,10 @@ final class DetachedFeed {
   private final Map<String, String> pendingRenames = new TreeMap<>();
 
   /** The segments that this start has served, so no recovery has discarded their records. */
-  private final Set<IndexSet.Range> servedSegments = ConcurrentHashMap.newKeySet();
+  private final Set<String> servedSegments = ConcurrentHashMap.newKeySet();
+
+  /** The segments whose unreadable blocks count as lost. A request still tries them. */
+  private final Set<String> exhaustedSegments = ConcurrentHashMap.newKeySet();
 
   DetachedFeed(FileSystem fileSystem, List<String> names) {
     this.fileSystem = fileSystem;
@@ -48,31 +58,37 @@ final class DetachedFeed {
         long firstIndex = Long.parseLong(matcher.group(1));
         long lastIndex = Long.parseLong(matcher.group(2));
         if (firstIndex <= lastIndex) {
-          addSegment(new IndexSet.Range(firstIndex, lastIndex));
+          addSegment(name, new IndexSet.Range(firstIndex, lastIndex));
         }
       }
     }
   }
 
-  static String getName(IndexSet.Range indexes) {
-    return "detached-feed-" + indexes.first() + "-" + indexes.last();
+  /** An earlier file for the same {@code indexes} may have records that the new one lacks. */
+  String findUnusedName(IndexSet.Range indexes) {
+    String baseName = "detached-feed-" + indexes.first() + "-" + indexes.last();
+    String name = baseName;
+    for (int number = 2; segments.containsKey(name); number++) {
+      name = baseName + "-" + number;
+    }
+    return name;
   }
 
-  /** Adds the file that has the name for {@code indexes}. */
-  void addSegment(IndexSet.Range indexes) {
-    segments.put(getName(indexes), new Segment(indexes, new IndexSet(List.of(indexes)), 0));
+  void addSegment(String name, IndexSet.Range indexes) {
+    segments.put(name, new Segment(name, indexes, new IndexSet(List.of(indexes)), 0));
   }
 
   /** As {@link #addSegment}, for a segment that was part of the feed until a read failed. */
-  void addUnreadableSegment(IndexSet.Range indexes) {
-    servedSegments.add(indexes);
-    addSegment(indexes);
+  void addUnreadableSegment(String name, IndexSet.Range indexes) {
+    servedSegments.add(name);
+    addSegment(name, indexes);
   }
 
   /** Adds a segment that keeps its name in the feed until {@link #renameSegments}. */
   synchronized void addSegmentInPlace(IndexSet.Range indexes) {
-    addSegment(indexes);
-    pendingRenames.put(FileKind.FEED.getName(indexes.first()), getName(indexes));
+    String name = findUnusedName(indexes);
+    addSegment(name, indexes);
+    pendingRenames.put(FileKind.FEED.getName(indexes.first()), name);
   }
 
   /** Durably frees the names in the feed. A start without damage would delete those files. */
@@ -88,6 +104,7 @@ final class DetachedFeed {
 
   IndexSet getUntriedIndexes() {
     return segments.values().stream()
+        .filter(segment -> !exhaustedSegments.contains(segment.name()))
         .map(Segment::untried)
         .reduce(IndexSet.EMPTY, IndexSet::withIndexes);
   }
@@ -97,24 +114,35 @@ final class DetachedFeed {
     Segment segment =
         segments.values().stream()
             .filter(each -> !each.untried().intersectWith(request.indexes()).isEmpty())
-            .min(Comparator.comparingInt(Segment::failedAttempts))
+            .min(
+                Comparator.comparing((Segment each) -> exhaustedSegments.contains(each.name()))
+                    .thenComparingInt(Segment::failedAttempts))
             .orElse(null);
     if (segment == null) {
       return;
     }
     IndexSet indexes = segment.untried().intersectWith(request.indexes());
-    long minTerm = servedSegments.contains(segment.indexes()) ? 0 : request.minTerm();
+    String name = segment.name();
+    long minTerm = servedSegments.contains(name) ? 0 : request.minTerm();
+    AttachResult result = copyRecords(segment, indexes, minTerm, feed);
+    if (result == AttachResult.COMPLETE) {
+      // The errors of the other files may have ended too.
+      exhaustedSegments.clear();
+    } else if (result == AttachResult.PARTLY_READABLE
+        && segment.failedAttempts() >= MAX_FAILED_ATTEMPTS) {
+      exhaustedSegments.add(name);
+    }
     segments.replace(
-        getName(segment.indexes()),
-        copyRecords(segment, indexes, minTerm, feed)
-            ? new Segment(segment.indexes(), segment.untried().withoutIndexes(indexes), 0)
-            : new Segment(segment.indexes(), segment.untried(), segment.failedAttempts() + 1));
+        name,
+        result == AttachResult.COMPLETE
+            ? new Segment(name, segment.indexes(), segment.untried().withoutIndexes(indexes), 0)
+            : new Segment(
+                name, segment.indexes(), segment.untried(), segment.failedAttempts() + 1));
   }
 
-  /** Returns false if a read error calls for another attempt. */
-  private boolean copyRecords(Segment segment, IndexSet indexes, long minTerm, Feed feed)
+  private AttachResult copyRecords(Segment segment, IndexSet indexes, long minTerm, Feed feed)
       throws IOException {
-    String name = getName(segment.indexes());
+    String name = segment.name();
     try (FeedFile file = new FeedFile(fileSystem, name)) {
       FeedSalvage salvage = new FeedSalvage(fileSystem, file, name);
       List<FeedSegment> parts = salvage.findIntactParts(segment.indexes().first());
@@ -128,10 +156,12 @@ final class DetachedFeed {
           }
         }
       }
-      return !file.hasReadFailed()
-          || (!parts.isEmpty() && segment.failedAttempts() >= MAX_FAILED_ATTEMPTS);
+      if (salvage.hasCopyFailed() || (file.hasReadFailed() && parts.isEmpty())) {
+        return AttachResult.FAILED;
+      }
+      return file.hasReadFailed() ? AttachResult.PARTLY_READABLE : AttachResult.COMPLETE;
     } catch (NoSuchFileException | FileKind.VersionException _) {
-      return true;
+      return AttachResult.COMPLETE;
     }
   }
 
@@ -143,9 +173,10 @@ final class DetachedFeed {
       IndexSet.Range indexes = segment.indexes();
       long firstIndex = Math.max(indexes.first(), coverage.retainedIndex());
       if (coverage.stored().findNextExcluded(firstIndex) > indexes.last()) {
-        fileSystem.deleteFile(getName(indexes));
-        segments.remove(getName(indexes));
-        servedSegments.remove(indexes);
+        fileSystem.deleteFile(segment.name());
+        servedSegments.remove(segment.name());
+        exhaustedSegments.remove(segment.name());
+        segments.remove(segment.name());
         return true;
       }
     }

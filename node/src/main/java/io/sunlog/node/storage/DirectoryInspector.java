@@ -79,7 +79,10 @@ public final class DirectoryInspector implements Closeable {
         DirectoryRecovery.scanLog(
             fileSystem, findFingerprint(identity), snapshot, !damage.isEmpty());
     if (identity != null) {
-      new ExternalMark(fileSystem, identity, RuntimeDirectory.openDefault()).verifyLog(log);
+      ExternalMark mark = new ExternalMark(fileSystem, identity, RuntimeDirectory.openDefault());
+      if (!mark.belongsToOtherDirectory()) {
+        mark.verifyLog(log);
+      }
     }
     damage.addAll(
         DirectoryRecovery.findLogDamage(fileSystem, log, identity != null, !snapshots.isEmpty()));

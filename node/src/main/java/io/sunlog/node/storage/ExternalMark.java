@@ -7,6 +7,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -56,6 +57,23 @@ final class ExternalMark implements Closeable {
       // The machine has restarted, or the directory has not run on it.
     } catch (IOException e) {
       logFailure(e);
+    }
+  }
+
+  /**
+   * Returns whether the mark belongs to an existing directory with another path. This one is then a
+   * volume snapshot that is mounted beside it.
+   */
+  boolean belongsToOtherDirectory() {
+    if (runtimeDirectory == null) {
+      return false;
+    }
+    try {
+      String path = RuntimeDirectory.readDataPath(Path.of(runtimeDirectory.getPath(computeName())));
+      return !path.equals(dataDirectory.getPath("")) && RuntimeDirectory.hasIdentityFile(path);
+    } catch (IOException e) {
+      logFailure(e);
+      return false;
     }
   }
 

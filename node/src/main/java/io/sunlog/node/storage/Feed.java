@@ -276,6 +276,7 @@ final class Feed implements Closeable {
           return;
         }
         IndexSet.Range indexes = new IndexSet.Range(segment.header.firstIndex(), segment.lastIndex);
+        String detachedName = detached.findUnusedName(indexes);
         try (FeedFile file = new FeedFile(fileSystem, segment.name)) {
           FeedSalvage.Split split =
               new FeedSalvage(fileSystem, file, segment.name)
@@ -284,13 +285,14 @@ final class Feed implements Closeable {
                       new FeedSalvage.Prefix(cursor.getOffset(), invalidIndex),
                       IndexSet.ofRange(invalidIndex + 1, segment.lastIndex),
                       findTimeBoundMillis(invalidIndex + 1),
-                      readFailed ? DetachedFeed.getName(indexes) : null);
+                      detachedName,
+                      readFailed);
           segment.sizeBytes = split.prefix().sizeBytes();
           // A request to attach the new gap must find the detached segment.
           synchronized (detached) {
             recordSplit(segment, split.prefix().nextIndex(), split.suffix());
-            if (readFailed) {
-              detached.addUnreadableSegment(indexes);
+            if (split.detached()) {
+              detached.addUnreadableSegment(detachedName, indexes);
             }
           }
         }

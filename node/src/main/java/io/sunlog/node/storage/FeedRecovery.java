@@ -109,6 +109,10 @@ final class FeedRecovery {
     List<FeedSegment> parts =
         new FeedSalvage(fileSystem, file, FileKind.FEED.getName(firstIndex))
             .findIntactParts(firstIndex);
+    if (file.hasReadFailed()) {
+      // Each index takes at least one byte.
+      return firstIndex + file.getSize();
+    }
     return parts.isEmpty() ? 0 : parts.getLast().lastIndex;
   }
 
@@ -132,10 +136,18 @@ final class FeedRecovery {
       FeedSegment.Cursor cursor = segment.openCursor(file, firstIndex);
       segment.lastIndex = cursor.verifyThrough(maxIndex);
       segment.sizeBytes = cursor.getOffset();
+      if (successor != null && cursor.verifyThrough(successor.lastIndex) == successor.lastIndex) {
+        // A copy of the directory in two passes can leave a segment that this one contains.
+        file.sync();
+        fileSystem.deleteFile(segments.removeLast().name);
+        recoverSegment(
+            file, firstIndex, new FeedSegment(segment.header, file.getSize()), detachedIndexes);
+        return;
+      }
     }
-    if (detachedIndexes == null && file.hasReadFailed()) {
-      detachedIndexes = new IndexSet.Range(firstIndex, maxIndex);
-    }
+    IndexSet.Range indexes =
+        detachedIndexes == null ? new IndexSet.Range(firstIndex, maxIndex) : detachedIndexes;
+    String detachedName = detached.findUnusedName(indexes);
     FeedSalvage.Split split =
         new FeedSalvage(fileSystem, file, FileKind.FEED.getName(firstIndex))
             .splitFile(
@@ -145,9 +157,12 @@ final class FeedRecovery {
                     : new FeedSalvage.Prefix(segment.sizeBytes, segment.lastIndex + 1),
                 IndexSet.ofRange(segment == null ? firstIndex : segment.lastIndex + 2, maxIndex),
                 successor == null ? nowMillis : successor.header.createdMillis(),
-                detachedIndexes == null ? null : DetachedFeed.getName(detachedIndexes));
+                detachedName,
+                detachedIndexes != null);
     if (detachedIndexes != null) {
-      detached.addSegment(detachedIndexes);
+      detached.addSegment(detachedName, indexes);
+    } else if (split.detached()) {
+      detached.addUnreadableSegment(detachedName, indexes);
     }
     FeedSegment suffix = split.suffix();
     if (suffix != null) {

@@ -22,17 +22,27 @@ final class FeedSalvage {
    */
   record Prefix(long sizeBytes, long nextIndex) {}
 
-  /** What remains of a file, and the segment that has its later records, if any. */
-  record Split(Prefix prefix, @Nullable FeedSegment suffix) {}
+  /**
+   * What remains of a file, and the segment that has its later records, if any.
+   *
+   * @param detached whether the whole file was kept under its detached name
+   */
+  record Split(Prefix prefix, @Nullable FeedSegment suffix, boolean detached) {}
 
   private final FileSystem fileSystem;
   private final FeedFile file;
   private final String name;
+  private boolean copyFailed;
 
   FeedSalvage(FileSystem fileSystem, FeedFile file, String name) {
     this.fileSystem = fileSystem;
     this.file = file;
     this.name = name;
+  }
+
+  /** Returns whether a copy of intact records has failed its verification. */
+  boolean hasCopyFailed() {
+    return copyFailed;
   }
 
   /** Returns the valid records from the file's {@code firstIndex}, and those after a corruption. */
@@ -88,6 +98,7 @@ final class FeedSalvage {
       copy.close();
       throw e;
     }
+    copyFailed = true;
     copy.close();
     fileSystem.deleteFile(copy.getName());
     return null;
@@ -117,25 +128,28 @@ final class FeedSalvage {
    * it that are among {@code suffixIndexes} become a segment of their own.
    *
    * @param header the file's header, or null if that is corrupt
-   * @param detachedName a name under which the whole file is kept, or null
+   * @param detachedName the name under which the whole file is kept if a read of it or of a copy
+   *     has failed
+   * @param alwaysDetach whether to keep the whole file in any case
    */
   Split splitFile(
       FeedSegment.@Nullable Header header,
       Prefix prefix,
       IndexSet suffixIndexes,
       long createdMillis,
-      @Nullable String detachedName)
+      String detachedName,
+      boolean alwaysDetach)
       throws IOException {
     try (Copy suffix = copySuffix(prefix.sizeBytes(), suffixIndexes, createdMillis)) {
-      Prefix remaining =
-          detachedName == null ? prefix : replaceByPrefix(header, prefix, detachedName);
+      boolean detached = alwaysDetach || copyFailed || file.hasReadFailed();
+      Prefix remaining = detached ? replaceByPrefix(header, prefix, detachedName) : prefix;
       if (suffix != null) {
         suffix.file().publishAs(suffix.segment().name);
       }
-      if (detachedName == null) {
+      if (!detached) {
         file.truncate(prefix.sizeBytes());
       }
-      return new Split(remaining, suffix == null ? null : suffix.segment());
+      return new Split(remaining, suffix == null ? null : suffix.segment(), detached);
     }
   }
 

@@ -130,7 +130,7 @@ final class FeedTransfers implements Closeable {
       incoming = null;
       FeedSegment segment = new FeedSegment(createHeader(extent), received.getSize());
       boolean valid;
-      try (FileSystem.File file = fileSystem.openFile(received.getName())) {
+      try (FeedFile file = new FeedFile(fileSystem, received.getName())) {
         FeedSegment.Cursor cursor = segment.openCursor(file, extent.indexes().first());
         long lastIndex = extent.indexes().last();
         valid =

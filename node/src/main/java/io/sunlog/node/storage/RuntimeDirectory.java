@@ -99,15 +99,18 @@ public final class RuntimeDirectory {
       Path path = marks.get(rank).path();
       String dataPath = readDataPath(path);
       boolean replaced = !dataPaths.add(dataPath);
-      if (rank >= RETAINED_MARK_COUNT
-          && (replaced || !new File(dataPath, FileKind.IDENTITY.getName()).exists())) {
+      if (rank >= RETAINED_MARK_COUNT && (replaced || !hasIdentityFile(dataPath))) {
         Files.deleteIfExists(path);
       }
     }
   }
 
+  static boolean hasIdentityFile(String dataPath) {
+    return new File(dataPath, FileKind.IDENTITY.getName()).exists();
+  }
+
   /** Returns the empty string for a mark that another process is creating or has deleted. */
-  private static String readDataPath(Path mark) throws IOException {
+  static String readDataPath(Path mark) throws IOException {
     try {
       byte[] bytes = Files.readAllBytes(mark);
       int offset = Math.min(bytes.length, ExternalMark.RECORD_BYTES);

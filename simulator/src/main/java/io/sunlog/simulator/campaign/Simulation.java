@@ -39,7 +39,7 @@ public final class Simulation {
     String violation = null;
     String rollbackEvidence = null;
     try {
-      runPhases(cluster, choices, profile);
+      runPhases(cluster, choices, profile, /* withLoad= */ seed % 2 == 0);
     } catch (RuntimeException failure) {
       violation = failure instanceof InvariantViolation ? failure.getMessage() : failure.toString();
       if (failure instanceof InvariantViolation broken) {
@@ -62,7 +62,7 @@ public final class Simulation {
   }
 
   private static void runPhases(
-      SimulatedCluster cluster, RandomChoices choices, FaultProfile profile) {
+      SimulatedCluster cluster, RandomChoices choices, FaultProfile profile, boolean withLoad) {
     Workload workload = new Workload(cluster, choices.split());
     FaultInjector faults = new FaultInjector(cluster, choices.split(), profile);
     if (choices.drawBoolean(0.85)) {
@@ -74,7 +74,8 @@ public final class Simulation {
     faults.stopFaults();
     workload.pauseClients();
     LivenessCheck liveness = new LivenessCheck(cluster, choices.split());
-    liveness.requireWritesToResume(workload::resumeClientsWithoutNewSessions);
+    // Load can starve a write, and can also hide a stall that only other traffic ends.
+    liveness.requireWritesToResume(withLoad ? workload::resumeClientsWithoutNewSessions : () -> {});
     workload.stopClients();
     liveness.requireConvergence();
     cluster.checkHistory();

@@ -301,6 +301,11 @@ public final class SimulatedCluster {
     environment.logs.acceptRecoveryLoss();
   }
 
+  /** Lets a leader that is reverted with its memory write a position again, but not apply it. */
+  public void acceptForkAfterRevert() {
+    environment.logs.acceptForkAfterRevert();
+  }
+
   private boolean isLostInRecovery(Call call) {
     return call.isDone() && environment.logs.isDiscarded(call.getResponse().getIndex());
   }

@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +58,7 @@ public final class MemoryFileSystem implements FileSystem {
   private final Map<String, MemoryFile> durableFiles = new TreeMap<>();
   private final List<DirectoryChange> unsyncedChanges = new ArrayList<>();
   private final Set<String> corruptedNames = new TreeSet<>();
+  private Predicate<String> isUnreadable = _ -> false;
   private long processNumber;
   private boolean locked;
   private boolean crashed;
@@ -168,6 +170,11 @@ public final class MemoryFileSystem implements FileSystem {
     findFile(name).setUnreadableRange(offset, length);
   }
 
+  /** Fails every read of a file that was opened under a name that meets {@code isUnreadable}. */
+  public void setUnreadableFiles(Predicate<String> isUnreadable) {
+    this.isUnreadable = isUnreadable;
+  }
+
   /** Inverts a random bit of a random file, if any has content. The bit may be in unused space. */
   public void flipRandomBit() {
     List<MemoryFile> candidates =
@@ -219,7 +226,7 @@ public final class MemoryFileSystem implements FileSystem {
   @Override
   public File openFile(String name) throws IOException {
     checkRunning();
-    return new Descriptor(findFile(name));
+    return new Descriptor(name, findFile(name));
   }
 
   @Override
@@ -295,11 +302,13 @@ public final class MemoryFileSystem implements FileSystem {
   }
 
   private final class Descriptor implements File {
+    private final String name;
     private final MemoryFile file;
     private final long owner = processNumber;
     private boolean closed;
 
-    Descriptor(MemoryFile file) {
+    Descriptor(String name, MemoryFile file) {
+      this.name = name;
       this.file = file;
     }
 
@@ -312,6 +321,9 @@ public final class MemoryFileSystem implements FileSystem {
     @Override
     public void read(ByteBuffer target, long position) throws IOException {
       checkOpen();
+      if (isUnreadable.test(name)) {
+        throw new IOException("Input/output error");
+      }
       file.read(target, position);
     }
 

@@ -50,6 +50,7 @@ public final class LogMonitor {
   private EntryNode newest;
   private long highestIndex;
   private boolean recoveryLossAccepted;
+  private boolean forkAccepted;
 
   /** The term in which a machine was reverted with its memory, or a negative number. */
   private long revertedTerm = -1;
@@ -171,9 +172,15 @@ public final class LogMonitor {
     return node;
   }
 
-  /** Lets the leader of {@code term} write a position again. No replica may apply that entry. */
+  /** Lets a reverted leader write a position again. No replica may apply that entry. */
+  public void acceptForkAfterRevert() {
+    forkAccepted = true;
+  }
+
   void observeRevert(long term) {
-    revertedTerm = term;
+    if (forkAccepted) {
+      revertedTerm = term;
+    }
   }
 
   boolean isKnown(LogPosition position) {

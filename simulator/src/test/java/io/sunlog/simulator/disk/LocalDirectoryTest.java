@@ -6,6 +6,7 @@ import io.sunlog.core.disk.DiskRequest;
 import io.sunlog.core.log.IndexSet;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.node.storage.DirectoryInspector;
+import io.sunlog.node.storage.FileSystem;
 import io.sunlog.node.storage.LocalFileSystem;
 import io.sunlog.node.storage.RuntimeDirectory;
 import io.sunlog.node.storage.Storage;
@@ -16,11 +17,13 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The modes and the inspection of a data directory in the operating system's file system. */
 class LocalDirectoryTest {
@@ -78,6 +81,37 @@ class LocalDirectoryTest {
 
   @Test
   void inspectionReportsTheLossOfTheLastFrameBeforeAKill() throws IOException {
+    loseLastFrameBeforeKill(RuntimeDirectory.openDefault());
+
+    assertThat(findDamage()).singleElement().asString().contains("the log ends here");
+    directory = Files.move(directory, root.resolve("renamed"));
+    assertThat(findDamage()).singleElement().asString().contains("the log ends here");
+  }
+
+  @Test
+  @ExpectedToFail(value = "LOSS-12", withExceptions = AssertionError.class)
+  void inspectionReportsTheLossOfTheLastFrameWithoutTheMark() throws IOException {
+    loseLastFrameBeforeKill(null);
+
+    assertThat(findDamage()).isNotEmpty();
+  }
+
+  @Test
+  void volumeSnapshotThatIsMountedBesideItsDirectoryIsNotDamaged() throws IOException {
+    loseLastFrameBeforeKill(RuntimeDirectory.openDefault());
+    Path mountPoint = Files.createDirectory(root.resolve("mounted"));
+    try (Stream<Path> paths = Files.list(directory)) {
+      for (Path path : paths.toList()) {
+        // A hard link keeps the inode and the birth time, as a volume snapshot does.
+        Files.createLink(mountPoint.resolve(path.getFileName()), path);
+      }
+    }
+    directory = mountPoint;
+
+    assertThat(findDamage()).isEmpty();
+  }
+
+  private void loseLastFrameBeforeKill(@Nullable FileSystem runtimeDirectory) throws IOException {
     Path segment = directory.resolve("log-0000000000000000001");
     // Metadata of version 1, for one replica.
     byte[] metadata = Arrays.copyOf(new byte[] {1, 1}, 84);
@@ -87,7 +121,7 @@ class LocalDirectoryTest {
     try (Storage storage =
         Storage.open(
             LocalFileSystem.open(directory),
-            RuntimeDirectory.openDefault(),
+            runtimeDirectory,
             StorageFixture.IDENTITY,
             StorageFixture.createOptions(4096),
             _ -> {})) {
@@ -96,8 +130,6 @@ class LocalDirectoryTest {
       storage.execute(DiskRequest.Queue.LOG, write, _ -> {});
       Files.write(segment, earlierContent);
     }
-
-    assertThat(findDamage()).singleElement().asString().contains("the log ends here");
   }
 
   @Test

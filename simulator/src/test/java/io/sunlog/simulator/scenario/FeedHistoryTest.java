@@ -166,14 +166,9 @@ class FeedHistoryTest extends Scenario {
   }
 
   @Test
-  @ExpectedToFail(value = "LOSS-9", withExceptions = AssertionError.class)
-  void installKeepsCommittedEntriesOfATermThatThePeersNoLongerRecord() {
+  void installKeepsCommittedEntriesAfterEighteenElections() {
     startCluster();
-    saleIndex = cluster.getStatus(TOKYO_1).lastIndex() + 1;
-    Rule commits =
-        network.dropMessages(Messages.announcesCommitOf(saleIndex).and(Messages.isTo(TOKYO_2)));
-    sellSeat(TOKYO_1, SEAT);
-    getReplica(TOKYO_2).killProcess();
+    Rule commits = sellSeatAndKillBeforeTheCommit(TOKYO_2);
     for (int election = 0; election < 18; election++) {
       getReplica(cluster.awaitReady()).restartProcess();
       awaitElection();
@@ -185,6 +180,124 @@ class FeedHistoryTest extends Scenario {
     cluster.awaitReady();
 
     assertThat(getCoverage(TOKYO_2).stored().containsIndex(saleIndex)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(value = "LOSS-9", withExceptions = AssertionError.class)
+  void installKeepsCommittedEntriesAfterAnElectionAndTheReplacementOfAllOtherDisks() {
+    startCluster();
+    Rule commits = sellSeatAndKillBeforeTheCommit(TOKYO_2);
+    getReplica(TOKYO_1).restartProcess();
+    awaitElection();
+    writeUntilLogIsCompacted();
+    for (int replica : getReplicasExcept(TOKYO_2)) {
+      replaceDisk(replica);
+    }
+    commits.releaseMessages();
+    blockFetches(TOKYO_2);
+    getReplica(TOKYO_2).startProcess();
+    cluster.awaitReady();
+
+    assertThat(getCoverage(TOKYO_2).stored().containsIndex(saleIndex)).isTrue();
+  }
+
+  @Test
+  void replyToAnEarlierStartDoesNotHideTheEndOfATerm() {
+    startCluster();
+    var isReply = hasType(Message.HeartbeatReply.class).and(Messages.isTo(TOKYO_2));
+    long deadlineNanos = cluster.getNowNanos() + ofMillis(150).toNanos();
+    Rule earlierReplies =
+        network.holdMessages(isReply.and(_ -> cluster.getNowNanos() < deadlineNanos));
+    cluster.runFor(ofSeconds(1));
+    Rule commits = sellSeatAndKillBeforeTheCommit(TOKYO_2);
+    getReplica(TOKYO_1).killProcess();
+    appendRecords(awaitElection());
+    commits.releaseMessages();
+    blockFetches(TOKYO_2);
+    Rule offers = network.holdMessages(hasType(Message.SnapshotOffer.class));
+    getReplica(TOKYO_2).startProcess();
+    pollUntil("an offer", () -> offers.getMatchCount() > 0);
+    cluster.runFor(ofMillis(300));
+
+    earlierReplies.releaseMessages();
+    offers.releaseMessages();
+    cluster.awaitReady();
+
+    assertThat(getReporters(SNAPSHOT_INSTALLED)).contains(TOKYO_2);
+    assertThat(getCoverage(TOKYO_2).stored().containsIndex(saleIndex)).isTrue();
+    healAndCheckHistory();
+  }
+
+  @Test
+  void replacedReplicaThatRestartsIsNotReadyWithoutTheLastCopies() {
+    startClusterWithSale();
+    leaveOneCopyOn(TOKYO_1);
+    getReplica(LONDON_1).restartProcess();
+    for (int poll = 0; poll < 500; poll++) {
+      cluster.runFor(ofMillis(10));
+      assertThat(cluster.getStatus(LONDON_1).ready()).isFalse();
+    }
+    awaitServing();
+    healAndCheckHistory();
+  }
+
+  @Test
+  void recordsReturnAfterReadErrorsThatOutlastTheAttempts() throws IOException {
+    startCluster();
+    awaitOk(submitWrite(TOKYO_1, InventoryRequests.appendRecord(8192)));
+    saleIndex = sellSeat(TOKYO_1, SEAT).getResponse().getIndex();
+    cluster.runFor(ofSeconds(1));
+    for (int replica : getAllReplicas()) {
+      getReplica(replica)
+          .getFileSystem()
+          .setUnreadableRange("feed-0000000000000000001", 8192, 1 << 20);
+    }
+    for (int replica : getAllReplicas()) {
+      readSale(replica);
+    }
+    cluster.runFor(ofSeconds(320));
+    assertThat(readSale(SEOUL)).isInstanceOf(FeedReadResult.Compacted.class);
+
+    endReadErrors();
+    cluster.runFor(ofSeconds(65));
+    assertSaleIsReadable(SEOUL);
+    healAndCheckHistory();
+  }
+
+  @Test
+  @ExpectedToFail(value = "LOSS-2", withExceptions = AssertionError.class)
+  void detachedRecordsThatARecoveryKeptAreServed() throws IOException {
+    builder.setSegmentBytes(1024);
+    startClusterWithSale();
+    applyToReplicas(SimulatedReplica::wipeDisk, TOKYO_1, TOKYO_2, SEOUL);
+    applyToReplicas(SimulatedReplica::startProcess, TOKYO_1, TOKYO_2, SEOUL);
+    cluster.runFor(ofSeconds(5));
+    awaitOk(cluster.submitRequest(LONDON_1, new Recover(true)));
+    leaveOneCopyOn(LONDON_1);
+    damageSnapshots(LONDON_1);
+    healCluster();
+    cluster.runFor(ofSeconds(5));
+
+    assertSaleIsReadable(LONDON_1);
+  }
+
+  @Test
+  @ExpectedToFail(value = "HANG-29", withExceptions = AssertionError.class)
+  void unrecordedTruncationIsReportedWhileAReplicaIsDown() throws IOException {
+    builder.setSegmentBytes(1024).setFeedRetentionBytes(32 << 10);
+    startClusterWithSale();
+    writeUntilLogIsCompacted();
+    cluster.runFor(ofSeconds(5));
+    applyToReplicas(SimulatedReplica::killProcess, getAllReplicas());
+    for (int replica : getReplicasExcept(SEOUL)) {
+      // Format 2 converted a directory of format 1 without writing this file.
+      getReplica(replica).getFileSystem().deleteFile("absent-indexes");
+      getReplica(replica).startProcess();
+    }
+    cluster.awaitReady();
+    cluster.runFor(ofSeconds(5));
+
+    assertThat(readSale(LONDON_1)).isInstanceOf(FeedReadResult.Compacted.class);
   }
 
   @Test
@@ -346,12 +459,7 @@ class FeedHistoryTest extends Scenario {
     for (int replica : getAllReplicas()) {
       assertThat(readSale(replica)).isInstanceOf(FeedReadResult.Missing.class);
     }
-    for (int replica : getAllReplicas()) {
-      MemoryFileSystem disk = getReplica(replica).getFileSystem();
-      for (String name : disk.listFiles()) {
-        disk.setUnreadableRange(name, 0, 0);
-      }
-    }
+    endReadErrors();
     cluster.runFor(ofSeconds(5));
     healAndCheckHistory();
   }
@@ -523,6 +631,25 @@ class FeedHistoryTest extends Scenario {
     startCluster();
     saleIndex = sellSeat(TOKYO_1, SEAT).getResponse().getIndex();
     cluster.runFor(ofMillis(500));
+  }
+
+  /** Returns the rule that hides the sale's commit from {@code follower}. */
+  private Rule sellSeatAndKillBeforeTheCommit(int follower) {
+    saleIndex = cluster.getStatus(TOKYO_1).lastIndex() + 1;
+    Rule commits =
+        network.dropMessages(Messages.announcesCommitOf(saleIndex).and(Messages.isTo(follower)));
+    sellSeat(TOKYO_1, SEAT);
+    getReplica(follower).killProcess();
+    return commits;
+  }
+
+  private void endReadErrors() throws IOException {
+    for (int replica : getAllReplicas()) {
+      MemoryFileSystem disk = getReplica(replica).getFileSystem();
+      for (String name : disk.listFiles()) {
+        disk.setUnreadableRange(name, 0, 0);
+      }
+    }
   }
 
   private void writeUntilLogIsCompacted() {

@@ -39,7 +39,14 @@ class RevertedMachineTest extends GrantScenario {
   @ParameterizedTest
   @EnumSource
   void leaderThatWritesBeforeItsFirstHeartbeatSellsNoSeatTwice(Continuation continuation) {
-    SimulatedReplica leader = revertMachinePastSale(this::startCluster, TOKYO_1, 500);
+    SimulatedReplica leader =
+        revertMachinePastSale(
+            () -> {
+              startCluster();
+              cluster.acceptForkAfterRevert();
+            },
+            TOKYO_1,
+            500);
     network.isolateReplicas(TOKYO_1);
     Call secondSale = submitOrder(TOKYO_1, SEAT);
     cluster.runFor(ofMillis(10));
