@@ -69,9 +69,14 @@ class IncidentDashboardTest extends BrowserFixture {
     cutLinks(2, peer -> peer == 0);
     waitUntil(() -> assertDiagnosis(2, "no_leader_link", "This replica is cut from the leader"));
 
+    // Each entry has the event's id, and no heartbeat has.
+    TcpForwarder followerLink = forwarders.get(new Link(1, 2));
+    followerLink.setBlockedContent(text -> text.contains(MonitoredCluster.EVENT_ID));
     for (int count = 0; count < 20; count++) {
       cluster.sendTraffic(0);
     }
+    waitUntil(() -> assertThat(readConsistentLag()).isGreaterThanOrEqualTo(20));
+    followerLink.setBlockedContent(_ -> false);
 
     long commitIndex = cluster.getJson(0, "/v1/status").get("commit_index").asLong();
 
@@ -80,12 +85,7 @@ class IncidentDashboardTest extends BrowserFixture {
         () -> {
           assertThat(cluster.getJson(2, "/v1/status").get("commit_index").asLong())
               .isGreaterThanOrEqualTo(Math.max(20, commitIndex));
-          long lag = cluster.getJson(1, "/v1/status").at("/peers/1/lag").asLong();
-          assertThat(lag).isZero();
-          assertThat(cluster.getJson(2, "/v1/status").get("lag").asLong()).isEqualTo(lag);
-          assertThat(cluster.sumSeries(2, "sunlog_lag_entries", "")).isEqualTo((double) lag);
-          assertThat(readText("#replicas tr:last-child td:nth-child(4)")).isEqualTo("" + lag);
-          assertThat(readTile("Leader")).isEqualTo("replica-0");
+          assertThat(readConsistentLag()).isZero();
           assertThat(readTile("Failures tolerated")).isEqualTo("unknown");
           assertThat(findTexts("#map .region > text", "true")).contains("region-0unknown");
         });
@@ -178,6 +178,16 @@ class IncidentDashboardTest extends BrowserFixture {
                 "getComputedStyle(element).color ==="
                     + " getComputedStyle(document.querySelector('#incident h2')).color"))
         .containsExactly("unreachable", "unreachable", "unreachable");
+  }
+
+  /** Returns the lag of replica-2, on which a peer, its status, metric and page must agree. */
+  private long readConsistentLag() throws Exception {
+    long lag = cluster.getJson(1, "/v1/status").at("/peers/1/lag").asLong();
+    assertThat(cluster.getJson(2, "/v1/status").path("lag").asLong(-1)).isEqualTo(lag);
+    assertThat(cluster.sumSeries(2, "sunlog_lag_entries", "")).isEqualTo((double) lag);
+    assertThat(readText("#replicas tr:last-child td:nth-child(4)")).isEqualTo("" + lag);
+    assertThat(readTile("Leader")).isEqualTo("replica-0");
+    return lag;
   }
 
   /** Starts replicas from files, pins the leader to the first, and opens the last one's page. */

@@ -5,12 +5,15 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.util.function.Predicate;
 
 /** Forwards the connections to a loopback port, unless the link is cut. */
 final class TcpForwarder implements AutoCloseable {
   private final ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
   private final InetSocketAddress target;
   private volatile boolean cut;
+  private volatile Predicate<String> isBlocked = _ -> false;
 
   TcpForwarder(InetSocketAddress target) throws IOException {
     this.target = target;
@@ -24,6 +27,11 @@ final class TcpForwarder implements AutoCloseable {
   /** While {@code cut}, each connection is closed at its next byte. */
   void setCut(boolean cut) {
     this.cut = cut;
+  }
+
+  /** Discards the rest of each stream from the first bytes that meet {@code isBlocked}. */
+  void setBlockedContent(Predicate<String> isBlocked) {
+    this.isBlocked = isBlocked;
   }
 
   @Override
@@ -56,11 +64,15 @@ final class TcpForwarder implements AutoCloseable {
     try (source;
         destination) {
       destination.setTcpNoDelay(true);
+      boolean blocked = false;
       byte[] buffer = new byte[16 << 10];
       for (int count = source.getInputStream().read(buffer);
           count >= 0 && !cut;
           count = source.getInputStream().read(buffer)) {
-        destination.getOutputStream().write(buffer, 0, count);
+        blocked |= isBlocked.test(new String(buffer, 0, count, StandardCharsets.ISO_8859_1));
+        if (!blocked) {
+          destination.getOutputStream().write(buffer, 0, count);
+        }
       }
     } catch (IOException _) {
       // One end has closed the connection.
