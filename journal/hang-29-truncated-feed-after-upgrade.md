@@ -8,7 +8,7 @@
 
 **Fix.** The first start on a directory of version 1 records the indexes before its feed as absent. A peer that stores them revokes that.
 
-**Cost and limits.** If only the absent replica has those records, they read as `log_compacted` until it returns, as they did before the upgrade. A directory that e15b2a44 has already converted still needs all replicas once.
+**Cost and limits.** If only the absent replica has those records, they read as `log_compacted` until it returns, as they did before the upgrade. A directory that e15b2a44 has already converted still needs all replicas once, because its deleted prefix looks like the gap of a snapshot install. `FeedHistoryTest.unrecordedTruncationIsReportedWhileAReplicaIsDown` is expected to fail.
 
 **Tests.** `FeedTest.indexesThatADirectoryOfVersion1HasDeletedAreNoGap`.
 

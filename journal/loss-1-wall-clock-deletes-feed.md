@@ -8,7 +8,7 @@
 
 **Fix.** Records expire only if they are too old by the wall clock and by log time, which is replicated and does not run ahead. A segment's log time is read from its first record, so no format changes. The scrubber's daily interval now also ends after a backward step. The campaign's clock steps move storage's clock by 8 days.
 
-**Attempts and alternatives.** Log time alone was considered and not built: a leader's fast oscillator would shorten the retention. Giving every entry of the test fixture a log time broke `BatchStorageTest`, so only the tests of age set one. An independent tester of the fix (a model) found that a segment created under a clock far ahead blocked all expiry, as in the previous release. Log time alone now decides if the creation time is more than the retention age in the future.
+**Attempts and alternatives.** Log time alone was considered and not built: a leader's fast oscillator would shorten the retention. Giving every entry of the test fixture a log time broke `BatchStorageTest`, so only the tests of age set one. A clock far ahead also blocked the expiry: [OTHER-23](other-23-future-segment-blocks-expiry.md).
 
 **Cost and limits.** An idle or stopped cluster keeps records beyond `log_retention`, until later entries show the time. The size limit still applies.
 

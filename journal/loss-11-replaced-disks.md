@@ -8,7 +8,7 @@
 
 **Fix.** Records with at most `f` copies are fetched first. A replica that has lost its disk is not ready (`feed_incomplete`) until it has those that a connected peer stores. It votes and answers meanwhile.
 
-**Attempts and alternatives.** Withholding readiness on every replica with such a gap was rejected, because one holder's restart could take six replicas out of a load balancer. A recovery is exempt for the same reason. An unpaced fetch was rejected, because it could fill a link for hours. None of these was built.
+**Attempts and alternatives.** Withholding readiness on every replica with such a gap was rejected, because one holder's restart could take six replicas out of a load balancer. A recovery is exempt for the same reason. An unpaced fetch was rejected, because it could fill a link for hours. None of these was built. The first version forgot the wait at a restart, as an independent tester of the fix (a model) suspected. A start now derives it from the stored rejoin position; `FeedHistoryTest.replacedReplicaThatRestartsIsNotReadyWithoutTheLastCopies` failed before that.
 
 **Cost and limits.** A replaced replica can be unready for as long as that fetch takes. An operator who ignores both readiness and `restart_safe` can still destroy every copy.
 

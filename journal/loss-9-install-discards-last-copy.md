@@ -6,12 +6,12 @@
 
 **Cause.** Heartbeat replies report the end of the log's last term only, so the replica could not tell that the sale was committed.
 
-**Fix.** If its uncommitted entries span several terms, the replica asks its peers for the end of each (`TermEndsRequest`, protocol 3), and applies the committed ones before the transfer.
+**Fix.** If its uncommitted entries span several terms, the replica asks its peers for the end of each (`TermEndsRequest`, protocol 3), and applies the committed ones before the transfer. Beside the last 16 terms, each replica keeps the ends of the last 4 terms up to each peer's mark, however many elections follow. That record has gaps, so a returning holder compares a feed record whenever the reported end and the next start are not adjacent.
 
-**Attempts and alternatives.** Truncating the entries that are known to be uncommitted would need no message, but would add a second place that truncates the log. It was not built.
+**Attempts and alternatives.** Truncating the entries that are known to be uncommitted would need no message, but would add a second place that truncates the log. It was not built. The first version recorded only 16 terms, on the wrong guess that more would need an unbounded record. Deriving a term's end from the peers' feeds was rejected by reasoning: it fails exactly when this log has the last copy.
 
-**Cost and limits.** Such an install waits up to 1 s. **Still open:** peers record 16 terms. A replica that returns after more elections discards the entries after its saved commit index, about its last second, and depends on another copy. Closing that needs an unbounded record of terms.
+**Cost and limits.** Such an install waits up to 1 s. The metadata grows by up to 128 bytes for each absent peer. **Still open:** a replaced disk knows no earlier term. If an election and the replacement of all other disks fall into one absence, the replica does not write the entries after its saved commit index, about its last second, to its feed. It keeps them in a `discarded-N` file, and the feed depends on another copy. Closing that needs the term ends in snapshots, which was not built.
 
-**Tests.** `FeedHistoryTest.installKeepsCommittedEntriesBeforeAnUncommittedTerm`; planted bug `install-without-term-ends`. `installKeepsCommittedEntriesOfATermThatThePeersNoLongerRecord` is expected to fail.
+**Tests.** `FeedHistoryTest.installKeepsCommittedEntriesBeforeAnUncommittedTerm`; planted bug `install-without-term-ends`. `installKeepsCommittedEntriesAfterEighteenElections` failed with 16 terms. `installKeepsCommittedEntriesAfterAnElectionAndTheReplacementOfAllOtherDisks` is expected to fail.
 
 **Rerun.** `k2_snapshot_install_discards_last_copy.py` passes (one run).

@@ -22,13 +22,9 @@ hold it and at most two terms have begun since. The dry run names the boundary a
 - The first version lacked the second rule. In a scenario, a failed fast election then made it discard a sale that all six survivors held.
 - The second version counted every flagged disk whose log reached the last term. Four of 2,000 seeds failed, in which the deposed leader still led when the wiped disks started.
   The third version counted it only if it had started in that term.
-- An independent tester of the fixes (a model) broke that version twice on real processes. An older copy of a voter's disk counted against a later leader; now no flagged or copied disk does,
-  and a flagged one counts only as a holder of what it started with. And after the winner's crash, the first recovery's term counted as a later leader's, so the second discarded 57 acknowledged sales.
-  The metadata now keeps the last term that no recovery began. `RecoveryTailTest` has both cases.
+- That version had [LOSS-22](loss-22-repeated-recovery.md) and [WRONG-25](wrong-25-recovery-trusts-old-disk.md), and contributed to [LOSS-23](loss-23-start-erases-commit-index.md).
 
 Survivors that were themselves rolled back without evidence still count.
-One start without its snapshot erases a replica's saved commit index. If the file is then put back and at most `f` disks survive, a recovery discards the committed entries after the snapshot.
-That is open, with an expected failure in `RecoveryTailTest`.
 
 ## Cost
 

@@ -1,0 +1,47 @@
+# Review of the tests that the fixes changed
+
+A developer (a model) who wrote none of these changes read every test, monitor, planted bug and workload script that lost or changed lines
+from e15b2a44 to 20aeb1cc. The verdicts are from reading, except under [Runs](#runs). Nobody else has reviewed the restorations.
+
+## Weakened, and restored
+| Test | Change | Was the old one wrong? | Now |
+|---|---|---|---|
+| `IncidentDashboardTest` | It expected a lag of 0, which a constant would pass | Its set-up was: the replica now catches up from a follower | The link blocks entries first. Peer, status, metric and page must agree on at least 20, and then on 0 |
+| `LogMonitor` | After any revert, any replica could write a position of that term twice | Only if a reverted leader writes before its first heartbeat | Only that test allows it |
+| `LivenessCheck` | Every seed ran it under load, which can hide a stall that only other traffic ends | No, but it had no load | Even seeds run with load, odd ones without |
+| `NodeSessionTest` | Retries shortly after the timeout would have passed | Yes: it needed a command to be sent after its timeout | A second test forbids any retry after the timeout |
+| `stale_read_on_default_settings.py` | It waited 15 s for a lease, not 60 s, and passed if a lease read happened to be fresh | Its set-up was: it needs a lease read | It waits 60 s, and any lease read fails it |
+
+## Less coverage, left as it is
+| What | Reason |
+|---|---|
+| Tests, examples and `workloads/` that use default settings | They now run without leases, though no line changed. A workload needs `--set leases=true` to cover them. `FaultRunTest` runs both ways |
+| `NetworkFaults` | Half of the caps are now fair queues without loss. Every earlier fault still occurs |
+| `DisasterPhase` | Its recoveries now always have a correct clock; only scenarios cover a missing one. It is otherwise stricter: it bounds the number of recoveries, and no longer forgets terms |
+| Four planted clock bugs | They name `LocalLogTimeTest`, which checks the clock, instead of `ClockFaultTest`, which checks a hold and is unchanged |
+| `ProcessMonitor` | It skips a start's replay of saved commits whose loss the test has accepted. A replica cannot know of that loss yet, so the old check was wrong there |
+
+## As strict, or stricter
+| Test | Verdict |
+|---|---|
+| `AUTOMATIC_WITH_LEASES` in fixtures; `leases=true` in two scripts and one configuration | The former default, so they test what they did. The campaign still draws seeds without leases |
+| `CampaignTest`, `RollbackAudit`, `Participation`, `ParticipationMonitor`, `GrantMonitor`, `SimulatedReplica`, the recovery check of `LogMonitor` | Stricter: each lost an excuse |
+| `FeedTest`, `BatchStorageTest` | The old ones allowed or required the loss of intact records; the new counts are exact. The tests of age gained log times and keep their assertions |
+| `CopyDetectionTest` | Both old assertions, and one more |
+| `StorageDamageTest` | It syncs its truncation, which a power loss could undo |
+| `FeedHistoryTest.replaceDisk` | It cannot wait for readiness while it blocks the fetch. The next fault comes no later |
+| `InterruptedRecoveryTest` | Term 6 no longer exceeds a recovery's term. The test still asserts that precondition |
+| `SnapshotTest` | It holds the real source's messages instead of a guessed one's |
+| `SlowDiskTest` | The step-down and the writes share the same 10 s |
+| `IncidentReportTest` | It drops log chunks to keep its lag, and keeps its assertions |
+| `Scenario.startCluster` | It still requires the move's acknowledgement, but later |
+| `CheckoutContract` | Two counts asserted the hold that a refund left, which was the bug. A real recovery replaces an imitation by a refund |
+| `LeaderPolicyTest`, `TransportTest`, `StorageDamageTest`, `ServerConfigurationTest` | New version numbers, and the new default |
+| The other planted bugs that changed | The same faults, in moved or rewritten code |
+| The other fixtures and tests | Signatures and additions |
+| `replaced_disks_keep_feed.py` | Same faults and verdict as `k8_feed_record_lost.py`, whose wait for readiness contradicts the fix. It ends the delay only on a replica that is unready for 20 s |
+| `restore_after_recovery_passes_its_ids.py` | The original needs a restore that starts below the recovered ids. This one fails on any such start, which every reissued id needs. It does not start the restored cluster |
+
+## Runs
+The restored tests and `stale_read_on_default_settings.py` pass (one run each).
+Seed 1392 failed once, with a promotion just after several machines' clocks had jumped. That checkout lacked 7567242e, which bounds such jumps; the campaign passes with it.
