@@ -14,14 +14,18 @@ Permits went out in the order of arrival, and never came back from a connection 
 
 An excess connection that presents a valid token replaces the oldest connection without one. A connection whose token was removed counts as such, and so does one without traffic for 10 s: idle streams otherwise locked out new clients. Closing one at each accept was rejected: new clients would close each other, and health checks, during their handshakes.
 
-Peer handshakes still run on the protocol thread. At most 128 are in progress, and the tester's 6,431 handshakes in 8 s delayed writes by at most 0.32 s and caused no election, so that was not changed.
+Peer handshakes run on the protocol thread, where 128 could fall into one turn; the tester's 6,431 handshakes in 8 s delayed writes by up to 0.32 s. `HandshakeLimiter` now passes 8 reads of unauthenticated connections to TLS in each tick, and the others wait in order. Two alternatives were rejected by reasoning: a limit on accepts lets idle connections send their hellos together, and an executor for the TLS engine's tasks moves only what the provider delegates.
 
 ## Tests
 
 `RequestAdmissionTest.connectionsWithoutATokenGiveWayToThoseWithOne` failed on the old code. `idleConnectionWithATokenGivesWayToANewOne` covers idle ones.
 
-On real processes, `idle_grpc_connections.py` passes.
+`PeerTlsTest.answersABurstOfHandshakesOverSeveralTicks` failed without the limiter.
+
+On real processes, `idle_grpc_connections.py` passes, and a secured cluster of nine forms with the limiter. The handshake flood was not rerun.
 
 ## Cost
 
 At the cap, an idle connection, or a health checker's persistent one, can be closed.
+
+The peer port completes about 400 handshakes a second, so a flood there can delay a peer's reconnection.

@@ -1,0 +1,32 @@
+# WRONG-8: a rerun refunds an order that the shop removed
+
+The examples' README listed the deleted event as a limit. An independent tester of the clients (a model) showed it on real processes, and a tester of leads (a model) showed the refunded order.
+
+## Symptom
+
+A checkout completed, and the shop deleted its event or refunded its order. After a restore that lost nothing, a rerun refunded the charge.
+
+## Cause
+
+Both checkouts took an absent order for a lost one. After a restore they could not do better: the new cluster did not keep the index of its backup.
+
+## Fix
+
+The applied state keeps the indexes between the backup and the new log. A feed read in that range is still `log_compacted`, and has `lost_after`.
+A completed checkout whose order is gone reads the feed at the order's index. It refunds only for `lost_after` or a `recovery` entry. It returns the order id if the feed has the purchase, and otherwise `missing: ORDER_ID`, without a refund.
+A checkout that never completed still refunds if it finds no order.
+
+Rejected by reasoning: a `recovery` feed record at the restore would turn the promised `log_compacted` into `entries_lost`, and expire with the retention. A file beside the snapshot would reach only one replica.
+
+## Cost
+
+- Snapshot format 3 has one more field. A restored snapshot therefore has protocol 3, and e15b2a44 cannot run a cluster that this release restored.
+- Only the last restore is known, as backups do not carry the range. An order that an earlier restore lost, or a restore by e15b2a44, is `missing`, and the shop has to decide.
+
+## Tests
+
+In `CheckoutContract`, for both languages: `doesNotRefundAnOrderThatTheShopRefunded` and `doesNotRefundAnOrderOfADeletedEvent`, which failed on the old code (run in Java).
+`refundsACompletedCheckoutWhoseOrderAndSessionAreGone` imitated a recovery by refunding the order, and so asserted the bug. `refundsACompletedCheckoutWhoseOrderARecoveryLost` replaces it, with a real recovery of three replicas.
+Its first version expected the event to survive, and failed once: the recovery discarded the event too, as the only survivor had not saved its commit.
+
+On real processes, `k6_checkout_refunds_after_event_deletion.py` passes in both languages, and `checkout_refunds_refunded_order.py` passes. Orders that a restore had lost were refunded through each of three replicas.
