@@ -83,6 +83,21 @@ class ChangeOrderTest extends Scenario {
   }
 
   @Test
+  void ticketOfEarlierTermIsSupersededAlthoughAllClocksWereSetBack() {
+    builder.synchronizeWallClocks();
+    startCluster();
+    cluster.runFor(ofSeconds(30));
+    Request earlier = prepareChange(SEOUL, EARLIER);
+    applyToReplicas(SimulatedReplica::killProcess, getAllReplicas());
+    applyToReplicas(
+        replica -> replica.stepClocks(ofSeconds(-3600), ofSeconds(0)), getAllReplicas());
+    healCluster();
+    awaitOk(cluster.submitRequest(SEOUL, LATER));
+
+    assertThat(awaitOutcome(cluster.submitRequest(SEOUL, earlier))).isEqualTo(SUPERSEDED);
+  }
+
+  @Test
   void changeWhoseTicketIsDelayedOnItsReturnIsNotSuperseded() {
     startCluster();
     awaitOk(cluster.submitRequest(TOKYO_1, EARLIER));
