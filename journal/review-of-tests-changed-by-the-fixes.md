@@ -44,4 +44,5 @@ from e15b2a44 to 20aeb1cc. The verdicts are from reading, except under [Runs](#r
 
 ## Runs
 The restored tests and `stale_read_on_default_settings.py` pass (one run each).
+`replaced_disks_keep_feed.py` shows the loss on e15b2a44. The four planted clock bugs, and the two of the recovery that were edited last, are caught by their tests.
 Seed 1392 failed once, with a promotion just after several machines' clocks had jumped. That checkout lacked 7567242e, which bounds such jumps; the campaign passes with it.
