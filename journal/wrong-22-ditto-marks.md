@@ -23,3 +23,7 @@ On real processes, `tools/reproductions/clients/manifest_quote_drops_rows.py` pa
 ## Cost
 
 A real note of that shape is refused too.
+
+## What the first fix missed
+
+An independent tester of the fix (a model) put the marks in the first column. That cell ends with its line break, after which `String.lines` counts no line. The cell is now split at each break.

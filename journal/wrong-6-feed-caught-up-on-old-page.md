@@ -23,3 +23,7 @@ On real processes, `feed_is_caught_up_on_old_page.py` passes.
 ## Cost
 
 One new connection after a consumer has fallen behind.
+
+## What the first fix missed
+
+An independent tester of the fix (a model) read the feed through a link slower than the log. Pages that were 20 s old arrived steadily, and so seemed new. The feed must now also have passed a commit index that its replica's status had within the last 5 s. `ChangeFeedTest.pageBeforeTheReplicasReportedCommitIndexDoesNotMakeTheFeedCaughtUp` shows it.

@@ -23,3 +23,7 @@ On real processes, `manifest_sum_line.py` and `manifest_step_aisles.py` and `man
 ## Cost
 
 None.
+
+## A regression in the first fix
+
+To admit a section such as "Tribune Total", the first fix ignored the section's name on a line with a row. An independent tester of the fix (a model) loaded `Stalls Total,A-B,20`, which e15b2a44 had refused. The name now counts unless an adjoining line has the same section.

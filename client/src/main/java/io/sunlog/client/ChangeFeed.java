@@ -52,6 +52,15 @@ public final class ChangeFeed implements AutoCloseable {
   private long firstCompactedNanos;
   private @Nullable Subscription subscription;
   private long lastPageNanos;
+
+  /** A commit index that the replica's status had at {@link #sampleNanos}. */
+  private long sampledCommitIndex = -1;
+
+  private long sampleNanos;
+
+  /** The time of the latest such sample that the feed has passed. */
+  private long passedSampleNanos;
+
   private long nextIndex;
   private long truncatedBefore;
   private boolean caughtUp;
@@ -68,6 +77,7 @@ public final class ChangeFeed implements AutoCloseable {
     // The minimum leaves time for one failover.
     this.outageTimer =
         new OutageTimer(Math.max(client.getTimeout().toNanos(), 2 * stallTimeoutNanos));
+    this.sampleNanos = System.nanoTime() - stallTimeoutNanos;
     this.client = client;
     this.request = request;
     this.nextIndex = request.getFrom();
@@ -91,7 +101,10 @@ public final class ChangeFeed implements AutoCloseable {
    * came from a replica that has not failed since.
    */
   public boolean isCaughtUp() {
-    return caughtUp && System.nanoTime() - lastPageNanos < stallTimeoutNanos;
+    long nowNanos = System.nanoTime();
+    return caughtUp
+        && nowNanos - lastPageNanos < stallTimeoutNanos
+        && nowNanos - passedSampleNanos < stallTimeoutNanos;
   }
 
   /**
@@ -148,6 +161,7 @@ public final class ChangeFeed implements AutoCloseable {
       }
       acceptPage(current.endpoint(), response);
       lastPageNanos = current.source().getResponseNanos();
+      compareWithStatus(current.endpoint());
       // Only a new stream can show that the end of the log is still where this one says.
       boolean outdated =
           caughtUp
@@ -166,6 +180,21 @@ public final class ChangeFeed implements AutoCloseable {
       abandonSubscription();
     }
     return List.of();
+  }
+
+  /** Probes use another connection, and so reveal pages that are late on the stream's. */
+  private void compareWithStatus(Endpoint endpoint) {
+    if (nextIndex <= sampledCommitIndex) {
+      return;
+    }
+    long previousSampleNanos = sampleNanos;
+    sampleNanos = System.nanoTime();
+    for (ReplicaView view : client.getReachableReplicas()) {
+      if (view.endpoint().equals(endpoint)) {
+        sampledCommitIndex = view.status().getCommitIndex();
+      }
+    }
+    passedSampleNanos = nextIndex > sampledCommitIndex ? sampleNanos : previousSampleNanos;
   }
 
   private @Nullable Subscription openSubscription() {

@@ -80,6 +80,22 @@ class ChangeFeedTest extends ClientFixture {
     }
   }
 
+  /** Behind a slow link, old pages that reach the log's former end arrive steadily. */
+  @Test
+  void pageBeforeTheReplicasReportedCommitIndexDoesNotMakeTheFeedCaughtUp() throws Exception {
+    for (FakeReplica replica : List.of(near, far)) {
+      replica.commitIndex = 8;
+      replica.feedHandler = request -> List.of(createPage(8, 7), createPage(9, 8));
+    }
+    try (ChangeFeed feed = connectClient().openChangeFeed(7)) {
+      assertThat(pollIndexes(feed)).containsExactly(7L);
+      assertThat(feed.isCaughtUp()).isFalse();
+
+      assertThat(pollIndexes(feed)).containsExactly(8L);
+      assertThat(feed.isCaughtUp()).isTrue();
+    }
+  }
+
   @Test
   void triesAnotherReplicaForACompactedIndex() throws Exception {
     near.feedHandler = request -> List.of(COMPACTED);

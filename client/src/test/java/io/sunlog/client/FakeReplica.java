@@ -54,6 +54,7 @@ final class FakeReplica implements AutoCloseable {
   volatile Function<Request, Response> handler;
 
   volatile Function<ReadLogRequest, List<Response>> feedHandler = request -> List.of();
+  volatile long commitIndex;
   volatile boolean ready = true;
 
   /** Whether a status has a clock token: the id, a slash, and its {@link System#nanoTime}. */
@@ -158,7 +159,7 @@ final class FakeReplica implements AutoCloseable {
   private void handleRequest(Request request, Consumer<Response> responder) {
     if (request.hasGetStatus()) {
       probeCount.incrementAndGet();
-      var status = ReplicaStatus.newBuilder().setId(id).setReady(ready);
+      var status = ReplicaStatus.newBuilder().setId(id).setReady(ready).setCommitIndex(commitIndex);
       Response.Builder response = OK.toBuilder().setStatus(status);
       if (issuesClockTokens) {
         response.setClockToken(id + "/" + System.nanoTime()).setClockMinAgeMs(CLOCK_MIN_AGE_MILLIS);

@@ -146,10 +146,11 @@ record ManifestTable(List<ManifestLine> lines, List<String> ignoredHeadings) {
     /** Two ditto marks or inch signs in one column quote the lines between them. */
     private void requireNoRecordInCell(String cell, int columnIndex) throws IOException {
       CharMatcher separator = CharMatcher.is(parser.getSchema().getColumnSeparator());
+      String[] lines = cell.split("\\R", -1);
       if (headerFound
-          && cell.lines().count() > 1
-          && separator.countIn(cell) >= 2
-          && separator.countIn(cell.lines().toList().getLast()) >= columnIndex) {
+          && lines.length > 1
+          && separator.matchesAnyOf(cell)
+          && separator.countIn(lines[lines.length - 1]) >= columnIndex) {
         throw createError(
             "a quoted cell contains another line of cells; remove its quotation mark");
       }

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /**
  * Finds a spreadsheet's sums among the lines of a seat manifest, whose seats would be sold twice.
@@ -41,10 +42,14 @@ record SumLines(List<ManifestLine> lines, int[] seatCounts) {
         }
       }
       boolean halfOfAllSeats = lines.size() > 2 && 2L * seatCounts[index] == totalCount;
-      if (halfOfAllSeats && hasSumWord(line, Column.SECTION) && isOnlyLineOfSection(line)) {
+      boolean namedAsSum = hasSumWord(line, Column.SECTION) && isApartFromItsSection(index);
+      if (namedAsSum
+          && (halfOfAllSeats
+              || equalsAdjacentSum(index)
+              || TOTAL.matcher(line.getText(Column.SECTION)).matches())) {
         throw line.createError(Column.SECTION, PROBLEM);
       }
-      if (!line.hasValue(Column.ROW) && (halfOfAllSeats || hasSumWord(line, Column.SECTION))) {
+      if (namedAsSum || (halfOfAllSeats && !line.hasValue(Column.ROW))) {
         warnings.accept(
             line.describeProblem(
                 Column.SECTION,
@@ -65,10 +70,12 @@ record SumLines(List<ManifestLine> lines, int[] seatCounts) {
     return SUM_WORD.matcher(line.getText(column)).find();
   }
 
-  private boolean isOnlyLineOfSection(ManifestLine line) {
-    String section = line.getText(Column.SECTION);
-    return lines.stream().filter(other -> other.getText(Column.SECTION).equals(section)).count()
-        == 1;
+  /** The lines of a real section adjoin each other, and repeated subtotals do not. */
+  private boolean isApartFromItsSection(int index) {
+    String section = lines.get(index).getText(Column.SECTION);
+    return IntStream.of(index - 1, index + 1)
+        .filter(other -> other >= 0 && other < lines.size())
+        .noneMatch(other -> lines.get(other).getText(Column.SECTION).equals(section));
   }
 
   private boolean equalsAdjacentSum(int index) {

@@ -150,6 +150,9 @@ class SeatManifestTest {
           seat/S,A,1-12 | line 2: seat '1-12' must be one seat
           seat/S,A,1/S,A,10/S,A,2 | line 2: row 'A' has its seats sorted as text
           seat/S,A,B1/S,A,B10/S,A,B2 | line 2: row 'A' has its seats sorted as text
+          seats/S,A,5/",B,5/",C,5 | line 3: a quoted cell contains another line of cells
+          seats/S,A,10/S,B,10/S Total,A-B,20/T,A,8/T Total,A,8 | line 4: section 'S Total' is a sum
+          seats/S,A,10/Subtotal,1,10/T,A,8/T,B,8/Subtotal,2,16 | line 3: section 'Subtotal' is a sum
           seats,notes/S,A,5,"/S,B,5,"/S,C,5 | line 2: a quoted cell contains another line of cells
           seat/S,A,1/S,"A,2/S,A,3 | line 3: Missing closing quote
           seat/S,12345678901234567,1 | line 2: row '12345678901234567' is longer than 16 bytes
