@@ -22,8 +22,9 @@ On real processes, `tools/reproductions/clients/manifest_quote_drops_rows.py` pa
 
 ## Cost
 
-A real note of that shape is refused too.
+A real note that starts with a separator or a line break can be refused too.
 
 ## What the first fix missed
 
 An independent tester of the fix (a model) put the marks in the first column. That cell ends with its line break, after which `String.lines` counts no line. The cell is now split at each break.
+The first fix also refused a real note of two lines with commas. The cell must now start as the rest of a line does, with a separator or a line break.

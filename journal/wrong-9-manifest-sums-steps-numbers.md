@@ -27,3 +27,5 @@ None.
 ## A regression in the first fix
 
 To admit a section such as "Tribune Total", the first fix ignored the section's name on a line with a row. An independent tester of the fix (a model) loaded `Stalls Total,A-B,20`, which e15b2a44 had refused. The name now counts unless an adjoining line has the same section.
+
+The same tester found two more. Any two successive steps of 2 counted as an even run, so a row without seats 5 and 7 lost both aisles; the steps at the ends of such a run now decide. And "TotalEnergies" counted as a word for a sum.

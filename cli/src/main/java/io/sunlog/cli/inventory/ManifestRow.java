@@ -207,12 +207,18 @@ final class ManifestRow {
     if (distance > 0 || Math.abs(step) != 2) {
       return Math.abs(step) > Math.max(1, distance);
     }
-    // Single seats without a step: their neighbors tell a missing seat from odd or even numbers.
-    int previousStep = position > 1 ? getStep(position - 1) : 0;
-    int nextStep = position + 1 < seats.size() ? getStep(position + 1) : 0;
-    if (previousStep == step || nextStep == step) {
-      return false;
+    // Single seats without a step: the ends of their run tell missing seats from odd or even
+    // numbers.
+    int first = position;
+    while (first > 1 && getStep(first - 1) == step) {
+      first--;
     }
+    int last = position;
+    while (last + 1 < seats.size() && getStep(last + 1) == step) {
+      last++;
+    }
+    int previousStep = first > 1 ? getStep(first - 1) : 0;
+    int nextStep = last + 1 < seats.size() ? getStep(last + 1) : 0;
     int consecutiveCount =
         (Math.abs(previousStep) == 1 ? 1 : 0) + (Math.abs(nextStep) == 1 ? 1 : 0);
     return consecutiveCount >= findCommonDistance();

@@ -143,11 +143,14 @@ record ManifestTable(List<ManifestLine> lines, List<String> ignoredHeadings) {
       return new ManifestLine(file, lineNumber, Map.of()).createError(problem);
     }
 
-    /** Two ditto marks or inch signs in one column quote the lines between them. */
+    /** Two ditto marks in one column quote the lines between them. */
     private void requireNoRecordInCell(String cell, int columnIndex) throws IOException {
       CharMatcher separator = CharMatcher.is(parser.getSchema().getColumnSeparator());
       String[] lines = cell.split("\\R", -1);
+      // After a mark, its line ends or goes on with the next cell. A real note starts with text.
       if (headerFound
+          && (lines[0].isBlank()
+              || separator.matches(CharMatcher.is(' ').trimLeadingFrom(lines[0]).charAt(0)))
           && lines.length > 1
           && separator.matchesAnyOf(cell)
           && separator.countIn(lines[lines.length - 1]) >= columnIndex) {

@@ -18,7 +18,8 @@ record SumLines(List<ManifestLine> lines, int[] seatCounts) {
 
   /** A real section's name can have one of these words too, so its line's value decides. */
   private static final Pattern SUM_WORD =
-      Pattern.compile("(?iu)total|totaal|\\b(sum|suma|summa|summe|somme)\\b|gesamt|[合小総]計|합계|소계");
+      Pattern.compile(
+          "(?iu)total(s|e|es)?\\b|totaal|\\b(sum|suma|summa|summe|somme)\\b|gesamt|[合小総]計|합계|소계");
 
   private static final String PROBLEM = "is a sum of other lines; remove this line";
 

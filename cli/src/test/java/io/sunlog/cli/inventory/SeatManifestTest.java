@@ -112,6 +112,7 @@ class SeatManifestTest {
           seat/S,A,9/S,A,7/S,A,5/S,A,3/S,A,101/S,A,102/S,A,104/S,A,105 | [4, 6]
           seat/S,A,3/S,A,1/S,A,2/S,A,4 | []
           seat/S,A,B1/S,A,B2/S,A,B7/S,A,B8/S,A,W1 | [2]
+          seat/S,A,1/S,A,2/S,A,3/S,A,4/S,A,6/S,A,8/S,A,9 | [4, 5]
           seat/S,A,B1/S,A,B3/S,A,B5 | []
           """)
   void findsTheAislesOfARowWithMixedSteps(String lines, String expected) throws IOException {
@@ -125,6 +126,13 @@ class SeatManifestTest {
     SeatMap map = parseManifest("section,row,seats\nTribune Total,A,5\nTribune Total,B,5", UTF_8);
 
     assertThat(map.getSections(0).getRowsCount()).isEqualTo(2);
+  }
+
+  @Test
+  void acceptsASponsorsNameAndANoteOfTwoLines() throws IOException {
+    String text = "notes,section,seats\n\"bar, shop\nwc, exit\",North,5\n,TotalEnergies Terrace,5";
+
+    assertThat(parseManifest(text, UTF_8).getSectionsCount()).isEqualTo(2);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.sunlog.simulator.scenario;
 
 import static io.sunlog.simulator.scenario.Messages.hasType;
+import static java.time.Duration.ofHours;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -89,8 +90,7 @@ class ChangeOrderTest extends Scenario {
     cluster.runFor(ofSeconds(30));
     Request earlier = prepareChange(SEOUL, EARLIER);
     applyToReplicas(SimulatedReplica::killProcess, getAllReplicas());
-    applyToReplicas(
-        replica -> replica.stepClocks(ofSeconds(-3600), ofSeconds(0)), getAllReplicas());
+    applyToReplicas(replica -> replica.stepClocks(ofHours(-1), ofHours(0)), getAllReplicas());
     healCluster();
     awaitOk(cluster.submitRequest(SEOUL, LATER));
 
