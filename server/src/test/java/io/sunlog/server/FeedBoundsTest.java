@@ -20,7 +20,9 @@ import io.sunlog.node.FeedPage;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -35,6 +37,10 @@ class FeedBoundsTest {
   private static final int RECORD_BYTES = 65_536;
   private static final long LAST_INDEX = 8000;
   private static final ReadLogRequest ALL_ENTRIES = ReadLogRequest.newBuilder().setFrom(1).build();
+  private static final ReadLogRequest FILTERED_ENTRIES =
+      ALL_ENTRIES.toBuilder().setEvent("gala").build();
+  private static final int READER_COUNT = 20;
+  private static final int BATCH_RECORD_COUNT = 16;
   private static final Payload RECORD =
       new Payload.ClientCommand(
           new ClientId(1, 2),
@@ -107,11 +113,79 @@ class FeedBoundsTest {
     assertThat(page.getLogPage().getEntries(0).getIndex()).isEqualTo(nextIndex);
   }
 
+  @Test
+  void streamDoesNotWaitForTheScansOfReads() throws Exception {
+    var channel = fixture.connectGrpc(null);
+    var diskReady = new CompletableFuture<Void>();
+    blockReadsOfFirstIndex(diskReady);
+    try {
+      for (int count = 0; count < READER_COUNT; count++) {
+        var _ = SunlogGrpc.newFutureStub(channel).readLog(FILTERED_ENTRIES);
+      }
+      await().until(() -> countBlockedScans() == READER_COUNT);
+
+      var request = ReadLogRequest.newBuilder().setFrom(LAST_INDEX).build();
+      Response page = SunlogGrpc.newBlockingStub(channel).streamLog(request).next();
+
+      assertThat(page.getLogPage().getEntriesCount()).as(page.getMessage()).isOne();
+    } finally {
+      diskReady.complete(null);
+    }
+  }
+
+  @Test
+  void scanEndsAfterOneBatchWhileOthersWait() throws Exception {
+    var stub = SunlogGrpc.newFutureStub(fixture.connectGrpc(null));
+    var diskReady = new CompletableFuture<Void>();
+    blockReadsOfFirstIndex(diskReady);
+    try {
+      var firstBatchReady = new CompletableFuture<Void>();
+      var blockingPages = fixture.node.feedPages;
+      fixture.node.feedPages =
+          fromIndex -> {
+            CompletableFuture.anyOf(firstBatchReady, diskReady).join();
+            return blockingPages.apply(fromIndex);
+          };
+      var page = stub.readLog(FILTERED_ENTRIES.toBuilder().setFrom(2).build());
+      await().pollInterval(Duration.ofMillis(5)).until(() -> countBlockedScans() == 1);
+      for (int count = 1; count < READER_COUNT; count++) {
+        var _ = stub.readLog(FILTERED_ENTRIES);
+      }
+      await().pollInterval(Duration.ofMillis(5)).until(() -> countBlockedScans() == READER_COUNT);
+
+      firstBatchReady.complete(null);
+
+      assertThat(page.get().getLogPage().getNextIndex()).isEqualTo(2 + BATCH_RECORD_COUNT);
+    } finally {
+      diskReady.complete(null);
+    }
+  }
+
+  private void blockReadsOfFirstIndex(CompletableFuture<Void> diskReady) {
+    await().until(() -> countBlockedScans() == 0);
+    fixture.node.feedPages =
+        fromIndex -> {
+          if (fromIndex > 1) {
+            return readRecords(fromIndex);
+          }
+          diskReady.join();
+          return new FeedPage(1, LAST_INDEX, List.of());
+        };
+  }
+
+  /** Counts the threads that wait for a scan permit or for the disk. */
+  private static long countBlockedScans() {
+    return Thread.getAllStackTraces().values().stream()
+        .map(stack -> Arrays.stream(stack).map(StackTraceElement::getMethodName).toList())
+        .filter(methods -> methods.contains("scanPage") && methods.contains("park"))
+        .count();
+  }
+
   private FeedPage readRecords(long fromIndex) {
     byte[] result = ResultCodec.encodeResult(new Result.Done());
     List<AppliedEntry> records =
         LongStream.rangeClosed(fromIndex, LAST_INDEX)
-            .limit(16)
+            .limit(BATCH_RECORD_COUNT)
             .mapToObj(
                 index ->
                     new AppliedEntry(

@@ -7,6 +7,7 @@ import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.ssl.SslHandler;
 import io.sunlog.server.security.Caller;
 import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
@@ -21,12 +22,18 @@ public final class ClientConnection extends ChannelDuplexHandler {
   public static final int BUFFER_OVERHEAD_BYTES = 256;
 
   private final Channel channel;
+  private final ClientMemory memory;
   private final MemoryAccount account;
   private final MemoryAccount.Charge unsentOutput;
   private final MemoryAccount.Charge undecodedInput;
 
   /** The decoder's buffer during a read, which this handler has retained. */
   private @Nullable ByteBuf cumulation;
+
+  /** Null without TLS, and before the first input. */
+  private volatile @Nullable TlsMeter tlsMeter;
+
+  private boolean inputReceived;
 
   // The limiter sets these.
   volatile @Nullable Caller caller;
@@ -35,7 +42,9 @@ public final class ClientConnection extends ChannelDuplexHandler {
 
   ClientConnection(Channel channel, ClientMemory memory) {
     this.channel = channel;
-    account = memory.openAccount(this::isAuthenticated, this::closeSocket);
+    this.memory = memory;
+    account =
+        memory.openAccount(() -> isAuthenticated() || isHandshakeAdmitted(), this::closeSocket);
     unsentOutput = account.createTransferCharge();
     undecodedInput = account.createTransferCharge();
     channel.pipeline().addFirst(this);
@@ -68,7 +77,18 @@ public final class ClientConnection extends ChannelDuplexHandler {
       return;
     }
     account.recordProgress(input.readableBytes());
+    if (!inputReceived) {
+      inputReceived = true;
+      attachTlsMeter();
+    }
+    TlsMeter meter = tlsMeter;
+    if (meter != null) {
+      meter.recordInput(input);
+    }
     context.fireChannelRead(input);
+    if (meter != null) {
+      meter.updateCharge();
+    }
     if (cumulation != null) {
       undecodedInput.setBytes(cumulation.isReadable() ? cumulation.capacity() : 0);
       releaseCumulation();
@@ -91,6 +111,23 @@ public final class ClientConnection extends ChannelDuplexHandler {
   boolean isAuthenticated() {
     Caller latest = caller;
     return latest != null && !latest.isRevoked();
+  }
+
+  /** gRPC adds its TLS handler only when the channel is active. */
+  private void attachTlsMeter() {
+    SslHandler handler = channel.pipeline().get(SslHandler.class);
+    if (handler != null) {
+      TlsMeter meter = new TlsMeter(memory, account, handler.handshakeFuture());
+      handler.handshakeFuture().addListener(_ -> meter.updateCharge());
+      channel.closeFuture().addListener(_ -> meter.updateCharge());
+      tlsMeter = meter;
+    }
+  }
+
+  /** A client cannot present its token before the handshake has ended. */
+  private boolean isHandshakeAdmitted() {
+    TlsMeter meter = tlsMeter;
+    return meter != null && meter.isHandshakeAdmitted();
   }
 
   private ByteBuf cumulateInput(ByteBufAllocator allocator, ByteBuf earlier, ByteBuf input) {

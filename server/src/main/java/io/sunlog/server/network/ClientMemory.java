@@ -39,6 +39,9 @@ public final class ClientMemory {
 
   private static final int MIN_CONNECTIONS = 1024;
 
+  /** Beyond this part of the limit, TLS handshakes count as connections without a token. */
+  private static final int HANDSHAKE_DIVISOR = 8;
+
   private static final long SCAN_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
 
   /** The values of an account at one time, since a sort needs keys that do not change. */
@@ -52,6 +55,7 @@ public final class ClientMemory {
   /** What closed accounts hold until their event loops have closed the sockets. */
   private final AtomicLong closingBytes = new AtomicLong();
 
+  private final AtomicLong handshakeBytes = new AtomicLong();
   private final Set<MemoryAccount> accounts = ConcurrentHashMap.newKeySet();
   private volatile long nextScanNanos;
   private long evictionCount;
@@ -93,7 +97,8 @@ public final class ClientMemory {
   /**
    * Opens the account of one connection. Any thread may call the arguments, which must not block.
    *
-   * @param authenticated returns whether the connection has presented a token that is still valid
+   * @param authenticated returns whether the connection has presented a token that is still valid,
+   *     or need not have one yet
    * @param closeAction starts to close the connection
    */
   public MemoryAccount openAccount(BooleanSupplier authenticated, Runnable closeAction) {
@@ -113,6 +118,15 @@ public final class ClientMemory {
 
   void addClosingBytes(long sizeBytes) {
     closingBytes.addAndGet(sizeBytes);
+  }
+
+  /** Records the part of the used bytes that TLS handshakes hold. */
+  void addHandshakeBytes(long sizeBytes) {
+    handshakeBytes.addAndGet(sizeBytes);
+  }
+
+  boolean hasHandshakeCapacity() {
+    return handshakeBytes.get() <= limitBytes / HANDSHAKE_DIVISOR;
   }
 
   /** Returns whether the event loops must close connections before they read more input. */

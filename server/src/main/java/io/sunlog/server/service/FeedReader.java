@@ -247,6 +247,8 @@ final class FeedReader implements AutoCloseable {
         && !batch.records().isEmpty()
         && page.getNextIndex() <= batch.lastIndex()
         && page.getNextIndex() - from < MAX_SCANNED_RECORDS
+        // A waiting reader is delayed by one batch of each other reader, not by its whole scan.
+        && !scanPermits.hasQueuedThreads()
         && scannedBytes < MAX_SCANNED_BYTES
         && System.nanoTime() - scanStartNanos < MAX_SCAN_NANOS);
     return charge.trySetBytes(page.getSizeBytes())

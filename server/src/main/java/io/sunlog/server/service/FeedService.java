@@ -86,13 +86,17 @@ public final class FeedService implements AutoCloseable {
 
   public FeedService(SunlogNode node, NodeConfiguration configuration) {
     long heapBytes = ClientMemory.getHeapBytes(configuration.limits());
-    Semaphore scanPermits =
-        new Semaphore(
-            Math.clamp(heapBytes / HEAP_BYTES_PER_SCAN, 1, MAX_CONCURRENT_READS + MAX_STREAMS),
-            true);
-    reader = new FeedReader(node, configuration, pagePermits, scanPermits);
+    // Reads and streams each have half of the scans, so neither waits for the other.
+    int scanCount =
+        Math.clamp(
+            heapBytes / HEAP_BYTES_PER_SCAN / 2, 1, Math.max(MAX_CONCURRENT_READS, MAX_STREAMS));
+    reader = new FeedReader(node, configuration, pagePermits, new Semaphore(scanCount, true));
     streamReader =
-        new FeedReader(node, configuration, new Semaphore(MAX_ENCODING_THREADS, true), scanPermits);
+        new FeedReader(
+            node,
+            configuration,
+            new Semaphore(MAX_ENCODING_THREADS, true),
+            new Semaphore(scanCount, true));
   }
 
   /** Applies {@code converter} to {@code page} on a feed thread. */
