@@ -1,8 +1,10 @@
 package io.sunlog.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
+import io.grpc.stub.BlockingClientCall;
 import io.sunlog.api.v1.ReadLogRequest;
 import io.sunlog.api.v1.Response;
 import io.sunlog.api.v1.SunlogGrpc;
@@ -23,6 +25,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -49,6 +52,7 @@ class FeedBoundsTest {
           CommandCodec.encodeCommand(new Command.AppendRecord(new byte[RECORD_BYTES])));
 
   private final AtomicLong readBytes = new AtomicLong();
+  private final List<BlockingClientCall<?, Response>> streams = new CopyOnWriteArrayList<>();
   private AdapterFixture fixture;
   private Thread barrierThread;
 
@@ -64,6 +68,16 @@ class FeedBoundsTest {
   void closeResources() throws Exception {
     fixture.closeResources();
     barrierThread.interrupt();
+    // A blocking call releases its unread messages only on the thread that reads it.
+    for (var stream : streams) {
+      var _ =
+          catchThrowable(
+              () -> {
+                while (stream.hasNext()) {
+                  stream.read();
+                }
+              });
+    }
   }
 
   @Test
@@ -80,20 +94,17 @@ class FeedBoundsTest {
   @Test
   void stalledStreamsStayWithinTheBudgetAndGiveWayToAHealthyOne() throws Exception {
     for (int count = 0; count < 64; count++) {
-      var stream = SunlogGrpc.newBlockingV2Stub(fixture.connectGrpc(null)).streamLog(ALL_ENTRIES);
+      var stream = openStream(ALL_ENTRIES);
       assertThat(stream.read().getLogPage().getEntriesCount()).isPositive();
     }
-    var stub = SunlogGrpc.newBlockingStub(fixture.connectGrpc(null));
 
     assertThat(fixture.memory.getUsedBytes()).isBetween(1L << 20, fixture.memory.getLimitBytes());
-    await()
-        .atMost(Duration.ofSeconds(30))
-        .until(() -> stub.streamLog(ALL_ENTRIES).next().hasLogPage());
+    await().atMost(Duration.ofSeconds(30)).until(() -> openStream(ALL_ENTRIES).read().hasLogPage());
   }
 
   @Test
   void streamSkipsNoEntryWhileTheReplicaLacksMemoryForItsPages() throws Exception {
-    var stream = SunlogGrpc.newBlockingV2Stub(fixture.connectGrpc(null)).streamLog(ALL_ENTRIES);
+    var stream = openStream(ALL_ENTRIES);
     long nextIndex = stream.read().getLogPage().getNextIndex();
     var otherMemory = fixture.memory.openAccount(() -> true, () -> {}).createProcessingCharge();
 
@@ -125,7 +136,7 @@ class FeedBoundsTest {
       await().until(() -> countBlockedScans() == READER_COUNT);
 
       var request = ReadLogRequest.newBuilder().setFrom(LAST_INDEX).build();
-      Response page = SunlogGrpc.newBlockingStub(channel).streamLog(request).next();
+      Response page = openStream(request).read();
 
       assertThat(page.getLogPage().getEntriesCount()).as(page.getMessage()).isOne();
     } finally {
@@ -159,6 +170,12 @@ class FeedBoundsTest {
     } finally {
       diskReady.complete(null);
     }
+  }
+
+  private BlockingClientCall<?, Response> openStream(ReadLogRequest request) throws IOException {
+    var stream = SunlogGrpc.newBlockingV2Stub(fixture.connectGrpc(null)).streamLog(request);
+    streams.add(stream);
+    return stream;
   }
 
   private void blockReadsOfFirstIndex(CompletableFuture<Void> diskReady) {
