@@ -52,7 +52,8 @@ record HeartbeatExchange(
   }
 
   void handleHeartbeat(int sender, long senderBootId, Message.Heartbeat heartbeat) {
-    if (!recovery.admitGeneration(heartbeat.generation())) {
+    if (!recovery.admitGeneration(heartbeat.generation())
+        || !revertDetector.admitHeartbeat(sender, heartbeat)) {
       return;
     }
     TermState terms = local.terms();
@@ -74,6 +75,7 @@ record HeartbeatExchange(
       terms.forgetLeader();
     }
     if (newStart) {
+      leaderRole.recordNewStart(sender);
       // The peer accepts the reply only after a heartbeat.
       context.sendMessage(sender, reporter.createHeartbeat());
     }

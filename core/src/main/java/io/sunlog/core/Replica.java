@@ -141,7 +141,8 @@ public final class Replica {
     local = LocalState.recover(context, recovered, state.getPrefix());
     terms = local.terms();
     recovery = new Recovery(context, local, recovered);
-    peerMarks = new PeerMarks(local);
+    peerMarks = new PeerMarks(local, recovery.getOwnEntries());
+    local.log().addListener(recovery.getOwnEntries());
     revertDetector = new RevertDetector(context, local, recovery, peerMarks);
     local.log().addListener(revertDetector);
     commitGuard = new CommitGuard(context, local, recovery);
@@ -267,6 +268,9 @@ public final class Replica {
     if (recovery.isStopping() || !revertDetector.admitMessage(sender, senderBootId, message)) {
       return;
     }
+    if (transfersLog(message)) {
+      recovery.recordTransferProgress(sender);
+    }
     if (message instanceof Message.Heartbeat heartbeat) {
       heartbeats.handleHeartbeat(sender, senderBootId, heartbeat);
       tuner.getHosts().recordHeartbeat(sender, senderBootId, heartbeat);
@@ -275,6 +279,15 @@ public final class Replica {
     } else {
       dispatchUnlessFenced(sender, senderBootId, message);
     }
+  }
+
+  /** A peer that receives nothing can repeat other messages indefinitely, but not these. */
+  private static boolean transfersLog(Message message) {
+    return switch (message) {
+      case Message.Append append -> !append.entries().isEmpty();
+      case Message.LogTailChunk _, Message.LogChunk _, Message.SnapshotChunk _ -> true;
+      default -> false;
+    };
   }
 
   private void dispatchUnlessFenced(int sender, long senderBootId, Message message) {
@@ -298,11 +311,13 @@ public final class Replica {
 
       case DATA_STREAM_CLOSED, CONNECT_FAILED -> suspicion.recordLinkEvent(peer, event);
       case PARTIAL_DATA_MESSAGE -> {
+        recovery.recordTransferProgress(peer);
         if (suspicion.recordPartialMessage(peer)) {
           follower.requestReply(peer);
         }
       }
       case PARTIAL_BULK_MESSAGE -> {
+        recovery.recordTransferProgress(peer);
         catchUp.recordPartialMessage(peer);
         logTails.recordPartialMessage(peer);
       }

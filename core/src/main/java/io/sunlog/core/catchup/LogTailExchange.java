@@ -26,10 +26,10 @@ public final class LogTailExchange {
   /** The time that the peer gets to be elected itself. */
   private static final long FETCH_DELAY_NANOS = 1500 * Timeouts.MILLISECOND;
 
-  private static final long RESPONSE_TIMEOUT_NANOS = 1000 * Timeouts.MILLISECOND;
+  /** Also leaves the blocked voter the time to reach the other voters' logs. */
+  private static final long UNBLOCKED_FETCH_DELAY_NANOS = 2500 * Timeouts.MILLISECOND;
 
-  /** Half of the bulk lane's send buffer. Each further request costs a round trip. */
-  private static final long MAX_RESPONSE_BYTES = 8 << 20;
+  private static final long RESPONSE_TIMEOUT_NANOS = 1000 * Timeouts.MILLISECOND;
 
   private final ReplicaContext context;
   private final LocalState local;
@@ -38,6 +38,7 @@ public final class LogTailExchange {
   private final Recovery recovery;
   private final Follower follower;
   private final CatchUp catchUp;
+  private final LogTailWindows windows;
   private final ReplicaContext.Stopwatch sinceProgress;
   private final ReplicaContext.Stopwatch sinceFetchNeeded;
 
@@ -67,6 +68,7 @@ public final class LogTailExchange {
     this.catchUp = catchUp;
     log = local.log();
     peers = local.peers();
+    windows = new LogTailWindows(context, peers);
     sinceProgress = context.createStopwatch();
     sinceFetchNeeded = context.startStopwatch();
   }
@@ -91,7 +93,7 @@ public final class LogTailExchange {
       askedPeers = ReplicaSets.EMPTY;
       needsCommittedEntries = false;
       sinceFetchNeeded.restart();
-    } else if ((sinceFetchNeeded.hasElapsed(FETCH_DELAY_NANOS) || needsExcludedPeer())
+    } else if (hasFetchDelayElapsed()
         && sinceProgress.restartIfElapsed(
             source == Membership.NO_REPLICA || !expectedPosition.equals(log.getLastPosition())
                 ? Timeouts.HEARTBEAT_INTERVAL_NANOS
@@ -101,8 +103,8 @@ public final class LogTailExchange {
   }
 
   /**
-   * The other voters fetch too: the restarted one may be far behind, and can vote for them without
-   * catching up.
+   * The other voters fetch only while the restarted one is behind them. It can then vote for them
+   * without catching up.
    */
   private boolean isFetchNeeded() {
     if (!local.terms().isLeaderSilentFor(Timeouts.MAX_LEASE_NANOS)
@@ -113,14 +115,24 @@ public final class LogTailExchange {
     return !recovery.mayElectLog(log.getLastPosition())
         || peers.countPeers(
                 peer ->
-                    peers.isHealthy(peer) && !peers.isConnected(peer, Message.Heartbeat::electable))
+                    peers.isHealthy(peer)
+                        && peers.isConnected(
+                            peer,
+                            heartbeat ->
+                                !heartbeat.electable()
+                                    && log.getLastPosition().isAfter(heartbeat.lastPosition())))
             > 0;
+  }
+
+  private boolean hasFetchDelayElapsed() {
+    return recovery.mayElectLog(log.getLastPosition())
+        ? sinceFetchNeeded.hasElapsed(UNBLOCKED_FETCH_DELAY_NANOS)
+        : sinceFetchNeeded.hasElapsed(FETCH_DELAY_NANOS) || needsExcludedPeer();
   }
 
   /** An excluded peer is not elected, and its round trip alone takes seconds. */
   private boolean needsExcludedPeer() {
-    return !recovery.mayElectLog(log.getLastPosition())
-        && peers.countPeers(peer -> peers.isExcluded(peer) && isAhead(peer)) > 0;
+    return peers.countPeers(peer -> peers.isExcluded(peer) && isAhead(peer)) > 0;
   }
 
   private void askNextSource() {
@@ -193,12 +205,16 @@ public final class LogTailExchange {
       return;
     }
     nextIndex = log.findEntryStart(nextIndex);
-    long excessBytes = Math.max(0, log.getBytesAfter(nextIndex - 1) - MAX_RESPONSE_BYTES);
+    int windowBytes = windows.updateWindowBytes(peer);
+    long excessBytes = Math.max(0, log.getBytesAfter(nextIndex - 1) - windowBytes);
     boolean endsResponse = nextIndex > lastPosition.index();
     while (!endsResponse) {
       LogPosition previous = log.getPosition(nextIndex - 1);
       List<LogEntry> entries =
-          log.getEntries(nextIndex, lastPosition.index(), context.getLimits().maxBatchBytes());
+          log.getEntries(
+              nextIndex,
+              lastPosition.index(),
+              Math.min(windowBytes, context.getLimits().maxBatchBytes()));
       nextIndex = entries.getLast().getLastIndex() + 1;
       endsResponse = log.getBytesAfter(nextIndex - 1) <= excessBytes;
       context.sendMessage(

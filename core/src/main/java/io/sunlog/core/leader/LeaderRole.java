@@ -1,7 +1,5 @@
 package io.sunlog.core.leader;
 
-import static io.sunlog.core.support.Invariants.checkInvariant;
-
 import io.sunlog.core.apply.Applier;
 import io.sunlog.core.context.ProtocolEvent;
 import io.sunlog.core.context.ReplicaContext;
@@ -153,11 +151,12 @@ public final class LeaderRole {
       local.log().commitThrough(Math.min(append.commitIndex(), replicator.getTakeoverIndex() - 1));
       return false;
     }
-    checkInvariant(
-        !replicator.isLeading(),
-        "term %d has a second leader from index %d",
-        append.term(),
-        append.takeoverIndex());
+    if (replicator.isLeading()) {
+      recovery.stopAsReverted(
+          "term %d has a second leader from index %d"
+              .formatted(append.term(), append.takeoverIndex()));
+      return false;
+    }
     leadership = null;
     formerReplicator = replicator;
     return true;
@@ -168,6 +167,16 @@ public final class LeaderRole {
     Replicator replicator = leadership == null ? formerReplicator : leadership.getReplicator();
     if (replicator != null && replicator.getTerm() == reply.term()) {
       replicator.handleAccepted(sender, senderBootId, reply);
+    }
+  }
+
+  /** Call this before the reply to the first heartbeat with another boot id of {@code peer}. */
+  public void recordNewStart(int peer) {
+    if (leadership != null) {
+      leadership.getReplicator().recordNewStart(peer);
+    }
+    if (formerReplicator != null) {
+      formerReplicator.recordNewStart(peer);
     }
   }
 
@@ -252,6 +261,7 @@ public final class LeaderRole {
   private void startLeadership(Payload firstEntry) {
     Replicator replicator = new Replicator(context, local, recovery, snapshotter);
     leadership = new Leadership(context, local, applier, replicator, holder, firstEntry);
+    recovery.getOwnEntries().recordTakeover(replicator.getTakeoverIndex());
     terms.observeLeader(context.getSelf(), replicator.getTakeoverIndex());
     terms.recordLeaderMessage();
   }

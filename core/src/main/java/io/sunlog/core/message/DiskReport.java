@@ -9,7 +9,8 @@ import io.sunlog.core.log.LogPosition;
  * @param markOfSameStart whether the requester's present start sent {@code knownMark}
  * @param latestSentNanos the latest {@code sentNanos} of that start's heartbeats
  * @param refused whether the replier refuses that start permanently, because its mark decreased
- * @param lastPosition the replier's last entry
+ * @param lastPosition the replier's last entry, without those that it has written as a leader and
+ *     not committed
  * @param reliable false if the replier's own disk is flagged, or is a copy that has not caught up
  * @param nextTermStart the first committed entry that the replier knows of a term after that of the
  *     requester's last entry, or the origin

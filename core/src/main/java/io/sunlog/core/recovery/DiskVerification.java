@@ -12,7 +12,7 @@ import java.util.Arrays;
 
 /**
  * Counts the peers that know no later mark of this disk, and keeps the required position: the most
- * up-to-date last entry among them. A rollback can have lost any entry up to there.
+ * up-to-date position that they report. A rollback can have lost any entry up to there.
  */
 final class DiskVerification {
   /** How long after its start a replica waits for all peers. */
@@ -29,7 +29,7 @@ final class DiskVerification {
   private final Metadata metadata;
   private final VerificationClock clock;
 
-  /** For each peer, the time of its last reply on {@link #clock}. */
+  /** For each peer, the time of its last reply or transfer progress on {@link #clock}. */
   private final long[] replyNanos;
 
   /** After a pause of this process, a peer's replies may still wait behind other input. */
@@ -121,7 +121,7 @@ final class DiskVerification {
     metadata.recordCatchUp();
   }
 
-  private void recordContact(int peer) {
+  void recordContact(int peer) {
     Message.Heartbeat heartbeat = local.peers().getLastHeartbeat(peer);
     if (heartbeat != null) {
       clock.recordHeartbeat(

@@ -34,9 +34,11 @@ public final class PeerMarks {
   }
 
   private final LocalState local;
+  private final OwnEntries ownEntries;
   private final PeerStart[] starts;
 
-  public PeerMarks(LocalState local) {
+  public PeerMarks(LocalState local, OwnEntries ownEntries) {
+    this.ownEntries = ownEntries;
     this.local = local;
     starts = new PeerStart[local.metadata().getReplicaCount()];
     Arrays.setAll(starts, _ -> new PeerStart(0, 0));
@@ -86,7 +88,7 @@ public final class PeerMarks {
         metadata.getPeerMark(peer).equals(start.latestMark),
         start.latestSentNanos,
         start.refused,
-        local.log().getLastPosition(),
+        ownEntries.findBindingPosition(),
         !metadata.isFlagged() && !metadata.isCopied(),
         metadata.isFlagged()
             ? LogPosition.ORIGIN

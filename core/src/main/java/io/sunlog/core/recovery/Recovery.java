@@ -36,6 +36,7 @@ public final class Recovery implements LogListener {
   private final Metadata metadata;
   private final DiskVerification verification;
   private final Formation formation;
+  private final OwnEntries ownEntries;
   private final ReplicaContext.Stopwatch sinceStart;
   private final ReplicaContext.Stopwatch sinceMetadataSave;
   private DiskMark startMark;
@@ -56,6 +57,7 @@ public final class Recovery implements LogListener {
     this.metadata = local.metadata();
     verification = new DiskVerification(context, local);
     formation = new Formation(context, local, recovered);
+    ownEntries = new OwnEntries(context, local.log());
     sinceStart = context.startStopwatch();
     sinceMetadataSave = context.startStopwatch();
     // A learner replicates, which advances its mark. The first mark must outlast restarts, or an
@@ -82,6 +84,15 @@ public final class Recovery implements LogListener {
 
   public Formation getFormation() {
     return formation;
+  }
+
+  public OwnEntries getOwnEntries() {
+    return ownEntries;
+  }
+
+  /** Records that data from {@code peer} is arriving, behind which its replies may be queued. */
+  public void recordTransferProgress(int peer) {
+    verification.recordContact(peer);
   }
 
   public boolean isVoter() {
@@ -208,7 +219,7 @@ public final class Recovery implements LogListener {
   }
 
   /** Handoffs, grants and acknowledgements name the boot id, so only a new start is safe. */
-  void stopAsReverted(String evidence) {
+  public void stopAsReverted(String evidence) {
     String reason = evidence + ": the machine was reverted with its memory";
     flagDisk(reason);
     if (metadata.hasOwnTail()) {

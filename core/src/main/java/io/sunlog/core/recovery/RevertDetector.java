@@ -135,6 +135,20 @@ public final class RevertDetector implements LogListener {
     return false;
   }
 
+  /**
+   * Returns false, and starts the stop, if {@code heartbeat} shows that this leader was reverted.
+   * That needs only the sender's disk, and a restarted peer's other messages follow a heartbeat.
+   */
+  public boolean admitHeartbeat(int sender, Message.Heartbeat heartbeat) {
+    if (!recovery.getOwnEntries().isContradictedBy(heartbeat)) {
+      return true;
+    }
+    recovery.stopAsReverted(
+        "%s has a later entry or commit index of term %d"
+            .formatted(context.getReplicaId(sender), heartbeat.lastPosition().term()));
+    return false;
+  }
+
   /** Call this before the reply, which can verify the sender's disk. */
   public void recordHeartbeat(int sender, long senderBootId, Message.Heartbeat heartbeat) {
     SequencedMap<Long, PeerStart> starts = peers[sender].startsByBootId;
@@ -164,6 +178,7 @@ public final class RevertDetector implements LogListener {
   }
 
   public void recordAppend(int sender, Message.Append append) {
+    recovery.getOwnEntries().recordAcceptedAppend();
     if (!append.entries().isEmpty()) {
       peers[sender].lastSentEntry = append.entries().getLast();
     }

@@ -214,11 +214,11 @@ public final class Follower {
 
   /**
    * Returns the last index at which an equal term shows that the logs match. A machine that was
-   * reverted as a leader may have written a position twice, so the leader of a later term must send
-   * this replica's own uncommitted entries again.
+   * reverted as a leader may have written a position twice, so another leader must send this
+   * replica's own uncommitted entries again.
    */
   private long findTrustedIndex() {
-    return revertDetector.mayHaveForkedLog() && log.getLastPosition().term() < matchedTerm
+    return revertDetector.mayHaveForkedLog()
         ? Math.max(matchedIndex, log.getCommitIndex())
         : log.getLastIndex();
   }

@@ -42,6 +42,11 @@ final class FollowerProgress {
   /** The last index that the follower has acknowledged as durable while it was a voter. */
   long votingIndex;
 
+  /** Whether the boot id has changed, and no heartbeat from after that change has a reply yet. */
+  boolean startUnconfirmed;
+
+  long bootIdChangeNanos;
+
   long announcedCommitIndex;
 
   /** While true, only empty appends go out, until one shows that the entry before them matches. */

@@ -102,7 +102,7 @@ public final class Replicator {
     long durableIndex = Math.min(reply.durableIndex(), matchedIndex);
     progress.matchedIndex = Math.max(progress.matchedIndex, matchedIndex);
     progress.acknowledgeThrough(durableIndex);
-    if (reply.voter()) {
+    if (reply.voter() && !progress.startUnconfirmed) {
       progress.votingIndex = Math.max(progress.votingIndex, durableIndex);
       progress.sinceVoterReply.restart();
     }
@@ -124,8 +124,20 @@ public final class Replicator {
    * Records that the present start of {@code peer} has answered the heartbeat of {@code sentNanos}.
    */
   public void recordHeartbeatReply(int peer, long sentNanos) {
-    bootIdConflicts.recordHeartbeatReply(
-        getProgress(peer), local.peers().getBootId(peer), sentNanos);
+    FollowerProgress progress = getProgress(peer);
+    progress.startUnconfirmed &= sentNanos - progress.bootIdChangeNanos < 0;
+    bootIdConflicts.recordHeartbeatReply(progress, local.peers().getBootId(peer), sentNanos);
+  }
+
+  /**
+   * Stops counting the earlier starts of {@code peer}, as the new one is bound only to the commit
+   * index. A delayed heartbeat changes the boot id too, so a start must first answer a new one.
+   */
+  public void recordNewStart(int peer) {
+    FollowerProgress progress = getProgress(peer);
+    progress.votingIndex = 0;
+    progress.startUnconfirmed = true;
+    progress.bootIdChangeNanos = context.getNowNanos();
   }
 
   public void handleRejected(int sender, long senderBootId, Message.AppendRejected reply) {

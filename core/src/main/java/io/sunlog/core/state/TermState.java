@@ -27,6 +27,7 @@ public final class TermState {
   private int votedCandidate = Membership.NO_REPLICA;
   private long leaderTakeoverIndex;
   private long highestKnownCommitIndex;
+  private long commitIndexObservationTerm;
   private int quorumReaders;
 
   public TermState(ReplicaContext context, Metadata metadata) {
@@ -91,6 +92,10 @@ public final class TermState {
     }
     leader = replica;
     leaderTakeoverIndex = takeoverIndex;
+    if (commitIndexObservationTerm < getTerm()) {
+      // Only a lost commit is beyond a later leader's log, and this replica would wait for it.
+      highestKnownCommitIndex = Math.min(highestKnownCommitIndex, takeoverIndex - 1);
+    }
     return true;
   }
 
@@ -221,6 +226,7 @@ public final class TermState {
   }
 
   public void observeCommitIndex(long commitIndex) {
+    commitIndexObservationTerm = getTerm();
     highestKnownCommitIndex = Math.max(highestKnownCommitIndex, commitIndex);
   }
 

@@ -57,6 +57,10 @@ final class RandomClusters {
         heapChoices.drawBoolean(0.2)
             ? _ -> heapChoices.drawInteger(39_000, 44_000)
             : _ -> 4L << 30);
+    if (choices.drawBoolean(0.1)) {
+      long commandNanos = choices.drawDuration(1, 5).toNanos();
+      builder.setCommandNanos(_ -> commandNanos);
+    }
     return builder;
   }
 

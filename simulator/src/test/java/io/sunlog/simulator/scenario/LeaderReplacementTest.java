@@ -20,7 +20,6 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LeaderReplacementTest extends LivenessScenario {
   @Test
@@ -88,9 +87,8 @@ class LeaderReplacementTest extends LivenessScenario {
     assertLoadSucceeded(ofSeconds(1));
   }
 
-  /** The restarted replica cannot know that the holder's last entry was never committed. */
+  /** The holder has written its last entry, and so knows that it was never committed. */
   @Test
-  @ExpectedToFail(value = "HANG-21", withExceptions = AssertionError.class)
   void restartedVoterDoesNotWaitTenSecondsForADistantHolder() {
     startCluster();
     getReplica(TOKYO_2).killProcess();

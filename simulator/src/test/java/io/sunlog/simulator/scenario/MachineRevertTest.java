@@ -7,6 +7,7 @@ import static io.sunlog.simulator.scenario.Messages.isTo;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sunlog.core.message.Message.Heartbeat;
 import io.sunlog.core.message.Message.HeartbeatReply;
 import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
@@ -37,7 +38,9 @@ class MachineRevertTest extends Scenario {
   void peersRefuseRevertedLeaderThatHearsNoReply(boolean revertsClocks) {
     pinReadStrategy(ReadStrategy.LEADER);
     revertMachinePastSale(TOKYO_1, revertsClocks);
-    Rule replies = network.dropMessages(isTo(TOKYO_1).and(hasType(HeartbeatReply.class)));
+    Rule replies =
+        network.dropMessages(
+            isTo(TOKYO_1).and(hasType(HeartbeatReply.class).or(hasType(Heartbeat.class))));
     cluster.runFor(ofMillis(110));
 
     assertNoReadIsAnswered(TOKYO_1);

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -80,6 +81,48 @@ class RevertedMachineTest extends GrantScenario {
     SimulatedReplica leader = revertMachinePastSale(this::startCluster, TOKYO_1, delayMillis);
 
     assertNoStaleRead(leader, TOKYO_2);
+  }
+
+  /** No check arrives, as if the restarted peers had also evicted the entries. */
+  @ParameterizedTest(name = "{0} orders, isolated for {1} ms, restarts: {2}")
+  @CsvSource({"4, 50, false", "60, 50, false", "4, 3000, false", "4, 50, true"})
+  void leaderIsRefusedAfterHandoffAndRollingRestart(
+      int orderCount, int isolationMillis, boolean restarts) {
+    startCluster();
+    SimulatedReplica snapshot = awaitIdleDisk(TOKYO_1);
+    startCluster();
+    SimulatedReplica leader = awaitIdleDisk(TOKYO_1);
+    sellSeat(TOKYO_1, SEAT);
+    moveLeader(LONDON_1);
+    network.isolateReplicas(TOKYO_1);
+    for (int peer : getReplicasExcept(TOKYO_1, LONDON_1)) {
+      cluster.runFor(ofSeconds(2));
+      getReplica(peer).restartProcess();
+    }
+    startRecordLoad(LONDON_1, ofMillis(200), 100);
+    cluster.runFor(ofSeconds(2));
+    stopLoad();
+    network.dropMessages(hasType(Message.ContinuityCheck.class));
+    cluster.acceptForkAfterRevert();
+    awaitIdleDisk(TOKYO_1).revertMachine(snapshot, true);
+    leader.expectFailure();
+    List<Call> orders =
+        Stream.generate(() -> submitOrder(TOKYO_1, SEAT)).limit(orderCount).toList();
+    cluster.runFor(ofMillis(isolationMillis));
+    if (restarts) {
+      leader.restartProcess();
+    }
+
+    // Only london-1 has not restarted, and so remembers the reverted start.
+    network.dropMessages(
+        isFrom(LONDON_1).and(isTo(TOKYO_1)).and(hasType(Message.HeartbeatReply.class)));
+    network.healAllLinks();
+    cluster.runFor(ofSeconds(3));
+
+    assertThat(orders).noneMatch(Call::isOk);
+    // The monitor keeps the first entry of each position, so the term must not reach the fork's.
+    getReplica(LONDON_1).restartProcess();
+    assertStopsAndRejoins(leader);
   }
 
   @Test

@@ -1,0 +1,87 @@
+package io.sunlog.core.recovery;
+
+import io.sunlog.core.context.ReplicaContext;
+import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.log.Payload;
+import io.sunlog.core.message.Message;
+import io.sunlog.core.message.VoterState;
+import io.sunlog.core.state.LogListener;
+import io.sunlog.core.state.ReplicatedLog;
+
+/**
+ * Tracks the suffix of the log that this start has written as a leader. Unlike any other holder,
+ * the writer knows which of these entries it has committed, and where their term ends.
+ */
+public final class OwnEntries implements LogListener {
+  private static final long NO_INDEX = Long.MAX_VALUE;
+
+  private final ReplicaContext context;
+  private final ReplicatedLog log;
+  private long firstIndex = NO_INDEX;
+  private boolean endsWithHandoff;
+
+  OwnEntries(ReplicaContext context, ReplicatedLog log) {
+    this.context = context;
+    this.log = log;
+  }
+
+  /** Call this after this replica has appended its first entry at {@code takeoverIndex}. */
+  public void recordTakeover(long takeoverIndex) {
+    firstIndex = endsWithHandoff ? takeoverIndex : Math.min(firstIndex, takeoverIndex);
+    endsWithHandoff = false;
+  }
+
+  /** After a handoff, the successor can commit these entries with this replica's reply. */
+  void recordAcceptedAppend() {
+    if (endsWithHandoff) {
+      firstIndex = NO_INDEX;
+    }
+  }
+
+  /**
+   * Returns the last entry that can be committed by this replica's copy and an acknowledgement of a
+   * peer's earlier start. This replica counts none once it knows the later start, a later term's
+   * leader needs its own entry here, and protocol 3 shows a successor the conflicting boot ids.
+   */
+  LogPosition findBindingPosition() {
+    if (firstIndex == NO_INDEX || (endsWithHandoff && !context.isProtocolEnabled(3))) {
+      return log.getLastPosition();
+    }
+    return log.getPosition(Math.max(log.getCommitIndex(), firstIndex - 1));
+  }
+
+  /** Returns whether {@code heartbeat} shows an own entry or commit that this start has lost. */
+  boolean isContradictedBy(Message.Heartbeat heartbeat) {
+    LogPosition lastPosition = log.getLastPosition();
+    if (firstIndex == NO_INDEX
+        || endsWithHandoff
+        || heartbeat.lastPosition().term() != lastPosition.term()) {
+      return false;
+    }
+    // A flagged peer can have lost the later term in which it learned its commit index.
+    return heartbeat.lastPosition().isAfter(lastPosition)
+        || (heartbeat.term() == lastPosition.term()
+            && heartbeat.voterState() != VoterState.REJOIN_REQUIRED
+            && heartbeat.monitoring().commitIndex() > findBindingPosition().index());
+  }
+
+  @Override
+  public void onProtocolEntryAppended(LogPosition position, Payload payload) {
+    switch (payload) {
+      case Payload.NoOp(int leader) when leader != context.getSelf() -> firstIndex = NO_INDEX;
+      case Payload.RejoinAll _ -> firstIndex = NO_INDEX;
+      case Payload.Handoff _ -> endsWithHandoff = true;
+      default -> {}
+    }
+  }
+
+  @Override
+  public void onTruncated(long fromIndex) {
+    firstIndex = NO_INDEX;
+  }
+
+  @Override
+  public void onReset(LogPosition base) {
+    firstIndex = NO_INDEX;
+  }
+}

@@ -1,0 +1,9 @@
+# WRONG-27: a reverted leader is not refused after a rolling restart
+
+An independent tester of the rollback fixes (a model) found it on real processes. The leader acknowledged 12 orders, one for a sold seat, and its feed stayed diverged.
+
+- **Cause:** the peers kept all evidence in memory, and the leader counted their acknowledgements of its successor's entries as its own.
+- **Fix:** a leader that has not handed off stops as reverted at a heartbeat with a later entry or commit of its term (`OwnEntries`), and at a second leader's append. After a restart it compares its own entries also with a leader of the same term.
+- **Attempts:** a check of `matchedIndex` was rejected by reasoning, as a longer forked log passes it.
+- **Cost:** a former leader that has reconnected can get its uncommitted entries again.
+- **Test:** `RevertedMachineTest.leaderIsRefusedAfterHandoffAndRollingRestart`, written with the fix.

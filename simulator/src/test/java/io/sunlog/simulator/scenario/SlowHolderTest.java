@@ -1,0 +1,168 @@
+package io.sunlog.simulator.scenario;
+
+import static io.sunlog.core.context.ProtocolEvent.ELECTION_WON;
+import static io.sunlog.simulator.scenario.Messages.carriesEntry;
+import static io.sunlog.simulator.scenario.Messages.hasType;
+import static io.sunlog.simulator.scenario.Messages.isFrom;
+import static io.sunlog.simulator.scenario.Messages.isTo;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import io.sunlog.core.message.Lane;
+import io.sunlog.core.message.Message;
+import io.sunlog.simulator.cluster.Call;
+import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
+import io.sunlog.simulator.cluster.SimulatedReplica;
+import io.sunlog.simulator.disk.MemoryFileSystem;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A replica restarts, and the only longer log has 4 MB behind an uplink of 2 Mbit/s. */
+class SlowHolderTest extends CrashedHoldersScenario {
+  private static final long UPLINK_BYTES_PER_SECOND = 250_000;
+
+  @Test
+  void restartedVoterDoesNotWaitForEntriesThatTheirWriterHasNotCommitted() {
+    startCluster();
+    applyToReplicas(SimulatedReplica::killProcess, VIRGINIA_2, SEOUL);
+    network.limitUplink(TOKYO_1, UPLINK_BYTES_PER_SECOND);
+    appendLongTail();
+
+    getReplica(SEOUL).startProcess();
+
+    assertWritesResume(getReplicasExcept(TOKYO_1, VIRGINIA_2));
+  }
+
+  @Test
+  void saleSurvivesAlthoughTheFetchDelaysTheHoldersReplies() {
+    rollBackSeoulAndCapHolder();
+    getReplica(TOKYO_2).hangDisk();
+
+    applyToReplicas(SimulatedReplica::startProcess, TOKYO_2, SEOUL);
+    cluster.runFor(ofSeconds(40));
+
+    assertSaleSurvives();
+  }
+
+  /** Its appends to other followers fill the one queue, so seoul-1 receives nothing for seconds. */
+  @Test
+  @ExpectedToFail(value = "LOSS-24", withExceptions = AssertionError.class)
+  void saleSurvivesIfTheElectedHolderFillsItsLinkQueue() {
+    rollBackSeoulAndCapHolder();
+
+    applyToReplicas(SimulatedReplica::startProcess, TOKYO_2, SEOUL);
+
+    assertThatCode(() -> cluster.runFor(ofSeconds(200))).doesNotThrowAnyException();
+    assertSaleSurvives();
+  }
+
+  @Test
+  void replicasDoNotWaitForACommitIndexThatWasLost() {
+    startCluster();
+    MemoryFileSystem earlierDisk = getReplica(SEOUL).copyDisk();
+    long earlierIndex = getReplica(SEOUL).getStatus().appliedIndex();
+    network.isolateReplicas(TOKYO_1, TOKYO_2, SEOUL);
+    network.cutLink(TOKYO_2, SEOUL);
+    appendLongTail();
+    cluster.runFor(ofMillis(1100));
+    sellSeatAndKillHolders();
+    getReplica(SEOUL).rollBackDisk(earlierDisk);
+    network.dropMessages(
+        isFrom(TOKYO_2)
+            .and(
+                carriesEntry(_ -> true).or(envelope -> envelope.message().getLane() == Lane.BULK)));
+    applyToReplicas(SimulatedReplica::startProcess, TOKYO_2, SEOUL);
+    pollUntil("the holder's election", () -> getReporters(ELECTION_WON).contains(TOKYO_2));
+    cluster.runFor(ofMillis(300));
+
+    getReplica(TOKYO_2).killProcess();
+    cluster.acceptLossAfter(earlierIndex);
+    cluster.runFor(ofSeconds(10));
+
+    assertThat(getReplica(LONDON_1).getStatus().ready()).isTrue();
+  }
+
+  /** The previous release sends no log tail, and reports its last entry, as this follower does. */
+  @Test
+  @ExpectedToFail(value = "HANG-39", withExceptions = AssertionError.class)
+  void restartedVoterDoesNotWaitForAHolderThatCannotSendItsLog() {
+    startCluster();
+    network.isolateReplicas(TOKYO_1, TOKYO_2);
+    submitOrder(TOKYO_1, SEAT);
+    cluster.runFor(ofMillis(50));
+    applyToReplicas(SimulatedReplica::killProcess, TOKYO_1, SEOUL);
+    network.healLink(TOKYO_2, SEOUL);
+    network.dropMessages(hasType(Message.LogTailRequest.class));
+
+    getReplica(SEOUL).startProcess();
+
+    assertWritesResume(getReplicasExcept(TOKYO_1, TOKYO_2));
+  }
+
+  /** To the running replicas, this equals a rollback of seoul-1 after a commit of the tail. */
+  @Test
+  @ExpectedToFail(value = "HANG-35", withExceptions = AssertionError.class)
+  void restartedVoterDoesNotWaitForTheSlowFollowerOfADeadLeader() {
+    startCluster();
+    network.isolateReplicas(TOKYO_1, TOKYO_2);
+    appendLongTail();
+    applyToReplicas(SimulatedReplica::losePower, TOKYO_1, SEOUL);
+    network.healAllLinks();
+    network.limitUplink(TOKYO_2, UPLINK_BYTES_PER_SECOND);
+
+    getReplica(SEOUL).startProcess();
+
+    assertWritesResume(getReplicasExcept(TOKYO_1, TOKYO_2));
+  }
+
+  @ParameterizedTest(name = "it arrives after the new start's heartbeat: {0}")
+  @ValueSource(booleans = {false, true})
+  void leaderCountsNoAcknowledgementOfAnEarlierStart(boolean arrivesLate) {
+    startCluster();
+    network.isolateReplicas(TOKYO_1, TOKYO_2, SEOUL);
+    Rule secondAcknowledgement =
+        network.holdMessages(isFrom(TOKYO_2).and(hasType(Message.AppendAccepted.class)));
+    boolean[] isDelaying = {arrivesLate};
+    Rule earlierStart =
+        network.holdMessages(isFrom(SEOUL).and(isTo(TOKYO_1)).and(_ -> isDelaying[0]));
+    cluster.runFor(ofMillis(150));
+    Call order = submitOrder(TOKYO_1, SEAT);
+    cluster.runFor(ofMillis(150));
+    isDelaying[0] = false;
+    network.cutLink(TOKYO_2, SEOUL);
+    network.dropMessages(isTo(SEOUL).and(carriesEntry(_ -> true)));
+    getReplica(SEOUL).restartProcess();
+    cluster.runFor(ofMillis(60));
+    getReplica(SEOUL).killProcess();
+    cluster.runFor(ofMillis(60));
+
+    earlierStart.releaseMessages();
+    secondAcknowledgement.releaseMessages();
+    cluster.runFor(ofMillis(200));
+
+    assertThat(order.isOk()).isFalse();
+    healAndCheckHistory();
+  }
+
+  private void rollBackSeoulAndCapHolder() {
+    startCluster();
+    MemoryFileSystem earlierDisk = getReplica(SEOUL).copyDisk();
+    network.isolateReplicas(TOKYO_1, TOKYO_2, SEOUL);
+    network.cutLink(TOKYO_2, SEOUL);
+    appendLongTail();
+    sellSeatAndKillHolders();
+    network.capBandwidth(TOKYO_2, UPLINK_BYTES_PER_SECOND, ofMinutes(5));
+    getReplica(SEOUL).rollBackDisk(earlierDisk);
+  }
+
+  private void appendLongTail() {
+    startRecordLoad(TOKYO_1, ofMillis(5), 50_000);
+    cluster.runFor(ofMillis(400));
+    stopLoad();
+  }
+}
