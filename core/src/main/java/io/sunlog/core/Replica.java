@@ -378,6 +378,17 @@ public final class Replica {
     local.drain().startDrain();
   }
 
+  /**
+   * Saves the commit index before a stop, because a recovery may discard the entries after it. The
+   * host repeats this after each {@link DiskEvent.Written}, until it returns true.
+   */
+  public boolean saveCommitIndex() {
+    commitGuard.recordTermBoundaries();
+    recovery.saveCommitIndex();
+    local.disk().flush(0);
+    return !local.disk().hasPendingWrites();
+  }
+
   /** Handles timeouts. The host calls this about every 10 ms. */
   public void advanceTime(ClockReading now) {
     context.advanceClocks(now);

@@ -284,7 +284,7 @@ public final class Recovery implements LogListener {
     }
   }
 
-  private void saveCommitIndex() {
+  public void saveCommitIndex() {
     long commitIndex = Math.min(local.log().getCommitIndex(), local.disk().getDurableIndex());
     // A log without client entries counts as empty, and a new first leader may replace it.
     if (local.log().hasClientEntriesThrough(commitIndex)) {

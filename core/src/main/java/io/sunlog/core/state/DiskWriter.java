@@ -84,6 +84,10 @@ public final class DiskWriter implements LogListener {
     return feed;
   }
 
+  public boolean hasPendingWrites() {
+    return !pendingWrites.isEmpty();
+  }
+
   /** Returns whether the disk has stopped. One that works through a long queue has not. */
   public boolean isStalled() {
     PendingWrite oldest = pendingWrites.peekFirst();

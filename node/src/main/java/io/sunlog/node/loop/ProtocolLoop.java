@@ -50,6 +50,7 @@ import org.slf4j.event.Level;
  */
 public final class ProtocolLoop {
   private static final long TICK_NANOS = Duration.ofMillis(10).toNanos();
+  private static final long FINAL_WRITE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   /** A tick may be this early or late, so that most need no wake-up of their own. */
   private static final long TICK_SLACK_NANOS = Duration.ofMillis(1).toNanos();
@@ -162,6 +163,7 @@ public final class ProtocolLoop {
       while (!stopping) {
         runIteration();
       }
+      saveCommitIndex();
     } catch (RuntimeException | Error e) {
       reportFailure(e);
     }
@@ -255,6 +257,20 @@ public final class ProtocolLoop {
     eventLoop.wakeup();
   }
 
+  private void saveCommitIndex() {
+    long startNanos = ProtocolClock.readNanos();
+    while (failure.get() == null
+        && !replica.saveCommitIndex()
+        && ProtocolClock.readNanos() - startNanos < FINAL_WRITE_TIMEOUT_NANOS) {
+      DiskEvent event = diskEvents.poll();
+      if (event == null) {
+        LockSupport.parkNanos(this, TimeUnit.MILLISECONDS.toNanos(1));
+      } else if (event instanceof DiskEvent.Written) {
+        replica.completeDiskRequest(event, ProtocolClock.readClocks());
+      }
+    }
+  }
+
   private void closeSockets() {
     transport.close();
     Future<?> termination = eventLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
@@ -343,8 +359,8 @@ public final class ProtocolLoop {
   }
 
   private void drainDiskEvents() {
-    for (DiskEvent next = diskEvents.poll(); next != null && !stopping; next = diskEvents.poll()) {
-      replica.completeDiskRequest(next, ProtocolClock.readClocks());
+    while (!stopping && !diskEvents.isEmpty()) {
+      replica.completeDiskRequest(diskEvents.remove(), ProtocolClock.readClocks());
     }
   }
 
