@@ -1,0 +1,1 @@
+../history/fair_queue_proxy.py
