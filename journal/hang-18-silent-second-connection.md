@@ -23,3 +23,7 @@ On real processes, `silent_connection_is_never_replaced.py` passes.
 ## Cost
 
 Calls on that connection still time out during the first 8 s.
+
+## Lead
+
+In one run by an independent tester of the fix (a model), timeouts returned in the script's last round. The probable cause is that each other replica's silent connection costs 8 s at its first use.

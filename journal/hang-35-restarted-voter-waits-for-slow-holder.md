@@ -8,3 +8,7 @@ An independent tester of the rollback fixes (a model) found it on real processes
 - **Open:** a slow follower or restarted leader cannot know what was committed, so the wait for it remains.
 - **Cost:** a restarted follower counts only after one heartbeat's round trip.
 - **Tests:** `SlowHolderTest`, with the open case as an expected failure, and `LeaderReplacementTest.restartedVoterDoesNotWaitTenSecondsForADistantHolder`, which failed before.
+
+## Rerun
+
+`rollback/slow_holder_blocks_election.py` passed once, with an outage of 2.8 s, and of 4.3 s with `--shared-queue`.

@@ -8,3 +8,7 @@ An independent tester of the rollback fixes (a model) found it on real processes
 - **Open:** an elected holder whose appends fill one deep queue is silent for seconds, like a dead one.
 - **Cost:** the other voters fetch 1 s later, and need more round trips.
 - **Tests:** `SlowHolderTest`, written with the fix, with the open case as an expected failure.
+
+## Rerun
+
+`rollback/tail_fetch_silences_holder.py` does not pass after the partial fix: the read got no answer in 100 s. That was not traced.

@@ -7,3 +7,7 @@ An independent tester of the rollback fixes (a model) found it on real processes
 - **Attempts:** a check of `matchedIndex` was rejected by reasoning, as a longer forked log passes it.
 - **Cost:** a former leader that has reconnected can get its uncommitted entries again.
 - **Test:** `RevertedMachineTest.leaderIsRefusedAfterHandoffAndRollingRestart`, written with the fix.
+
+## Rerun
+
+`clocks/reverted_leader_after_rolling_restart.py` passed once.

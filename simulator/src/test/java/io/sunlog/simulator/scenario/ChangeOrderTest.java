@@ -14,6 +14,7 @@ import io.sunlog.core.tuning.TuningPolicy.Setting;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
 import io.sunlog.simulator.cluster.SimulatedReplica;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -90,7 +91,7 @@ class ChangeOrderTest extends Scenario {
     cluster.runFor(ofSeconds(30));
     Request earlier = prepareChange(SEOUL, EARLIER);
     applyToReplicas(SimulatedReplica::killProcess, getAllReplicas());
-    applyToReplicas(replica -> replica.stepClocks(ofHours(-1), ofHours(0)), getAllReplicas());
+    applyToReplicas(replica -> replica.stepClocks(ofHours(-1), Duration.ZERO), getAllReplicas());
     healCluster();
     awaitOk(cluster.submitRequest(SEOUL, LATER));
 

@@ -1,0 +1,1 @@
+../clients/tcp_proxy.py
