@@ -38,6 +38,7 @@ final class SaleDispatcher {
   }
 
   void dispatchDueSales() {
+    removeLoggedSalesFromController();
     List<Sale> dueSales = listDueSales(DISPATCH_LEAD_MILLIS);
     for (Sale sale : List.copyOf(dispatchedSales)) {
       if (!getSales().contains(sale)) {
@@ -65,6 +66,40 @@ final class SaleDispatcher {
                 new PendingSale(
                     getRegion(sale), context.getNowNanos() + computeDelayNanos(sale, timeMillis)))
         .toList();
+  }
+
+  /** Returns the controller's sales that are neither in the applied state nor about to open. */
+  List<PendingSale> listUnloggedSales() {
+    return controller.listSales(context.getNowNanos()).stream()
+        .filter(sale -> precedesDispatch(sale) && !isLogged(sale))
+        .toList();
+  }
+
+  /** Once the log has a region's sales from before protocol 3, it is their only record. */
+  private void removeLoggedSalesFromController() {
+    List<PendingSale> sales = controller.listSales(context.getNowNanos());
+    for (String region : sales.stream().map(PendingSale::region).distinct().toList()) {
+      if (sales.stream()
+          .filter(sale -> sale.region().equals(region))
+          .allMatch(sale -> precedesDispatch(sale) && isLogged(sale))) {
+        controller.cancelAnnouncements(region);
+      }
+    }
+  }
+
+  /** Returns whether {@code sale} opens too late to have been dispatched by any leader. */
+  private boolean precedesDispatch(PendingSale sale) {
+    return sale.openingNanos() - context.getNowNanos()
+        > 2 * DISPATCH_LEAD_MILLIS * Timeouts.MILLISECOND;
+  }
+
+  private boolean isLogged(PendingSale sale) {
+    long openingMillis =
+        hosts.getClusterTimeMillis()
+            + (sale.openingNanos() - context.getNowNanos()) / Timeouts.MILLISECOND;
+    return getSales().stream()
+        .filter(logged -> getRegion(logged).equals(sale.region()))
+        .anyMatch(logged -> logged.replacesSale(new Sale(logged.replica(), openingMillis)));
   }
 
   private List<Sale> listDueSales(long leadMillis) {

@@ -7,12 +7,14 @@ import io.sunlog.core.message.Message;
 import io.sunlog.core.metrics.LoadMeter;
 import io.sunlog.core.peer.PeerTable;
 import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.support.Timeouts;
 import io.sunlog.core.tuning.Controller;
 import io.sunlog.core.tuning.ExportedState;
 import io.sunlog.core.tuning.GatewayLoad;
 import io.sunlog.core.tuning.Observation;
 import io.sunlog.core.tuning.OpenGrant;
+import io.sunlog.core.tuning.PendingSale;
 import io.sunlog.core.tuning.Plan;
 import io.sunlog.core.tuning.ScopeDemand;
 import java.util.ArrayDeque;
@@ -102,7 +104,8 @@ public final class Tuner {
                 applier.getPolicy(),
                 replicas,
                 local.slowReplicas().getSlowSet(),
-                grants.get()));
+                grants.get(),
+                findDivergentReplicas()));
     if (sinceStateSent.restartIfElapsed(STATE_INTERVAL_NANOS)) {
       sendState(context.getPeerSet());
     }
@@ -164,6 +167,11 @@ public final class Tuner {
     return accepted;
   }
 
+  /** Returns the sales from before protocol 3 that the applied log does not have. */
+  public List<PendingSale> listUnloggedSales() {
+    return sales.listUnloggedSales();
+  }
+
   public void cancelAnnouncements(String region) {
     controller.cancelAnnouncements(region);
     sendState(context.getPeerSet());
@@ -179,6 +187,17 @@ public final class Tuner {
 
   public byte[] explainPlan() {
     return controller.explainPlan(sales.listPendingSales(), context.getNowNanos());
+  }
+
+  /** A replica of protocol 2 has leases on by default, and does not report its settings. */
+  private int findDivergentReplicas() {
+    int replicas = ReplicaSets.EMPTY;
+    for (int peer = 0; peer < context.getReplicaCount(); peer++) {
+      if (peer != context.getSelf() && !local.peers().supportsProtocol(peer, 3)) {
+        replicas |= ReplicaSets.of(peer);
+      }
+    }
+    return applier.getPolicy().leasesEnabled() ? ReplicaSets.EMPTY : replicas;
   }
 
   private void deliverNextReport() {

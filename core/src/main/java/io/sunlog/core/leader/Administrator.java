@@ -102,7 +102,7 @@ public final class Administrator {
     if (leaderRole.isLeading()
         && isHistoryCurrent()
         && sinceFileComparison.restartIfElapsed(Timeouts.HEARTBEAT_INTERVAL_NANOS)
-        && executor.recordFileEdits()) {
+        && (executor.recordFileEdits() || executor.recordUnloggedSale())) {
       lastChangePosition = log.getLastPosition();
     }
     while (!queue.isEmpty() && leaderRole.isLeading() && isHistoryCurrent()) {

@@ -12,6 +12,7 @@ import io.sunlog.core.request.Request;
 import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.support.Timeouts;
 import io.sunlog.core.tuning.Controller;
+import io.sunlog.core.tuning.PendingSale;
 import io.sunlog.core.tuning.TuningPolicy;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 /** Validates and executes operators' changes on the leader. Each leaves its ticket in the log. */
 final class ChangeExecutor {
   private static final long MAX_TICKET_AGE_MILLIS = 3650L * 24 * 3600 * 1000;
+
+  /** Precedes every request's ticket, so its entry supersedes none. */
+  private static final Ticket EARLIEST_TICKET = new Ticket(1, 0, 0);
 
   private final ReplicaContext context;
   private final Applier applier;
@@ -101,6 +105,28 @@ final class ChangeExecutor {
       }
     }
     return appended;
+  }
+
+  /** Appends one sale that was announced before protocol 3. Returns whether there was one. */
+  boolean recordUnloggedSale() {
+    if (!isProtocol3InLog()) {
+      return false;
+    }
+    for (PendingSale sale : tuner.listUnloggedSales()) {
+      int replica =
+          Integer.numberOfTrailingZeros(context.getMembership().findReplicas(sale.region()));
+      long delayMillis = (sale.openingNanos() - context.getNowNanos()) / Timeouts.MILLISECOND;
+      Ticket currentTicket = new Ticket(0, tuner.getHosts().getTicketTimeMillis(), 0);
+      long openingMillis =
+          computeOpeningMillis(new Request.AnnounceSale(replica, delayMillis), currentTicket);
+      if (hasCapacityFor(new SaleSchedule.Sale(replica, openingMillis))) {
+        leaderRole.appendEntry(
+            new Payload.OperatorAction(
+                Kind.ANNOUNCE_SALE, replica, EARLIEST_TICKET, openingMillis));
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns the time since the submission of the request that has {@code ticket}. */

@@ -20,9 +20,15 @@ import java.util.List;
  * <p>The term is the wall clock in milliseconds, and the index range starts at that time in
  * microseconds. So neither repeats one that only lost disks know, and the term of a replica that
  * voted in a lost recovery shows where that one's range began.
+ *
+ * <p>Such a term would overflow the start index that a replica of protocol 2 computes. While a peer
+ * may have that protocol, the term rises by the minimum step and only the index follows the clock.
  */
 public final class RecoveryPlanner {
-  static final long INDEXES_PER_TERM = 1000;
+  private static final long INDEXES_PER_TERM = 1000;
+
+  /** Protocol 2 starts a range this far after the clock for each term since the last entry. */
+  private static final long PROTOCOL_2_INDEXES_PER_TERM = 60_000_000;
 
   /**
    * Two ranges never start within a second, so this step does not pass a correct clock. A later
@@ -32,6 +38,9 @@ public final class RecoveryPlanner {
 
   /** The step if the clock is missing, or is before a term or an index that has been reached. */
   private static final long TERM_STEP_WITHOUT_CLOCK = 60_000;
+
+  /** More terms since the last entry result only from a term that was taken from the clock. */
+  private static final long MAX_PROTOCOL_2_TERM_COUNT = 10_000_000;
 
   /** The clock was read when the request arrived. */
   private static final long MAX_CLOCK_AGE_MILLIS =
@@ -44,6 +53,7 @@ public final class RecoveryPlanner {
 
   private long plannedTerm;
   private long plannedKeptIndex;
+  private long plannedStartIndex;
   private long termBeforePlans;
 
   RecoveryPlanner(ReplicaContext context, LocalState local) {
@@ -64,8 +74,26 @@ public final class RecoveryPlanner {
         wallClockMicros == 0 || clockMillis + MAX_CLOCK_AGE_MILLIS < reachedTerm
             ? reachedTerm + TERM_STEP_WITHOUT_CLOCK
             : Math.max(clockMillis, reachedTerm + MIN_TERM_STEP);
-    plannedTerm = Math.max(term, local.terms().getTerm() + MIN_TERM_STEP);
+    long minTerm = local.terms().getTerm() + MIN_TERM_STEP;
+    long clockTerm = Math.max(term, minTerm);
+    long skippedTermCount = Math.max(0, termBeforePlans - log.getLastPosition().term());
+    plannedStartIndex = clockTerm * INDEXES_PER_TERM;
+    if (mayHaveProtocol2Peer() && skippedTermCount <= MAX_PROTOCOL_2_TERM_COUNT) {
+      plannedTerm = minTerm;
+      // A lost recovery may have had any of the skipped terms.
+      plannedStartIndex += skippedTermCount * PROTOCOL_2_INDEXES_PER_TERM;
+    } else {
+      plannedTerm = clockTerm;
+    }
     return plannedTerm;
+  }
+
+  long getPlannedStartIndex() {
+    return plannedStartIndex;
+  }
+
+  private boolean mayHaveProtocol2Peer() {
+    return peers.countPeers(peer -> !peers.supportsProtocol(peer, 3)) > 0;
   }
 
   long getPlannedKeptIndex() {

@@ -111,7 +111,7 @@ public final class RecoveryTakeover {
       LogPosition last = log.getLastPosition();
       applier.applyRecoveryEntry(
           LogEntry.create(
-                  term * RecoveryPlanner.INDEXES_PER_TERM,
+                  planner.getPlannedStartIndex(),
                   term,
                   log.getLogTimeMillis(),
                   new Payload.Recovery(last.index()))

@@ -52,6 +52,11 @@ public interface Controller {
     return false;
   }
 
+  /** Returns the announced sales that have not ended. */
+  default List<PendingSale> listSales(long nowNanos) {
+    return List.of();
+  }
+
   /** Drops the announcements for {@code region}. */
   default void cancelAnnouncements(String region) {}
 

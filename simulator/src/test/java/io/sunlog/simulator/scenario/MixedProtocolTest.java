@@ -1,0 +1,207 @@
+package io.sunlog.simulator.scenario;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import io.sunlog.controller.AdaptiveController;
+import io.sunlog.controller.Explanation;
+import io.sunlog.core.context.ProtocolEvent;
+import io.sunlog.core.log.CommandBatch;
+import io.sunlog.core.log.LogEntry;
+import io.sunlog.core.log.Payload.ClusterVersion;
+import io.sunlog.core.message.Message;
+import io.sunlog.core.message.VersionReport;
+import io.sunlog.core.request.Outcome;
+import io.sunlog.core.request.Request;
+import io.sunlog.core.tuning.TuningPolicy;
+import io.sunlog.simulator.cluster.Call;
+import io.sunlog.simulator.cluster.Envelope;
+import io.sunlog.simulator.cluster.InventoryRequests;
+import io.sunlog.simulator.cluster.SimulatedReplica;
+import io.sunlog.simulator.disk.MemoryFileSystem;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The rules for peers of protocol 2. Every replica's version report is rewritten to claim it. */
+class MixedProtocolTest extends Scenario {
+  private static final long START_CLOCK_MICROS = 1_800_000_000_000_000L;
+  private static final long PROTOCOL_2_INDEXES_PER_TERM = 60_000_000;
+
+  private boolean upgraded;
+
+  @Test
+  void batchOfProtocol2GatewayIsNotSliced() {
+    builder.setCommandNanos(_ -> 1_000_000);
+    startProtocol2Cluster();
+    List<Envelope> appends = recordMessages(Messages.hasType(Message.Append.class));
+
+    IntStream.range(0, 500)
+        .mapToObj(_ -> submitWrite(SEOUL, InventoryRequests.appendRecord(8)))
+        .toList()
+        .forEach(this::awaitOk);
+
+    assertThat(
+            appends.stream()
+                .flatMap(envelope -> ((Message.Append) envelope.message()).entries().stream())
+                .map(LogEntry::getBatch)
+                .filter(Objects::nonNull)
+                .map(CommandBatch::isPartial))
+        .containsOnly(false);
+  }
+
+  @Test
+  void recoveryTermDoesNotOverflowTheIndexOfProtocol2() {
+    startProtocol2Cluster();
+    replaceDisks(TOKYO_1, TOKYO_2, SEOUL);
+
+    awaitOk(confirmRecovery());
+
+    assertThat(cluster.getStatus(LONDON_1).term())
+        .isLessThan(((1L << 53) - getClockMicros()) / PROTOCOL_2_INDEXES_PER_TERM);
+    assertThat(sellSeat(LONDON_1, SEAT).getResponse().getIndex())
+        .isBetween(START_CLOCK_MICROS, getClockMicros());
+    healAndCheckHistory();
+  }
+
+  @Test
+  void repeatedRecoveryStartsAfterAnyRangeThatProtocol2HasInTheLostTerm() {
+    startProtocol2Cluster();
+    long lastLogTerm = cluster.getStatus(LONDON_1).term();
+    replaceDisks(TOKYO_1, TOKYO_2, SEOUL);
+    long lostClockMicros = getClockMicros();
+    confirmRecovery();
+    int candidate = cluster.awaitEvent(ProtocolEvent.ELECTION_STARTED).replica();
+    long lostTerm = cluster.getStatus(candidate).term();
+    cluster.awaitEvent(ProtocolEvent.RECOVERY_STARTED);
+    replaceDisks(candidate);
+
+    awaitOk(confirmRecovery());
+
+    assertThat(sellSeat(LONDON_1, SEAT).getResponse().getIndex())
+        .isStrictlyBetween(
+            lostClockMicros + (lostTerm - lastLogTerm) * PROTOCOL_2_INDEXES_PER_TERM, 1L << 53);
+  }
+
+  @Test
+  @ExpectedToFail(value = "WRONG-3", withExceptions = AssertionError.class)
+  void recoveryThatNoSurvivorRemembersHasAnotherTerm() {
+    startProtocol2Cluster();
+    MemoryFileSystem survivor = getReplica(LONDON_1).copyDisk();
+    long[] terms = new long[2];
+
+    for (int attempt = 0; attempt < terms.length; attempt++) {
+      getReplica(LONDON_1).restoreFiles(survivor);
+      replaceDisks(getReplicasExcept(LONDON_1));
+      awaitOk(confirmRecovery());
+      terms[attempt] = cluster.getStatus(LONDON_1).term();
+    }
+
+    assertThat(terms).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void leaderWithoutLeasesMovesForGainOnlyToUpgradedReplica() {
+    builder.setControllerFactory(AdaptiveController::new);
+    builder.setPolicy(TuningPolicy.AUTOMATIC);
+    startProtocol2Cluster();
+    startRecordLoad(FRANKFURT_1, ofMillis(10), 8);
+
+    cluster.runFor(ofSeconds(75));
+    assertThat(cluster.findLeader()).isEqualTo(TOKYO_1);
+
+    upgraded = true;
+    cluster.runFor(ofSeconds(15));
+    assertThat(cluster.findLeader()).isNotEqualTo(TOKYO_1);
+  }
+
+  @Test
+  void announcementMovesLeaderToProtocol2Replica() {
+    builder.setControllerFactory(AdaptiveController::new);
+    builder.setPolicy(TuningPolicy.AUTOMATIC);
+    startProtocol2Cluster();
+
+    awaitOk(cluster.submitRequest(SEOUL, new Request.AnnounceSale(VIRGINIA_1, 15_000)));
+    cluster.runFor(ofSeconds(15));
+
+    assertThat(cluster.findLeader()).isIn(VIRGINIA_1, VIRGINIA_2);
+  }
+
+  @Test
+  void announcementFromBeforeUpgradeSurvivesRestartOfAllReplicas() {
+    builder.setControllerFactory(AdaptiveController::new);
+    builder.synchronizeWallClocks();
+    startProtocol2Cluster();
+    long openingNanos = cluster.getNowNanos() + ofSeconds(300).toNanos();
+    awaitOk(cluster.submitRequest(TOKYO_1, new Request.AnnounceSale(VIRGINIA_1, 300_000)));
+    awaitOk(cluster.submitRequest(TOKYO_1, new Request.AnnounceSale(LONDON_1, 200_000)));
+    upgraded = true;
+    cluster.runFor(ofSeconds(2));
+    awaitOk(cluster.submitRequest(SEOUL, new Request.CancelAnnouncements(LONDON_1)));
+
+    applyToReplicas(SimulatedReplica::killProcess, getAllReplicas());
+    healCluster();
+
+    Outcome plan =
+        awaitOutcome(cluster.submitRequest(cluster.findLeader(), new Request.ExplainPlan()));
+    var sales = Explanation.decode(((Outcome.Completed) plan).detail()).announcedSales();
+    assertThat(sales).map(Explanation.AnnouncedSale::region).containsExactly("virginia");
+    assertThat(sales.getFirst().opensInSeconds())
+        .isCloseTo((openingNanos - cluster.getNowNanos()) / 1e9, within(0.15));
+  }
+
+  @Override
+  void startProcesses() {
+    super.startProcesses();
+    network.rewriteMessages(this::rewriteVersionReport);
+  }
+
+  private void startProtocol2Cluster() {
+    startCluster();
+    assertThat(cluster.getStatus(SEOUL).versions().get(SEOUL).enabled().protocol()).isEqualTo(2);
+  }
+
+  private Message rewriteVersionReport(Message message) {
+    if (upgraded || !(message instanceof Message.HeartbeatReply reply)) {
+      return message;
+    }
+    VersionReport versions = reply.versions();
+    return new Message.HeartbeatReply(
+        reply.requesterBootId(),
+        reply.sentNanos(),
+        reply.logTimeMillis(),
+        reply.heapBytes(),
+        new VersionReport(
+            versions.software(),
+            versions.minProtocol(),
+            versions.dataDirectoryFormat(),
+            versions.backupFormat(),
+            new ClusterVersion(2, versions.supported().stateMachine()),
+            versions.enabled()),
+        reply.disk(),
+        reply.term(),
+        reply.withholdingNanos(),
+        reply.leaseNanos(),
+        reply.renewedGrants());
+  }
+
+  private long getClockMicros() {
+    return START_CLOCK_MICROS + cluster.getNowNanos() / 1000;
+  }
+
+  private Call confirmRecovery() {
+    return cluster.submitRequest(LONDON_1, new Request.Recover(true, getClockMicros()));
+  }
+
+  private void replaceDisks(int... replicas) {
+    cluster.acceptRecoveryLoss();
+    applyToReplicas(SimulatedReplica::wipeDisk, replicas);
+    cluster.runFor(ofSeconds(1));
+    applyToReplicas(SimulatedReplica::startProcess, getAllReplicas());
+    cluster.runFor(ofSeconds(5));
+  }
+}

@@ -1,0 +1,1 @@
+../operator/fault_harness.py
