@@ -1,6 +1,7 @@
 package io.sunlog.simulator.scenario;
 
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
@@ -136,7 +137,7 @@ class MixedProtocolTest extends Scenario {
     builder.setControllerFactory(AdaptiveController::new);
     builder.synchronizeWallClocks();
     startProtocol2Cluster();
-    long openingNanos = cluster.getNowNanos() + ofSeconds(300).toNanos();
+    long openingNanos = cluster.getNowNanos() + ofMinutes(5).toNanos();
     awaitOk(cluster.submitRequest(TOKYO_1, new Request.AnnounceSale(VIRGINIA_1, 300_000)));
     awaitOk(cluster.submitRequest(TOKYO_1, new Request.AnnounceSale(LONDON_1, 200_000)));
     upgraded = true;
