@@ -93,16 +93,16 @@ class MixedProtocolTest extends Scenario {
   void recoveryThatNoSurvivorRemembersHasAnotherTerm() {
     startProtocol2Cluster();
     MemoryFileSystem survivor = getReplica(LONDON_1).copyDisk();
-    long[] terms = new long[2];
+    replaceDisks(getReplicasExcept(LONDON_1));
+    awaitOk(confirmRecovery());
+    long lostTerm = cluster.getStatus(LONDON_1).term();
 
-    for (int attempt = 0; attempt < terms.length; attempt++) {
-      getReplica(LONDON_1).restoreFiles(survivor);
-      replaceDisks(getReplicasExcept(LONDON_1));
-      awaitOk(confirmRecovery());
-      terms[attempt] = cluster.getStatus(LONDON_1).term();
-    }
+    getReplica(LONDON_1).restoreFiles(survivor);
+    replaceDisks(getReplicasExcept(LONDON_1));
+    confirmRecovery();
+    int candidate = cluster.awaitEvent(ProtocolEvent.ELECTION_STARTED).replica();
 
-    assertThat(terms).doesNotHaveDuplicates();
+    assertThat(cluster.getStatus(candidate).term()).isGreaterThan(lostTerm);
   }
 
   @Test
