@@ -3,10 +3,13 @@ package io.sunlog.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.sunlog.core.execution.CheckedFactory;
 import io.sunlog.core.execution.StateImage;
 import io.sunlog.statemachine.Snapshot;
 import io.sunlog.statemachine.StateMachine;
 import io.sunlog.statemachine.StateMachineFactory;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -14,7 +17,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.Random;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -94,10 +100,7 @@ final class SnapshotRestoreTest {
 
   @Test
   void streamOfABackupEndsWithTheState() throws IOException {
-    Path file = directory.resolve("state.backup");
-    try (OutputStream output = Files.newOutputStream(file)) {
-      BackupWriter.startFile(backup, output).finishFile();
-    }
+    Path file = writeBackupFile();
     ContentReader reader =
         input -> {
           assertThat(input.available()).isEqualTo(content.length + 1);
@@ -105,6 +108,47 @@ final class SnapshotRestoreTest {
           return content;
         };
     assertThat(Backup.readFile(file, createFactory(reader)).clusterId()).isEqualTo("source");
+  }
+
+  @Test
+  void restoreMayCloseItsStream() throws IOException {
+    ContentReader reader =
+        input -> {
+          try (input) {
+            return Arrays.copyOf(input.readAllBytes(), content.length);
+          }
+        };
+    assertThat(Backup.readFile(writeBackupFile(), createFactory(reader)).clusterId())
+        .isEqualTo("source");
+    assertThat(restoreContent(reader)).isEqualTo(content);
+  }
+
+  /** The lengths put the end of the decoder's buffer at each position of the gzip trailer. */
+  @Test
+  void gzipTrailerIsReadAlthoughTheRestoredStateWritesOtherBytes() throws IOException {
+    for (int length = 470; length < 1_050; length++) {
+      byte[] expected = Arrays.copyOf(content, length);
+      ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
+      try (OutputStream output = new GZIPOutputStream(snapshot)) {
+        output.write(expected);
+      }
+      ContentReader reader = input -> new GZIPInputStream(input).readNBytes(expected.length);
+
+      StateMachine restored =
+          new CheckedFactory(createFactory(reader))
+              .restoreSnapshot(
+                  new DataInputStream(new ByteArrayInputStream(snapshot.toByteArray())));
+
+      assertThat(restored.executeQuery(new byte[0])).isEqualTo(expected);
+    }
+  }
+
+  private Path writeBackupFile() throws IOException {
+    Path file = directory.resolve("state.backup");
+    try (OutputStream output = Files.newOutputStream(file)) {
+      BackupWriter.startFile(backup, output).finishFile();
+    }
+    return file;
   }
 
   private ConstantMachine createFactory(ContentReader reader) {

@@ -19,10 +19,10 @@ public record CheckedFactory(StateMachineFactory factory) implements StateMachin
 
   @Override
   public StateMachine restoreSnapshot(DataInputStream input) throws IOException {
-    CheckedInputStream content = new CheckedInputStream(input, new CRC32C());
+    CheckedInputStream content = new ContentStream(input);
     StateMachine restored = factory.restoreSnapshot(new DataInputStream(content));
     long unreadBytes = content.transferTo(OutputStream.nullOutputStream());
-    // A decoder may omit a trailer, such as gzip's. The state then writes the same snapshot again.
+    // A state that writes the same snapshot again has omitted only a trailer.
     if (unreadBytes > 0 && computeChecksum(restored) != content.getChecksum().getValue()) {
       throw new IOException(
           "restoreSnapshot left the last "
@@ -37,5 +37,37 @@ public record CheckedFactory(StateMachineFactory factory) implements StateMachin
         new CheckedOutputStream(OutputStream.nullOutputStream(), new CRC32C());
     stateMachine.captureSnapshot().writeTo(new DataOutputStream(output));
     return output.getChecksum().getValue();
+  }
+
+  /**
+   * A buffering decoder, such as gzip's, does not fill its buffer again for a trailer alone. So no
+   * read of a whole buffer ends within the last {@code TAIL_BYTES}, unless it includes them all.
+   */
+  private static final class ContentStream extends CheckedInputStream {
+    private static final int MIN_BUFFER_BYTES = 512;
+    private static final int TAIL_BYTES = 64;
+
+    ContentStream(DataInputStream input) {
+      super(input, new CRC32C());
+    }
+
+    @Override
+    public int read(byte[] buffer, int offset, int length) throws IOException {
+      int remainingBytes = length < MIN_BUFFER_BYTES ? 0 : available();
+      if (remainingBytes == 0) {
+        return super.read(buffer, offset, length);
+      }
+      if (remainingBytes > length) {
+        return super.read(buffer, offset, Math.min(length, remainingBytes - TAIL_BYTES));
+      }
+      // One read of the underlying stream may end at a boundary between its blocks.
+      int byteCount = in.readNBytes(buffer, offset, remainingBytes);
+      getChecksum().update(buffer, offset, byteCount);
+      return byteCount;
+    }
+
+    /** The caller of the factory owns the underlying stream. */
+    @Override
+    public void close() {}
   }
 }
