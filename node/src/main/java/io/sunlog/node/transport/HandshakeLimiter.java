@@ -8,24 +8,36 @@ import io.netty.util.ReferenceCountUtil;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
 
 /**
  * Bounds the TLS handshake work that unauthenticated connections cause on the protocol thread in
- * one tick. A connection beyond the bound stops reading, and waits for a later tick.
+ * one tick. A connection beyond the bound stops reading, and waits for a later tick. Hosts take
+ * turns, so that a flood from one does not delay the others.
  */
 final class HandshakeLimiter {
   private static final int MAX_READS_PER_TICK = 8;
 
-  /** Oldest first, and bounded by {@link InboundConnections#MAX_UNIDENTIFIED_COUNT}. */
-  private final SequencedMap<ChannelHandlerContext, List<Object>> deferredInput =
-      new LinkedHashMap<>();
+  /**
+   * By host in the order of their turns, then oldest first. It is bounded by {@link
+   * InboundConnections#MAX_UNIDENTIFIED_COUNT}.
+   */
+  private final SequencedMap<String, SequencedMap<ChannelHandlerContext, List<Object>>>
+      deferredInput = new LinkedHashMap<>();
 
   private int remainingReadCount = MAX_READS_PER_TICK;
 
   /** Returns the handler that precedes {@code tls} in its pipeline. */
   ChannelHandler createHandler(SslHandler tls) {
     return new ChannelInboundHandlerAdapter() {
+      private String host = "";
+
+      @Override
+      public void handlerAdded(ChannelHandlerContext context) {
+        host = Sockets.getRemoteHost(context.channel());
+      }
+
       @Override
       public void channelRead(ChannelHandlerContext context, Object input) {
         if (tls.handshakeFuture().isDone()) {
@@ -34,7 +46,10 @@ final class HandshakeLimiter {
           remainingReadCount--;
           context.fireChannelRead(input);
         } else {
-          deferredInput.computeIfAbsent(context, _ -> new ArrayList<>()).add(input);
+          deferredInput
+              .computeIfAbsent(host, _ -> new LinkedHashMap<>())
+              .computeIfAbsent(context, _ -> new ArrayList<>())
+              .add(input);
           context.channel().config().setAutoRead(false);
         }
       }
@@ -49,9 +64,11 @@ final class HandshakeLimiter {
 
       @Override
       public void handlerRemoved(ChannelHandlerContext context) {
-        List<Object> input = deferredInput.remove(context);
+        var connections = deferredInput.get(host);
+        List<Object> input = connections == null ? null : connections.remove(context);
         if (input != null) {
           input.forEach(ReferenceCountUtil::release);
+          deferredInput.remove(host, Map.of());
         }
       }
     };
@@ -60,7 +77,11 @@ final class HandshakeLimiter {
   void startTick() {
     remainingReadCount = MAX_READS_PER_TICK;
     while (remainingReadCount > 0 && !deferredInput.isEmpty()) {
-      var oldest = deferredInput.pollFirstEntry();
+      var turn = deferredInput.pollFirstEntry();
+      var oldest = turn.getValue().pollFirstEntry();
+      if (!turn.getValue().isEmpty()) {
+        deferredInput.putLast(turn.getKey(), turn.getValue());
+      }
       ChannelHandlerContext context = oldest.getKey();
       if (context.channel().isOpen()) {
         remainingReadCount--;

@@ -10,6 +10,8 @@ import io.sunlog.node.codec.MalformedMessageException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -24,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * boot, and a bounded number that have not identified themselves.
  */
 final class InboundConnections {
-  /** More than the lanes of the largest cluster. Beyond it, the oldest connection is closed. */
+  /** More than the lanes of the largest cluster. Beyond it, the busiest host loses its oldest. */
   static final int MAX_UNIDENTIFIED_COUNT = 128;
 
   private static final long PROGRESS_REPORT_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
@@ -66,14 +68,23 @@ final class InboundConnections {
 
   void acceptChannel(Channel channel) {
     if (unidentified.size() == MAX_UNIDENTIFIED_COUNT) {
-      unidentified
-          .getFirst()
+      findOldestOfBusiestHost()
           .abort("more than " + MAX_UNIDENTIFIED_COUNT + " connections have sent no handshake");
     }
     InboundConnection connection = new InboundConnection(channel, ++acceptCount);
     unidentified.add(connection);
     Sockets.enlargeReceiveWindow(channel);
     channel.pipeline().addLast(connection);
+  }
+
+  /** A flood from one host thus closes no connection of another. */
+  private InboundConnection findOldestOfBusiestHost() {
+    Map<String, Integer> countsByHost = new HashMap<>();
+    unidentified.forEach(connection -> countsByHost.merge(connection.host, 1, Integer::sum));
+    // Of equal elements, max returns the first.
+    return Collections.max(
+        unidentified,
+        Comparator.comparingInt(connection -> countsByHost.getOrDefault(connection.host, 0)));
   }
 
   void checkTimers() {
@@ -144,6 +155,7 @@ final class InboundConnections {
 
   private final class InboundConnection extends Connection {
     private final long acceptNumber;
+    private final String host;
     private String origin;
     private int peer = Membership.NO_REPLICA;
     private Lane lane = Lane.CONTROL;
@@ -161,11 +173,9 @@ final class InboundConnections {
     InboundConnection(Channel channel, long acceptNumber) {
       super(context, channel, null);
       this.acceptNumber = acceptNumber;
+      this.host = Sockets.getRemoteHost(channel);
       // It omits the port, so that one warning stands for all attempts from a host.
-      this.origin =
-          channel.remoteAddress() instanceof InetSocketAddress address
-              ? address.getHostString()
-              : "an unknown host";
+      this.origin = host;
     }
 
     boolean hasSameLink(InboundConnection other) {

@@ -47,6 +47,13 @@ public final class Sockets {
     return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
   }
 
+  /** Returns the host of the other end of {@code channel}, without the port. */
+  static String getRemoteHost(Channel channel) {
+    return channel.remoteAddress() instanceof InetSocketAddress address
+        ? address.getHostString()
+        : "an unknown host";
+  }
+
   static Bootstrap createClientBootstrap(EventLoop eventLoop) {
     return new Bootstrap()
         .group(eventLoop)

@@ -26,6 +26,8 @@ import javax.net.ssl.SSLEngine;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Connects replica a, which has valid credentials, with a replica b that may not. */
@@ -103,11 +105,7 @@ final class PeerTlsTest {
   void answersABurstOfHandshakesOverSeveralTicks() throws Exception {
     startEndpoint(A, createTls("cluster", "a", authority, authority));
     List<RawSocket> sockets = Stream.generate(() -> fixture.connectRawSocket(A)).limit(64).toList();
-    SSLEngine engine = SSLContext.getDefault().createSSLEngine();
-    engine.setUseClientMode(true);
-    ByteBuffer hello = ByteBuffer.allocate(engine.getSession().getPacketBufferSize());
-    engine.wrap(ByteBuffer.allocate(0), hello);
-    hello.flip();
+    ByteBuffer hello = createClientHello();
 
     sockets.forEach(socket -> socket.sendBytes(Unpooled.copiedBuffer(hello)));
     fixture.waitUntil(() -> countAnswers(sockets) > 0);
@@ -117,6 +115,31 @@ final class PeerTlsTest {
     fixture.advanceClock(Duration.ofMillis(100));
     fixture.waitUntil(() -> countAnswers(sockets) == sockets.size());
     assertThat(sockets).noneMatch(RawSocket::isClosed);
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void handshakeOfAnotherHostOvertakesAFlood() throws Exception {
+    startEndpoint(A, createTls("cluster", "a", authority, authority));
+    List<RawSocket> flood = Stream.generate(() -> fixture.connectRawSocket(A)).limit(120).toList();
+    RawSocket otherSocket = fixture.connectRawSocketFromOtherHost(A);
+    ByteBuffer hello = createClientHello();
+    flood.forEach(socket -> socket.sendBytes(Unpooled.copiedBuffer(hello)));
+    fixture.waitUntil(() -> countAnswers(flood) > 0);
+
+    otherSocket.sendBytes(Unpooled.copiedBuffer(hello));
+    fixture.advanceClock(Duration.ofMillis(50));
+
+    assertThat(countAnswers(flood)).isLessThan(flood.size() / 2);
+    assertThat(otherSocket.input.isReadable()).isTrue();
+  }
+
+  private static ByteBuffer createClientHello() throws Exception {
+    SSLEngine engine = SSLContext.getDefault().createSSLEngine();
+    engine.setUseClientMode(true);
+    ByteBuffer hello = ByteBuffer.allocate(engine.getSession().getPacketBufferSize());
+    engine.wrap(ByteBuffer.allocate(0), hello);
+    return hello.flip();
   }
 
   private static long countAnswers(List<RawSocket> sockets) {

@@ -145,6 +145,16 @@ final class TransportFixture implements AutoCloseable {
     return socket;
   }
 
+  /** Connects from a second loopback address, which Linux provides. */
+  RawSocket connectRawSocketFromOtherHost(int replica) {
+    RawSocket socket = new RawSocket();
+    Bootstrap bootstrap = Sockets.createClientBootstrap(eventLoop).handler(socket);
+    socket.channel =
+        awaitChannel(
+            bootstrap.connect(addresses.get(replica), new InetSocketAddress("127.0.0.2", 0)));
+    return socket;
+  }
+
   /** Listens in place of {@code replica}, and returns the growing list of accepted sockets. */
   List<RawSocket> listenWithRawSockets(int replica) {
     List<RawSocket> accepted = new ArrayList<>();

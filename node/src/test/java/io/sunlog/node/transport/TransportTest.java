@@ -30,6 +30,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -171,6 +173,19 @@ final class TransportTest {
     assertThat(sockets).filteredOn(RawSocket::isClosed).hasSize(1);
     Endpoint endpointB = fixture.startEndpoint(fixture.createOptions(B, 200));
     assertThat(sendUntilReceived(endpointB, A, endpointA, DATA_MESSAGE)).isNotEmpty();
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void floodFromOneHostClosesNoConnectionOfAnother() {
+    RawSocket otherSocket = fixture.connectRawSocketFromOtherHost(A);
+    List<RawSocket> flood =
+        Stream.generate(() -> fixture.connectRawSocket(A))
+            .limit(InboundConnections.MAX_UNIDENTIFIED_COUNT + 1)
+            .toList();
+
+    fixture.waitUntil(() -> otherSocket.isClosed() || flood.get(1).isClosed());
+    assertThat(otherSocket.isClosed()).isFalse();
   }
 
   @Test
