@@ -28,4 +28,10 @@ On real processes, `idle_grpc_connections.py` passes, and a secured cluster of n
 
 At the cap, an idle connection, or a health checker's persistent one, can be closed.
 
-The peer port completes about 400 handshakes a second, so a flood there can delay a peer's reconnection.
+The peer port completes about 400 handshakes a second.
+
+## Second fix
+
+With the limiter, a flood of over 400 handshakes a second filled the 128 unidentified connections, so a peer's connection waited behind it and could be closed as the oldest. Now the host with the most unidentified connections loses its oldest, and hosts take turns at the limiter. `TransportTest.floodFromOneHostClosesNoConnectionOfAnother` and `PeerTlsTest.handshakeOfAnotherHostOvertakesAFlood` failed without that.
+
+Before the handshake, only its address distinguishes a peer. A flood from that address, or from about as many hosts as there are connections, is not told apart. Reserving connections for the peers' resolved addresses was not built: address translation makes them differ from the source addresses.
