@@ -22,6 +22,8 @@ record ManifestLine(Path file, int lineNumber, Map<Column, String> cells) {
   /** A spreadsheet's number format can append decimal zeros. Three could be a thousands group. */
   private static final Pattern INTEGER = Pattern.compile("([0-9]{1,8})(?:[.,]00?)?");
 
+  private static final Pattern DITTO_MARK = Pattern.compile("(?i)-? ?[\"'“”„’″〃]+ ?-?|ditto");
+
   enum Column {
     SECTION("section", "section name"),
     ROW("row", "row name"),
@@ -32,7 +34,8 @@ record ManifestLine(Path file, int lineNumber, Map<Column, String> cells) {
     SEATS("seats", "seat count", "capacity"),
     CATEGORY("category", "tier", "price tier", "price level"),
     RESTRICTED("restricted"),
-    AISLE_AFTER("aisle after");
+    AISLE_AFTER("aisle after"),
+    NOT_A_SUM("not a sum");
 
     @SuppressWarnings("ImmutableEnumChecker") // The list is unmodifiable.
     private final List<String> headings;
@@ -75,6 +78,9 @@ record ManifestLine(Path file, int lineNumber, Map<Column, String> cells) {
     }
     if (name.chars().anyMatch(Character::isISOControl)) {
       throw createError(column, "has a control character");
+    }
+    if (DITTO_MARK.matcher(name).matches()) {
+      throw createError(column, "is a ditto mark; repeat the value");
     }
     return name;
   }

@@ -9,7 +9,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Collects the seats of one row from the lines of a seat manifest, in their order. */
@@ -17,7 +19,7 @@ final class ManifestRow {
   private static final int MAX_SEATS = 1000;
   private static final int MAX_SEAT_NUMBER = 1_000_000;
   private static final int MAX_LABEL_BYTES = 16;
-  private static final Pattern FINAL_DIGITS = Pattern.compile("[0-9]{1,8}$");
+  private static final Pattern FINAL_DIGITS = Pattern.compile("([0-9]{1,8})[^0-9]*$");
   private static final Pattern SEVERAL_NUMBERS =
       Pattern.compile("[0-9]+ *([-–,;]|\\.\\.|to) *[0-9].*");
 
@@ -29,15 +31,21 @@ final class ManifestRow {
    */
   private record ListedSeat(
       String label, int number, int distance, String category, boolean hasAisleAfter) {
-    /** Returns the label without its final digits, as B of B12. */
+    /** Returns the label before its last digits, as B of B12 and of B12A. */
     String getPrefix() {
       return number > 0 ? "" : FINAL_DIGITS.matcher(label).replaceFirst("");
     }
 
     /** Returns the number after the prefix, or 0. */
     int getSuffixNumber() {
-      String digits = label.substring(getPrefix().length());
-      return number > 0 || digits.isEmpty() ? number : Integer.parseInt(digits);
+      Matcher digits = FINAL_DIGITS.matcher(label);
+      return number > 0 || !digits.find() ? number : Integer.parseInt(digits.group(1));
+    }
+
+    boolean isComparableTo(ListedSeat other) {
+      return getSuffixNumber() > 0
+          && other.getSuffixNumber() > 0
+          && getPrefix().equals(other.getPrefix());
     }
   }
 
@@ -171,17 +179,25 @@ final class ManifestRow {
   }
 
   private void requireSeatOrder() throws IOException {
-    if (IntStream.range(1, seats.size()).allMatch(position -> getStep(position) != 0)
-        && isSorted(Comparator.comparing(ListedSeat::label))
-        && !isSorted(Comparator.comparingInt(ListedSeat::getSuffixNumber))
-        && seats.getFirst().getSuffixNumber() < seats.getLast().getSuffixNumber()) {
-      throw firstLine.createError(
-          Column.ROW, "has its seats sorted as text (1, 10, 2); list them in their physical order");
+    if (!isSorted(seats, Comparator.comparing(ListedSeat::label))) {
+      return;
+    }
+    Map<String, List<ListedSeat>> seatsByPrefix =
+        seats.stream()
+            .filter(seat -> seat.getSuffixNumber() > 0)
+            .collect(Collectors.groupingBy(ListedSeat::getPrefix));
+    for (List<ListedSeat> group : seatsByPrefix.values()) {
+      if (!isSorted(group, Comparator.comparingInt(ListedSeat::getSuffixNumber))
+          && group.getFirst().getSuffixNumber() < group.getLast().getSuffixNumber()) {
+        throw firstLine.createError(
+            Column.ROW,
+            "has its seats sorted as text (1, 10, 2); list them in their physical order");
+      }
     }
   }
 
-  private boolean isSorted(Comparator<ListedSeat> order) {
-    return seats.stream().sorted(order).toList().equals(seats);
+  private static boolean isSorted(List<ListedSeat> group, Comparator<ListedSeat> order) {
+    return group.stream().sorted(order).toList().equals(group);
   }
 
   /**
@@ -191,18 +207,53 @@ final class ManifestRow {
   private int getStep(int position) {
     ListedSeat seat = seats.get(position - 1);
     ListedSeat next = seats.get(position);
-    int number = seat.getSuffixNumber();
-    int nextNumber = next.getSuffixNumber();
-    return number == 0 || nextNumber == 0 || !seat.getPrefix().equals(next.getPrefix())
-        ? 0
-        : nextNumber - number;
+    return seat.isComparableTo(next) ? next.getSuffixNumber() - seat.getSuffixNumber() : 0;
+  }
+
+  /** Returns the first step other than 0 from {@code position} in {@code direction}, or 0. */
+  private int findNonZeroStep(int position, int direction) {
+    return IntStream.iterate(position, i -> i >= 1 && i < seats.size(), i -> i + direction)
+        .map(this::getStep)
+        .filter(step -> step != 0)
+        .findFirst()
+        .orElse(0);
+  }
+
+  /** Returns whether {@code seat} can replace the next number, as 12A does in a row with 12. */
+  private boolean canReplaceNextNumber(ListedSeat seat) {
+    String baseLabel = seat.getPrefix() + seat.getSuffixNumber();
+    return !seat.label().equals(baseLabel) && lineNumbersByLabel.containsKey(baseLabel);
+  }
+
+  /**
+   * Returns whether the seat at {@code index} resumes a numbering after other labels, and skips
+   * more numbers than those replace, as 9 does after 2 and WC.
+   */
+  private boolean hasGapAcrossOtherLabels(int index) {
+    ListedSeat seat = seats.get(index);
+    for (int earlierIndex = index - 2; earlierIndex >= 0; earlierIndex--) {
+      ListedSeat earlier = seats.get(earlierIndex);
+      if (earlier.isComparableTo(seat)) {
+        int distance = seat.distance() > 0 ? seat.distance() : findCommonDistance();
+        return Math.abs(seat.getSuffixNumber() - earlier.getSuffixNumber())
+            > (index - earlierIndex) * distance;
+      }
+    }
+    return false;
   }
 
   /**
    * Returns whether a number is missing after the seat at {@code position}, which counts from 1.
    */
   private boolean hasGapAfter(int position) {
+    if (!seats.get(position - 1).isComparableTo(seats.get(position))) {
+      return hasGapAcrossOtherLabels(position);
+    }
     int step = getStep(position);
+    if (Math.abs(step) == 2
+        && canReplaceNextNumber(seats.get(step > 0 ? position - 1 : position))) {
+      return false;
+    }
     int distance = Math.max(seats.get(position - 1).distance(), seats.get(position).distance());
     if (distance > 0 || Math.abs(step) != 2) {
       return Math.abs(step) > Math.max(1, distance);
@@ -217,8 +268,8 @@ final class ManifestRow {
     while (last + 1 < seats.size() && getStep(last + 1) == step) {
       last++;
     }
-    int previousStep = first > 1 ? getStep(first - 1) : 0;
-    int nextStep = last + 1 < seats.size() ? getStep(last + 1) : 0;
+    int previousStep = findNonZeroStep(first - 1, -1);
+    int nextStep = findNonZeroStep(last + 1, 1);
     int consecutiveCount =
         (Math.abs(previousStep) == 1 ? 1 : 0) + (Math.abs(nextStep) == 1 ? 1 : 0);
     return consecutiveCount >= findCommonDistance();

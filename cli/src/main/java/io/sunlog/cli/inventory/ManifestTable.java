@@ -77,8 +77,10 @@ record ManifestTable(List<ManifestLine> lines, List<String> ignoredHeadings) {
                 .formatted(cells.size(), header.size()));
       }
       if (!cells.equals(header)) {
-        lines.add(
-            new ManifestLine(reader.file, reader.lineNumber, selectCells(cells, columnIndexes)));
+        ManifestLine line =
+            new ManifestLine(reader.file, reader.lineNumber, selectCells(cells, columnIndexes));
+        SumLines.checkNames(line, header, cells);
+        lines.add(line);
       }
     }
     if (lines.isEmpty()) {
@@ -159,12 +161,27 @@ record ManifestTable(List<ManifestLine> lines, List<String> ignoredHeadings) {
       }
     }
 
+    /** Any two ditto marks quote a text that starts and ends with a cell boundary. */
+    private void requireNoDittoMarks(String cell) throws IOException {
+      char separator = parser.getSchema().getColumnSeparator();
+      CharMatcher boundary = CharMatcher.anyOf(separator + "\r\n");
+      String text = CharMatcher.is(' ').trimFrom(cell);
+      if (headerFound
+          && !text.isEmpty()
+          && boundary.matches(text.charAt(0))
+          && boundary.matches(text.charAt(text.length() - 1))
+          && (text.isBlank() || text.indexOf(separator) >= 0)) {
+        throw createError("two ditto marks (\") quote the cells between them; repeat the values");
+      }
+    }
+
     private List<String> parseRecord() throws IOException {
       List<String> cells = new ArrayList<>();
       while (cells.isEmpty() && parser.nextToken() == JsonToken.START_ARRAY) {
         lineNumber = parser.currentLocation().getLineNr();
         while (parser.nextToken() != JsonToken.END_ARRAY) {
           requireNoRecordInCell(parser.getText(), cells.size());
+          requireNoDittoMarks(parser.getText());
           String text = CharMatcher.whitespace().trimAndCollapseFrom(parser.getText(), ' ');
           cells.add(Normalizer.normalize(text, Normalizer.Form.NFC));
         }

@@ -36,7 +36,6 @@ final class SeatManifest {
     SeatManifest manifest = new SeatManifest();
     int[] seatCounts = new int[lines.size()];
     for (int index = 0; index < lines.size(); index++) {
-      SumLines.checkNames(lines.get(index));
       seatCounts[index] = manifest.addLine(lines.get(index));
     }
     new SumLines(lines, seatCounts).checkValues(warnings);

@@ -6,7 +6,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 
 /**
  * Finds a spreadsheet's sums among the lines of a seat manifest, whose seats would be sold twice.
@@ -14,43 +13,45 @@ import java.util.stream.IntStream;
  * @param seatCounts the number of seats on each line
  */
 record SumLines(List<ManifestLine> lines, int[] seatCounts) {
-  private static final Pattern TOTAL = Pattern.compile("(?i)(.+ |sub-?)?(totals?|sum):?");
-
-  /** A real section's name can have one of these words too, so its line's value decides. */
+  /** A word for a sum ends at a non-letter, which excludes a name such as TotalEnergies. */
   private static final Pattern SUM_WORD =
       Pattern.compile(
-          "(?iu)total(s|e|es)?\\b|totaal|\\b(sum|suma|summa|summe|somme)\\b|gesamt|[合小総]計|합계|소계");
+          "(?iu)(total(s|e|es|t)?|totaal|summe|(?<!\\p{L})(sum|suma|summa|somme))(?!\\p{L})"
+              + "|gesamt|ergebnis|[合小総總总] ?[計计]|합계|소계");
 
-  private static final String PROBLEM = "is a sum of other lines; remove this line";
+  /** A longer cell of an ignored column is a note. */
+  private static final int MAX_CAPTION_WORDS = 3;
 
-  /** Rejects {@code line} if its names alone mark it as a sum. */
-  static void checkNames(ManifestLine line) throws IOException {
-    for (Column column : getOwnNames(line)) {
-      if (TOTAL.matcher(line.getText(column)).matches()) {
-        throw line.createError(column, PROBLEM);
+  /**
+   * Rejects {@code line} if one of its {@code cells} has a word for a sum, unless it is marked as
+   * not a sum. Neither its value nor its position can distinguish a sum from seats.
+   */
+  static void checkNames(ManifestLine line, List<String> header, List<String> cells)
+      throws IOException {
+    if (line.getFlag(Column.NOT_A_SUM)) {
+      return;
+    }
+    for (int index = 0; index < cells.size(); index++) {
+      String cell = cells.get(index);
+      if (SUM_WORD.matcher(cell).find()
+          && (Column.findByHeading(header.get(index)).isPresent()
+              || cell.split(" ", -1).length <= MAX_CAPTION_WORDS)) {
+        throw line.createError(
+            ("%s '%s' is a sum by its name; remove this line or, if it has seats of its own,"
+                    + " put yes in a column '%s'")
+                .formatted(header.get(index), cell, Column.NOT_A_SUM.getHeading())
+                .strip());
       }
     }
   }
 
-  /** Rejects a line with both the name and the value of a sum, and warns of one with either. */
+  /** Warns of a line without a row that has as many seats as all other lines. */
   void checkValues(Consumer<String> warnings) throws IOException {
     long totalCount = Arrays.stream(seatCounts).asLongStream().sum();
     for (int index = 0; index < lines.size(); index++) {
       ManifestLine line = lines.get(index);
-      for (Column column : getOwnNames(line)) {
-        if (hasSumWord(line, column) && equalsAdjacentSum(index)) {
-          throw line.createError(column, PROBLEM);
-        }
-      }
       boolean halfOfAllSeats = lines.size() > 2 && 2L * seatCounts[index] == totalCount;
-      boolean namedAsSum = hasSumWord(line, Column.SECTION) && isApartFromItsSection(index);
-      if (namedAsSum
-          && (halfOfAllSeats
-              || equalsAdjacentSum(index)
-              || TOTAL.matcher(line.getText(Column.SECTION)).matches())) {
-        throw line.createError(Column.SECTION, PROBLEM);
-      }
-      if (namedAsSum || (halfOfAllSeats && !line.hasValue(Column.ROW))) {
+      if (halfOfAllSeats && !line.hasValue(Column.ROW) && !line.getFlag(Column.NOT_A_SUM)) {
         warnings.accept(
             line.describeProblem(
                 Column.SECTION,
@@ -58,38 +59,5 @@ record SumLines(List<ManifestLine> lines, int[] seatCounts) {
                     .formatted(seatCounts[index])));
       }
     }
-  }
-
-  /** A line with a row shares its section and its category with other lines. */
-  private static List<Column> getOwnNames(ManifestLine line) {
-    return line.hasValue(Column.ROW)
-        ? List.of(Column.ROW)
-        : List.of(Column.SECTION, Column.CATEGORY);
-  }
-
-  private static boolean hasSumWord(ManifestLine line, Column column) {
-    return SUM_WORD.matcher(line.getText(column)).find();
-  }
-
-  /** The lines of a real section adjoin each other, and repeated subtotals do not. */
-  private boolean isApartFromItsSection(int index) {
-    String section = lines.get(index).getText(Column.SECTION);
-    return IntStream.of(index - 1, index + 1)
-        .filter(other -> other >= 0 && other < lines.size())
-        .noneMatch(other -> lines.get(other).getText(Column.SECTION).equals(section));
-  }
-
-  private boolean equalsAdjacentSum(int index) {
-    return equalsSumFrom(index, -1) || equalsSumFrom(index, 1);
-  }
-
-  private boolean equalsSumFrom(int index, int direction) {
-    long sum = 0;
-    for (int next = index + direction;
-        next >= 0 && next < seatCounts.length && sum < seatCounts[index];
-        next += direction) {
-      sum += seatCounts[next];
-    }
-    return sum == seatCounts[index];
   }
 }

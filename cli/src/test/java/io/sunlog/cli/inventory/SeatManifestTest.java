@@ -114,6 +114,14 @@ class SeatManifestTest {
           seat/S,A,B1/S,A,B2/S,A,B7/S,A,B8/S,A,W1 | [2]
           seat/S,A,1/S,A,2/S,A,3/S,A,4/S,A,6/S,A,8/S,A,9 | [4, 5]
           seat/S,A,B1/S,A,B3/S,A,B5 | []
+          seat/S,A,1/S,A,2/S,A,2A/S,A,9/S,A,10 | [3]
+          seat/S,A,10/S,A,9A/S,A,2/S,A,1 | [2]
+          seat/S,A,15/S,A,14/S,A,12A/S,A,12/S,A,11 | []
+          seat/S,A,1/S,A,3/S,A,3A/S,A,5/S,A,7 | []
+          seat/S,A,1L/S,A,2L/S,A,4L/S,A,5L | [2]
+          seat/S,A,1a/S,A,1b/S,A,2a/S,A,2b/S,A,4a/S,A,4b | [4]
+          seat/S,A,1/S,A,2/S,A,WC/S,A,9/S,A,10 | [3]
+          seat/S,A,1/S,A,2/S,A,W1/S,A,4/S,A,5 | []
           """)
   void findsTheAislesOfARowWithMixedSteps(String lines, String expected) throws IOException {
     SeatMap map = parseManifest("section,row," + lines.replace('/', '\n'), UTF_8);
@@ -123,9 +131,20 @@ class SeatManifestTest {
 
   @Test
   void sectionWithRowsMayBeNamedLikeASum() throws IOException {
-    SeatMap map = parseManifest("section,row,seats\nTribune Total,A,5\nTribune Total,B,5", UTF_8);
+    String text = "section,row,seats,not a sum\nTribune Total,A,5,yes\nTribune Total,B,5,yes";
 
-    assertThat(map.getSections(0).getRowsCount()).isEqualTo(2);
+    assertThat(parseManifest(text, UTF_8).getSections(0).getRowsCount()).isEqualTo(2);
+    assertThatIOException()
+        .isThrownBy(() -> parseManifest(text + "\nTribune Total,A-B,10", UTF_8))
+        .withMessageContainingAll("line 4", "'Tribune Total'", "yes in a column 'not a sum'");
+  }
+
+  @Test
+  void acceptsNotesWithASumWordOrAQuotationMark() throws IOException {
+    String text =
+        "section,seats,notes\nNorth,5,40 in total with fees\nSouth,6,\"\"\"\"\nEast,7,\"bar, wc,\"";
+
+    assertThat(parseManifest(text, UTF_8).getSectionsCount()).isEqualTo(3);
   }
 
   @Test
@@ -158,6 +177,19 @@ class SeatManifestTest {
           seat/S,A,1-12 | line 2: seat '1-12' must be one seat
           seat/S,A,1/S,A,10/S,A,2 | line 2: row 'A' has its seats sorted as text
           seat/S,A,B1/S,A,B10/S,A,B2 | line 2: row 'A' has its seats sorted as text
+          seat/S,A,1/S,A,10/S,A,1A/S,A,2 | line 2: row 'A' has its seats sorted as text
+          seat/S,A,1/S,A,10/S,A,2/S,A,W1/S,A,WC | line 2: row 'A' has its seats sorted as text
+          seats/S,A,10/S,B,10/T,A,8/T,B,8/Total,S,20/Total,T,16 | line 6: section 'Total' is a sum
+          seats/S,A,10/S,B,10/T,A,9/S,Total seats,20 | line 5: row 'Total seats' is a sum
+          tier,seats/S,A,P1,6/S,A,P2,4/S,A,Total,10 | line 4: tier 'Total' is a sum
+          zone,seats/S,A,left,6/S,A,right,4/S,A,Row total,10 | line 4: zone 'Row total' is a sum
+          seat/S,A,1/S,A,2/S,A,Total | line 4: seat 'Total' is a sum
+          seats/S,A,10/S,B,10/Zwischensumme,,19 | line 4: section 'Zwischensumme' is a sum
+          door,level,seats,tier/S,A,n,1,20,2/S,B,",",20,2 | line 3: two ditto marks
+          door,level,gate,seats,tier/S,A,n,1,g,20,2/S,B," ,1, ",20,2 | line 3: two ditto marks
+          seats,door,a,b,c/S,A,5,"/",B,5 | line 2: two ditto marks
+          seats/S,A,5/\"\"\"\",B,5 | line 3: section '"' is a ditto mark
+          seats,tier/S,A,5,P1/S,B,5,〃 | line 3: category '〃' is a ditto mark
           seats/S,A,5/",B,5/",C,5 | line 3: a quoted cell contains another line of cells
           seats/S,A,10/S,B,10/S Total,A-B,20/T,A,8/T Total,A,8 | line 4: section 'S Total' is a sum
           seats/S,A,10/Subtotal,1,10/T,A,8/T,B,8/Subtotal,2,16 | line 3: section 'Subtotal' is a sum
