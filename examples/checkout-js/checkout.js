@@ -21,7 +21,26 @@ export async function completeCheckout({ client, store, payments, cart, reportSt
   // A saved result does not skip buySeats, because the cluster may have lost its order since.
   const result = await buySeats();
   await executeOnce('result', () => result);
+  const savedResults = readSavedResults();
+  // After a restore, another session can purchase the hold again, under a new order id.
+  if (!result.startsWith(FAILED) && !result.startsWith(MISSING) && result !== savedResults.at(-1)) {
+    store.saveIfAbsent(getResultKey(savedResults.length), result);
+  }
   return result;
+
+  /** Returns the first result, and each order id that has replaced it since. */
+  function readSavedResults() {
+    const results = [];
+    for (;;) {
+      const saved = store.findValue(getResultKey(results.length));
+      if (saved === undefined) return results;
+      results.push(saved);
+    }
+  }
+
+  function getResultKey(index) {
+    return `${cart.id}.result${index === 0 ? '' : `-${index}`}`;
+  }
 
   async function buySeats() {
     const clientId = await executeOnce('client', createClientId);
@@ -88,7 +107,7 @@ export async function completeCheckout({ client, store, payments, cart, reportSt
 
   /** Returns `failure`, unless the checkout has completed and the shop may have refunded or deleted its order. */
   async function classifyAbsentOrder(failure) {
-    const orderId = store.findValue(`${cart.id}.result`) ?? failure;
+    const orderId = readSavedResults().at(-1) ?? failure;
     if (orderId.startsWith(FAILED)) return failure;
     // An order id is "o" and the log index of its purchase.
     const { logPage } = await client.callMethod('ReadLog', { from: orderId.slice(1), limit: 1 });

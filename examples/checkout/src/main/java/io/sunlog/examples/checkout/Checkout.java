@@ -13,6 +13,8 @@ import io.sunlog.api.v1.ReadLogRequest;
 import io.sunlog.client.Result;
 import io.sunlog.client.SunlogClient;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -58,7 +60,29 @@ record Checkout(
     // A saved result does not skip buySeats, because the cluster may have lost its order since.
     String result = buySeats();
     executeOnce("result", () -> result);
+    List<String> savedResults = readSavedResults();
+    // After a restore, another session can purchase the hold again, under a new order id.
+    if (!result.startsWith(FAILED)
+        && !result.startsWith(MISSING)
+        && !result.equals(savedResults.get(savedResults.size() - 1))) {
+      store.saveIfAbsent(getResultKey(savedResults.size()), result);
+    }
     return result;
+  }
+
+  /** Returns the first result, and each order id that has replaced it since. */
+  private List<String> readSavedResults() throws IOException {
+    List<String> results = new ArrayList<>();
+    for (Optional<String> result = store.findValue(getResultKey(0));
+        result.isPresent();
+        result = store.findValue(getResultKey(results.size()))) {
+      results.add(result.get());
+    }
+    return results;
+  }
+
+  private String getResultKey(int index) {
+    return cart.id() + ".result" + (index == 0 ? "" : "-" + index);
   }
 
   private String buySeats() throws IOException {
@@ -158,7 +182,8 @@ record Checkout(
    * deleted its order.
    */
   private String classifyAbsentOrder(String failure) throws IOException {
-    String orderId = store.findValue(cart.id() + ".result").orElse(failure);
+    List<String> savedResults = readSavedResults();
+    String orderId = savedResults.isEmpty() ? failure : savedResults.get(savedResults.size() - 1);
     if (orderId.startsWith(FAILED)) {
       return failure;
     }

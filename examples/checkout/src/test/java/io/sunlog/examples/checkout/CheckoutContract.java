@@ -309,6 +309,20 @@ abstract class CheckoutContract {
     assertThat(getPaymentFile("refund")).doesNotExist();
   }
 
+  @Test
+  void doesNotRefundTheReplacementOfALostOrder() throws Exception {
+    killAfterStep("charge");
+    Backup withHold = takeBackup();
+    assertPaidOrder(killAfterStep("done"));
+    restoreBackup(withHold);
+    String orderId = purchaseInAnotherSession(id);
+    assertThat(killAfterStep("done")).isEqualTo(orderId);
+    inventory.forceDeleteEvent(id).getValueOrThrow();
+
+    assertThat(killAfterStep("done")).isEqualTo(orderId);
+    assertThat(getPaymentFile("refund")).doesNotExist();
+  }
+
   /** Replaces the running replicas with three on the directories of {@code generation}. */
   private static void restartReplicas(
       String clusterId,
