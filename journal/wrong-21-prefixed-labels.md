@@ -23,3 +23,11 @@ On real processes, `tools/reproductions/clients/manifest_prefixed_labels.py` pas
 ## Cost
 
 None.
+
+## What the first fix missed
+
+An independent tester of clients (a model) added one label such as 2A. It had no number, so the gap to 9 was unseen, and the check for text order skipped the whole row.
+A label's number is now its last digits, whatever follows them. Text order is checked for each prefix. A gap is also found across labels without a comparable number, as in 2, WC, 9.
+12A may still replace 13 in a row that has 12.
+
+New cases in `SeatManifestTest` failed on the old code, and `manifest_suffixed_label_disables_checks.py` passes. Cost: such rows can get an aisle that they lacked.

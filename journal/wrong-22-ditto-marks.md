@@ -28,3 +28,11 @@ A real note that starts with a separator or a line break can be refused too.
 
 An independent tester of the fix (a model) put the marks in the first column. That cell ends with its line break, after which `String.lines` counts no line. The cell is now split at each break.
 The first fix also refused a real note of two lines with commas. The cell must now start as the rest of a line does, with a separator or a line break.
+
+## Marks on one line
+
+An independent tester of clients (a model) put two marks on one line, which merged their cells and shifted the later ones. The check needed a line break.
+A quoted text that starts and ends with a separator or a line break is now an error, and so is a name that is only a ditto mark, as a spreadsheet saves it.
+Short lines stay valid, because e15b2a44 accepted them and a shift needs such a pair.
+
+New cases in `SeatManifestTest` failed on the old code, and `manifest_ditto_marks_on_one_line.py` passes. One first case was wrong: after a space, the parser takes a mark as text and shifts nothing.

@@ -30,3 +30,11 @@ In `CheckoutContract`, for both languages: `doesNotRefundAnOrderThatTheShopRefun
 Its first version expected the event to survive, and failed once: the recovery discarded the event too, as the only survivor had not saved its commit.
 
 On real processes, `k6_checkout_refunds_after_event_deletion.py` passes in both languages, and `checkout_refunds_refunded_order.py` passes. Orders that a restore had lost were refunded through each of three replicas.
+
+## A replaced order
+
+An independent tester of clients (a model) let a webhook purchase the surviving hold of a lost order. A rerun returned the new order, but the write-once result kept the lost id. After the event's deletion, the next rerun judged that id and refunded the valid sale.
+Each order id that differs from the last saved one is now saved under the next key, and the last is judged.
+
+`doesNotRefundTheReplacementOfALostOrder` failed on the old code in both languages, and `checkout_refunds_repurchased_order.py` passes.
+By reading, a replacement that the shop removes before any rerun has seen it is still refunded, like the order of a checkout that never completed.

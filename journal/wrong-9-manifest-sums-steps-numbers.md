@@ -29,3 +29,13 @@ None.
 To admit a section such as "Tribune Total", the first fix ignored the section's name on a line with a row. An independent tester of the fix (a model) loaded `Stalls Total,A-B,20`, which e15b2a44 had refused. The name now counts unless an adjoining line has the same section.
 
 The same tester found two more. Any two successive steps of 2 counted as an even run, so a row without seats 5 and 7 lost both aisles; the steps at the ends of such a run now decide. And "TotalEnergies" counted as a word for a sum.
+
+## The rule that replaced both fixes
+
+An independent tester of clients (a model) sold 36 seats as 72. Adjoining lines `Total,Stalls,20` and `Total,Circle,16` passed as a real section, a category `Total` was not examined on a line with a row, and `Stalls,Total seats,20` after all sections equalled no adjoining sum.
+
+Neither value nor position tells `Section Total,Stalls,20` from `Tribune Total,A,20`, so those rules are gone. A word for a sum in any cell is an error, unless the line has `yes` in the column `not a sum`. In an ignored column, only cells of up to three words count.
+
+`SeatManifestTest` has six new cases, which failed on the old code. `sectionWithRowsMayBeNamedLikeASum` now needs the column. `manifest_total_lines_are_loaded.py` passes.
+
+Cost: a real name with such a word needs the column, also one that e15b2a44 accepted. A sum without a known word still loads, with a warning only if it has no row and equals all other lines.
