@@ -25,3 +25,6 @@ None known.
 
 ## Rerun
 The excluded neighbour's script passes, with a handoff after 2.9 s. The second leader's was not rerun.
+
+A later run of `history/known_bugs.py K11`, with all processes on 4 cores, showed the bug. The second leader stayed 5.6 s, the slowest write took 15 s, and 21,404 of 279,531 outcomes were unknown.
+The history was linearizable, with no lost write. The benchmark declared the run void, as its generator was 192 ms late at p99. No test shows this part yet.

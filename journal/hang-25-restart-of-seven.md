@@ -12,3 +12,7 @@ The simulator has no start of a JVM and no CPU limit, which are the likely rest.
 
 ## Test
 `LeaderReplacementTest.sevenReplicasServeTheirLoadWithinTenSecondsOfARestartOfAll` passes, as it did before this round.
+
+## Later rerun
+`history/known_bugs.py K14` passed once, with all processes on 4 cores: the longest gap was 6.8 s after all 7 accepted connections, and the last probe failed at 11.0 s.
+That does not show a fix. The benchmark measured a write outage of 15 to 16 s, and achieved only 6,700 of 40,000 operations a second. The history was linearizable, with no lost write.

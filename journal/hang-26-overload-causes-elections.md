@@ -1,4 +1,4 @@
-# HANG-26: elections and failed requests under overload (not reproduced)
+# HANG-26: elections and failed requests under overload (open)
 
 ## Found by
 Earlier benchmarks. An independent tester of histories (a model) could not repeat it.
@@ -13,3 +13,7 @@ The simulator charges no CPU time for work, so that is weak evidence. No run on 
 
 ## Test
 `LeaderReplacementTest.stallsOfAllReplicasCauseNoElection` passes, as it did before this round.
+
+## Later rerun
+With all processes on 4 cores, `history/known_bugs.py K17` showed the bug in one run: 543,632 of 800,563 outcomes were unknown, and the leader changed 4 times. Elections and handoffs were not told apart.
+The host achieved 12,800 of 40,000 operations a second. `K16` failed in its set-up, as its rate exceeds that capacity. Both histories were linearizable, with no lost write. No test shows the bug yet.
