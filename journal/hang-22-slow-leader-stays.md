@@ -27,4 +27,9 @@ None known.
 The excluded neighbour's script passes, with a handoff after 2.9 s. The second leader's was not rerun.
 
 A later run of `history/known_bugs.py K11`, with all processes on 4 cores, showed the bug. The second leader stayed 5.6 s, the slowest write took 15 s, and 21,404 of 279,531 outcomes were unknown.
-The history was linearizable, with no lost write. The benchmark declared the run void, as its generator was 192 ms late at p99. No test shows this part yet.
+The history was linearizable, with no lost write. The benchmark declared the run void, as its generator was 192 ms late at p99.
+
+## Expected failure
+`LeaderReplacementTest.secondDelayedLeaderIsReplacedWithinTheTimeThatMakesALeaderSlow` shows the delay: a write takes 3.6 s. It does not show the unknown outcomes.
+The least of 8 round trips rises after 1.7 s, the evidence takes 0.6 s, and the election 1.3 s.
+Allowing a second suspicion within the 10 s was rejected on paper, as it would double the elections of an [overloaded cluster](hang-26-overload-causes-elections.md).

@@ -22,3 +22,6 @@ It costs no speed, and changes no format.
 
 `ConnectedHolderTest.shortStallsDoNotProlongTheWaitForAbsentHolders` failed before the fix, and `clockStepsDoNotShortenTheWaitForAbsentHolders` guards the other direction.
 The planted bug is `stalls-prolong-verification`. The original script passed on real processes, in one run.
+
+`CpuStarvationTest.starvedRestartedVoterDoesNotDelayTheElection` is expected to fail: its replica runs for 8 ms after each stall of 150 ms.
+Counting 100 ms of each longer step was rejected on paper, since repeated clock jumps would then end a promise early. Timing the 1 s on a peer's capped clock looks safe, but needs a new field and was not built.

@@ -1,4 +1,4 @@
-# HANG-25: slow return of 7 replicas after a stop of all (not reproduced)
+# HANG-25: slow return of 7 replicas after a stop of all (open)
 
 ## Found by
 An independent check on separate machines, and in part an independent tester of histories (models).
@@ -16,3 +16,7 @@ The simulator has no start of a JVM and no CPU limit, which are the likely rest.
 ## Later rerun
 `history/known_bugs.py K14` passed once, with all processes on 4 cores: the longest gap was 6.8 s after all 7 accepted connections, and the last probe failed at 11.0 s.
 That does not show a fix. The benchmark measured a write outage of 15 to 16 s, and achieved only 6,700 of 40,000 operations a second. The history was linearizable, with no lost write.
+
+## Expected failure
+`CpuStarvationTest.sevenStarvedReplicasResumeWritesWithinTenSecondsOfARestartOfAll` stalls all 7 for 90% of the time, and writes resume after 12 s.
+The waits after a start omit such stalls, as in [HANG-24](hang-24-stalls-prolong-verification.md). That is one way in which a lack of CPU time breaks the 10 s; it is not shown to be the benchmark's.

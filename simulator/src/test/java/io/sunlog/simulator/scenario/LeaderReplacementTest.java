@@ -20,6 +20,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LeaderReplacementTest extends LivenessScenario {
   @Test
@@ -37,6 +38,23 @@ class LeaderReplacementTest extends LivenessScenario {
 
   @Test
   void secondDelayedLeaderFailsNoRequestAtTheOtherGateways() {
+    delayTwoSuccessiveLeaders();
+
+    assertThat(cluster.findLeader()).isNotIn(TOKYO_1, TOKYO_2);
+    assertLoadSucceeded(ofSeconds(5));
+    healAndCheckHistory();
+  }
+
+  /** Silence raises no suspicion after a fast term, so only the round trips expose this leader. */
+  @Test
+  @ExpectedToFail(value = "HANG-22", withExceptions = AssertionError.class)
+  void secondDelayedLeaderIsReplacedWithinTheTimeThatMakesALeaderSlow() {
+    delayTwoSuccessiveLeaders();
+
+    assertLoadSucceeded(ofMillis(2500));
+  }
+
+  private void delayTwoSuccessiveLeaders() {
     startCluster();
     int[] gateways = getReplicasExcept(TOKYO_1, TOKYO_2);
     startLoad(gateways);
@@ -47,10 +65,6 @@ class LeaderReplacementTest extends LivenessScenario {
     delayLinks(1000, TOKYO_2, gateways);
     delayLinks(2000, TOKYO_2, TOKYO_1);
     cluster.runFor(ofSeconds(10));
-
-    assertThat(cluster.findLeader()).isNotIn(TOKYO_1, TOKYO_2);
-    assertLoadSucceeded(ofSeconds(5));
-    healAndCheckHistory();
   }
 
   @ParameterizedTest(name = "for {0} ms")
