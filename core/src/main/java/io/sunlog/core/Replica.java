@@ -41,6 +41,7 @@ import io.sunlog.core.lease.Leases;
 import io.sunlog.core.log.AppliedEntry;
 import io.sunlog.core.log.FeedCoverage;
 import io.sunlog.core.log.LogEntry;
+import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.log.SnapshotDescriptor;
 import io.sunlog.core.message.Lane;
@@ -119,6 +120,7 @@ public final class Replica {
   private final VersionGuard versions;
   private final Reporter reporter;
   private final HeartbeatExchange heartbeats;
+  private long takenCommitIndex;
 
   /** {@code loader} is the reader to which storage passed the snapshot of {@code recovered}. */
   public Replica(
@@ -140,6 +142,7 @@ public final class Replica {
             : loader.takeState(snapshot);
     local = LocalState.recover(context, recovered, state.getPrefix());
     terms = local.terms();
+    takenCommitIndex = local.log().getCommitIndex();
     recovery = new Recovery(context, local, recovered);
     peerMarks = new PeerMarks(local, recovery.getOwnEntries());
     local.log().addListener(recovery.getOwnEntries());
@@ -387,6 +390,20 @@ public final class Replica {
     recovery.saveCommitIndex();
     local.disk().flush(0);
     return !local.disk().hasPendingWrites();
+  }
+
+  /**
+   * Returns the last committed position if it has changed since the last call, and otherwise null.
+   * The host calls this after each {@link #flush}, and stores the result as {@link
+   * RecoveredState#commitPosition}.
+   */
+  public @Nullable LogPosition takeCommitPosition() {
+    long commitIndex = local.log().getCommitIndex();
+    if (commitIndex == takenCommitIndex || !local.log().hasClientEntriesThrough(commitIndex)) {
+      return null;
+    }
+    takenCommitIndex = commitIndex;
+    return local.log().getPosition(commitIndex);
   }
 
   /** Handles timeouts. The host calls this about every 10 ms. */

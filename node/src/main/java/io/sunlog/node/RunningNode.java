@@ -106,6 +106,7 @@ final class RunningNode implements SunlogNode {
                     batchExecutor,
                     ProtocolClock.readClocks()),
             diskWorkers::submitRequest,
+            diskWorkers::submitCommitPosition,
             feedAccess,
             logger);
     // Netty's allocator keeps its caches only on this kind of thread.

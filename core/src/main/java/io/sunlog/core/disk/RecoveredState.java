@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param logBase the position before the first stored entry; not after the snapshot's position
  * @param termStarts for each term among the stored entries, the position of its first one
  * @param entries the stored entries after the snapshot
+ * @param commitPosition a position that an earlier start knew as committed, or the origin. The log
+ *     need not contain it.
  * @param detachedFeed the change feed's indexes that damage has separated from the usable part; see
  *     {@link DiskRequest.AttachFeed}
  */
@@ -35,8 +37,18 @@ public record RecoveredState(
     LogPosition logBase,
     List<LogPosition> termStarts,
     List<LogEntry> entries,
+    LogPosition commitPosition,
     IndexSet detachedFeed) {
   public static final RecoveredState EMPTY =
       new RecoveredState(
-          null, null, false, null, null, LogPosition.ORIGIN, List.of(), List.of(), IndexSet.EMPTY);
+          null,
+          null,
+          false,
+          null,
+          null,
+          LogPosition.ORIGIN,
+          List.of(),
+          List.of(),
+          LogPosition.ORIGIN,
+          IndexSet.EMPTY);
 }

@@ -129,12 +129,7 @@ public final class SnapshotOfferGate {
     }
   }
 
-  /** The entries of one term form one sequence, so those up to {@code committed} are committed. */
   private void commitCommonPrefix(LogPosition committed) {
-    ReplicatedLog log = local.log();
-    long index = log.findLastPossibleMatch(committed);
-    if (index > log.getCommitIndex() && log.getTerm(index) == committed.term()) {
-      log.commitThrough(index);
-    }
+    local.log().commitThrough(local.log().findProvenIndex(committed));
   }
 }

@@ -59,6 +59,7 @@ public record LocalState(
     }
     // Applying starts now rather than after an election.
     log.commitThrough(Math.min(metadata.getCommitIndex(), log.getLastIndex()));
+    commitRecordedPosition(log, recovered.commitPosition());
     DiskWriter disk = new DiskWriter(context, log, metadata);
     log.addListener(disk);
     PeerTable peers = new PeerTable(context);
@@ -72,6 +73,15 @@ public record LocalState(
         new SlowReplicas(context, peers),
         new Drain(context),
         new ElectionHistory(context, log, disk, terms, peers));
+  }
+
+  /** The metadata's commit index can be a second older than {@code committed}. */
+  private static void commitRecordedPosition(ReplicatedLog log, LogPosition committed) {
+    long index = log.findProvenIndex(committed);
+    // A log without client entries counts as empty, and a new first leader may replace it.
+    if (log.hasClientEntriesThrough(index)) {
+      log.commitThrough(index);
+    }
   }
 
   /**

@@ -149,6 +149,15 @@ public final class ReplicatedLog {
     return base.term() > bound.term() ? Math.min(index, base.index() - 1) : index;
   }
 
+  /**
+   * Returns the last index that {@code committed} proves to be committed, or the commit index. The
+   * entries of one term form one sequence, so those up to a committed position of their term are.
+   */
+  public long findProvenIndex(LogPosition committed) {
+    long index = findLastPossibleMatch(committed);
+    return index > commitIndex && getTerm(index) == committed.term() ? index : commitIndex;
+  }
+
   public long getFirstCachedIndex() {
     return cache.getFirstIndex();
   }

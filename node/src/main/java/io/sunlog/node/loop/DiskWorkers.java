@@ -2,6 +2,7 @@ package io.sunlog.node.loop;
 
 import io.sunlog.core.disk.DiskEvent;
 import io.sunlog.core.disk.DiskRequest;
+import io.sunlog.core.log.LogPosition;
 import io.sunlog.node.storage.Storage;
 import java.io.IOException;
 import java.time.Duration;
@@ -14,13 +15,17 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs storage: one thread for each {@link DiskRequest.Queue}, which executes whatever has queued
- * as one batch, and one for maintenance. The protocol bounds the outstanding requests. The threads
- * are never interrupted, because an interrupt closes the file in use.
+ * as one batch, one for the commit position, and one for maintenance. The protocol bounds the
+ * outstanding requests. The threads are never interrupted, because an interrupt closes the file in
+ * use.
  */
 public final class DiskWorkers {
   private static final long MAINTENANCE_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
@@ -28,6 +33,9 @@ public final class DiskWorkers {
 
   /** No write or read waits for the change feed, so it is written in few, large batches. */
   private static final long FEED_INTERVAL_NANOS = Duration.ofMillis(20).toNanos();
+
+  /** Bounds the rate at which the protocol thread wakes the writer of the commit position. */
+  private static final long COMMIT_POSITION_INTERVAL_NANOS = Duration.ofMillis(1).toNanos();
 
   /** {@code idle} is set while the thread has to be woken for a new request. */
   private record Worker(Queue<DiskRequest> requests, AtomicBoolean idle, Thread thread) {}
@@ -41,6 +49,9 @@ public final class DiskWorkers {
   private final Consumer<Throwable> failureSink;
   private final Map<DiskRequest.Queue, Worker> workers = new EnumMap<>(DiskRequest.Queue.class);
   private final List<Thread> threads = new ArrayList<>();
+  private final AtomicReference<@Nullable LogPosition> commitPosition = new AtomicReference<>();
+  private final AtomicBoolean commitThreadIdle = new AtomicBoolean();
+  private final Thread commitThread;
   private volatile boolean stopping;
 
   /** Both sinks are called on the workers' threads. */
@@ -57,6 +68,7 @@ public final class DiskWorkers {
           queue,
           new Worker(requests, idle, addThread(name, () -> runBatch(queue, requests, idle))));
     }
+    commitThread = addThread("commit", this::writeCommitPosition);
     addThread("maintenance", this::runMaintenance);
   }
 
@@ -69,6 +81,14 @@ public final class DiskWorkers {
     worker.requests().add(request);
     if (worker.idle().getAndSet(false)) {
       LockSupport.unpark(worker.thread());
+    }
+  }
+
+  /** Replaces any earlier position that is not yet written. */
+  public void submitCommitPosition(LogPosition position) {
+    commitPosition.set(position);
+    if (commitThreadIdle.getAndSet(false)) {
+      LockSupport.unpark(commitThread);
     }
   }
 
@@ -127,8 +147,22 @@ public final class DiskWorkers {
       }
       return;
     }
+    awaitWork(idle, () -> !requests.isEmpty());
+  }
+
+  private void writeCommitPosition() throws IOException {
+    LogPosition position = commitPosition.getAndSet(null);
+    if (position == null) {
+      awaitWork(commitThreadIdle, () -> commitPosition.get() != null);
+    } else {
+      storage.recordCommitPosition(position);
+      LockSupport.parkNanos(this, COMMIT_POSITION_INTERVAL_NANOS);
+    }
+  }
+
+  private void awaitWork(AtomicBoolean idle, BooleanSupplier hasWork) {
     idle.set(true);
-    if (requests.isEmpty() && !stopping) {
+    if (!hasWork.getAsBoolean() && !stopping) {
       LockSupport.park(this);
     }
     idle.set(false);

@@ -14,6 +14,7 @@ import io.sunlog.core.disk.DiskRequest;
 import io.sunlog.core.execution.BatchExecutor;
 import io.sunlog.core.execution.StateImage;
 import io.sunlog.core.host.ReplicaStatus;
+import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.message.LinkEvent;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.request.Outcome;
@@ -73,6 +74,7 @@ public final class ProtocolLoop {
   private final BackgroundLogger logger;
   private final NodeCounters counters = new NodeCounters();
   private final Consumer<DiskRequest> diskRequestSink;
+  private final Consumer<LogPosition> commitPositionSink;
   private final FeedAccess feedAccess;
   private final SubmissionQueue submissions = new SubmissionQueue();
   private final QueueingHost.Ports channelPorts;
@@ -107,11 +109,13 @@ public final class ProtocolLoop {
       TransportOptions options,
       BiFunction<Effects, BatchExecutor, Replica> replicaFactory,
       Consumer<DiskRequest> diskRequestSink,
+      Consumer<LogPosition> commitPositionSink,
       FeedAccess feedAccess,
       BackgroundLogger logger) {
     Limits limits = options.replica().limits();
     this.logger = logger;
     this.diskRequestSink = diskRequestSink;
+    this.commitPositionSink = commitPositionSink;
     this.feedAccess = feedAccess;
 
     this.eventLoop =
@@ -327,6 +331,10 @@ public final class ProtocolLoop {
         nowNanos + Math.min(replica.flush(now), nextTickNanos + TICK_SLACK_NANOS - nowNanos);
     replicaTime = replica.getTime();
     lastFlushNanos = nowNanos;
+    LogPosition commitPosition = replica.takeCommitPosition();
+    if (commitPosition != null) {
+      commitPositionSink.accept(commitPosition);
+    }
     transport.writeQueuedMessages();
     // Callbacks run last, so that they delay no message and see the new status.
     boolean deliveryDue = sharedChannel.isDeliveryDue();

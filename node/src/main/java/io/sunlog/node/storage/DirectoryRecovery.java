@@ -72,6 +72,10 @@ final class DirectoryRecovery {
     }
     String damage = recordDamage();
     deleteObsoleteFiles();
+    if (log.getMetadata() == null) {
+      // A new log may belong to a cluster that uses the same terms again.
+      CommitPositionFile.deleteFile(fileSystem);
+    }
     LogIndex index = log.getIndex();
     boolean lacksSnapshot = log.lacksSnapshot();
     LogPosition usableEnd =
@@ -115,6 +119,7 @@ final class DirectoryRecovery {
               lacksSnapshot ? position : index.getBase(),
               lacksSnapshot ? List.of() : index.getTermStarts(),
               log.getEntries(),
+              CommitPositionFile.readPosition(fileSystem),
               detachedFeed.getUntriedIndexes());
       return new Result(
           state,

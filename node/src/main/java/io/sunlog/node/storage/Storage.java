@@ -29,6 +29,7 @@ public final class Storage implements Closeable {
   private final DirectoryRecords directoryRecords;
   private final CopyDetector copyDetector;
   private final ExternalMark externalMark;
+  private final CommitPositionFile commitPositionFile;
   private final SnapshotStore snapshots;
   private final LogWriter logWriter;
   private final LogReader logReader;
@@ -52,6 +53,7 @@ public final class Storage implements Closeable {
       StorageOptions options) {
     this.externalMark = externalMark;
     this.fileSystem = fileSystem;
+    this.commitPositionFile = new CommitPositionFile(fileSystem);
     this.lock = lock;
     this.directoryRecords = directoryRecords;
     this.snapshots = snapshots;
@@ -133,6 +135,7 @@ public final class Storage implements Closeable {
   public void runMaintenance() throws IOException {
     runGuarded(
         () -> {
+          commitPositionFile.syncPosition();
           if (feedSizeLimit != null) {
             feed.setSizeLimit(feedSizeLimit.computeLimit(feed.computeSizeBytes()));
             feed.setPinAllowed(feedSizeLimit.isReserveFree());
@@ -149,6 +152,14 @@ public final class Storage implements Closeable {
           feed.syncSegments(TemporaryFile.SYNC_INTERVAL_BYTES);
           feedScrubber.verifyNextRecords();
         });
+  }
+
+  /**
+   * Sets the next start's {@link RecoveredState#commitPosition}. That survives a kill at once, and
+   * a power loss after the next {@link #runMaintenance}. One further thread may call it.
+   */
+  public void recordCommitPosition(LogPosition position) throws IOException {
+    runGuarded(() -> commitPositionFile.writePosition(position));
   }
 
   /** Records the end of the log before a stop, so that the loss of any frame is damage. */
@@ -205,6 +216,7 @@ public final class Storage implements Closeable {
     try (lock;
         snapshots;
         externalMark;
+        commitPositionFile;
         feed) {
       logWriter.close();
     }

@@ -14,6 +14,7 @@ import io.sunlog.core.execution.StateLoader;
 import io.sunlog.core.host.ReplicaStatus;
 import io.sunlog.core.log.AppliedEntry;
 import io.sunlog.core.log.FeedCoverage;
+import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.message.LinkEvent;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.request.Outcome;
@@ -363,6 +364,7 @@ final class ReplicaProcess implements Effects {
   private void flushReplica() {
     monitor.observeFlushStart();
     long delayNanos = replica.flush(readClocks());
+    recordCommitPosition();
     flushScheduled = delayNanos == 0;
     if (flushScheduled) {
       scheduleAction(0, this::flushReplica);
@@ -370,6 +372,18 @@ final class ReplicaProcess implements Effects {
       // A later deadline is requested again by the next tick's flush.
       scheduleFlushTimer(
           environment.scheduler.getNowNanos() + Math.max(delayNanos, MIN_TIMER_DELAY_NANOS));
+    }
+  }
+
+  private void recordCommitPosition() {
+    LogPosition position =
+        host.isQueueHung(DiskRequest.Queue.LOG) ? null : replica.takeCommitPosition();
+    try {
+      if (position != null) {
+        storage.recordCommitPosition(position);
+      }
+    } catch (IOException failure) {
+      host.handleFailure(failure);
     }
   }
 

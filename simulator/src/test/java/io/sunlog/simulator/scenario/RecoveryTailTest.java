@@ -19,6 +19,7 @@ import java.nio.charset.StandardCharsets;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a recovery does with the entries after the survivors' commit index. */
 class RecoveryTailTest extends Scenario {
@@ -85,6 +86,37 @@ class RecoveryTailTest extends Scenario {
 
     assertThat(cluster.findLeader()).isEqualTo(TOKYO_2);
     assertThat(readSeat(TOKYO_1, SEAT)).isEqualTo(SEAT_STATE_SOLD);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {TOKYO_1, TOKYO_2})
+  void onlySurvivorKeepsTheSalesFromJustBeforeItsKill(int survivor) {
+    long lastIndex = sellSeatsForOneSecond();
+    cluster.runFor(ofMillis(50));
+    assertThat(cluster.getStatus(survivor).commitIndex()).isEqualTo(lastIndex);
+    applyToReplicas(SimulatedReplica::killProcess, getAllReplicas());
+
+    assertRecoveryKeepsIndex(survivor, lastIndex);
+  }
+
+  @Test
+  void onlySurvivorKeepsTheSalesFromBeforeItsLastMaintenanceAfterPowerLoss() {
+    long lastIndex = sellSeatsForOneSecond();
+    cluster.runFor(ofMillis(110));
+    applyToReplicas(SimulatedReplica::losePower, getAllReplicas());
+
+    assertRecoveryKeepsIndex(TOKYO_1, lastIndex);
+  }
+
+  /** The survivor's disk would be the same if a later leader had replaced the sale. */
+  @Test
+  @ExpectedToFail(value = "LOSS-26", withExceptions = AssertionError.class)
+  void onlySurvivorKeepsTheSaleWhoseCommitItNeverLearned() {
+    sellSeatWithoutAnnouncingTheCommitTo(TOKYO_2);
+    long saleIndex = cluster.getStatus(TOKYO_1).commitIndex();
+    applyToReplicas(SimulatedReplica::killProcess, getAllReplicas());
+
+    assertRecoveryKeepsIndex(TOKYO_2, saleIndex);
   }
 
   @Test
@@ -176,6 +208,31 @@ class RecoveryTailTest extends Scenario {
 
     assertThat(new String(((Outcome.Completed) report).detail(), StandardCharsets.UTF_8))
         .contains("ends at index " + saleIndex + ".");
+  }
+
+  /** Returns the index of the last sale. */
+  private long sellSeatsForOneSecond() {
+    startCluster();
+    long lastIndex = 0;
+    for (int offset = 0; offset < 10; offset++) {
+      cluster.runFor(ofMillis(100));
+      lastIndex = sellSeat(TOKYO_1, SEAT + offset).getResponse().getIndex();
+    }
+    return lastIndex;
+  }
+
+  private void assertRecoveryKeepsIndex(int survivor, long index) {
+    cluster.acceptRecoveryLoss();
+    replaceDisks(getReplicasExcept(survivor));
+    getReplica(survivor).startProcess();
+    cluster.runFor(ofSeconds(5));
+
+    awaitOk(cluster.submitRequest(LONDON_1, new Recover(true)));
+
+    assertThat(cluster.getAppliedEntries())
+        .extracting(record -> record.entry().decodePayload())
+        .filteredOn(Payload.Recovery.class::isInstance)
+        .containsExactly(new Payload.Recovery(index));
   }
 
   private void sellSeatWithoutAnnouncingTheCommitTo(int... replicas) {
