@@ -18,7 +18,7 @@ import java.util.regex.Pattern;
 
 /**
  * The segments that damage has separated from the change feed: those after the usable log, and
- * those with an unreadable block. They are not served, but may be a record's last copy. So each
+ * those with an unreadable block or several corruptions. They are not served, but may be a record's last copy. So each
  * stays until the feed stores its indexes again, or they expire.
  */
 final class DetachedFeed {
@@ -78,7 +78,7 @@ final class DetachedFeed {
     segments.put(name, new Segment(name, indexes, new IndexSet(List.of(indexes)), 0));
   }
 
-  /** As {@link #addSegment}, for a segment that was part of the feed until a read failed. */
+  /** As {@link #addSegment}, for a segment that was part of the feed until its repair. */
   void addUnreadableSegment(String name, IndexSet.Range indexes) {
     servedSegments.add(name);
     addSegment(name, indexes);

@@ -263,11 +263,9 @@ public final class DirectoryInspector implements Closeable {
         boolean fetchedAgain = nextIndex > firstIndex && firstIndexes.contains(nextIndex);
         if (validBytes < file.getSize() && nextIndex <= snapshotIndex && !fetchedAgain) {
           damage.add(fileSystem.getPath(name) + " is corrupt at offset " + validBytes);
-          FeedSegment suffix =
-              FeedSegment.findIntactSuffix(
-                  file, name, validBytes, header == null ? firstIndex : nextIndex + 1);
-          if (suffix != null) {
-            feedSegmentsByLastIndex.put(suffix.lastIndex, suffix);
+          for (FeedSegment run :
+              FeedRunScanner.findRuns(file, name, validBytes, nextIndex).listRuns()) {
+            feedSegmentsByLastIndex.put(run.lastIndex, run);
           }
         }
       }

@@ -49,7 +49,7 @@ final class FeedSalvage {
   List<FeedSegment> findIntactParts(long firstIndex) throws IOException {
     List<FeedSegment> parts = new ArrayList<>();
     long offset = 0;
-    long minIndex = firstIndex;
+    long nextIndex = firstIndex;
     FeedSegment.Header header =
         FeedSegment.Header.readHeader(file, fileSystem.getPath(name), firstIndex);
     if (header != null) {
@@ -58,12 +58,9 @@ final class FeedSalvage {
       prefix.lastIndex = cursor.verifyThrough(Long.MAX_VALUE);
       parts.add(prefix);
       offset = cursor.getOffset();
-      minIndex = cursor.getNextIndex() + 1;
+      nextIndex = cursor.getNextIndex();
     }
-    FeedSegment suffix = FeedSegment.findIntactSuffix(file, name, offset, minIndex);
-    if (suffix != null) {
-      parts.add(suffix);
-    }
+    parts.addAll(FeedRunScanner.findRuns(file, name, offset, nextIndex).listRuns());
     return parts;
   }
 
@@ -124,12 +121,12 @@ final class FeedSalvage {
   }
 
   /**
-   * Ends the file after {@code prefix}, or earlier if that is unreadable. The intact records after
-   * it that are among {@code suffixIndexes} become a segment of their own.
+   * Ends the file after {@code prefix}, or earlier if that is unreadable. The intact records at the
+   * file's end that are among {@code suffixIndexes} become a segment of their own.
    *
    * @param header the file's header, or null if that is corrupt
    * @param detachedName the name under which the whole file is kept if a read of it or of a copy
-   *     has failed
+   *     has failed, or if it has intact records between two corruptions
    * @param alwaysDetach whether to keep the whole file in any case
    */
   Split splitFile(
@@ -140,8 +137,19 @@ final class FeedSalvage {
       String detachedName,
       boolean alwaysDetach)
       throws IOException {
-    try (Copy suffix = copySuffix(prefix.sizeBytes(), suffixIndexes, createdMillis)) {
-      boolean detached = alwaysDetach || copyFailed || file.hasReadFailed();
+    FeedRunScanner.Runs runs =
+        suffixIndexes.isEmpty()
+            ? new FeedRunScanner.Runs(List.of(), null)
+            : FeedRunScanner.findRuns(file, name, prefix.sizeBytes(), prefix.nextIndex());
+    boolean hasInnerRecords =
+        runs.innerRuns().stream()
+            .anyMatch(run -> suffixIndexes.containsIndex(run.header.firstIndex()));
+    FeedSegment lastRun = runs.suffix();
+    try (Copy suffix =
+        lastRun == null
+            ? null
+            : copyRecords(lastRun, suffixIndexes.ranges().getFirst(), 0, createdMillis)) {
+      boolean detached = alwaysDetach || hasInnerRecords || copyFailed || file.hasReadFailed();
       Prefix remaining = detached ? replaceByPrefix(header, prefix, detachedName) : prefix;
       if (suffix != null) {
         suffix.file().publishAs(suffix.segment().name);
@@ -151,16 +159,6 @@ final class FeedSalvage {
       }
       return new Split(remaining, suffix == null ? null : suffix.segment(), detached);
     }
-  }
-
-  private @Nullable Copy copySuffix(long offset, IndexSet indexes, long createdMillis)
-      throws IOException {
-    if (indexes.isEmpty()) {
-      return null;
-    }
-    IndexSet.Range range = indexes.ranges().getFirst();
-    FeedSegment suffix = FeedSegment.findIntactSuffix(file, name, offset, range.first());
-    return suffix == null ? null : copyRecords(suffix, range, 0, createdMillis);
   }
 
   /** Returns the valid part of the copy of {@code prefix} that replaces the file. */

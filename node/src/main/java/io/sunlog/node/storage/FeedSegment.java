@@ -25,6 +25,10 @@ final class FeedSegment {
 
   private static final int ENTRY_OFFSET = Short.BYTES + Integer.BYTES;
   private static final int VERSION_1_ENTRY_OFFSET = 1 + Integer.BYTES;
+
+  /** The bytes of a record up to and including its first index. */
+  static final int MIN_RECORD_BYTES = Records.HEADER_BYTES + ENTRY_OFFSET + Long.BYTES;
+
   private static final AppliedEntry.Disposition[] DISPOSITIONS = AppliedEntry.Disposition.values();
 
   /**
@@ -113,41 +117,24 @@ final class FeedSegment {
     offsets.put(header.firstIndex(), startOffset);
   }
 
+  /** Returns the first index that the unverified record at {@code start} states. */
+  static long peekFirstIndex(ByteBuffer bytes, int start) {
+    int bodyStart = start + Records.HEADER_BYTES;
+    return bytes.getLong(bodyStart + getEntryOffset(bytes.get(bodyStart)));
+  }
+
   /**
-   * Returns the intact records after the corruption at {@code fromOffset} in the file {@code name},
-   * or null. They start at {@code minIndex} or later. They must be consecutive up to the end of the
-   * file, because a command's data can look like a record.
+   * Returns the end of the entry in the corrupt record at {@code start}. Returns {@code start}
+   * unless that record states {@code firstIndex}, and a length that includes the entry.
    */
-  static @Nullable FeedSegment findIntactSuffix(
-      FileSystem.File file, String name, long fromOffset, long minIndex) throws IOException {
-    ByteBuffer bytes =
-        Records.readRange(
-            file, fromOffset, Math.clamp(file.getSize() - fromOffset, 0, Integer.MAX_VALUE));
-    int start = 0;
-    while (start <= bytes.limit() - Records.HEADER_BYTES - ENTRY_OFFSET - Long.BYTES) {
-      int bodyStart = start + Records.HEADER_BYTES;
-      long firstIndex = bytes.getLong(bodyStart + getEntryOffset(bytes.get(bodyStart)));
-      long nextIndex = firstIndex;
-      int end = start;
-      // Each index takes at least one byte.
-      if (firstIndex >= minIndex && firstIndex - minIndex <= start) {
-        ByteBuffer body = Records.readRecord(bytes.position(start));
-        while (body != null && readIndexCount(body, nextIndex) > 0) {
-          nextIndex += readIndexCount(body, nextIndex);
-          end = bytes.position();
-          body = Records.readRecord(bytes);
-        }
-      }
-      if (end == bytes.limit()) {
-        FeedSegment suffix =
-            new FeedSegment(
-                new Header(firstIndex, 0, 0, 0, 0, 0), name, fromOffset + start, fromOffset + end);
-        suffix.lastIndex = nextIndex - 1;
-        return suffix;
-      }
-      start = Math.max(start + 1, end);
+  static long findEntryEnd(ByteBuffer bytes, int start, long firstIndex) {
+    if (start > bytes.limit() - MIN_RECORD_BYTES || peekFirstIndex(bytes, start) != firstIndex) {
+      return start;
     }
-    return null;
+    int bodyStart = start + Records.HEADER_BYTES;
+    int entryStart = bodyStart + getEntryOffset(bytes.get(bodyStart));
+    long entryEnd = (long) entryStart + bytes.getInt(entryStart - Integer.BYTES);
+    return entryEnd <= (long) bodyStart + bytes.getInt(start) ? entryEnd : start;
   }
 
   static int computeRecordBytes(FeedRecord record) {
@@ -219,7 +206,7 @@ final class FeedSegment {
    * Returns the index count of the record {@code body}, or 0 unless it starts at {@code
    * firstIndex}.
    */
-  private static int readIndexCount(ByteBuffer body, long firstIndex) {
+  static int readIndexCount(ByteBuffer body, long firstIndex) {
     int entryOffset = getEntryOffset(body.get(0));
     if (body.limit() < entryOffset + LogEntry.HEADER_BYTES
         || body.getLong(entryOffset) != firstIndex) {

@@ -142,6 +142,27 @@ class DamageIsolationTest {
     fixture.checkFeed();
   }
 
+  /** The offsets are in the first record's entry, and in its index. */
+  @ParameterizedTest
+  @CsvSource({"80, 2, 5", "69, 3, 5"})
+  void recordInsideTheDataOfACorruptRecordIsNotAttached(int offset, int firstIndex, int lastIndex)
+      throws IOException {
+    StorageFixture other = new StorageFixture(new MemoryFileSystem(2), LARGE_SEGMENTS);
+    appendCommand(other, 2, new byte[] {1});
+    StorageFixture fixture = new StorageFixture(disk, LARGE_SEGMENTS);
+    appendCommand(fixture, 1, other.readExtent(new IndexSet.Range(2, 2)).data());
+    fixture.appendFeed(2, 6);
+    disk.flipBit(FIRST_FEED, offset, 0);
+    disk.flipBit(FIRST_FEED, disk.getFileSize(FIRST_FEED) - 1, 0);
+
+    fixture.storage.readFeed(1, 9, 1000);
+    fixture.execute(new DiskRequest.AttachFeed(IndexSet.ofRange(1, 6), 0));
+
+    assertThat(fixture.storage.getFeedCoverage().stored())
+        .isEqualTo(IndexSet.ofRange(firstIndex, lastIndex));
+    fixture.checkFeed();
+  }
+
   @ParameterizedTest
   @CsvSource({"false, 10", "false, 9000", "true, 10", "true, 9000"})
   void unreadableFeedSectorBecomesAGap(boolean restarts, int offset) throws IOException {

@@ -14,7 +14,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The repair of a feed segment costs no intact record, whichever of its reads fails. */
 class FeedReadErrorTest {
@@ -101,13 +100,30 @@ class FeedReadErrorTest {
   }
 
   @Test
-  @ExpectedToFail(value = "CRASH-7", withExceptions = AssertionError.class)
   void recordsBetweenTwoCorruptOnesNeedNoPeer() throws IOException {
     disk.flipBit(SEGMENT, 5000, 0);
     disk.flipBit(SEGMENT, 20_000, 0);
     restartStorage();
 
     assertThat(endErrorsAndFindGaps().countIndexes()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recordsBetweenZeroedRangesNeedNoPeer(boolean restarts) throws IOException {
+    int sizeBytes = disk.getFileSize(SEGMENT);
+    for (int offset : new int[] {3000, 9000, 15_000, sizeBytes - 100}) {
+      disk.openFile(SEGMENT).write(ByteBuffer.allocate(100), offset);
+    }
+    if (restarts) {
+      restartStorage();
+    }
+    fixture.storage.readFeed(1, 500, 1 << 20);
+
+    IndexSet gaps = endErrorsAndFindGaps();
+    assertThat(gaps.ranges()).hasSize(4).allMatch(gap -> gap.last() - gap.first() < 3);
+    restartStorage();
+    assertThat(endErrorsAndFindGaps()).isEqualTo(gaps);
   }
 
   private void restartStorage() throws IOException {
