@@ -1,8 +1,10 @@
 package io.sunlog.node.storage;
 
 import io.sunlog.core.disk.DiskRequest;
+import io.sunlog.core.log.AppliedEntry;
 import io.sunlog.core.log.FeedCoverage;
 import io.sunlog.core.log.IndexSet;
+import io.sunlog.core.log.LogEntry;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.Comparator;
@@ -15,6 +17,7 @@ import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The segments that damage has separated from the change feed: those after the usable log, and
@@ -28,8 +31,16 @@ final class DetachedFeed {
   /** After this many attempts, the unreadable blocks of a partly readable file count as lost. */
   private static final int MAX_FAILED_ATTEMPTS = 30;
 
+  /**
+   * A recovery skips at least twice as many indexes after the last one that it keeps. So none lies
+   * between two records at this distance.
+   */
+  private static final long MAX_CONTINUOUS_DISTANCE = 500_000;
+
   private enum AttachResult {
     COMPLETE,
+    /** No later record shows yet that every recovery has kept all the records. */
+    UNPROVEN,
     PARTLY_READABLE,
     FAILED
   }
@@ -49,6 +60,9 @@ final class DetachedFeed {
 
   /** The segments whose unreadable blocks count as lost. A request still tries them. */
   private final Set<String> exhaustedSegments = ConcurrentHashMap.newKeySet();
+
+  /** For each unproven segment, the later gaps whose records may prove it. */
+  private final Map<String, IndexSet> awaitedIndexes = new ConcurrentHashMap<>();
 
   DetachedFeed(FileSystem fileSystem, List<String> names) {
     this.fileSystem = fileSystem;
@@ -114,9 +128,12 @@ final class DetachedFeed {
     Segment segment =
         segments.values().stream()
             .filter(each -> !each.untried().intersectWith(request.indexes()).isEmpty())
+            .filter(each -> !isAwaitingIndexes(each, feed.getCoverage()))
             .min(
                 Comparator.comparing((Segment each) -> exhaustedSegments.contains(each.name()))
-                    .thenComparingInt(Segment::failedAttempts))
+                    .thenComparingInt(Segment::failedAttempts)
+                    // The records of a later segment prove those of an earlier one.
+                    .thenComparingLong(each -> -each.indexes().last()))
             .orElse(null);
     if (segment == null) {
       return;
@@ -124,7 +141,16 @@ final class DetachedFeed {
     IndexSet indexes = segment.untried().intersectWith(request.indexes());
     String name = segment.name();
     long minTerm = servedSegments.contains(name) ? 0 : request.minTerm();
+    // A gap that is filled during the attempt must cause another one.
+    IndexSet laterGaps = findLaterGaps(segment, feed);
     AttachResult result = copyRecords(segment, indexes, minTerm, feed);
+    if (result == AttachResult.UNPROVEN) {
+      if (!laterGaps.isEmpty()) {
+        awaitedIndexes.put(name, laterGaps);
+        return;
+      }
+      result = AttachResult.COMPLETE;
+    }
     if (result == AttachResult.COMPLETE) {
       // The errors of the other files may have ended too.
       exhaustedSegments.clear();
@@ -146,23 +172,84 @@ final class DetachedFeed {
     try (FeedFile file = new FeedFile(fileSystem, name)) {
       FeedSalvage salvage = new FeedSalvage(fileSystem, file, name);
       List<FeedSegment> parts = salvage.findIntactParts(segment.indexes().first());
-      for (FeedSegment part : parts) {
-        for (IndexSet.Range gap : indexes.withoutIndexes(feed.getCoverage().stored()).ranges()) {
-          try (FeedSalvage.Copy copy =
-              salvage.copyRecords(part, gap, minTerm, part.header.createdMillis())) {
-            if (copy != null && !feed.insertSegment(copy.segment(), copy.file())) {
-              fileSystem.deleteFile(copy.file().getName());
-            }
-          }
+      boolean unproven = false;
+      for (FeedSegment part : parts.reversed()) {
+        IndexSet gaps =
+            indexes
+                .intersectWith(IndexSet.ofRange(part.header.firstIndex(), part.lastIndex))
+                .withoutIndexes(feed.getCoverage().stored());
+        for (IndexSet.Range gap : gaps.ranges().reversed()) {
+          unproven |=
+              !attachRecords(salvage, part, gap, minTerm, feed)
+                  && !attachKeptRecords(salvage, part, gap, feed);
         }
       }
       if (salvage.hasCopyFailed() || (file.hasReadFailed() && parts.isEmpty())) {
         return AttachResult.FAILED;
       }
-      return file.hasReadFailed() ? AttachResult.PARTLY_READABLE : AttachResult.COMPLETE;
+      if (file.hasReadFailed()) {
+        return AttachResult.PARTLY_READABLE;
+      }
+      return unproven ? AttachResult.UNPROVEN : AttachResult.COMPLETE;
     } catch (NoSuchFileException | FileKind.VersionException _) {
       return AttachResult.COMPLETE;
     }
+  }
+
+  /** Returns whether the records of {@code part} in {@code range} could be copied. */
+  private boolean attachRecords(
+      FeedSalvage salvage, FeedSegment part, IndexSet.Range range, long minTerm, Feed feed)
+      throws IOException {
+    try (FeedSalvage.Copy copy =
+        salvage.copyRecords(part, range, minTerm, part.header.createdMillis())) {
+      if (copy != null && !feed.insertSegment(copy.segment(), copy.file())) {
+        fileSystem.deleteFile(copy.file().getName());
+      }
+      return copy != null;
+    }
+  }
+
+  /**
+   * Attaches records from before a recovery if the next stored entry shows that they were kept: it
+   * has their term, or no recovery lies between them and its predecessor. Returns whether that
+   * entry has decided on all of {@code gap}.
+   */
+  private boolean attachKeptRecords(
+      FeedSalvage salvage, FeedSegment part, IndexSet.Range gap, Feed feed) throws IOException {
+    LogEntry next = readNextEntry(gap.last(), feed);
+    if (next == null) {
+      return false;
+    }
+    long lastIndex = Math.min(gap.last(), next.getPreviousIndex());
+    long minTerm =
+        next.getPreviousIndex() - lastIndex <= MAX_CONTINUOUS_DISTANCE ? 0 : next.getTerm();
+    return lastIndex < gap.first()
+        || attachRecords(salvage, part, new IndexSet.Range(gap.first(), lastIndex), minTerm, feed);
+  }
+
+  /** Returns the first entry after {@code index} that {@code feed} stores, or null. */
+  private static @Nullable LogEntry readNextEntry(long index, Feed feed) throws IOException {
+    IndexSet later = feed.getCoverage().stored().withoutIndexes(IndexSet.ofRange(1, index));
+    List<AppliedEntry> records =
+        later.isEmpty()
+            ? List.of()
+            : feed.readRecords(later.ranges().getFirst().first(), 1, 1).records();
+    return records.isEmpty() ? null : records.getFirst().entry();
+  }
+
+  /** Returns the indexes between {@code segment} and the next stored entry that may yet arrive. */
+  private static IndexSet findLaterGaps(Segment segment, Feed feed) throws IOException {
+    FeedCoverage coverage = feed.getCoverage();
+    LogEntry next = readNextEntry(segment.indexes().last(), feed);
+    long lastIndex = next == null ? coverage.lastIndex() + 1 : next.getPreviousIndex();
+    return IndexSet.ofRange(segment.indexes().last() + 1, lastIndex)
+        .withoutIndexes(coverage.absent());
+  }
+
+  private boolean isAwaitingIndexes(Segment segment, FeedCoverage coverage) {
+    IndexSet awaited = awaitedIndexes.get(segment.name());
+    return awaited != null
+        && awaited.intersectWith(coverage.stored().withIndexes(coverage.absent())).isEmpty();
   }
 
   /** Deletes one segment whose indexes are all stored or expired, and returns whether it did. */
@@ -176,6 +263,7 @@ final class DetachedFeed {
         fileSystem.deleteFile(segment.name());
         servedSegments.remove(segment.name());
         exhaustedSegments.remove(segment.name());
+        awaitedIndexes.remove(segment.name());
         segments.remove(segment.name());
         return true;
       }

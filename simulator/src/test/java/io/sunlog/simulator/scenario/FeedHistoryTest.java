@@ -265,7 +265,6 @@ class FeedHistoryTest extends Scenario {
   }
 
   @Test
-  @ExpectedToFail(value = "LOSS-2", withExceptions = AssertionError.class)
   void detachedRecordsThatARecoveryKeptAreServed() throws IOException {
     builder.setSegmentBytes(1024);
     startClusterWithSale();

@@ -1,0 +1,106 @@
+package io.sunlog.simulator.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sunlog.core.disk.DiskEvent;
+import io.sunlog.core.disk.DiskRequest;
+import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.log.FeedRecord;
+import io.sunlog.core.log.IndexSet;
+import io.sunlog.core.log.LogEntry;
+import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.log.Payload;
+import io.sunlog.node.storage.StorageOptions;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which detached feed records from before a recovery are attached. */
+class DetachedRecoveryTest {
+  private static final StorageOptions OPTIONS = StorageFixture.createOptions(4096);
+  private static final IndexSet DETACHED_INDEXES = IndexSet.ofRange(1, 500);
+  private static final long GENERATION = 5000;
+  private static final long RANGE_START = 1_000_500;
+
+  private StorageFixture fixture;
+
+  @BeforeEach
+  void detachFeed() throws IOException {
+    MemoryFileSystem disk = new MemoryFileSystem(1);
+    fixture = new StorageFixture(disk, OPTIONS);
+    fixture.appendFeed(1, 500);
+    fixture.saveSnapshot(new LogPosition(1, 500));
+    disk.killProcess();
+    disk.flipBit("snapshot-0000000000000000500", 9, 0);
+    fixture = new StorageFixture(disk, OPTIONS);
+    assertThat(fixture.recovered.detachedFeed()).isEqualTo(DETACHED_INDEXES);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 300, 500, 900})
+  void recoveryEntryDecidesWhichRecordsAreAttached(int keptIndex) throws IOException {
+    appendEntry(fixture, createRecoveryEntry(RANGE_START, keptIndex));
+
+    assertThat(attachSegments()).isEqualTo(IndexSet.EMPTY);
+    assertThat(getAttachedIndexes()).isEqualTo(IndexSet.ofRange(1, Math.min(keptIndex, 500)));
+  }
+
+  @Test
+  void recordsWaitForTheFetchOfTheRecoveryEntry() throws IOException {
+    appendEntry(fixture, StorageFixture.createEntry(GENERATION, RANGE_START + 1));
+    assertThat(attachSegments()).isEqualTo(DETACHED_INDEXES);
+    assertThat(getAttachedIndexes()).isEqualTo(IndexSet.EMPTY);
+
+    StorageFixture peer = new StorageFixture(new MemoryFileSystem(2), OPTIONS);
+    appendEntry(peer, createRecoveryEntry(RANGE_START, 300));
+    fixture.fetchExtent(peer);
+
+    assertThat(attachSegments()).isEqualTo(IndexSet.EMPTY);
+    assertThat(getAttachedIndexes()).isEqualTo(IndexSet.ofRange(1, 300));
+  }
+
+  @Test
+  void laterRecoveryDoesNotProveWhatAnEarlierOneKept() throws IOException {
+    appendEntry(fixture, createRecoveryEntry(2 * RANGE_START, RANGE_START));
+    fixture.execute(new DiskRequest.SaveAbsentIndexes(IndexSet.ofRange(501, 2 * RANGE_START - 1)));
+
+    assertThat(attachSegments()).isEqualTo(IndexSet.EMPTY);
+    assertThat(getAttachedIndexes()).isEqualTo(IndexSet.EMPTY);
+  }
+
+  @Test
+  void distantRecordOfTheSameTermProvesThem() throws IOException {
+    appendEntry(fixture, StorageFixture.createEntry(1, RANGE_START));
+
+    assertThat(attachSegments()).isEqualTo(IndexSet.EMPTY);
+    assertThat(getAttachedIndexes()).isEqualTo(DETACHED_INDEXES);
+  }
+
+  private static LogEntry createRecoveryEntry(long index, long keptIndex) {
+    return LogEntry.create(index, GENERATION, 0, new Payload.Recovery(keptIndex));
+  }
+
+  private static void appendEntry(StorageFixture target, LogEntry entry) throws IOException {
+    AppliedEntry applied = new AppliedEntry(entry, AppliedEntry.Disposition.PROTOCOL, new byte[0]);
+    target.execute(new DiskRequest.AppendFeed(List.of(FeedRecord.of(applied))));
+  }
+
+  /** Returns the indexes that need another attempt. */
+  private IndexSet attachSegments() throws IOException {
+    IndexSet remaining = DETACHED_INDEXES;
+    for (int attempt = 0; attempt < 20; attempt++) {
+      if (fixture.execute(new DiskRequest.AttachFeed(remaining, GENERATION))
+          instanceof DiskEvent.FeedAttached(IndexSet indexes)) {
+        remaining = indexes;
+      }
+    }
+    return remaining;
+  }
+
+  private IndexSet getAttachedIndexes() {
+    return fixture.storage.getFeedCoverage().stored().intersectWith(DETACHED_INDEXES);
+  }
+}
