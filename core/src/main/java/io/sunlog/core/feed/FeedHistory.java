@@ -29,6 +29,7 @@ public final class FeedHistory {
   private final FeedFetcher fetcher;
   private final FeedSender sender;
   private final RemoteFeedReads remoteReads;
+  private final TermEndFetcher termEndFetcher;
   private final ReplicaContext.Stopwatch sinceAbsenceCheck;
   private final ReplicaContext.Stopwatch sinceFailedAttach;
   private final ReplicaContext.Stopwatch sinceAbsentRetry;
@@ -72,6 +73,7 @@ public final class FeedHistory {
     fetcher = new FeedFetcher(context, peerFeeds);
     sender = new FeedSender(context);
     remoteReads = new RemoteFeedReads(context, peerFeeds);
+    termEndFetcher = new TermEndFetcher(context, local);
     sinceFailedAttach = context.createStopwatch();
     sinceAbsentRetry = context.startStopwatch();
     sinceAbsenceCheck = context.createStopwatch();
@@ -134,6 +136,7 @@ public final class FeedHistory {
   public void skipThrough(long snapshotIndex) {
     installedIndex = Math.max(installedIndex, snapshotIndex);
     context.submitDiskRequest(new DiskRequest.SkipFeed(snapshotIndex));
+    termEndFetcher.startFetch();
   }
 
   /** See {@link io.sunlog.core.Replica#readFeedFromPeer}. */
@@ -147,7 +150,10 @@ public final class FeedHistory {
       case Message.FeedRequest request -> sender.handleRequest(peer, request);
       case Message.FeedExtentReply reply -> fetcher.handleExtent(peer, reply);
       case Message.TermEndsRequest request -> offerGate.handleRequest(peer, request);
-      case Message.TermEndsReply reply -> offerGate.handleReply(peer, reply);
+      case Message.TermEndsReply reply -> {
+        offerGate.handleReply(peer, reply);
+        termEndFetcher.handleReply(peer, reply);
+      }
       case Message.FeedChunk chunk -> fetcher.handleChunk(peer, chunk);
       case Message.FeedReadReply reply -> remoteReads.handleReply(peer, reply);
     }
@@ -176,6 +182,7 @@ public final class FeedHistory {
       updateAbsentIndexes();
     }
     remoteReads.advanceTime(coverage);
+    termEndFetcher.advanceTime();
     fetcher.advanceTime();
     // Catching up with a leader's log has priority.
     if (hasGaps && (isInSync.getAsBoolean() || !local.terms().hasRecentLeaderMessage())) {

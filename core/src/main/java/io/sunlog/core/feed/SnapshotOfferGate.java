@@ -4,7 +4,6 @@ import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.host.LocalState;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.message.Message;
-import io.sunlog.core.peer.PeerTable;
 import io.sunlog.core.state.ReplicatedLog;
 import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.support.Timeouts;
@@ -19,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  * discards the log, which may be one of an entry's few copies.
  */
 public final class SnapshotOfferGate {
-  private static final int TERM_ENDS_PROTOCOL_VERSION = 3;
   private static final long REPLY_TIMEOUT_NANOS = 1000 * Timeouts.MILLISECOND;
 
   private final ReplicaContext context;
@@ -91,18 +89,10 @@ public final class SnapshotOfferGate {
   }
 
   private void requestTermEnds() {
-    PeerTable peers = local.peers();
     awaitedPeers =
-        peers.findNearestPeers(
-            context.getReplicaCount(),
-            peer ->
-                peers.isConnected(peer)
-                    && peers.supportsProtocol(peer, TERM_ENDS_PROTOCOL_VERSION));
+        TermEndFetcher.requestTermEnds(
+            context, local.peers(), _ -> true, local.log().getLastPosition().term());
     sinceRequest.restart();
-    if (awaitedPeers != ReplicaSets.EMPTY) {
-      context.multicastMessage(
-          awaitedPeers, new Message.TermEndsRequest(local.log().getLastPosition().term()));
-    }
   }
 
   void handleRequest(int peer, Message.TermEndsRequest request) {

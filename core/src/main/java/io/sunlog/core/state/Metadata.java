@@ -185,8 +185,20 @@ public final class Metadata {
     return termBoundaries.isEmpty() ? 0 : termBoundaries.getLast().term();
   }
 
+  /** Adds a peer's {@code termEnd} if it is the last known position of an earlier term. */
+  public void adoptTermEnd(LogPosition termEnd) {
+    if (termEnd.term() < getLastCommittedTerm() && termEnd.isAfter(findTermEnd(termEnd.term()))) {
+      termBoundaries.add(termBoundaries.indexOf(findTermStartAfter(termEnd.term())), termEnd);
+      pruneTermBoundaries();
+    }
+  }
+
   public void addTermBoundary(LogPosition boundary) {
     termBoundaries.add(boundary);
+    pruneTermBoundaries();
+  }
+
+  private void pruneTermBoundaries() {
     for (int slot = termBoundaries.size() - MAX_TERM_BOUNDARIES - 1; slot >= 0; slot--) {
       if (!isBoundaryNeededByPeer(slot)) {
         termBoundaries.remove(slot);

@@ -183,7 +183,6 @@ class FeedHistoryTest extends Scenario {
   }
 
   @Test
-  @ExpectedToFail(value = "LOSS-9", withExceptions = AssertionError.class)
   void installKeepsCommittedEntriesAfterAnElectionAndTheReplacementOfAllOtherDisks() {
     startCluster();
     Rule commits = sellSeatAndKillBeforeTheCommit(TOKYO_2);

@@ -1,0 +1,71 @@
+package io.sunlog.core.feed;
+
+import io.sunlog.core.context.ReplicaContext;
+import io.sunlog.core.host.LocalState;
+import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.message.Message;
+import io.sunlog.core.peer.PeerTable;
+import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.support.Timeouts;
+import java.util.function.IntPredicate;
+
+/**
+ * Copies from the peers the ends of the terms that a snapshot has skipped. They then outlast the
+ * replacement of every disk, for the {@link SnapshotOfferGate} of a replica that returns.
+ */
+final class TermEndFetcher {
+  private static final int TERM_ENDS_PROTOCOL_VERSION = 3;
+  private static final long RETRY_INTERVAL_NANOS = 1000 * Timeouts.MILLISECOND;
+
+  private final ReplicaContext context;
+  private final LocalState local;
+  private ReplicaContext.Stopwatch sinceRequest;
+  private int awaitedPeers = ReplicaSets.EMPTY;
+
+  TermEndFetcher(ReplicaContext context, LocalState local) {
+    this.context = context;
+    this.local = local;
+    sinceRequest = context.createStopwatch();
+  }
+
+  /** Asks the connected peers that meet {@code condition}, and returns their set. */
+  static int requestTermEnds(
+      ReplicaContext context, PeerTable peers, IntPredicate condition, long maxTerm) {
+    int recipients =
+        peers.findNearestPeers(
+            context.getReplicaCount(),
+            peer ->
+                condition.test(peer)
+                    && peers.isConnected(peer)
+                    && peers.supportsProtocol(peer, TERM_ENDS_PROTOCOL_VERSION));
+    if (recipients != ReplicaSets.EMPTY) {
+      context.multicastMessage(recipients, new Message.TermEndsRequest(maxTerm));
+    }
+    return recipients;
+  }
+
+  void startFetch() {
+    awaitedPeers = local.peers().findNearestPeers(context.getReplicaCount(), _ -> true);
+    sinceRequest = context.createStopwatch();
+  }
+
+  void advanceTime() {
+    long maxTerm = local.metadata().getLastCommittedTerm() - 1;
+    if (awaitedPeers != ReplicaSets.EMPTY
+        && maxTerm >= local.metadata().getGeneration()
+        && sinceRequest.restartIfElapsed(RETRY_INTERVAL_NANOS)) {
+      requestTermEnds(
+          context, local.peers(), peer -> ReplicaSets.contains(awaitedPeers, peer), maxTerm);
+    }
+  }
+
+  void handleReply(int peer, Message.TermEndsReply reply) {
+    awaitedPeers &= ~ReplicaSets.of(peer);
+    for (LogPosition termEnd : reply.termEnds()) {
+      // A recovery may have discarded committed entries of an earlier generation.
+      if (termEnd.term() >= local.metadata().getGeneration()) {
+        local.metadata().adoptTermEnd(termEnd);
+      }
+    }
+  }
+}
