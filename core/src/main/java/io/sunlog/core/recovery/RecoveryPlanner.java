@@ -21,8 +21,9 @@ import java.util.List;
  * microseconds. So neither repeats one that only lost disks know, and the term of a replica that
  * voted in a lost recovery shows where that one's range began.
  *
- * <p>Such a term would overflow the start index that a replica of protocol 2 computes. While a peer
- * may have that protocol, the term rises by the minimum step and only the index follows the clock.
+ * <p>Such a term would overflow the start index that a replica of protocol 2 computes. Until the
+ * cluster version excludes that protocol, the term is the range's start in seconds, modulo {@link
+ * #PROTOCOL_2_TERM_PERIOD}.
  */
 public final class RecoveryPlanner {
   private static final long INDEXES_PER_TERM = 1000;
@@ -40,7 +41,14 @@ public final class RecoveryPlanner {
   private static final long TERM_STEP_WITHOUT_CLOCK = 60_000;
 
   /** More terms since the last entry result only from a term that was taken from the clock. */
-  private static final long MAX_PROTOCOL_2_TERM_COUNT = 10_000_000;
+  private static final long MAX_PROTOCOL_2_TERM_COUNT = 100_000_000;
+
+  private static final long PROTOCOL_2_TERM_PERIOD = 1_000_000;
+
+  /** A term that is further ahead of the clock within the period counts as an earlier time. */
+  private static final long MAX_CLOCK_LAG_SECONDS = 60_000;
+
+  private static final long INDEXES_PER_SECOND = 1_000_000;
 
   /** The clock was read when the request arrived. */
   private static final long MAX_CLOCK_AGE_MILLIS =
@@ -78,10 +86,8 @@ public final class RecoveryPlanner {
     long clockTerm = Math.max(term, minTerm);
     long skippedTermCount = Math.max(0, termBeforePlans - log.getLastPosition().term());
     plannedStartIndex = clockTerm * INDEXES_PER_TERM;
-    if (mayHaveProtocol2Peer() && skippedTermCount <= MAX_PROTOCOL_2_TERM_COUNT) {
-      plannedTerm = minTerm;
-      // A lost recovery may have had any of the skipped terms.
-      plannedStartIndex += skippedTermCount * PROTOCOL_2_INDEXES_PER_TERM;
+    if (!context.isProtocolEnabled(3) && skippedTermCount <= MAX_PROTOCOL_2_TERM_COUNT) {
+      planBesideProtocol2(minTerm);
     } else {
       plannedTerm = clockTerm;
     }
@@ -92,8 +98,27 @@ public final class RecoveryPlanner {
     return plannedStartIndex;
   }
 
-  private boolean mayHaveProtocol2Peer() {
-    return peers.countPeers(peer -> !peers.supportsProtocol(peer, 3)) > 0;
+  /** Also moves the start index after the range of any recovery since the log's last entry. */
+  private void planBesideProtocol2(long minTerm) {
+    Metadata metadata = local.metadata();
+    long logTerm = log.getLastPosition().term();
+    long startSeconds = Math.ceilDiv(plannedStartIndex, INDEXES_PER_SECOND);
+    long lagSeconds = Math.floorMod(termBeforePlans - startSeconds, PROTOCOL_2_TERM_PERIOD);
+    if (termBeforePlans > Math.max(logTerm, metadata.getLastOrdinaryTerm())
+        && lagSeconds <= MAX_CLOCK_LAG_SECONDS) {
+      startSeconds += lagSeconds + 1;
+      plannedStartIndex = startSeconds * INDEXES_PER_SECOND;
+    }
+    // Each repetition of a failed election would otherwise add almost a period.
+    plannedTerm =
+        local.terms().getTerm() == termBeforePlans
+            ? minTerm + Math.floorMod(startSeconds - minTerm, PROTOCOL_2_TERM_PERIOD)
+            : minTerm;
+    if (Math.max(metadata.getGeneration(), metadata.getUnanimousVoteTerm()) > logTerm) {
+      // A recovery of protocol 2 takes an ordinary term.
+      plannedStartIndex +=
+          Math.max(0, metadata.getLastOrdinaryTerm() - logTerm) * PROTOCOL_2_INDEXES_PER_TERM;
+    }
   }
 
   long getPlannedKeptIndex() {

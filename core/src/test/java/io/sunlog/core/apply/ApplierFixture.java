@@ -20,7 +20,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 
 /** The empty log and the applier of a replica that has no peers and no disk. */
-public record ApplierFixture(ReplicaContext context, ReplicatedLog log, Applier applier) {
+public record ApplierFixture(ReplicaContext context, LocalState local, ReplicatedLog log, Applier applier) {
   public static ApplierFixture createFixture(EchoStateMachine stateMachine) {
     return createFixture(stateMachine, BatchExecutor.NONE);
   }
@@ -37,6 +37,7 @@ public record ApplierFixture(ReplicaContext context, ReplicatedLog log, Applier 
     LocalState local = LocalState.recover(context, RecoveredState.EMPTY, state.getPrefix());
     return new ApplierFixture(
         context,
+        local,
         local.log(),
         new Applier(context, local, state, stateMachine, executor, new Applier.Listener() {}));
   }

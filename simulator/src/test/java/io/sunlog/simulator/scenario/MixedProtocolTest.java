@@ -34,6 +34,7 @@ class MixedProtocolTest extends Scenario {
   private static final long PROTOCOL_2_INDEXES_PER_TERM = 60_000_000;
 
   private boolean upgraded;
+  private long clockOffsetMicros;
 
   @Test
   void batchOfProtocol2GatewayIsNotSliced() {
@@ -69,28 +70,49 @@ class MixedProtocolTest extends Scenario {
     healAndCheckHistory();
   }
 
+  /** The previous release can be installed again until the cluster version has risen. */
   @Test
-  void repeatedRecoveryStartsAfterAnyRangeThatProtocol2HasInTheLostTerm() {
+  void recoveryTermDoesNotOverflowTheIndexOfProtocol2BeforeTheVersionHasRisen() {
     startProtocol2Cluster();
-    long lastLogTerm = cluster.getStatus(LONDON_1).term();
+    applyToReplicas(SimulatedReplica::killProcess, getAllReplicas());
+    upgraded = true;
+    replaceDisks(TOKYO_1, TOKYO_2, SEOUL);
+
+    confirmRecovery();
+    int candidate = cluster.awaitEvent(ProtocolEvent.ELECTION_STARTED).replica();
+
+    assertThat(cluster.getStatus(candidate).term())
+        .isLessThan(((1L << 53) - getClockMicros()) / PROTOCOL_2_INDEXES_PER_TERM);
+  }
+
+  /** A later restore starts at the clock. */
+  @Test
+  void repeatedRecoveryIssuesNoIndexAheadOfTheClock() {
+    startProtocol2Cluster();
     replaceDisks(TOKYO_1, TOKYO_2, SEOUL);
     long lostClockMicros = getClockMicros();
     confirmRecovery();
-    int candidate = cluster.awaitEvent(ProtocolEvent.ELECTION_STARTED).replica();
-    long lostTerm = cluster.getStatus(candidate).term();
-    cluster.awaitEvent(ProtocolEvent.RECOVERY_STARTED);
-    replaceDisks(candidate);
+    replaceDisks(cluster.awaitEvent(ProtocolEvent.RECOVERY_STARTED).replica());
 
     awaitOk(confirmRecovery());
 
     assertThat(sellSeat(LONDON_1, SEAT).getResponse().getIndex())
-        .isStrictlyBetween(
-            lostClockMicros + (lostTerm - lastLogTerm) * PROTOCOL_2_INDEXES_PER_TERM, 1L << 53);
+        .isStrictlyBetween(lostClockMicros + 1_000_000, getClockMicros());
+  }
+
+  @Test
+  void recoveryThatNoSurvivorRemembersHasAnotherTerm() {
+    assertSecondRecoveryFromOneCopyHasLaterTerm();
   }
 
   @Test
   @ExpectedToFail(value = "WRONG-3", withExceptions = AssertionError.class)
-  void recoveryThatNoSurvivorRemembersHasAnotherTerm() {
+  void recoveryThatNoSurvivorRemembersHasAnEarlierTermAcrossTheEndOfThePeriod() {
+    clockOffsetMicros = 990_000_000;
+    assertSecondRecoveryFromOneCopyHasLaterTerm();
+  }
+
+  private void assertSecondRecoveryFromOneCopyHasLaterTerm() {
     startProtocol2Cluster();
     MemoryFileSystem survivor = getReplica(LONDON_1).copyDisk();
     replaceDisks(getReplicasExcept(LONDON_1));
@@ -191,7 +213,7 @@ class MixedProtocolTest extends Scenario {
   }
 
   private long getClockMicros() {
-    return START_CLOCK_MICROS + cluster.getNowNanos() / 1000;
+    return START_CLOCK_MICROS + clockOffsetMicros + cluster.getNowNanos() / 1000;
   }
 
   private Call confirmRecovery() {
