@@ -94,7 +94,8 @@ final class DirectoryRecovery {
       detachedFeed.renameSegments();
       snapshots.deleteUnusedFiles();
     }
-    if (version == FileKind.MIN_FORMAT_VERSION) {
+    if (version == FileKind.MIN_FORMAT_VERSION
+ || FeedRecovery.lacksDeletedPrefix(fileSystem, feedSegments)) {
       FeedRecovery.recordDeletedPrefix(
           fileSystem, FileKind.FEED.findNumbers(names), position.index());
     }

@@ -60,6 +60,27 @@ final class FeedRecovery {
     return AbsentIndexFile.readIndexes(fileSystem);
   }
 
+  /**
+   * Returns whether a release of version 2 has converted {@code segments} from version 1, and has
+   * not recorded any absent indexes since. Any fetched segments precede those of version 1.
+   */
+  static boolean lacksDeletedPrefix(FileSystem fileSystem, List<FeedSegment> segments)
+      throws IOException {
+    FeedSegment oldest =
+        segments.stream()
+            .filter(segment -> segment.header.fetchedLastIndex() == 0)
+            .findFirst()
+            .orElse(null);
+    if (oldest == null || fileSystem.listFiles().contains(FileKind.ABSENT_INDEXES.getName())) {
+      return false;
+    }
+    try (FeedFile file = new FeedFile(fileSystem, oldest.name)) {
+      FileKind.Header header =
+          FileKind.FEED.readVersionedHeader(file, fileSystem.getPath(oldest.name));
+      return header != null && header.version() == FileKind.MIN_FORMAT_VERSION;
+    }
+  }
+
   /** Version 1 kept one range of indexes, and did not record that it had deleted earlier ones. */
   static void recordDeletedPrefix(
       FileSystem fileSystem, List<Long> firstIndexes, long snapshotIndex) throws IOException {
@@ -67,9 +88,8 @@ final class FeedRecovery {
         firstIndexes.isEmpty()
             ? snapshotIndex
             : Math.min(snapshotIndex, firstIndexes.getFirst() - 1);
-    if (lastIndex > 0) {
-      AbsentIndexFile.writeIndexes(fileSystem, IndexSet.ofRange(1, lastIndex));
-    }
+    // Even without indexes, the file shows that a segment that is lost later was not deleted.
+    AbsentIndexFile.writeIndexes(fileSystem, IndexSet.ofRange(1, lastIndex));
   }
 
   /** Returns whether the file for {@code firstIndex} is still needed. */

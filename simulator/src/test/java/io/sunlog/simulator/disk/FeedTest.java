@@ -14,15 +14,15 @@ import io.sunlog.core.message.Message;
 import io.sunlog.node.storage.FeedReadResult;
 import io.sunlog.node.storage.StorageOptions;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FeedTest {
   private static final int SEGMENT_HEADER_BYTES = 48;
@@ -110,17 +110,31 @@ class FeedTest {
       fixture.appendFeed(50, 60);
       fixture.saveSnapshot(new LogPosition(1, 60));
     }
-    ByteBuffer header = ByteBuffer.allocate(disk.getFileSize("identity"));
-    disk.openFile("identity").read(header, 0);
-    CRC32C checksum = new CRC32C();
-    checksum.update(header.putInt(12, 1).position(8));
-    disk.openFile("identity").write(header.putInt(4, (int) checksum.getValue()).rewind(), 0);
+    FormatVersions.setVersion1(disk, "identity");
 
     for (int start = 0; start < 2; start++) {
       try (StorageFixture fixture = new StorageFixture(disk, createOptions(512))) {
         assertThat(fixture.storage.getFeedCoverage().isComplete()).isTrue();
         assertThat(fixture.storage.getFeedFirstIndex()).isEqualTo(50);
       }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lostFirstSegmentIsAGap(boolean hasVersion1) throws IOException {
+    try (StorageFixture fixture = new StorageFixture(disk, createOptions(512))) {
+      fixture.appendFeed(1, 60);
+      fixture.saveSnapshot(new LogPosition(1, 60));
+    }
+    if (hasVersion1) {
+      FormatVersions.setVersion1(disk, "feed-");
+    }
+    new StorageFixture(disk, createOptions(512)).close();
+    disk.deleteFile("feed-0000000000000000001");
+
+    try (StorageFixture fixture = new StorageFixture(disk, createOptions(512))) {
+      assertThat(fixture.storage.getFeedCoverage().getMissing().containsIndex(1)).isTrue();
     }
   }
 

@@ -24,6 +24,7 @@ import io.sunlog.simulator.cluster.FeedRead;
 import io.sunlog.simulator.cluster.InventoryRequests;
 import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
 import io.sunlog.simulator.cluster.SimulatedReplica;
+import io.sunlog.simulator.disk.FormatVersions;
 import io.sunlog.simulator.disk.MemoryFileSystem;
 import java.io.IOException;
 import java.time.Duration;
@@ -33,7 +34,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** {@link #healAndCheckHistory} reads every entry through every replica. */
 class FeedHistoryTest extends Scenario {
@@ -280,7 +280,6 @@ class FeedHistoryTest extends Scenario {
   }
 
   @Test
-  @ExpectedToFail(value = "HANG-29", withExceptions = AssertionError.class)
   void unrecordedTruncationIsReportedWhileAReplicaIsDown() throws IOException {
     builder.setSegmentBytes(1024).setFeedRetentionBytes(32 << 10);
     startClusterWithSale();
@@ -290,6 +289,7 @@ class FeedHistoryTest extends Scenario {
     for (int replica : getReplicasExcept(SEOUL)) {
       // Format 2 converted a directory of format 1 without writing this file.
       getReplica(replica).getFileSystem().deleteFile("absent-indexes");
+      FormatVersions.setVersion1(getReplica(replica).getFileSystem(), "feed-");
       getReplica(replica).startProcess();
     }
     cluster.awaitReady();
