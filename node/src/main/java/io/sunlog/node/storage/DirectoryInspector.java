@@ -93,6 +93,13 @@ public final class DirectoryInspector implements Closeable {
     damage.addAll(DiscardedEntries.readEntries(fileSystem, _ -> {}));
     byte[] storedMetadata = log.getMetadata();
     Metadata metadata = storedMetadata == null ? null : Metadata.decodeMetadata(storedMetadata);
+    if (names.contains(FileKind.LOST_ENTRIES.getName())
+        && !names.contains(FileKind.DAMAGE.getName())
+        && (metadata == null || metadata.isFlagged())) {
+      damage.add(
+          fileSystem.getPath("")
+              + " lost entries to damage that an earlier start found, and has not rejoined since");
+    }
     if (metadata == null && names.contains(RESTORE_MARKER_FILE)) {
       damage.add(fileSystem.getPath("") + " holds an interrupted restore");
     }

@@ -133,6 +133,30 @@ class LocalDirectoryTest {
   }
 
   @Test
+  void inspectionReportsLostEntriesUntilTheReplicaHasRejoined() throws IOException {
+    Path segment = directory.resolve("log-0000000000000000001");
+    byte[] content = Files.readAllBytes(segment);
+    content[400] ^= 1;
+    Files.write(segment, content);
+
+    writeMetadata(true);
+    assertThat(findDamage()).singleElement().asString().contains("has not rejoined");
+
+    writeMetadata(false);
+    assertThat(findDamage()).isEmpty();
+  }
+
+  private void writeMetadata(boolean flagged) throws IOException {
+    // Metadata of version 1, for one replica.
+    byte[] metadata = Arrays.copyOf(new byte[] {1, 1}, 84);
+    metadata[34] = (byte) (flagged ? 1 : 0);
+    try (StorageFixture fixture =
+        new StorageFixture(LocalFileSystem.open(directory), StorageFixture.createOptions(4096))) {
+      fixture.writeLog(metadata, List.of());
+    }
+  }
+
+  @Test
   void inspectionReportsAnInterruptedRestore() throws IOException {
     Files.createFile(directory.resolve(DirectoryInspector.RESTORE_MARKER_FILE));
 
