@@ -142,9 +142,9 @@ class DamageIsolationTest {
     fixture.checkFeed();
   }
 
-  /** The offsets are in the first record's entry, and in its index. */
+  /** With a corrupt index, at offset 69, two runs claim index 2, and neither is trusted. */
   @ParameterizedTest
-  @CsvSource({"80, 2, 5", "69, 3, 5"})
+  @CsvSource({"80, 2, 5", "69, 1, 0"})
   void recordInsideTheDataOfACorruptRecordIsNotAttached(int offset, int firstIndex, int lastIndex)
       throws IOException {
     StorageFixture other = new StorageFixture(new MemoryFileSystem(2), LARGE_SEGMENTS);

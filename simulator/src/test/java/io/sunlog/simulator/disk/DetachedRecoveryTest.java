@@ -65,7 +65,7 @@ class DetachedRecoveryTest {
   @Test
   void laterRecoveryDoesNotProveWhatAnEarlierOneKept() throws IOException {
     appendEntry(fixture, createRecoveryEntry(2 * RANGE_START, RANGE_START));
-    fixture.execute(new DiskRequest.SaveAbsentIndexes(IndexSet.ofRange(501, 2 * RANGE_START - 1)));
+    fixture.execute(new DiskRequest.SaveAbsentIndexes(IndexSet.ofRange(1, 2 * RANGE_START - 1)));
 
     assertThat(attachSegments()).isEqualTo(IndexSet.EMPTY);
     assertThat(getAttachedIndexes()).isEqualTo(IndexSet.EMPTY);
