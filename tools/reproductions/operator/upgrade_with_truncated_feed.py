@@ -2,7 +2,7 @@
 """After an upgrade from cffc894 with a truncated feed and one replica down, backups and feed reads fail.
 
 --control: all replicas start. --nine uses nine replicas instead of three.
-RELEASED_CHECKOUT may name a checkout of cffc894.
+RELEASED_CHECKOUT may name a checkout of cffc894. --converted: the build in OLD_CHECKOUT, e15b2a44, runs in between.
 """
 
 import base64
@@ -34,6 +34,14 @@ def upgrade_cluster(directory, cleanup):
     cluster.run_init()
     cluster.copy_files()
     started_ids = cluster.ids if IS_CONTROL else cluster.ids[:-1]
+    if "--converted" in sys.argv:
+        cluster.program = os.path.join(os.environ["OLD_CHECKOUT"], "sunlog")
+        for replica_id in started_ids:
+            cluster.start_replica(replica_id)
+        cluster.wait_until_ready(started_ids, 180)
+        time.sleep(3)
+        cluster.stop_cluster()
+        cluster.program = None
     for replica_id in started_ids:
         cluster.start_replica(replica_id)
     cluster.wait_until_ready(started_ids, 180)
