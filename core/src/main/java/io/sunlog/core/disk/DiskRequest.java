@@ -132,8 +132,8 @@ public sealed interface DiskRequest {
   record ImportFeedExtent(FeedExtent extent) implements HistoryRequest {}
 
   /**
-   * Copies those of {@code indexes} that one detached segment has into the feed's gaps. If they
-   * end in a term before {@code minTerm}, a later record must show that no recovery discarded them.
+   * Copies those of {@code indexes} that one detached segment has into the feed's gaps. If they end
+   * in a term before {@code minTerm}, a later record must show that no recovery discarded them.
    */
   record AttachFeed(IndexSet indexes, long minTerm) implements HistoryRequest {}
 

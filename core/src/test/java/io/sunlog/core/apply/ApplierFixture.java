@@ -20,7 +20,8 @@ import java.util.List;
 import java.util.SplittableRandom;
 
 /** The empty log and the applier of a replica that has no peers and no disk. */
-public record ApplierFixture(ReplicaContext context, LocalState local, ReplicatedLog log, Applier applier) {
+public record ApplierFixture(
+    ReplicaContext context, LocalState local, ReplicatedLog log, Applier applier) {
   public static ApplierFixture createFixture(EchoStateMachine stateMachine) {
     return createFixture(stateMachine, BatchExecutor.NONE);
   }

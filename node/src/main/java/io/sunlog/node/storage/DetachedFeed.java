@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The segments that damage has separated from the change feed: those after the usable log, and
- * those with an unreadable block or several corruptions. They are not served, but may be a record's last copy. So each
- * stays until the feed stores its indexes again, or they expire.
+ * those with an unreadable block or several corruptions. They are not served, but may be a record's
+ * last copy. So each stays until the feed stores its indexes again, or they expire.
  */
 final class DetachedFeed {
   private static final Pattern NAME_PATTERN =

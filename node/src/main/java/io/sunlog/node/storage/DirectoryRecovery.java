@@ -95,7 +95,7 @@ final class DirectoryRecovery {
       snapshots.deleteUnusedFiles();
     }
     if (version == FileKind.MIN_FORMAT_VERSION
- || FeedRecovery.lacksDeletedPrefix(fileSystem, feedSegments)) {
+        || FeedRecovery.lacksDeletedPrefix(fileSystem, feedSegments)) {
       FeedRecovery.recordDeletedPrefix(
           fileSystem, FileKind.FEED.findNumbers(names), position.index());
     }

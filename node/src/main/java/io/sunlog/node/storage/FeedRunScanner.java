@@ -32,8 +32,8 @@ final class FeedRunScanner {
   private FeedRunScanner() {}
 
   /**
-   * Scans the file {@code name} from the corruption at {@code fromOffset}. That is in the header
-   * if {@code fromOffset} is 0. {@code nextIndex} is the first index after {@code fromOffset}.
+   * Scans the file {@code name} from the corruption at {@code fromOffset}. That is in the header if
+   * {@code fromOffset} is 0. {@code nextIndex} is the first index after {@code fromOffset}.
    */
   static Runs findRuns(FileSystem.File file, String name, long fromOffset, long nextIndex)
       throws IOException {
