@@ -262,6 +262,7 @@ abstract class CheckoutContract {
       restartReplicas(clusterId, addresses, "first", peers);
       createEvent();
       killAfterStep("charge");
+      assertSeatCounts(2, 0);
       // Only replica 0 keeps a directory, which ends before the purchase.
       stopServer();
       copyDirectory(
@@ -276,7 +277,7 @@ abstract class CheckoutContract {
       assertThat(client.waitUntilReady(Duration.ofMinutes(1))).isTrue();
 
       assertThat(killAfterStep("done")).isEqualTo("failed: session_expired");
-      // The recovery may also have discarded the hold and the event, if their commit was not saved.
+      assertSeatCounts(0, 0);
       assertThat(inventory.releaseHold(id, readSavedValue("hold"), BUYER))
           .isInstanceOf(Result.Rejected.class);
       assertThat(getPaymentFile("refund")).exists();
