@@ -12,16 +12,20 @@ The new term is the clock in milliseconds, and the old build multiplies the diff
 
 ## Fix
 
-While a peer may have protocol 2, the term rises by 1,000. The range starts at the clock, plus 60 million for each term in which a lost recovery may have run.
+Until the cluster version has risen, the term rises by 1,000 to 1,001,000; see [WRONG-3](wrong-3-recovery-reuses-term.md). The range starts at the clock.
+If a recovery has begun since the last entry, it starts 60 million later for each term up to the last ordinary one, which the old build may have used.
 A step of 1 was rejected by reasoning: it counts as an ordinary term, so a repeated recovery would keep fewer entries.
 
-## Cost and what remains
+The first version asked whether a peer has protocol 2. It still overflowed if all replicas were new before the version had risen, and the old build was then installed again.
+Its step was exactly 1,000, which reused terms (WRONG-3), and it counted that step as 1,000 ordinary terms, which put a repeated recovery 17 hours ahead of the clock (WRONG-4).
 
-In a mixed cluster, a recovery that no survivor remembers can have its term reused (WRONG-3): `MixedProtocolTest.recoveryThatNoSurvivorRemembersHasAnotherTerm` is expected to fail.
-After an interrupted recovery there, the range starts about 17 hours ahead of the clock, so a restore of an earlier backup in that time starts below it (WRONG-4).
-If all replicas are new before the version has risen, an interrupted recovery followed by a rollback still overflows. The last two follow from the code and have no test.
+## Cost
+
+If the old build leads a recovery after an interrupted one of the new build, its range starts up to two years ahead of the clock.
+A recovery from directories that predate protocol 3 has a lower term than a lost one with protocol 3, so it does not fence that one's directories.
 
 ## Tests
 
-`MixedProtocolTest.recoveryTermDoesNotOverflowTheIndexOfProtocol2` passes. It was written with the fix, and not run without it. Its replicas run the new code and only report protocol 2.
+`MixedProtocolTest.recoveryTermDoesNotOverflowTheIndexOfProtocol2` passes. Its replicas run the new code and only report protocol 2.
+`recoveryTermDoesNotOverflowTheIndexOfProtocol2BeforeTheVersionHasRisen` covers the rollback; the planted bug `clock-term-beside-protocol-2` is the first version. `RecoveryPlannerTest` covers the ranges.
 `tools/reproductions/upgrade/old_recovery_after_new_term.py` passed in one run beside e15b2a44.

@@ -19,6 +19,13 @@ A recovery's term is the wall clock in milliseconds, and at least 1,000 above th
 A random generation id was rejected by reasoning: it needs new messages, and gives no order, so neither side would know which one to stop.
 If every survivor is a copy from before an earlier recovery, only the clock orders the two; see [WRONG-4](wrong-4-restore-reissues-ids.md).
 
+Beside protocol 2 the step must be small ([CRASH-10](crash-10-recovery-term-overflows-old-index.md)). It was exactly 1,000, so two recoveries from one copy had the same term again.
+The term is now congruent to the range's start in seconds, modulo a million. The time since the last entry was rejected as the step: it does not order recoveries from different copies.
+
+Two cases remain, both only before the cluster version has risen. Neither can be removed. e15b2a44 chooses its own terms when it leads a recovery.
+And a bounded step cannot rise with the clock for ever: every 11.6 days it wraps. Two recoveries across that instant have different terms, but in the wrong order, so a directory of the first
+is not fenced, and stops the others instead. `MixedProtocolTest.recoveryAfterTheEndOfThePeriodHasALaterTerm` is expected to fail.
+
 ## Cost
 
 Terms after a recovery have 13 digits. No format changed. `recover --confirm` also waits for a feed transfer.
@@ -26,3 +33,4 @@ Terms after a recovery have 13 digits. No format changed. `recover --confirm` al
 ## Tests
 
 All four tests of `RecoveryGenerationTest` failed before the fix. `k5_recovery_reuses_term.py` passes.
+`MixedProtocolTest.recoveryThatNoSurvivorRemembersHasAnotherTerm` failed before the second fix.

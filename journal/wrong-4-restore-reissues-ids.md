@@ -15,10 +15,16 @@ A recovery started 60 s ahead of the clock for each term, and a restore starts a
 A recovery's range now starts at the clock too: its index is 1,000 times its [term](wrong-3-recovery-reuses-term.md). The survivors' term shows where a lost recovery's range began.
 The new range is at least a million indexes after that, and 60 million if the clock is evidently behind.
 
+Beside protocol 2, a recovery after an interrupted one started 17 hours ahead of the clock, and any failed election added a minute. Its term now shows where the lost range began,
+and the minutes are added only if e15b2a44 may have led a lost recovery. Then they cannot be avoided, because that release's own range is as far ahead.
+
 ## Attempts and what remains
 
 A wrong clock remains open, and no fix was built. Two restores of one file, on machines that share no state and read the same time, have equal inputs. Only a random start could separate them.
 It would have to spread over years of indexes, so a later restore could start below an earlier one even with correct clocks, and old indexes would no longer be `log_compacted`.
+In general: with correct clocks, a restore must start above every index of one that ran a few seconds earlier, whatever either chose at random or derived from its `cluster_id`.
+So all choices for one clock reading lie within a few million indexes, and two logs that start there overlap as soon as one has that many entries.
+A high-water mark in the runtime directory would pass the test, but covers only one machine until its reboot, and one restore under a clock in the future would displace all later ones there.
 A chain of about ten restores would also exhaust the 2^53 exact JSON numbers.
 
 ## Cost
@@ -29,4 +35,5 @@ A clock that is behind by about the time since the last recovery tolerates a mil
 
 `RecoveryGenerationTest.repeatedRecoveriesIssueNoIndexAheadOfTheClock` failed before the fix. The tester's script needs a restore that starts below the recovered ids, so its set-up can no longer succeed.
 `tools/reproductions/recovery/restore_after_recovery_passes_its_ids.py` replaces it: it shows the bug on e15b2a44, and passes now.
+`MixedProtocolTest.repeatedRecoveryIssuesNoIndexAheadOfTheClock` and `RecoveryPlannerTest` cover protocol 2.
 `RestorerTest.restoreUnderClockThatWasSetBackReissuesNoId` is expected to fail.

@@ -107,7 +107,7 @@ class MixedProtocolTest extends Scenario {
 
   @Test
   @ExpectedToFail(value = "WRONG-3", withExceptions = AssertionError.class)
-  void recoveryThatNoSurvivorRemembersHasAnEarlierTermAcrossTheEndOfThePeriod() {
+  void recoveryAfterTheEndOfThePeriodHasALaterTerm() {
     clockOffsetMicros = 990_000_000;
     assertSecondRecoveryFromOneCopyHasLaterTerm();
   }
