@@ -3,13 +3,13 @@ package io.sunlog.node;
 import io.sunlog.core.log.AppliedEntry;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.support.Digests;
 import io.sunlog.core.support.Versions;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -34,11 +34,7 @@ final class BackupFormat {
   private BackupFormat() {}
 
   static MessageDigest createDigest() {
-    try {
-      return MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("every Java runtime has SHA-256", e);
-    }
+    return Digests.createSha256();
   }
 
   static void writeMembership(DataOutputStream output, Membership membership) throws IOException {

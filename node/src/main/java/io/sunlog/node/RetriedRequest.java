@@ -42,7 +42,7 @@ final class RetriedRequest {
   void submitAttempt() {
     try {
       node.submit(request, this::handleOutcome);
-    } catch (RuntimeException | AssertionError | StackOverflowError failure) {
+    } catch (Throwable failure) {
       // The state machine computes the request's scope and version on this thread.
       handleOutcome(new Outcome.Refused("the request cannot be submitted: " + failure));
     }

@@ -1,6 +1,7 @@
 package io.sunlog.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.sunlog.core.log.ClientId;
 import io.sunlog.core.log.Payload;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** An {@link AsyncNodeSession} on a node whose outcomes the test delivers. */
@@ -26,6 +28,7 @@ class SessionOutcomeTest {
   private final List<Attempt> attempts = new ArrayList<>();
   private final AsyncNodeSession session = createSession(Duration.ofHours(1));
   private int issuedIdCount;
+  private @Nullable Error scopeError;
 
   @Test
   void expiryOfAFencedCommandKeepsTheIdThatFencesALaterOne() {
@@ -70,6 +73,19 @@ class SessionOutcomeTest {
   }
 
   @Test
+  void errorOfTheScopeMethodFailsOnlyItsCommand() {
+    scopeError = new NoClassDefFoundError("no decoder");
+
+    assertThatCode(() -> assertFailedWithoutEffect(session.submitCommand(COMMAND), "no decoder"))
+        .doesNotThrowAnyException();
+
+    scopeError = null;
+    var next = session.submitCommand(COMMAND);
+    attempts.getFirst().callback().accept(WRITTEN);
+    assertThat(next).isCompleted();
+  }
+
+  @Test
   void queuedCommandIsNotSentAfterItsTimeout() {
     assertFailedWithoutEffect(createSession(Duration.ofNanos(1)).submitCommand(COMMAND), "TIMEOUT");
 
@@ -103,6 +119,8 @@ class SessionOutcomeTest {
   private void handleRequest(Request request, Consumer<Outcome> callback) {
     if (!(request instanceof Request.Write(Payload.ClientCommand command))) {
       callback.accept(new Outcome.ClientIdIssued(new ClientId(++issuedIdCount, 1)));
+    } else if (scopeError != null) {
+      throw scopeError;
     } else if (command.command().length == 0) {
       throw new IllegalArgumentException("the command has no key");
     } else {

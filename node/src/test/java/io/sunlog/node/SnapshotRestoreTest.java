@@ -13,12 +13,15 @@ import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Random;
+import java.util.zip.CRC32C;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -108,6 +111,40 @@ final class SnapshotRestoreTest {
           return content;
         };
     assertThat(Backup.readFile(file, createFactory(reader)).clusterId()).isEqualTo("source");
+  }
+
+  /** All byte strings that end in their own CRC32C have the same CRC32C. */
+  @Test
+  void unreadContentIsDetectedAlthoughTheChecksumsAreEqual() {
+    byte[] snapshot = appendChecksum(content);
+    byte[] partialSnapshot = createChecksummedBytesThatEndInOne();
+    // The machine adds the last byte.
+    ContentReader reader = _ -> Arrays.copyOf(partialSnapshot, partialSnapshot.length - 1);
+
+    assertThatThrownBy(
+            () ->
+                new CheckedFactory(createFactory(reader))
+                    .restoreSnapshot(new DataInputStream(new ByteArrayInputStream(snapshot))))
+        .hasMessageContaining("unread");
+  }
+
+  private byte[] createChecksummedBytesThatEndInOne() {
+    for (int length = 1; ; length++) {
+      byte[] bytes = appendChecksum(Arrays.copyOf(content, length));
+      if (bytes[bytes.length - 1] == 1) {
+        return bytes;
+      }
+    }
+  }
+
+  private static byte[] appendChecksum(byte[] bytes) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes);
+    return ByteBuffer.allocate(bytes.length + Integer.BYTES)
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .put(bytes)
+        .putInt((int) checksum.getValue())
+        .array();
   }
 
   @Test

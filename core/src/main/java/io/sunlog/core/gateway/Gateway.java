@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Gateway {
   static final long SCAN_INTERVAL_NANOS = 100 * Timeouts.MILLISECOND;
+  private static final long DISPATCHER_CHECK_INTERVAL_NANOS = 2000 * Timeouts.MILLISECOND;
 
   /** The resend timeout's allowance for queueing, beyond two round trips to the farthest peer. */
   private static final long RESEND_ALLOWANCE_NANOS = 300 * Timeouts.MILLISECOND;
@@ -50,6 +51,7 @@ public final class Gateway {
   private final ResultChunkSender chunkSender;
   private final CreditController creditController;
   private final ReplicaContext.Stopwatch sinceScan;
+  private final ReplicaContext.Stopwatch sinceDispatcherCheck;
   private final Mailbox<PendingBatch.Delivery> deliveries;
 
   /** In the order of arrival, so the overdue batches come first. */
@@ -83,6 +85,7 @@ public final class Gateway {
     chunkSender = new ResultChunkSender(context);
     creditController = new CreditController(context, intake.credits);
     sinceScan = context.startStopwatch();
+    sinceDispatcherCheck = context.startStopwatch();
     resendTimers = new ResendTimer[2 * context.getReplicaCount()];
     Arrays.setAll(resendTimers, _ -> new ResendTimer(context.getNowNanos()));
     route = router.getRoute();
@@ -165,6 +168,9 @@ public final class Gateway {
     if (grants.getChangeCount() != publishedGrantChangeCount) {
       publishedGrantChangeCount = grants.getChangeCount();
       intake.publishGrants(grants.getGrants(local.terms().getTerm()));
+    }
+    if (sinceDispatcherCheck.restartIfElapsed(DISPATCHER_CHECK_INTERVAL_NANOS)) {
+      intake.checkDispatchers();
     }
     if (sinceScan.restartIfElapsed(SCAN_INTERVAL_NANOS)) {
       long roundTripNanos = local.peers().getLongestRoundTripNanos(context.getPeerSet());

@@ -8,6 +8,8 @@ import io.sunlog.core.metrics.LoadMeter;
 import io.sunlog.core.support.ByteCounter;
 import io.sunlog.core.version.VersionGate;
 import java.util.Collection;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.agrona.collections.Long2LongHashMap;
 
 /** The state that a gateway shares with its {@link RequestChannel}s. It is thread-safe. */
@@ -25,6 +27,9 @@ public final class GatewayIntake {
   final ByteCounter queuedResultBytes = new ByteCounter();
 
   final long maxResultBytes;
+
+  /** The dispatchers that may hold a part of {@link #queuedResultBytes}, each at most once. */
+  final Queue<ResultDispatcher> activeDispatchers = new ConcurrentLinkedQueue<>();
 
   // The protocol thread publishes these. A stale value only groups requests less well.
   volatile long highestKnownCommitIndex;
@@ -44,6 +49,16 @@ public final class GatewayIntake {
     replicaCount = context.getReplicaCount();
     credits = new Credits(context.getLimits());
     maxResultBytes = ResultDispatcher.computeMaxQueuedBytes(context.getLimits());
+  }
+
+  /** Calls {@link ResultDispatcher#checkProgress} on the protocol thread. */
+  void checkDispatchers() {
+    for (int remainingCount = activeDispatchers.size(); remainingCount > 0; remainingCount--) {
+      ResultDispatcher dispatcher = activeDispatchers.remove();
+      if (dispatcher.checkProgress()) {
+        activeDispatchers.add(dispatcher);
+      }
+    }
   }
 
   synchronized BatchOrigin createOrigin() {

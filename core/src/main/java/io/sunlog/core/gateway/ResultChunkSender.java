@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Sends a proxy's large results to the {@link ResultAssembler} of their gateways. The windows of
- * all transfers together fit in half of a link's send buffer.
+ * Sends a proxy's large results to the {@link ResultAssembler} of their gateways. All transfers
+ * share one window, so that none waits behind the others' chunks until its idle timeout.
  */
 final class ResultChunkSender {
   /** After this long without progress, both ends abandon a transfer. */
@@ -27,6 +27,7 @@ final class ResultChunkSender {
     final ProxyResults.Result result;
     final ReplicaContext.Stopwatch sinceChunk = context.startStopwatch();
     int sentBytes;
+    int unacknowledgedCount;
 
     Progress(ProxyResults.Result result) {
       this.result = result;
@@ -48,23 +49,41 @@ final class ResultChunkSender {
           origin.sender(), new ProxyResults(origin.bootId(), origin.id(), List.of(refusal)));
       return;
     }
-    transfers.put(new Transfer(origin, ++lastTransferId), new Progress(result));
-    for (int count = 0; count < WINDOW_CHUNK_COUNT; count++) {
-      sendNextChunk(origin, lastTransferId);
-    }
+    Transfer transfer = new Transfer(origin, ++lastTransferId);
+    Progress progress = new Progress(result);
+    transfers.put(transfer, progress);
+    fillWindow(transfer, progress);
   }
 
-  /** Does nothing if the transfer has ended. */
+  /** Handles the acknowledgement of one chunk. It does nothing if the transfer has ended. */
   void sendNextChunk(ProxyOrigin origin, long transferId) {
     Transfer transfer = new Transfer(origin, transferId);
     Progress progress = transfers.get(transfer);
-    if (progress == null) {
-      return;
+    if (progress != null) {
+      progress.unacknowledgedCount = Math.max(0, progress.unacknowledgedCount - 1);
+      progress.sinceChunk.restart();
+      fillWindow(transfer, progress);
     }
+  }
+
+  /** Each transfer gets an equal share of the window, and one chunk even beyond it. */
+  private void fillWindow(Transfer transfer, Progress progress) {
+    int freeCount = WINDOW_CHUNK_COUNT;
+    for (Progress other : transfers.values()) {
+      freeCount -= other == progress ? 0 : other.unacknowledgedCount;
+    }
+    int maxCount = Math.max(1, Math.min(freeCount, WINDOW_CHUNK_COUNT / transfers.size()));
+    while (progress.unacknowledgedCount < maxCount && transfers.containsKey(transfer)) {
+      sendChunk(transfer, progress);
+    }
+  }
+
+  private void sendChunk(Transfer transfer, Progress progress) {
+    ProxyOrigin origin = transfer.origin();
     byte[] bytes = ProxyReplies.getResultBytes(progress.result.outcome());
     int offset = progress.sentBytes;
     progress.sentBytes += Math.min(CHUNK_BYTES, bytes.length - offset);
-    progress.sinceChunk.restart();
+    progress.unacknowledgedCount++;
     var part =
         new ProxyResults.Result(
             progress.result.position(),
@@ -73,7 +92,7 @@ final class ResultChunkSender {
     context.sendMessage(
         origin.sender(),
         new Message.ProxyResultChunk(
-            origin.bootId(), origin.id(), transferId, bytes.length, offset, part));
+            origin.bootId(), origin.id(), transfer.id(), bytes.length, offset, part));
     if (progress.sentBytes == bytes.length) {
       transfers.remove(transfer);
     }

@@ -6,6 +6,7 @@ import io.sunlog.core.support.Limits;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * encode, so they have a queue of their own, which delays no other result.
  *
  * <p>All channels of a replica share one bound. Beyond it, large answers become refusals. Beyond
- * twice the bound, no query is executed, and a write with a large result gets an unknown outcome.
+ * twice the bound, no query is executed, and a write with a large result gets an unknown outcome. A
+ * channel that delivers nothing meanwhile loses its large results, as its thread may have ended.
  */
 final class ResultDispatcher {
   /** The bound on the queued results of a replica with a large heap. */
@@ -37,6 +39,12 @@ final class ResultDispatcher {
   private final Deque<QueuedResults> smallResults = new ArrayDeque<>();
   private final Deque<QueuedResults> largeAnswers = new ArrayDeque<>();
   private boolean deliveryScheduled;
+
+  /** Whether this is in {@link GatewayIntake#activeDispatchers}. */
+  private boolean registered;
+
+  private boolean deliveredSinceCheck;
+  private int deliveringBatchCount;
 
   ResultDispatcher(GatewayIntake intake, ChannelHost host) {
     this.intake = intake;
@@ -90,6 +98,7 @@ final class ResultDispatcher {
     int largeBatchCount;
     synchronized (this) {
       deliveryScheduled = false;
+      deliveredSinceCheck = true;
       smallBatchCount = smallResults.size();
       largeBatchCount = largeAnswers.size();
     }
@@ -98,6 +107,41 @@ final class ResultDispatcher {
       deliverBatches(largeAnswers, largeBatchCount);
     } finally {
       scheduleDelivery();
+    }
+  }
+
+  /**
+   * Releases the large results if the bound is exceeded, and no delivery has begun since the last
+   * call. It returns false if no result holds a part of the bound; a new one registers this again.
+   */
+  synchronized boolean checkProgress() {
+    if (!deliveredSinceCheck && intake.queuedResultBytes.getBytes() > intake.maxResultBytes) {
+      releaseLargeResults(smallResults);
+      releaseLargeResults(largeAnswers);
+    }
+    deliveredSinceCheck = false;
+    // A batch that is being delivered is in no queue, and returns there if the host yields.
+    registered =
+        deliveringBatchCount > 0
+            || Stream.concat(smallResults.stream(), largeAnswers.stream())
+                .anyMatch(queued -> queued.sizeBytes() > 0);
+    return registered;
+  }
+
+  private void releaseLargeResults(Deque<QueuedResults> queue) {
+    for (int remainingCount = queue.size(); remainingCount > 0; remainingCount--) {
+      QueuedResults queued = queue.removeFirst();
+      ResultBatch results = queued.results();
+      ResultBatch released = new ResultBatch(0);
+      for (int offset = queued.firstOffset(); offset < results.getCount(); offset++) {
+        released.addOutcome(
+            results.getPosition(offset),
+            results.getResultBytes(offset) > MAX_SMALL_WRITE_RESULT_BYTES
+                ? TIMEOUT
+                : results.getOutcome(offset));
+      }
+      intake.queuedResultBytes.addBytes(-queued.sizeBytes());
+      queue.addLast(new QueuedResults(queued.waiters(), released, 0, 0));
     }
   }
 
@@ -122,11 +166,13 @@ final class ResultDispatcher {
   }
 
   private synchronized @Nullable QueuedResults pollBatch(Deque<QueuedResults> queue) {
+    deliveringBatchCount += queue.isEmpty() ? 0 : 1;
     return queue.pollFirst();
   }
 
   private synchronized void finishBatch(
       Deque<QueuedResults> queue, QueuedResults queued, int nextOffset) {
+    deliveringBatchCount--;
     if (nextOffset < queued.results().getCount()) {
       queue.addFirst(
           new QueuedResults(queued.waiters(), queued.results(), nextOffset, queued.sizeBytes()));
@@ -158,6 +204,11 @@ final class ResultDispatcher {
     intake.queuedResultBytes.addBytes(sizeBytes);
     synchronized (this) {
       queue.addLast(new QueuedResults(waiters, results, 0, sizeBytes));
+      if (!registered) {
+        registered = true;
+        deliveredSinceCheck = true;
+        intake.activeDispatchers.add(this);
+      }
     }
     scheduleDelivery();
   }

@@ -83,6 +83,28 @@ class ResultChunksTest implements Effects, ResultSink {
     assertThat(sendLargeResult()).isInstanceOf(Message.ProxyResultChunk.class);
   }
 
+  /** The link delivers 5 MiB in the idle timeout, which is 21 Mbit/s. */
+  @Test
+  void concurrentTransfersOnASlowLinkAllComplete() {
+    context.enableProtocol(3);
+    for (int count = 0; count < 8; count++) {
+      var _ = sendLargeResult();
+    }
+
+    int completedCount = 0;
+    for (int index = 0; index < messages.size(); index++) {
+      long nowNanos = (index + 1) * ResultChunkSender.IDLE_TIMEOUT_NANOS / 40;
+      context.advanceClocks(new ClockReading(nowNanos, nowNanos));
+      sender.removeIdleTransfers();
+      var chunk = (Message.ProxyResultChunk) messages.get(index);
+      int chunkBytes = ProxyReplies.getResultBytes(chunk.result().outcome()).length;
+      completedCount += chunk.offset() + chunkBytes == chunk.totalBytes() ? 1 : 0;
+      sender.sendNextChunk(PEER, chunk.transferId());
+    }
+
+    assertThat(completedCount).isEqualTo(8);
+  }
+
   @Test
   void protocol2HasNoChunks() {
     assertThat(sendLargeResult()).isInstanceOf(Message.ProxyResults.class);

@@ -71,6 +71,33 @@ class ResultDispatcherTest {
     assertOutcomes(written, written, new Outcome.Unknown(Outcome.Reason.TIMEOUT));
   }
 
+  @Test
+  void channelThatStopsDeliveringReleasesItsPartOfTheBound() {
+    completeBatch(ANSWER_ABOVE_BOUND, SMALL_ANSWER);
+
+    fixture.intake.checkDispatchers();
+    fixture.intake.checkDispatchers();
+
+    assertThat(fixture.intake.queuedResultBytes.getBytes()).isZero();
+    assertThat(fixture.intake.activeDispatchers).isEmpty();
+    fixture.channel.deliverResults();
+    assertOutcomes(SMALL_ANSWER, new Outcome.Unknown(Outcome.Reason.TIMEOUT));
+    assertThat(fixture.intake.queuedResultBytes.getBytes()).isZero();
+  }
+
+  @Test
+  void channelThatDeliversSlowlyKeepsItsResults() {
+    completeBatch(ANSWER_ABOVE_BOUND, ANSWER_ABOVE_BOUND);
+    fixture.yieldingOutcomeCount = 1;
+
+    for (int count = 0; count < 2; count++) {
+      fixture.intake.checkDispatchers();
+      fixture.channel.deliverResults();
+    }
+
+    assertOutcomes(ANSWER_ABOVE_BOUND, ANSWER_ABOVE_BOUND);
+  }
+
   /** Compares without printing the results. */
   private void assertOutcomes(Outcome... expected) {
     assertThat(fixture.outcomes.size()).isEqualTo(expected.length);

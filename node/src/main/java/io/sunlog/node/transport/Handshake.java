@@ -7,6 +7,7 @@ import io.netty.buffer.Unpooled;
 import io.sunlog.core.context.ReplicaOptions;
 import io.sunlog.core.message.Lane;
 import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.support.Digests;
 import io.sunlog.core.support.Limits;
 import io.sunlog.core.support.Versions;
 import io.sunlog.node.codec.MalformedMessageException;
@@ -15,7 +16,6 @@ import io.sunlog.node.codec.WireWriter;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
@@ -232,12 +232,7 @@ record Handshake(
   }
 
   private static long computeDigest(Membership membership) {
-    MessageDigest digest;
-    try {
-      digest = MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("this Java runtime has no SHA-256", e);
-    }
+    MessageDigest digest = Digests.createSha256();
     for (Membership.Member member : membership.members()) {
       for (String name : List.of(member.id(), member.region())) {
         digest.update((name.length() + ":" + name).getBytes(UTF_8));
