@@ -23,3 +23,7 @@ On real processes, `node_session_hangs_after_scope_exception.py` passes.
 ## Cost
 
 The caller gets a `RequestFailedException` instead of the state machine's exception.
+
+## Errors and checked exceptions
+
+An independent tester of the clients (a model) showed the same hang with an `OutOfMemoryError` from an absurd array length, and with a checked exception, which Kotlin can throw. The first fix had listed three types. `RetriedRequest` now catches every `Throwable`. `SessionOutcomeTest.errorOfTheScopeMethodFailsOnlyItsCommand` failed without that, and `scope_error_hangs_session.py` passes.

@@ -24,3 +24,9 @@ Two messages of protocol 3, so the bug remains until the cluster version has ris
 `LargeProxiedResultTest` timed out on the old code, and passes with answers of up to 40 MiB and a command's result of 5 MiB. `ResultChunksTest` covers lost and mixed chunks, and catches the planted bug `result-chunks-are-mixed`. The random campaign has no results of this size.
 
 On real processes, `large_answer_is_dropped_by_proxy.py` passes.
+
+## Concurrent transfers
+
+An independent tester of the clients (a model) then showed that 8 answers of 5 MB starve each other at 50 Mbit/s. Each transfer had its own window of 2 MiB, so its next chunk waited behind 14 MiB, for longer than the idle timeout, and the retry began at offset 0.
+
+The transfers now share one window, and each has at least one chunk in flight. `ResultChunksTest.concurrentTransfersOnASlowLinkAllComplete` failed without that, and `proxied_large_answers_never_arrive.py` passes: all 8 arrived in 7.8 s. By calculation, a chunk waits behind at most 23 others, which fits the timeout from 12 Mbit/s.

@@ -23,3 +23,7 @@ Failing on every unread byte would stop correct programs, since a decoder such a
 ## Cost
 
 One more CRC32C over each restored state, which we did not measure. A state machine that skips the end of its snapshot, and does not write the same bytes again, no longer starts until it reads them.
+
+## Snapshots that end in their own checksum
+
+The comparison used CRC32C, which is equal for all byte strings that end in their own CRC32C: the mistake of LOSS-14 again. An independent tester of the clients (a model) got 99 of 300 keys that way. It now uses SHA-256, at the unmeasured cost of one digest over each restored state. `SnapshotRestoreTest.unreadContentIsDetectedAlthoughTheChecksumsAreEqual` failed without that, and `unread_checksummed_snapshot.py` passes.
