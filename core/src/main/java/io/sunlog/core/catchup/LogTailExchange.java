@@ -77,6 +77,7 @@ public final class LogTailExchange {
     switch (message) {
       case Message.LogTailRequest(LogPosition hint) -> sendTail(sender, hint);
       case Message.LogTailChunk chunk -> handleChunk(sender, chunk);
+      case Message.TransferReport(int senders) -> recovery.recordReportedTransfers(senders);
     }
   }
 

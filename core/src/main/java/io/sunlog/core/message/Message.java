@@ -26,6 +26,7 @@ public sealed interface Message {
       case SnapshotChunkRequest _, SnapshotChunk _, LogChunkRequest _, LogChunk _, FeedMessage _ ->
           Lane.BULK;
       case Heartbeat _, HeartbeatReply _, VoteRequest _, VoteReply _, FastVote _ -> Lane.CONTROL;
+      case TransferReport _ -> Lane.CONTROL;
       case LogTailMessage _ -> Lane.BULK;
       case ContinuityCheck _, HostReport _ -> Lane.CONTROL;
       default -> Lane.DATA;
@@ -239,6 +240,9 @@ public sealed interface Message {
       LogPosition lastPosition,
       boolean endsResponse)
       implements LogTailMessage {}
+
+  /** Names the set of the peers whose entries still arrive, while their replies are delayed. */
+  record TransferReport(int senders) implements LogTailMessage {}
 
   /**
    * Reports that the log lacks the entry before an append.

@@ -39,6 +39,9 @@ final class DiskVerification {
   private int repliedPeers = ReplicaSets.EMPTY;
   private int reliablePeers = ReplicaSets.EMPTY;
 
+  /** The peers whose entries have been reported to arrive at other peers. */
+  private int reportedSenders = ReplicaSets.EMPTY;
+
   DiskVerification(ReplicaContext context, LocalState local) {
     this.context = context;
     this.local = local;
@@ -134,11 +137,23 @@ final class DiskVerification {
     replyWaits[peer].restart(Timeouts.CONTACT_TIMEOUT_NANOS);
   }
 
+  /** The replies of the set {@code senders} may be queued behind their entries for other peers. */
+  void recordReportedTransfers(int senders) {
+    for (int peer = 0; peer < peerPositions.length; peer++) {
+      if (ReplicaSets.contains(senders & context.getPeerSet(), peer)) {
+        reportedSenders |= ReplicaSets.of(peer);
+        recordContact(peer);
+      }
+    }
+  }
+
   private boolean hasReplyingPeerAfter(LogPosition position) {
-    return local
-            .peers()
-            .countPeers(peer -> peerPositions[peer].isAfter(position) && isReplying(peer))
-        > 0;
+    return local.peers().countPeers(peer -> mayBeAfter(peer, position) && isReplying(peer)) > 0;
+  }
+
+  private boolean mayBeAfter(int peer, LogPosition position) {
+    return peerPositions[peer].isAfter(position)
+        || ReplicaSets.contains(reportedSenders & ~repliedPeers, peer);
   }
 
   private boolean isReplying(int peer) {

@@ -35,6 +35,7 @@ public final class Recovery implements LogListener {
   private final LocalState local;
   private final Metadata metadata;
   private final DiskVerification verification;
+  private final TransferReporter transferReporter;
   private final Formation formation;
   private final OwnEntries ownEntries;
   private final ReplicaContext.Stopwatch sinceStart;
@@ -56,6 +57,7 @@ public final class Recovery implements LogListener {
     this.local = local;
     this.metadata = local.metadata();
     verification = new DiskVerification(context, local);
+    transferReporter = new TransferReporter(context, local.peers());
     formation = new Formation(context, local, recovered);
     ownEntries = new OwnEntries(context, local.log());
     sinceStart = context.startStopwatch();
@@ -93,6 +95,12 @@ public final class Recovery implements LogListener {
   /** Records that data from {@code peer} is arriving, behind which its replies may be queued. */
   public void recordTransferProgress(int peer) {
     verification.recordContact(peer);
+    transferReporter.recordTransfer(peer);
+  }
+
+  /** Records that data from the set {@code senders} is arriving at a peer. */
+  public void recordReportedTransfers(int senders) {
+    verification.recordReportedTransfers(senders);
   }
 
   public boolean isVoter() {
@@ -277,6 +285,7 @@ public final class Recovery implements LogListener {
 
   public void advanceTime() {
     formation.advanceTime(voter);
+    transferReporter.advanceTime();
     if (!local.disk().isStalled()
         && sinceMetadataSave.restartIfElapsed(METADATA_SAVE_INTERVAL_NANOS)) {
       metadata.savePeerMarks();

@@ -34,6 +34,7 @@ final class AppendSender {
   private final Pacing pacing;
   private final List<FollowerProgress> followers;
   private final RelaySelector relays;
+  private final SlowStart slowStart;
   private final long term;
   private final long takeoverIndex;
 
@@ -65,6 +66,7 @@ final class AppendSender {
     log = local.log();
     relays = new RelaySelector(context, local, followers);
     term = local.terms().getTerm();
+    slowStart = new SlowStart(log, term, takeoverIndex, context.getReplicaCount());
   }
 
   void sendAppends() {
@@ -89,7 +91,8 @@ final class AppendSender {
             log.getEntries(
                 progress.nextIndex,
                 Math.min(sendableIndex, getReleasedIndex(progress)),
-                context.getLimits().maxBatchBytes()));
+                Math.min(
+                    context.getLimits().maxBatchBytes(), slowStart.getAvailableBytes(progress))));
       }
       readEntriesIfNeeded(progress);
     }
@@ -143,7 +146,9 @@ final class AppendSender {
   }
 
   private boolean needsEntries(FollowerProgress progress) {
-    return progress.nextIndex <= getReleasedIndex(progress) && isWindowOpen(progress);
+    return progress.nextIndex <= getReleasedIndex(progress)
+        && isWindowOpen(progress)
+        && slowStart.getAvailableBytes(progress) > 0;
   }
 
   private long getReleasedIndex(FollowerProgress progress) {
@@ -319,7 +324,9 @@ final class AppendSender {
 
   private void recordAppend(FollowerProgress progress, List<LogEntry> entries) {
     if (!entries.isEmpty()) {
+      long earlierBytes = progress.getUnacknowledgedBytes();
       progress.recordBatch(entries, context.getNowNanos());
+      slowStart.recordSentBytes(progress.follower, progress.getUnacknowledgedBytes() - earlierBytes);
       progress.lastBatchEndedLog = progress.nextIndex > sendableIndex;
     }
     long commitIndex = Math.min(log.getCommitIndex(), progress.nextIndex - 1);

@@ -74,6 +74,8 @@ final class MessageDecoder {
               reader.readNonNegativeLong("number"),
               reader.readBoolean("reply"),
               readPeerEvidence());
+      case MessageTags.TRANSFER_REPORT ->
+          new Message.TransferReport(reader.readInt("senders", 0, ReplicaSets.ofAll(replicaCount)));
       case MessageTags.LOG_TAIL_REQUEST -> new Message.LogTailRequest(readPosition());
       case MessageTags.LOG_TAIL_CHUNK -> readLogTailChunk();
       case MessageTags.APPEND_REJECTED ->

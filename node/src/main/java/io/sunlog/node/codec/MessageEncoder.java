@@ -135,6 +135,10 @@ final class MessageEncoder {
         writer.writeByte(MessageTags.LOG_TAIL_REQUEST);
         writePosition(request.hint());
       }
+      case Message.TransferReport report -> {
+        writer.writeByte(MessageTags.TRANSFER_REPORT);
+        writer.writeVarLong(report.senders());
+      }
       case Message.LogTailChunk chunk -> writeLogTailChunk(chunk);
       case Message.FeedMessage feed -> {
         writer.writeByte(MessageTags.FEED);

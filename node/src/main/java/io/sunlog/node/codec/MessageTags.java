@@ -37,6 +37,7 @@ final class MessageTags {
   static final int CONTINUITY_CHECK = 91;
   static final int LOG_TAIL_REQUEST = 92;
   static final int LOG_TAIL_CHUNK = 93;
+  static final int TRANSFER_REPORT = 96;
   static final int HOST_REPORT = 110;
 
   private MessageTags() {}

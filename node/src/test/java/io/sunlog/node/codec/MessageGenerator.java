@@ -121,6 +121,7 @@ final class MessageGenerator {
                 random.longs(2).boxed().toList(),
                 List.of(new PeerEvidence.EntryDigest(nextPosition(), random.nextLong())))),
         new Message.LogTailRequest(nextPosition()),
+        new Message.TransferReport(1 << nextReplica()),
         nextLogTailChunk(),
         new Message.AppendRejected(nextCount(), nextCount(), nextPosition()),
         new Message.HostReport(

@@ -51,13 +51,36 @@ class SlowHolderTest extends CrashedHoldersScenario {
 
   /** Its appends to other followers fill the one queue, so seoul-1 receives nothing for seconds. */
   @Test
-  @ExpectedToFail(value = "LOSS-24", withExceptions = AssertionError.class)
   void saleSurvivesIfTheElectedHolderFillsItsLinkQueue() {
     rollBackSeoulAndCapHolder();
 
     applyToReplicas(SimulatedReplica::startProcess, TOKYO_2, SEOUL);
 
     assertThatCode(() -> cluster.runFor(ofSeconds(200))).doesNotThrowAnyException();
+    assertSaleSurvives();
+  }
+
+  @Test
+  void saleSurvivesIfTheHoldersQueueIsFullBeforeItsFirstReply() {
+    rollBackSeoulAndCapHolder();
+    getReplica(TOKYO_2).startProcess();
+    pollUntil("the holder's election", () -> getReporters(ELECTION_WON).contains(TOKYO_2));
+
+    getReplica(SEOUL).startProcess();
+
+    assertThatCode(() -> cluster.runFor(ofSeconds(200))).doesNotThrowAnyException();
+    assertSaleSurvives();
+  }
+
+  /** One copy of the tail takes 16 s, and one for each follower takes 112 s. */
+  @Test
+  void electedHolderDoesNotQueueItsTailForEachFollower() {
+    rollBackSeoulAndCapHolder();
+
+    applyToReplicas(SimulatedReplica::startProcess, TOKYO_2, SEOUL);
+    cluster.runFor(ofSeconds(60));
+
+    assertThat(getReplica(LONDON_1).getStatus().appliedIndex()).isGreaterThan(saleIndex);
     assertSaleSurvives();
   }
 

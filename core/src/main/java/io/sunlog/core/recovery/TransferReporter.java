@@ -1,0 +1,56 @@
+package io.sunlog.core.recovery;
+
+import io.sunlog.core.context.ReplicaContext;
+import io.sunlog.core.message.Message;
+import io.sunlog.core.peer.PeerTable;
+import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.support.Timeouts;
+
+/**
+ * Tells restarted peers whose entries still arrive here. A holder that has filled its link's queue
+ * with entries for this replica seems failed to them, and they would elect a shorter log.
+ */
+final class TransferReporter {
+  private final ReplicaContext context;
+  private final PeerTable peers;
+  private final ReplicaContext.Stopwatch sinceReport;
+
+  /** The peers from which entries have arrived since the last report was due. */
+  private int senders = ReplicaSets.EMPTY;
+
+  TransferReporter(ReplicaContext context, PeerTable peers) {
+    this.context = context;
+    this.peers = peers;
+    sinceReport = context.createStopwatch();
+  }
+
+  void recordTransfer(int sender) {
+    senders |= ReplicaSets.of(sender);
+  }
+
+  void advanceTime() {
+    if (senders == ReplicaSets.EMPTY
+        || !sinceReport.restartIfElapsed(Timeouts.HEARTBEAT_INTERVAL_NANOS)) {
+      return;
+    }
+    int delayedSenders =
+        peers.findNearestPeers(
+            context.getReplicaCount(),
+            peer -> ReplicaSets.contains(senders, peer) && hasDelayedReplies(peer));
+    senders = ReplicaSets.EMPTY;
+    int recipients = peers.findNearestPeers(context.getReplicaCount(), this::mayWaitForHolder);
+    if (delayedSenders != ReplicaSets.EMPTY && recipients != ReplicaSets.EMPTY) {
+      context.multicastMessage(recipients, new Message.TransferReport(delayedSenders));
+    }
+  }
+
+  private boolean hasDelayedReplies(int peer) {
+    return !peers.isConnected(peer)
+        || peers.getLastRoundTripMicros(peer) * 1000L >= Timeouts.CONTACT_TIMEOUT_NANOS;
+  }
+
+  private boolean mayWaitForHolder(int peer) {
+    return peers.supportsProtocol(peer, 3)
+        && peers.isConnected(peer, heartbeat -> !heartbeat.electable());
+  }
+}
