@@ -107,7 +107,9 @@ record HeartbeatExchange(
       revertDetector.recordReply(sender, reply);
       validateOwnState(sender, reply);
       offerGate.recordTermEnd(sender, reply.disk().termEnd());
-      leases.handleReply(sender, reply);
+      if (revertDetector.isConfirmed(sender)) {
+        leases.handleReply(sender, reply);
+      }
       Replicator replicator = leaderRole.getReplicator();
       if (replicator != null) {
         replicator.recordHeartbeatReply(sender, reply.sentNanos());

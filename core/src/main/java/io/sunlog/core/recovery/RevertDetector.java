@@ -89,6 +89,7 @@ public final class RevertDetector implements LogListener {
   private final ReplicatedLog log;
   private final Recovery recovery;
   private final PeerMarks peerMarks;
+  private final LeaderContinuity continuity;
   private final Peer[] peers;
   private long checkNumber;
 
@@ -105,6 +106,7 @@ public final class RevertDetector implements LogListener {
     this.recovery = recovery;
     this.peerMarks = peerMarks;
     log = local.log();
+    continuity = new LeaderContinuity(context, local.terms());
     peers = new Peer[context.getReplicaCount()];
     Arrays.setAll(peers, _ -> new Peer(context.createStopwatch()));
   }
@@ -112,6 +114,7 @@ public final class RevertDetector implements LogListener {
   /** Ignores the {@code lane} of the present start of {@code peer}, until it passes a check. */
   public void recordReopenedStream(int peer, Lane lane) {
     connectedSinceTakeover = false;
+    continuity.recordNewConnection(peer);
     PeerStart start = findPresentStart(peer);
     if (start != null && local.peers().supportsProtocol(peer, 3)) {
       start.requiredChecks.put(lane, ++checkNumber);
@@ -127,12 +130,17 @@ public final class RevertDetector implements LogListener {
         || message instanceof Message.HeartbeatReply
         || message instanceof Message.ContinuityCheck
         || !start.requiredChecks.containsKey(message.getLane())) {
-      return true;
+      return message.getLane() != Lane.DATA || isConfirmed(sender);
     }
     if (peers[sender].sinceCheck.hasElapsed(CHECK_INTERVAL_NANOS)) {
       sendCheck(sender);
     }
     return false;
+  }
+
+  /** Returns false while this leader must not count anything from {@code peer}. */
+  public boolean isConfirmed(int peer) {
+    return continuity.isConfirmed(peer);
   }
 
   /**
@@ -162,6 +170,8 @@ public final class RevertDetector implements LogListener {
       if (starts.size() > MAX_START_COUNT) {
         starts.pollFirstEntry();
       }
+      continuity.recordNewConnection(sender);
+      continuity.confirmCheckedPeers(this::hasPassedChecks);
     }
     start.receivedHeartbeats.addTime(heartbeat.sentNanos());
     if (start.needsLogComparison && local.peers().supportsProtocol(sender, 3)) {
@@ -174,6 +184,7 @@ public final class RevertDetector implements LogListener {
     PeerStart start = findPresentStart(sender);
     if (start != null) {
       start.answeredHeartbeats.addTime(reply.sentNanos());
+      continuity.recordReply(sender, reply.sentNanos());
     }
   }
 
@@ -193,11 +204,15 @@ public final class RevertDetector implements LogListener {
       recovery.stopAsReverted(
           context.getReplicaId(sender) + " has seen another state of this replica");
     } else if (!check.reply()) {
-      context.sendMessage(
-          sender, new Message.ContinuityCheck(check.number(), true, collectEvidence(sender)));
+      // Without the reply, the sender ignores this replica's appends, and repeats its check.
+      if (isConfirmed(sender)) {
+        context.sendMessage(
+            sender, new Message.ContinuityCheck(check.number(), true, collectEvidence(sender)));
+      }
     } else if (start != null) {
       start.requiredChecks.values().removeIf(number -> number <= check.number());
       start.needsLogComparison = false;
+      continuity.confirmCheckedPeers(this::hasPassedChecks);
     }
   }
 
@@ -246,6 +261,11 @@ public final class RevertDetector implements LogListener {
   private void recordTakeover(int leader) {
     local.metadata().setOwnTail(leader == context.getSelf());
     connectedSinceTakeover = true;
+  }
+
+  private boolean hasPassedChecks(int peer) {
+    PeerStart start = findPresentStart(peer);
+    return start != null && start.requiredChecks.isEmpty();
   }
 
   private @Nullable PeerStart findPresentStart(int peer) {

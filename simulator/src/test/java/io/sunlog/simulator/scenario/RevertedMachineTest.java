@@ -24,7 +24,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A machine is reverted with its memory, which breaks its connections, and acts at once. */
 class RevertedMachineTest extends GrantScenario {
@@ -148,7 +147,6 @@ class RevertedMachineTest extends GrantScenario {
   }
 
   @Test
-  @ExpectedToFail(value = "WRONG-14", withExceptions = AssertionError.class)
   void leaderThatReachesOnlyPeersWithoutEvidenceAnswersNoStaleRead() {
     revertMachinePastSale(
         () -> {
@@ -165,6 +163,47 @@ class RevertedMachineTest extends GrantScenario {
 
     assertThatCode(() -> cluster.runFor(ofSeconds(2))).doesNotThrowAnyException();
     assertThat(read.isOk()).isFalse();
+  }
+
+  @Test
+  void leaderThatReachesOnlyPeersWithoutEvidenceForksNoLog() {
+    SimulatedReplica leader =
+        revertMachinePastSale(
+            () -> {
+              startCluster();
+              cluster.acceptForkAfterRevert();
+              network.isolateReplicas(VIRGINIA_1, VIRGINIA_2);
+            },
+            TOKYO_1,
+            0);
+    network.healAllLinks();
+    network.isolateReplicas(TOKYO_1, VIRGINIA_1, VIRGINIA_2);
+    network.reopenStreams(TOKYO_1);
+    long peerIndex = cluster.getStatus(VIRGINIA_1).lastIndex();
+    leader.expectFailure();
+
+    Call secondSale = submitOrder(TOKYO_1, SEAT);
+    Call read = submitRead(VIRGINIA_1, SEAT);
+    cluster.runFor(ofSeconds(6));
+
+    assertThat(List.of(secondSale, read)).noneMatch(Call::isOk);
+    assertThat(cluster.getStatus(VIRGINIA_1).lastIndex()).isEqualTo(peerIndex);
+    network.healAllLinks();
+    cluster.runFor(ofSeconds(3));
+    assertStopsAndRejoins(leader);
+  }
+
+  @Test
+  void leaderStaysIfItsStreamsToSixPeersReopen() {
+    startCluster();
+    applyToReplicas(SimulatedReplica::killProcess, TOKYO_2, SEOUL);
+    cluster.runFor(ofSeconds(2));
+    long term = cluster.getStatus(TOKYO_1).term();
+
+    network.reopenStreams(TOKYO_1);
+
+    sellSeat(TOKYO_1, SEAT);
+    assertThat(cluster.getStatus(TOKYO_1).term()).isEqualTo(term);
   }
 
   @Test
