@@ -112,6 +112,7 @@ public final class Candidate {
   public boolean isElectable() {
     return recovery.isVoter()
         && recovery.mayElectLog(local.log().getLastPosition())
+        && !recovery.isAwaitingTailFetch()
         && !local.disk().isStalled()
         && (!local.drain().isStarted() || isNeededAsLeader(DRAINING_CANDIDATE_DELAY_NANOS))
         && (!isYielding() || isNeededAsLeader(YIELDING_CANDIDATE_DELAY_NANOS))

@@ -36,6 +36,7 @@ public final class Recovery implements LogListener {
   private final Metadata metadata;
   private final DiskVerification verification;
   private final TransferReporter transferReporter;
+  private final HolderBackoff holderBackoff;
   private final Formation formation;
   private final OwnEntries ownEntries;
   private final ReplicaContext.Stopwatch sinceStart;
@@ -58,6 +59,7 @@ public final class Recovery implements LogListener {
     this.metadata = local.metadata();
     verification = new DiskVerification(context, local);
     transferReporter = new TransferReporter(context, local.peers());
+    holderBackoff = new HolderBackoff(context, local);
     formation = new Formation(context, local, recovered);
     ownEntries = new OwnEntries(context, local.log());
     sinceStart = context.startStopwatch();
@@ -101,6 +103,11 @@ public final class Recovery implements LogListener {
   /** Records that data from the set {@code senders} is arriving at a peer. */
   public void recordReportedTransfers(int senders) {
     verification.recordReportedTransfers(senders);
+  }
+
+  /** Returns whether this replica leaves the election to a voter that fetches its log. */
+  public boolean isAwaitingTailFetch() {
+    return holderBackoff.isActive();
   }
 
   public boolean isVoter() {
@@ -286,6 +293,7 @@ public final class Recovery implements LogListener {
   public void advanceTime() {
     formation.advanceTime(voter);
     transferReporter.advanceTime();
+    holderBackoff.advanceTime();
     if (!local.disk().isStalled()
         && sinceMetadataSave.restartIfElapsed(METADATA_SAVE_INTERVAL_NANOS)) {
       metadata.savePeerMarks();

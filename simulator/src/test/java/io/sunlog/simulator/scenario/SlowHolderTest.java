@@ -84,6 +84,19 @@ class SlowHolderTest extends CrashedHoldersScenario {
     assertSaleSurvives();
   }
 
+  /** One copy of the tail takes 25 s, and the holder steps down soon after each election. */
+  @Test
+  void failedLeaderDoesNotInterruptTheFetchOfItsTail() {
+    rollBackSeoulAndCapHolder();
+    network.capBandwidth(TOKYO_2, 160_000, ofMinutes(5));
+
+    applyToReplicas(SimulatedReplica::startProcess, TOKYO_2, SEOUL);
+    cluster.runFor(ofSeconds(60));
+
+    assertThat(getReporters(ELECTION_WON)).containsExactly(TOKYO_2, SEOUL);
+    assertSaleSurvives();
+  }
+
   @Test
   void replicasDoNotWaitForACommitIndexThatWasLost() {
     startCluster();

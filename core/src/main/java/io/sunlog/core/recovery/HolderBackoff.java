@@ -1,0 +1,87 @@
+package io.sunlog.core.recovery;
+
+import io.sunlog.core.context.ReplicaContext;
+import io.sunlog.core.host.LocalState;
+import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.message.Message;
+import io.sunlog.core.message.VoterState;
+import io.sunlog.core.peer.PeerTable;
+import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.state.ReplicatedLog;
+import io.sunlog.core.support.Timeouts;
+
+/**
+ * Keeps a leader that has stepped down before its first commit from campaigning while a restarted
+ * voter fetches its long tail. On a slow uplink, each new leadership would interrupt that one
+ * transfer with a copy for every follower, and then fail in the same way.
+ */
+final class HolderBackoff {
+  private static final long MIN_TAIL_BYTES = 256 << 10;
+
+  /** Covers the delay before a fetch, and the voter's election after it. */
+  private static final long PROGRESS_TIMEOUT_NANOS = 4000 * Timeouts.MILLISECOND;
+
+  private final ReplicaContext context;
+  private final LocalState local;
+  private final ReplicaContext.Stopwatch sinceProgress;
+  private boolean ledWithoutCommit;
+  private int blockedVoter = Membership.NO_REPLICA;
+  private LogPosition voterPosition = LogPosition.ORIGIN;
+
+  HolderBackoff(ReplicaContext context, LocalState local) {
+    this.context = context;
+    this.local = local;
+    sinceProgress = context.createStopwatch();
+  }
+
+  boolean isActive() {
+    return blockedVoter != Membership.NO_REPLICA
+        && !sinceProgress.hasElapsed(PROGRESS_TIMEOUT_NANOS);
+  }
+
+  void advanceTime() {
+    int leader = local.terms().getLeader();
+    if (leader != Membership.NO_REPLICA) {
+      ReplicatedLog log = local.log();
+      ledWithoutCommit =
+          leader == context.getSelf()
+              && log.getTerm(log.getCommitIndex()) < local.terms().getTerm();
+      blockedVoter = Membership.NO_REPLICA;
+    } else if (blockedVoter != Membership.NO_REPLICA) {
+      observeProgress();
+    } else if (ledWithoutCommit) {
+      blockedVoter = local.peers().findNearestPeer(this::needsLongTail);
+      sinceProgress.restart();
+    }
+  }
+
+  /** The timeout does not run while this replica's queue hides its peers. */
+  private void observeProgress() {
+    PeerTable peers = local.peers();
+    Message.Heartbeat heartbeat = peers.getLastHeartbeat(blockedVoter);
+    if (heartbeat != null && heartbeat.lastPosition().isAfter(voterPosition)) {
+      voterPosition = heartbeat.lastPosition();
+      sinceProgress.restart();
+    } else if (isActive()
+        && 1 + peers.countPeers(peers::isHealthy) < context.getMembership().getElectionQuorum()) {
+      sinceProgress.restart();
+    }
+  }
+
+  private boolean needsLongTail(int peer) {
+    ReplicatedLog log = local.log();
+    return local.peers().supportsProtocol(peer, 3)
+        && local
+            .peers()
+            .isConnected(
+                peer,
+                heartbeat ->
+                    heartbeat.voterState() == VoterState.VOTER
+                        && !heartbeat.electable()
+                        && log.getBytesAfter(
+                                Math.max(
+                                    log.getCommitIndex(),
+                                    log.findLastPossibleMatch(heartbeat.lastPosition())))
+                            > MIN_TAIL_BYTES);
+  }
+}
