@@ -12,3 +12,14 @@ An independent tester of the rollback fixes (a model) found it on real processes
 ## Rerun
 
 `rollback/slow_holder_blocks_election.py` passed once, with an outage of 2.8 s, and of 4.3 s with `--shared-queue`.
+
+## Why the rest stays open
+
+Take two runs. In the first, tokyo-1 sends 4 MB only to tokyo-2, and tokyo-1 and seoul-1 lose power. In the second, seoul-1 acknowledges that tail too, so that it commits,
+and then reboots on an earlier volume; tokyo-1 loses power before it announces the commit. The eight running replicas have the same disks and get the same messages in both runs.
+
+Any election needs the vote of seoul-1 or of tokyo-2. In the second run, no log without the tail may win, and the tail takes 16 s to leave tokyo-2.
+So no rule resumes writes within 10 s in the first run and keeps the sale in the second. Safety wins: a delay ends, and a lost sale does not.
+
+A mark outside the volume could tell the runs apart only if the machine kept running, and only as far as it can be trusted (above). The open test's machine reboots.
+The wait is that of one copy of the tail, and it ends 2 s after an operator stops the slow replica.

@@ -27,12 +27,22 @@ A reverted leader appends before anything can warn it, and may restart before it
 - Waiting for one heartbeat after a reconnection has the same gap.
 - The first version compared every former leader's entries again. That broke `BatchEntryTest` for some minutes after it had landed, and cost a round trip without a possible revert.
 
+## Peers without evidence
+
+After that fix, a reverted leader could still reach only peers that had heard nothing from it since its snapshot. Two of them passed every check, and confirmed its stale reads.
+
+No connection outlasts a revert. So `LeaderContinuity` lets a leader use a reopened stream, or a peer's new start, only once an older connection has carried the reply to a later heartbeat,
+or once six peers have checked it. Until then it drops that peer's data messages and promises. It also withholds its reply to the peer's check, so that the peer takes none of its entries.
+Gating only what the leader receives was rejected by reasoning: the two peers would have stored its forked entries.
+
+A leader whose connections all break therefore waits for its sixth nearest peer, which can cost an election. It steps down if fewer than six reconnect.
+The rule needs cluster protocol 3. `leaderThatReachesOnlyPeersWithoutEvidenceAnswersNoStaleRead` was expected to fail before it.
+The planted bugs are `leader-trusts-new-connections` and `unconfirmed-leader-answers-checks`. This case has not run on real processes.
+
 ## What remains
 
-A reverted leader may reach only peers that heard nothing from it since its snapshot, because they were cut off or down. They have no evidence, and two of them
-confirm its stale reads and, by reasoning, commit its entries. That lasts until any other peer reaches it, and those two can stay diverged.
-Requiring checks by an election quorum after all connections break would narrow it, but a peer that has restarted reports no reopened stream. It was not built.
-`RevertedMachineTest.leaderThatReachesOnlyPeersWithoutEvidenceAnswersNoStaleRead` is expected to fail.
+If six peers have no evidence and the two holders of a lost sale are unreachable, three replicas have failed at once. The seven cannot tell that from a reset of the leader's connections,
+after which writes must resume: this is the case of [LOSS-12](loss-12-rollback-without-evidence.md#what-no-fix-can-cover). A peer that has restarted sees no reopened stream, so it can store uncommitted entries of an unconfirmed leader.
 
 A connection that carried no byte between the snapshot and the revert survives. Keepalives limit that to a machine that ran for less than 750 ms in between.
 

@@ -34,7 +34,9 @@ final class LeaderContinuity {
     }
   }
 
-  /** Returns false while this replica leads, and may have been reverted before it met {@code peer}. */
+  /**
+   * Returns false while this replica leads, and may have been reverted before it met {@code peer}.
+   */
   boolean isConfirmed(int peer) {
     if (!isLeader()) {
       unconfirmedPeers = ReplicaSets.EMPTY;

@@ -326,7 +326,8 @@ final class AppendSender {
     if (!entries.isEmpty()) {
       long earlierBytes = progress.getUnacknowledgedBytes();
       progress.recordBatch(entries, context.getNowNanos());
-      slowStart.recordSentBytes(progress.follower, progress.getUnacknowledgedBytes() - earlierBytes);
+      slowStart.recordSentBytes(
+          progress.follower, progress.getUnacknowledgedBytes() - earlierBytes);
       progress.lastBatchEndedLog = progress.nextIndex > sendableIndex;
     }
     long commitIndex = Math.min(log.getCommitIndex(), progress.nextIndex - 1);
