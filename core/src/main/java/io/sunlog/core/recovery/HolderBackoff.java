@@ -78,10 +78,9 @@ final class HolderBackoff {
                 heartbeat ->
                     heartbeat.voterState() == VoterState.VOTER
                         && !heartbeat.electable()
-                        && log.getBytesAfter(
-                                Math.max(
-                                    log.getCommitIndex(),
-                                    log.findLastPossibleMatch(heartbeat.lastPosition())))
+                        && log.estimateBytes(
+                                log.getLastIndex()
+                                    - log.findLastPossibleMatch(heartbeat.lastPosition()))
                             > MIN_TAIL_BYTES);
   }
 }
