@@ -38,12 +38,18 @@ public final class Administrator {
     final @Nullable Ticket ticket;
 
     final Consumer<Outcome> callback;
+    final long arrivalNanos;
     @Nullable String refusalReason;
 
-    QueuedChange(Request.Change change, @Nullable Ticket ticket, Consumer<Outcome> callback) {
+    QueuedChange(
+        Request.Change change,
+        @Nullable Ticket ticket,
+        Consumer<Outcome> callback,
+        long arrivalNanos) {
       this.change = change;
       this.ticket = ticket;
       this.callback = callback;
+      this.arrivalNanos = arrivalNanos;
     }
   }
 
@@ -83,9 +89,9 @@ public final class Administrator {
     }
     switch (request) {
       case Request.PrepareChange(Request.Change change) ->
-          queueChange(new QueuedChange(change, null, callback));
+          queueChange(new QueuedChange(change, null, callback, context.getNowNanos()));
       case Request.ExecuteChange(Request.Change change, Ticket ticket) ->
-          queueChange(new QueuedChange(change, ticket, callback));
+          queueChange(new QueuedChange(change, ticket, callback, context.getNowNanos()));
       case Request.Change _ -> callback.accept(new Outcome.Refused("the change has no ticket"));
       case Request.ExplainPlan _ ->
           callback.accept(new Outcome.Completed(log.getCommitIndex(), tuner.explainPlan()));
@@ -108,7 +114,7 @@ public final class Administrator {
     while (!queue.isEmpty() && leaderRole.isLeading() && isHistoryCurrent()) {
       QueuedChange next = queue.getFirst();
       Ticket ticket = next.ticket;
-      Outcome outcome = ticket == null ? issueTicket(next.change) : findOutcome(next, ticket);
+      Outcome outcome = ticket == null ? issueTicket(next) : findOutcome(next, ticket);
       if (outcome != null) {
         answerChange(queue.removeFirst(), outcome);
       } else if (executor.isDelayed(next.change)) {
@@ -161,15 +167,17 @@ public final class Administrator {
         && (appliedIndex >= lastChangePosition.index() || !log.contains(lastChangePosition));
   }
 
-  private Outcome issueTicket(Request.Change change) {
-    String refusalReason = executor.findRefusalReason(change);
+  /** Dates the ticket at the request's arrival, as the gateway subtracts only the transit. */
+  private Outcome issueTicket(QueuedChange queued) {
+    String refusalReason = executor.findRefusalReason(queued.change);
+    long queuedMillis = (context.getNowNanos() - queued.arrivalNanos) / Timeouts.MILLISECOND;
     return refusalReason != null
         ? new Outcome.Refused(refusalReason)
         : new Outcome.TicketIssued(
             new Ticket(
                 log.getLastPosition().term(),
                 context.isProtocolEnabled(3)
-                    ? tuner.getHosts().issueTicketTime()
+                    ? tuner.getHosts().issueTicketTime() - queuedMillis
                     : log.getLogTimeMillis(),
                 context.getRandom().nextLong()));
   }

@@ -15,6 +15,8 @@ import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -67,6 +69,44 @@ class ChangeOrderTest extends Scenario {
     requests.releaseMessages();
 
     assertThat(awaitOutcome(earlier)).isEqualTo(SUPERSEDED);
+  }
+
+  @Test
+  void changeWhoseTicketIsQueuedDoesNotUndoLaterOne() {
+    startCluster();
+    List<Request> cancellations =
+        Stream.generate(() -> prepareChange(TOKYO_1, new Request.CancelAnnouncements(SEOUL)))
+            .limit(120)
+            .map(Request.class::cast)
+            .toList();
+    cluster.runFor(ofSeconds(1));
+    Call earlier = cluster.submitRequest(FRANKFURT_1, EARLIER);
+    cluster.runFor(ofMillis(60));
+    Call later = cluster.submitRequest(TOKYO_1, LATER);
+
+    // The interval is below the commit latency, so the leader's queue grows.
+    for (Request cancellation : cancellations) {
+      cluster.submitRequest(TOKYO_1, cancellation);
+      cluster.runFor(ofMillis(15));
+    }
+
+    awaitOk(later);
+    assertThat(awaitOutcome(earlier)).isEqualTo(SUPERSEDED);
+  }
+
+  /** A caller's wait does not tell whether its request or the reply was delayed. */
+  @Test
+  @ExpectedToFail(value = "WRONG-7", withExceptions = AssertionError.class)
+  void changeWhoseTicketReachesItsCallerLateIsNotSuperseded() {
+    startCluster();
+    awaitOk(cluster.submitRequest(TOKYO_1, EARLIER));
+    Outcome.TicketIssued issued = awaitTicket(TOKYO_1, LATER);
+    cluster.runFor(ofSeconds(2));
+
+    Call later =
+        cluster.submitRequest(TOKYO_1, new Request.ExecuteChange(LATER, issued.subtractWait(2000)));
+
+    assertThat(awaitOutcome(later)).isNotEqualTo(SUPERSEDED);
   }
 
   /** No replica can tell in which direction a round trip was delayed. */
