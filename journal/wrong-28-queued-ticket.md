@@ -1,8 +1,15 @@
 # WRONG-28: a queued change undoes a later one
 
-Open. Found by an independent tester of the fixes of operators' changes (a model). It is a regression of the fix of WRONG-7.
+**Found by.** An independent tester of the fixes of operators' changes (a model). It is a regression of the fix of WRONG-7.
 
-With 8 callers announcing sales, a pin undid one that was submitted 600 ms later, in 8 of 8 rounds, and in none at e15b2a44.
+**Symptom.** With 8 callers announcing sales, a pin undid one that was submitted 600 ms later, in 8 of 8 rounds, and in none at e15b2a44.
 
-By reading, a request for a ticket waits in the `Administrator`'s queue, and is dated when it leaves it. `ControlRequests` accepts the third slow attempt without subtracting that wait.
-The suggested fix is to date the ticket at its arrival. None has been tried, and only `tools/reproductions/changes/queued_ticket_undoes_later_change.py` shows it.
+**Cause.** A request for a ticket waited in the `Administrator`'s queue, and was dated when it left it. The gateway subtracts only the transit from its last attempt.
+
+**Fix.** The leader dates the ticket at the request's arrival. A third attempt that is delayed in the network is still dated late.
+
+**Cost.** No format or message changes.
+
+**Test.** `ChangeOrderTest.changeWhoseTicketIsQueuedDoesNotUndoLaterOne`. It was not run without the fix.
+
+**Rerun.** `queued_ticket_undoes_later_change.py` passes: 0 of 8 rounds at 600 ms. It was not run at 120 ms.
