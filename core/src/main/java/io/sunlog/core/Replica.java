@@ -184,6 +184,7 @@ public final class Replica {
             terms,
             local.peers(),
             router,
+            tuner.getHosts(),
             administrator,
             new DisasterRecovery(context, local, recovery, candidate));
     gateway =

@@ -191,6 +191,26 @@ class SunlogServerTest {
   }
 
   @Test
+  void changeThatIsParsedLateDoesNotUndoLaterOne() throws Exception {
+    createCluster(1);
+    RawHttpClient earlier = connections.getFirst();
+    String path = "/v1/admin/policy";
+    String body = "{\"paused\":true}";
+    earlier.sendText(
+        "POST %s HTTP/1.1\r\nHost: localhost\r\nExpect: 100-continue\r\nContent-Length: %d\r\n\r\n"
+            .formatted(path, body.length()));
+    assertThat(earlier.readAnswer().status()).isEqualTo(100);
+    Thread.sleep(500);
+    try (RawHttpClient later = new RawHttpClient(configurations.getFirst().httpAddress())) {
+      assertThat(later.sendPost(path, "{'paused':false}").status()).isEqualTo(200);
+    }
+
+    earlier.sendText(body);
+
+    assertThat(earlier.readAnswer().getText("reason")).isEqualTo("superseded");
+  }
+
+  @Test
   void operatorMovesTheLeaderAndPinsTheReadStrategy() throws Exception {
     createCluster(3);
     RawHttpClient http = connections.getFirst();

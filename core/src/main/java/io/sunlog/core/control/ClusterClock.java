@@ -77,6 +77,10 @@ final class ClusterClock {
         : computeMedian(/* ofEstablished= */ false, /* includesSelf= */ true);
   }
 
+  long getUpperTimeMillis() {
+    return Math.max(getTimeMillis(), getOwnTimeMillis());
+  }
+
   boolean isEstablished() {
     return established;
   }

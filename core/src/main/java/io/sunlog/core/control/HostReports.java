@@ -106,6 +106,11 @@ public final class HostReports {
     return clock.getTimeMillis();
   }
 
+  /** Returns the cluster time, or this replica's own if delayed heartbeats have lowered it. */
+  public long getUpperClusterTimeMillis() {
+    return clock.getUpperTimeMillis();
+  }
+
   /** Returns, on the leader, the cluster time with an offset that keeps it after all tickets. */
   public long getTicketTimeMillis() {
     long latestMillis = applier.getState().getChangeHistory().getLatestTicketMillis();

@@ -1,6 +1,7 @@
 package io.sunlog.core.gateway;
 
 import io.sunlog.core.context.ReplicaContext;
+import io.sunlog.core.control.HostReports;
 import io.sunlog.core.election.DisasterRecovery;
 import io.sunlog.core.leader.Administrator;
 import io.sunlog.core.log.ClientId;
@@ -64,6 +65,7 @@ public final class ControlRequests {
   private final TermState terms;
   private final PeerTable peers;
   private final Router router;
+  private final HostReports hosts;
   private final Administrator administrator;
   private final DisasterRecovery disasterRecovery;
   private final Map<Long, PendingRequest> requestsById = new LinkedHashMap<>();
@@ -78,12 +80,14 @@ public final class ControlRequests {
       TermState terms,
       PeerTable peers,
       Router router,
+      HostReports hosts,
       Administrator administrator,
       DisasterRecovery disasterRecovery) {
     this.context = context;
     this.terms = terms;
     this.peers = peers;
     this.router = router;
+    this.hosts = hosts;
     this.administrator = administrator;
     this.disasterRecovery = disasterRecovery;
     sinceScan = context.startStopwatch();
@@ -95,11 +99,22 @@ public final class ControlRequests {
 
   /** Admits a request from this replica's own client. */
   public void submitRequest(Request.Control request, Consumer<Outcome> callback) {
+    if (request
+        instanceof Request.TimestampedControl(Request.Administration inner, long receivedNanos)) {
+      submitRequest(inner, callback, Math.max(0, context.getNowNanos() - receivedNanos));
+    } else {
+      submitRequest(request, callback, 0);
+    }
+  }
+
+  /** {@code hostDelayNanos} dates a ticket, but does not count towards the timeout. */
+  private void submitRequest(
+      Request.Control request, Consumer<Outcome> callback, long hostDelayNanos) {
     if (request instanceof Request.Change change
         && !(change instanceof Request.Recover recover && !recover.confirmed())) {
-      submitChange(change, callback);
+      submitChange(change, callback, hostDelayNanos);
     } else if (request instanceof Request.PrepareChange prepare) {
-      requestTicket(prepare, callback, context.getNowNanos(), 1);
+      requestTicket(prepare, callback, context.getNowNanos(), hostDelayNanos, 1);
     } else {
       admitRequest(request, callback, null, context.getNowNanos());
     }
@@ -159,7 +174,8 @@ public final class ControlRequests {
   }
 
   /** The steps are separate requests, so a late reply to the first cannot answer the second. */
-  private void submitChange(Request.Change change, Consumer<Outcome> callback) {
+  private void submitChange(
+      Request.Change change, Consumer<Outcome> callback, long hostDelayNanos) {
     long arrivalNanos = context.getNowNanos();
     Consumer<Outcome> executeChange =
         outcome -> {
@@ -174,15 +190,20 @@ public final class ControlRequests {
             callback.accept(outcome);
           }
         };
-    requestTicket(new Request.PrepareChange(change), executeChange, arrivalNanos, 1);
+    requestTicket(
+        new Request.PrepareChange(change), executeChange, arrivalNanos, hostDelayNanos, 1);
   }
 
   /**
-   * Gets a ticket that is dated at {@code arrivalNanos}. A slow attempt may have been delayed
-   * before or after the leader read its clock, so it is repeated.
+   * Gets a ticket that is dated {@code hostDelayNanos} before {@code arrivalNanos}. A slow attempt
+   * may have been delayed before or after the leader read its clock, so it is repeated.
    */
   private void requestTicket(
-      Request.PrepareChange request, Consumer<Outcome> callback, long arrivalNanos, int attempt) {
+      Request.PrepareChange request,
+      Consumer<Outcome> callback,
+      long arrivalNanos,
+      long hostDelayNanos,
+      int attempt) {
     long attemptNanos = context.getNowNanos();
     Consumer<Outcome> dateTicket =
         outcome -> {
@@ -195,21 +216,39 @@ public final class ControlRequests {
           long roundTripNanos = estimateRoundTripToLeader();
           if (context.getNowNanos() - attemptNanos > roundTripNanos + MAX_TICKET_JITTER_NANOS
               && attempt < MAX_TICKET_ATTEMPT_COUNT) {
-            requestTicket(request, callback, arrivalNanos, attempt + 1);
+            requestTicket(request, callback, arrivalNanos, hostDelayNanos, attempt + 1);
             return;
           }
+          long receivedNanos = arrivalNanos - hostDelayNanos;
           long delayMillis =
-              (attemptNanos - arrivalNanos) / Timeouts.MILLISECOND
-                  + Math.min(roundTripNanos / 2 / Timeouts.MILLISECOND, Ticket.MAX_TRANSIT_MILLIS);
+              (attemptNanos - receivedNanos) / Timeouts.MILLISECOND
+                  + estimateTransitMillis(issued.ticket(), attemptNanos, roundTripNanos);
           int ageMillis =
               Math.clamp(
-                  (context.getNowNanos() - arrivalNanos) / Timeouts.MILLISECOND,
+                  (context.getNowNanos() - receivedNanos) / Timeouts.MILLISECOND,
                   0,
                   Integer.MAX_VALUE);
           callback.accept(
               new Outcome.TicketIssued(issued.ticket().subtractMillis(delayMillis), ageMillis));
         };
     admitRequest(request, dateTicket, null, arrivalNanos);
+  }
+
+  /**
+   * Returns the time from {@code attemptNanos} to the request's arrival at the leader. The
+   * attempt's excess over {@code roundTripNanos} counts as far as this replica's cluster time shows
+   * that it preceded the time of {@code ticket}.
+   */
+  private long estimateTransitMillis(Ticket ticket, long attemptNanos, long roundTripNanos) {
+    long attemptMillis = (context.getNowNanos() - attemptNanos) / Timeouts.MILLISECOND;
+    long excessMillis = Math.max(0, attemptMillis - roundTripNanos / Timeouts.MILLISECOND);
+    long transitMillis =
+        Math.min(roundTripNanos / 2 / Timeouts.MILLISECOND, Ticket.MAX_TRANSIT_MILLIS);
+    long returnMillis = hosts.getUpperClusterTimeMillis() - ticket.logTimeMillis();
+    // A ticket that is further ahead has the offset that follows a wrong clock.
+    return returnMillis < -MAX_TICKET_JITTER_NANOS / Timeouts.MILLISECOND
+        ? transitMillis
+        : Math.clamp(attemptMillis - returnMillis, transitMillis, transitMillis + excessMillis);
   }
 
   /** Returns the round trip in nanoseconds, through the proxy if there is one. */
@@ -299,6 +338,8 @@ public final class ControlRequests {
           completeRequest(pending, new Outcome.ClientIdIssued(clientId));
         }
       }
+      case Request.TimestampedControl _ ->
+          throw new IllegalStateException("submitRequest did not unwrap " + pending.request);
       case Request.Administration request when !DisasterRecovery.isRecovery(request) ->
           administrator.executeRequest(request, outcome -> completeRequest(pending, outcome));
       case Request.Administration request -> {

@@ -50,6 +50,12 @@ public sealed interface Request {
   /** Gives {@link Outcome.ClientIdIssued}. */
   record IssueClientId() implements Control {}
 
+  /**
+   * Executes {@code request}, which the host began to receive at {@code receivedNanos} on the
+   * replica's boot clock. A ticket is dated at that time. It is never sent to a peer.
+   */
+  record TimestampedControl(Administration request, long receivedNanos) implements Control {}
+
   /** An operator's request. The leader executes it, unless it concerns a {@link Recover}. */
   sealed interface Administration extends Control {}
 

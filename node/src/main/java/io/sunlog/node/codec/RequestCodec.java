@@ -25,6 +25,8 @@ final class RequestCodec {
   static void writeRequest(Request.Control request, WireWriter writer) {
     switch (request) {
       case Request.IssueClientId _ -> writer.writeByte(ISSUE_CLIENT_ID);
+      case Request.TimestampedControl _ ->
+          throw new IllegalArgumentException("a boot clock reading is not sent: " + request);
       case Request.MoveLeader move -> {
         writer.writeByte(MOVE_LEADER);
         writer.writeVarLong(move.target());

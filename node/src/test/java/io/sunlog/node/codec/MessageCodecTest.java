@@ -47,6 +47,8 @@ final class MessageCodecTest {
         .containsExactlyInAnyOrderElementsOf(
             Stream.<Class<?>>of(Message.class, Request.Control.class, Outcome.class)
                 .flatMap(MessageCodecTest::listConcreteTypes)
+                // A gateway unwraps it, so it has no encoding.
+                .filter(type -> type != Request.TimestampedControl.class)
                 .toList());
   }
 

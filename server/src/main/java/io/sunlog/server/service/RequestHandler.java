@@ -8,6 +8,7 @@ import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.OutcomeListener;
 import io.sunlog.core.request.Request;
 import io.sunlog.core.request.RequestSubmitter;
+import io.sunlog.node.loop.ProtocolClock;
 import io.sunlog.server.network.ClientNetwork;
 import io.sunlog.server.network.MemoryAccount;
 import io.sunlog.server.network.PollPacer;
@@ -75,6 +76,7 @@ public final class RequestHandler {
    * none. The sink gets exactly one response for each.
    */
   public BooleanSupplier startBatch(Caller caller, EncodedRequests batch) {
+    long receivedNanos = ProtocolClock.readNanos();
     BatchClock clock = service.createClock(batch.getHeader());
     Iterator<EncodedRequests.Slice> slices = batch.getSlices().iterator();
     return () -> {
@@ -85,17 +87,26 @@ public final class RequestHandler {
       if (batch.isTooLargeToParse(slice)) {
         sendResponse(slice.requestId(), ParsedSizeLimit.createRefusal());
       } else if (admitOperation(slice.operation(), slice.requestId())) {
-        executeRequest(caller, batch.parseRequest(slice), slice.requestId(), clock);
+        executeRequest(caller, batch.parseRequest(slice), slice.requestId(), receivedNanos, clock);
       }
       return true;
     };
   }
 
-  /** Gives the sink exactly one response. */
-  public void executeRequest(Caller caller, io.sunlog.api.v1.Request request, long requestId) {
+  /**
+   * Gives the sink exactly one response.
+   *
+   * @param receivedNanos the {@link ProtocolClock} when the server began to read {@code request}
+   */
+  public void executeRequest(
+      Caller caller, io.sunlog.api.v1.Request request, long requestId, long receivedNanos) {
     if (admitOperation(request.getOperationCase(), requestId)) {
       executeRequest(
-          caller, request, requestId, service.createClock(RequestBatch.getDefaultInstance()));
+          caller,
+          request,
+          requestId,
+          receivedNanos,
+          service.createClock(RequestBatch.getDefaultInstance()));
     }
   }
 
@@ -114,7 +125,11 @@ public final class RequestHandler {
   }
 
   private void executeRequest(
-      Caller caller, io.sunlog.api.v1.Request request, long requestId, BatchClock clock) {
+      Caller caller,
+      io.sunlog.api.v1.Request request,
+      long requestId,
+      long receivedNanos,
+      BatchClock clock) {
     Response.Builder refusal = caller.admitRequest(request);
     if (refusal != null) {
       sendResponse(requestId, refusal);
@@ -125,7 +140,7 @@ public final class RequestHandler {
         case GET_STATUS ->
             sendResponse(requestId, clock.issueToken().addFields(service.createStatus()));
         case READ_LOG, MOVE_LEADER, SET_POLICY, ANNOUNCE_SALE, RECOVER, EXPLAIN_CONTROLLER ->
-            executeUnbatched(request, requestId);
+            executeUnbatched(request, requestId, receivedNanos);
         default -> submitRequest(request, requestId, clock);
       }
     } catch (IllegalArgumentException invalid) {
@@ -195,7 +210,8 @@ public final class RequestHandler {
     return sizeBytes <= MAX_UNCONDITIONAL_ANSWER_BYTES || account.hasCapacity(sizeBytes);
   }
 
-  private void executeUnbatched(io.sunlog.api.v1.Request request, long requestId) {
+  private void executeUnbatched(
+      io.sunlog.api.v1.Request request, long requestId, long receivedNanos) {
     Executor eventLoop = network.getCurrentEventLoop();
     MemoryAccount.Charge charge = chargeRequest(requestId);
     if (charge == null) {
@@ -204,6 +220,7 @@ public final class RequestHandler {
     try {
       service.executeUnbatched(
           request,
+          receivedNanos,
           charge,
           response -> {
             try {

@@ -9,6 +9,7 @@ import io.sunlog.core.request.Request;
 import io.sunlog.core.request.RequestSubmitter;
 import io.sunlog.node.NodeConfiguration;
 import io.sunlog.node.SunlogNode;
+import io.sunlog.node.loop.ProtocolClock;
 import io.sunlog.server.monitoring.FeedMonitor;
 import io.sunlog.server.monitoring.HealthChecks;
 import io.sunlog.server.monitoring.StatusTranslator;
@@ -92,11 +93,13 @@ public final class RequestService {
   /**
    * Executes a feed read or an operator's request, and calls {@code callback} once, on any thread.
    *
+   * @param receivedNanos the {@link ProtocolClock} when the server began to read {@code request}
    * @param pageCharge gets the size of a feed page, which the caller must release
    * @throws IllegalArgumentException if {@code request} is invalid
    */
   void executeUnbatched(
       io.sunlog.api.v1.Request request,
+      long receivedNanos,
       MemoryAccount.Charge pageCharge,
       Consumer<Response.Builder> callback) {
     switch (request.getOperationCase()) {
@@ -108,10 +111,10 @@ public final class RequestService {
                   (_, _, outcome) -> callback.accept(createExplanation(outcome)),
                   0);
       default -> {
-        Request change = changes.translateRequest(request, Instant.now());
+        Request.Administration change = changes.translateRequest(request, Instant.now());
         getSubmitter()
             .submitRequest(
-                change,
+                new Request.TimestampedControl(change, receivedNanos),
                 (_, _, outcome) ->
                     callback.accept(
                         changes.addResult(

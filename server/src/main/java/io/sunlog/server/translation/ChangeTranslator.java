@@ -38,7 +38,7 @@ public final class ChangeTranslator {
   }
 
   /** Throws {@link IllegalArgumentException} if a field of {@code request} is invalid. */
-  public Request translateRequest(io.sunlog.api.v1.Request request, Instant now) {
+  public Request.Administration translateRequest(io.sunlog.api.v1.Request request, Instant now) {
     Request.Change change = translateChange(request, now);
     TicketFields fields = TicketFields.readFrom(request);
     if (fields.equals(TicketFields.NONE)) {

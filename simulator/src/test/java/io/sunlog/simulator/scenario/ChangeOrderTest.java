@@ -72,6 +72,43 @@ class ChangeOrderTest extends Scenario {
   }
 
   @Test
+  void changeWhoseAttemptsAreAllDelayedDoesNotUndoLaterOne() {
+    startCluster();
+    cluster.runFor(ofSeconds(5));
+    delayEachMessage(Message.ProxyRequest.class);
+    Call earlier = cluster.submitRequest(FRANKFURT_1, EARLIER);
+    cluster.runFor(ofMillis(30));
+
+    awaitOk(cluster.submitRequest(TOKYO_1, LATER));
+
+    assertThat(awaitOutcome(earlier)).isEqualTo(SUPERSEDED);
+  }
+
+  @Test
+  void changeWhoseRepliesAreAllDelayedIsNotSuperseded() {
+    startCluster();
+    cluster.runFor(ofSeconds(5));
+    delayEachMessage(Message.ProxyReply.class);
+    cluster.submitRequest(TOKYO_1, EARLIER);
+    cluster.runFor(ofMillis(30));
+
+    awaitOk(cluster.submitRequest(FRANKFURT_1, LATER));
+  }
+
+  @Test
+  void changeThatIsDelayedTooBrieflyForAnotherAttemptDoesNotUndoLaterOne() {
+    startCluster();
+    cluster.runFor(ofSeconds(5));
+    network.delayOneWay(FRANKFURT_1, TOKYO_1, ofMillis(35));
+    Call earlier = cluster.submitRequest(FRANKFURT_1, EARLIER);
+    cluster.runFor(ofMillis(15));
+
+    awaitOk(cluster.submitRequest(TOKYO_1, LATER));
+
+    assertThat(awaitOutcome(earlier)).isEqualTo(SUPERSEDED);
+  }
+
+  @Test
   void changeWhoseTicketIsQueuedDoesNotUndoLaterOne() {
     startCluster();
     List<Request> cancellations =
@@ -192,6 +229,17 @@ class ChangeOrderTest extends Scenario {
 
     assertThat(outcome)
         .matches(submittedFirst ? SUPERSEDED::equals : Outcome.Completed.class::isInstance);
+  }
+
+  /** Releases the messages of {@code type} at intervals that exceed the longest round trip. */
+  private void delayEachMessage(Class<? extends Message> type) {
+    Rule rule = network.holdMessages(hasType(type));
+    cluster.scheduleAction(
+        ofMillis(330),
+        () -> {
+          rule.releaseMessages();
+          cluster.scheduleAction(ofMillis(1), () -> delayEachMessage(type));
+        });
   }
 
   private Outcome.TicketIssued awaitTicket(int gateway, Request.Change change) {
