@@ -1,6 +1,7 @@
 package io.sunlog.core.clock;
 
 import io.sunlog.core.support.Timeouts;
+import java.util.Arrays;
 
 /**
  * The clock by which log time advances: the capped clock, less what the wall clock or the peers'
@@ -10,7 +11,7 @@ public final class LogClock {
   /** A step that exceeds the wall clock's by this is a jump. It exceeds the tick and NTP's slew. */
   private static final long MIN_JUMP_NANOS = 15 * Timeouts.MILLISECOND;
 
-  /** A lead over all peers must last for this long to be more than a delay of their heartbeats. */
+  /** A lead over most peers must last for this long to be more than a delay of their heartbeats. */
   private static final long LEAD_WINDOW_NANOS = 400 * Timeouts.MILLISECOND;
 
   /** The lead that is attributed to jitter, and never discarded. */
@@ -28,17 +29,26 @@ public final class LogClock {
   /** For each peer, the reading up to which no interval was longer than on that peer's clock. */
   private final long[] confirmedNanosByPeer;
 
+  /** For each peer, this clock's lead over it at its last heartbeat. */
+  private final long[] leadNanosByPeer;
+
+  private final long[] heardNanos;
+  private final long[] sortBuffer;
   private final boolean[] heardInWindow;
   private long nanos;
   private long confirmedNanos;
   private long leadNanos;
   private long windowStartNanos;
   private long minWindowLeadNanos;
+  private boolean paused;
 
   public LogClock(int replicaCount) {
     bootIds = new long[replicaCount];
     sentNanos = new long[replicaCount];
     confirmedNanosByPeer = new long[replicaCount];
+    leadNanosByPeer = new long[replicaCount];
+    heardNanos = new long[replicaCount];
+    sortBuffer = new long[replicaCount];
     heardInWindow = new boolean[replicaCount];
   }
 
@@ -47,13 +57,21 @@ public final class LogClock {
     return nanos;
   }
 
-  /** Returns the latest reading that a peer's clock confirms, unless there is only one replica. */
+  /** Returns the latest reading that half of the heard peers confirm, if there are peers. */
   public long getConfirmedNanos() {
     return bootIds.length == 1 ? nanos : confirmedNanos;
   }
 
+  /** While {@code paused}, {@link #addStep} has no effect. */
+  public void setPaused(boolean paused) {
+    this.paused = paused;
+  }
+
   /** Adds a step of the capped clock, during which the wall clock made {@code wallStepNanos}. */
   public void addStep(long stepNanos, long wallStepNanos) {
+    if (paused) {
+      return;
+    }
     long maxStepNanos = Math.max(0, wallStepNanos - Timeouts.MILLISECOND);
     nanos += stepNanos - maxStepNanos >= MIN_JUMP_NANOS ? maxStepNanos : stepNanos;
   }
@@ -68,8 +86,12 @@ public final class LogClock {
             : nanos - leadNanos;
     bootIds[peer] = bootId;
     sentNanos[peer] = peerNanos;
-    confirmedNanos = Math.max(confirmedNanos, confirmedNanosByPeer[peer]);
-    leadNanos = nanos - confirmedNanos;
+    heardNanos[peer] = nanos;
+    leadNanosByPeer[peer] = nanos - confirmedNanosByPeer[peer];
+    int heardCount = sortValuesOfHeardPeers(confirmedNanosByPeer);
+    confirmedNanos = Math.max(confirmedNanos, sortBuffer[heardCount / 2]);
+    sortValuesOfHeardPeers(leadNanosByPeer);
+    leadNanos = Math.min(nanos - confirmedNanos, sortBuffer[(heardCount - 1) / 2]);
     minWindowLeadNanos = Math.min(minWindowLeadNanos, leadNanos);
     if (nanos - windowStartNanos >= LEAD_WINDOW_NANOS) {
       finishWindow(minWindowLeadNanos);
@@ -82,6 +104,18 @@ public final class LogClock {
     finishWindow(leadNanos);
   }
 
+  /** Sorts the values of the recently heard peers into {@link #sortBuffer}, and counts them. */
+  private int sortValuesOfHeardPeers(long[] valuesByPeer) {
+    int count = 0;
+    for (int peer = 0; peer < bootIds.length; peer++) {
+      if (bootIds[peer] != 0 && nanos - heardNanos[peer] < LEAD_WINDOW_NANOS) {
+        sortBuffer[count++] = valuesByPeer[peer];
+      }
+    }
+    Arrays.sort(sortBuffer, 0, count);
+    return count;
+  }
+
   private void finishWindow(long windowLeadNanos) {
     long excessNanos = Math.max(0, windowLeadNanos - LEAD_TOLERANCE_NANOS);
     nanos -= excessNanos;
@@ -89,6 +123,8 @@ public final class LogClock {
     windowStartNanos = nanos;
     minWindowLeadNanos = leadNanos;
     for (int peer = 0; peer < bootIds.length; peer++) {
+      heardNanos[peer] -= excessNanos;
+      leadNanosByPeer[peer] -= excessNanos;
       if (heardInWindow[peer]) {
         heardInWindow[peer] = false;
         confirmedNanosByPeer[peer] =

@@ -51,6 +51,11 @@ public final class Formation {
   }
 
   void advanceTime(boolean voter) {
+    // The log time of a backup continues only from the new cluster's first commit.
+    ReplicatedLog log = local.log();
+    context
+        .getLogClock()
+        .setPaused(log.hasOnlyRestoredState() && log.getTerm(log.getCommitIndex()) == 0);
     if (!local.metadata().hasClusterFormed() && (hasClusterFormed() || isShownByPeers(voter))) {
       local.metadata().recordFormation();
       local.disk().runWhenDurable(() -> durable = true);

@@ -71,6 +71,23 @@ class ClockFaultTest extends GrantScenario {
   }
 
   @Test
+  void fastClocksOfLeaderAndThreePeersDoNotShortenHold() {
+    startCluster();
+    awaitOk(submitWrite(TOKYO_1, InventoryRequests.createHold(EVENT_ID, "ann", SEAT, 30)));
+    Duration step = ofMillis(10);
+    repeatAction(
+        ofMillis(200),
+        () ->
+            applyToReplicas(
+                replica -> replica.stepClocks(step, step), TOKYO_1, TOKYO_2, SEOUL, LONDON_1));
+
+    cluster.runFor(ofMillis(29_900));
+    assertThat(readSeat(TOKYO_1, SEAT)).isEqualTo(SEAT_STATE_HELD);
+    cluster.runFor(ofSeconds(1));
+    assertThat(readSeat(TOKYO_1, SEAT)).isEqualTo(SEAT_STATE_FREE);
+  }
+
+  @Test
   void leaseEndsWhenOnlyTheBootClockCountsSuspension() {
     startCluster();
     assertThat(cluster.getStatus(LONDON_1).termLease()).isTrue();

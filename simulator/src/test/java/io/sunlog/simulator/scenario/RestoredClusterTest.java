@@ -6,6 +6,7 @@ import static io.sunlog.simulator.scenario.Messages.isTo;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sunlog.api.v1.Request;
 import io.sunlog.core.disk.DiskRequest;
 import io.sunlog.core.execution.AppliedState;
 import io.sunlog.core.execution.StateImage;
@@ -76,6 +77,38 @@ class RestoredClusterTest extends Scenario {
     cluster.awaitReady();
     assertThat(getEvents(LEADER_STEPPED_DOWN)).isEmpty();
     createEvent();
+  }
+
+  @Test
+  void logTimeOmitsTheWaitForPeersAndTheirTransfers() {
+    applyToReplicas(SimulatedReplica::killProcess, getReplicasExcept(TOKYO_1));
+    cluster.runFor(ofSeconds(30));
+    network.dropMessages(
+        isTo(getReplicasExcept(TOKYO_2)).and(hasType(Message.SnapshotChunk.class)));
+    applyToReplicas(SimulatedReplica::startProcess, getReplicasExcept(TOKYO_1));
+    awaitElection();
+    cluster.runFor(ofSeconds(30));
+    long releaseNanos = cluster.getNowNanos();
+    network.releaseAllRules();
+    cluster.awaitReady();
+    createEvent();
+    long readyNanos = cluster.getNowNanos();
+    cluster.runFor(ofSeconds(5));
+
+    Call hold =
+        awaitOk(submitWrite(TOKYO_1, InventoryRequests.createHold(EVENT_ID, "ann", SEAT, 1)));
+
+    Request.Builder read = Request.newBuilder();
+    read.getGetHoldBuilder()
+        .setEventId(EVENT_ID)
+        .setHoldId(hold.getResponse().getHoldResult().getHoldId());
+    long logTimeMillis =
+        awaitOk(cluster.submitRequest(TOKYO_1, read.build()))
+                .getResponse()
+                .getHold()
+                .getDeadlineLogTimeMs()
+            - 1000;
+    assertThat(logTimeMillis).isBetween(4900L, 6000 + (readyNanos - releaseNanos) / 1_000_000);
   }
 
   @Test
