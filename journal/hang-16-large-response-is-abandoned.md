@@ -22,10 +22,25 @@ Accepting the response of any attempt was rejected by reasoning: the copies woul
 ## Cost
 
 After a large request, leaving a silent replica takes up to 4 s. A call that meets a second stalled replica waits for the liveness timeout.
-By reasoning, uploads well below 4 Mbit/s can still circulate, and a `ChangeFeed` still needs each page within 5 s.
 
 ## Tests
 
 The four cases of `LargeMessageTest` failed on the old code. They cover both gRPC transports; the HTTP report has no test of its own.
 
 On real processes, `large_response_never_completes.py` passes at 10 Mbit/s.
+
+## Slow feed pages and slow uploads
+
+An independent tester of clients (a model) showed that a `ChangeFeed` never advanced if a page took over 5 s: its stream did not observe inbound bytes. Uploads well below 4 Mbit/s still circulated, because every attempt had the same limits.
+
+- A page that is arriving is no stall and no outage. It has its own timeout of 5 s, which doubles on each expiry until the feed has caught up. Waiting without a limit was rejected by reasoning: it would keep the feed at a replica whose own link is slow.
+- After a lost attempt, silence does not end a large request's attempt for as long as 250 kbit/s would need, doubled for each further loss. Other calls still leave the replica.
+
+The first version failed over HTTP on real processes, in both directions. The page outlasted the client timeout, so the poller now restarts with one entry and doubles its limit while pages are fast.
+Probes overtook the upload on another socket, so the 8 s limit on an attempt ended it. That limit now allows for the upload too.
+
+Three new tests in `LargeMessageTest` and one in `HttpTransportTest` failed without their fixes. `feed_never_advances_on_slow_link.py` and `upload_circulates_on_slow_link.py` fail on the old code and pass now; so do copies of them over HTTP on the new code.
+The tester's `FeedProgress.java` was missing from the repository, and was rewritten from its script.
+
+Cost: the first slow page arrives after up to three times its transfer time. A large request whose second replica is silent too waits 32 ms for each kB, or until its timeout.
+By reading, over HTTP a single entry that outlasts the client timeout is requested indefinitely, without `feed_unavailable`.

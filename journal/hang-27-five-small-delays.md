@@ -14,3 +14,6 @@ Earlier developers and an independent check (models), once or by reasoning. None
 
 ## Cost
 `StateMachine` has one more default method. Skipping holds scans them again every 100 ms while their scope is pending.
+
+## The name cache, reconsidered
+No code was tried. Changing the JVM's policy needs `--add-opens`, which is the program's choice like the property itself. Varying a name's case to miss the cache depends on an undocumented key, and on a resolver that ignores case.

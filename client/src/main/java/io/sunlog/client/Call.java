@@ -45,6 +45,12 @@ final class Call {
   /** Whether an attempt has left a replica that was stalled, but not unreachable. */
   boolean movedByStall;
 
+  /** The number of attempts that ended without a response. */
+  int lostAttemptCount;
+
+  /** How long silence does not end the present attempt, because its upload explains it; or 0. */
+  long uploadTimeoutNanos;
+
   /** The placeholder of a write that was not sent at first; see {@link PlaceholderTable}. */
   @Nullable String placeholder;
 
@@ -79,6 +85,10 @@ final class Call {
   /** Returns whether an attempt counts toward the limit of an overloaded replica. */
   boolean needsCredit() {
     return write || ClockFields.isInventoryRead(request);
+  }
+
+  boolean mayBeUploading(long nowNanos) {
+    return nowNanos - attemptStartNanos < uploadTimeoutNanos;
   }
 
   /** Returns whether an attempt can change the cluster. */

@@ -61,6 +61,9 @@ public final class ChangeFeed implements AutoCloseable {
   /** The time of the latest such sample that the feed has passed. */
   private long passedSampleNanos;
 
+  /** How long one page may take to arrive. It doubles on expiry, until the feed has caught up. */
+  private long transferTimeoutNanos;
+
   private long nextIndex;
   private long truncatedBefore;
   private boolean caughtUp;
@@ -73,6 +76,7 @@ public final class ChangeFeed implements AutoCloseable {
 
   ChangeFeed(SunlogClient client, ReadLogRequest request, Duration stallTimeout) {
     this.stallTimeoutNanos = stallTimeout.toNanos();
+    this.transferTimeoutNanos = stallTimeoutNanos;
     this.stallTimer = new OutageTimer(stallTimeoutNanos);
     // The minimum leaves time for one failover.
     this.outageTimer =
@@ -175,7 +179,7 @@ public final class ChangeFeed implements AutoCloseable {
         return response.getLogPage().getEntriesList();
       }
     }
-    if (isStalled(current.endpoint())) {
+    if (isStalled(current)) {
       lastFailure = current.endpoint() + " sent no page";
       abandonSubscription();
     }
@@ -258,6 +262,9 @@ public final class ChangeFeed implements AutoCloseable {
     if (page.getNextIndex() == nextIndex && !caughtUp) {
       return;
     }
+    if (caughtUp) {
+      transferTimeoutNanos = stallTimeoutNanos;
+    }
     nextIndex = page.getNextIndex();
     truncatedBefore = Math.max(truncatedBefore, page.getTruncatedBefore());
     stallTimer.resetTime();
@@ -277,7 +284,20 @@ public final class ChangeFeed implements AutoCloseable {
     }
   }
 
-  private boolean isStalled(Endpoint endpoint) {
+  private boolean isStalled(Subscription current) {
+    long transferNanos = current.source().getTransferNanos();
+    if (transferNanos > 0) {
+      // The replica serves the feed, even if its probes wait behind the page. Only another replica
+      // can show whether the slow link is this replica's or the client's.
+      stallTimer.resetTime();
+      outageTimer.resetTime();
+      if (transferNanos < transferTimeoutNanos) {
+        return false;
+      }
+      transferTimeoutNanos *= 2;
+      return true;
+    }
+    Endpoint endpoint = current.endpoint();
     List<ReplicaView> views = client.getReachableReplicas();
     boolean reachable = views.stream().anyMatch(view -> view.endpoint().equals(endpoint));
     return (!reachable && !views.isEmpty()) || stallTimer.advanceTime(System.nanoTime());

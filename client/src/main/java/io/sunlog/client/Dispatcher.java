@@ -395,6 +395,7 @@ final class Dispatcher {
         call = call.next) {
       if (call.link != null
           && nowNanos - call.attemptStartNanos >= ATTEMPT_TIMEOUT_NANOS
+          && nowNanos - call.attemptStartNanos >= GatewayHealth.computeUploadTimeoutNanos(call)
           && !call.link.isReceivingSince(nowNanos - ATTEMPT_TIMEOUT_NANOS)) {
         lostCalls.add(call);
       }
@@ -402,9 +403,10 @@ final class Dispatcher {
     for (Call call : lostCalls) {
       Link link = call.link;
       if (link != null && link.hasAnsweredAfter(call)) {
+        call.lostAttemptCount++;
         finishAttempt(call, Responses.createUnknown("timeout", "the replica did not respond"));
       } else if (link != null) {
-        link.onFailure("the connection is silent");
+        link.closeIfNotUploading("the connection is silent");
       }
     }
   }

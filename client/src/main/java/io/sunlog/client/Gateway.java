@@ -29,6 +29,9 @@ final class Gateway {
   /** Null if the client returns no clock tokens. */
   final @Nullable ClockTokens clockTokens;
 
+  /** The {@link System#nanoTime} of the last bytes of an incomplete response. For any thread. */
+  volatile long partialResponseNanos = System.nanoTime();
+
   /** The number of attempts on all links. */
   int attemptCount;
 
@@ -139,9 +142,30 @@ final class Gateway {
     deferredLinks.forEach(Link::scheduleFlush);
     deferredLinks.clear();
     if (health.needsReconnect()) {
-      forEachLink(link -> link.onFailure("no response to a liveness probe"));
+      forEachLink(link -> link.closeIfNotUploading("no response to a liveness probe"));
     }
     sendProbeIfDue(nowNanos);
+    checkOtherLinks(elapsedNanos);
+  }
+
+  /**
+   * Finds silent links beside the probed one. A call at any replica starts this, so that its retry
+   * does not meet another silent link. A saturated replica serves its connections in turns.
+   */
+  private void checkOtherLinks(long elapsedNanos) {
+    if (dispatcher.getInFlightCount() == 0
+        || !health.isReady()
+        || health.isSilent()
+        || health.wasRecentlyOverloaded()
+        || hasBacklog()) {
+      return;
+    }
+    for (int index = PROBE_LINK_INDEX + 1; index < links.length; index++) {
+      Link link = links[index];
+      if (link != null) {
+        link.checkSilence(elapsedNanos);
+      }
+    }
   }
 
   private void sendProbeIfDue(long nowNanos) {
@@ -225,7 +249,7 @@ final class Gateway {
     for (int index = PROBE_LINK_INDEX + 1; index < links.length; index++) {
       Link link = links[index];
       if (link != null && link.isSilentSince(limitNanos)) {
-        link.onFailure("the connection is silent");
+        link.closeIfNotUploading("the connection is silent");
       }
     }
   }

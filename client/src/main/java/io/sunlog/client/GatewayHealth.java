@@ -39,6 +39,11 @@ final class GatewayHealth {
   /** The time that a probe may wait behind a large request, as at 4 Mbit/s. */
   private static final long UPLOAD_NANOS_PER_BYTE = 2_000;
 
+  /** The time for the upload of a large request's first two attempts, as at 250 kbit/s. */
+  private static final long SLOW_UPLOAD_NANOS_PER_BYTE = 32_000;
+
+  private static final int MAX_UPLOAD_TIMEOUT_DOUBLINGS = 6;
+
   private static final long OVERLOAD_GRACE_NANOS = MILLISECONDS.toNanos(1_000);
   private static final long OVERLOAD_RETENTION_NANOS = MILLISECONDS.toNanos(5_000);
 
@@ -62,8 +67,8 @@ final class GatewayHealth {
   private long probeStartNanos;
   private long silenceNanos;
 
-  /** The size of the large requests since the last probe. */
-  private long largeRequestBytes;
+  /** The silence that the large requests since the last probe can explain. */
+  private long nextUploadNanos;
 
   /** The silence that the large requests before the outstanding probe can explain. */
   private long uploadNanos;
@@ -195,15 +200,36 @@ final class GatewayHealth {
     return silenceNanos >= RECONNECT_TIMEOUT_NANOS;
   }
 
-  void recordRequest(int sizeBytes) {
-    if (sizeBytes >= MIN_LARGE_REQUEST_BYTES) {
-      largeRequestBytes += sizeBytes;
+  long getLivenessTimeoutNanos() {
+    return livenessTimeoutNanos;
+  }
+
+  /** Returns the silence that the first attempt of a request of {@code sizeBytes} can explain. */
+  static long computeUploadNanos(int sizeBytes) {
+    return sizeBytes < MIN_LARGE_REQUEST_BYTES ? 0 : sizeBytes * UPLOAD_NANOS_PER_BYTE;
+  }
+
+  /**
+   * Returns how long an attempt of {@code call} may need for its upload, or 0. It grows with each
+   * lost attempt, because a slow uplink would make every replica seem silent.
+   */
+  static long computeUploadTimeoutNanos(Call call) {
+    int sizeBytes = call.request.getSerializedSize();
+    if (sizeBytes < MIN_LARGE_REQUEST_BYTES) {
+      return 0;
     }
+    int doublingCount =
+        Math.min(Math.max(0, call.lostAttemptCount - 1), MAX_UPLOAD_TIMEOUT_DOUBLINGS);
+    return (sizeBytes * SLOW_UPLOAD_NANOS_PER_BYTE) << doublingCount;
+  }
+
+  void recordRequest(int sizeBytes) {
+    nextUploadNanos += computeUploadNanos(sizeBytes);
   }
 
   void recordProbeStart(long nowNanos) {
-    uploadNanos = largeRequestBytes * UPLOAD_NANOS_PER_BYTE;
-    largeRequestBytes = 0;
+    uploadNanos = nextUploadNanos;
+    nextUploadNanos = 0;
     probed = true;
     probeOutstanding = true;
     probeStartNanos = nowNanos;

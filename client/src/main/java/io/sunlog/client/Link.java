@@ -1,5 +1,7 @@
 package io.sunlog.client;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.sunlog.api.ClockFields;
@@ -13,6 +15,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One connection to a gateway and the attempts that it carries. Owned by the event loop. */
 final class Link implements Connection.Listener {
+  private static final long SILENCE_PROBE_DELAY_NANOS = MILLISECONDS.toNanos(500);
+
+  /** The time beyond the liveness timeout for a handshake or a retransmission. */
+  private static final long SILENCE_PROBE_GRACE_NANOS = MILLISECONDS.toNanos(1_000);
+
   private final Dispatcher dispatcher;
   private final Gateway gateway;
   private final AttemptTable attempts = new AttemptTable();
@@ -26,6 +33,15 @@ final class Link implements Connection.Listener {
 
   /** The request id of the outstanding probe, or -1. */
   private long probeRequestId = -1;
+
+  /** The request id of the outstanding probe of {@link #checkSilence}, or -1. */
+  private long silenceProbeRequestId = -1;
+
+  /** The sum of the times passed to {@link #checkSilence} since the last bytes arrived. */
+  private long silenceNanos;
+
+  /** The number of attempts with a {@link Call#uploadTimeoutNanos}. */
+  private int retriedUploadCount;
 
   private Timestamp probeTime = Timestamp.readClocks();
   private boolean flushScheduled;
@@ -48,6 +64,13 @@ final class Link implements Connection.Listener {
       waitStartNanos = call.attemptStartNanos;
     }
     call.link = this;
+    // A first attempt leaves a silent replica early, because a failure is likelier than a slow
+    // link.
+    call.uploadTimeoutNanos =
+        call.lostAttemptCount == 0 ? 0 : GatewayHealth.computeUploadTimeoutNanos(call);
+    if (call.uploadTimeoutNanos > 0) {
+      retriedUploadCount++;
+    }
     gateway.health.recordRequest(call.request.getSerializedSize());
     call.attemptId = sendRequest(call.request);
     if (!gateway.hasBacklog()) {
@@ -70,6 +93,44 @@ final class Link implements Connection.Listener {
     probeTime = Timestamp.readClocks();
     probeRequestId = sendRequest(Gateway.GET_STATUS);
     scheduleFlush();
+  }
+
+  /**
+   * Advances the silence of a link without the gateway's probes by {@code elapsedNanos}, in which
+   * the replica was responsive. Probes a silent link, and closes it if the silence continues.
+   */
+  void checkSilence(long elapsedNanos) {
+    silenceNanos += elapsedNanos;
+    if (closed || silenceNanos < SILENCE_PROBE_DELAY_NANOS) {
+      return;
+    }
+    if (silenceProbeRequestId < 0) {
+      silenceProbeRequestId = sendRequest(Gateway.GET_STATUS);
+      scheduleFlush();
+    }
+    long overdueNanos =
+        silenceNanos
+            - SILENCE_PROBE_DELAY_NANOS
+            - SILENCE_PROBE_GRACE_NANOS
+            - gateway.health.getLivenessTimeoutNanos();
+    if (overdueNanos >= 0 && overdueNanos >= computePendingUploadNanos()) {
+      closeIfNotUploading("the connection is silent");
+    }
+  }
+
+  private long computePendingUploadNanos() {
+    return attempts.listCalls().stream()
+        .mapToLong(call -> GatewayHealth.computeUploadNanos(call.request.getSerializedSize()))
+        .sum();
+  }
+
+  /** Fails the link with {@code failure}, unless an upload explains its silence. */
+  void closeIfNotUploading(String failure) {
+    long nowNanos = dispatcher.getRecentTimeNanos();
+    if (retriedUploadCount == 0
+        || attempts.listCalls().stream().noneMatch(call -> call.mayBeUploading(nowNanos))) {
+      onFailure(failure);
+    }
   }
 
   private long sendRequest(Request request) {
@@ -108,6 +169,9 @@ final class Link implements Connection.Listener {
   void removeAttempt(Call call) {
     attempts.removeCall(call);
     call.link = null;
+    if (call.uploadTimeoutNanos > 0) {
+      retriedUploadCount--;
+    }
     gateway.attemptCount--;
   }
 
@@ -117,14 +181,21 @@ final class Link implements Connection.Listener {
   }
 
   /**
-   * Ends the attempts with {@code response}. Unless the link is closed, pinned ones stay, and a
-   * stall moves each call once: a call that causes the stall would cause it at every replica.
+   * Ends the attempts with {@code response}. Unless the link is closed, pinned ones stay, as do
+   * uploads that explain a silence, and a stall moves each call once: a call that causes the stall
+   * would cause it at every replica.
    */
   void abandonAttempts(Response response) {
     boolean onlyStalled = !closed && gateway.stalled && gateway.health.isReady();
+    boolean lost = closed || gateway.stalled || !gateway.health.isReachable();
     for (Call call : attempts.listCalls()) {
-      if (closed || (call.pinnedGateway == null && !(onlyStalled && call.movedByStall))) {
+      boolean stays =
+          call.pinnedGateway != null
+              || (onlyStalled && call.movedByStall)
+              || (lost && call.mayBeUploading(dispatcher.getRecentTimeNanos()));
+      if (closed || !stays) {
         call.movedByStall |= onlyStalled;
+        call.lostAttemptCount += lost ? 1 : 0;
         dispatcher.finishAttempt(call, response);
       }
     }
@@ -157,7 +228,9 @@ final class Link implements Connection.Listener {
 
   @Override
   public boolean isPending(long requestId) {
-    return requestId == probeRequestId || attempts.findCall(requestId) != null;
+    return requestId == probeRequestId
+        || requestId == silenceProbeRequestId
+        || attempts.findCall(requestId) != null;
   }
 
   @Override
@@ -187,6 +260,8 @@ final class Link implements Connection.Listener {
     if (!closed) {
       awaitsResponse = true;
       receivingResponse = true;
+      silenceNanos = 0;
+      gateway.partialResponseNanos = System.nanoTime();
       waitStartNanos = dispatcher.getRecentTimeNanos();
       gateway.health.recordResponse(waitStartNanos);
     }
@@ -199,6 +274,10 @@ final class Link implements Connection.Listener {
     }
     awaitsResponse = false;
     receivingResponse = false;
+    silenceNanos = 0;
+    if (requestId == silenceProbeRequestId) {
+      silenceProbeRequestId = -1;
+    }
     highestAnsweredRequestId = Math.max(highestAnsweredRequestId, requestId);
     gateway.health.recordResponse(dispatcher.getRecentTimeNanos());
     if (requestId == probeRequestId) {

@@ -16,8 +16,11 @@ import org.jspecify.annotations.Nullable;
 final class PollingPageSource implements PageSource {
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
+  private static final int DEFAULT_LIMIT = 1000;
+
   private final SunlogClient client;
   private final Endpoint endpoint;
+  private final int maxLimit;
   private ReadLogRequest nextRequest;
   private long requestNanos;
   private long nextRequestNanos = System.nanoTime();
@@ -26,6 +29,7 @@ final class PollingPageSource implements PageSource {
   PollingPageSource(SunlogClient client, Endpoint endpoint, ReadLogRequest request) {
     this.client = client;
     this.endpoint = endpoint;
+    this.maxLimit = request.getLimit() == 0 ? DEFAULT_LIMIT : request.getLimit();
     this.nextRequest = request;
   }
 
@@ -49,13 +53,27 @@ final class PollingPageSource implements PageSource {
     } catch (ExecutionException e) {
       throw new IllegalStateException("the ReadLog request to " + endpoint + " failed", e);
     }
+    boolean tooLarge = response.getReason().equals("timeout") && getTransferNanos() > 0;
     pendingResult = null;
+    if (tooLarge && nextRequest.getLimit() != 1) {
+      nextRequest = nextRequest.toBuilder().setLimit(1).build();
+      return null;
+    }
+    raiseLimitIfFast();
     long nextIndex = Math.max(nextRequest.getFrom(), response.getLogPage().getNextIndex());
     nextRequest = nextRequest.toBuilder().setFrom(nextIndex).build();
     if (nextIndex > response.getIndex()) {
       nextRequestNanos = System.nanoTime() + POLL_INTERVAL_NANOS;
     }
     return response;
+  }
+
+  /** Doubles a lowered limit if a page of twice the size fits well within the client timeout. */
+  private void raiseLimitIfFast() {
+    if (System.nanoTime() - requestNanos < client.getTimeout().toNanos() / 8) {
+      int limit = Math.min(maxLimit, 2 * nextRequest.getLimit());
+      nextRequest = nextRequest.toBuilder().setLimit(limit).build();
+    }
   }
 
   @Override
@@ -66,6 +84,13 @@ final class PollingPageSource implements PageSource {
   @Override
   public boolean hasFallenBehind() {
     return false;
+  }
+
+  /** The pool's sockets report their bytes together, so another large response counts too. */
+  @Override
+  public long getTransferNanos() {
+    long bytesNanos = client.getGateway(endpoint).partialResponseNanos;
+    return pendingResult == null ? 0 : PageSource.measureTransfer(requestNanos, bytesNanos);
   }
 
   @Override

@@ -1,6 +1,5 @@
 package io.sunlog.client;
 
-import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
@@ -32,6 +31,9 @@ final class StreamingPageSource implements PageSource {
   private final ManagedChannel channel;
   private final ClientCall<?, Response> call;
   private volatile boolean closed;
+  private volatile boolean receivingResponse;
+  private volatile long firstBytesNanos;
+  private volatile long lastBytesNanos;
   private long responseNanos = System.nanoTime();
   private boolean fallenBehind;
 
@@ -44,7 +46,8 @@ final class StreamingPageSource implements PageSource {
     channel =
         Sockets.createGrpcChannel(
             endpoint.host(), endpoint.port(), credentials, loop, Runnable::run);
-    ClientCall<Q, Response> typedCall = channel.newCall(method, CallOptions.DEFAULT);
+    ClientCall<Q, Response> typedCall =
+        channel.newCall(method, Sockets.observeInboundBytes(this::recordBytes));
     call = typedCall;
     call.start(
         new ClientCall.Listener<>() {
@@ -53,6 +56,7 @@ final class StreamingPageSource implements PageSource {
 
           @Override
           public void onMessage(Response response) {
+            receivingResponse = false;
             if (!closed) {
               long nowNanos = System.nanoTime();
               delayed |= nowNanos - timeNanos > MAX_GAP_NANOS;
@@ -100,6 +104,19 @@ final class StreamingPageSource implements PageSource {
   @Override
   public boolean hasFallenBehind() {
     return fallenBehind;
+  }
+
+  @Override
+  public long getTransferNanos() {
+    return receivingResponse ? PageSource.measureTransfer(firstBytesNanos, lastBytesNanos) : 0;
+  }
+
+  private void recordBytes() {
+    lastBytesNanos = System.nanoTime();
+    if (!receivingResponse) {
+      firstBytesNanos = lastBytesNanos;
+      receivingResponse = true;
+    }
   }
 
   @Override

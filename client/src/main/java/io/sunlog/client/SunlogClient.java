@@ -197,15 +197,19 @@ public final class SunlogClient implements AutoCloseable {
   /** Makes one attempt at {@code endpoint}, whatever its health. */
   <T> CompletableFuture<Result<T>> executeAt(
       Endpoint endpoint, Request request, Function<Response, T> valueReader) {
+    CompletableFuture<Result<T>> future = new CompletableFuture<>();
+    Call call = new Call(request, Session.createCallback(future, valueReader));
+    call.pinnedGateway = getGateway(endpoint);
+    dispatcher.submitCall(call);
+    return future;
+  }
+
+  Gateway getGateway(Endpoint endpoint) {
     int index = getEndpoints().indexOf(endpoint);
     if (index < 0) {
       throw new IllegalArgumentException("endpoint " + endpoint + " is not in " + getEndpoints());
     }
-    CompletableFuture<Result<T>> future = new CompletableFuture<>();
-    Call call = new Call(request, Session.createCallback(future, valueReader));
-    call.pinnedGateway = dispatcher.getGateways().get(index);
-    dispatcher.submitCall(call);
-    return future;
+    return dispatcher.getGateways().get(index);
   }
 
   PageSource openPageSource(Endpoint endpoint, ReadLogRequest request) {

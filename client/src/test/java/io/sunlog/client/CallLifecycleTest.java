@@ -141,7 +141,35 @@ class CallLifecycleTest {
       reasons.add(awaitResult(second.executeRequest(createOrder("ada"))).getReason());
     }
 
-    assertThat(reasons).startsWith("timeout").endsWith("", "");
+    assertThat(reasons).containsOnly("");
+    assertThat(connectionCount).isEqualTo(3);
+  }
+
+  @Test
+  void idleSilentConnectionIsReplacedWhileACallIsPendingOnAnother() {
+    runFor(1000);
+    Session second = createSession(dispatcher, 1);
+    awaitResult(second.executeRequest(createOrder("ada")));
+    silentConnectionNumber = 1;
+    unansweredRequests = Request::hasCreateOrder;
+    awaitResult(session.executeRequest(createOrder("ada")));
+    unansweredRequests = request -> false;
+
+    var result = second.executeRequest(createOrder("ada"));
+    runFor(10);
+
+    assertThat(result).isCompletedWithValueMatching(Result.Ok.class::isInstance);
+  }
+
+  @Test
+  void secondConnectionThatAnswersProbesIsKept() {
+    runFor(1000);
+    unansweredRequests = Request::hasCreateOrder;
+
+    awaitResult(createSession(dispatcher, 1).executeRequest(createOrder("ada")));
+
+    assertThat(connectionCount).isEqualTo(2);
+    assertThat(listOrderIdentities()).hasSize(1);
   }
 
   private Result.Unknown<Response> executeUnsentRequest(Request request) {

@@ -265,6 +265,26 @@ class HttpTransportTest extends ClientFixture {
   }
 
   @Test
+  void feedRequestsOneEntryAfterAPageOutlastsTheClientTimeout() throws Exception {
+    var options = new ClientOptions(List.of(startServer())).setTransport(Transport.HTTP);
+    SunlogClient feedClient = connectClient(options.setTimeout(Duration.ofSeconds(3)));
+    try (ChangeFeed feed = feedClient.openChangeFeed(5)) {
+      while (exchanges.isEmpty()) {
+        assertThat(feed.pollEntries(Duration.ofMillis(20))).isEmpty();
+      }
+      HttpExchange slowPage = exchanges.take().http();
+      slowPage.sendResponseHeaders(200, 1 << 20);
+      while (exchanges.isEmpty()) {
+        slowPage.getResponseBody().write(' ');
+        slowPage.getResponseBody().flush();
+        assertThat(feed.pollEntries(Duration.ofMillis(20))).isEmpty();
+      }
+
+      assertThat(exchanges.take().request()).isEqualTo("GET /v1/log?from=5&limit=1");
+    }
+  }
+
+  @Test
   void changeFeedReportsAReplicaThatAnswersOnlyProbes() throws Exception {
     var options = new ClientOptions(List.of(startServer())).setTransport(Transport.HTTP);
     SunlogClient feedClient = connectClient(options.setTimeout(Duration.ofSeconds(1)));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.sunlog.api.v1.ReadLogRequest;
+import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Response;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -25,6 +26,7 @@ class LargeMessageTest extends ClientFixture {
 
   private final ExecutorService executor = Executors.newCachedThreadPool();
   private final List<ServerSocket> listeners = new ArrayList<>();
+  private int bytesPerMillisecond = BYTES_PER_MILLISECOND;
 
   @ParameterizedTest
   @EnumSource(names = {"STREAM", "GRPC"})
@@ -44,6 +46,44 @@ class LargeMessageTest extends ClientFixture {
     Result<?> result = client.getInventory().appendRecord(ByteString.copyFrom(new byte[1_500_000]));
 
     assertThat(result.getReason()).isEmpty();
+  }
+
+  @Test
+  void requestThatOutlastsTheAttemptTimeoutIsAnswered() throws Exception {
+    bytesPerMillisecond = 100;
+    SunlogClient client = connectThroughProxies(Transport.STREAM, FakeReplica.OK);
+
+    Result<?> result = client.getInventory().appendRecord(ByteString.copyFrom(new byte[900_000]));
+
+    assertThat(result.getReason()).isEmpty();
+  }
+
+  @Test
+  void largeRequestIsNotRepeatedWhileProbesOvertakeIt() {
+    SimulatedClient client = new SimulatedClient();
+    Request.Builder request = Request.newBuilder();
+    request.getAppendRecordBuilder().setData(ByteString.copyFrom(new byte[400_000]));
+    client.onlyRequest = request.build();
+    List.of(client.leader, client.neighbor, client.far)
+        .forEach(replica -> replica.executionMillis = 9_500);
+
+    client.runLoad(1, 1);
+    client.runLoad(10_000, 0);
+
+    assertThat(client.completions).hasSize(1);
+    assertThat(client.countAttempts()).isEqualTo(1);
+  }
+
+  @Test
+  void feedPageOutlastsTheStallTimeout() throws Exception {
+    Response.Builder page = FakeReplica.OK.toBuilder().setMessage("x".repeat(2_500_000));
+    page.getLogPageBuilder().setNextIndex(2).addEntriesBuilder().setIndex(1);
+    SunlogClient client = connectThroughProxies(Transport.STREAM, page.build());
+    var request = ReadLogRequest.newBuilder().setFrom(1).build();
+
+    try (ChangeFeed feed = new ChangeFeed(client, request, Duration.ofSeconds(1))) {
+      assertThat(feed.pollEntries(Duration.ofSeconds(25))).hasSize(1);
+    }
   }
 
   @AfterEach
@@ -70,6 +110,7 @@ class LargeMessageTest extends ClientFixture {
     for (String id : List.of("a", "b", "c")) {
       FakeReplica replica = startReplica(id, 0);
       replica.handler = request -> response;
+      replica.feedHandler = request -> List.of(response);
       endpoints.add(startProxy(Integer.parseInt(replica.getAddress().split(":", -1)[1])));
     }
     SunlogClient client =
@@ -101,14 +142,14 @@ class LargeMessageTest extends ClientFixture {
     return "127.0.0.1:" + listener.getLocalPort();
   }
 
-  private static void copyBytes(Socket source, Socket target) {
+  private void copyBytes(Socket source, Socket target) {
     byte[] buffer = new byte[16 * BYTES_PER_MILLISECOND];
     try (source;
         target) {
       target.setTcpNoDelay(true);
       for (int length; (length = source.getInputStream().read(buffer)) >= 0; ) {
         target.getOutputStream().write(buffer, 0, length);
-        Thread.sleep(length / BYTES_PER_MILLISECOND);
+        Thread.sleep(length / bytesPerMillisecond);
       }
     } catch (IOException | InterruptedException expected) {
       // One end has closed, or the test has ended.

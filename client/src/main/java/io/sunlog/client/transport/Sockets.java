@@ -57,7 +57,7 @@ public final class Sockets {
    * Returns options with which a call runs {@code listener}, on its I/O thread, for each part of a
    * message that it reads.
    */
-  static CallOptions observeInboundBytes(Runnable listener) {
+  public static CallOptions observeInboundBytes(Runnable listener) {
     return CallOptions.DEFAULT.withStreamTracerFactory(
         new ClientStreamTracer.Factory() {
           @Override
