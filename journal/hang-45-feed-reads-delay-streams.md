@@ -19,11 +19,24 @@ Reads and streams shared one fair semaphore of scan permits. A scan held its per
 
 `FeedBoundsTest.streamDoesNotWaitForTheScansOfReads` and `scanEndsAfterOneBatchWhileOthersWait` failed on the old code.
 
-On real processes, `tools/reproductions/limits/feed_reads_delay_live_stream.py` passes: the longest gap was 0.4 s at a heap of 1 GiB, and 0.3 s at 256 MiB. A live stream beside many streams that catch up was not run.
+On real processes, `tools/reproductions/limits/feed_reads_delay_live_stream.py` passes: the longest gap was 0.4 s at a heap of 1 GiB, and 0.3 s at 256 MiB.
 
 ## Cost
 
 Pages are shorter while readers wait, so those need more requests. Their throughput was not measured.
+
+## Again, beside streams that catch up
+
+An independent tester of the clients (a model) ran 60 filtered streams from index 1 over 40 large seat maps. A live stream then got entries every 0.8 s, and none for 2.2 s.
+The first fix had assumed that one batch of each other reader is a short wait. Filtering 60 batches of 1 MiB on one thread is not.
+
+A stream whose last page reached the feed's end now builds its next one with permits of its own: half of the streams' scan permits, and separate encoding permits.
+The distance from the end in indexes was rejected as the criterion, because 40 indexes can be 40 MiB.
+
+`FeedBoundsTest.liveStreamDoesNotWaitForTheScansOfStreamsThatCatchUp` failed on the old code. Its first version never opened its blocking calls, and its second left streams spinning in later tests.
+With `tools/reproductions/limits/catch_up_streams_delay_live_stream.py`, entries now arrive every 0.13 s, with gaps of at most 0.2 s.
+
+Streams that catch up have half as many concurrent scans, and streams can use one or two more cores. A live stream whose page ends before the feed does waits with them until it has caught up.
 
 ## A leak that was not in the product
 

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
+import io.grpc.CallOptions;
 import io.grpc.stub.BlockingClientCall;
+import io.grpc.stub.ClientCalls;
 import io.sunlog.api.v1.ReadLogRequest;
 import io.sunlog.api.v1.Response;
 import io.sunlog.api.v1.SunlogGrpc;
@@ -145,6 +147,41 @@ class FeedBoundsTest {
   }
 
   @Test
+  void liveStreamDoesNotWaitForTheScansOfStreamsThatCatchUp() throws Exception {
+    var diskReady = new CompletableFuture<Void>();
+    blockReadsOfFirstIndex(diskReady);
+    try {
+      var liveStream = openStream(ReadLogRequest.newBuilder().setFrom(LAST_INDEX).build());
+      assertThat(liveStream.read().getLogPage().getNextIndex()).isEqualTo(LAST_INDEX + 1);
+      var channel = fixture.connectGrpc(null);
+      for (int count = 0; count < READER_COUNT; count++) {
+        var call = channel.newCall(SunlogGrpc.getStreamLogMethod(), CallOptions.DEFAULT);
+        var _ = ClientCalls.futureUnaryCall(call, FILTERED_ENTRIES);
+      }
+      await().pollInterval(Duration.ofMillis(5)).until(() -> countBlockedScans() >= READER_COUNT);
+
+      var blockingPages = fixture.node.feedPages;
+      fixture.node.feedPages =
+          fromIndex ->
+              fromIndex > LAST_INDEX
+                  ? new FeedPage(1, fromIndex, List.of(createRecord(fromIndex)))
+                  : blockingPages.apply(fromIndex);
+      // Each barrier, once a second, causes a page. Some may precede the new record.
+      Response page = liveStream.read();
+      for (int count = 0; count < 5 && page.getLogPage().getEntriesCount() == 0; count++) {
+        assertThat(page.hasLogPage()).as(page.getMessage()).isTrue();
+        page = liveStream.read();
+      }
+
+      assertThat(page.getLogPage().getEntriesCount()).as(page.getMessage()).isOne();
+    } finally {
+      // The other streams would repeat their empty scans during later tests.
+      fixture.node.lastFeedIndex = 0;
+      diskReady.complete(null);
+    }
+  }
+
+  @Test
   void scanEndsAfterOneBatchWhileOthersWait() throws Exception {
     var stub = SunlogGrpc.newFutureStub(fixture.connectGrpc(null));
     var diskReady = new CompletableFuture<Void>();
@@ -199,19 +236,20 @@ class FeedBoundsTest {
   }
 
   private FeedPage readRecords(long fromIndex) {
-    byte[] result = ResultCodec.encodeResult(new Result.Done());
     List<AppliedEntry> records =
         LongStream.rangeClosed(fromIndex, LAST_INDEX)
             .limit(BATCH_RECORD_COUNT)
-            .mapToObj(
-                index ->
-                    new AppliedEntry(
-                        LogEntry.create(index, 1, 0, RECORD),
-                        AppliedEntry.Disposition.EXECUTED,
-                        result))
+            .mapToObj(FeedBoundsTest::createRecord)
             .toList();
     readBytes.addAndGet((long) records.size() * RECORD_BYTES);
     return new FeedPage(1, LAST_INDEX, records);
+  }
+
+  private static AppliedEntry createRecord(long index) {
+    return new AppliedEntry(
+        LogEntry.create(index, 1, 0, RECORD),
+        AppliedEntry.Disposition.EXECUTED,
+        ResultCodec.encodeResult(new Result.Done()));
   }
 
   private void answerBarriers() {

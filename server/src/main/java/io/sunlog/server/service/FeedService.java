@@ -32,7 +32,7 @@ public final class FeedService implements AutoCloseable {
   private static final int MAX_STREAMS = 64;
   private static final int DEFAULT_LIMIT = 1000;
 
-  /** The threads that convert pages at once. As many again convert the pages of streams. */
+  /** The threads that convert pages at once, for each of the three {@link FeedReader}s. */
   private static final int MAX_ENCODING_THREADS =
       Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 2);
 
@@ -43,6 +43,7 @@ public final class FeedService implements AutoCloseable {
   private final Semaphore pagePermits = new Semaphore(MAX_ENCODING_THREADS, true);
   private final FeedReader reader;
   private final FeedReader streamReader;
+  private final FeedReader liveStreamReader;
 
   /** {@link #readPage} bounds its queue. */
   private final ThreadPoolExecutor conversionThreads =
@@ -91,12 +92,19 @@ public final class FeedService implements AutoCloseable {
         Math.clamp(
             heapBytes / HEAP_BYTES_PER_SCAN / 2, 1, Math.max(MAX_CONCURRENT_READS, MAX_STREAMS));
     reader = new FeedReader(node, configuration, pagePermits, new Semaphore(scanCount, true));
-    streamReader =
-        new FeedReader(
-            node,
-            configuration,
-            new Semaphore(MAX_ENCODING_THREADS, true),
-            new Semaphore(scanCount, true));
+    // A stream at the feed's end does not wait for those that catch up either.
+    int liveScanCount = Math.max(1, scanCount / 2);
+    streamReader = createStreamReader(node, configuration, Math.max(1, scanCount - liveScanCount));
+    liveStreamReader = createStreamReader(node, configuration, liveScanCount);
+  }
+
+  private static FeedReader createStreamReader(
+      SunlogNode node, NodeConfiguration configuration, int scanCount) {
+    return new FeedReader(
+        node,
+        configuration,
+        new Semaphore(MAX_ENCODING_THREADS, true),
+        new Semaphore(scanCount, true));
   }
 
   /** Applies {@code converter} to {@code page} on a feed thread. */
@@ -118,7 +126,8 @@ public final class FeedService implements AutoCloseable {
     Response.Builder refusal;
     try {
       ReadLogRequest validated = validateRequest(request);
-      startStream(new FeedStream(streamReader, validated, account), subscriber, account);
+      startStream(
+          new FeedStream(streamReader, liveStreamReader, validated, account), subscriber, account);
       return;
     } catch (IllegalArgumentException invalid) {
       refusal = Responses.createInvalid(invalid);
@@ -180,6 +189,7 @@ public final class FeedService implements AutoCloseable {
   public void close() {
     reader.close();
     streamReader.close();
+    liveStreamReader.close();
     conversionThreads.shutdown();
     readThreads.shutdown();
     streamThreads.shutdown();

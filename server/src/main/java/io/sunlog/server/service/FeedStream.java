@@ -27,16 +27,21 @@ final class FeedStream {
   private static final Duration CAPACITY_RETRY_DELAY = Duration.ofMillis(250);
 
   private final FeedReader reader;
+  private final FeedReader liveReader;
   private final MemoryAccount.Charge pageCharge;
   private ReadLogRequest nextRequest;
   private long committedIndex;
   private long nextBarrierNanos;
   private int refusalCount;
+  private boolean caughtUp;
   private @Nullable CompletableFuture<Response.Builder> pendingBarrier;
 
-  FeedStream(FeedReader reader, ReadLogRequest request, MemoryAccount account) {
+  /** {@code liveReader} builds each page that follows one that has reached the feed's end. */
+  FeedStream(
+      FeedReader reader, FeedReader liveReader, ReadLogRequest request, MemoryAccount account) {
     pageCharge = account.createProcessingCharge();
     this.reader = reader;
+    this.liveReader = liveReader;
     this.nextRequest = request;
   }
 
@@ -67,7 +72,8 @@ final class FeedStream {
     while (true) {
       Response.Builder barrier = pollBarrier();
       if (barrier != null) {
-        Response page = reader.readAfterBarrier(nextRequest, barrier, pageCharge).build();
+        Response page =
+            selectPageReader().readAfterBarrier(nextRequest, barrier, pageCharge).build();
         return advancePosition(
             FeedReader.isCapacityRefusal(page)
                 ? barrier
@@ -77,7 +83,7 @@ final class FeedStream {
       }
       if (reader.hasReachedIndex(nextRequest.getFrom())) {
         Response.Builder header = Responses.createOk().setIndex(committedIndex);
-        Response page = reader.scanPage(nextRequest, header, pageCharge).build();
+        Response page = selectPageReader().scanPage(nextRequest, header, pageCharge).build();
         if (FeedReader.isCapacityRefusal(page)) {
           LockSupport.parkNanos(CAPACITY_RETRY_DELAY.toNanos());
           continue;
@@ -129,6 +135,11 @@ final class FeedStream {
   private Response advancePosition(Response page) {
     nextRequest = nextRequest.toBuilder().setFrom(page.getLogPage().getNextIndex()).build();
     committedIndex = page.getIndex();
+    caughtUp = nextRequest.getFrom() > committedIndex;
     return page;
+  }
+
+  private FeedReader selectPageReader() {
+    return caughtUp ? liveReader : reader;
   }
 }
