@@ -2,7 +2,7 @@
 # Checks the models exhaustively at several sizes, and checks that removing any one rule fails.
 #
 # Usage: models/check.sh [PATTERN]   runs the cases whose name matches the regular expression
-# Environment: JOB_COUNT (default 2) cases run at once, with up to 4 GiB each. OUTPUT_DIRECTORY
+# Environment: JOB_COUNT (default 2) cases run at once, with up to 8 GiB each. OUTPUT_DIRECTORY
 # (default: a temporary directory that is deleted) receives each case's output and trace.
 set -euo pipefail
 
@@ -19,6 +19,7 @@ no-boot-id          4 1 2 3 1 LEADER_READS HANDOFF_WITHOUT_BOOT_ID   indexHasOne
 read-before-no-op   4 1 2 3 1 LEADER_READS READ_BEFORE_NO_OP         readIsFresh
 unconfirmed-leader  4 1 2 3 1 LEADER_READS UNCONFIRMED_LEADER_READ   readIsFresh
 ack-before-fsync    4 1 2 3 1 LEADER_READS ACK_BEFORE_FSYNC          committedEntryIsDurable
+fetch-any-log       4 1 2 3 1 LEADER_READS FETCH_OF_ANY_LOG          committedEntryIsDurable
 crash-quorum-reads  4 1 2 4 1 QUORUM_READS NONE                      none
 crash-leader-reads  4 1 2 3 1 LEADER_READS NONE                      none
 terms-quorum-reads  4 1 3 4 0 QUORUM_READS NONE                      none
@@ -56,7 +57,7 @@ run_case() {
   cd "$output_directory/$name"
   cp "$model_directory"/*.pml .
   spin "${options[@]}" -a "${10}"
-  gcc -O2 -w -DSAFETY -DNOREDUCE -DMEMLIM=4000 -o pan pan.c
+  gcc -O2 -w -DSAFETY -DNOREDUCE -DMEMLIM=8000 -o pan pan.c
   # -b makes reaching the depth limit an error, so no search is cut off silently.
   ./pan -b -m100000 -w25 -n > pan.txt
   if grep -q 'errors: 0' pan.txt && ! grep -q 'Search not completed' pan.txt; then

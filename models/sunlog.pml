@@ -10,6 +10,7 @@
  *   READ_BEFORE_NO_OP        a leader answers probes before its no-op is committed
  *   UNCONFIRMED_LEADER_READ  a leader's reply needs one confirmation less
  *   ACK_BEFORE_FSYNC         a replica acknowledges entries that are not durable
+ *   FETCH_OF_ANY_LOG         a replica without a leader also copies a log that is less up to date
  *
  * Required sizes: N, F, MAX_TERM (at most 3), MAX_ENTRIES (in all terms, at most 7), MAX_CRASHES.
  * QUORUM_READS or LEADER_READS adds a reader.
@@ -186,6 +187,21 @@ inline receiveAppend() {
   writeEntries(chosenIndex)
 }
 
+#ifdef FETCH_OF_ANY_LOG
+#define IS_LOG_AHEAD true
+#else
+#define IS_LOG_AHEAD (POSITION(argument, TERM_LOG(argument).lastIndex) > LAST_POSITION(ACTOR))
+#endif
+
+/*
+ * LogTailExchange.handleChunk, for the log of an earlier term `argument` up to `chosenIndex`. No
+ * leader counts the copy, and a candidate keeps its votes. receiveAppend covers the other terms.
+ */
+inline fetchLog() {
+  ACTOR.lastTerm = TERM_LOG(argument).entry[chosenIndex].term;
+  ACTOR.lastIndex = chosenIndex
+}
+
 /* Replicator.advanceCommitIndex, up to `chosenIndex`. */
 inline commitEntries() {
   TERM_LOG(ACTOR.term).commitIndex = chosenIndex;
@@ -339,6 +355,16 @@ inline chooseStep() {
     :: argument > ACTOR.term && TERM_LOG(argument).hasCandidate -> STEP(true, enterTerm())
     :: argument > ACTOR.term && !TERM_LOG(argument).hasCandidate ->
       STEP(!ACTOR.stalled && MAY_APPEND, startElection())
+    :: else
+    fi
+  :: ACTOR.role < LEADER && ACTOR.term > 1 ->
+    select (argument : 1 .. ACTOR.term - 1);
+    if
+    :: TERM_LOG(argument).lastIndex > 0 && IS_LOG_AHEAD ->
+      select (chosenIndex : 1 .. TERM_LOG(argument).lastIndex);
+      STEP(!CONTAINS(ACTOR.lastTerm, ACTOR.lastIndex,
+                     TERM_LOG(argument).entry[chosenIndex].term, chosenIndex),
+           fetchLog())
     :: else
     fi
   :: ACTOR.voteCount >= ELECTION_QUORUM -> STEP(MAY_APPEND, winElection())
