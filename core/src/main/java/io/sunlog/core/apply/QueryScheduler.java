@@ -26,6 +26,48 @@ public final class QueryScheduler {
   /** Optional work stays suspended for this long after such a delay. */
   private static final long SUSPENSION_NANOS = 200 * Timeouts.MILLISECOND;
 
+  /** A read is queued again after this much execution of queries, so no entry waits for more. */
+  private static final long MAX_QUERY_WAIT_NANOS = 1000 * Timeouts.MILLISECOND;
+
+  /** Answers the queries of {@code permit}, in several runs if a slice ends before them. */
+  private final class ReadTask implements ExecutionQueue.Task {
+    private final QueryTask.Permit permit;
+    private final long maxQueryNanos;
+    private @Nullable QueryTask task;
+    private boolean interrupted;
+
+    ReadTask(QueryTask.Permit permit) {
+      this.permit = permit;
+      // A conflict test has a shorter timeout of its own.
+      maxQueryNanos = permit.test() == null ? getTimer().getQueryNanos() + MAX_QUERY_WAIT_NANOS : Long.MAX_VALUE;
+    }
+
+    @Override
+    public void runTask(boolean inBackground) {
+      if (task == null) {
+        task = executor.createQueryTask(permit);
+      }
+      interrupted = !task.runTask(inBackground, getTimer(), maxQueryNanos);
+      if (!interrupted) {
+        boolean postponed = task.isPostponed();
+        callbacks.addCallback(() -> finishTask(postponed));
+      }
+    }
+
+    private void finishTask(boolean postponed) {
+      releaseCapacity(permit.queries().batch().getCount());
+      if (postponed) {
+        queueReads(permit.queries(), permit.strategy());
+        context.requestFlushBy(context.getNowNanos());
+      }
+    }
+
+    @Override
+    public boolean isInterrupted() {
+      return interrupted;
+    }
+  }
+
   private final ReplicaContext context;
   private final ExecutionQueue queue;
   private final StateExecutor executor;
@@ -93,13 +135,8 @@ public final class QueryScheduler {
                       : context.getNowNanos() - queueNanos);
               callback.run();
             });
-    int queryCount = queries.batch().getCount();
-    queuedQueryCount += queryCount;
-    queue.addTask(
-        inBackground -> {
-          executor.answerQueries(permit, inBackground);
-          callbacks.addCallback(() -> releaseCapacity(queryCount));
-        });
+    queuedQueryCount += queries.batch().getCount();
+    queue.addTask(new ReadTask(permit));
   }
 
   private void releaseCapacity(int queryCount) {

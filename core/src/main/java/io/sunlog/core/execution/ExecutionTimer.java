@@ -12,6 +12,7 @@ public final class ExecutionTimer {
   private final @Nullable LongSupplier clock;
   private long commandCount;
   private volatile long publishedCommandCount;
+  private volatile long queryNanos;
   private boolean sliced;
   private long startNanos;
 
@@ -29,9 +30,14 @@ public final class ExecutionTimer {
     return clock == null ? 0 : clock.getAsLong();
   }
 
-  /** Returns the number of executed commands. Any thread may call it. */
+  /** Returns the number of executed commands and queries. Any thread may call it. */
   public long getCommandCount() {
     return publishedCommandCount;
+  }
+
+  /** Returns the time that the executing thread has spent on queries. Any thread may call it. */
+  public long getQueryNanos() {
+    return queryNanos;
   }
 
   /** Starts a run of the executing thread, which has a time limit only if it is {@code sliced}. */
@@ -42,6 +48,12 @@ public final class ExecutionTimer {
 
   boolean isSliceOver() {
     return sliced && readNanos() - startNanos >= SLICE_NANOS;
+  }
+
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the executing thread writes it.
+  void recordQuery(long durationNanos) {
+    queryNanos += durationNanos;
+    recordCommand();
   }
 
   void recordCommand() {

@@ -49,6 +49,7 @@ public final class QueryTask {
   private final BitSet positions;
   private ResultBatch results;
   private long resultBytes;
+  private boolean postponed;
 
   /** {@code appliedIndex} is the last index that {@code state} has applied. */
   public QueryTask(
@@ -70,10 +71,14 @@ public final class QueryTask {
   }
 
   /**
-   * Runs the task. If {@code mayDelegate}, and the state machine and the batch's sink allow it, it
-   * passes the queries that have a scope to the sink's thread.
+   * Runs the task, and returns false if the slice of {@code timer} ends first. The next call then
+   * continues it. The queries that remain once {@link ExecutionTimer#getQueryNanos} exceeds {@code
+   * maxQueryNanos} are postponed.
+   *
+   * <p>If {@code mayDelegate}, and the state machine and the batch's sink allow it, it passes the
+   * queries that have a scope to the sink's thread.
    */
-  public void startTask(boolean mayDelegate) {
+  public boolean runTask(boolean mayDelegate, ExecutionTimer timer, long maxQueryNanos) {
     Consumer<Runnable> runner =
         mayDelegate
                 && !positions.isEmpty()
@@ -82,14 +87,13 @@ public final class QueryTask {
             ? batch.getResults().getSink().getQueryRunner()
             : null;
     if (runner == null) {
-      answerRemainingQueries();
-      return;
+      return answerRemainingQueries(timer, maxQueryNanos);
     }
-    answerGlobalQueries();
+    answerGlobalQueries(timer, maxQueryNanos);
     runner.accept(
         () -> {
           try {
-            answerRemainingQueries();
+            var _ = answerRemainingQueries(new ExecutionTimer(null), Long.MAX_VALUE);
           } catch (RuntimeException | Error e) {
             callbacks.addCallback(
                 () -> {
@@ -97,6 +101,12 @@ public final class QueryTask {
                 });
           }
         });
+    return true;
+  }
+
+  /** Returns whether the task has left its remaining queries to another one. */
+  public boolean isPostponed() {
+    return postponed;
   }
 
   /**
@@ -113,28 +123,43 @@ public final class QueryTask {
     return false;
   }
 
-  private void answerGlobalQueries() {
+  private void answerGlobalQueries(ExecutionTimer timer, long maxQueryNanos) {
     for (int slot = 0; slot < batch.getScopeCount(); slot++) {
       if (batch.getScope(slot) != StateMachine.GLOBAL_SCOPE) {
         continue;
       }
       for (int position = 0; position < batch.getCount(); position++) {
         if (batch.getScopeSlot(position) == slot && positions.get(position)) {
-          positions.clear(position);
-          answerQuery(position);
+          answerTimedQuery(position, timer, maxQueryNanos);
         }
       }
     }
   }
 
-  private void answerRemainingQueries() {
+  private boolean answerRemainingQueries(ExecutionTimer timer, long maxQueryNanos) {
     for (int position = positions.nextSetBit(0);
         position >= 0;
         position = positions.nextSetBit(position + 1)) {
-      answerQuery(position);
+      if (timer.isSliceOver()) {
+        return false;
+      }
+      answerTimedQuery(position, timer, maxQueryNanos);
     }
     batch.getResults().deliverResults(results);
     callbacks.addCallback(permit.callback());
+    return true;
+  }
+
+  private void answerTimedQuery(int position, ExecutionTimer timer, long maxQueryNanos) {
+    if (timer.getQueryNanos() > maxQueryNanos) {
+      positions.clear();
+      postponed = true;
+      return;
+    }
+    long startNanos = timer.readNanos();
+    positions.clear(position);
+    answerQuery(position);
+    timer.recordQuery(timer.readNanos() - startNanos);
   }
 
   private void answerQuery(int position) {

@@ -78,8 +78,8 @@ public final class StateExecutor {
     return record;
   }
 
-  /** Answers the queries of {@code permit}, on their sink's thread if {@code mayDelegate}. */
-  public void answerQueries(QueryTask.Permit permit, boolean mayDelegate) {
-    new QueryTask(permit, state, index, callbacks).startTask(mayDelegate);
+  /** Returns the task that answers the queries of {@code permit}. No entry may interrupt it. */
+  public QueryTask createQueryTask(QueryTask.Permit permit) {
+    return new QueryTask(permit, state, index, callbacks);
   }
 }

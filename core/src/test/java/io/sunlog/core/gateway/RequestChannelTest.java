@@ -7,6 +7,7 @@ import io.sunlog.core.clock.CallerTime;
 import io.sunlog.core.clock.ClockToken;
 import io.sunlog.core.execution.CallbackQueue;
 import io.sunlog.core.execution.ExecutionState;
+import io.sunlog.core.execution.ExecutionTimer;
 import io.sunlog.core.execution.QueryTask;
 import io.sunlog.core.execution.SelectedQueries;
 import io.sunlog.core.request.Outcome;
@@ -105,7 +106,9 @@ class RequestChannelTest {
         new QueryTask.Permit(
             new SelectedQueries(batch.queries, null), ReadStrategy.LEADER, 0, null, () -> {});
     var state = new ExecutionState(new SessionTable(Limits.DEFAULT), stateMachine);
-    new QueryTask(permit, state, 0, new CallbackQueue()).startTask(false);
+    var _ =
+        new QueryTask(permit, state, 0, new CallbackQueue())
+            .runTask(false, new ExecutionTimer(null), Long.MAX_VALUE);
     fixture.channel.deliverResults();
   }
 

@@ -111,6 +111,10 @@ class SlowExecutionTest {
 
     fixture.log.commitThrough(1);
     fixture.flushReplica();
+    while (!backgroundBatches.isEmpty()) {
+      runBackgroundBatches();
+      fixture.flushReplica();
+    }
     assertThat(fixture.answers).hasSize(1000);
   }
 

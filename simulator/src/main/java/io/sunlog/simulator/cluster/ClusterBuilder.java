@@ -31,6 +31,7 @@ public final class ClusterBuilder {
   long maxFlushDelayNanos;
   long maxBatchNanos;
   @Nullable ToLongFunction<byte[]> commandNanos;
+  long queryNanos;
   int segmentBytes = 4096;
   long feedRetentionBytes = Long.MAX_VALUE;
   boolean encodesMessages = true;
@@ -115,6 +116,12 @@ public final class ClusterBuilder {
    */
   public ClusterBuilder setCommandNanos(ToLongFunction<byte[]> commandNanos) {
     this.commandNanos = commandNanos;
+    return this;
+  }
+
+  /** Sets the duration of each query. It needs {@link #setCommandNanos}. */
+  public ClusterBuilder setQueryNanos(long queryNanos) {
+    this.queryNanos = queryNanos;
     return this;
   }
 

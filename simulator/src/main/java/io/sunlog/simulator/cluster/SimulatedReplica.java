@@ -134,7 +134,7 @@ public final class SimulatedReplica {
         new StateLoader(
             options.commandNanos == null
                 ? factory
-                : executionClock.wrapFactory(factory, options.commandNanos),
+                : executionClock.wrapFactory(factory, options.commandNanos, options.queryNanos),
             options.limits);
     try {
       Storage storage =
