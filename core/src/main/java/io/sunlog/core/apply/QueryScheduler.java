@@ -39,7 +39,10 @@ public final class QueryScheduler {
     ReadTask(QueryTask.Permit permit) {
       this.permit = permit;
       // A conflict test has a shorter timeout of its own.
-      maxQueryNanos = permit.test() == null ? getTimer().getQueryNanos() + MAX_QUERY_WAIT_NANOS : Long.MAX_VALUE;
+      maxQueryNanos =
+          permit.test() == null
+              ? getTimer().getQueryNanos() + MAX_QUERY_WAIT_NANOS
+              : Long.MAX_VALUE;
     }
 
     @Override
