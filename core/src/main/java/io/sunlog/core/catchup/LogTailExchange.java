@@ -108,6 +108,9 @@ public final class LogTailExchange {
    * without catching up.
    */
   private boolean isFetchNeeded() {
+    if (recovery.isRepairingRollback()) {
+      return local.terms().isLeaderSilentFor(Timeouts.MAX_LEASE_NANOS);
+    }
     if (!local.terms().isLeaderSilentFor(Timeouts.MAX_LEASE_NANOS)
         || !recovery.isVoter()
         || 1 + peers.countPeers(peers::isHealthy) < context.getMembership().getElectionQuorum()) {
@@ -126,7 +129,7 @@ public final class LogTailExchange {
   }
 
   private boolean hasFetchDelayElapsed() {
-    return recovery.mayElectLog(log.getLastPosition())
+    return (recovery.mayElectLog(log.getLastPosition()) && !recovery.isRepairingRollback())
         ? sinceFetchNeeded.hasElapsed(UNBLOCKED_FETCH_DELAY_NANOS)
         : sinceFetchNeeded.hasElapsed(FETCH_DELAY_NANOS) || needsExcludedPeer();
   }

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  *     written after it; for a log that lacks its snapshot, until the log has been changed too.
  * @param copyEvidence what shows that the files were copied, or null. It is reported for as long as
  *     damage is.
+ * @param lostState what the disk held before, if its only damage is a shortened log and this start
+ *     has found that by the mark outside the volume; otherwise null
  * @param heldClientEntries whether this start or any earlier one found the log or a snapshot
  *     damaged. The lost part counts as having held clients' entries, even if the rest has none.
  * @param metadata the last {@link DiskRequest.Write#metadata}, or null if there is none
@@ -31,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 public record RecoveredState(
     @Nullable String damage,
     @Nullable String copyEvidence,
+    @Nullable LostState lostState,
     boolean heldClientEntries,
     byte @Nullable [] metadata,
     @Nullable SnapshotDescriptor snapshot,
@@ -41,6 +44,7 @@ public record RecoveredState(
     IndexSet detachedFeed) {
   public static final RecoveredState EMPTY =
       new RecoveredState(
+          null,
           null,
           null,
           false,

@@ -43,6 +43,7 @@ public final class Recovery implements LogListener {
   private final ReplicaContext.Stopwatch sinceMetadataSave;
   private DiskMark startMark;
   private @Nullable LogPosition rejoinEntry;
+  private @Nullable RollbackRepair repair;
   private boolean promotionStarted;
 
   /** Whether the promotion by {@link #rejoinEntry} has started, and is not yet durable. */
@@ -71,7 +72,9 @@ public final class Recovery implements LogListener {
     String damage = recovered.damage();
     String copyEvidence = recovered.copyEvidence();
     if (damage != null) {
+      RollbackRepair possibleRepair = RollbackRepair.createIfPossible(context, local, recovered);
       flagDisk(damage);
+      repair = possibleRepair;
     } else if (metadata.isFlagged() && local.terms().getTerm() == 0) {
       context.reportEvent(ProtocolEvent.EMPTY_DISK_FLAGGED, "the data directory is new");
     } else if (metadata.isFlagged()) {
@@ -108,6 +111,11 @@ public final class Recovery implements LogListener {
   /** Returns whether this replica leaves the election to a voter that fetches its log. */
   public boolean isAwaitingTailFetch() {
     return holderBackoff.isActive();
+  }
+
+  /** Returns whether a more up-to-date log can end this disk's flag without a leader. */
+  public boolean isRepairingRollback() {
+    return repair != null && repair.isApplicable();
   }
 
   public boolean isVoter() {
@@ -317,6 +325,12 @@ public final class Recovery implements LogListener {
     if (promotionStarted || stopping) {
       return;
     }
+    if (repair != null && rejoinEntry == null && repair.isComplete()) {
+      startMark = repair.restoreMetadata();
+      metadata.setStartMark(startMark);
+      lastUnvotableTerm = local.terms().getTerm();
+      repair = null;
+    }
     if (rejoinEntry != null
         && rejoinEntry.term() >= metadata.getGeneration()
         && local.log().contains(rejoinEntry)
@@ -335,6 +349,7 @@ public final class Recovery implements LogListener {
 
   private void startPromotion(ProtocolEvent event, String detail) {
     promotionStarted = true;
+    repair = null;
     metadata.setStartMark(null);
     int earlierDemotionCount = demotionCount;
     local
@@ -356,6 +371,7 @@ public final class Recovery implements LogListener {
     promotionStarted = false;
     rejoinPending = false;
     rejoinEntry = null;
+    repair = null;
     demotionCount++;
   }
 

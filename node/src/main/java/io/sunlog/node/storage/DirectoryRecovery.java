@@ -1,5 +1,6 @@
 package io.sunlog.node.storage;
 
+import io.sunlog.core.disk.LostState;
 import io.sunlog.core.disk.RecoveredState;
 import io.sunlog.core.disk.SnapshotReader;
 import io.sunlog.core.log.IndexSet;
@@ -49,12 +50,12 @@ final class DirectoryRecovery {
     LogPosition position = snapshot == null ? LogPosition.ORIGIN : snapshot.position();
     boolean snapshotDamaged = !findings.isEmpty();
     LogRecovery log = scanLog(fileSystem, records.computeFingerprint(), position, snapshotDamaged);
-    if (identityValid) {
-      externalMark.verifyLog(log);
-    }
+    LostState lostState = identityValid ? externalMark.verifyLog(log) : null;
     findings.addAll(findLogDamage(fileSystem, log, identityValid, snapshot != null));
     boolean lostEntries =
         snapshotDamaged || log.getDamage() != null || (!findings.isEmpty() && !log.hasCheckpoint());
+    boolean onlyShortened =
+        log.isOnlyShortened() && findings.size() == 1 && !names.contains(FileKind.DAMAGE.getName());
     int version = identityValid ? records.readIdentityVersion() : 0;
     CopyDetector copyDetector =
         new CopyDetector(fileSystem, version >= CopyDetector.FIRST_FORMAT_VERSION, log.getTail());
@@ -72,6 +73,9 @@ final class DirectoryRecovery {
     }
     String damage = recordDamage();
     deleteObsoleteFiles();
+    if (damage != null) {
+      SyncedTailFile.deleteFile(fileSystem);
+    }
     if (log.getMetadata() == null) {
       // A new log may belong to a cluster that uses the same terms again.
       CommitPositionFile.deleteFile(fileSystem);
@@ -109,11 +113,12 @@ final class DirectoryRecovery {
       if (markRetired || version < FileKind.IDENTITY.getWrittenVersion()) {
         records.writeIdentity();
       }
-      externalMark.startRecording(writer.getTail());
+      externalMark.startRecording(writer);
       RecoveredState state =
           new RecoveredState(
               damage,
               copyDetector.getEvidence(),
+              onlyShortened ? lostState : null,
               lostEntries || lostEntriesEarlier,
               log.getMetadata(),
               snapshot,
@@ -169,6 +174,7 @@ final class DirectoryRecovery {
     if (tail != null) {
       log.requireTail(tail, name);
     }
+    SyncedTailFile.verifyLog(fileSystem, log);
     return log;
   }
 

@@ -2,6 +2,8 @@ package io.sunlog.node.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.sunlog.core.disk.LostState;
+import io.sunlog.core.log.LogPosition;
 import io.sunlog.node.storage.FileSystem.FileId;
 import java.io.Closeable;
 import java.io.IOException;
@@ -19,11 +21,16 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The file is named after the {@link FileId} of the data directory's {@code identity}. A volume
  * snapshot keeps that id, and a new directory with the same path and owner has another. The file
- * holds one record with the end of the log, and then the data directory's path.
+ * holds one record with the end of the log, its last position and the metadata, and from {@link
+ * #RECORD_BYTES} on the data directory's path.
  */
 final class ExternalMark implements Closeable {
   static final String NAME_PREFIX = "mark-";
-  static final int RECORD_BYTES = Records.HEADER_BYTES + 2 * Long.BYTES;
+
+  /** Has room for the largest metadata. */
+  static final int RECORD_BYTES = 4096;
+
+  private static final int FIELD_BYTES = 4 * Long.BYTES;
 
   private static final Logger LOGGER = LoggerFactory.getLogger("io.sunlog.node");
 
@@ -33,6 +40,7 @@ final class ExternalMark implements Closeable {
   private final ByteBuffer record = ByteBuffer.allocate(RECORD_BYTES);
   private FileSystem.@Nullable File file;
   private LogWriter.@Nullable Tail earlierTail;
+  private @Nullable LogWriter writer;
 
   /** With a null {@code runtimeDirectory}, no mark is kept. */
   ExternalMark(
@@ -42,22 +50,30 @@ final class ExternalMark implements Closeable {
     this.runtimeDirectory = runtimeDirectory;
   }
 
-  /** Reports damage to {@code log} if it ends before the mark. The identity file must exist. */
-  void verifyLog(LogRecovery log) {
+  /**
+   * Reports damage to {@code log} if it ends before the mark, and then returns the lost state if
+   * the mark has it. The identity file must exist.
+   */
+  @Nullable LostState verifyLog(LogRecovery log) {
     if (runtimeDirectory == null || log.getMetadata() == null) {
-      return;
+      return null;
     }
     try (FileSystem.File existing = runtimeDirectory.openFile(computeName())) {
       ByteBuffer body = Records.readRecord(Records.readRange(existing, 0, RECORD_BYTES));
-      if (body != null && body.remaining() == 2 * Long.BYTES) {
+      if (body != null && body.remaining() >= FIELD_BYTES) {
         earlierTail = new LogWriter.Tail(body.getLong(), body.getLong());
-        log.requireTail(earlierTail, runtimeDirectory.getPath(computeName()));
+        LogPosition lastPosition = new LogPosition(body.getLong(), body.getLong());
+        if (!log.requireTail(earlierTail, runtimeDirectory.getPath(computeName()))
+            && body.hasRemaining()) {
+          return new LostState(Records.readBytes(body, body.remaining()), lastPosition);
+        }
       }
     } catch (NoSuchFileException e) {
       // The machine has restarted, or the directory has not run on it.
     } catch (IOException e) {
       logFailure(e);
     }
+    return null;
   }
 
   /**
@@ -86,13 +102,19 @@ final class ExternalMark implements Closeable {
     if (earlierTail == null) {
       return false;
     }
-    startRecording(new LogWriter.Tail(earlierTail.segment(), earlierTail.offset() + 1));
+    openMark(new LogWriter.Tail(earlierTail.segment(), earlierTail.offset() + 1));
     close();
     return true;
   }
 
+  /** The first record has no state, as the metadata does not yet show what this start has found. */
+  void startRecording(LogWriter logWriter) throws IOException {
+    openMark(logWriter.getTail());
+    writer = logWriter;
+  }
+
   /** Opens or creates the mark of the present identity file, and records {@code tail}. */
-  void startRecording(LogWriter.Tail tail) throws IOException {
+  private void openMark(LogWriter.Tail tail) throws IOException {
     if (runtimeDirectory == null) {
       return;
     }
@@ -106,6 +128,7 @@ final class ExternalMark implements Closeable {
       byte[] path = dataDirectory.getPath("").getBytes(UTF_8);
       file.write(ByteBuffer.wrap(path), RECORD_BYTES);
       file.truncate((long) RECORD_BYTES + path.length);
+      runtimeDirectory.syncDirectory();
     } catch (IOException e) {
       logFailure(e);
       close();
@@ -113,15 +136,26 @@ final class ExternalMark implements Closeable {
     recordTail(tail);
   }
 
-  /** Call this after the fsync of {@code tail}, and before anything reports that as durable. */
+  /**
+   * Call this after the fsync of {@code tail}, and before anything reports that as durable. Its own
+   * fsync serves a runtime directory on a disk.
+   */
   void recordTail(LogWriter.Tail tail) throws IOException {
     if (file == null) {
       return;
     }
+    LogPosition lastPosition = writer == null ? LogPosition.ORIGIN : writer.getLastPosition();
+    byte[] metadata = writer == null ? null : writer.getMetadata();
     int start = Records.beginRecord(record.clear());
-    Records.endRecord(record.putLong(tail.segment()).putLong(tail.offset()), start);
+    record.putLong(tail.segment()).putLong(tail.offset());
+    record.putLong(lastPosition.term()).putLong(lastPosition.index());
+    if (metadata != null && metadata.length <= record.remaining()) {
+      record.put(metadata);
+    }
+    Records.endRecord(record, start);
     try {
       file.write(record.flip(), 0);
+      file.sync();
     } catch (IOException e) {
       logFailure(e);
       close();

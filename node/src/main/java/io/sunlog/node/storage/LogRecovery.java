@@ -33,6 +33,7 @@ final class LogRecovery {
   private LogIndex prefixIndex = index;
   private byte @Nullable [] metadata;
   private @Nullable String damage;
+  private boolean onlyShortened;
 
   // The end of the usable prefix. Segment numbers start at 1.
   private long tailSegment;
@@ -117,18 +118,27 @@ final class LogRecovery {
   }
 
   /**
-   * Reports damage unless the log reaches {@code tail}, which {@code source} recorded as synced.
+   * Reports damage unless the log reaches {@code tail}, which {@code source} recorded as synced,
+   * and returns whether it does.
    */
-  void requireTail(LogWriter.Tail tail, String source) {
+  boolean requireTail(LogWriter.Tail tail, String source) {
     if (tailSegment > 0
         && (tail.segment() > tailSegment
             || (tail.segment() == tailSegment && tail.offset() > tailOffset))) {
+      onlyShortened |= damage == null;
       reportDamage(
           tailSegment,
           tailOffset,
           "the log ends here, but %s says that it had reached offset %d of segment %d"
               .formatted(source, tail.offset(), tail.segment()));
+      return false;
     }
+    return true;
+  }
+
+  /** Returns whether the only damage is that which {@link #requireTail} has found. */
+  boolean isOnlyShortened() {
+    return onlyShortened;
   }
 
   /** Returns whether the log is unusable without a snapshot that is damaged or missing. */

@@ -23,6 +23,7 @@ final class LogWriter implements Closeable {
   private final FileSystem fileSystem;
   private final SegmentAllocator allocator;
   private final LogIndex index;
+  private final SyncedTailFile syncedTailFile;
   private final WriteBuffer buffer = new WriteBuffer();
   private FileSystem.File file;
   private long capacityBytes;
@@ -53,12 +54,21 @@ final class LogWriter implements Closeable {
     this.observedTail = tail;
     this.syncedTail = tail;
     this.metadata = metadata;
+    this.syncedTailFile = new SyncedTailFile(fileSystem);
     this.file = allocator.openSegment(tail.segment());
     this.capacityBytes = file.getSize();
   }
 
   Tail getTail() {
     return tail;
+  }
+
+  LogPosition getLastPosition() {
+    return index.getLastPosition();
+  }
+
+  byte @Nullable [] getMetadata() {
+    return metadata;
   }
 
   /** Makes {@code writes} durable as one frame. */
@@ -82,6 +92,7 @@ final class LogWriter implements Closeable {
     // The trailer tells recovery that the frame was durable. It survives a kill without an fsync.
     LogFormat.writeTrailer(file, start.segment(), endOffset, LogFormat.END_OF_LOG);
     tail = new Tail(start.segment(), endOffset);
+    syncedTailFile.recordTail(tail);
     firstNeededSegment = index.getFirstSegment();
   }
 
@@ -187,7 +198,8 @@ final class LogWriter implements Closeable {
 
   @Override
   public void close() throws IOException {
-    try (allocator) {
+    try (allocator;
+        syncedTailFile) {
       file.close();
     }
   }

@@ -85,6 +85,7 @@ class ExternalMarkTest {
     byte[] content = Files.readAllBytes(segment);
     startAndWrite(1);
     Files.write(segment, content);
+    SyncedTailFile.deleteFile(LocalFileSystem.open(dataDirectory));
   }
 
   /** Returns the damage that the start has found. */

@@ -19,6 +19,8 @@ public final class DiskMonitor {
     BEHIND
   }
 
+  private record DurableState(LogPosition lastPosition, long term) {}
+
   /** A fault that changes the files. */
   public enum Alteration {
     WIPE,
@@ -41,6 +43,10 @@ public final class DiskMonitor {
 
   private Alteration lastAlteration = Alteration.WIPE;
   private boolean copied;
+  private @Nullable Metadata durableMetadata;
+
+  /** What this start's disk held before a loss that its mark has described, or null. */
+  private @Nullable DurableState repairTarget;
 
   /**
    * Whether the files have been altered since the last start. A running replica does not notice.
@@ -75,6 +81,16 @@ public final class DiskMonitor {
     byte[] stored = recovered.metadata();
     Metadata metadata = stored == null ? null : Metadata.decodeMetadata(stored);
     copied = recovered.copyEvidence() != null || (metadata != null && metadata.isCopied());
+    repairTarget =
+        altered
+                && !copied
+                && recovered.lostState() != null
+                && durableMetadata != null
+                && !durableMetadata.isFlagged()
+                && !durableMetadata.isCopied()
+            ? new DurableState(getDurablePosition(), durableMetadata.getTerm())
+            : null;
+    durableMetadata = recovered.damage() == null ? metadata : null;
     DiskLoss loss = null;
     if (altered) {
       // The injected fault decides, so that an undetected copy still fails the run.
@@ -128,9 +144,17 @@ public final class DiskMonitor {
 
   void observeDurableWrite(EntryNode log, byte @Nullable [] metadata) {
     durableLog = log;
-    if (copied && metadata != null) {
-      copied = Metadata.decodeMetadata(metadata).isCopied();
+    if (metadata != null) {
+      durableMetadata = Metadata.decodeMetadata(metadata);
+      copied &= durableMetadata.isCopied();
     }
+  }
+
+  /** Returns whether the durable log and {@code metadata} are as up to date as before the loss. */
+  boolean isRepaired(Metadata metadata) {
+    return repairTarget != null
+        && !repairTarget.lastPosition().isAfter(getDurablePosition())
+        && metadata.getTerm() >= repairTarget.term();
   }
 
   /** Records a mark that the replica has told a peer. */

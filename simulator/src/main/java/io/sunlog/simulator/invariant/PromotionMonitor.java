@@ -145,7 +145,16 @@ final class PromotionMonitor {
 
   /** A promotion begins with the write that clears the start mark. */
   private void observeLearnerMetadata(Metadata metadata) {
-    if (metadata.getStartMark() != null) {
+    DiskMark storedMark = metadata.getStartMark();
+    if (flagged && !metadata.isFlagged() && storedMark != null && disk.isRepaired(metadata)) {
+      // The repaired disk is verified like any other, by the replies from now on.
+      flagged = false;
+      startMark = storedMark;
+      verifyingPeers = ReplicaSets.EMPTY;
+      reliablePeers = ReplicaSets.EMPTY;
+      refusingPeers = ReplicaSets.EMPTY;
+    }
+    if (storedMark != null) {
       return;
     }
     promotionStarted = true;

@@ -90,6 +90,8 @@ class DamageIsolationTest {
     fixture.writeLog(new byte[] {1}, StorageFixture.createEntries(1, 10));
     fixture.storage.runMaintenance();
     overwriteBytes(FIRST_LOG, 200, 4096, value);
+    // A power loss can drop this file, which leaves only the position in file-ids.
+    disk.deleteFile("synced-tail");
 
     assertThat(restartStorage(LARGE_SEGMENTS).recovered.damage())
         .contains(FIRST_LOG + " is corrupt at offset");

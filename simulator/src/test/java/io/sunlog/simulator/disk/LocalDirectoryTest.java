@@ -23,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The modes and the inspection of a data directory in the operating system's file system. */
 class LocalDirectoryTest {
@@ -75,6 +74,7 @@ class LocalDirectoryTest {
       fixture.storage.recordLogEnd();
     }
     Files.write(segment, earlierContent);
+    deleteSyncedTail();
 
     assertThat(findDamage()).singleElement().asString().contains("the log ends here");
   }
@@ -82,6 +82,7 @@ class LocalDirectoryTest {
   @Test
   void inspectionReportsTheLossOfTheLastFrameBeforeAKill() throws IOException {
     loseLastFrameBeforeKill(RuntimeDirectory.openDefault());
+    deleteSyncedTail();
 
     assertThat(findDamage()).singleElement().asString().contains("the log ends here");
     directory = Files.move(directory, root.resolve("renamed"));
@@ -89,7 +90,6 @@ class LocalDirectoryTest {
   }
 
   @Test
-  @ExpectedToFail(value = "LOSS-12", withExceptions = AssertionError.class)
   void inspectionReportsTheLossOfTheLastFrameWithoutTheMark() throws IOException {
     loseLastFrameBeforeKill(null);
 
@@ -99,6 +99,7 @@ class LocalDirectoryTest {
   @Test
   void volumeSnapshotThatIsMountedBesideItsDirectoryIsNotDamaged() throws IOException {
     loseLastFrameBeforeKill(RuntimeDirectory.openDefault());
+    deleteSyncedTail();
     Path mountPoint = Files.createDirectory(root.resolve("mounted"));
     try (Stream<Path> paths = Files.list(directory)) {
       for (Path path : paths.toList()) {
@@ -109,6 +110,11 @@ class LocalDirectoryTest {
     directory = mountPoint;
 
     assertThat(findDamage()).isEmpty();
+  }
+
+  /** A rollback of the whole volume leaves no later tail in this file either. */
+  private void deleteSyncedTail() throws IOException {
+    Files.delete(directory.resolve("synced-tail"));
   }
 
   private void loseLastFrameBeforeKill(@Nullable FileSystem runtimeDirectory) throws IOException {

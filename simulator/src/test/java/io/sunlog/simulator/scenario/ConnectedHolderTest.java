@@ -1,6 +1,7 @@
 package io.sunlog.simulator.scenario;
 
 import static io.sunlog.api.v1.SeatState.SEAT_STATE_SOLD;
+import static io.sunlog.core.context.ProtocolEvent.DISK_FLAGGED;
 import static io.sunlog.core.context.ProtocolEvent.DISK_VOUCHED_FOR;
 import static io.sunlog.core.context.ProtocolEvent.ELECTION_STARTED;
 import static io.sunlog.core.context.ProtocolEvent.SNAPSHOT_SAVED;
@@ -41,6 +42,23 @@ class ConnectedHolderTest extends CrashedHoldersScenario {
     getReplica(SEOUL).startProcess();
 
     assertWritesResume(getReplicasExcept(TOKYO_1, TOKYO_2));
+    assertThat(readSeat(LONDON_1, SEAT)).isEqualTo(SEAT_STATE_SOLD);
+    assertSaleSurvives();
+  }
+
+  /** The mark outside the volume flags seoul-1, whose vote the election needs. */
+  @ParameterizedTest
+  @EnumSource
+  void writesResumeAfterRollbackWithoutReboot(HolderFault fault) {
+    startCluster();
+    sellSeatAndKillHolders();
+    startHolder(fault);
+
+    getReplica(SEOUL).rollBackVolume(backup);
+    getReplica(SEOUL).startProcess();
+
+    assertWritesResume(getReplicasExcept(TOKYO_1, TOKYO_2));
+    assertThat(getReporters(DISK_FLAGGED)).contains(SEOUL);
     assertThat(readSeat(LONDON_1, SEAT)).isEqualTo(SEAT_STATE_SOLD);
     assertSaleSurvives();
   }

@@ -6,6 +6,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import io.sunlog.simulator.cluster.SimulatedReplica;
 import io.sunlog.simulator.disk.MemoryFileSystem;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -25,6 +26,20 @@ class VolumeRollbackTest extends CrashedHoldersScenario {
     cluster.runFor(ofSeconds(10));
 
     assertThat(getReporters(DISK_FLAGGED)).containsExactly(SEOUL, SEOUL);
+    assertNoReadIsAnswered(SEOUL, LONDON_1);
+    assertSaleSurvives();
+  }
+
+  @Test
+  void replicaDoesNotVoteIfTheReplyingHolderHasLostTheSaleToo() {
+    startCluster();
+    sellSeatAndKillHolders();
+    getReplica(TOKYO_2).wipeDisk();
+    getReplica(SEOUL).rollBackVolume(backup);
+
+    applyToReplicas(SimulatedReplica::startProcess, TOKYO_2, SEOUL);
+    cluster.runFor(ofSeconds(10));
+
     assertNoReadIsAnswered(SEOUL, LONDON_1);
     assertSaleSurvives();
   }
