@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """A holder's files lose an acknowledged sale while the other two holders are dead. Its machine keeps running.
 
-The cluster must not answer without the sale for 30 s, and must have the sale once a second holder returns.
+No request may be answered without the sale. If none is answered for 40 s, a second holder returns, and the sale must
+be there.
 Default: the holder returns on a volume snapshot.
 --corrupt-batch: a power loss of the disk drops the unsynced trailer, and one byte of the last frame is corrupt.
 --zeroed-tail: the last frame and its trailer read as zeros.
@@ -26,39 +27,59 @@ def damage_last_frames(segment):
         os.pwrite(file.fileno(), bytes(end_offset - offset), offset)
 
 
+def check_sale_while_holders_are_dead(cluster, order):
+    """As check_sale, but starts a holder if no read and no write gets a definite answer for 40 s."""
+    def request_answer():
+        for replica, path, body in [("london-1", f"/v1/events/gig/seats/{SEAT}", None),
+                                    (REVERTED_HOLDER, f"/v1/events/gig/seats/{SEAT}", None),
+                                    ("london-1", "/v1/clients", {})]:
+            response = cluster.send_request(replica, path, body)
+            if response["outcome"] not in ("unknown", "unreachable"):
+                return path, response
+
+    if answer := poll_until(request_answer, 40):
+        path, response = answer
+        if "/seats/" in path and response.get("order_id") != order["order_id"]:
+            return f"acknowledged order {order['order_id']} is lost: the read returned {response}"
+    else:
+        require_condition(not IS_CONTROL, "7 intact replicas gave no answer")
+        require_condition(cluster.is_running(REVERTED_HOLDER), f"{REVERTED_HOLDER} has exited")
+        log_step(f"no answer for 40 s; starting {SECOND_HOLDER}")
+        cluster.start_replicas(SECOND_HOLDER)
+    violation = check_sale(cluster, order)
+    if not violation:
+        cluster.wait_until_ready([REVERTED_HOLDER])
+    return violation
+
+
+def run_file_damage(cluster):
+    client = prepare_event(cluster)
+    directory, copy = cluster.get_data_directory(REVERTED_HOLDER), cluster.root / "copy"
+    file_ids = (directory / "file-ids").read_bytes()
+    cluster.inject_link_fault("isolate", *HOLDERS)
+    client.order_seat(1, "earlier")
+    wait_until(lambda: (directory / "file-ids").read_bytes() != file_ids, 2, "a new file-ids", 0.005)
+    shutil.copytree(directory, copy)
+    order = sell_seat(client)
+    cluster.kill_replicas(*HOLDERS)
+    if IS_CONTROL:
+        pass
+    elif "--copy-over" in sys.argv:
+        subprocess.run(["cp", "-r", f"{copy}/.", directory], check=True)
+    else:
+        damage_last_frames(min(directory.glob("log-*")))
+    heal_links(cluster)
+    cluster.start_replicas(REVERTED_HOLDER)
+    violation = check_sale_while_holders_are_dead(cluster, order)
+    print_events(cluster, REVERTED_HOLDER, '"DISK_')
+    return violation
+
+
 def run_test():
     with Cluster(["controller=false"]) as cluster:
-        client = prepare_event(cluster)
-        snapshot = VolumeSnapshot(cluster, REVERTED_HOLDER)
-        directory, copy = cluster.get_data_directory(REVERTED_HOLDER), cluster.root / "copy"
-        file_ids = (directory / "file-ids").read_bytes()
-        cluster.inject_link_fault("cut", SECOND_HOLDER, "--peers", REVERTED_HOLDER)
-        cluster.inject_link_fault("isolate", *HOLDERS)
-        client.order_seat(1, "earlier")
-        wait_until(lambda: (directory / "file-ids").read_bytes() != file_ids, 2, "a new file-ids", 0.005)
-        shutil.copytree(directory, copy)
-        order = sell_seat(client)
-        cluster.kill_replicas(*HOLDERS)
-        if IS_CONTROL:
-            pass
-        elif "--copy-over" in sys.argv:
-            subprocess.run(["cp", "-r", f"{copy}/.", directory], check=True)
-        elif "--zeroed-tail" in sys.argv or "--corrupt-batch" in sys.argv:
-            damage_last_frames(min(directory.glob("log-*")))
-        else:
-            snapshot.restore_files()
-        heal_links(cluster)
-        cluster.start_replicas(REVERTED_HOLDER)
-        wait_until(lambda: "role" in cluster.get_status(REVERTED_HOLDER), 30, "the reverted holder's start")
-        if not poll_until(lambda: cluster.find_leader([REVERTED_HOLDER, *OTHERS]), 30, 0.5):
-            require_condition(not IS_CONTROL, "7 intact replicas elected no leader")
-            log_step(f"no leader for 30 s; starting {SECOND_HOLDER}")
-            cluster.start_replicas(SECOND_HOLDER)
-        violation = check_sale(cluster, order)
-        print_events(cluster, REVERTED_HOLDER, '"DISK_')
-        if not violation:
-            cluster.wait_until_ready([REVERTED_HOLDER])
-        return violation
+        if {"--corrupt-batch", "--zeroed-tail", "--copy-over"} & set(sys.argv):
+            return run_file_damage(cluster)
+        return run_rollback(cluster, lambda: None, check=check_sale_while_holders_are_dead)
 
 
 run_scenario(run_test)
