@@ -29,10 +29,19 @@ That is three failed replicas, where the brief promises two. `min_replication_qu
 
 The mark also does not cover a directory that is moved away, replaced by an empty one, and later moved back unchanged. The peers' marks of the rejoin expose that.
 
+## Two later fixes
+
+- **The last frames before a kill and a reboot.** Only `file-ids` then showed the log's end, up to a second late, so an inspection or an offline backup missed their loss.
+  `SyncedTailFile` stores the end on the data volume after each fsync. `LocalDirectoryTest.inspectionReportsTheLossOfTheLastFrameWithoutTheMark` was expected to fail before; planted bug `synced-tail-not-recorded`.
+  It costs one unsynced write of 24 bytes for each fsync, which was not measured. A copy of a running directory that is not atomic is more often reported as damaged.
+  A power loss can drop that write. A second fsync before each acknowledgement would close this, and double the disk's share of the latency; it was not built.
+  Four tests that roll back only a log segment now delete that file too, so that they still test the other evidence.
+- **The mark was never synced.** On another disk, a power loss could leave an old one. It is now synced, which is free in memory. `PersistentMarkTest`; planted bug `external-mark-not-synced`.
+
 ## Cost
 
 One write of 24 bytes to memory for each fsync, which was not measured. A cluster that used to lose the sale now waits for a holder.
-Restoring volume snapshots of three or more replicas without a reboot needs `sunlog recover`, unless a leader survives.
+Restoring volume snapshots of three or more replicas without a reboot needs `sunlog recover`, unless a leader survives or [a peer has the entries](hang-42-rollback-mark-blocks-election.md).
 
 ## Tests
 
@@ -40,4 +49,4 @@ Restoring volume snapshots of three or more replicas without a reboot needs `sun
 The campaign rolls volumes back with and without a reboot. Planted bugs: `external-mark-not-updated`, `external-mark-lowered`.
 
 The original scripts need an answer while both holders are dead, so their set-up cannot complete now. `tools/reproductions/rollback/rollback_without_reboot.py`
-requires 30 s without a wrong answer, and the sale once a holder returns. Its four cases passed, in one run each. The unit has not run under systemd with the new lines.
+requires 40 s without a wrong answer, and the sale once a holder returns. Its four cases passed, in one run each. The unit has not run under systemd with the new lines.

@@ -42,5 +42,5 @@ Copying is safe because the source's log is more up to date. It would get every 
 
 `ConnectedHolderTest`: the six faults of the holder failed with `LOST_COMMITTED_ENTRY` before the fix. Planted bugs: `replying-holder-times-out`, `log-tail-not-fetched`.
 
-All five original cases passed on real processes with this fix alone. The mark of LOSS-12 now exposes their rollback, so that the cluster would wait.
-`tools/reproductions/cases.txt` therefore runs the same scripts without a runtime directory.
+All five original cases passed on real processes with this fix alone. The mark of LOSS-12 now exposes their rollback, which caused [HANG-42](hang-42-rollback-mark-blocks-election.md).
+`tools/reproductions/cases.txt` runs the same scripts with and without a runtime directory.

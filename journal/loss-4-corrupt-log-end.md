@@ -10,7 +10,7 @@
 
 **Attempts and alternatives.** A feed that is longer than the log was considered as evidence and rejected: a follower applies entries before its own fsync. Reading the mark made a volume snapshot that is mounted on the replica's machine count as damaged, as an independent tester of the fix (a model) suspected. The inspection now ignores a mark whose directory exists at another path; `LocalDirectoryTest.volumeSnapshotThatIsMountedBesideItsDirectoryIsNotDamaged` failed before that.
 
-**Cost and limits.** Three more file operations at a stop. A copy of a running directory whose `file-ids` is newer than its log is flagged. Without the outside mark, as after a reboot or under another user, the last second before a kill leaves no evidence, which is LOSS-12; `LocalDirectoryTest.inspectionReportsTheLossOfTheLastFrameWithoutTheMark` is expected to fail.
+**Cost and limits.** Three more file operations at a stop. A copy of a running directory whose `file-ids` is newer than its log is flagged. Without the outside mark, as after a reboot or under another user, the last second before a kill is covered by the file `synced-tail` of LOSS-12.
 
 **Tests.** `DamageIsolationTest.overwrittenEndOfTheLogIsDamage`, `LocalDirectoryTest`; planted bug `short-log-is-torn`.
 
