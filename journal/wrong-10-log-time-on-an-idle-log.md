@@ -29,3 +29,9 @@ On real processes, `expires_in_too_high.py`, `hold_outlasts_failover.py`, `hold_
 ## Cost
 
 No message or format changes. While a peer is silent and the log idle, `expires_in_s` can be too low by the leader's pauses.
+
+## Offline backups
+
+An orderly stop now saves the log time in the metadata, with the last entry's position, and an offline backup uses it. That adds 32 bytes, which e15b2a44 ignores. `OfflineBackupStressTest.backupOfIdleLogHasTheLogTimeOfTheStop` failed without it.
+
+After a kill the backup still has its last entry's time, so its holds end late, never early (`backupOfIdleLogHasTheLogTimeOfAKill`). A fix needs a periodic write on every idle replica, and was not tried.

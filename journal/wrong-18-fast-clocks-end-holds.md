@@ -31,3 +31,9 @@ On real processes, `k9_hold_expires_early.py` still fails, but only for 5% on al
 ## Cost
 
 Holds and other due commands are 100 to 200 ms later. If the delay of every peer's heartbeats rises by more than 20 ms for 400 ms, log time loses the excess. No message or format changes.
+
+## A minority of fast clocks
+
+One peer's confirmation sufficed, so two fast clocks of nine shortened a hold. Half of the peers heard in the last 400 ms must now confirm a time, and the lead over that half is discarded. `ClockFaultTest.fastClocksOfLeaderAndThreePeersDoNotShortenHold` failed before. The planted bug is `one-peer-confirms-log-time`.
+
+The cost is that log time loses a rise in the delay of most peers' heartbeats, not only of all. Following the slowest peer was rejected: one stopped clock would then stop every expiry. With most clocks fast, the run equals one in which the few others are slow, and with all of them fast the argument above applies.

@@ -6,10 +6,10 @@
 
 **Cause.** A request for a ticket waited in the `Administrator`'s queue, and was dated when it left it. The gateway subtracts only the transit from its last attempt.
 
-**Fix.** The leader dates the ticket at the request's arrival. A third attempt that is delayed in the network is still dated late.
+**Fix.** The leader dates the ticket at the request's arrival. WRONG-7 has the fix for a last attempt that is delayed in the network.
 
 **Cost.** No format or message changes.
 
-**Test.** `ChangeOrderTest.changeWhoseTicketIsQueuedDoesNotUndoLaterOne`. It was not run without the fix.
+**Test.** `ChangeOrderTest.changeWhoseTicketIsQueuedDoesNotUndoLaterOne`, which failed without the fix. The planted bug is `ticket-dated-after-queue`.
 
-**Rerun.** `queued_ticket_undoes_later_change.py` passes: 0 of 8 rounds at 600 ms. It was not run at 120 ms.
+**Rerun.** `queued_ticket_undoes_later_change.py` passes: 0 of 8 rounds at 600 ms.

@@ -17,3 +17,23 @@ The deferral and the new message shifted the simulator's schedule, and eight sce
 **Test.** `ChangeOrderTest`, which catches four new planted bugs, `OperatorTranslationTest` and `CallLifecycleTest.ticketThatArrivesLateIsReplaced`. `changesCloserThanTheLinksAsymmetryKeepTheirOrder` is expected to fail.
 
 **Rerun.** All four scripts pass. Two of them pin `lease`, and so ran with `leases=true`.
+
+## The first change at a replica
+
+`k7_delayed_change_undoes_later.py` later failed again, always in its first round. Timestamps showed why: on a loaded machine, a replica's first change took 0.4 to 1.2 s from its HTTP head to the protocol thread, while classes loaded, and was dated only there. The server now reads the clock when a request's head or gRPC message arrives, and the gateway dates the ticket back to that. A warm-up was rejected, because it covers only this one cause of a delay.
+
+The gateway also assumed that its last attempt had reached the leader in half the round trip. It now compares the ticket with its own cluster time, which the fastest heartbeats set, and so assigns the attempt's excess to the way out or the way back.
+
+**Cost.** One clock reading for each HTTP request and gRPC batch. No format or message changes.
+
+**Test.** `SunlogServerTest.changeThatIsParsedLateDoesNotUndoLaterOne` and `ChangeOrderTest.changeThatIsDelayedTooBrieflyForAnotherAttemptDoesNotUndoLaterOne` failed without the fix. `changeWhoseAttemptsAreAllDelayedDoesNotUndoLaterOne` catches the planted bug `last-ticket-attempt-dated-late`.
+
+## Why the rest has no fix
+
+O7 and O8 together require that of two overlapping changes the later one runs, and the earlier one is superseded if it comes second. Each remaining case has a twin run, in which every process sees the same messages at the same readings of its own clocks, and the order of submission is the opposite.
+
+- **An asymmetric link.** Move 30 ms of delay from the gateway's outgoing messages to its incoming ones, and shift its clocks and its caller by 30 ms. No round trip changes. `changesCloserThanTheLinksAsymmetryKeepTheirOrder` is one of these twins. Other replicas' clocks could expose one asymmetric link, but not an asymmetric site.
+- **The way from the caller.** A request that is delayed before its first byte is read equals one that is sent later.
+- **A caller's `ticket_delay_ms`.** A wait of 2 s can precede the ticket, as in `changeThatWaitedThroughRestartOfAllKeepsItsOrder`, or follow it, as in `changeWhoseTicketReachesItsCallerLateIsNotSuperseded`. The caller narrows this by repeating step 1, but any attempt can be delayed.
+
+Superseding a change whenever its order is in doubt would keep O7 and break O8 more often, on congested links even for changes that do not overlap.

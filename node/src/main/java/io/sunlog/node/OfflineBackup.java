@@ -3,6 +3,7 @@ package io.sunlog.node;
 import io.sunlog.core.execution.AppliedState;
 import io.sunlog.core.execution.CallbackQueue;
 import io.sunlog.core.execution.StateExecutor;
+import io.sunlog.core.execution.StateImage;
 import io.sunlog.core.execution.StateLoader;
 import io.sunlog.core.log.AppliedEntry;
 import io.sunlog.core.log.FeedRecord;
@@ -73,9 +74,10 @@ public final class OfflineBackup {
   public void writeFile(
       String clusterId, Membership membership, long feedFromIndex, OutputStream output)
       throws IOException {
+    StateImage image =
+        executor.captureStateMachine().advanceLogTime(directory.getStopLogTimeMillis());
     BackupWriter writer =
-        BackupWriter.startFile(
-            new Backup(clusterId, Instant.now(), executor.captureStateMachine()), output);
+        BackupWriter.startFile(new Backup(clusterId, Instant.now(), image), output);
     writer.writeFeed(membership, this::readPage, feedFromIndex);
     writer.finishFile();
   }

@@ -19,9 +19,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Stops a replica during writes and snapshots, and backs up its directory each time. */
 @Timeout(120)
@@ -48,9 +50,48 @@ final class OfflineBackupStressTest {
         cluster.stopNode(0);
 
         Path file = directory.resolve("backup-" + round);
-        writeBackup(cluster.createConfiguration("test", 0), file);
+        NodeConfiguration configuration = cluster.createConfiguration("test", 0);
+        writeBackup(configuration, configuration.dataDirectory(), file);
         assertComplete(BackupFile.verifyFile(file));
       }
+    }
+  }
+
+  @Test
+  void backupOfIdleLogHasTheLogTimeOfTheStop(@TempDir Path directory) throws IOException {
+    assertThat(measureIdleTimeInBackup(directory, /* stopsFirst= */ true)).isGreaterThan(1000);
+  }
+
+  /** A copy of a running replica's directory is what a kill leaves. */
+  @Test
+  @ExpectedToFail(value = "WRONG-10", withExceptions = AssertionError.class)
+  void backupOfIdleLogHasTheLogTimeOfAKill(@TempDir Path directory) throws IOException {
+    assertThat(measureIdleTimeInBackup(directory, /* stopsFirst= */ false)).isGreaterThan(1000);
+  }
+
+  /** Returns how much of 2 idle seconds the backup's log time includes, in milliseconds. */
+  private static long measureIdleTimeInBackup(Path directory, boolean stopsFirst)
+      throws IOException {
+    try (InProcessCluster cluster = new InProcessCluster(directory, 1, LIMITS)) {
+      cluster.startAllNodes();
+      cluster.executeRequest(0, new Request.IssueClientId(), Outcome.ClientIdIssued.class);
+      SunlogNode node = cluster.getNode(0);
+      long startMillis = node.captureBackup().join().image().logTimeMillis();
+      cluster.waitUntil(
+          () -> node.captureBackup().join().image().logTimeMillis() > startMillis + 2000);
+      if (stopsFirst) {
+        cluster.stopNode(0);
+      }
+      NodeConfiguration configuration = cluster.createConfiguration("test", 0);
+      Path copy = Files.createDirectory(directory.resolve("copy"));
+      try (Stream<Path> sources = Files.list(configuration.dataDirectory())) {
+        for (Path source : sources.toList()) {
+          Files.copy(source, copy.resolve(source.getFileName()));
+        }
+      }
+      Path file = directory.resolve("backup");
+      writeBackup(configuration, copy, file);
+      return BackupFile.verifyFile(file).getBackup().image().logTimeMillis() - startMillis;
     }
   }
 
@@ -68,8 +109,9 @@ final class OfflineBackupStressTest {
         });
   }
 
-  private static void writeBackup(NodeConfiguration configuration, Path file) throws IOException {
-    try (DirectoryInspector inspector = DirectoryInspector.open(configuration.dataDirectory());
+  private static void writeBackup(NodeConfiguration configuration, Path dataDirectory, Path file)
+      throws IOException {
+    try (DirectoryInspector inspector = DirectoryInspector.open(dataDirectory);
         OutputStream output = Files.newOutputStream(file)) {
       assertThat(inspector.getReport().damage()).isEmpty();
       OfflineBackup.replayDirectory(

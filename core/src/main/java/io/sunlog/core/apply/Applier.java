@@ -248,12 +248,7 @@ public final class Applier {
    */
   public StateImage captureStateMachine() {
     queue.awaitStartedTasks();
-    StateImage image = executor.captureStateMachine();
-    return new StateImage(
-        image.index(),
-        Math.max(image.logTimeMillis(), log.getLogTimeMillis()),
-        image.version(),
-        image.stateMachine());
+    return executor.captureStateMachine().advanceLogTime(log.getLogTimeMillis());
   }
 
   /** Returns whether another flush would queue any entry. */

@@ -58,12 +58,12 @@ final class ClusterClock {
   private boolean adoptedFromPeers;
   private boolean established;
 
-  ClusterClock(ReplicaContext context) {
+  ClusterClock(ReplicaContext context, long wallClockOffsetMillis) {
     this.context = context;
     peers = new PeerClock[context.getReplicaCount()];
     sinceAgreement = context.startStopwatch();
     anchorNanos = context.getNowNanos();
-    anchorMillis = context.getWallTimeMillis();
+    anchorMillis = context.getWallTimeMillis() + wallClockOffsetMillis;
   }
 
   long getTimeMillis() {

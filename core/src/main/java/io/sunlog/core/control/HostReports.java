@@ -2,6 +2,7 @@ package io.sunlog.core.control;
 
 import io.sunlog.core.apply.Applier;
 import io.sunlog.core.context.ReplicaContext;
+import io.sunlog.core.execution.SaleSchedule;
 import io.sunlog.core.host.LocalState;
 import io.sunlog.core.log.Ticket;
 import io.sunlog.core.message.Message;
@@ -23,6 +24,9 @@ public final class HostReports {
 
   /** A previous ticket that is further ahead was dated by a wrong clock. */
   private static final long MAX_TIE_MILLIS = 50;
+
+  /** A smaller change of the wall clock's offset is not worth a write. */
+  private static final long MIN_OFFSET_CHANGE_MILLIS = 1000;
 
   private final ReplicaContext context;
   private final LocalState local;
@@ -47,7 +51,7 @@ public final class HostReports {
     this.local = local;
     this.peers = local.peers();
     this.applier = applier;
-    clock = new ClusterClock(context);
+    clock = new ClusterClock(context, local.metadata().getWallClockOffsetMillis());
     configuredPolicies = new TuningPolicy[context.getReplicaCount()];
     configuredPolicies[context.getSelf()] = context.getConfiguredPolicy();
     informedBootIds = new long[context.getReplicaCount()];
@@ -77,6 +81,7 @@ public final class HostReports {
   public void advanceTime() {
     if (sinceClockUpdate.restartIfElapsed(Timeouts.HEARTBEAT_INTERVAL_NANOS)) {
       clock.advanceTime();
+      saveWallClockOffset();
       if (local.terms().getLeader() == context.getSelf()
           && applier.getState().getTerm() == local.terms().getTerm()) {
         getTicketTimeMillis();
@@ -98,6 +103,23 @@ public final class HostReports {
     }
     if (recipients != ReplicaSets.EMPTY) {
       context.multicastMessage(recipients, clock.createReport());
+    }
+  }
+
+  /** Lets a future sale keep its opening through a restart of all with wrong wall clocks. */
+  private void saveWallClockOffset() {
+    if (!clock.isEstablished()) {
+      return;
+    }
+    long timeMillis = clock.getTimeMillis();
+    List<SaleSchedule.Sale> sales = applier.getState().getSaleSchedule().sales();
+    long offsetMillis =
+        !sales.isEmpty() && sales.getLast().openingMillis() > timeMillis
+            ? timeMillis - context.getWallTimeMillis()
+            : 0;
+    if (Math.abs(offsetMillis - local.metadata().getWallClockOffsetMillis())
+        >= MIN_OFFSET_CHANGE_MILLIS) {
+      local.metadata().setWallClockOffsetMillis(offsetMillis);
     }
   }
 

@@ -7,4 +7,9 @@ import io.sunlog.statemachine.Snapshot;
  *
  * @param version the state machine's enabled version
  */
-public record StateImage(long index, long logTimeMillis, int version, Snapshot stateMachine) {}
+public record StateImage(long index, long logTimeMillis, int version, Snapshot stateMachine) {
+  /** Returns this image with a log time of at least {@code minMillis}. */
+  public StateImage advanceLogTime(long minMillis) {
+    return new StateImage(index, Math.max(logTimeMillis, minMillis), version, stateMachine);
+  }
+}

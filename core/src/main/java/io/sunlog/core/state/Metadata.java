@@ -51,6 +51,13 @@ public final class Metadata {
   private LogPosition requiredPosition = LogPosition.ORIGIN;
   private LogPosition rejoin = LogPosition.ORIGIN;
   private @Nullable DiskMark startMark;
+  private long wallClockOffsetMillis;
+
+  // At the last orderly stop, the log ended at stopPosition, and the log time was
+  // stopLogTimeMillis.
+  private LogPosition stopPosition = LogPosition.ORIGIN;
+  private long stopLogTimeMillis;
+
   private boolean changed;
   private boolean peerMarksChanged;
 
@@ -107,6 +114,35 @@ public final class Metadata {
       ownTail = input.hasRemaining() && input.get() == 1;
     }
     lastOrdinaryTerm = input.hasRemaining() ? input.getLong() : term;
+    if (input.hasRemaining()) {
+      wallClockOffsetMillis = input.getLong();
+      stopPosition = new LogPosition(input.getLong(), input.getLong());
+      stopLogTimeMillis = input.getLong();
+    }
+  }
+
+  /** Returns the saved cluster time minus the wall clock's time, or 0. */
+  public long getWallClockOffsetMillis() {
+    return wallClockOffsetMillis;
+  }
+
+  public void setWallClockOffsetMillis(long offsetMillis) {
+    changed |= offsetMillis != wallClockOffsetMillis;
+    wallClockOffsetMillis = offsetMillis;
+  }
+
+  /** Returns the log time of an orderly stop at which the log ended at {@code position}, or 0. */
+  public long findStopLogTimeMillis(LogPosition position) {
+    return position.equals(stopPosition) ? stopLogTimeMillis : 0;
+  }
+
+  /** Ignores a rise of less than a second, so that the repeated calls of one stop write once. */
+  public void recordStopLogTime(LogPosition position, long logTimeMillis) {
+    if (logTimeMillis - findStopLogTimeMillis(position) >= 1000) {
+      stopPosition = position;
+      stopLogTimeMillis = logTimeMillis;
+      changed = true;
+    }
   }
 
   public int getReplicaCount() {
@@ -327,7 +363,7 @@ public final class Metadata {
     changed = false;
     peerMarksChanged = false;
     ByteBuffer output =
-        ByteBuffer.allocate(MARK_BYTES * (peerMarks.length + termBoundaries.size() + 4));
+        ByteBuffer.allocate(MARK_BYTES * (peerMarks.length + termBoundaries.size() + 5));
     output.put(FORMAT_VERSION).put((byte) peerMarks.length);
     output.putLong(term).putLong(generation).putLong(unanimousVoteTerm).putLong(commitIndex);
     output.put((byte) (flagged ? 1 : 0)).putLong(rejoin.term()).putLong(rejoin.index());
@@ -342,11 +378,16 @@ public final class Metadata {
     output.putLong(requiredPosition.term()).putLong(requiredPosition.index());
     output.put((byte) termBoundaries.size());
     termBoundaries.forEach(boundary -> output.putLong(boundary.term()).putLong(boundary.index()));
-    if (clusterFormed || ownTail || lastOrdinaryTerm != term) {
+    boolean hasTimes = wallClockOffsetMillis != 0 || stopLogTimeMillis != 0;
+    if (clusterFormed || ownTail || lastOrdinaryTerm != term || hasTimes) {
       output.put((byte) (clusterFormed ? 1 : 0)).put((byte) (ownTail ? 1 : 0));
     }
-    if (lastOrdinaryTerm != term) {
+    if (lastOrdinaryTerm != term || hasTimes) {
       output.putLong(lastOrdinaryTerm);
+    }
+    if (hasTimes) {
+      output.putLong(wallClockOffsetMillis);
+      output.putLong(stopPosition.term()).putLong(stopPosition.index()).putLong(stopLogTimeMillis);
     }
     return Arrays.copyOf(output.array(), output.position());
   }

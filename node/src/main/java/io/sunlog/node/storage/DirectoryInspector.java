@@ -61,6 +61,7 @@ public final class DirectoryInspector implements Closeable {
   private final List<LogEntry> entriesAfterSnapshot;
   private final LogReader logReader;
   private final Report report;
+  private final long stopLogTimeMillis;
 
   private DirectoryInspector(FileSystem fileSystem, Closeable lock) throws IOException {
     this.fileSystem = fileSystem;
@@ -106,6 +107,9 @@ public final class DirectoryInspector implements Closeable {
     LogIndex index = log.getPrefixIndex();
     logReader = new LogReader(fileSystem, index);
     entriesAfterSnapshot = log.getIndex().containsPosition(snapshot) ? log.getEntries() : List.of();
+    LogPosition lastPosition =
+        entriesAfterSnapshot.isEmpty() ? snapshot : log.getIndex().getLastPosition();
+    stopLogTimeMillis = metadata == null ? 0 : metadata.findStopLogTimeMillis(lastPosition);
     report =
         new Report(
             identity,
@@ -135,6 +139,11 @@ public final class DirectoryInspector implements Closeable {
       lock.close();
       throw e;
     }
+  }
+
+  /** Returns the log time of an orderly stop after {@link #getEntriesAfterSnapshot}, or 0. */
+  public long getStopLogTimeMillis() {
+    return stopLogTimeMillis;
   }
 
   public Report getReport() {

@@ -95,6 +95,24 @@ class AnnouncementDurabilityTest extends Scenario {
   }
 
   @Test
+  void restartOfAllKeepsOpeningIfMostWallClocksWereSetBeforeIt() {
+    builder.synchronizeWallClocks();
+    startCluster();
+    awaitOk(cluster.submitRequest(SEOUL, createAnnouncement(ofMinutes(5))));
+    for (int replica : getReplicasExcept(TOKYO_1)) {
+      getReplica(replica).killProcess();
+      getReplica(replica).stepClocks(ofMinutes(2), Duration.ZERO);
+      getReplica(replica).startProcess();
+      cluster.runFor(ofSeconds(5));
+    }
+
+    applyToReplicas(SimulatedReplica::killProcess, getAllReplicas());
+    healCluster();
+
+    assertOpeningIsUnchanged();
+  }
+
+  @Test
   void slewOfLeadersClockKeepsOpening() {
     startCluster();
     awaitOk(cluster.submitRequest(SEOUL, createAnnouncement(ofMinutes(5))));
