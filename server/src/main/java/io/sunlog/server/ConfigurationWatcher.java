@@ -1,8 +1,12 @@
 package io.sunlog.server;
 
+import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.request.Request;
+import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.node.SunlogNode;
 import io.sunlog.node.tls.ReplicaTls;
 import io.sunlog.server.security.TokenStore;
+import io.sunlog.yaml.YamlValue;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -13,9 +17,11 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,6 +33,7 @@ import org.slf4j.LoggerFactory;
 final class ConfigurationWatcher implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ConfigurationWatcher.class);
   private static final long POLL_INTERVAL_MILLIS = 500;
+  private static final long REFRESH_TIMEOUT_MILLIS = 500;
   private static final Duration EXPIRY_WARNING_PERIOD = Duration.ofDays(30);
 
   private interface Reloader {
@@ -40,6 +47,7 @@ final class ConfigurationWatcher implements AutoCloseable {
   private final ServerConfiguration configuration;
   private final SunlogNode node;
   private List<InetSocketAddress> peerAddresses;
+  private CompletableFuture<@Nullable Void> queuedRefresh = CompletableFuture.completedFuture(null);
   private volatile Map<String, String> httpAddresses = Map.of();
 
   ConfigurationWatcher(ServerConfiguration configuration, SunlogNode node) {
@@ -49,6 +57,8 @@ final class ConfigurationWatcher implements AutoCloseable {
     Path file = configuration.file();
     if (file != null) {
       watchFiles("the peers' addresses", List.of(file), () -> reloadPeerAddresses(file));
+      watchFiles(
+          "the settings for the next start", List.of(file), () -> reportSettings(file, () -> {}));
     }
     TokenStore tokens = configuration.tokens();
     if (tokens != null) {
@@ -69,8 +79,38 @@ final class ConfigurationWatcher implements AutoCloseable {
     return httpAddresses;
   }
 
+  /**
+   * Reports the file's settings without waiting for a poll. The result also completes if the file
+   * is invalid, which the poll logs, or after {@link #REFRESH_TIMEOUT_MILLIS}.
+   */
+  synchronized CompletableFuture<?> refreshSettings() {
+    Path file = configuration.file();
+    if (file != null && queuedRefresh.isDone() && !executor.isShutdown()) {
+      queuedRefresh = new CompletableFuture<>();
+      executor.execute(() -> runRefresh(file));
+    }
+    return queuedRefresh
+        .copy()
+        .completeOnTimeout(null, REFRESH_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  /** A later caller gets a refresh of its own, since this one may have read the file before. */
+  private void runRefresh(Path file) {
+    CompletableFuture<@Nullable Void> refresh;
+    synchronized (this) {
+      refresh = queuedRefresh;
+      queuedRefresh = CompletableFuture.completedFuture(null);
+    }
+    try {
+      var _ = reportSettings(file, () -> refresh.complete(null));
+    } catch (IOException | RuntimeException failure) {
+      LOGGER.debug("Cannot read the settings of {}", file, failure);
+      refresh.complete(null);
+    }
+  }
+
   @Override
-  public void close() {
+  public synchronized void close() {
     executor.shutdown();
   }
 
@@ -88,6 +128,14 @@ final class ConfigurationWatcher implements AutoCloseable {
       node.setPeerAddress(replica, addresses.get(replica));
     }
     return changed;
+  }
+
+  private boolean reportSettings(Path file, Runnable onRecorded) throws IOException {
+    Membership membership = configuration.node().membership();
+    Map<String, String> values = ServerConfiguration.readSettings(YamlValue.read(file), membership);
+    TuningPolicy policy = Settings.parse(values, membership.members()).policy();
+    node.submit(Request.ReportSettings.create(policy), _ -> onRecorded.run());
+    return !policy.equals(configuration.node().policy());
   }
 
   private static void checkExpiry(ReplicaTls tls) {

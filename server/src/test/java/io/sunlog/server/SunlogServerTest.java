@@ -22,6 +22,7 @@ import io.sunlog.api.v1.SunlogGrpc;
 import io.sunlog.server.RawHttpClient.Answer;
 import java.io.IOException;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -208,6 +209,39 @@ class SunlogServerTest {
     earlier.sendText(body);
 
     assertThat(earlier.readAnswer().getText("reason")).isEqualTo("superseded");
+  }
+
+  @Test
+  void pinRightAfterAnEditOfTheFileHoldsAtTheRestart() throws Exception {
+    ServerConfiguration free = TestConfigurations.createCluster(directory, 1).getFirst();
+    String document =
+        """
+        cluster_id: test
+        replica_id: a
+        data_directory: data
+        listen: {peer: "127.0.0.1:%1$d", grpc: "127.0.0.1:%2$d", http: "127.0.0.1:%3$d"}
+        replicas: [{id: a, region: a, peer: "127.0.0.1:%1$d"}]
+        settings: {read_strategy: auto}
+        """
+            .formatted(
+                free.node().peerAddresses().getFirst().getPort(),
+                free.grpcAddress().getPort(),
+                free.httpAddress().getPort());
+    Path file = Files.writeString(directory.resolve("sunlog.yaml"), document);
+    configurations = List.of(ServerConfiguration.load(file));
+    startCluster();
+    String path = "/v1/admin/policy";
+    assertThat(connections.getFirst().sendPost(path, "{'paused':true}").status()).isEqualTo(200);
+
+    Files.writeString(file, document.replace("auto", "leader"));
+    assertThat(connections.getFirst().sendPost(path, "{'read_strategy':'quorum'}").status())
+        .isEqualTo(200);
+    stopCluster();
+    configurations = List.of(ServerConfiguration.load(file));
+    startCluster();
+
+    JsonNode policy = connections.getFirst().sendGet("/v1/status").body().get("policy");
+    assertThat(policy.get("pinned_read_strategy").asText()).isEqualTo("quorum");
   }
 
   @Test

@@ -7,12 +7,15 @@ import io.sunlog.core.host.LocalState;
 import io.sunlog.core.log.Ticket;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.peer.PeerTable;
+import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.request.Request;
 import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.support.Timeouts;
 import io.sunlog.core.tuning.TuningPolicy;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Exchanges {@link Message.HostReport}s, and gives the cluster time and the peers' settings. */
@@ -28,12 +31,18 @@ public final class HostReports {
   /** A smaller change of the wall clock's offset is not worth a write. */
   private static final long MIN_OFFSET_CHANGE_MILLIS = 1000;
 
+  /** What the file of the start {@code bootId} of a replica has now. */
+  private record ReloadedSettings(long bootId, Request.ReportSettings report) {}
+
   private final ReplicaContext context;
   private final LocalState local;
   private final PeerTable peers;
   private final Applier applier;
   private final ClusterClock clock;
   private final @Nullable TuningPolicy[] configuredPolicies;
+
+  /** Null for a replica whose settings have not been edited since its start. */
+  private final @Nullable ReloadedSettings[] reloadedSettings;
 
   /** For each peer, the start to which the present report has been sent, or 0. */
   private final long[] informedBootIds;
@@ -54,6 +63,7 @@ public final class HostReports {
     clock = new ClusterClock(context, local.metadata().getWallClockOffsetMillis());
     configuredPolicies = new TuningPolicy[context.getReplicaCount()];
     configuredPolicies[context.getSelf()] = context.getConfiguredPolicy();
+    reloadedSettings = new ReloadedSettings[context.getReplicaCount()];
     informedBootIds = new long[context.getReplicaCount()];
     sinceReport = context.startStopwatch();
     sinceClockUpdate = context.startStopwatch();
@@ -76,6 +86,24 @@ public final class HostReports {
   public void recordReport(int sender, long bootId, Message.HostReport report) {
     clock.recordReport(sender, bootId, report);
     configuredPolicies[sender] = report.configuredPolicy();
+    ReloadedSettings reloaded = reloadedSettings[sender];
+    if (reloaded != null && reloaded.bootId() != bootId) {
+      reloadedSettings[sender] = null;
+    }
+  }
+
+  public void recordSettings(int sender, long bootId, Request.ReportSettings report) {
+    reloadedSettings[sender] = new ReloadedSettings(bootId, report);
+  }
+
+  /** Records the present settings of this replica's file, and sends an edit at once. */
+  public void publishSettings(Request.ReportSettings report) {
+    if (reloadedSettings[context.getSelf()] != null
+        || !report.equals(Request.ReportSettings.create(context.getConfiguredPolicy()))) {
+      recordSettings(context.getSelf(), context.getBootId(), report);
+      Arrays.fill(informedBootIds, 0);
+      sendReports();
+    }
   }
 
   public void advanceTime() {
@@ -92,6 +120,11 @@ public final class HostReports {
       reportedEstablished = clock.isEstablished();
       Arrays.fill(informedBootIds, 0);
     }
+    sendReports();
+  }
+
+  /** Edited settings go as a proxied request, so they precede this gateway's later changes. */
+  private void sendReports() {
     int recipients = ReplicaSets.EMPTY;
     for (int peer = 0; peer < informedBootIds.length; peer++) {
       if (informedBootIds[peer] != peers.getBootId(peer)
@@ -103,6 +136,10 @@ public final class HostReports {
     }
     if (recipients != ReplicaSets.EMPTY) {
       context.multicastMessage(recipients, clock.createReport());
+      ReloadedSettings reloaded = reloadedSettings[context.getSelf()];
+      if (reloaded != null) {
+        context.multicastMessage(recipients, new Message.ProxyRequest(0, reloaded.report()));
+      }
     }
   }
 
@@ -153,24 +190,28 @@ public final class HostReports {
     return lastIssuedMillis;
   }
 
-  /** Returns the distinct values of {@code setting} in the known files. */
+  /** Returns the distinct values of {@code setting} in the known files, at the start and now. */
   public List<Integer> listConfiguredValues(TuningPolicy.Setting setting) {
-    return Arrays.stream(configuredPolicies)
-        .filter(Objects::nonNull)
-        .map(policy -> policy.getValue(setting))
+    return Stream.concat(
+            Arrays.stream(configuredPolicies)
+                .filter(Objects::nonNull)
+                .map(policy -> policy.getValue(setting)),
+            Arrays.stream(reloadedSettings)
+                .filter(Objects::nonNull)
+                .flatMap(reloaded -> Stream.ofNullable(reloaded.report().values().get(setting))))
         .distinct()
+        .limit(Membership.MAX_REPLICA_COUNT)
         .toList();
   }
 
   /** Returns whether a file is known to have {@code value}, or a connected peer's is not known. */
   public boolean mayBeConfigured(TuningPolicy.Setting setting, int value) {
     for (int replica = 0; replica < configuredPolicies.length; replica++) {
-      TuningPolicy policy = configuredPolicies[replica];
-      if (policy == null ? peers.isConnected(replica) : policy.getValue(setting) == value) {
+      if (configuredPolicies[replica] == null && peers.isConnected(replica)) {
         return true;
       }
     }
-    return false;
+    return listConfiguredValues(setting).contains(value);
   }
 
   /** Returns whether {@code peer} has other settings, by which it would hand the leadership on. */

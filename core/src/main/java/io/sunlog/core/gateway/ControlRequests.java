@@ -102,6 +102,9 @@ public final class ControlRequests {
     if (request
         instanceof Request.TimestampedControl(Request.Administration inner, long receivedNanos)) {
       submitRequest(inner, callback, Math.max(0, context.getNowNanos() - receivedNanos));
+    } else if (request instanceof Request.ReportSettings report) {
+      hosts.publishSettings(report);
+      callback.accept(new Outcome.Completed(0, new byte[0]));
     } else {
       submitRequest(request, callback, 0);
     }
@@ -121,6 +124,10 @@ public final class ControlRequests {
   }
 
   public void handleProxyRequest(int sender, long senderBootId, Message.ProxyRequest message) {
+    if (message.request() instanceof Request.ReportSettings report) {
+      hosts.recordSettings(sender, senderBootId, report);
+      return;
+    }
     ProxyOrigin origin = new ProxyOrigin(sender, senderBootId, message.requestId());
     PendingRequest earlier = requestsByOrigin.get(origin);
     if (earlier != null) {
@@ -338,8 +345,9 @@ public final class ControlRequests {
           completeRequest(pending, new Outcome.ClientIdIssued(clientId));
         }
       }
-      case Request.TimestampedControl _ ->
-          throw new IllegalStateException("submitRequest did not unwrap " + pending.request);
+      case Request.TimestampedControl _, Request.ReportSettings _ ->
+          throw new IllegalStateException(
+              "a request that never waits is pending: " + pending.request);
       case Request.Administration request when !DisasterRecovery.isRecovery(request) ->
           administrator.executeRequest(request, outcome -> completeRequest(pending, outcome));
       case Request.Administration request -> {

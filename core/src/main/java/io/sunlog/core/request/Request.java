@@ -56,6 +56,25 @@ public sealed interface Request {
    */
   record TimestampedControl(Administration request, long receivedNanos) implements Control {}
 
+  /**
+   * Reports the {@code values} with which the replica would restart, so that a later {@link
+   * ChangePolicy} also holds on them. They do not take effect. Gives {@link Outcome.Completed}, and
+   * the replica passes the request on to its peers, which do not answer.
+   */
+  record ReportSettings(Map<TuningPolicy.Setting, Integer> values) implements Control {
+    public ReportSettings {
+      values = Collections.unmodifiableMap(new EnumMap<>(values));
+    }
+
+    public static ReportSettings create(TuningPolicy policy) {
+      Map<TuningPolicy.Setting, Integer> values = new EnumMap<>(TuningPolicy.Setting.class);
+      for (TuningPolicy.Setting setting : TuningPolicy.Setting.values()) {
+        values.put(setting, policy.getValue(setting));
+      }
+      return new ReportSettings(values);
+    }
+  }
+
   /** An operator's request. The leader executes it, unless it concerns a {@link Recover}. */
   sealed interface Administration extends Control {}
 

@@ -19,6 +19,7 @@ final class RequestCodec {
   private static final int CANCEL_ANNOUNCEMENTS = 10;
   private static final int PREPARE_CHANGE = 20;
   private static final int EXECUTE_CHANGE = 21;
+  private static final int REPORT_SETTINGS = 22;
 
   private RequestCodec() {}
 
@@ -33,14 +34,11 @@ final class RequestCodec {
       }
       case Request.ChangePolicy change -> {
         writer.writeByte(CHANGE_POLICY);
-        writer.writeVarLong(change.values().size());
-        change
-            .values()
-            .forEach(
-                (setting, value) -> {
-                  writer.writeByte(setting.getCode());
-                  writer.writeSigned(value);
-                });
+        writeSettings(change.values(), writer);
+      }
+      case Request.ReportSettings report -> {
+        writer.writeByte(REPORT_SETTINGS);
+        writeSettings(report.values(), writer);
       }
       case Request.AnnounceSale sale -> {
         writer.writeByte(ANNOUNCE_SALE);
@@ -74,6 +72,7 @@ final class RequestCodec {
     return switch (tag) {
       case ISSUE_CLIENT_ID -> new Request.IssueClientId();
       case EXPLAIN_PLAN -> new Request.ExplainPlan();
+      case REPORT_SETTINGS -> new Request.ReportSettings(readSettings(reader));
       case PREPARE_CHANGE ->
           new Request.PrepareChange(
               readChange(reader.readByte("change tag"), reader, replicaCount));
@@ -87,7 +86,7 @@ final class RequestCodec {
   private static Request.Change readChange(int tag, WireReader reader, int replicaCount) {
     return switch (tag) {
       case MOVE_LEADER -> new Request.MoveLeader(reader.readInt("target", 0, replicaCount - 1));
-      case CHANGE_POLICY -> readPolicyChange(reader);
+      case CHANGE_POLICY -> new Request.ChangePolicy(readSettings(reader));
       case ANNOUNCE_SALE ->
           new Request.AnnounceSale(
               reader.readSignedInt("replica"), reader.readVarLong("delayMillis"));
@@ -99,13 +98,22 @@ final class RequestCodec {
     };
   }
 
-  private static Request.ChangePolicy readPolicyChange(WireReader reader) {
+  private static void writeSettings(Map<TuningPolicy.Setting, Integer> values, WireWriter writer) {
+    writer.writeVarLong(values.size());
+    values.forEach(
+        (setting, value) -> {
+          writer.writeByte(setting.getCode());
+          writer.writeSigned(value);
+        });
+  }
+
+  private static Map<TuningPolicy.Setting, Integer> readSettings(WireReader reader) {
     Map<TuningPolicy.Setting, Integer> values = new EnumMap<>(TuningPolicy.Setting.class);
     int settingCount = reader.readInt("values.size", 1, TuningPolicy.Setting.values().length);
     for (int count = 0; count < settingCount; count++) {
       values.put(readSetting(reader), reader.readSignedInt("value"));
     }
-    return new Request.ChangePolicy(values);
+    return values;
   }
 
   static void writeTicket(Ticket ticket, WireWriter writer) {

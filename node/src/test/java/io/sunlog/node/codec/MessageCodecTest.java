@@ -15,6 +15,7 @@ import io.sunlog.core.quorum.QuorumConfiguration;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
 import io.sunlog.core.tuning.ReadStrategy;
+import io.sunlog.core.tuning.TuningPolicy;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -49,7 +50,18 @@ final class MessageCodecTest {
                 .flatMap(MessageCodecTest::listConcreteTypes)
                 // A gateway unwraps it, so it has no encoding.
                 .filter(type -> type != Request.TimestampedControl.class)
+                // See decodesReportedSettings.
+                .filter(type -> type != Request.ReportSettings.class)
                 .toList());
+  }
+
+  @Test
+  void decodesReportedSettings() {
+    Message message =
+        new Message.ProxyRequest(0, Request.ReportSettings.create(TuningPolicy.AUTOMATIC));
+
+    assertThat(CODEC.decodeMessage(Unpooled.wrappedBuffer(encodeMessage(message))))
+        .isEqualTo(message);
   }
 
   @ParameterizedTest

@@ -21,9 +21,11 @@ import io.sunlog.server.translation.ExplanationTranslator;
 import io.sunlog.server.translation.RequestTranslator;
 import java.time.Instant;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Executes API requests on a replica, for the client event loops. It never blocks. */
 public final class RequestService {
@@ -40,6 +42,8 @@ public final class RequestService {
   private final StatusTranslator statuses;
   private final byte[] overloadedResponse;
   private final ChangeTranslator changes;
+  private volatile Supplier<CompletableFuture<?>> settingsRefresher =
+      () -> CompletableFuture.completedFuture(true);
 
   public RequestService(
       SunlogNode node,
@@ -62,6 +66,11 @@ public final class RequestService {
             .toByteArray();
     statuses = new StatusTranslator(configuration.clusterId(), membership, traffic);
     changes = new ChangeTranslator(configuration.clusterId(), membership);
+  }
+
+  /** Each change of the policy waits for a result of {@code refresher}, which must not fail. */
+  public void setSettingsRefresher(Supplier<CompletableFuture<?>> refresher) {
+    settingsRefresher = refresher;
   }
 
   public BackupService getBackupService() {
@@ -112,14 +121,22 @@ public final class RequestService {
                   0);
       default -> {
         Request.Administration change = changes.translateRequest(request, Instant.now());
-        getSubmitter()
-            .submitRequest(
-                new Request.TimestampedControl(change, receivedNanos),
-                (_, _, outcome) ->
-                    callback.accept(
-                        changes.addResult(
-                            request, outcome, requests.translateOutcome(change, outcome))),
-                0);
+        Runnable submitChange =
+            () ->
+                getSubmitter()
+                    .submitRequest(
+                        new Request.TimestampedControl(change, receivedNanos),
+                        (_, _, outcome) ->
+                            callback.accept(
+                                changes.addResult(
+                                    request, outcome, requests.translateOutcome(change, outcome))),
+                        0);
+        if (request.hasSetPolicy()) {
+          // The change must hold on an edit of the file that no poll has seen yet.
+          var _ = settingsRefresher.get().thenRunAsync(submitChange, network.getCurrentEventLoop());
+        } else {
+          submitChange.run();
+        }
       }
     }
   }

@@ -7,11 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.controller.AdaptiveController;
 import io.sunlog.core.request.Request.ChangePolicy;
+import io.sunlog.core.request.Request.ReportSettings;
 import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.core.tuning.TuningPolicy.Setting;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Edits of the configuration files, pins and manual moves. */
 class SettingsEditTest extends Scenario {
@@ -70,6 +72,58 @@ class SettingsEditTest extends Scenario {
   }
 
   @Test
+  void pinBeforeFirstRestartOfRolloutHolds() {
+    startCluster();
+    editAndReloadFiles(QUORUM, 4);
+
+    awaitOk(cluster.submitRequest(SEOUL, new ChangePolicy(QUORUM, 7)));
+    cluster.runFor(ofSeconds(2));
+    restartReplicas(SEOUL, TOKYO_1);
+    restartReplicas(getAllReplicas());
+
+    assertThat(cluster.getStatus(SEOUL).policy().pinnedReplicationQuorum()).isEqualTo(7);
+  }
+
+  @Test
+  void pinHoldsOnEditThatOnlyItsGatewayHasJustRead() {
+    startCluster();
+    editFiles(QUORUM, 4);
+
+    cluster.submitRequest(
+        LONDON_1, ReportSettings.create(TuningPolicy.AUTOMATIC_WITH_LEASES.withValue(QUORUM, 4)));
+    awaitOk(cluster.submitRequest(LONDON_1, new ChangePolicy(QUORUM, 7)));
+    restartReplicas(getAllReplicas());
+
+    assertThat(cluster.getStatus(SEOUL).policy().pinnedReplicationQuorum()).isEqualTo(7);
+  }
+
+  /** The edit is not in the gateway's file, and the others are polled, so no replica knows it. */
+  @Test
+  @ExpectedToFail(value = "WRONG-29", withExceptions = AssertionError.class)
+  void pinBetweenEditAndReloadHolds() {
+    startCluster();
+    editFiles(QUORUM, 4);
+
+    awaitOk(cluster.submitRequest(SEOUL, new ChangePolicy(QUORUM, 7)));
+    editAndReloadFiles(QUORUM, 4);
+    restartReplicas(getAllReplicas());
+
+    assertThat(cluster.getStatus(SEOUL).policy().pinnedReplicationQuorum()).isEqualTo(7);
+  }
+
+  @Test
+  void reloadedEditReplacesEarlierPinOnlyAtRestart() {
+    startCluster();
+    awaitOk(cluster.submitRequest(SEOUL, new ChangePolicy(QUORUM, 7)));
+
+    editAndReloadFiles(QUORUM, 4);
+
+    assertThat(cluster.getStatus(SEOUL).policy().pinnedReplicationQuorum()).isEqualTo(7);
+    restartReplicas(getAllReplicas());
+    assertThat(cluster.getStatus(SEOUL).policy().pinnedReplicationQuorum()).isEqualTo(4);
+  }
+
+  @Test
   void editThatExcludesPinnedLeaderDoesNotMakeLeadershipAlternate() {
     builder.setControllerFactory(AdaptiveController::new);
     startCluster();
@@ -116,6 +170,15 @@ class SettingsEditTest extends Scenario {
   /** Takes effect on each replica at its next start. */
   private void editFiles(Setting setting, int value) {
     builder.setPolicy(TuningPolicy.AUTOMATIC_WITH_LEASES.withValue(setting, value));
+  }
+
+  private void editAndReloadFiles(Setting setting, int value) {
+    editFiles(setting, value);
+    TuningPolicy policy = TuningPolicy.AUTOMATIC_WITH_LEASES.withValue(setting, value);
+    for (int replica : getAllReplicas()) {
+      awaitOk(cluster.submitRequest(replica, ReportSettings.create(policy)));
+    }
+    cluster.runFor(ofSeconds(1));
   }
 
   private void restartReplicas(int... replicas) {
