@@ -37,3 +37,7 @@ O7 and O8 together require that of two overlapping changes the later one runs, a
 - **A caller's `ticket_delay_ms`.** A wait of 2 s can precede the ticket, as in `changeThatWaitedThroughRestartOfAllKeepsItsOrder`, or follow it, as in `changeWhoseTicketReachesItsCallerLateIsNotSuperseded`. The caller narrows this by repeating step 1, but any attempt can be delayed.
 
 Superseding a change whenever its order is in doubt would keep O7 and break O8 more often, on congested links even for changes that do not overlap.
+
+## An evicted change of an earlier term
+
+An independent tester of the core (a model) saw by reading that evicted tickets were compared by term first. A change that waited through 256 others and an election thus undid a later one. The history now keeps the highest term and the highest time of all evicted tickets, and compares the time across terms too. `changeWithTicketOfLaterTermDoesNotUndoEvictedOne` failed before. It was not tried on real processes.

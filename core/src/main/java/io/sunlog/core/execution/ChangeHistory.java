@@ -46,6 +46,8 @@ public final class ChangeHistory {
   }
 
   private final ArrayDeque<ChangeRecord> records = new ArrayDeque<>();
+
+  /** Has the highest term and the highest time of the evicted tickets. */
   private Ticket latestEvictedTicket = new Ticket(0, 0, 0);
 
   /** Returns the last entry of the change with {@code ticket} that matches, or null. */
@@ -69,6 +71,7 @@ public final class ChangeHistory {
   public boolean isSuperseded(
       Ticket ticket, boolean usesClusterTime, Predicate<Payload> conflicts) {
     return !isIssuedAfter(ticket, latestEvictedTicket)
+        || (usesClusterTime && ticket.logTimeMillis() <= latestEvictedTicket.logTimeMillis())
         || records.stream()
             .anyMatch(
                 change ->
@@ -93,10 +96,13 @@ public final class ChangeHistory {
     }
     records.addLast(new ChangeRecord(entry, payload, ticket));
     if (records.size() > MAX_RECORD_COUNT) {
-      Ticket evicted = records.removeFirst().ticket;
-      if (isIssuedAfter(evicted, latestEvictedTicket)) {
-        latestEvictedTicket = evicted;
-      }
+      Ticket oldest = records.removeFirst().ticket;
+      Ticket evicted =
+          new Ticket(
+              Math.max(oldest.term(), latestEvictedTicket.term()),
+              Math.max(oldest.logTimeMillis(), latestEvictedTicket.logTimeMillis()),
+              0);
+      latestEvictedTicket = evicted;
     }
   }
 

@@ -231,6 +231,25 @@ class ChangeOrderTest extends Scenario {
         .matches(submittedFirst ? SUPERSEDED::equals : Outcome.Completed.class::isInstance);
   }
 
+  @Test
+  void changeWithTicketOfLaterTermDoesNotUndoEvictedOne() {
+    startCluster();
+    long submitNanos = cluster.getNowNanos();
+    cluster.runFor(ofSeconds(1));
+    awaitOk(cluster.submitRequest(TOKYO_1, LATER));
+    for (int count = 0; count < 256; count++) {
+      awaitOk(cluster.submitRequest(TOKYO_1, new Request.CancelAnnouncements(SEOUL)));
+    }
+    getReplica(TOKYO_1).killProcess();
+    awaitElection();
+
+    Outcome.TicketIssued issued = awaitTicket(SEOUL, EARLIER);
+    long waitMillis = (cluster.getNowNanos() - submitNanos) / Timeouts.MILLISECOND;
+    Request earlier = new Request.ExecuteChange(EARLIER, issued.subtractWait(waitMillis));
+
+    assertThat(awaitOutcome(cluster.submitRequest(SEOUL, earlier))).isEqualTo(SUPERSEDED);
+  }
+
   /** Releases the messages of {@code type} at intervals that exceed the longest round trip. */
   private void delayEachMessage(Class<? extends Message> type) {
     Rule rule = network.holdMessages(hasType(type));
