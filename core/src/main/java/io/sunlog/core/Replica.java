@@ -389,6 +389,10 @@ public final class Replica {
   public boolean saveCommitIndex() {
     commitGuard.recordTermBoundaries();
     recovery.saveCommitIndex();
+    // An offline backup would otherwise have the time of the last entry, however old.
+    local
+        .metadata()
+        .recordStopLogTime(local.log().getLastPosition(), local.log().getConfirmedLogTimeMillis());
     local.disk().flush(0);
     return !local.disk().hasPendingWrites();
   }
