@@ -35,3 +35,7 @@ No message or format changes. While a peer is silent and the log idle, `expires_
 An orderly stop now saves the log time in the metadata, with the last entry's position, and an offline backup uses it. That adds 32 bytes, which e15b2a44 ignores. `OfflineBackupStressTest.backupOfIdleLogHasTheLogTimeOfTheStop` failed without it.
 
 After a kill the backup still has its last entry's time, so its holds end late, never early (`backupOfIdleLogHasTheLogTimeOfAKill`). A fix needs a periodic write on every idle replica, and was not tried.
+
+## The peer that was never reached
+
+This case has a possible fix, which was designed but not tried. The leader always has a bound for every peer, if it gives an unsampled one the bound from before its first entry. A heartbeat reply could carry that bound to a requester that lacks a peer, and a follower could pass it on. It needs a new field in protocol 3.
