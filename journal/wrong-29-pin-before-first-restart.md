@@ -13,3 +13,5 @@
 **Cost.** One new request type in protocol 3. `SetPolicy` waits for one file read, at most 500 ms.
 
 **Test.** `SettingsEditTest` and `SunlogServerTest.pinRightAfterAnEditOfTheFileHoldsAtTheRestart`. The planted bugs are `pin-omits-reloaded-settings` and `peers-reloaded-settings-ignored`.
+
+**Rerun.** `pin_before_first_restart_is_lost.py` passes.

@@ -12,4 +12,4 @@
 
 **Test.** `RestoredClusterTest.logTimeOmitsTheWaitForPeersAndTheirTransfers`, which failed without the fix. The planted bug is `log-time-runs-before-restored-commit`.
 
-**Rerun.** `tools/reproductions/operator/hold_expires_while_restore_waits.py` showed the bug before the fix.
+**Rerun.** `tools/reproductions/operator/hold_expires_while_restore_waits.py` showed the bug before the fix, and passes with it.
