@@ -149,6 +149,16 @@ final class RunningNode implements SunlogNode {
   }
 
   @Override
+  public boolean isReady() {
+    return loop.testRecentStatus(ReplicaStatus::ready);
+  }
+
+  @Override
+  public boolean isLeader() {
+    return loop.testRecentStatus(status -> status.role() == ReplicaStatus.Role.LEADER);
+  }
+
+  @Override
   public void submit(Request request, Consumer<Outcome> callback) {
     loop.submitRequest(request, callback);
   }

@@ -83,7 +83,7 @@ public interface SunlogNode extends AutoCloseable {
    * Returns the status without blocking. It is at most about 10 ms old, and is published at once
    * when the leader, the handoff target or the quorums change. A callback of {@link #submit} sees a
    * status from after this replica learned of the commit that its outcome needed. An outcome from a
-   * proxy can be ahead of the status.
+   * proxy can be ahead of the status. A stopped replica has no role, leader or connected peer.
    */
   ReplicaStatus getStatus();
 
@@ -114,8 +114,9 @@ public interface SunlogNode extends AutoCloseable {
 
   /**
    * Reads at most {@code maxRecordCount} records, and about {@code maxBytes}, of the change feed
-   * from {@code fromIndex}. This blocks the calling thread on disk reads, and for up to 3 s on a
-   * peer if the records are not on this replica yet. A callback or listener must not call it.
+   * from {@code fromIndex}. This blocks the calling thread on disk reads, and on a peer if the
+   * records are not on this replica yet, until 3 s pass without progress. A callback or listener
+   * must not call it.
    *
    * @throws FeedUnavailableException if no peer that may store those records answers
    */

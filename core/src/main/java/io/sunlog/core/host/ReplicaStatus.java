@@ -14,6 +14,7 @@ import io.sunlog.core.tuning.ExportedState;
 import io.sunlog.core.tuning.Observation;
 import io.sunlog.core.tuning.Plan;
 import io.sunlog.core.tuning.TuningPolicy;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -66,6 +67,9 @@ public record ReplicaStatus(
     List<Election> elections,
     List<VersionReport> versions,
     List<PeerStatus> peers) {
+  /** The protocol thread renews the status many times a second, so an older one proves nothing. */
+  public static final Duration MAX_AGE = Duration.ofSeconds(2);
+
   /** A replica's part in its term. */
   public enum Role {
     LEARNER,
@@ -108,6 +112,45 @@ public record ReplicaStatus(
     public boolean hasCompleteFeed() {
       return connected && voter && heartbeat != null && heartbeat.feed().isComplete();
     }
+
+    private PeerStatus createDisconnectedStatus() {
+      return new PeerStatus(
+          false, voter, Observation.UNREACHABLE, lastRoundTripMicros, lagEntries, heartbeat);
+    }
+  }
+
+  /** Returns this status for a replica that has stopped since: it has no role, lease or link. */
+  public ReplicaStatus createStoppedStatus() {
+    return new ReplicaStatus(
+        self,
+        role == Role.LEARNER ? Role.LEARNER : Role.FOLLOWER,
+        voterState,
+        term,
+        Membership.NO_REPLICA,
+        Membership.NO_REPLICA,
+        Membership.NO_REPLICA,
+        false,
+        drainPhase,
+        quorums,
+        electionQuorum,
+        lastIndex,
+        commitIndex,
+        appliedIndex,
+        snapshotIndex,
+        indexesLostByRestore,
+        quorumReaders,
+        false,
+        grants,
+        policy,
+        controllerState,
+        -electionQuorum,
+        0,
+        createdNanos,
+        measurements,
+        memory,
+        elections,
+        versions,
+        peers.stream().map(PeerStatus::createDisconnectedStatus).toList());
   }
 
   /** Returns the number of open grants that {@code replica} holds. */

@@ -38,6 +38,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.event.Level;
 
@@ -214,9 +215,19 @@ public final class ProtocolLoop {
     }
   }
 
-  /** Returns the status after the last tick or protocol event. Any thread may call it. */
+  /**
+   * Returns the status after the last tick or protocol event, or after a stop or failure that of a
+   * stopped replica. Any thread may call it.
+   */
   public ReplicaStatus getStatus() {
-    return status;
+    return stopping ? status.createStoppedStatus() : status;
+  }
+
+  /** Returns whether the status is recent and meets {@code condition}. Any thread may call it. */
+  public boolean testRecentStatus(Predicate<ReplicaStatus> condition) {
+    ReplicaStatus latest = getStatus();
+    return ProtocolClock.readNanos() - latest.createdNanos() <= ReplicaStatus.MAX_AGE.toNanos()
+        && condition.test(latest);
   }
 
   /** Returns a token with the present time. Any thread may call it. */

@@ -12,8 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The one definition of liveness and readiness, for HTTP, gRPC, the status and the metrics. */
 public final class HealthChecks {
-  /** The protocol thread renews the status many times a second, so an older one proves nothing. */
-  private static final Duration READINESS_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration READINESS_TIMEOUT = ReplicaStatus.MAX_AGE;
 
   /** Long enough for loading a large snapshot, because a failed liveness check ends the process. */
   private static final Duration LIVENESS_TIMEOUT = Duration.ofSeconds(60);
