@@ -41,6 +41,13 @@ public final class Applier {
   /** Bounds the time for which a backlog delays reads, or the protocol thread if it runs there. */
   private static final int MAX_QUEUED_INDEX_COUNT = 4096;
 
+  /**
+   * A result's size is unknown until its command has committed. At this size of results a feed
+   * record ends, and execution is suspended until the feed has room. Replicas exchange whole
+   * records, so all must use the same value.
+   */
+  private static final int MAX_RESULT_BYTES = 8 << 20;
+
   /** Connects the applier with the rest of the replica, on the protocol thread. */
   public interface Listener {
     /** Returns what takes the outcomes of the commands of {@code entry}, or null. */
@@ -52,47 +59,70 @@ public final class Applier {
     default void handleProtocolEntry(LogEntry entry, Payload payload) {}
   }
 
-  /** Applies {@code entries}, in several runs if a slice ends before them. */
+  /** Applies {@code entries}, in several runs if a slice ends or their results are large. */
   private final class EntryTask implements ExecutionQueue.Task {
     private final List<LogEntry> entries;
     private final List<@Nullable PendingResults> recipients;
-    private final List<FeedRecord> records;
+    private List<FeedRecord> records = new ArrayList<>();
+    private int appliedCount;
+    private int publishedCount;
     private long durationNanos;
 
     EntryTask(List<LogEntry> entries, List<@Nullable PendingResults> recipients) {
       this.entries = entries;
       this.recipients = recipients;
-      records = new ArrayList<>(entries.size());
     }
 
     @Override
     public void runTask(boolean inBackground) {
       ExecutionTimer timer = queue.getTimer();
       long startNanos = timer.readNanos();
-      for (int offset = records.size(); offset < entries.size(); offset++) {
-        FeedRecord record = executor.applyEntry(entries.get(offset), recipients.get(offset), timer);
+      while (isInterrupted() && resultBytesSinceSuspension < MAX_RESULT_BYTES) {
+        LogEntry entry = entries.get(appliedCount);
+        FeedRecord record =
+            executor.applyEntry(entry, recipients.get(appliedCount), timer, MAX_RESULT_BYTES);
         if (record == null) {
           break;
         }
         records.add(record);
+        resultBytesSinceSuspension += record.results().length;
+        if (record.entry().getLastIndex() == entry.getLastIndex()) {
+          appliedCount++;
+        }
       }
       durationNanos += timer.readNanos() - startNanos;
-      if (!isInterrupted()) {
-        MemoryUse newMemoryUse = executor.getState().measureMemoryUse();
-        callbacks.addCallback(
-            () -> {
-              costs.recordExecution(
-                  entries.getLast().getLastIndex() - entries.getFirst().getFirstIndex() + 1,
-                  durationNanos);
-              publishRecords(records, newMemoryUse);
-              costs.finishRound(state.getIndex());
-            });
+      if (resultBytesSinceSuspension >= MAX_RESULT_BYTES) {
+        resultBytesSinceSuspension = 0;
+        queuePublication();
+        queue.suspendTasks();
+      } else if (!isInterrupted()) {
+        queuePublication();
       }
     }
 
     @Override
     public boolean isInterrupted() {
-      return records.size() < entries.size();
+      return appliedCount < entries.size();
+    }
+
+    private void queuePublication() {
+      List<LogEntry> newEntries = entries.subList(publishedCount, appliedCount);
+      List<FeedRecord> newRecords = records;
+      long newDurationNanos = durationNanos;
+      MemoryUse newMemoryUse = executor.getState().measureMemoryUse();
+      publishedCount = appliedCount;
+      records = new ArrayList<>();
+      durationNanos = 0;
+      callbacks.addCallback(
+          () -> {
+            costs.recordExecution(
+                newRecords.getLast().entry().getLastIndex()
+                    - newRecords.getFirst().entry().getFirstIndex()
+                    + 1,
+                newDurationNanos);
+            publishRecords(newEntries, newRecords, newMemoryUse);
+            costs.finishRound(state.getIndex());
+          });
     }
   }
 
@@ -113,6 +143,9 @@ public final class Applier {
   private final StateMachine scopeMachine;
 
   private final Payload.ClusterVersion supportedVersion;
+
+  /** Only tasks of {@link #queue} may use it. */
+  private long resultBytesSinceSuspension;
 
   private AppliedState state;
   private LogPosition queuedPosition;
@@ -251,9 +284,10 @@ public final class Applier {
     return executor.captureStateMachine().advanceLogTime(log.getLogTimeMillis());
   }
 
-  /** Returns whether another flush would queue any entry. */
+  /** Returns whether another flush would queue any entry, or resume one. */
   public boolean hasWork() {
-    return queuedPosition.index() < getQueueLimit() && !feed.isBacklogFull();
+    return (queue.isSuspended() || queuedPosition.index() < getQueueLimit())
+        && !feed.isBacklogFull();
   }
 
   /** Returns whether the committed entries that have yet to be applied are at their bound. */
@@ -270,7 +304,12 @@ public final class Applier {
   /** Starts applying the next committed entries. */
   public void applyCommitted() {
     costs.startRound(state.getIndex(), log.getLastIndex());
-    if (hasWork()) {
+    if (!hasWork()) {
+      return;
+    }
+    if (queue.isSuspended()) {
+      queue.resumeTasks();
+    } else {
       startEntries(log.getEntries(queuedPosition.index() + 1, getQueueLimit(), Long.MAX_VALUE));
     }
   }
@@ -313,6 +352,11 @@ public final class Applier {
     queue.startTasks();
     queue.awaitStartedTasks();
     queue.pollTasks();
+    while (queue.isSuspended()) {
+      queue.resumeTasks();
+      queue.awaitStartedTasks();
+      queue.pollTasks();
+    }
   }
 
   private void startEntries(List<LogEntry> entries) {
@@ -325,18 +369,21 @@ public final class Applier {
     queue.startTasks();
   }
 
-  private void publishRecords(List<FeedRecord> records, MemoryUse newMemoryUse) {
-    for (FeedRecord record : records) {
-      LogEntry entry = record.entry();
+  /** {@code entries} are those that end in {@code records}. */
+  private void publishRecords(
+      List<LogEntry> entries, List<FeedRecord> records, MemoryUse newMemoryUse) {
+    for (LogEntry entry : entries) {
       Payload payload = entry.hasCommands() ? null : entry.decodePayload();
       state.observeEntry(entry, payload);
-      appliedBytes += entry.getEncoded().length;
       if (payload instanceof Payload.PolicyChange) {
         policy = state.overridePolicy(context.getConfiguredPolicy());
       }
       if (payload != null) {
         listener.handleProtocolEntry(entry, payload);
       }
+    }
+    for (FeedRecord record : records) {
+      appliedBytes += record.entry().getEncoded().length;
     }
     memoryUse = newMemoryUse;
     feed.appendRecords(records);

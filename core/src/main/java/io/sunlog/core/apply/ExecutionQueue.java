@@ -22,7 +22,7 @@ final class ExecutionQueue {
     /** {@code inBackground} tells whether the host considers the replica busy. */
     void runTask(boolean inBackground);
 
-    /** Returns whether the end of a slice has interrupted the task, so that it must run again. */
+    /** Returns whether a slice's end or a suspension has interrupted it, so that it runs again. */
     default boolean isInterrupted() {
       return false;
     }
@@ -30,10 +30,12 @@ final class ExecutionQueue {
 
   private final class TaskBatch implements BatchExecutor.Batch {
     private final List<Task> tasks;
-    private int nextIndex;
+    private final boolean resumes;
+    private boolean started;
 
-    TaskBatch(List<Task> tasks) {
+    TaskBatch(List<Task> tasks, boolean resumes) {
       this.tasks = tasks;
+      this.resumes = resumes;
     }
 
     @Override
@@ -46,18 +48,24 @@ final class ExecutionQueue {
     public boolean runSlice() {
       timer.startRun(true);
       runTasks(false);
-      return nextIndex == tasks.size();
+      return suspended || unfinishedTasks.isEmpty();
     }
 
     private void runTasks(boolean inBackground) {
       checkNoBatchFailed();
       batchUnfinished = true;
-      for (; nextIndex < tasks.size(); nextIndex++) {
-        Task task = tasks.get(nextIndex);
+      if (!started) {
+        started = true;
+        suspended &= !resumes;
+        unfinishedTasks.addAll(tasks);
+      }
+      while (!suspended && !unfinishedTasks.isEmpty()) {
+        Task task = unfinishedTasks.getFirst();
         task.runTask(inBackground);
         if (task.isInterrupted()) {
           break;
         }
+        unfinishedTasks.removeFirst();
       }
       batchUnfinished = false;
     }
@@ -74,7 +82,14 @@ final class ExecutionQueue {
   private List<Task> newTasks = new ArrayList<>();
   private long observedCommandCount;
 
-  /** Stays true if a task throws. It belongs to the thread that runs the tasks. */
+  /** The protocol thread's view of {@link #suspended}. */
+  private boolean awaitingResumption;
+
+  // These fields belong to the thread that runs the tasks.
+  private final ArrayDeque<Task> unfinishedTasks = new ArrayDeque<>();
+  private boolean suspended;
+
+  /** Stays true if a task throws. */
   private boolean batchUnfinished;
 
   ExecutionQueue(
@@ -99,16 +114,36 @@ final class ExecutionQueue {
 
   /** Passes the new tasks to the host, and runs the callbacks of those that are done. */
   void startTasks() {
-    if (newTasks.isEmpty()) {
-      return;
+    if (!newTasks.isEmpty()) {
+      startBatch(false);
     }
+  }
+
+  /** Lets no task run after the present run of the calling one, until {@link #resumeTasks}. */
+  void suspendTasks() {
+    suspended = true;
+    callbacks.addCallback(() -> awaitingResumption = true);
+  }
+
+  boolean isSuspended() {
+    return awaitingResumption;
+  }
+
+  /** As {@link #startTasks}, and ends the suspension. */
+  void resumeTasks() {
+    awaitingResumption = false;
+    startBatch(true);
+  }
+
+  private void startBatch(boolean resumes) {
     List<Task> tasks = newTasks;
     newTasks = new ArrayList<>();
     if (startedBatches.isEmpty()) {
       sinceProgress.restart();
     }
     startedBatches.addLast(
-        new StartedBatch(executor.startBatch(new TaskBatch(tasks)), context.getNowNanos()));
+        new StartedBatch(
+            executor.startBatch(new TaskBatch(tasks, resumes)), context.getNowNanos()));
     pollTasks();
   }
 
@@ -130,7 +165,10 @@ final class ExecutionQueue {
     callbacks.runCallbacks();
   }
 
-  /** Waits for the started tasks, after which the caller may use the state. It runs no callback. */
+  /**
+   * Waits until the started tasks are done or suspended, after which the caller may use the state.
+   * It runs no callback.
+   */
   void awaitStartedTasks() {
     while (!startedBatches.isEmpty()) {
       awaitOldestBatch();

@@ -87,22 +87,26 @@ public final class ExecutionState {
         budget, wallClockOffset, sessions.captureSnapshot(), stateMachine.captureSnapshot());
   }
 
+  /** The image includes the executed commands of an incomplete entry after {@code index}. */
   StateImage captureStateMachine(long index, long logTimeMillis) {
-    return new StateImage(index, logTimeMillis, enabledVersion, stateMachine.captureSnapshot());
+    return new StateImage(
+        index + nextOrdinal, logTimeMillis, enabledVersion, stateMachine.captureSnapshot());
   }
 
   /**
    * Applies {@code entry}, and adds its commands' outcomes to {@code outcomes} unless it is null.
    */
   public FeedRecord applyEntry(LogEntry entry, @Nullable ResultBatch outcomes) {
-    return Objects.requireNonNull(applyEntry(entry, outcomes, new ExecutionTimer(null)));
+    return Objects.requireNonNull(
+        applyEntry(entry, outcomes, new ExecutionTimer(null), Integer.MAX_VALUE));
   }
 
   /**
-   * Returns null if the slice of {@code timer} ends first. The same call then continues the entry.
+   * Returns null if the slice of {@code timer} ends first, and a record of a part of {@code entry}
+   * once its results have {@code maxResultBytes}. The same call then continues the entry.
    */
   @Nullable FeedRecord applyEntry(
-      LogEntry entry, @Nullable ResultBatch outcomes, ExecutionTimer timer) {
+      LogEntry entry, @Nullable ResultBatch outcomes, ExecutionTimer timer, int maxResultBytes) {
     wallClockOffset = wallClockOffset.advanceTo(entry);
     LogEntry feedEntry = entry.withWallTime(wallClockOffset.computeWallTime(entry));
     CommandBatch batch = entry.getBatch();
@@ -114,20 +118,24 @@ public final class ExecutionState {
     while (cursor.getOrdinal() + 1 < nextOrdinal) {
       cursor.moveToNext();
     }
-    while (nextOrdinal < batch.getCommandCount()) {
+    while (nextOrdinal < batch.getCommandCount() && feedRecord.getSizeBytes() < maxResultBytes) {
       applyGroup(
           entry,
           batch,
           cursor,
           Math.min(GROUP_COMMAND_COUNT, batch.getCommandCount() - nextOrdinal),
           outcomes,
-          timer);
-      if (nextOrdinal <= cursor.getOrdinal()) {
+          timer,
+          maxResultBytes);
+      if (nextOrdinal <= cursor.getOrdinal() && feedRecord.getSizeBytes() < maxResultBytes) {
         return null;
       }
     }
-    nextOrdinal = 0;
-    return feedRecord.build(feedEntry);
+    LogEntry part = feedEntry.sliceCommands(nextOrdinal - feedRecord.getResultCount(), nextOrdinal);
+    if (nextOrdinal == batch.getCommandCount()) {
+      nextOrdinal = 0;
+    }
+    return feedRecord.build(part);
   }
 
   void setWallClockOffset(WallClockOffset offset) {
@@ -155,7 +163,7 @@ public final class ExecutionState {
 
   /**
    * Applies the {@code count} commands of {@code batch} that follow {@code cursor}, until the slice
-   * ends.
+   * ends or the record's results have {@code maxResultBytes}.
    */
   private void applyGroup(
       LogEntry entry,
@@ -163,7 +171,8 @@ public final class ExecutionState {
       CommandCursor cursor,
       int count,
       @Nullable ResultBatch outcomes,
-      ExecutionTimer timer) {
+      ExecutionTimer timer,
+      int maxResultBytes) {
     long firstIndex = entry.getFirstIndex() + cursor.getOrdinal() + 1;
     Payload.Command[] payloads = new Payload.Command[count];
     long[] scopes = new long[count];
@@ -174,7 +183,9 @@ public final class ExecutionState {
       positions[offset] = cursor.getPosition();
     }
     sessions.prefetchSessions(payloads);
-    for (int offset = 0; offset < count && !timer.isSliceOver(); offset++) {
+    for (int offset = 0;
+        offset < count && feedRecord.getSizeBytes() < maxResultBytes && !timer.isSliceOver();
+        offset++) {
       SessionTable.Execution execution;
       long appliedIndex = ScopeLocks.INCOMPLETE;
       ScopeLocks.Stripe[] stripes = locks.lockForCommand(scopes[offset]);

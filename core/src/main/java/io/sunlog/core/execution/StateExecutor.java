@@ -51,12 +51,19 @@ public final class StateExecutor {
 
   /** Applies the next committed entry. {@code recipients} is null unless a client waits here. */
   public FeedRecord applyEntry(LogEntry entry, @Nullable PendingResults recipients) {
-    return Objects.requireNonNull(applyEntry(entry, recipients, new ExecutionTimer(null)));
+    return Objects.requireNonNull(
+        applyEntry(entry, recipients, new ExecutionTimer(null), Integer.MAX_VALUE));
   }
 
-  /** Returns null if the slice of {@code timer} ends first. The next call must then be the same. */
+  /**
+   * Returns null if the slice of {@code timer} ends first, and a record of a part of {@code entry}
+   * once its results have {@code maxResultBytes}. The next call must then be the same.
+   */
   public @Nullable FeedRecord applyEntry(
-      LogEntry entry, @Nullable PendingResults recipients, ExecutionTimer timer) {
+      LogEntry entry,
+      @Nullable PendingResults recipients,
+      ExecutionTimer timer,
+      int maxResultBytes) {
     checkInvariant(
         entry.getPreviousIndex() == index,
         "entry %d is executed after %d",
@@ -65,11 +72,13 @@ public final class StateExecutor {
     if (recipients != null && outcomes == null) {
       outcomes = new ResultBatch(entry.getIndexCount());
     }
-    FeedRecord record = state.applyEntry(entry, outcomes, timer);
+    FeedRecord record = state.applyEntry(entry, outcomes, timer, maxResultBytes);
     if (record == null) {
       return null;
     }
-    index = entry.getLastIndex();
+    if (record.entry().getLastIndex() == entry.getLastIndex()) {
+      index = entry.getLastIndex();
+    }
     logTimeMillis = entry.getLogTimeMillis();
     if (recipients != null) {
       recipients.deliverResults(Objects.requireNonNull(outcomes));

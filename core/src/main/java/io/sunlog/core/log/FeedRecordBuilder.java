@@ -21,6 +21,14 @@ public final class FeedRecordBuilder {
     resultCount++;
   }
 
+  public int getResultCount() {
+    return resultCount;
+  }
+
+  public int getSizeBytes() {
+    return results.getSize();
+  }
+
   /**
    * Returns the record of {@code entry}, which has one index for each added result, and empties
    * this builder.

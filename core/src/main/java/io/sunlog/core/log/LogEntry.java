@@ -9,6 +9,7 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -233,6 +234,26 @@ public final class LogEntry {
       }
     }
     return entries;
+  }
+
+  /**
+   * Returns an entry with this one's commands from {@code fromOrdinal} to before {@code toOrdinal}.
+   * Their {@link #expandCommands expanded form} is unchanged.
+   */
+  public LogEntry sliceCommands(int fromOrdinal, int toOrdinal) {
+    if (fromOrdinal == 0 && toOrdinal == indexCount) {
+      return this;
+    }
+    IntentId intent = getIntent();
+    return create(
+            getFirstIndex() + fromOrdinal,
+            getTerm(),
+            getLogTimeMillis(),
+            Objects.requireNonNull(getBatch()).sliceCommands(fromOrdinal, toOrdinal),
+            intent == null
+                ? null
+                : new IntentId(intent.grant(), intent.number() - (indexCount - toOrdinal)))
+        .withWallTime(getWallTimeMillis());
   }
 
   /** Returns the intent under which a lease holder registered this entry's commands, or null. */
