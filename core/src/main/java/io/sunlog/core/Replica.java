@@ -364,7 +364,7 @@ public final class Replica {
   /**
    * Reads up to {@code maxCount} records and about {@code maxBytes} from a gap in the change feed.
    * {@code callback} is called once, on this thread, and must not call back. It gets no records if
-   * no peer has sent them after 3 s, or if {@code fromIndex} is no longer in a gap.
+   * no peer has sent a part for 3 s, or if {@code fromIndex} is no longer in a gap.
    */
   public void readFeedFromPeer(
       long fromIndex,

@@ -71,8 +71,8 @@ public final class FeedHistory {
     this.isInSync = isInSync;
     peerFeeds = new PeerFeeds(context, local);
     fetcher = new FeedFetcher(context, peerFeeds);
-    sender = new FeedSender(context);
-    remoteReads = new RemoteFeedReads(context, peerFeeds);
+    sender = new FeedSender(context, local.peers());
+    remoteReads = new RemoteFeedReads(context, local.peers(), peerFeeds);
     termEndFetcher = new TermEndFetcher(context, local);
     sinceFailedAttach = context.createStopwatch();
     sinceAbsentRetry = context.startStopwatch();
@@ -156,6 +156,8 @@ public final class FeedHistory {
       }
       case Message.FeedChunk chunk -> fetcher.handleChunk(peer, chunk);
       case Message.FeedReadReply reply -> remoteReads.handleReply(peer, reply);
+      case Message.FeedRecordHeader header -> remoteReads.handleHeader(peer, header);
+      case Message.FeedResultChunk chunk -> remoteReads.handleChunk(peer, chunk);
     }
   }
 
@@ -182,6 +184,7 @@ public final class FeedHistory {
       updateAbsentIndexes();
     }
     remoteReads.advanceTime(coverage);
+    sender.advanceTime();
     termEndFetcher.advanceTime();
     fetcher.advanceTime();
     // Catching up with a leader's log has priority.

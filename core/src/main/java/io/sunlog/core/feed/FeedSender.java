@@ -4,6 +4,7 @@ import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.disk.DiskEvent;
 import io.sunlog.core.disk.DiskRequest;
 import io.sunlog.core.message.Message;
+import io.sunlog.core.peer.PeerTable;
 import io.sunlog.core.transfer.TransferPacer;
 
 /** Passes peers' requests for feed records to storage, and drops those beyond a peer's bounds. */
@@ -11,14 +12,20 @@ final class FeedSender {
   private final ReplicaContext context;
   private final int[] pendingCounts;
   private final long[] pendingBytes;
+  private final FeedRecordSender records;
 
-  FeedSender(ReplicaContext context) {
+  FeedSender(ReplicaContext context, PeerTable peers) {
     this.context = context;
+    records = new FeedRecordSender(context, peers);
     pendingCounts = new int[context.getReplicaCount()];
     pendingBytes = new long[context.getReplicaCount()];
   }
 
   void handleRequest(int peer, Message.FeedRequest request) {
+    if (request instanceof Message.FeedResultRequest result
+        && records.trySendCachedChunk(peer, result)) {
+      return;
+    }
     if (pendingCounts[peer] < TransferPacer.MAX_PENDING_REQUESTS
         && pendingBytes[peer] < TransferPacer.MAX_PENDING_BYTES) {
       pendingCounts[peer]++;
@@ -31,7 +38,15 @@ final class FeedSender {
     int peer = event.request().peer();
     pendingCounts[peer]--;
     pendingBytes[peer] -= estimateReadBytes(event.request().message());
-    context.sendMessage(peer, event.reply());
+    if (event.reply() instanceof Message.FeedReadReply reply) {
+      records.sendReply(peer, event.request().message(), reply);
+    } else {
+      context.sendMessage(peer, event.reply());
+    }
+  }
+
+  void advanceTime() {
+    records.evictIdleResults();
   }
 
   private static int estimateReadBytes(Message.FeedRequest request) {
@@ -39,6 +54,7 @@ final class FeedSender {
       case Message.FeedExtentRequest _ -> TransferPacer.MAX_PENDING_BYTES / 2;
       case Message.FeedChunkRequest chunk -> chunk.maxBytes();
       case Message.FeedReadRequest read -> read.maxBytes();
+      case Message.FeedResultRequest _ -> FeedRecordSender.MAX_RECORD_BYTES;
     };
   }
 }

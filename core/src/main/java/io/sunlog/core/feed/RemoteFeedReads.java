@@ -4,12 +4,15 @@ import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.log.AppliedEntry;
 import io.sunlog.core.log.FeedCoverage;
 import io.sunlog.core.message.Message;
+import io.sunlog.core.peer.PeerTable;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.support.Timeouts;
+import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Reads records that this replica's feed lacks from the nearest peer that stores them. */
 final class RemoteFeedReads {
@@ -24,9 +27,13 @@ final class RemoteFeedReads {
   private final class PendingRead {
     final Message.FeedReadRequest request;
     final Consumer<List<AppliedEntry>> callback;
-    final ReplicaContext.Stopwatch sinceStart = context.startStopwatch();
+    final ReplicaContext.Stopwatch sinceProgress = context.startStopwatch();
     final ReplicaContext.Stopwatch sinceAttempt = context.createStopwatch();
     int source = Membership.NO_REPLICA;
+
+    // The received parts of a record that needs several messages.
+    Message.@Nullable FeedRecordHeader header;
+    final ByteArrayOutputStream result = new ByteArrayOutputStream(0);
 
     PendingRead(Message.FeedReadRequest request, Consumer<List<AppliedEntry>> callback) {
       this.request = request;
@@ -35,11 +42,13 @@ final class RemoteFeedReads {
   }
 
   private final ReplicaContext context;
+  private final PeerTable peers;
   private final PeerFeeds peerFeeds;
   private final List<PendingRead> reads = new ArrayList<>();
 
-  RemoteFeedReads(ReplicaContext context, PeerFeeds peerFeeds) {
+  RemoteFeedReads(ReplicaContext context, PeerTable peers, PeerFeeds peerFeeds) {
     this.context = context;
+    this.peers = peers;
     this.peerFeeds = peerFeeds;
   }
 
@@ -75,11 +84,49 @@ final class RemoteFeedReads {
     }
   }
 
+  void handleHeader(int sender, Message.FeedRecordHeader header) {
+    for (PendingRead read : reads) {
+      if (read.header == null && read.request.fromIndex() == header.record().entry().getIndex()) {
+        read.header = header;
+        continueRead(read, sender);
+      }
+    }
+  }
+
+  /** A result is the same on all peers, so a read continues at its offset with any source. */
+  void handleChunk(int sender, Message.FeedResultChunk chunk) {
+    for (Iterator<PendingRead> iterator = reads.iterator(); iterator.hasNext(); ) {
+      PendingRead read = iterator.next();
+      Message.FeedRecordHeader header = read.header;
+      if (header == null
+          || read.request.fromIndex() != chunk.index()
+          || read.result.size() != chunk.offset()) {
+        continue;
+      }
+      if (chunk.data().length == 0) {
+        if (read.source == sender) {
+          abortAttempt(read);
+        }
+        continue;
+      }
+      read.result.writeBytes(chunk.data());
+      if (read.result.size() < header.resultBytes()) {
+        continueRead(read, sender);
+      } else {
+        iterator.remove();
+        AppliedEntry record = header.record();
+        read.callback.accept(
+            List.of(
+                new AppliedEntry(record.entry(), record.disposition(), read.result.toByteArray())));
+      }
+    }
+  }
+
   /** Retries reads, and ends those that timed out or that {@code coverage} now answers. */
   void advanceTime(FeedCoverage coverage) {
     for (Iterator<PendingRead> iterator = reads.iterator(); iterator.hasNext(); ) {
       PendingRead read = iterator.next();
-      if (read.sinceStart.hasElapsed(READ_TIMEOUT_NANOS)
+      if (read.sinceProgress.hasElapsed(READ_TIMEOUT_NANOS)
           || !coverage.getMissing().containsIndex(read.request.fromIndex())) {
         iterator.remove();
         read.callback.accept(List.of());
@@ -94,9 +141,23 @@ final class RemoteFeedReads {
   private void sendRequest(PendingRead read) {
     read.source = peerFeeds.selectSource(read.request.fromIndex());
     if (read.source != Membership.NO_REPLICA) {
-      read.sinceAttempt.restart();
-      context.sendMessage(read.source, read.request);
+      startAttempt(read);
     }
+  }
+
+  private void continueRead(PendingRead read, int source) {
+    read.source = source;
+    read.sinceProgress.restart();
+    startAttempt(read);
+  }
+
+  private void startAttempt(PendingRead read) {
+    read.sinceAttempt.restart();
+    context.sendMessage(
+        read.source,
+        read.header != null && peers.supportsProtocol(read.source, 3)
+            ? new Message.FeedResultRequest(read.request.fromIndex(), read.result.size())
+            : read.request);
   }
 
   private void abortAttempt(PendingRead read) {

@@ -431,4 +431,16 @@ public sealed interface Message {
 
   /** Has no {@code records} if the sender does not store {@code fromIndex}. */
   record FeedReadReply(long fromIndex, List<AppliedEntry> records) implements FeedMessage {}
+
+  /**
+   * Replaces a {@link FeedReadReply} whose first record is too large for it. The result of {@code
+   * record} is empty. This and the next two messages need protocol version 3.
+   */
+  record FeedRecordHeader(AppliedEntry record, int resultBytes) implements FeedMessage {}
+
+  /** Asks for a part of the result of the record {@code index}. */
+  record FeedResultRequest(long index, int offset) implements FeedRequest {}
+
+  /** Has empty {@code data} if the sender does not store {@code index}. */
+  record FeedResultChunk(long index, int offset, byte[] data) implements FeedMessage {}
 }

@@ -9,6 +9,7 @@ import io.sunlog.core.message.Message;
 import io.sunlog.core.state.ReplicatedLog;
 import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.support.Timeouts;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -81,6 +82,12 @@ public final class CommitGuard {
 
   /** Compares a feed record of {@code sender} that this guard has requested. */
   public void handleFeedMessage(int sender, Message.FeedMessage message) {
+    if (message instanceof Message.FeedRecordHeader header) {
+      AppliedEntry record = header.record();
+      handleFeedMessage(
+          sender, new Message.FeedReadReply(record.entry().getIndex(), List.of(record)));
+      return;
+    }
     ReplicatedLog log = local.log();
     if (sinceFeedRequests[sender] == null
         || !(message instanceof Message.FeedReadReply reply)

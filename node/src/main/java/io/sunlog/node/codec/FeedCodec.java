@@ -24,6 +24,9 @@ final class FeedCodec {
   private static final int READ_REPLY = 5;
   private static final int TERM_ENDS_REQUEST = 6;
   private static final int TERM_ENDS_REPLY = 7;
+  private static final int RECORD_HEADER = 8;
+  private static final int RESULT_REQUEST = 9;
+  private static final int RESULT_CHUNK = 10;
 
   /** Bounds indexes and offsets, so that the sum of two cannot overflow. */
   private static final long MAX_VALUE = Long.MAX_VALUE / 2;
@@ -98,10 +101,25 @@ final class FeedCodec {
         writer.writeVarLong(reply.fromIndex());
         writer.writeVarLong(reply.records().size());
         for (AppliedEntry record : reply.records()) {
-          writer.writeBytes(record.entry().getEncoded());
-          writer.writeEnum(record.disposition());
-          writer.writeBytes(record.result());
+          writeRecord(record, writer);
         }
+      }
+      case Message.FeedRecordHeader header -> {
+        writer.writeByte(RECORD_HEADER);
+        writer.writeVarLong(header.record().entry().getIndex());
+        writeRecord(header.record(), writer);
+        writer.writeVarLong(header.resultBytes());
+      }
+      case Message.FeedResultRequest request -> {
+        writer.writeByte(RESULT_REQUEST);
+        writer.writeVarLong(request.index());
+        writer.writeVarLong(request.offset());
+      }
+      case Message.FeedResultChunk chunk -> {
+        writer.writeByte(RESULT_CHUNK);
+        writer.writeVarLong(chunk.index());
+        writer.writeVarLong(chunk.offset());
+        writer.writeBytes(chunk.data());
       }
     }
   }
@@ -126,6 +144,18 @@ final class FeedCodec {
               reader.readInt("maxCount", 1, Integer.MAX_VALUE),
               readMaxBytes(reader));
       case READ_REPLY -> readRecords(reader, entryReader);
+      case RECORD_HEADER ->
+          new Message.FeedRecordHeader(
+              readRecord(reader, entryReader, readBoundedLong(reader, "index", 1)),
+              reader.readInt("resultBytes", 1, Integer.MAX_VALUE));
+      case RESULT_REQUEST ->
+          new Message.FeedResultRequest(
+              readBoundedLong(reader, "index", 1), reader.readInt("offset", 0, Integer.MAX_VALUE));
+      case RESULT_CHUNK ->
+          new Message.FeedResultChunk(
+              readBoundedLong(reader, "index", 1),
+              reader.readInt("offset", 0, Integer.MAX_VALUE),
+              reader.readBytes("data"));
       case TERM_ENDS_REQUEST -> new Message.TermEndsRequest(readBoundedLong(reader, "maxTerm", 0));
       case TERM_ENDS_REPLY -> readTermEnds(reader);
       default -> throw new MalformedMessageException("unknown feed message tag " + tag);
@@ -146,13 +176,24 @@ final class FeedCodec {
     int count = reader.readCount("records.size", 3 * Long.BYTES);
     List<AppliedEntry> records = new ArrayList<>(count);
     for (long index = fromIndex; index < fromIndex + count; index++) {
-      LogEntry entry = entryReader.get();
-      checkRange("entry index", entry.getIndex(), index, index);
-      records.add(
-          new AppliedEntry(
-              entry, reader.readEnum("disposition", DISPOSITIONS), reader.readBytes("result")));
+      records.add(readRecord(reader, entryReader, index));
     }
     return new Message.FeedReadReply(fromIndex, records);
+  }
+
+  private static void writeRecord(AppliedEntry record, WireWriter writer) {
+    writer.writeBytes(record.entry().getEncoded());
+    writer.writeEnum(record.disposition());
+    writer.writeBytes(record.result());
+  }
+
+  private static AppliedEntry readRecord(
+      WireReader reader, Supplier<LogEntry> entryReader, long index) {
+    LogEntry entry = entryReader.get();
+    checkRange("entry index count", entry.getIndexCount(), 1, 1);
+    checkRange("entry index", entry.getIndex(), index, index);
+    return new AppliedEntry(
+        entry, reader.readEnum("disposition", DISPOSITIONS), reader.readBytes("result"));
   }
 
   private static void writeExtent(FeedExtent extent, WireWriter writer) {

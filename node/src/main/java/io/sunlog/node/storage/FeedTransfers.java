@@ -68,6 +68,8 @@ final class FeedTransfers implements Closeable {
       case Message.FeedReadRequest(long fromIndex, int maxCount, int maxBytes) ->
           new Message.FeedReadReply(
               fromIndex, feed.readRecords(fromIndex, maxCount, maxBytes).records());
+      case Message.FeedResultRequest result ->
+          createReply(new Message.FeedReadRequest(result.index(), 1, 1));
     };
   }
 

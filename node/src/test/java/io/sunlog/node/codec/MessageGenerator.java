@@ -202,6 +202,10 @@ final class MessageGenerator {
         new Message.FeedReadRequest(
             1L + nextSmallCount(), random.nextInt(1, 1000), random.nextInt(1, 1 << 20)),
         nextFeedReadReply(),
+        new Message.FeedRecordHeader(
+            nextFeedRecord(1L + nextSmallCount()), random.nextInt(1, 1 << 30)),
+        new Message.FeedResultRequest(1L + nextSmallCount(), random.nextInt(1 << 30)),
+        new Message.FeedResultChunk(1L + nextSmallCount(), random.nextInt(1 << 30), nextBytes()),
         new Message.TermEndsRequest(nextSmallCount()),
         new Message.TermEndsReply(List.of(new LogPosition(nextSmallCount(), nextSmallCount()))),
         new Message.SnapshotChunk(nextSnapshot(), nextCount(), nextBytes()));
@@ -328,13 +332,15 @@ final class MessageGenerator {
     return new Message.FeedReadReply(
         fromIndex,
         LongStream.range(fromIndex, fromIndex + random.nextInt(4))
-            .mapToObj(
-                index ->
-                    new AppliedEntry(
-                        LogEntry.create(index, nextCount(), nextCount(), nextCommand()),
-                        nextElement(AppliedEntry.Disposition.values()),
-                        nextBytes()))
+            .mapToObj(this::nextFeedRecord)
             .toList());
+  }
+
+  private AppliedEntry nextFeedRecord(long index) {
+    return new AppliedEntry(
+        LogEntry.create(index, nextCount(), nextCount(), nextCommand()),
+        nextElement(AppliedEntry.Disposition.values()),
+        nextBytes());
   }
 
   private FeedExtent nextExtent() {
