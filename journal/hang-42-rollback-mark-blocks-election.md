@@ -31,7 +31,7 @@ if a rejoin or a recovery lies between the two states, or if two peers are absen
 ## Tests
 
 `ConnectedHolderTest.writesResumeAfterRollbackWithoutReboot` failed in five of its six cases before the fix. `VolumeRollbackTest` has the cases that must still wait.
-Planted bugs: `rollback-not-repaired`, `repair-ignores-lost-position`.
+Planted bugs: `rollback-not-repaired`, `repair-ignores-lost-position`, `repair-trusts-outdated-mark`.
 `PromotionMonitor` now lets a flag end without a rejoin, if its own record of the disk before the fault shows that the log and the term are restored.
 
 ## The replacement script

@@ -287,6 +287,14 @@ public final class SimulatedReplica {
     }
   }
 
+  public MemoryFileSystem getRuntimeDirectory() {
+    return runtimeDirectory;
+  }
+
+  public void setRuntimeDirectory(MemoryFileSystem runtimeDirectory) {
+    this.runtimeDirectory = runtimeDirectory;
+  }
+
   private void clearRuntimeDirectory() {
     runtimeDirectory = new MemoryFileSystem(0);
     diskMonitor.observeMarkLoss();

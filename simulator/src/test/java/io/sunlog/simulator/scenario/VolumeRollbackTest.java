@@ -13,6 +13,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two holders of a sale are dead, and the volume of the third is rolled back. */
 class VolumeRollbackTest extends CrashedHoldersScenario {
+  private static final int OTHER_SEAT = 1;
+
   @Test
   void replicaDoesNotVoteIfItsMachineKeptRunning() {
     startCluster();
@@ -38,6 +40,25 @@ class VolumeRollbackTest extends CrashedHoldersScenario {
     getReplica(SEOUL).rollBackVolume(backup);
 
     applyToReplicas(SimulatedReplica::startProcess, TOKYO_2, SEOUL);
+    cluster.runFor(ofSeconds(10));
+
+    assertNoReadIsAnswered(SEOUL, LONDON_1);
+    assertSaleSurvives();
+  }
+
+  /** The mark is from before the sale, as if the replica had since run without it. */
+  @Test
+  void replicaDoesNotVoteWithTheLogOfAnOutdatedMark() {
+    startCluster();
+    MemoryFileSystem olderBackup = getReplica(SEOUL).copyDisk();
+    sellSeat(TOKYO_1, OTHER_SEAT);
+    cluster.runFor(ofSeconds(1));
+    MemoryFileSystem outdatedMarks = getReplica(SEOUL).getRuntimeDirectory().copy();
+    sellSeatAndKillHolders();
+    getReplica(SEOUL).rollBackVolume(olderBackup);
+    getReplica(SEOUL).setRuntimeDirectory(outdatedMarks);
+
+    getReplica(SEOUL).startProcess();
     cluster.runFor(ofSeconds(10));
 
     assertNoReadIsAnswered(SEOUL, LONDON_1);
