@@ -29,7 +29,7 @@ final class Gateway {
   /** Null if the client returns no clock tokens. */
   final @Nullable ClockTokens clockTokens;
 
-  /** The {@link System#nanoTime} of the last bytes of an incomplete response. For any thread. */
+  /** The {@link System#nanoTime} of the last bytes of an incomplete log page. For any thread. */
   volatile long partialResponseNanos = System.nanoTime();
 
   /** The number of attempts on all links. */

@@ -20,6 +20,8 @@ final class Link implements Connection.Listener {
   /** The time beyond the liveness timeout for a handshake or a retransmission. */
   private static final long SILENCE_PROBE_GRACE_NANOS = MILLISECONDS.toNanos(1_000);
 
+  private static final int MAX_FAILED_REPLICA_COUNT = 2;
+
   private final Dispatcher dispatcher;
   private final Gateway gateway;
   private final AttemptTable attempts = new AttemptTable();
@@ -64,10 +66,12 @@ final class Link implements Connection.Listener {
       waitStartNanos = call.attemptStartNanos;
     }
     call.link = this;
-    // A first attempt leaves a silent replica early, because a failure is likelier than a slow
-    // link.
+    // Failures are likelier than a slow link, until they would exceed those that a cluster
+    // tolerates.
     call.uploadTimeoutNanos =
-        call.lostAttemptCount == 0 ? 0 : GatewayHealth.computeUploadTimeoutNanos(call);
+        call.lostAttemptCount < MAX_FAILED_REPLICA_COUNT
+            ? 0
+            : GatewayHealth.computeUploadTimeoutNanos(call);
     if (call.uploadTimeoutNanos > 0) {
       retriedUploadCount++;
     }
@@ -256,12 +260,17 @@ final class Link implements Connection.Listener {
   }
 
   @Override
+  public void onLogPageBytes() {
+    gateway.partialResponseNanos = System.nanoTime();
+    onResponseBytes();
+  }
+
+  @Override
   public void onResponseBytes() {
     if (!closed) {
       awaitsResponse = true;
       receivingResponse = true;
       silenceNanos = 0;
-      gateway.partialResponseNanos = System.nanoTime();
       waitStartNanos = dispatcher.getRecentTimeNanos();
       gateway.health.recordResponse(waitStartNanos);
     }

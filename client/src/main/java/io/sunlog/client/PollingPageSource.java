@@ -86,7 +86,7 @@ final class PollingPageSource implements PageSource {
     return false;
   }
 
-  /** The pool's sockets report their bytes together, so another large response counts too. */
+  /** The pool's sockets report their bytes together, so the page of another feed counts too. */
   @Override
   public long getTransferNanos() {
     long bytesNanos = client.getGateway(endpoint).partialResponseNanos;

@@ -14,6 +14,7 @@ import io.sunlog.api.v1.EventSummary;
 import io.sunlog.api.v1.ListHoldsRequest;
 import io.sunlog.api.v1.LogEntry;
 import io.sunlog.api.v1.ReadLogRequest;
+import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Response;
 import io.sunlog.api.v1.SeatState;
 import io.sunlog.api.v1.Section;
@@ -261,6 +262,28 @@ class HttpTransportTest extends ClientFixture {
                   LogEntry.class));
       assertThat(feed.pollEntries(Duration.ZERO)).isEmpty();
       assertThat(exchanges.take().request()).isEqualTo("GET /v1/log?from=6");
+    }
+  }
+
+  @Test
+  void bytesOfAnotherResponseAreNoProgressOfAPage() throws Exception {
+    var options = new ClientOptions(List.of(startServer())).setTransport(Transport.HTTP);
+    SunlogClient feedClient = connectClient(options);
+    Request.Builder read = Request.newBuilder();
+    read.getGetSeatBuilder().setEventId("e");
+    Endpoint endpoint = feedClient.getEndpoints().get(0);
+    var unused = feedClient.executeAt(endpoint, read.build(), response -> response);
+    HttpExchange otherResponse = exchanges.take().http();
+    otherResponse.sendResponseHeaders(200, 1 << 20);
+    var request = ReadLogRequest.newBuilder().setFrom(5).build();
+
+    try (PageSource source = feedClient.openPageSource(endpoint, request)) {
+      for (int count = 0; count < 20; count++) {
+        otherResponse.getResponseBody().write(' ');
+        otherResponse.getResponseBody().flush();
+        assertThat(source.pollResponse(Duration.ofMillis(20).toNanos())).isNull();
+        assertThat(source.getTransferNanos()).isZero();
+      }
     }
   }
 

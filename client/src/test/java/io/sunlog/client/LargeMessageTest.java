@@ -75,6 +75,22 @@ class LargeMessageTest extends ClientFixture {
   }
 
   @Test
+  void largeRequestLeavesTwoFailedReplicasWithinTenSeconds() {
+    SimulatedClient client = new SimulatedClient();
+    Request.Builder request = Request.newBuilder();
+    request.getAppendRecordBuilder().setData(ByteString.copyFrom(new byte[440_000]));
+    client.onlyRequest = request.build();
+    client.leader.killProcess();
+    client.neighbor.pauseProcess();
+
+    client.runLoad(1, 1);
+    client.runLoad(10_000, 0);
+
+    assertThat(client.completions).hasSize(1);
+    assertThat(client.far.attemptCount).isEqualTo(1);
+  }
+
+  @Test
   void feedPageOutlastsTheStallTimeout() throws Exception {
     Response.Builder page = FakeReplica.OK.toBuilder().setMessage("x".repeat(2_500_000));
     page.getLogPageBuilder().setNextIndex(2).addEntriesBuilder().setIndex(1);

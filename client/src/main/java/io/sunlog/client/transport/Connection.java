@@ -59,6 +59,11 @@ public interface Connection {
      */
     default void onResponseBytes() {}
 
+    /** Like {@link #onResponseBytes}, for bytes that are known to answer a ReadLog request. */
+    default void onLogPageBytes() {
+      onResponseBytes();
+    }
+
     /** Reports where a request was encoded. That part of {@code array} never changes. */
     default void onRequestEncoded(long requestId, byte[] array, int offset, int length) {}
 

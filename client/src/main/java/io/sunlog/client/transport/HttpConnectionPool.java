@@ -157,7 +157,9 @@ public final class HttpConnectionPool implements Connection {
             authority,
             credentials,
             this::forwardResponse,
-            () -> runOnLoop(listener::onResponseBytes));
+            pending ->
+                runOnLoop(
+                    pending.hasReadLog() ? listener::onLogPageBytes : listener::onResponseBytes));
     channel.pipeline().addLast(new HttpObjectAggregator(Sockets.MAX_RESPONSE_BYTES), socket);
     var unused =
         channel.closeFuture().addListener(future -> runOnLoop(() -> removeSocket(channel, socket)));
