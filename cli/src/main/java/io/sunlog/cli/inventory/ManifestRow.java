@@ -19,7 +19,7 @@ final class ManifestRow {
   private static final int MAX_SEATS = 1000;
   private static final int MAX_SEAT_NUMBER = 1_000_000;
   private static final int MAX_LABEL_BYTES = 16;
-  private static final Pattern FINAL_DIGITS = Pattern.compile("([0-9]{1,8})[^0-9]*$");
+  private static final Pattern FINAL_DIGITS = Pattern.compile("(\\p{Nd}{1,8})\\P{Nd}*$");
   private static final Pattern SEVERAL_NUMBERS =
       Pattern.compile("[0-9]+ *([-–,;]|\\.\\.|to) *[0-9].*");
 
@@ -40,6 +40,11 @@ final class ManifestRow {
     int getSuffixNumber() {
       Matcher digits = FINAL_DIGITS.matcher(label);
       return number > 0 || !digits.find() ? number : Integer.parseInt(digits.group(1));
+    }
+
+    /** Returns whether the label continues after its last digit, as 12A does. */
+    boolean hasTextAfterNumber() {
+      return getSuffixNumber() > 0 && !Character.isDigit(label.codePointBefore(label.length()));
     }
 
     boolean isComparableTo(ListedSeat other) {
@@ -219,10 +224,29 @@ final class ManifestRow {
         .orElse(0);
   }
 
-  /** Returns whether {@code seat} can replace the next number, as 12A does in a row with 12. */
-  private boolean canReplaceNextNumber(ListedSeat seat) {
-    String baseLabel = seat.getPrefix() + seat.getSuffixNumber();
-    return !seat.label().equals(baseLabel) && lineNumbersByLabel.containsKey(baseLabel);
+  /**
+   * Returns whether the seats beside that at {@code index}, in {@code direction}, replace all
+   * numbers that it skips, as 12A and 12B do between 12 and 15.
+   */
+  private boolean areSkippedNumbersReplaced(int index, int direction) {
+    int otherIndex = index + direction;
+    while (otherIndex >= 0 && otherIndex < seats.size()) {
+      if (!seats.get(otherIndex).hasTextAfterNumber()) {
+        return otherIndex != index + direction
+            && seats.get(otherIndex).isComparableTo(seats.get(index))
+            && !hasGapBetween(otherIndex, index);
+      }
+      otherIndex += direction;
+    }
+    return false;
+  }
+
+  /** Returns whether two seats' numbers differ by more than the seats between them explain. */
+  private boolean hasGapBetween(int otherIndex, int index) {
+    ListedSeat seat = seats.get(index);
+    int distance = seat.distance() > 0 ? seat.distance() : findCommonDistance();
+    return Math.abs(seat.getSuffixNumber() - seats.get(otherIndex).getSuffixNumber())
+        > Math.abs(index - otherIndex) * distance;
   }
 
   /**
@@ -234,9 +258,7 @@ final class ManifestRow {
     for (int earlierIndex = index - 2; earlierIndex >= 0; earlierIndex--) {
       ListedSeat earlier = seats.get(earlierIndex);
       if (earlier.isComparableTo(seat)) {
-        int distance = seat.distance() > 0 ? seat.distance() : findCommonDistance();
-        return Math.abs(seat.getSuffixNumber() - earlier.getSuffixNumber())
-            > (index - earlierIndex) * distance;
+        return hasGapBetween(earlierIndex, index);
       }
     }
     return false;
@@ -250,8 +272,9 @@ final class ManifestRow {
       return hasGapAcrossOtherLabels(position);
     }
     int step = getStep(position);
-    if (Math.abs(step) == 2
-        && canReplaceNextNumber(seats.get(step > 0 ? position - 1 : position))) {
+    if (step > 0
+        ? areSkippedNumbersReplaced(position, -1)
+        : areSkippedNumbersReplaced(position - 1, 1)) {
       return false;
     }
     int distance = Math.max(seats.get(position - 1).distance(), seats.get(position).distance());

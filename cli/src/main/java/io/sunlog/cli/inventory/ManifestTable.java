@@ -6,6 +6,8 @@ import com.fasterxml.jackson.dataformat.csv.CsvFactory;
 import com.fasterxml.jackson.dataformat.csv.CsvParser;
 import com.fasterxml.jackson.dataformat.csv.CsvSchema;
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
 import io.sunlog.cli.inventory.ManifestLine.Column;
 import java.io.CharConversionException;
 import java.io.IOException;
@@ -17,6 +19,8 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
 
 /**
  * The data lines of a seat manifest in CSV. The header line determines the separator, and lines
@@ -26,6 +30,9 @@ import java.util.Optional;
  */
 record ManifestTable(List<ManifestLine> lines, List<String> ignoredHeadings) {
   private static final List<Character> SEPARATORS = List.of(',', ';', '\t');
+  private static final Set<Column> SEAT_COLUMNS =
+      Set.of(Column.SEAT, Column.FIRST_SEAT, Column.SEATS);
+  private static final Pattern SEAT_VALUE = Pattern.compile("\\s*\\p{L}?\\p{Nd}+\\p{L}?\\s*");
   private static final int MAX_HEADER_LINE_NUMBER = 50;
 
   static ManifestTable readFile(Path file) throws IOException {
@@ -105,6 +112,10 @@ record ManifestTable(List<ManifestLine> lines, List<String> ignoredHeadings) {
     private int lineNumber;
 
     private boolean headerFound;
+    private int headerCellCount;
+
+    /** The index of the first column that states a line's seats. */
+    private int seatColumnIndex;
 
     RecordReader(Path file, CsvParser parser) {
       this.file = file;
@@ -118,11 +129,13 @@ record ManifestTable(List<ManifestLine> lines, List<String> ignoredHeadings) {
             cells = parseRecord()) {
           List<Column> columns =
               cells.stream().map(Column::findByHeading).flatMap(Optional::stream).toList();
-          if (columns.contains(Column.SECTION)
-              && (columns.contains(Column.SEAT)
-                  || columns.contains(Column.FIRST_SEAT)
-                  || columns.contains(Column.SEATS))) {
+          seatColumnIndex =
+              Iterables.indexOf(
+                  cells,
+                  cell -> Column.findByHeading(cell).filter(SEAT_COLUMNS::contains).isPresent());
+          if (columns.contains(Column.SECTION) && seatColumnIndex >= 0) {
             headerFound = true;
+            headerCellCount = cells.size();
             return Optional.of(cells);
           }
         }
@@ -152,7 +165,8 @@ record ManifestTable(List<ManifestLine> lines, List<String> ignoredHeadings) {
       // After a mark, its line ends or goes on with the next cell. A real note starts with text.
       if (headerFound
           && (lines[0].isBlank()
-              || separator.matches(CharMatcher.is(' ').trimLeadingFrom(lines[0]).charAt(0)))
+              || separator.matches(CharMatcher.is(' ').trimLeadingFrom(lines[0]).charAt(0))
+              || hasSeatValue(lines, columnIndex))
           && lines.length > 1
           && separator.matchesAnyOf(cell)
           && separator.countIn(lines[lines.length - 1]) >= columnIndex) {
@@ -161,8 +175,23 @@ record ManifestTable(List<ManifestLine> lines, List<String> ignoredHeadings) {
       }
     }
 
+    /** Returns whether the {@code lines} of a cell, read as records, have a number of seats. */
+    private boolean hasSeatValue(String[] lines, int columnIndex) {
+      Splitter splitter = Splitter.on(parser.getSchema().getColumnSeparator());
+      for (int lineIndex = 0; lineIndex < lines.length; lineIndex++) {
+        int index = lineIndex == 0 ? seatColumnIndex - columnIndex : seatColumnIndex;
+        if (index >= 0
+            && SEAT_VALUE
+                .matcher(Iterables.get(splitter.split(lines[lineIndex]), index, ""))
+                .matches()) {
+          return true;
+        }
+      }
+      return false;
+    }
+
     /** Any two ditto marks quote a text that starts and ends with a cell boundary. */
-    private void requireNoDittoMarks(String cell) throws IOException {
+    private void requireNoDittoMarks(String cell, int columnIndex) throws IOException {
       char separator = parser.getSchema().getColumnSeparator();
       CharMatcher boundary = CharMatcher.anyOf(separator + "\r\n");
       String text = CharMatcher.is(' ').trimFrom(cell);
@@ -170,8 +199,11 @@ record ManifestTable(List<ManifestLine> lines, List<String> ignoredHeadings) {
           && !text.isEmpty()
           && boundary.matches(text.charAt(0))
           && boundary.matches(text.charAt(text.length() - 1))
-          && (text.isBlank() || text.indexOf(separator) >= 0)) {
-        throw createError("two ditto marks (\") quote the cells between them; repeat the values");
+          // Marks around a line break in the last column make a record that is too long.
+          && (text.isBlank() ? columnIndex < headerCellCount - 1 : text.indexOf(separator) >= 0)) {
+        throw createError(
+            "two ditto marks (\") quote the cells between them; repeat the values"
+                + (text.isBlank() ? ", or empty the cell that has only a line break" : ""));
       }
     }
 
@@ -181,7 +213,7 @@ record ManifestTable(List<ManifestLine> lines, List<String> ignoredHeadings) {
         lineNumber = parser.currentLocation().getLineNr();
         while (parser.nextToken() != JsonToken.END_ARRAY) {
           requireNoRecordInCell(parser.getText(), cells.size());
-          requireNoDittoMarks(parser.getText());
+          requireNoDittoMarks(parser.getText(), cells.size());
           String text = CharMatcher.whitespace().trimAndCollapseFrom(parser.getText(), ' ');
           cells.add(Normalizer.normalize(text, Normalizer.Form.NFC));
         }

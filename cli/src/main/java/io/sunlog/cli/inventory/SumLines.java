@@ -17,7 +17,7 @@ record SumLines(List<ManifestLine> lines, int[] seatCounts) {
   private static final Pattern SUM_WORD =
       Pattern.compile(
           "(?iu)(total(s|e|es|t)?|totaal|summe|(?<!\\p{L})(sum|suma|summa|somme))(?!\\p{L})"
-              + "|gesamt|ergebnis|[合小総總总] ?[計计]|합계|소계");
+              + "|gesamt|ergebnis|[合小総總总集] ?[計计]|(?<!\\p{L})[計计](?!\\p{L})|汇总|합계|소계|요약");
 
   /** A longer cell of an ignored column is a note. */
   private static final int MAX_CAPTION_WORDS = 3;

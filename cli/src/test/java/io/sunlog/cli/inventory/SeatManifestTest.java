@@ -118,6 +118,12 @@ class SeatManifestTest {
           seat/S,A,10/S,A,9A/S,A,2/S,A,1 | [2]
           seat/S,A,15/S,A,14/S,A,12A/S,A,12/S,A,11 | []
           seat/S,A,1/S,A,3/S,A,3A/S,A,5/S,A,7 | []
+          seat/S,A,7/S,A,9/S,A,11/S,A,12A/S,A,15/S,A,17 | []
+          seat/S,A,11/S,A,12/S,A,12A/S,A,12B/S,A,15/S,A,16 | []
+          seat/S,A,11/S,A,12/S,A,12A/S,A,15/S,A,16 | [3]
+          seat/S,A,１番/S,A,２番/S,A,９番/S,A,１０番 | [2]
+          seats,notes/S,A,10,"/"/S,B,10,x | []
+          seats,notes/S,A,10,"pillar/see doors a, b, c, d"/S,B,10,x | []
           seat/S,A,1L/S,A,2L/S,A,4L/S,A,5L | [2]
           seat/S,A,1a/S,A,1b/S,A,2a/S,A,2b/S,A,4a/S,A,4b | [4]
           seat/S,A,1/S,A,2/S,A,WC/S,A,9/S,A,10 | [3]
@@ -194,6 +200,10 @@ class SeatManifestTest {
           seats/S,A,10/S,B,10/S Total,A-B,20/T,A,8/T Total,A,8 | line 4: section 'S Total' is a sum
           seats/S,A,10/Subtotal,1,10/T,A,8/T,B,8/Subtotal,2,16 | line 3: section 'Subtotal' is a sum
           seats,notes/S,A,5,"/S,B,5,"/S,C,5 | line 2: a quoted cell contains another line of cells
+          seats,notes/S,A,5," (left only)/S,B,5,/S,C,5,"/S,D,5 | line 2: a quoted cell contains another line of cells
+          notes,seats/S,A," left,5/S,B,",5 | line 2: a quoted cell contains another line of cells
+          seats/1階,A,10/1階,B,10/1階 集計,,20 | line 4: section '1階 集計' is a sum
+          seats/1階,A,10/1階,B,10/1階,計,20 | line 4: row '計' is a sum
           seat/S,A,1/S,"A,2/S,A,3 | line 3: Missing closing quote
           seat/S,12345678901234567,1 | line 2: row '12345678901234567' is longer than 16 bytes
           seats/S,A,ten | line 2: seats 'ten' must be a whole number from 1 to 1000
