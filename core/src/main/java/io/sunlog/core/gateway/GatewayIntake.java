@@ -7,9 +7,9 @@ import io.sunlog.core.log.Grant;
 import io.sunlog.core.metrics.LoadMeter;
 import io.sunlog.core.support.ByteCounter;
 import io.sunlog.core.version.VersionGate;
+import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.List;
 import org.agrona.collections.Long2LongHashMap;
 
 /** The state that a gateway shares with its {@link RequestChannel}s. It is thread-safe. */
@@ -29,7 +29,7 @@ public final class GatewayIntake {
   final long maxResultBytes;
 
   /** The dispatchers that may hold a part of {@link #queuedResultBytes}, each at most once. */
-  final Queue<ResultDispatcher> activeDispatchers = new ConcurrentLinkedQueue<>();
+  final List<ResultDispatcher> activeDispatchers = new ArrayList<>();
 
   // The protocol thread publishes these. A stale value only groups requests less well.
   volatile long highestKnownCommitIndex;
@@ -53,12 +53,21 @@ public final class GatewayIntake {
 
   /** Calls {@link ResultDispatcher#checkProgress} on the protocol thread. */
   void checkDispatchers() {
-    for (int remainingCount = activeDispatchers.size(); remainingCount > 0; remainingCount--) {
-      ResultDispatcher dispatcher = activeDispatchers.remove();
+    for (ResultDispatcher dispatcher : takeDispatchers()) {
       if (dispatcher.checkProgress()) {
-        activeDispatchers.add(dispatcher);
+        addDispatcher(dispatcher);
       }
     }
+  }
+
+  synchronized void addDispatcher(ResultDispatcher dispatcher) {
+    activeDispatchers.add(dispatcher);
+  }
+
+  private synchronized List<ResultDispatcher> takeDispatchers() {
+    List<ResultDispatcher> taken = List.copyOf(activeDispatchers);
+    activeDispatchers.clear();
+    return taken;
   }
 
   synchronized BatchOrigin createOrigin() {

@@ -207,7 +207,7 @@ final class ResultDispatcher {
       if (!registered) {
         registered = true;
         deliveredSinceCheck = true;
-        intake.activeDispatchers.add(this);
+        intake.addDispatcher(this);
       }
     }
     scheduleDelivery();

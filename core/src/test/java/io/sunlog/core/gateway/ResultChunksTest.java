@@ -21,6 +21,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ResultChunksTest implements Effects, ResultSink {
   private static final ProxyOrigin PEER = new ProxyOrigin(1, 7, 3);
@@ -86,6 +87,17 @@ class ResultChunksTest implements Effects, ResultSink {
   /** The link delivers 5 MiB in the idle timeout, which is 21 Mbit/s. */
   @Test
   void concurrentTransfersOnASlowLinkAllComplete() {
+    assertConcurrentTransfersComplete(40);
+  }
+
+  /** The link has 3 Mbit/s. */
+  @Test
+  @ExpectedToFail(value = "HANG-20", withExceptions = AssertionError.class)
+  void concurrentTransfersOnAVerySlowLinkAllComplete() {
+    assertConcurrentTransfersComplete(6);
+  }
+
+  private void assertConcurrentTransfersComplete(int chunksPerIdleTimeout) {
     context.enableProtocol(3);
     for (int count = 0; count < 8; count++) {
       var _ = sendLargeResult();
@@ -93,7 +105,7 @@ class ResultChunksTest implements Effects, ResultSink {
 
     int completedCount = 0;
     for (int index = 0; index < messages.size(); index++) {
-      long nowNanos = (index + 1) * ResultChunkSender.IDLE_TIMEOUT_NANOS / 40;
+      long nowNanos = (index + 1) * ResultChunkSender.IDLE_TIMEOUT_NANOS / chunksPerIdleTimeout;
       context.advanceClocks(new ClockReading(nowNanos, nowNanos));
       sender.removeIdleTransfers();
       var chunk = (Message.ProxyResultChunk) messages.get(index);
