@@ -44,3 +44,10 @@ The tester's `FeedProgress.java` was missing from the repository, and was rewrit
 
 Cost: the first slow page arrives after up to three times its transfer time. A large request whose second replica is silent too waits 32 ms for each kB, or until its timeout.
 By reading, over HTTP a single entry that outlasts the client timeout is requested indefinitely, without `feed_unavailable`.
+
+## Regressions of the fix for slow transfers
+
+An independent tester of the clients' fixes (a model) found two.
+
+- An HTTP `ChangeFeed` reported no outage, because the partial response of any probe counted as progress of its page. Only the bytes of a `ReadLog` response count now. `HttpTransportTest.bytesOfAnotherResponseAreNoProgressOfAPage` failed without that.
+- A write of 440 kB whose replica was killed waited 14 s at a second, paused one. A request now stays at a silent replica only after two lost attempts, as the cluster tolerates two failures. That costs a slow upload one more abandoned attempt. `LargeMessageTest.largeRequestLeavesTwoFailedReplicasWithinTenSeconds` failed without it.

@@ -31,3 +31,7 @@ A label's number is now its last digits, whatever follows them. Text order is ch
 12A may still replace 13 in a row that has 12.
 
 New cases in `SeatManifestTest` failed on the old code, and `manifest_suffixed_label_disables_checks.py` passes. Cost: such rows can get an aisle that they lacked.
+
+## Other digits, and several replaced numbers
+
+An independent tester of the clients' fixes (a model) found no aisle in `１番 ２番 ９番`, and a false one in `9 11 12A 15` and `12 12A 12B 15`. Any decimal digits now count, and each label such as `12A` may replace one number of the row's own step. `SeatManifestTest.findsTheAislesOfARowWithMixedSteps` has the cases.

@@ -36,3 +36,7 @@ A quoted text that starts and ends with a separator or a line break is now an er
 Short lines stay valid, because e15b2a44 accepted them and a shift needs such a pair.
 
 New cases in `SeatManifestTest` failed on the old code, and `manifest_ditto_marks_on_one_line.py` passes. One first case was wrong: after a space, the parser takes a mark as text and shifts nothing.
+
+## A ditto mark with text
+
+An independent tester of the clients' fixes (a model) lost 20 of 50 seats to a note `" (left only)` and a later `"`. A quoted cell of several lines is now also refused if one of them, read as a record, has a number in the seats' column. A last cell with only a line break is accepted again. `SeatManifestTest` has the cases.

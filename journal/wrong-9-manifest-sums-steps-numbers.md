@@ -39,3 +39,7 @@ Neither value nor position tells `Section Total,Stalls,20` from `Tribune Total,A
 `SeatManifestTest` has six new cases, which failed on the old code. `sectionWithRowsMayBeNamedLikeASum` now needs the column. `manifest_total_lines_are_loaded.py` passes.
 
 Cost: a real name with such a word needs the column, also one that e15b2a44 accepted. A sum without a known word still loads, with a warning only if it has no row and equals all other lines.
+
+## Captions of subtotals
+
+An independent tester of the clients' fixes (a model) loaded 36 seats as 72 with `集計`, the caption of Japanese Excel's subtotals. The word list now has it, a bare `計`, and the Chinese and Korean captions. `SeatManifestTest.namesTheLineAndTheCause` has the first two.
