@@ -85,7 +85,7 @@ final class RunningNode implements SunlogNode {
     this.peerAddresses = new CopyOnWriteArrayList<>(configuration.peerAddresses());
     this.logger = logger;
     this.diskWorkers = new DiskWorkers(storage, this::handleDiskEvent, this::handleDiskFailure);
-    this.feedAccess = new FeedAccess(storage::getFeedCoverage);
+    this.feedAccess = new FeedAccess(storage::getFeedCoverage, storage::pinFeedForPeers);
     this.loop =
         new ProtocolLoop(
             new TransportOptions(
@@ -255,6 +255,7 @@ final class RunningNode implements SunlogNode {
   @Override
   public void pinFeed(long fromIndex) {
     storage.pinFeed(fromIndex);
+    feedAccess.pinFeed(fromIndex);
   }
 
   @Override

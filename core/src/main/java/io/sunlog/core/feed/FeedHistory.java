@@ -30,6 +30,7 @@ public final class FeedHistory {
   private final FeedSender sender;
   private final RemoteFeedReads remoteReads;
   private final TermEndFetcher termEndFetcher;
+  private final FeedPins pins;
   private final ReplicaContext.Stopwatch sinceAbsenceCheck;
   private final ReplicaContext.Stopwatch sinceFailedAttach;
   private final ReplicaContext.Stopwatch sinceAbsentRetry;
@@ -74,9 +75,14 @@ public final class FeedHistory {
     sender = new FeedSender(context, local.peers());
     remoteReads = new RemoteFeedReads(context, local.peers(), peerFeeds);
     termEndFetcher = new TermEndFetcher(context, local);
+    pins = new FeedPins(context, local.peers());
     sinceFailedAttach = context.createStopwatch();
     sinceAbsentRetry = context.startStopwatch();
     sinceAbsenceCheck = context.createStopwatch();
+  }
+
+  public FeedPins getPins() {
+    return pins;
   }
 
   /** Takes {@link io.sunlog.core.disk.RecoveredState#detachedFeed}. */
@@ -154,6 +160,7 @@ public final class FeedHistory {
         offerGate.handleReply(peer, reply);
         termEndFetcher.handleReply(peer, reply);
       }
+      case Message.FeedPin pin -> pins.handlePin(peer, pin);
       case Message.FeedChunk chunk -> fetcher.handleChunk(peer, chunk);
       case Message.FeedReadReply reply -> remoteReads.handleReply(peer, reply);
       case Message.FeedRecordHeader header -> remoteReads.handleHeader(peer, header);
@@ -185,6 +192,7 @@ public final class FeedHistory {
     }
     remoteReads.advanceTime(coverage);
     sender.advanceTime();
+    pins.advanceTime(() -> getReportedCoverage().getMissing());
     termEndFetcher.advanceTime();
     fetcher.advanceTime();
     // Catching up with a leader's log has priority.

@@ -27,6 +27,7 @@ final class FeedCodec {
   private static final int RECORD_HEADER = 8;
   private static final int RESULT_REQUEST = 9;
   private static final int RESULT_CHUNK = 10;
+  private static final int PIN = 11;
 
   /** Bounds indexes and offsets, so that the sum of two cannot overflow. */
   private static final long MAX_VALUE = Long.MAX_VALUE / 2;
@@ -77,6 +78,10 @@ final class FeedCodec {
         writeExtent(chunk.extent(), writer);
         writer.writeVarLong(chunk.offset());
         writer.writeBytes(chunk.data());
+      }
+      case Message.FeedPin pin -> {
+        writer.writeByte(PIN);
+        writer.writeVarLong(pin.fromIndex());
       }
       case Message.TermEndsRequest request -> {
         writer.writeByte(TERM_ENDS_REQUEST);
@@ -158,6 +163,7 @@ final class FeedCodec {
               reader.readBytes("data"));
       case TERM_ENDS_REQUEST -> new Message.TermEndsRequest(readBoundedLong(reader, "maxTerm", 0));
       case TERM_ENDS_REPLY -> readTermEnds(reader);
+      case PIN -> new Message.FeedPin(readBoundedLong(reader, "fromIndex", 1));
       default -> throw new MalformedMessageException("unknown feed message tag " + tag);
     };
   }

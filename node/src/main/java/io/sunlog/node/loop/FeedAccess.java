@@ -10,10 +10,11 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /**
- * Passes the change feed's coverage, and other threads' reads of its gaps, to the protocol thread.
+ * Passes the change feed's coverage and pins, and other threads' reads of its gaps, to the protocol thread.
  * Each read blocks its thread, which bounds the queue.
  */
 public final class FeedAccess {
@@ -21,12 +22,20 @@ public final class FeedAccess {
       long fromIndex, int maxCount, int maxBytes, CompletableFuture<List<AppliedEntry>> result) {}
 
   private final Supplier<FeedCoverage> coverageSupplier;
+  private final LongConsumer peerPinSink;
   private final Queue<Read> queuedReads = new ConcurrentLinkedQueue<>();
   private final Set<Read> pendingReads = ConcurrentHashMap.newKeySet();
+  private volatile long pinnedIndex = Long.MAX_VALUE;
   private volatile boolean closed;
 
-  public FeedAccess(Supplier<FeedCoverage> coverageSupplier) {
+  public FeedAccess(Supplier<FeedCoverage> coverageSupplier, LongConsumer peerPinSink) {
     this.coverageSupplier = coverageSupplier;
+    this.peerPinSink = peerPinSink;
+  }
+
+  /** Sets the argument of {@link Replica#exchangeFeedPins}. */
+  public void pinFeed(long fromIndex) {
+    pinnedIndex = fromIndex;
   }
 
   /** Waits for {@link Replica#readFeedFromPeer}. Returns no records if the replica stops. */
@@ -51,6 +60,7 @@ public final class FeedAccess {
           read.fromIndex(), read.maxCount(), read.maxBytes(), read.result()::complete, now);
     }
     replica.setFeedCoverage(coverageSupplier.get());
+    peerPinSink.accept(replica.exchangeFeedPins(pinnedIndex));
   }
 
   void close() {

@@ -61,6 +61,7 @@ final class Feed implements Closeable {
   private long retainedIndex = 1;
   private volatile long sizeLimitBytes;
   private volatile long pinnedIndex = Long.MAX_VALUE;
+  private volatile long peerPinnedIndex = Long.MAX_VALUE;
   private volatile boolean pinAllowed = true;
   private volatile FeedUsage usage;
   private volatile long lastIndex;
@@ -396,6 +397,10 @@ final class Feed implements Closeable {
     pinnedIndex = index;
   }
 
+  void setPeerPinnedIndex(long index) {
+    peerPinnedIndex = index;
+  }
+
   void setPinAllowed(boolean allowed) {
     pinAllowed = allowed;
   }
@@ -415,7 +420,7 @@ final class Feed implements Closeable {
       if (!exceedsSizeLimit(totalBytes, oldest) && !haveEarlierRecordsExpired(next)) {
         break;
       }
-      if (pinAllowed && oldest.lastIndex >= pinnedIndex) {
+      if (pinAllowed && oldest.lastIndex >= Math.min(pinnedIndex, peerPinnedIndex)) {
         break;
       }
       totalBytes -= oldest.sizeBytes;
@@ -426,6 +431,7 @@ final class Feed implements Closeable {
     // A gap before the oldest segment expires like a segment.
     if (!segments.isEmpty()
         && retainedIndex < segments.firstKey()
+        && (!pinAllowed || segments.firstKey() <= pinnedIndex)
         && haveEarlierRecordsExpired(requireNonNull(segments.firstEntry()).getValue())) {
       retainedIndex = segments.firstKey();
       publishCoverage();

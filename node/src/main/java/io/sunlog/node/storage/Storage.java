@@ -205,6 +205,11 @@ public final class Storage implements Closeable {
     feed.setPinnedIndex(fromIndex);
   }
 
+  /** As {@link #pinFeed}, for the peers' backups. Neither call replaces the other. */
+  public void pinFeedForPeers(long fromIndex) {
+    feed.setPeerPinnedIndex(fromIndex);
+  }
+
   /** Returns the change feed's size and age. Any thread may call it. */
   public FeedUsage getFeedUsage() {
     return feed.getUsage();

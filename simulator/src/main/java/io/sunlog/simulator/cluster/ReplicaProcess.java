@@ -65,6 +65,7 @@ final class ReplicaProcess implements Effects {
   private Storage storage;
   private Replica replica;
   private DirectChannel channel;
+  private long pinnedFeedIndex = Long.MAX_VALUE;
   private boolean stopped;
   private boolean paused;
   private boolean flushScheduled;
@@ -255,6 +256,11 @@ final class ReplicaProcess implements Effects {
     }
   }
 
+  void pinFeed(long fromIndex) {
+    storage.pinFeed(fromIndex);
+    pinnedFeedIndex = fromIndex;
+  }
+
   FeedCoverage getFeedCoverage() {
     return storage.getFeedCoverage();
   }
@@ -343,6 +349,7 @@ final class ReplicaProcess implements Effects {
 
   private void runTick() {
     replica.setFeedCoverage(storage.getFeedCoverage());
+    storage.pinFeedForPeers(replica.exchangeFeedPins(pinnedFeedIndex));
     replica.advanceTime(readClocks());
     requestFlush();
     scheduleAction(environment.options.tickNanos, this::runTick);

@@ -89,6 +89,11 @@ public final class SimulatedReplica {
     return getRunningProcess().getFeedCoverage();
   }
 
+  /** Defers retention from {@code fromIndex} on, as a backup does. */
+  public void pinFeed(long fromIndex) {
+    getRunningProcess().pinFeed(fromIndex);
+  }
+
   /** Starts a read of up to {@code maxCount} records and about {@code maxBytes} of the feed. */
   public FeedRead readFeed(long fromIndex, int maxCount, int maxBytes) {
     return getRunningProcess().readFeed(fromIndex, maxCount, maxBytes);

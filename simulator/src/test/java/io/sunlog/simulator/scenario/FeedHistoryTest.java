@@ -299,6 +299,25 @@ class FeedHistoryTest extends Scenario {
   }
 
   @Test
+  void peersKeepTheGapOfAPinnedFeedUntilThePinEnds() {
+    builder.setSegmentBytes(1024).setFeedRetentionBytes(20L * SNAPSHOT_INTERVAL_BYTES);
+    startClusterWithSale();
+    writeUntilLogIsCompacted();
+    blockFetches(LONDON_1);
+    replaceDisk(LONDON_1);
+    assertThat(getCoverage(LONDON_1).getMissing().containsIndex(saleIndex)).isTrue();
+
+    getReplica(LONDON_1).pinFeed(1);
+    cluster.runFor(ofSeconds(40));
+    appendRecords(TOKYO_1);
+    assertSaleIsReadable(LONDON_1);
+
+    getReplica(LONDON_1).killProcess();
+    cluster.runFor(ofSeconds(32));
+    assertThat(readSale(TOKYO_1)).isInstanceOf(FeedReadResult.Compacted.class);
+  }
+
+  @Test
   void wipingEachReplicaAsSoonAsAllAreReadyLosesNoEntry() {
     startClusterWithSale();
     writeUntilLogIsCompacted();
