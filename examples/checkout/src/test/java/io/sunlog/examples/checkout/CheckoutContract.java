@@ -36,6 +36,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs a checkout program against a real server, and sends it SIGKILL between its steps. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -286,6 +287,18 @@ abstract class CheckoutContract {
       stopServer();
       startFirstServer();
     }
+  }
+
+  @Test
+  @ExpectedToFail(value = "WRONG-8", withExceptions = AssertionError.class)
+  void refundsACompletedCheckoutWhoseOrderTheRestoreBeforeTheLastLost() throws Exception {
+    Backup withoutOrder = takeBackup();
+    assertPaidOrder(killAfterStep("done"));
+    restoreBackup(withoutOrder);
+    restoreBackup(takeBackup());
+
+    assertThat(killAfterStep("done")).startsWith("failed: ");
+    assertThat(getPaymentFile("refund")).exists();
   }
 
   @Test
