@@ -19,4 +19,4 @@
 
 **What remains.** A recovery from at most `f` disks still discards an acknowledged write whose commit no survivor had learned: about a round trip of writes, 1 ms more after a kill, and 100 ms more after a power loss. The round trip cannot be removed. Such a survivor's disk is byte for byte the same if the leader was deposed instead, and a later one acknowledged another order at that index. An order's id is its index, so keeping the entry is WRONG-2 in one history, and discarding it is this loss in the other. The dry run names the entries, and they are kept in a `discarded-N` file. `RecoveryTailTest.onlySurvivorKeepsTheSaleWhoseCommitItNeverLearned` is expected to fail.
 
-**Tests.** `OrderlyStopTest` failed before the first fix. `RecoveryTailTest.onlySurvivorKeepsTheSalesFromJustBeforeItsKill` and `onlySurvivorKeepsTheSalesFromBeforeItsLastMaintenanceAfterPowerLoss`; planted bugs `start-ignores-commit-position` and `commit-position-not-synced`. `CheckoutContract.refundsACompletedCheckoutWhoseOrderARecoveryLost` again requires the event to survive.
+**Tests.** `OrderlyStopTest` failed before the first fix. `RecoveryTailTest.onlySurvivorKeepsTheSalesFromJustBeforeItsKill` and `onlySurvivorKeepsTheSalesFromBeforeItsLastMaintenanceAfterPowerLoss`; planted bugs `start-ignores-commit-position` and `commit-position-not-synced`. Both bugs survived the first version of these tests, whose last sale happened to precede a save of the metadata. `CheckoutContract.refundsACompletedCheckoutWhoseOrderARecoveryLost` again requires the event to survive.

@@ -38,3 +38,9 @@ Each order id that differs from the last saved one is now saved under the next k
 
 `doesNotRefundTheReplacementOfALostOrder` failed on the old code in both languages, and `checkout_refunds_repurchased_order.py` passes.
 By reading, a replacement that the shop removes before any rerun has seen it is still refunded, like the order of a checkout that never completed.
+
+## After a second restore
+
+A backup does not carry the indexes that an earlier restore or recovery lost, so such an order is `missing`, and is not refunded.
+A fix needs those ranges in the state and in a new backup format, and was not built.
+`CheckoutContract.refundsACompletedCheckoutWhoseOrderTheRestoreBeforeTheLastLost` is expected to fail.

@@ -362,6 +362,16 @@ public final class Replica {
   }
 
   /**
+   * Takes the first feed index that a local backup needs, and returns the first that a peer's does.
+   * Either is {@link Long#MAX_VALUE} if there is none. The host calls this before each {@link
+   * #advanceTime}.
+   */
+  public long exchangeFeedPins(long ownIndex) {
+    feedHistory.getPins().setOwnIndex(ownIndex);
+    return feedHistory.getPins().findPeerIndex();
+  }
+
+  /**
    * Reads up to {@code maxCount} records and about {@code maxBytes} from a gap in the change feed.
    * {@code callback} is called once, on this thread, and must not call back. It gets no records if
    * no peer has sent a part for 3 s, or if {@code fromIndex} is no longer in a gap.

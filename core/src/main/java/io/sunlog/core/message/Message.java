@@ -423,6 +423,9 @@ public sealed interface Message {
   /** Asks for records on behalf of a client. */
   record FeedReadRequest(long fromIndex, int maxCount, int maxBytes) implements FeedRequest {}
 
+  /** Defers retention from {@code fromIndex} on, for a backup. It needs protocol version 3. */
+  record FeedPin(long fromIndex) implements FeedMessage {}
+
   /** Asks where the committed terms up to {@code maxTerm} end. It needs protocol version 3. */
   record TermEndsRequest(long maxTerm) implements FeedMessage {}
 

@@ -206,6 +206,7 @@ final class MessageGenerator {
             nextFeedRecord(1L + nextSmallCount()), random.nextInt(1, 1 << 30)),
         new Message.FeedResultRequest(1L + nextSmallCount(), random.nextInt(1 << 30)),
         new Message.FeedResultChunk(1L + nextSmallCount(), random.nextInt(1 << 30), nextBytes()),
+        new Message.FeedPin(1L + nextSmallCount()),
         new Message.TermEndsRequest(nextSmallCount()),
         new Message.TermEndsReply(List.of(new LogPosition(nextSmallCount(), nextSmallCount()))),
         new Message.SnapshotChunk(nextSnapshot(), nextCount(), nextBytes()));

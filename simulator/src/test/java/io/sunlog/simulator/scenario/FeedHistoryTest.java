@@ -123,12 +123,15 @@ class FeedHistoryTest extends Scenario {
     awaitOk(order);
     assertThat(cluster.getStatus(TOKYO_2).commitIndex()).isLessThan(index);
     assertThat(cluster.getStatus(TOKYO_2).lastIndex()).isEqualTo(index + 1);
+    // The uncommitted entry must be durable.
+    cluster.runFor(ofMillis(50));
     applyToReplicas(SimulatedReplica::killProcess, TOKYO_1, TOKYO_2);
     appendRecords(awaitElection());
     commits.releaseMessages();
     appends.releaseMessages();
     blockFetches(TOKYO_2);
     applyToReplicas(SimulatedReplica::startProcess, TOKYO_1, TOKYO_2);
+    assertThat(cluster.getStatus(TOKYO_2).lastIndex()).isEqualTo(index + 1);
     cluster.awaitReady();
 
     assertThat(getReporters(SNAPSHOT_INSTALLED)).contains(TOKYO_2);

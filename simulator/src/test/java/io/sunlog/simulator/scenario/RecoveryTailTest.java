@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -88,10 +89,12 @@ class RecoveryTailTest extends Scenario {
     assertThat(readSeat(TOKYO_1, SEAT)).isEqualTo(SEAT_STATE_SOLD);
   }
 
+  /** The metadata is saved once a second, so it lacks the last sale for one of the sale counts. */
   @ParameterizedTest
-  @ValueSource(ints = {TOKYO_1, TOKYO_2})
-  void onlySurvivorKeepsTheSalesFromJustBeforeItsKill(int survivor) {
-    long lastIndex = sellSeatsForOneSecond();
+  @CsvSource({"true, 10", "true, 14", "false, 10", "false, 14"})
+  void onlySurvivorKeepsTheSalesFromJustBeforeItsKill(boolean isLeader, int saleCount) {
+    int survivor = isLeader ? TOKYO_1 : TOKYO_2;
+    long lastIndex = sellSeats(saleCount);
     cluster.runFor(ofMillis(50));
     assertThat(cluster.getStatus(survivor).commitIndex()).isEqualTo(lastIndex);
     applyToReplicas(SimulatedReplica::killProcess, getAllReplicas());
@@ -99,9 +102,10 @@ class RecoveryTailTest extends Scenario {
     assertRecoveryKeepsIndex(survivor, lastIndex);
   }
 
-  @Test
-  void onlySurvivorKeepsTheSalesFromBeforeItsLastMaintenanceAfterPowerLoss() {
-    long lastIndex = sellSeatsForOneSecond();
+  @ParameterizedTest
+  @ValueSource(ints = {10, 12, 14, 16})
+  void onlySurvivorKeepsTheSalesFromBeforeItsLastMaintenanceAfterPowerLoss(int saleCount) {
+    long lastIndex = sellSeats(saleCount);
     cluster.runFor(ofMillis(110));
     applyToReplicas(SimulatedReplica::losePower, getAllReplicas());
 
@@ -211,10 +215,10 @@ class RecoveryTailTest extends Scenario {
   }
 
   /** Returns the index of the last sale. */
-  private long sellSeatsForOneSecond() {
+  private long sellSeats(int saleCount) {
     startCluster();
     long lastIndex = 0;
-    for (int offset = 0; offset < 10; offset++) {
+    for (int offset = 0; offset < saleCount; offset++) {
       cluster.runFor(ofMillis(100));
       lastIndex = sellSeat(TOKYO_1, SEAT + offset).getResponse().getIndex();
     }

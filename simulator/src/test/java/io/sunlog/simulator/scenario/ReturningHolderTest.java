@@ -80,7 +80,7 @@ class ReturningHolderTest extends CrashedHoldersScenario {
   }
 
   @Test
-  void damagedHolderStopsAndKeepsItsCommittedEntries() {
+  void damagedHolderStopsAndKeepsItsCommittedEntries() throws IOException {
     saleIndex = restartSeoulWithoutSale(SimulatedReplica::rollBackDisk);
     cluster.awaitEvent(LEADER_STEPPED_DOWN);
     cluster.acceptLossAfter(saleIndex - 1);
@@ -88,6 +88,8 @@ class ReturningHolderTest extends CrashedHoldersScenario {
     applyToReplicas(SimulatedReplica::killProcess, TOKYO_1, TOKYO_2);
     SimulatedReplica holder = getReplica(TOKYO_2);
     holder.corruptDisk(CrashedHoldersScenario::deleteIdentity);
+    // The metadata's commit index must suffice.
+    holder.getFileSystem().deleteFile("commit-position");
     network.healAllLinks();
 
     holder.expectFailure();
