@@ -141,8 +141,9 @@ public interface SunlogNode extends AutoCloseable {
   CompletableFuture<Backup> captureBackup();
 
   /**
-   * Keeps retention from deleting the change feed from {@code fromIndex} on, unless the
-   * volume is nearly full. The peers keep the indexes of local gaps. Each call replaces the last, and {@link Long#MAX_VALUE} ends the pin.
+   * Keeps retention from deleting the change feed from {@code fromIndex} on, unless the volume is
+   * nearly full. The peers keep the indexes of local gaps. Each call replaces the last, and {@link
+   * Long#MAX_VALUE} ends the pin.
    */
   void pinFeed(long fromIndex);
 

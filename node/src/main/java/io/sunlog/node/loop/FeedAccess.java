@@ -14,8 +14,8 @@ import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /**
- * Passes the change feed's coverage and pins, and other threads' reads of its gaps, to the protocol thread.
- * Each read blocks its thread, which bounds the queue.
+ * Passes the change feed's coverage and pins, and other threads' reads of its gaps, to the protocol
+ * thread. Each read blocks its thread, which bounds the queue.
  */
 public final class FeedAccess {
   private record Read(
