@@ -47,6 +47,7 @@ public final class AppliedState {
   private ChangeHistory changeHistory = new ChangeHistory();
   private SaleSchedule saleSchedule = SaleSchedule.EMPTY;
   private IndexSet indexesLostByRestore = IndexSet.EMPTY;
+  private WallClockOffset wallClockOffset = WallClockOffset.UNKNOWN;
   private long index;
   private long term;
   private long logTimeMillis;
@@ -68,6 +69,13 @@ public final class AppliedState {
 
   public long getTerm() {
     return term;
+  }
+
+  /** Returns the wall time of the last entry, or {@link LogEntry#NO_WALL_TIME}. */
+  public long getWallTimeMillis() {
+    return wallClockOffset.equals(WallClockOffset.UNKNOWN)
+        ? LogEntry.NO_WALL_TIME
+        : logTimeMillis + wallClockOffset.millis();
   }
 
   public LogPrefix getPrefix() {
@@ -130,6 +138,7 @@ public final class AppliedState {
     index = entry.getLastIndex();
     term = entry.getTerm();
     logTimeMillis = entry.getLogTimeMillis();
+    wallClockOffset = wallClockOffset.advanceTo(entry);
     grants.observeEntry(entry);
     if (payload == null) {
       return;
@@ -320,6 +329,7 @@ public final class AppliedState {
       state.executionState.applyBudget(budget);
     }
     state.executionState.setWallClockOffset(wallClockOffset);
+    state.wallClockOffset = wallClockOffset;
     state.clusterVersion = clusterVersion;
     state.executionState.enableVersion(clusterVersion);
     state.changeHistory = history;

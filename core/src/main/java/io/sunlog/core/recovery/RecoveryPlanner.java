@@ -1,7 +1,9 @@
 package io.sunlog.core.recovery;
 
 import io.sunlog.core.context.ReplicaContext;
+import io.sunlog.core.execution.AppliedState;
 import io.sunlog.core.host.LocalState;
+import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.message.DiskMark;
 import io.sunlog.core.message.Message;
@@ -10,9 +12,11 @@ import io.sunlog.core.peer.PeerTable;
 import io.sunlog.core.state.Metadata;
 import io.sunlog.core.state.ReplicatedLog;
 import io.sunlog.core.support.Timeouts;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * Chooses the term of a recovery that this replica would lead, and the entries that it keeps.
@@ -21,8 +25,8 @@ import java.util.List;
  * microseconds. So neither repeats one that only lost disks know, and the term of a replica that
  * voted in a lost recovery shows where that one's range began.
  *
- * <p>Such a term would overflow the start index that a replica of protocol 2 computes. Until the
- * cluster version excludes that protocol, the term is the range's start in seconds, modulo {@link
+ * <p>Such a term would overflow the start index that a replica of protocol 2 computes. While a peer
+ * may have that protocol, the term is the range's start in seconds, modulo {@link
  * #PROTOCOL_2_TERM_PERIOD}.
  */
 public final class RecoveryPlanner {
@@ -54,17 +58,22 @@ public final class RecoveryPlanner {
   private static final long MAX_CLOCK_AGE_MILLIS =
       Timeouts.REQUEST_TIMEOUT_NANOS / Timeouts.MILLISECOND;
 
+  /** A larger lead shows a leader's wrong clock, as protocol 2 causes at most two years at once. */
+  private static final long MAX_INDEX_LEAD_MILLIS = Duration.ofDays(10 * 365).toMillis();
+
   private final ReplicaContext context;
   private final LocalState local;
   private final ReplicatedLog log;
   private final PeerTable peers;
+  private final Supplier<AppliedState> appliedState;
 
   private long plannedTerm;
   private long plannedKeptIndex;
   private long plannedStartIndex;
   private long termBeforePlans;
 
-  RecoveryPlanner(ReplicaContext context, LocalState local) {
+  RecoveryPlanner(ReplicaContext context, LocalState local, Supplier<AppliedState> appliedState) {
+    this.appliedState = appliedState;
     this.context = context;
     this.local = local;
     this.log = local.log();
@@ -77,7 +86,7 @@ public final class RecoveryPlanner {
     termBeforePlans = getTermBeforeOwnElections();
     long reachedTerm =
         Math.max(termBeforePlans, Math.ceilDiv(log.getLastIndex(), INDEXES_PER_TERM));
-    long clockMillis = Math.ceilDiv(wallClockMicros, INDEXES_PER_TERM);
+    long clockMillis = Math.ceilDiv(wallClockMicros, INDEXES_PER_TERM) + computeIndexLeadMillis();
     long term =
         wallClockMicros == 0 || clockMillis + MAX_CLOCK_AGE_MILLIS < reachedTerm
             ? reachedTerm + TERM_STEP_WITHOUT_CLOCK
@@ -86,7 +95,7 @@ public final class RecoveryPlanner {
     long clockTerm = Math.max(term, minTerm);
     long skippedTermCount = Math.max(0, termBeforePlans - log.getLastPosition().term());
     plannedStartIndex = clockTerm * INDEXES_PER_TERM;
-    if (!context.isProtocolEnabled(3) && skippedTermCount <= MAX_PROTOCOL_2_TERM_COUNT) {
+    if (mayHaveProtocol2Peer() && skippedTermCount <= MAX_PROTOCOL_2_TERM_COUNT) {
       planBesideProtocol2(minTerm);
     } else {
       plannedTerm = clockTerm;
@@ -96,6 +105,23 @@ public final class RecoveryPlanner {
 
   long getPlannedStartIndex() {
     return plannedStartIndex;
+  }
+
+  /**
+   * Returns how far the last applied index was ahead of its entry's wall time. With this lead added
+   * to the clock, two recoveries from one log differ although the clock is behind that log.
+   */
+  private long computeIndexLeadMillis() {
+    AppliedState state = appliedState.get();
+    if (state.getWallTimeMillis() == LogEntry.NO_WALL_TIME) {
+      return 0;
+    }
+    long leadMillis = state.getIndex() / INDEXES_PER_TERM - state.getWallTimeMillis();
+    return leadMillis > MAX_INDEX_LEAD_MILLIS ? 0 : Math.max(0, leadMillis);
+  }
+
+  private boolean mayHaveProtocol2Peer() {
+    return peers.countPeers(peer -> !peers.supportsProtocol(peer, 3)) > 0;
   }
 
   /** Also moves the start index after the range of any recovery since the log's last entry. */

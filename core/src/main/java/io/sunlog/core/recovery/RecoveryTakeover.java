@@ -46,7 +46,7 @@ public final class RecoveryTakeover {
     this.log = local.log();
     this.applier = applier;
     this.snapshotter = snapshotter;
-    planner = new RecoveryPlanner(context, local);
+    planner = new RecoveryPlanner(context, local, applier::getState);
   }
 
   public RecoveryPlanner getPlanner() {

@@ -28,7 +28,13 @@ public record ApplierFixture(
 
   public static ApplierFixture createFixture(
       EchoStateMachine stateMachine, BatchExecutor executor) {
-    Membership membership = new Membership(List.of(new Membership.Member("only-1", "only")));
+    return createFixture(
+        stateMachine, executor, new Membership(List.of(new Membership.Member("only-1", "only"))));
+  }
+
+  /** The other members of {@code membership} never connect. */
+  public static ApplierFixture createFixture(
+      EchoStateMachine stateMachine, BatchExecutor executor, Membership membership) {
     ReplicaOptions options =
         new ReplicaOptions(membership, 0, 1, TuningPolicy.AUTOMATIC_WITH_LEASES, Limits.DEFAULT);
     ReplicaContext context =

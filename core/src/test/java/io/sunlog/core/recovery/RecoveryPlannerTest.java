@@ -4,19 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.core.apply.ApplierFixture;
 import io.sunlog.core.apply.EchoStateMachine;
+import io.sunlog.core.execution.BatchExecutor;
+import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.Payload;
+import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.state.Metadata;
+import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The plans of a survivor whose log ends in term 1, before protocol 3 is enabled. */
+/** The plans of a survivor whose log ends in term 1, beside peers that may have protocol 2. */
 class RecoveryPlannerTest {
   private static final long CLOCK_MICROS = 1_800_123_456_000_000L;
   private static final long PROTOCOL_2_INDEXES_PER_TERM = 60_000_000;
 
-  private final ApplierFixture fixture = ApplierFixture.createFixture(new EchoStateMachine());
+  private final ApplierFixture fixture = ApplierFixture.createFixture(new EchoStateMachine(), BatchExecutor.NONE, new Membership(List.of(new Membership.Member("a-1", "a"), new Membership.Member("a-2", "a"), new Membership.Member("b-1", "b"))));
   private final Metadata metadata = fixture.local().metadata();
 
   @BeforeEach
@@ -70,7 +75,7 @@ class RecoveryPlannerTest {
 
   @Test
   void repeatedElectionsDoNotOverflowTheIndexOfProtocol2() {
-    RecoveryPlanner planner = new RecoveryPlanner(fixture.context(), fixture.local());
+    RecoveryPlanner planner = new RecoveryPlanner(fixture.context(), fixture.local(), fixture.applier()::getState);
     for (int count = 0; count < 1000; count++) {
       metadata.raiseTerm(planner.planElection(CLOCK_MICROS));
     }
@@ -79,9 +84,29 @@ class RecoveryPlannerTest {
         .isLessThan(((1L << 53) - CLOCK_MICROS) / PROTOCOL_2_INDEXES_PER_TERM);
   }
 
+  /** Both plans start from one state, as after the loss of every disk that knew the first. */
+  @Test
+  void rangeOfALogThatIsAheadOfTheClockAdvancesWithTheClock() {
+    long leadIndex = CLOCK_MICROS + Duration.ofDays(331).toMillis() * 1000;
+    LogEntry entry =
+        LogEntry.create(leadIndex, 2, 0, new Payload.Recovery(0))
+            .withWallTime(CLOCK_MICROS / 1000);
+    metadata.raiseTerm(2);
+    fixture.applier().getState().observeEntry(entry, entry.decodePayload());
+    fixture.log().acceptSnapshot(fixture.applier().getState().getPrefix());
+
+    for (long ageMicros : new long[] {10_000_000, 30_000_000}) {
+      RecoveryPlanner planner =
+          new RecoveryPlanner(fixture.context(), fixture.local(), fixture.applier()::getState);
+      planner.planElection(CLOCK_MICROS + ageMicros);
+
+      assertThat(planner.getPlannedStartIndex()).isEqualTo(leadIndex + ageMicros);
+    }
+  }
+
   /** Votes in the election of a new start, and returns the start of its range. */
   private long startRecovery(long clockMicros) {
-    RecoveryPlanner planner = new RecoveryPlanner(fixture.context(), fixture.local());
+    RecoveryPlanner planner = new RecoveryPlanner(fixture.context(), fixture.local(), fixture.applier()::getState);
     metadata.raiseTerm(planner.planElection(clockMicros));
     metadata.recordUnanimousVote();
     return planner.getPlannedStartIndex();

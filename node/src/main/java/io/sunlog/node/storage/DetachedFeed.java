@@ -67,15 +67,22 @@ final class DetachedFeed {
   DetachedFeed(FileSystem fileSystem, List<String> names) {
     this.fileSystem = fileSystem;
     for (String name : names) {
-      Matcher matcher = NAME_PATTERN.matcher(name);
-      if (matcher.matches()) {
-        long firstIndex = Long.parseLong(matcher.group(1));
-        long lastIndex = Long.parseLong(matcher.group(2));
-        if (firstIndex <= lastIndex) {
-          addSegment(name, new IndexSet.Range(firstIndex, lastIndex));
-        }
+      IndexSet.Range indexes = parseIndexes(name);
+      if (indexes != null) {
+        addSegment(name, indexes);
       }
     }
+  }
+
+  /** Returns the indexes in the {@code name} of a detached segment, or null for any other name. */
+  static IndexSet.@Nullable Range parseIndexes(String name) {
+    Matcher matcher = NAME_PATTERN.matcher(name);
+    if (!matcher.matches()) {
+      return null;
+    }
+    long firstIndex = Long.parseLong(matcher.group(1));
+    long lastIndex = Long.parseLong(matcher.group(2));
+    return firstIndex <= lastIndex ? new IndexSet.Range(firstIndex, lastIndex) : null;
   }
 
   /** An earlier file for the same {@code indexes} may have records that the new one lacks. */

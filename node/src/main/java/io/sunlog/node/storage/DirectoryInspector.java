@@ -3,6 +3,7 @@ package io.sunlog.node.storage;
 import io.sunlog.core.disk.DiskRequest;
 import io.sunlog.core.disk.SnapshotReader;
 import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.log.IndexSet;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.SnapshotDescriptor;
@@ -104,6 +105,8 @@ public final class DirectoryInspector implements Closeable {
     if (metadata == null && names.contains(RESTORE_MARKER_FILE)) {
       damage.add(fileSystem.getPath("") + " holds an interrupted restore");
     }
+    IndexRange feed = verifyFeed(snapshot.index());
+    inspectDetachedFeed(snapshot.index(), metadata);
     LogIndex index = log.getPrefixIndex();
     logReader = new LogReader(fileSystem, index);
     entriesAfterSnapshot = log.getIndex().containsPosition(snapshot) ? log.getEntries() : List.of();
@@ -121,7 +124,7 @@ public final class DirectoryInspector implements Closeable {
                 : entriesAfterSnapshot.getLast().getTerm(),
             snapshots,
             new IndexRange(index.getBase().index() + 1, index.getLastPosition().index()),
-            verifyFeed(snapshot.index()),
+            feed,
             List.copyOf(damage));
   }
 
@@ -253,6 +256,51 @@ public final class DirectoryInspector implements Closeable {
       }
     }
     return 0;
+  }
+
+  /**
+   * Reports the detached segments whose repair is pending, and adds their runs of the present
+   * generation to the feed, unless it has a part of them.
+   */
+  private void inspectDetachedFeed(long snapshotIndex, @Nullable Metadata metadata)
+      throws IOException {
+    IndexSet absent = AbsentIndexFile.readIndexes(fileSystem);
+    IndexSet stored = IndexSet.EMPTY;
+    for (Map.Entry<Long, FeedSegment> entry : feedSegmentsByLastIndex.entrySet()) {
+      stored =
+          stored.withIndexes(IndexSet.ofRange(entry.getValue().header.firstIndex(), entry.getKey()));
+    }
+    for (String name : names) {
+      IndexSet.Range indexes = DetachedFeed.parseIndexes(name);
+      if (indexes == null) {
+        continue;
+      }
+      IndexSet gaps =
+          IndexSet.ofRange(indexes.first(), Math.min(indexes.last(), snapshotIndex))
+              .withoutIndexes(stored)
+              .withoutIndexes(absent);
+      if (gaps.isEmpty()) {
+        continue;
+      }
+      damage.add(
+          "damage has detached %s, and the feed still lacks the indexes %s"
+              .formatted(fileSystem.getPath(name), gaps));
+      try (FeedFile file = new FeedFile(fileSystem, name)) {
+        for (FeedSegment part :
+            new FeedSalvage(fileSystem, file, name).findIntactParts(indexes.first())) {
+          IndexSet partIndexes = IndexSet.ofRange(part.header.firstIndex(), part.lastIndex);
+          FeedSegment.Cursor cursor = part.openCursor(file, part.header.firstIndex());
+          if (metadata != null
+              && !partIndexes.isEmpty()
+              && partIndexes.intersectWith(stored).isEmpty()
+              && cursor.verifyThrough(part.lastIndex) == part.lastIndex
+              && cursor.getLastTerm() >= metadata.getGeneration()) {
+            feedSegmentsByLastIndex.put(part.lastIndex, part);
+            stored = stored.withIndexes(partIndexes);
+          }
+        }
+      }
+    }
   }
 
   /** Records after {@code snapshotIndex} were not synced, so an invalid one there is no damage. */

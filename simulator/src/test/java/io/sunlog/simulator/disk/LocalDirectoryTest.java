@@ -152,6 +152,28 @@ class LocalDirectoryTest {
     assertThat(findDamage()).isEmpty();
   }
 
+  @Test
+  void inspectionReportsAndReadsTheRecordsOfADetachedSegment() throws IOException {
+    try (StorageFixture fixture =
+        new StorageFixture(LocalFileSystem.open(directory), StorageFixture.createOptions(4096))) {
+      fixture.appendFeed(6, 10);
+      fixture.saveSnapshot(new LogPosition(1, 10));
+    }
+    Path segment = directory.resolve("feed-0000000000000000001");
+    byte[] content = Files.readAllBytes(segment);
+    content[60] ^= 1;
+    content[content.length - 1] ^= 1;
+    Files.write(segment, content);
+    writeMetadata(false);
+
+    try (DirectoryInspector inspector = DirectoryInspector.open(directory)) {
+      assertThat(inspector.getReport().damage()).singleElement().asString().contains("detached");
+      assertThat(inspector.readFeed(1, 10))
+          .extracting(record -> record.entry().getIndex())
+          .containsExactly(2L, 3L, 4L, 5L, 6L, 7L, 8L, 9L);
+    }
+  }
+
   private void writeMetadata(boolean flagged) throws IOException {
     // Metadata of version 1, for one replica.
     byte[] metadata = Arrays.copyOf(new byte[] {1, 1}, 84);

@@ -72,17 +72,26 @@ class MixedProtocolTest extends Scenario {
 
   /** The previous release can be installed again until the cluster version has risen. */
   @Test
+  @ExpectedToFail(value = "CRASH-10", withExceptions = AssertionError.class)
   void recoveryTermDoesNotOverflowTheIndexOfProtocol2BeforeTheVersionHasRisen() {
+    assertThat(findRecoveryTermAfterUpgradeOfStoppedCluster())
+        .isLessThan(((1L << 53) - getClockMicros()) / PROTOCOL_2_INDEXES_PER_TERM);
+  }
+
+  /** These directories may be copies, and the cluster may have recovered with protocol 3 since. */
+  @Test
+  void recoveryFromDirectoriesOfProtocol2FencesAnEarlierOneOfProtocol3() {
+    assertThat(findRecoveryTermAfterUpgradeOfStoppedCluster())
+        .isGreaterThan(START_CLOCK_MICROS / 1000);
+  }
+
+  private long findRecoveryTermAfterUpgradeOfStoppedCluster() {
     startProtocol2Cluster();
     applyToReplicas(SimulatedReplica::killProcess, getAllReplicas());
     upgraded = true;
     replaceDisks(TOKYO_1, TOKYO_2, SEOUL);
-
     confirmRecovery();
-    int candidate = cluster.awaitEvent(ProtocolEvent.ELECTION_STARTED).replica();
-
-    assertThat(cluster.getStatus(candidate).term())
-        .isLessThan(((1L << 53) - getClockMicros()) / PROTOCOL_2_INDEXES_PER_TERM);
+    return cluster.getStatus(cluster.awaitEvent(ProtocolEvent.ELECTION_STARTED).replica()).term();
   }
 
   /** A later restore starts at the clock. */
