@@ -25,4 +25,4 @@ The feed can exceed its limit during a backup, on the peers until 30 s after it.
 ## Tests
 
 `BackupRetentionTest` covers the pin; the exit code has no test. `backup_overtaken_by_retention.py` passes.
-`FeedHistoryTest.peersKeepTheGapOfAPinnedFeedUntilThePinEnds` fails with the planted bug `backup-pins-only-local-feed`.
+`FeedHistoryTest.peersKeepTheGapOfAPinnedFeedUntilThePinEnds` fails with the planted bug `backup-pins-only-local-feed`. `backup_from_replaced_disk_has_gap.py` passes (one attempt).

@@ -8,6 +8,8 @@
 
 **Fix.** A directory with `lost-entries` counts as damaged while its metadata is flagged.
 
-**Cost.** None.
+An independent tester of the fixes to recovery (a model) then showed that a detached feed segment had the same effect, and that the backup lacked its intact records. A detached file with indexes that are neither stored nor absent now counts as damage, and its runs of the present generation are read.
 
-**Test.** `LocalDirectoryTest.inspectionReportsLostEntriesUntilTheReplicaHasRejoined`.
+**Cost and limits.** A deleted first segment still looks like retention to an offline backup.
+
+**Test.** `LocalDirectoryTest.inspectionReportsLostEntriesUntilTheReplicaHasRejoined` and `inspectionReportsAndReadsTheRecordsOfADetachedSegment`.

@@ -22,7 +22,11 @@ If every survivor is a copy from before an earlier recovery, only the clock orde
 Beside protocol 2 the step must be small ([CRASH-10](crash-10-recovery-term-overflows-old-index.md)). It was exactly 1,000, so two recoveries from one copy had the same term again.
 The term is now congruent to the range's start in seconds, modulo a million. The time since the last entry was rejected as the step: it does not order recoveries from different copies.
 
-Two cases remain, both only before the cluster version has risen. Neither can be removed. e15b2a44 chooses its own terms when it leads a recovery.
+That step lets e15b2a44 move the log up to two years ahead of the clock. An independent tester of the fixes to recovery (a model) showed that two later recoveries from one copy
+then had the same term and ids, because the plan ignored a clock that was behind the log. It now adds to the clock the lead of the last index over its entry's wall time, up to ten years.
+A last leader whose wall clock was behind the start of its range therefore moves the new range ahead by that difference.
+
+Two cases remain, both only beside a replica of e15b2a44. Neither can be removed. e15b2a44 chooses its own terms when it leads a recovery.
 And a bounded step cannot rise with the clock for ever: every 11.6 days it wraps. Two recoveries across that instant have different terms, but in the wrong order, so a directory of the first
 is not fenced, and stops the others instead. `MixedProtocolTest.recoveryAfterTheEndOfThePeriodHasALaterTerm` is expected to fail.
 
@@ -33,4 +37,4 @@ Terms after a recovery have 13 digits. No format changed. `recover --confirm` al
 ## Tests
 
 All four tests of `RecoveryGenerationTest` failed before the fix. `k5_recovery_reuses_term.py` passes.
-`MixedProtocolTest.recoveryThatNoSurvivorRemembersHasAnotherTerm` failed before the second fix.
+`MixedProtocolTest.recoveryThatNoSurvivorRemembersHasAnotherTerm` failed before the second fix. `RecoveryPlannerTest.rangeOfALogThatIsAheadOfTheClockAdvancesWithTheClock` covers the lead.
