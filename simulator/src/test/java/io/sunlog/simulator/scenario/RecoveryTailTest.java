@@ -106,7 +106,8 @@ class RecoveryTailTest extends Scenario {
   @ValueSource(ints = {10, 12, 14, 16})
   void onlySurvivorKeepsTheSalesFromBeforeItsLastMaintenanceAfterPowerLoss(int saleCount) {
     long lastIndex = sellSeats(saleCount);
-    cluster.runFor(ofMillis(110));
+    // The simulator runs the maintenance every 200 ms.
+    cluster.runFor(ofMillis(210));
     applyToReplicas(SimulatedReplica::losePower, getAllReplicas());
 
     assertRecoveryKeepsIndex(TOKYO_1, lastIndex);
