@@ -21,7 +21,15 @@ class RecoveryPlannerTest {
   private static final long CLOCK_MICROS = 1_800_123_456_000_000L;
   private static final long PROTOCOL_2_INDEXES_PER_TERM = 60_000_000;
 
-  private final ApplierFixture fixture = ApplierFixture.createFixture(new EchoStateMachine(), BatchExecutor.NONE, new Membership(List.of(new Membership.Member("a-1", "a"), new Membership.Member("a-2", "a"), new Membership.Member("b-1", "b"))));
+  private final ApplierFixture fixture =
+      ApplierFixture.createFixture(
+          new EchoStateMachine(),
+          BatchExecutor.NONE,
+          new Membership(
+              List.of(
+                  new Membership.Member("a-1", "a"),
+                  new Membership.Member("a-2", "a"),
+                  new Membership.Member("b-1", "b"))));
   private final Metadata metadata = fixture.local().metadata();
 
   @BeforeEach
@@ -75,7 +83,8 @@ class RecoveryPlannerTest {
 
   @Test
   void repeatedElectionsDoNotOverflowTheIndexOfProtocol2() {
-    RecoveryPlanner planner = new RecoveryPlanner(fixture.context(), fixture.local(), fixture.applier()::getState);
+    RecoveryPlanner planner =
+        new RecoveryPlanner(fixture.context(), fixture.local(), fixture.applier()::getState);
     for (int count = 0; count < 1000; count++) {
       metadata.raiseTerm(planner.planElection(CLOCK_MICROS));
     }
@@ -89,8 +98,7 @@ class RecoveryPlannerTest {
   void rangeOfALogThatIsAheadOfTheClockAdvancesWithTheClock() {
     long leadIndex = CLOCK_MICROS + Duration.ofDays(331).toMillis() * 1000;
     LogEntry entry =
-        LogEntry.create(leadIndex, 2, 0, new Payload.Recovery(0))
-            .withWallTime(CLOCK_MICROS / 1000);
+        LogEntry.create(leadIndex, 2, 0, new Payload.Recovery(0)).withWallTime(CLOCK_MICROS / 1000);
     metadata.raiseTerm(2);
     fixture.applier().getState().observeEntry(entry, entry.decodePayload());
     fixture.log().acceptSnapshot(fixture.applier().getState().getPrefix());
@@ -106,7 +114,8 @@ class RecoveryPlannerTest {
 
   /** Votes in the election of a new start, and returns the start of its range. */
   private long startRecovery(long clockMicros) {
-    RecoveryPlanner planner = new RecoveryPlanner(fixture.context(), fixture.local(), fixture.applier()::getState);
+    RecoveryPlanner planner =
+        new RecoveryPlanner(fixture.context(), fixture.local(), fixture.applier()::getState);
     metadata.raiseTerm(planner.planElection(clockMicros));
     metadata.recordUnanimousVote();
     return planner.getPlannedStartIndex();

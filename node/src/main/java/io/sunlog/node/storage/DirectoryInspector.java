@@ -268,7 +268,8 @@ public final class DirectoryInspector implements Closeable {
     IndexSet stored = IndexSet.EMPTY;
     for (Map.Entry<Long, FeedSegment> entry : feedSegmentsByLastIndex.entrySet()) {
       stored =
-          stored.withIndexes(IndexSet.ofRange(entry.getValue().header.firstIndex(), entry.getKey()));
+          stored.withIndexes(
+              IndexSet.ofRange(entry.getValue().header.firstIndex(), entry.getKey()));
     }
     for (String name : names) {
       IndexSet.Range indexes = DetachedFeed.parseIndexes(name);
