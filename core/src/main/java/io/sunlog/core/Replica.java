@@ -616,6 +616,7 @@ public final class Replica {
         }
       }
       case Message.HostReport report -> tuner.getHosts().recordReport(sender, senderBootId, report);
+      case Message.LinkProbeMessage probe -> leaderRole.handleLinkProbeMessage(sender, probe);
       case Message.DemandReport report -> tuner.receiveScopeDemand(sender, report.demand());
       case Message.Propose propose -> leaderRole.receiveProposals(sender, propose);
       case Message.ReadMessage read -> reads.handleMessage(sender, senderBootId, read);

@@ -96,8 +96,33 @@ public final class LeaderRole {
 
   public void receiveProposals(int sender, Message.Propose propose) {
     propose.proposals().forEach(proposals.getIncoming()::addProposal);
+    if (leadership != null) {
+      leadership.getHealth().getLinks().recordProposals(sender, propose);
+    }
     if (sender == terms.getLeader() && getHandoffTarget() == Membership.NO_REPLICA) {
       propose.proposals().forEach(proposals::recordProposalFromLeader);
+    }
+  }
+
+  public void handleLinkProbeMessage(int sender, Message.LinkProbeMessage message) {
+    switch (message) {
+      case Message.LinkProbeRequest request ->
+          context.multicastMessage(
+              request.recipients() & LinkProbe.findParticipants(context, local),
+              new Message.LinkProbePadding(
+                  request.probeId(), sender, new byte[request.sizeBytes()]));
+      case Message.LinkProbePadding padding ->
+          context.sendMessage(
+              sender,
+              new Message.LinkProbeReceipt(padding.probeId(), padding.leader(), context.getSelf()));
+      case Message.LinkProbeReceipt receipt -> {
+        if (receipt.leader() != context.getSelf()) {
+          context.sendMessage(receipt.leader(), receipt);
+        } else if (leadership != null) {
+          leadership.getHealth().getLinks().recordReceipt(receipt.recipient(), receipt.probeId());
+        }
+      }
+      case Message.LinkProbeFailure _ -> local.slowReplicas().recordLinkBacklog();
     }
   }
 
@@ -299,7 +324,14 @@ public final class LeaderRole {
 
   private void leaveSlowLinks(Leadership active, IntPredicate isEligible) {
     local.slowReplicas().recordLinkBacklog();
-    int target = findSuccessor(isEligible);
+    LinkHealth links = active.getHealth().getLinks();
+    context.multicastMessage(links.getSlowSenders(), new Message.LinkProbeFailure());
+    int target =
+        findSuccessor(
+            isEligible.and(peer -> ReplicaSets.contains(links.getFasterReceivers(), peer)));
+    if (target == Membership.NO_REPLICA || isExcludedLeader(target)) {
+      target = findSuccessor(isEligible);
+    }
     if (target == Membership.NO_REPLICA) {
       resignLeadership(active, "writes queue on its links");
     } else {

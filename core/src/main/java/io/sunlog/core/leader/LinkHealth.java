@@ -2,7 +2,9 @@ package io.sunlog.core.leader;
 
 import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.host.LocalState;
+import io.sunlog.core.message.Message;
 import io.sunlog.core.replication.LinkBacklogs;
+import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.support.Timeouts;
 
 /** Decides whether a leader waits for the queues on its links, or lets another replica lead. */
@@ -13,21 +15,29 @@ final class LinkHealth {
   /** For this long a late backlog may be that of a burst, or of one large entry. */
   private static final long MAX_LATE_DURATION_NANOS = Timeouts.REQUEST_TIMEOUT_NANOS;
 
-  /** A backlog that begins after this much of a leadership is not the predecessor's overload. */
-  private static final long TRIAL_DURATION_NANOS = 10_000 * Timeouts.MILLISECOND;
-
-  private final ReplicaContext context;
   private final LocalState local;
   private final LinkBacklogs backlogs;
-  private final ReplicaContext.Stopwatch sinceStart;
-  private final ReplicaContext.Stopwatch sinceTimelyLinks;
+  private final UplinkComparison uplinks;
+  private final DownlinkComparison downlinks;
+  private final ReplicaContext.Stopwatch sinceTimelyCommits;
+  private final ReplicaContext.Stopwatch sinceTimelyProposals;
 
   LinkHealth(ReplicaContext context, LocalState local, LinkBacklogs backlogs) {
-    this.context = context;
     this.local = local;
     this.backlogs = backlogs;
-    sinceStart = context.startStopwatch();
-    sinceTimelyLinks = context.startStopwatch();
+    uplinks = new UplinkComparison(context, local, backlogs);
+    downlinks = new DownlinkComparison(context, local);
+    sinceTimelyCommits = context.startStopwatch();
+    sinceTimelyProposals = context.startStopwatch();
+  }
+
+  void recordProposals(int sender, Message.Propose propose) {
+    downlinks.recordProposals(sender, propose);
+  }
+
+  void recordReceipt(int recipient, long probeId) {
+    uplinks.recordReceipt(recipient, probeId);
+    downlinks.recordReceipt(recipient, probeId);
   }
 
   /** Returns whether commits wait for bytes in transit, which an election would only send again. */
@@ -37,25 +47,23 @@ final class LinkHealth {
   }
 
   /**
-   * Returns whether another replica should lead, because writes queue on this leader's links. Call
-   * it at each tick.
-   *
-   * <p>Only a successor's attempt shows whether its links are faster. Once {@code f} others have
-   * failed under the same load, the load is the cause, and the leader stays.
+   * Returns whether another replica should lead, because writes queue on this leader's links and a
+   * {@link LinkProbe} has found faster ones. Call it at each tick.
    */
   boolean checkBacklog() {
-    if (!delaysWritesBy(MAX_BACKLOG_AGE_NANOS)) {
-      sinceTimelyLinks.restart();
-      return false;
-    }
-    boolean carriedLoad =
-        sinceStart.getElapsedNanos() - sinceTimelyLinks.getElapsedNanos() >= TRIAL_DURATION_NANOS;
-    return (sinceTimelyLinks.hasElapsed(MAX_LATE_DURATION_NANOS)
-            || delaysWritesBy(Timeouts.REQUEST_TIMEOUT_NANOS))
-        && local.peers().canElectWithoutThisReplica()
-        && (carriedLoad
-            || local.slowReplicas().countPeersWithLinkBacklog()
-                < context.getMembership().getToleratedFailures());
+    boolean slowUplink = checkCommitBacklog();
+    boolean slowDownlink = checkProposalBacklog();
+    return (slowUplink || slowDownlink) && local.peers().canElectWithoutThisReplica();
+  }
+
+  /** Returns the set of peers that proposals are known to reach sooner than this leader. */
+  int getFasterReceivers() {
+    return downlinks.getFasterPeers();
+  }
+
+  /** Returns the set of peers that should leave the next election to a faster one. */
+  int getSlowSenders() {
+    return uplinks.getSlowSenders();
   }
 
   /** Returns whether queued appends would keep the followers from electing a successor. */
@@ -64,7 +72,26 @@ final class LinkHealth {
         && local.peers().canElectWithoutThisReplica();
   }
 
-  private boolean delaysWritesBy(long ageNanos) {
-    return backlogs.delaysCommitsBy(ageNanos) || backlogs.delaysProposalsBy(ageNanos);
+  private boolean checkCommitBacklog() {
+    if (!backlogs.delaysCommitsBy(MAX_BACKLOG_AGE_NANOS)) {
+      sinceTimelyCommits.restart();
+      uplinks.resetResults();
+      return false;
+    }
+    return uplinks.checkFasterPeer(MAX_BACKLOG_AGE_NANOS)
+        && (sinceTimelyCommits.hasElapsed(MAX_LATE_DURATION_NANOS)
+            || backlogs.delaysCommitsBy(Timeouts.REQUEST_TIMEOUT_NANOS));
+  }
+
+  private boolean checkProposalBacklog() {
+    int lateSenders = backlogs.findLateRepliers(MAX_BACKLOG_AGE_NANOS);
+    downlinks.advanceTime(lateSenders);
+    if (lateSenders == ReplicaSets.EMPTY) {
+      sinceTimelyProposals.restart();
+      return false;
+    }
+    return downlinks.getFasterPeers() != ReplicaSets.EMPTY
+        && (sinceTimelyProposals.hasElapsed(MAX_LATE_DURATION_NANOS)
+            || backlogs.findLateRepliers(Timeouts.REQUEST_TIMEOUT_NANOS) != ReplicaSets.EMPTY);
   }
 }

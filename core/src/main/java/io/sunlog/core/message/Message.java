@@ -29,6 +29,8 @@ public sealed interface Message {
       case TransferReport _ -> Lane.CONTROL;
       case LogTailMessage _ -> Lane.BULK;
       case ContinuityCheck _, HostReport _ -> Lane.CONTROL;
+      case LinkProbeRequest _, LinkProbeReceipt _, LinkProbeFailure _ -> Lane.CONTROL;
+      case LinkProbePadding _ -> Lane.BULK;
       default -> Lane.DATA;
     };
   }
@@ -264,6 +266,24 @@ public sealed interface Message {
   record HostReport(
       long bootNanos, long timeMillis, boolean established, TuningPolicy configuredPolicy)
       implements Message {}
+
+  /** A message of a leader's measurement of the bandwidth of a follower. Needs protocol 3. */
+  sealed interface LinkProbeMessage extends Message {}
+
+  /** Asks for a {@link LinkProbePadding} of {@code sizeBytes} to the set {@code recipients}. */
+  record LinkProbeRequest(long probeId, int recipients, int sizeBytes)
+      implements LinkProbeMessage {}
+
+  /** Asks for a {@link LinkProbeReceipt}. Only the size of {@code data} counts. */
+  record LinkProbePadding(long probeId, int leader, byte[] data) implements LinkProbeMessage {
+    public static final int MAX_BYTES = 2 << 20;
+  }
+
+  /** The padding's sender passes this on to {@code leader}, which may not reach the recipient. */
+  record LinkProbeReceipt(long probeId, int leader, int recipient) implements LinkProbeMessage {}
+
+  /** Tells a follower that it has failed a probe which another has passed, and should not lead. */
+  record LinkProbeFailure() implements LinkProbeMessage {}
 
   /** Carries a gateway's demand to the leader's controller. */
   record DemandReport(ScopeDemand demand) implements Message {}

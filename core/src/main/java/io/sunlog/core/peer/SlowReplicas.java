@@ -91,19 +91,13 @@ public final class SlowReplicas {
     return leader == leaderBehindSlowLink;
   }
 
-  /** Makes this replica count as slow, because writes have queued on its links while it led. */
+  /** Makes this replica count as slow, because its links cannot carry a leader's load. */
   public void recordLinkBacklog() {
     if (!isSlow(context.getSelf())) {
       context.reportEvent(ProtocolEvent.SLOWNESS_DETECTED, "writes queue on its links");
     }
     histories[context.getSelf()].recordLinkBacklog();
     hadLinkBacklog = true;
-  }
-
-  /** Counts the peers that report a slowness which their response times do not show. */
-  public int countPeersWithLinkBacklog() {
-    return peers.countPeers(
-        peer -> !isSlow(peer) && peers.isConnected(peer, Message.Heartbeat::slow));
   }
 
   /** Records that this replica has stepped down because it could not commit in time. */

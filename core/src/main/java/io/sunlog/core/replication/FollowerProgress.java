@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What a leader knows of one follower's log, and what it has sent there. */
 final class FollowerProgress {
-  private record SentBatch(long lastIndex, long sizeBytes, long sentNanos) {}
+  /** {@code queuedBytes} were unacknowledged once the batch was sent, its own included. */
+  private record SentBatch(long lastIndex, long sizeBytes, long sentNanos, long queuedBytes) {}
 
   private final ArrayDeque<SentBatch> unacknowledged = new ArrayDeque<>();
   private long unacknowledgedBytes;
@@ -112,8 +113,8 @@ final class FollowerProgress {
     }
     nextIndex = entries.getLast().getLastIndex() + 1;
     sinceEntries.restart();
-    unacknowledged.addLast(new SentBatch(nextIndex - 1, sizeBytes, nowNanos));
     unacknowledgedBytes += sizeBytes;
+    unacknowledged.addLast(new SentBatch(nextIndex - 1, sizeBytes, nowNanos, unacknowledgedBytes));
   }
 
   void acknowledgeThrough(long durableIndex) {
@@ -185,15 +186,33 @@ final class FollowerProgress {
    * unconfirmed.
    */
   boolean hasUnconfirmedBatchSentBy(long sentNanos) {
+    return hasBatchAfter(matchedIndex, sentNanos);
+  }
+
+  /** Returns whether an unacknowledged batch sent by {@code sentNanos} ends after {@code index}. */
+  boolean hasBatchAfter(long index, long sentNanos) {
     for (SentBatch batch : unacknowledged) {
       if (batch.sentNanos() - sentNanos > 0) {
         break;
       }
-      if (batch.lastIndex() > matchedIndex) {
+      if (batch.lastIndex() > index) {
         return true;
       }
     }
     return false;
+  }
+
+  /**
+   * Returns an upper bound on the link's rate, which has not sufficed for the oldest unconfirmed
+   * batch and the bytes before it. It is infinite without such a batch.
+   */
+  double estimateBytesPerNano(long nowNanos) {
+    for (SentBatch batch : unacknowledged) {
+      if (batch.lastIndex() > matchedIndex) {
+        return (double) batch.queuedBytes() / (nowNanos - batch.sentNanos());
+      }
+    }
+    return Double.POSITIVE_INFINITY;
   }
 
   long getOldestUnacknowledgedAgeNanos(long nowNanos) {

@@ -2,9 +2,10 @@ package io.sunlog.core.replication;
 
 import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.host.LocalState;
-import io.sunlog.core.message.Message;
 import io.sunlog.core.message.VoterState;
+import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.support.Timeouts;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -36,16 +37,62 @@ public final class LinkBacklogs {
   }
 
   /**
-   * Returns whether a follower is in sync, but its replies have a backlog of {@code ageNanos}. Its
-   * clients' writes are in the same queue.
+   * Returns the set of followers that are in sync, but whose replies have a backlog of {@code
+   * ageNanos}. Their clients' writes are in the same queue.
    */
-  public boolean delaysProposalsBy(long ageNanos) {
+  public int findLateRepliers(long ageNanos) {
+    int found = ReplicaSets.EMPTY;
+    for (FollowerProgress progress : followers) {
+      if (hasBacklog(progress, ageNanos)
+          && isResponsive(progress)
+          && local
+              .peers()
+              .isConnected(
+                  progress.follower,
+                  heartbeat ->
+                      heartbeat.serving()
+                          && !progress.hasBatchAfter(
+                              heartbeat.lastPosition().index(),
+                              context.getNowNanos() - ageNanos / 2))) {
+        found |= ReplicaSets.of(progress.follower);
+      }
+    }
+    return found;
+  }
+
+  /**
+   * Returns the set of followers that still receive committed entries behind a backlog of {@code
+   * ageNanos}, while another link has none. Any other leader would wait for them too.
+   */
+  public int findLaggingReceivers(long ageNanos) {
+    int found = ReplicaSets.EMPTY;
+    boolean anyTimely = false;
+    for (FollowerProgress progress : followers) {
+      if (!hasBacklog(progress, ageNanos)) {
+        anyTimely |= isResponsive(progress) && !progress.probing;
+      } else if (progress.matchedIndex < local.log().getCommitIndex()) {
+        found |= ReplicaSets.of(progress.follower);
+      }
+    }
+    return anyTimely ? found : ReplicaSets.EMPTY;
+  }
+
+  /**
+   * Returns an upper bound on the rate of the slowest link of the fastest replication quorum, or 0
+   * without such a quorum. A link without a backlog of {@code ageNanos} counts as the fastest.
+   */
+  public double estimateCommitBytesPerNano(long ageNanos) {
     return followers.stream()
-        .anyMatch(
+        .filter(progress -> isResponsive(progress) && !progress.probing)
+        .map(
             progress ->
                 hasBacklog(progress, ageNanos)
-                    && isResponsive(progress)
-                    && local.peers().isConnected(progress.follower, Message.Heartbeat::serving));
+                    ? progress.estimateBytesPerNano(context.getNowNanos())
+                    : Double.POSITIVE_INFINITY)
+        .sorted(Comparator.reverseOrder())
+        .skip(Math.max(0, local.log().getQuorums().replicationQuorum() - 2))
+        .findFirst()
+        .orElse(0.0);
   }
 
   /** Returns whether any link has a backlog of {@code ageNanos}. */

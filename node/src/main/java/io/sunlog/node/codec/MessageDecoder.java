@@ -87,6 +87,10 @@ final class MessageDecoder {
               reader.readFixedLong("timeMillis"),
               reader.readBoolean("established"),
               readPolicy());
+      case MessageTags.LINK_PROBE_REQUEST -> LinkProbeCodec.readRequest(reader, replicaCount);
+      case MessageTags.LINK_PROBE_PADDING -> LinkProbeCodec.readPadding(reader, replicaCount);
+      case MessageTags.LINK_PROBE_RECEIPT -> LinkProbeCodec.readReceipt(reader, replicaCount);
+      case MessageTags.LINK_PROBE_FAILURE -> new Message.LinkProbeFailure();
       case MessageTags.CONTROLLER_STATE ->
           new Message.ControllerState(readTerm(), reader.readBytes("state"));
       case MessageTags.PROPOSE ->

@@ -90,6 +90,7 @@ final class MessageEncoder {
           writer.writeSigned(report.configuredPolicy().getValue(setting));
         }
       }
+      case Message.LinkProbeMessage probe -> LinkProbeCodec.writeMessage(probe, writer);
       case Message.ControllerState state -> {
         writer.writeByte(MessageTags.CONTROLLER_STATE);
         writer.writeVarLong(state.term());

@@ -39,6 +39,10 @@ final class MessageTags {
   static final int LOG_TAIL_CHUNK = 93;
   static final int TRANSFER_REPORT = 96;
   static final int HOST_REPORT = 110;
+  static final int LINK_PROBE_REQUEST = 120;
+  static final int LINK_PROBE_PADDING = 121;
+  static final int LINK_PROBE_RECEIPT = 122;
+  static final int LINK_PROBE_FAILURE = 123;
 
   private MessageTags() {}
 }

@@ -130,6 +130,11 @@ final class MessageGenerator {
             random.nextBoolean(),
             TuningPolicy.AUTOMATIC_WITH_LEASES.withValue(
                 TuningPolicy.Setting.PINNED_LEADERS, 1 << nextReplica())),
+        new Message.LinkProbeRequest(
+            random.nextLong(), 1 << nextReplica(), random.nextInt(1 << 20)),
+        new Message.LinkProbePadding(random.nextLong(), nextReplica(), nextBytes()),
+        new Message.LinkProbeReceipt(random.nextLong(), nextReplica(), nextReplica()),
+        new Message.LinkProbeFailure(),
         new Message.ControllerState(nextCount(), nextBytes()),
         new Message.Propose(Stream.generate(this::nextProposal).limit(random.nextInt(4)).toList()),
         new Message.DemandReport(

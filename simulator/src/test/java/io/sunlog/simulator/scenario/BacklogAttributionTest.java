@@ -5,8 +5,11 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sunlog.api.v1.Request;
 import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.tuning.TuningPolicy;
+import io.sunlog.simulator.cluster.Call;
+import io.sunlog.simulator.cluster.InventoryRequests;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -14,7 +17,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** A link has a backlog whose cause is a follower or the load, and not the leader. */
 class BacklogAttributionTest extends LivenessScenario {
   @Test
-  @ExpectedToFail(value = "HANG-37", withExceptions = AssertionError.class)
   void successorWithSlowUplinkIsReplacedAfterHandoffsForAFollowersBacklog() {
     startCluster();
     startRecordLoad(TOKYO_1, ofMillis(20), 10_000);
@@ -36,7 +38,6 @@ class BacklogAttributionTest extends LivenessScenario {
   }
 
   @Test
-  @ExpectedToFail(value = "HANG-41", withExceptions = AssertionError.class)
   void followerWithIntermittentSlowUplinkDoesNotRotateLeaders() {
     startCluster();
     changePolicy(TuningPolicy.Setting.PINNED_LEADERS, ReplicaSets.of(TOKYO_1));
@@ -53,7 +54,6 @@ class BacklogAttributionTest extends LivenessScenario {
   }
 
   @Test
-  @ExpectedToFail(value = "HANG-38", withExceptions = AssertionError.class)
   void loadAboveEveryUplinkCausesNoElection() {
     startCluster();
     Arrays.stream(getAllReplicas()).forEach(replica -> network.limitUplink(replica, 10 * MEGABIT));
@@ -64,5 +64,79 @@ class BacklogAttributionTest extends LivenessScenario {
     cluster.runFor(ofSeconds(25));
 
     assertThat(getEvents(ELECTION_WON)).isEmpty();
+  }
+
+  @Test
+  void burstAboveEveryUplinkCausesNoElection() {
+    startRetriedBurst();
+
+    cluster.runFor(ofSeconds(20));
+
+    assertThat(countLeaderChanges()).isZero();
+  }
+
+  /** Each retry becomes another entry, which commits only after its request has timed out. */
+  @Test
+  @ExpectedToFail(value = "HANG-26", withExceptions = AssertionError.class)
+  void retriesDoNotSustainTheBacklogOfABurst() {
+    startRetriedBurst();
+
+    cluster.runFor(ofSeconds(16));
+
+    assertWritesResume(SEOUL);
+  }
+
+  /** The 12 MB need 15.4 s to reach 8 followers. */
+  private void startRetriedBurst() {
+    startCluster();
+    Arrays.stream(getAllReplicas()).forEach(replica -> network.limitUplink(replica, 50 * MEGABIT));
+    for (int count = 0; count < 200; count++) {
+      submitUntilOk(session.assignSequence(InventoryRequests.appendRecord(60_000)));
+    }
+  }
+
+  private void submitUntilOk(Request write) {
+    Call call = cluster.submitRequest(TOKYO_1, write);
+    call.setCallback(
+        () -> {
+          if (!call.isOk()) {
+            cluster.scheduleAction(ofSeconds(1), () -> submitUntilOk(write));
+          }
+        });
+  }
+
+  @Test
+  void followerWithSlowUplinkCausesNoLeaderChange() {
+    startCluster();
+    startRecordLoad(VIRGINIA_1, ofMillis(20), 10_000);
+
+    network.limitUplink(VIRGINIA_1, 2 * MEGABIT);
+    cluster.runFor(ofSeconds(20));
+
+    assertThat(countLeaderChanges()).isZero();
+  }
+
+  @Test
+  void loadAboveEveryDownlinkCausesNoLeaderChange() {
+    startCluster();
+    Arrays.stream(getAllReplicas()).forEach(replica -> network.limitDownlink(replica, 2 * MEGABIT));
+
+    startRecordLoad(SEOUL, ofMillis(20), 10_000);
+    cluster.runFor(ofSeconds(20));
+
+    assertThat(countLeaderChanges()).isZero();
+  }
+
+  @Test
+  void neighborWithEquallySlowUplinkDoesNotSucceedTheLeader() {
+    startCluster();
+    startRecordLoad(SEOUL, ofMillis(20), 10_000);
+
+    network.limitUplink(TOKYO_1, 10 * MEGABIT);
+    network.limitUplink(TOKYO_2, 10 * MEGABIT);
+
+    assertThat(measureLongestWriteGap(ofSeconds(20), getReplicasExcept(TOKYO_1, TOKYO_2)))
+        .isLessThan(MAX_WRITE_GAP);
+    assertThat(countLeaderChanges()).isOne();
   }
 }

@@ -1,0 +1,77 @@
+package io.sunlog.core.leader;
+
+import io.sunlog.core.context.ReplicaContext;
+import io.sunlog.core.host.LocalState;
+import io.sunlog.core.message.Message;
+import io.sunlog.core.peer.PeerTable;
+import io.sunlog.core.support.ReplicaSets;
+import java.util.Arrays;
+
+/** One bandwidth measurement: a follower sends padding, and reports each receipt to the leader. */
+final class LinkProbe {
+  private final ReplicaContext context;
+  private final long probeId;
+  private final ReplicaContext.Stopwatch sinceStart;
+
+  /** For each recipient, the propagation delay of the request, the padding and the receipt. */
+  private final long[] latencyNanos;
+
+  /** For each recipient, the time until its receipt, or {@link Long#MAX_VALUE} without one. */
+  private final long[] receiptNanos;
+
+  /** Asks {@code sender} to send {@code sizeBytes} to each member of the set {@code recipients}. */
+  LinkProbe(ReplicaContext context, LocalState local, int sender, int recipients, int sizeBytes) {
+    this.context = context;
+    probeId = context.getRandom().nextLong();
+    sinceStart = context.startStopwatch();
+    latencyNanos = new long[context.getReplicaCount()];
+    receiptNanos = new long[context.getReplicaCount()];
+    Arrays.fill(receiptNanos, Long.MAX_VALUE);
+    Message.Heartbeat heartbeat = local.peers().getLastHeartbeat(sender);
+    for (int recipient = 0; recipient < latencyNanos.length; recipient++) {
+      if (heartbeat != null && ReplicaSets.contains(recipients, recipient)) {
+        latencyNanos[recipient] =
+            1000L
+                * ((long) Math.max(0, local.peers().getRoundTripMicros(sender))
+                    + Math.max(0, heartbeat.roundTripMicros()[recipient]));
+      }
+    }
+    context.sendMessage(sender, new Message.LinkProbeRequest(probeId, recipients, sizeBytes));
+  }
+
+  /** Returns the set of peers that can send or receive padding. */
+  static int findParticipants(ReplicaContext context, LocalState local) {
+    PeerTable peers = local.peers();
+    return peers.findNearestPeers(
+        context.getReplicaCount(),
+        peer -> peers.isHealthy(peer) && peers.supportsProtocol(peer, 3));
+  }
+
+  void recordReceipt(int recipient, long receiptProbeId) {
+    if (receiptProbeId == probeId) {
+      receiptNanos[recipient] = Math.min(receiptNanos[recipient], sinceStart.getElapsedNanos());
+    }
+  }
+
+  /** Returns the set of recipients whose transfer has ended within {@code maxTransferNanos}. */
+  int findRecipientsWithin(long maxTransferNanos) {
+    int found = ReplicaSets.EMPTY;
+    for (int recipient = 0; recipient < context.getReplicaCount(); recipient++) {
+      if (receiptNanos[recipient] - latencyNanos[recipient] <= maxTransferNanos) {
+        found |= ReplicaSets.of(recipient);
+      }
+    }
+    return found;
+  }
+
+  /** Returns the duration of the transfer to {@code recipient}, up to now if it has not ended. */
+  long getTransferNanos(int recipient) {
+    return Math.min(receiptNanos[recipient], sinceStart.getElapsedNanos())
+        - latencyNanos[recipient];
+  }
+
+  /** Returns whether the receipts of all transfers within {@code maxTransferNanos} are due. */
+  boolean hasTimedOut(long maxTransferNanos) {
+    return sinceStart.hasElapsed(maxTransferNanos + Arrays.stream(latencyNanos).max().orElse(0));
+  }
+}
