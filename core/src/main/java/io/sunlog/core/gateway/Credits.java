@@ -18,6 +18,9 @@ final class Credits {
 
   private static final int RESERVE_SLOT_COUNT = 4096;
 
+  /** A write of up to this size is limited only by the number of credits. */
+  private static final int MAX_SMALL_WRITE_BYTES = 1024;
+
   /** The hashes of the client ids that have used the reserve since it was last renewed. */
   private final BitSet reserveSlots = new BitSet();
 
@@ -27,6 +30,8 @@ final class Credits {
   private volatile int reserveLimit;
   private volatile int usedCount;
   private volatile long usedBytes;
+  private volatile long usedWriteBytes;
+  private volatile long writeLimitBytes = Long.MAX_VALUE;
   private int usedWriteCount;
 
   Credits(Limits limits) {
@@ -42,6 +47,11 @@ final class Credits {
   /** Returns whether a request may join {@code openCount} requests that are not counted yet. */
   boolean hasCredit(int openCount, long openBytes) {
     return usedCount + openCount < limit && usedBytes + openBytes < maxBytes;
+  }
+
+  /** Returns whether {@link WriteByteLimit} admits a write of {@code sizeBytes}. */
+  boolean admitsWrite(int sizeBytes, long openBytes) {
+    return sizeBytes <= MAX_SMALL_WRITE_BYTES || usedWriteBytes + openBytes < writeLimitBytes;
   }
 
   /** As {@link #hasCredit}, for the credits beyond the limit that are shared among the clients. */
@@ -67,12 +77,14 @@ final class Credits {
   synchronized void acquireCredits(PendingBatch batch) {
     usedCount += batch.getRequestCount();
     usedWriteCount += batch instanceof PendingCommandBatch ? batch.getRequestCount() : 0;
+    usedWriteBytes += batch instanceof PendingCommandBatch ? batch.getSizeBytes() : 0;
     usedBytes += batch.getSizeBytes();
   }
 
   synchronized void releaseCredits(PendingBatch batch) {
     usedCount -= batch.getRequestCount();
     usedWriteCount -= batch instanceof PendingCommandBatch ? batch.getRequestCount() : 0;
+    usedWriteBytes -= batch instanceof PendingCommandBatch ? batch.getSizeBytes() : 0;
     usedBytes -= batch.getSizeBytes();
     checkInvariant(
         usedCount >= 0, "usedCount is %d after the release of batch %d", usedCount, batch.id);
@@ -90,6 +102,10 @@ final class Credits {
   /** Sets the limit that includes the reserve, or 0 for no reserve. */
   void setReserveLimit(int newLimit) {
     reserveLimit = Math.min(newLimit, maxLimit);
+  }
+
+  void setWriteLimitBytes(long newLimitBytes) {
+    writeLimitBytes = newLimitBytes;
   }
 
   void setLimit(long newLimit) {

@@ -50,6 +50,7 @@ public final class Gateway {
   private final CommandProposer proposer;
   private final ResultChunkSender chunkSender;
   private final CreditController creditController;
+  private final WriteByteLimit writeByteLimit;
   private final ReplicaContext.Stopwatch sinceScan;
   private final ReplicaContext.Stopwatch sinceDispatcherCheck;
   private final Mailbox<PendingBatch.Delivery> deliveries;
@@ -84,6 +85,7 @@ public final class Gateway {
     proposer = new CommandProposer(intake, local.terms(), proposals, reads);
     chunkSender = new ResultChunkSender(context);
     creditController = new CreditController(context, intake.credits);
+    writeByteLimit = new WriteByteLimit(context, intake.credits);
     sinceScan = context.startStopwatch();
     sinceDispatcherCheck = context.startStopwatch();
     resendTimers = new ResendTimer[2 * context.getReplicaCount()];
@@ -196,6 +198,7 @@ public final class Gateway {
           router.isLeaderReachable());
     }
     creditController.updateLimit(router.isLeaderReachable());
+    writeByteLimit.updateLimit(intake.loadMeter.getRefusedCount());
   }
 
   /** Sends the batches that a new route, or a higher commit index, lets proceed. */
@@ -325,7 +328,10 @@ public final class Gateway {
   /** The first outcome is representative: {@code results} come from one entry, round or timeout. */
   private void recordResults(PendingBatch batch, ResultBatch results) {
     Outcome outcome = results.getOutcome(0);
-    if (outcome instanceof Outcome.Unknown) {
+    if (outcome instanceof Outcome.Unknown unknown) {
+      if (batch instanceof PendingCommandBatch && unknown.reason() == Outcome.Reason.TIMEOUT) {
+        writeByteLimit.recordTimeout();
+      }
       if (batch.proxyOrigin == null) {
         intake.loadMeter.recordFailures(results.getCount());
       }
@@ -334,6 +340,10 @@ public final class Gateway {
     long latencyNanos = context.getNowNanos() - batch.arrivalNanos;
     creditController.recordAnswers(
         batch instanceof PendingCommandBatch, results.getCount(), latencyNanos);
+    if (batch instanceof PendingCommandBatch) {
+      writeByteLimit.recordAnswers(
+          batch.getSizeBytes() * results.getCount() / batch.getRequestCount(), latencyNanos);
+    }
     if (batch.attemptCount > 0) {
       getResendTimer(batch).recordAnswer(batch, context.getNowNanos());
     }

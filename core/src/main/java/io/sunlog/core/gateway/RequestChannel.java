@@ -85,7 +85,8 @@ public final class RequestChannel {
       return notEnabled;
     }
     scheduleFlush();
-    if (!intake.credits.hasCredit(openCount, openBytes) && !claimReserveCredit(request)) {
+    if ((request instanceof Request.Write && !intake.credits.admitsWrite(sizeBytes, openBytes))
+        || (!intake.credits.hasCredit(openCount, openBytes) && !claimReserveCredit(request))) {
       recordRefusal(request instanceof Request.Write);
       return OVERLOADED;
     }

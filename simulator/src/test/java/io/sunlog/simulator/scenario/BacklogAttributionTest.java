@@ -16,6 +16,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A link has a backlog whose cause is a follower or the load, and not the leader. */
 class BacklogAttributionTest extends LivenessScenario {
+  private static final int BURST_RECORD_COUNT = 200;
+
   @Test
   void successorWithSlowUplinkIsReplacedAfterHandoffsForAFollowersBacklog() {
     startCluster();
@@ -75,13 +77,20 @@ class BacklogAttributionTest extends LivenessScenario {
     assertThat(countLeaderChanges()).isZero();
   }
 
-  /** Each retry becomes another entry, which commits only after its request has timed out. */
   @Test
-  @ExpectedToFail(value = "HANG-26", withExceptions = AssertionError.class)
   void retriesDoNotSustainTheBacklogOfABurst() {
     startRetriedBurst();
 
     cluster.runFor(ofSeconds(16));
+
+    assertThat(measureLongestWriteGap(ofSeconds(24), TOKYO_1, SEOUL)).isLessThan(ofSeconds(5));
+    assertThat(loadCalls).filteredOn(Call::isOk).hasSize(BURST_RECORD_COUNT);
+  }
+
+  @Test
+  @ExpectedToFail(value = "HANG-26", withExceptions = AssertionError.class)
+  void otherWritesDoNotWaitTenSecondsForTheBytesOfABurst() {
+    startRetriedBurst();
 
     assertWritesResume(SEOUL);
   }
@@ -90,13 +99,14 @@ class BacklogAttributionTest extends LivenessScenario {
   private void startRetriedBurst() {
     startCluster();
     Arrays.stream(getAllReplicas()).forEach(replica -> network.limitUplink(replica, 50 * MEGABIT));
-    for (int count = 0; count < 200; count++) {
+    for (int count = 0; count < BURST_RECORD_COUNT; count++) {
       submitUntilOk(session.assignSequence(InventoryRequests.appendRecord(60_000)));
     }
   }
 
   private void submitUntilOk(Request write) {
     Call call = cluster.submitRequest(TOKYO_1, write);
+    loadCalls.add(call);
     call.setCallback(
         () -> {
           if (!call.isOk()) {
