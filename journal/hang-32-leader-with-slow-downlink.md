@@ -13,7 +13,7 @@ Its proposals queued on their way to the leader, which no rule measured.
 A follower's acknowledgements share that queue. A backlog of a follower that is in sync therefore counts for the [rule of HANG-4](hang-4-leader-behind-slow-link.md). There was no other attempt.
 
 ## Cost
-The leader cannot tell which end is slow, so a busy gateway with a slow uplink causes two needless handoffs in every 40 s.
+The leader could not tell which end was slow, which caused [HANG-41](hang-41-follower-deposes-leaders.md).
 
 ## Test
 `LinkBacklogTest.leaderWithSlowDownlinkIsReplaced` (12.9 s before the fix) and `onlyBusyGatewayOfALeaderWithSlowDownlinkKeepsWriting`.

@@ -10,18 +10,17 @@ One follower's slow uplink made two healthy leaders hand off. The third leader's
 Both predecessors counted as slow. `LinkHealth` took that as proof that no replica carries the load, although they had committed in time.
 
 ## Fix
-Open. A candidate fix was written, but not tested in time: a leader that took over by a handoff, and whose commits wait for a backlog, leaves however many peers count as slow. A handoff needs a target
-that is in sync, so the predecessor's links were keeping up. The needless handoffs remain: see [HANG-41](hang-41-follower-deposes-leaders.md).
+That rule is removed. A leader leaves if a [probe](hang-38-overload-causes-elections.md) finds a faster follower, however many peers count as slow. The needless handoffs are gone too: see [HANG-41](hang-41-follower-deposes-leaders.md).
 
 ## Attempts
-Not marking a leader as slow for a follower's backlog was rejected on paper: the marks bound the handoffs, and keep a pin from returning to a slow downlink.
-A first scenario passed without the fix. The present one limits the follower twice, as the script does, and pins the third leader.
+Not marking a leader as slow for a follower's backlog was rejected on paper: the marks keep a pin from returning to a slow downlink.
+A candidate exempted leaders that had taken over by a handoff. It was never tested, and would have left an elected leader in place.
 
-## Cost of the candidate
-An overload can cause one more election after a handoff. An elected leader with a slow uplink still stays while two peers count as slow.
+## Cost
+That of the probe.
 
 ## Test
-`BacklogAttributionTest.successorWithSlowUplinkIsReplacedAfterHandoffsForAFollowersBacklog` is expected to fail: its gap is the whole 20 s.
+`BacklogAttributionTest.successorWithSlowUplinkIsReplacedAfterHandoffsForAFollowersBacklog`, whose gap was the whole 20 s before the fix.
 
 ## Rerun
-`liveness/handoff_to_slow_follower.py` was not rerun, for lack of time.
+`liveness/handoff_to_slow_follower.py` passes, with gaps of at most 1.0 s.

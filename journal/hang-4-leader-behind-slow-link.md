@@ -26,7 +26,7 @@ Gateways also measure their lag against the other followers' heartbeats. No mess
 | No empty append before a large first one | Another developer (a model) found 8 leaders in 40 s on another seed: followers did not yet know the winner, and did not reply |
 
 ## Cost
-A leader cannot tell its own slow link from a load that no link carries. Such a load, under which writes already take seconds or time out, now costs two elections in every 40 s.
+A leader cannot tell its own slow link from a load that no link carries. Such a load, under which writes already take seconds or time out, cost two elections in every 40 s, until the fix of [HANG-38](hang-38-overload-causes-elections.md).
 A leader stays if shedding keeps its backlog under 2 s, although another might refuse fewer writes. A pinned replica whose link is still slow is tried again after 40 to 160 s.
 
 ## Test
