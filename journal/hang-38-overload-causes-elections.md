@@ -23,9 +23,11 @@ The leader leaves only if one reaches a replication quorum 1.5 times as fast. A 
 | No message to a follower that failed | With both Tokyo uplinks slow, the neighbour won the election, and the gap was 11.7 s |
 | Padding to all followers in every case | It took the bandwidth of a catch-up for which commits waited: 12 s in place of under 9 s |
 | Omitting those followers, with the same size for the others | With fewer recipients, an equally slow follower passed |
+| A probe as the only evidence | Without fair queueing its request waits in the leader's queue, and `SlowHolderTest` failed. Slow responses now count too |
 
 ## Cost
 A backlog causes up to `f + 1` probes at once and then one every 10 s, each of up to 2 MiB for each recipient.
+Without fair queueing, an overload still delays the heartbeats of the leader alone, and the rules for slow replicas then replace it.
 A leader stays if no follower is 1.5 times as fast, or if too few replicas have protocol 3. The second case is the behaviour of e15b2a44.
 Neither the simulator nor loopback has TCP's slow start, which can make a probe between regions fail although the follower is faster. That was not measured.
 

@@ -78,7 +78,8 @@ final class LinkHealth {
       uplinks.resetResults();
       return false;
     }
-    return uplinks.checkFasterPeer(MAX_BACKLOG_AGE_NANOS)
+    // A queue without fair queueing delays the probe's request, but shows in the response times.
+    return (uplinks.checkFasterPeer(MAX_BACKLOG_AGE_NANOS) || local.slowReplicas().hasSlowResponses())
         && (sinceTimelyCommits.hasElapsed(MAX_LATE_DURATION_NANOS)
             || backlogs.delaysCommitsBy(Timeouts.REQUEST_TIMEOUT_NANOS));
   }

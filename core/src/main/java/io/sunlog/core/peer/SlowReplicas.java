@@ -100,6 +100,11 @@ public final class SlowReplicas {
     hadLinkBacklog = true;
   }
 
+  /** Returns whether this replica counts as slow for its response times, and not for a backlog. */
+  public boolean hasSlowResponses() {
+    return isSlow(context.getSelf()) && !hadLinkBacklog;
+  }
+
   /** Records that this replica has stepped down because it could not commit in time. */
   public void recordStepDown() {
     awaitingSuccessor = true;
