@@ -12,7 +12,7 @@ A leader could not tell its own slow link from a load that no link carries, as n
 The gaps had another cause, which [HANG-26](hang-26-overload-causes-elections.md) describes.
 
 ## Fix
-The oldest unconfirmed batch of a link, and the bytes before it, bound that link's rate. During a backlog, one follower at a time sends padding to all replicas (`UplinkComparison`).
+The oldest unconfirmed batch of a link, and the bytes before it, bound that link's rate. During a backlog, one follower at a time sends padding to the other followers (`UplinkComparison`).
 The leader leaves only if one reaches a replication quorum 1.5 times as fast. A follower that failed before is told to yield the election. Protocol 3 has four new messages for this.
 
 ## Attempts
@@ -24,6 +24,7 @@ The leader leaves only if one reaches a replication quorum 1.5 times as fast. A 
 | Padding to all followers in every case | It took the bandwidth of a catch-up for which commits waited: 12 s in place of under 9 s |
 | Omitting those followers, with the same size for the others | With fewer recipients, an equally slow follower passed |
 | A probe as the only evidence | Without fair queueing its request waits in the leader's queue, and `SlowHolderTest` failed. Slow responses now count too |
+| Padding for every request, and to the leader too | Late requests filled the downlink of a former leader, which seemed silent to a rolled-back voter: `SlowHolderTest` lost a committed entry |
 
 ## Cost
 A backlog causes up to `f + 1` probes at once and then one every 10 s, each of up to 2 MiB for each recipient.

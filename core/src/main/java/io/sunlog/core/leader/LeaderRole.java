@@ -107,10 +107,7 @@ public final class LeaderRole {
   public void handleLinkProbeMessage(int sender, Message.LinkProbeMessage message) {
     switch (message) {
       case Message.LinkProbeRequest request ->
-          context.multicastMessage(
-              request.recipients() & LinkProbe.findParticipants(context, local),
-              new Message.LinkProbePadding(
-                  request.probeId(), sender, new byte[request.sizeBytes()]));
+          LinkProbe.sendPadding(context, local, sender, request);
       case Message.LinkProbePadding padding ->
           context.sendMessage(
               sender,

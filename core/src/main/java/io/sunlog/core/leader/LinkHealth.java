@@ -78,10 +78,15 @@ final class LinkHealth {
       uplinks.resetResults();
       return false;
     }
-    // A queue without fair queueing delays the probe's request, but shows in the response times.
-    return (uplinks.checkFasterPeer(MAX_BACKLOG_AGE_NANOS) || local.slowReplicas().hasSlowResponses())
+    return (uplinks.checkFasterPeer(MAX_BACKLOG_AGE_NANOS) || isTooSlowToProbe())
         && (sinceTimelyCommits.hasElapsed(MAX_LATE_DURATION_NANOS)
             || backlogs.delaysCommitsBy(Timeouts.REQUEST_TIMEOUT_NANOS));
+  }
+
+  /** Without fair queueing, a backlog delays every request, but shows in the response times. */
+  private boolean isTooSlowToProbe() {
+    return local.slowReplicas().hasSlowResponses()
+        && local.peers().countPeers(peer -> LinkProbe.hasTimelyReplies(local, peer)) == 0;
   }
 
   private boolean checkProposalBacklog() {

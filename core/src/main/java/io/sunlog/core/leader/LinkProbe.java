@@ -5,10 +5,13 @@ import io.sunlog.core.host.LocalState;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.peer.PeerTable;
 import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.support.Timeouts;
 import java.util.Arrays;
 
 /** One bandwidth measurement: a follower sends padding, and reports each receipt to the leader. */
 final class LinkProbe {
+  private static final long MAX_REQUEST_ROUND_TRIP_NANOS = 1000 * Timeouts.MILLISECOND;
+
   private final ReplicaContext context;
   private final long probeId;
   private final ReplicaContext.Stopwatch sinceStart;
@@ -45,6 +48,25 @@ final class LinkProbe {
     return peers.findNearestPeers(
         context.getReplicaCount(),
         peer -> peers.isHealthy(peer) && peers.supportsProtocol(peer, 3));
+  }
+
+  /** Returns whether a request passes the link to {@code peer} without a long queue. */
+  static boolean hasTimelyReplies(LocalState local, int peer) {
+    return local.peers().isConnected(peer)
+        && 1000L * local.peers().getLastRoundTripMicros(peer) < MAX_REQUEST_ROUND_TRIP_NANOS;
+  }
+
+  /**
+   * Ignores a {@code request} that has waited in a queue. Its result would be late, and its padding
+   * would further delay the heartbeats on that link.
+   */
+  static void sendPadding(
+      ReplicaContext context, LocalState local, int leader, Message.LinkProbeRequest request) {
+    if (leader == local.terms().getLeader() && hasTimelyReplies(local, leader)) {
+      context.multicastMessage(
+          request.recipients() & findParticipants(context, local),
+          new Message.LinkProbePadding(request.probeId(), leader, new byte[request.sizeBytes()]));
+    }
   }
 
   void recordReceipt(int recipient, long receiptProbeId) {

@@ -82,8 +82,10 @@ final class UplinkComparison {
       // A successor would wait for the same late replies.
       int recipients =
           probe.findRecipientsWithin(maxTransferNanos) & ~backlogs.findLateRepliers(ageNanos);
+      // The quorum includes the sender, and this replica, whose congested link gets no padding.
       fasterPeerFound =
-          1 + ReplicaSets.countMembers(recipients) >= local.log().getQuorums().replicationQuorum();
+          ReplicaSets.countMembers(recipients)
+              >= Math.max(1, local.log().getQuorums().replicationQuorum() - 2);
       if (fasterPeerFound || probe.hasTimedOut(maxTransferNanos)) {
         probe = null;
       }
@@ -109,12 +111,12 @@ final class UplinkComparison {
     }
     // Padding would delay the entries for which commits wait, so the others get that share.
     int omitted = backlogs.findLaggingReceivers(ageNanos) | ReplicaSets.of(sender);
-    int recipients = ReplicaSets.ofAll(context.getReplicaCount()) & ~omitted;
+    int recipients = context.getPeerSet() & ~omitted;
     double requiredBytesPerNano =
         MIN_RATE_FACTOR
             * backlogs.estimateCommitBytesPerNano(ageNanos)
             * (context.getReplicaCount() - 1)
-            / ReplicaSets.countMembers(recipients);
+            / Math.max(1, ReplicaSets.countMembers(recipients));
     int sizeBytes =
         Math.clamp(
             (long) (requiredBytesPerNano * TRANSFER_DURATION_NANOS),
