@@ -37,4 +37,5 @@ Neither the simulator nor loopback has TCP's slow start, which can make a probe 
 and `neighborWithEquallySlowUplinkDoesNotSucceedTheLeader`. The planted bugs are `overload-rotates-leaders`, `failed-probe-sender-campaigns` and `padding-delays-catch-up`.
 
 ## Rerun
-The script passes: the term did not rise.
+The script passes: the term did not rise, and all 200 records were acknowledged after 26 s. The longest gap was 16 s.
+The slow uplink of HANG-4 still passes, with gaps of at most 8.1 s. An earlier run of that script failed in its set-up, for a reason that was not examined.
