@@ -14,7 +14,6 @@ import io.sunlog.core.tuning.ExportedState;
 import io.sunlog.core.tuning.Observation;
 import io.sunlog.core.tuning.Plan;
 import io.sunlog.core.tuning.TuningPolicy;
-import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -68,7 +67,7 @@ public record ReplicaStatus(
     List<VersionReport> versions,
     List<PeerStatus> peers) {
   /** The protocol thread renews the status many times a second, so an older one proves nothing. */
-  public static final Duration MAX_AGE = Duration.ofSeconds(2);
+  public static final long MAX_AGE_NANOS = 2_000_000_000L;
 
   /** A replica's part in its term. */
   public enum Role {

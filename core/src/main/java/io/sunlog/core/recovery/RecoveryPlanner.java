@@ -12,7 +12,6 @@ import io.sunlog.core.peer.PeerTable;
 import io.sunlog.core.state.Metadata;
 import io.sunlog.core.state.ReplicatedLog;
 import io.sunlog.core.support.Timeouts;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -59,7 +58,7 @@ public final class RecoveryPlanner {
       Timeouts.REQUEST_TIMEOUT_NANOS / Timeouts.MILLISECOND;
 
   /** A larger lead shows a leader's wrong clock, as protocol 2 causes at most two years at once. */
-  private static final long MAX_INDEX_LEAD_MILLIS = Duration.ofDays(10 * 365).toMillis();
+  private static final long MAX_INDEX_LEAD_MILLIS = 10 * 365 * 86_400_000L;
 
   private final ReplicaContext context;
   private final LocalState local;

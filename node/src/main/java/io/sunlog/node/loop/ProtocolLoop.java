@@ -226,7 +226,7 @@ public final class ProtocolLoop {
   /** Returns whether the status is recent and meets {@code condition}. Any thread may call it. */
   public boolean testRecentStatus(Predicate<ReplicaStatus> condition) {
     ReplicaStatus latest = getStatus();
-    return ProtocolClock.readNanos() - latest.createdNanos() <= ReplicaStatus.MAX_AGE.toNanos()
+    return ProtocolClock.readNanos() - latest.createdNanos() <= ReplicaStatus.MAX_AGE_NANOS
         && condition.test(latest);
   }
 

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The one definition of liveness and readiness, for HTTP, gRPC, the status and the metrics. */
 public final class HealthChecks {
-  private static final Duration READINESS_TIMEOUT = ReplicaStatus.MAX_AGE;
+  private static final Duration READINESS_TIMEOUT = Duration.ofNanos(ReplicaStatus.MAX_AGE_NANOS);
 
   /** Long enough for loading a large snapshot, because a failed liveness check ends the process. */
   private static final Duration LIVENESS_TIMEOUT = Duration.ofSeconds(60);
