@@ -10,7 +10,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * Sizes the JVMs of a cluster to the machine. journal/delay-relay.md has the measurements.
@@ -23,6 +26,9 @@ record JvmOptions(int coreCount, long memoryMib, boolean hugePages) {
 
   /** Without this reserve above its usual heap, ZGC collects continuously at a high rate. */
   private static final long MAX_ZGC_HEAP_MIB = 5120;
+
+  private static final Pattern HEAP_SIZE_OPTION =
+      Pattern.compile("(?:-Xm[sx]|-XX:SoftMaxHeapSize=)([0-9]+)([kmgtKMGT]?)");
 
   static JvmOptions detectMachine() {
     long memoryBytes =
@@ -125,6 +131,29 @@ record JvmOptions(int coreCount, long memoryMib, boolean hugePages) {
       options.addAll(List.of("-Xms256m", "-XX:+AlwaysPreTouch"));
     }
     return options;
+  }
+
+  /** Omits the defaults' heap sizes above an extra {@code -Xmx}, with which no JVM starts. */
+  static List<String> mergeOptions(List<String> defaultOptions, List<String> extraOptions) {
+    double maxHeapBytes =
+        extraOptions.stream()
+            .filter(option -> option.startsWith("-Xmx"))
+            .mapToDouble(JvmOptions::parseHeapBytes)
+            .reduce(Double.POSITIVE_INFINITY, (_, later) -> later);
+    List<String> options = new ArrayList<>(defaultOptions);
+    options.removeIf(option -> parseHeapBytes(option) > maxHeapBytes);
+    options.addAll(extraOptions);
+    return options;
+  }
+
+  /** Returns 0 unless {@code option} sets a heap size. */
+  private static double parseHeapBytes(String option) {
+    Matcher matcher = HEAP_SIZE_OPTION.matcher(option);
+    if (!matcher.matches()) {
+      return 0;
+    }
+    int exponent = " kmgt".indexOf(matcher.group(2).toLowerCase(Locale.ROOT));
+    return Double.parseDouble(matcher.group(1)) * Math.pow(1024, exponent);
   }
 
   /** Reads an argument file of distribution/jvm, which the launcher passes to the JVM too. */

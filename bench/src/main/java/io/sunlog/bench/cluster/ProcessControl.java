@@ -37,8 +37,9 @@ final class ProcessControl {
   }
 
   void startRelay() throws IOException {
-    List<String> arguments = new ArrayList<>(JvmOptions.detectMachine().getRelayOptions());
-    arguments.addAll(readExtraOptions(RELAY_OPTIONS_VARIABLE));
+    List<String> arguments =
+        JvmOptions.mergeOptions(
+            JvmOptions.detectMachine().getRelayOptions(), readExtraOptions(RELAY_OPTIONS_VARIABLE));
     arguments.add(RelayMain.class.getName());
     startJvm(ClusterState.RELAY, List.of(), arguments);
   }
@@ -47,10 +48,10 @@ final class ProcessControl {
     Confinement confinement = Confinement.parseEnvironment(System.getenv());
     int replicaCount = state.topology().replicas().size();
     List<String> arguments =
-        new ArrayList<>(
+        JvmOptions.mergeOptions(
             JvmOptions.detectMachine()
-                .getReplicaOptions(state.replicaMainClass(), replicaCount, preTouch, confinement));
-    arguments.addAll(readExtraOptions(REPLICA_OPTIONS_VARIABLE));
+                .getReplicaOptions(state.replicaMainClass(), replicaCount, preTouch, confinement),
+            readExtraOptions(REPLICA_OPTIONS_VARIABLE));
     arguments.addAll(List.of(state.replicaMainClass(), "serve", "--config"));
     for (String replicaId : replicaIds) {
       int replicaIndex = state.topology().getReplicaIds().indexOf(replicaId);

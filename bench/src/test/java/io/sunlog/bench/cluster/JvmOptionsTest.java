@@ -31,6 +31,20 @@ class JvmOptionsTest {
         .containsExactlyInAnyOrderElementsOf(expected);
   }
 
+  @Test
+  void omitsOnlyTheHeapSizesAboveAnExtraMaximum() throws IOException {
+    List<String> defaults =
+        LARGE_MACHINE.getReplicaOptions(LocalCluster.REPLICA_MAIN_CLASS, 9, true, Confinement.NONE);
+
+    assertThat(JvmOptions.mergeOptions(defaults, List.of("-Xmx1g")))
+        .contains("-Xms32m")
+        .endsWith("-Xmx1g")
+        .doesNotContain("-XX:SoftMaxHeapSize=1344m");
+    assertThat(JvmOptions.mergeOptions(defaults, List.of("-Xmx1g", "-Xmx2G")))
+        .contains("-XX:SoftMaxHeapSize=1344m");
+    assertThat(JvmOptions.mergeOptions(defaults, List.of())).isEqualTo(defaults);
+  }
+
   private static List<String> readOptions(String name) throws IOException {
     return Files.readAllLines(Path.of("../distribution/jvm", name)).stream()
         .filter(line -> !line.isBlank() && !line.startsWith("#"))
