@@ -33,6 +33,8 @@ if a rejoin or a recovery lies between the two states, or if two peers are absen
 `ConnectedHolderTest.writesResumeAfterRollbackWithoutReboot` failed in five of its six cases before the fix. `VolumeRollbackTest` has the cases that must still wait.
 Planted bugs: `rollback-not-repaired`, `repair-ignores-lost-position`, `repair-trusts-outdated-mark`.
 `PromotionMonitor` now lets a flag end without a rejoin, if its own record of the disk before the fault shows that the log and the term are restored.
+Seed 27000932 of the rollback profile was a false alarm of that rule: a copy of the directory ran between two starts of the original, and the monitor forgot the original's state.
+`DiskMonitor` now keeps it. `ConnectedHolderTest.rollbackAfterARunOfACopyIsRepaired` failed before that change.
 
 ## The replacement script
 

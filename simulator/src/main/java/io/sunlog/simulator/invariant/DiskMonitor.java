@@ -45,6 +45,9 @@ public final class DiskMonitor {
   private boolean copied;
   private @Nullable Metadata durableMetadata;
 
+  /** The original directory's last state, unless it was flagged. A copy leaves its mark intact. */
+  private @Nullable DurableState originalState;
+
   /** What this start's disk held before a loss that its mark has described, or null. */
   private @Nullable DurableState repairTarget;
 
@@ -81,15 +84,13 @@ public final class DiskMonitor {
     byte[] stored = recovered.metadata();
     Metadata metadata = stored == null ? null : Metadata.decodeMetadata(stored);
     copied = recovered.copyEvidence() != null || (metadata != null && metadata.isCopied());
-    repairTarget =
-        altered
-                && !copied
-                && recovered.lostState() != null
-                && durableMetadata != null
-                && !durableMetadata.isFlagged()
-                && !durableMetadata.isCopied()
-            ? new DurableState(getDurablePosition(), durableMetadata.getTerm())
-            : null;
+    if (durableMetadata == null || !durableMetadata.isCopied()) {
+      originalState =
+          durableMetadata == null || durableMetadata.isFlagged()
+              ? null
+              : new DurableState(getDurablePosition(), durableMetadata.getTerm());
+    }
+    repairTarget = altered && !copied && recovered.lostState() != null ? originalState : null;
     durableMetadata = recovered.damage() == null ? metadata : null;
     DiskLoss loss = null;
     if (altered) {

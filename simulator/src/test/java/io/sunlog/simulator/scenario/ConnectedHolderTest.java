@@ -63,6 +63,23 @@ class ConnectedHolderTest extends CrashedHoldersScenario {
     assertSaleSurvives();
   }
 
+  /** The copy has another mark, so the original's still describes what the rollback lost. */
+  @Test
+  void rollbackAfterARunOfACopyIsRepaired() {
+    startCluster();
+    sellSeatAndKillHolders();
+    getReplica(SEOUL).restoreFiles(backup);
+    getReplica(SEOUL).startProcess();
+    cluster.runFor(ofSeconds(1));
+    getReplica(SEOUL).rollBackVolume(backup);
+    startHolder(HolderFault.HUNG_DISK);
+
+    getReplica(SEOUL).startProcess();
+
+    assertWritesResume(getReplicasExcept(TOKYO_1, TOKYO_2));
+    assertSaleSurvives();
+  }
+
   @Test
   void restartedVoterWaitsForAsLongAsTheHolderCannotSendItsEntries() {
     startCluster();
