@@ -26,7 +26,8 @@ The transfer of a 4 MB tail to seven peers delayed the holder's heartbeat replie
 ## Limits
 
 A holder from which no replica receives a byte for 2 s is like a dead one, which is [LOSS-12](loss-12-rollback-without-evidence.md).
-The simulator's shared queue delivers whole messages and reports no partial ones, unlike the transport. At 1 Mbit/s one batch takes 2.4 s there, and that run loses the sale.
+By default the simulator's shared queue reports no partial messages, unlike the transport. At 1 Mbit/s one batch takes 2.4 s there, and such a run loses the sale.
+With the transport's reports it does not (`saleSurvivesIfTheHoldersSharedQueueIsVerySlow`), and the script passed once with `MBIT_S=1`.
 Behind a fair queue the holder stays the leader, and feeds all followers at once; that delay is [HANG-21](hang-21-quorum-far-behind.md).
 
 ## Cost

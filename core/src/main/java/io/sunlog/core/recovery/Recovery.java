@@ -59,7 +59,7 @@ public final class Recovery implements LogListener {
     this.local = local;
     this.metadata = local.metadata();
     verification = new DiskVerification(context, local);
-    transferReporter = new TransferReporter(context, local.peers());
+    transferReporter = new TransferReporter(context, local.peers(), local.log());
     holderBackoff = new HolderBackoff(context, local);
     formation = new Formation(context, local, recovered);
     ownEntries = new OwnEntries(context, local.log());

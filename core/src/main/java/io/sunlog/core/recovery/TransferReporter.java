@@ -3,6 +3,7 @@ package io.sunlog.core.recovery;
 import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.peer.PeerTable;
+import io.sunlog.core.state.ReplicatedLog;
 import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.support.Timeouts;
 
@@ -13,14 +14,16 @@ import io.sunlog.core.support.Timeouts;
 final class TransferReporter {
   private final ReplicaContext context;
   private final PeerTable peers;
+  private final ReplicatedLog log;
   private final ReplicaContext.Stopwatch sinceReport;
 
   /** The peers from which entries have arrived since the last report was due. */
   private int senders = ReplicaSets.EMPTY;
 
-  TransferReporter(ReplicaContext context, PeerTable peers) {
+  TransferReporter(ReplicaContext context, PeerTable peers, ReplicatedLog log) {
     this.context = context;
     this.peers = peers;
+    this.log = log;
     sinceReport = context.createStopwatch();
   }
 
@@ -36,12 +39,21 @@ final class TransferReporter {
     int delayedSenders =
         peers.findNearestPeers(
             context.getReplicaCount(),
-            peer -> ReplicaSets.contains(senders, peer) && hasDelayedReplies(peer));
+            peer ->
+                ReplicaSets.contains(senders, peer) && hasDelayedReplies(peer) && mayBeAhead(peer));
     senders = ReplicaSets.EMPTY;
     int recipients = peers.findNearestPeers(context.getReplicaCount(), this::mayWaitForHolder);
     if (delayedSenders != ReplicaSets.EMPTY && recipients != ReplicaSets.EMPTY) {
       context.multicastMessage(recipients, new Message.TransferReport(delayedSenders));
     }
+  }
+
+  /** The bytes of an unfinished message may also be the writes of that peer's clients. */
+  private boolean mayBeAhead(int peer) {
+    Message.Heartbeat heartbeat = peers.getLastHeartbeat(peer);
+    return heartbeat == null
+        || heartbeat.lastPosition().isAfter(log.getLastPosition())
+        || heartbeat.term() > log.getLastPosition().term();
   }
 
   private boolean hasDelayedReplies(int peer) {

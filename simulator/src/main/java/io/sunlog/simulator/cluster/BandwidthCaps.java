@@ -40,6 +40,12 @@ final class BandwidthCaps {
     return !outboundQueues.isEmpty();
   }
 
+  /** Returns how long the interface of {@code sender} takes for {@code sizeBytes}. */
+  long computeTransmitNanos(int sender, int sizeBytes) {
+    TransmitQueue queue = outboundQueues.get(sender);
+    return queue == null ? 0 : Math.round(sizeBytes * queue.nanosPerByte);
+  }
+
   /** Queues a message at both ends. Returns the longer delay, or {@link #DROPPED}. */
   long enqueueMessage(int sender, int recipient, int sizeBytes, long nowNanos) {
     long outboundNanos = enqueueBytes(outboundQueues.get(sender), sizeBytes, nowNanos);

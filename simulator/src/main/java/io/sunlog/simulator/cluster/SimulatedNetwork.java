@@ -87,6 +87,7 @@ public final class SimulatedNetwork {
   private Noise noise = Noise.NONE;
   private UnaryOperator<Message> rewriter = UnaryOperator.identity();
   private long transmitNanosPerByte;
+  private boolean capsReportPartialMessages;
 
   SimulatedNetwork(Environment environment, Consumer<Envelope> receiver) {
     this.environment = environment;
@@ -169,6 +170,11 @@ public final class SimulatedNetwork {
   public void capBandwidth(int replica, long bytesPerSecond, Duration maxQueueDelay) {
     environment.traceLine(replica, "FAULT cap of " + bytesPerSecond + " bytes a second");
     caps.setCap(replica, bytesPerSecond, maxQueueDelay);
+  }
+
+  /** Reports the partial messages of capped senders, as the transport and fair queues do. */
+  public void reportPartialMessagesOfCaps() {
+    capsReportPartialMessages = true;
   }
 
   /**
@@ -353,6 +359,17 @@ public final class SimulatedNetwork {
     long queueingNanos = caps.enqueueMessage(envelope.sender(), recipient, sizeBytes, nowNanos);
     if (queueingNanos == BandwidthCaps.DROPPED) {
       return;
+    }
+    if (capsReportPartialMessages) {
+      FairQueue.Flow flow =
+          new FairQueue.Flow(envelope.sender(), recipient, envelope.message().getLane());
+      for (long remainingNanos = caps.computeTransmitNanos(envelope.sender(), sizeBytes);
+          remainingNanos > PROGRESS_REPORT_INTERVAL_NANOS;
+          remainingNanos -= PROGRESS_REPORT_INTERVAL_NANOS) {
+        environment.scheduler.scheduleAction(
+            queueingNanos - remainingNanos + PROGRESS_REPORT_INTERVAL_NANOS,
+            () -> reportPartialMessage(flow));
+      }
     }
     long baseNanos =
         environment.options.topology.roundTripMicros()[envelope.sender()][recipient] * 500L;

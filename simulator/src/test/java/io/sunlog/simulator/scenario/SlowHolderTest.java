@@ -98,6 +98,39 @@ class SlowHolderTest extends CrashedHoldersScenario {
   }
 
   @Test
+  void restartedVotersDoNotWaitForTheUploadsOfASlowGateway() {
+    startCluster();
+    getReplica(VIRGINIA_2).killProcess();
+    network.cutLink(VIRGINIA_1, TOKYO_1);
+    network.cutLink(VIRGINIA_1, TOKYO_2);
+    for (int peer : getReplicasExcept(VIRGINIA_1)) {
+      network.delayOneWay(VIRGINIA_1, peer, ofMillis(500));
+    }
+    cluster.runFor(ofSeconds(3));
+    startRecordLoad(VIRGINIA_1, ofMillis(10), 60_000);
+    network.limitUplink(VIRGINIA_1, 125_000);
+    cluster.runFor(ofSeconds(3));
+    stopLoad();
+
+    applyToReplicas(SimulatedReplica::restartProcess, TOKYO_1, TOKYO_2);
+
+    assertWritesResume(getReplicasExcept(VIRGINIA_1, VIRGINIA_2));
+  }
+
+  /** At 1 Mbit/s one batch takes 2.4 s, so only partial messages show that the holder runs. */
+  @Test
+  void saleSurvivesIfTheHoldersSharedQueueIsVerySlow() {
+    rollBackSeoulAndCapHolder();
+    network.reportPartialMessagesOfCaps();
+    network.capBandwidth(TOKYO_2, 125_000, ofMinutes(5));
+
+    applyToReplicas(SimulatedReplica::startProcess, TOKYO_2, SEOUL);
+
+    assertThatCode(() -> cluster.runFor(ofSeconds(200))).doesNotThrowAnyException();
+    assertSaleSurvives();
+  }
+
+  @Test
   void replicasDoNotWaitForACommitIndexThatWasLost() {
     startCluster();
     MemoryFileSystem earlierDisk = getReplica(SEOUL).copyDisk();
