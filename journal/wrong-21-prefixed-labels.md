@@ -35,3 +35,5 @@ New cases in `SeatManifestTest` failed on the old code, and `manifest_suffixed_l
 ## Other digits, and several replaced numbers
 
 An independent tester of the clients' fixes (a model) found no aisle in `１番 ２番 ９番`, and a false one in `9 11 12A 15` and `12 12A 12B 15`. Any decimal digits now count, and each label such as `12A` may replace one number of the row's own step. `SeatManifestTest.findsTheAislesOfARowWithMixedSteps` has the cases.
+
+An independent tester of the embedding and client fixes (a model) found a regression of that rule: `2 3A 3B 4A 4B 7` had no aisle. Several labels now replace numbers only beside their own plain number. Two new cases failed on the old code.

@@ -43,3 +43,9 @@ Cost: a real name with such a word needs the column, also one that e15b2a44 acce
 ## Captions of subtotals
 
 An independent tester of the clients' fixes (a model) loaded 36 seats as 72 with `集計`, the caption of Japanese Excel's subtotals. The word list now has it, a bare `計`, and the Chinese and Korean captions. `SeatManifestTest.namesTheLineAndTheCause` has the first two.
+
+## Subtotals in any language
+
+An independent tester of the embedding and client fixes (a model) loaded 40 seats as 80 with `1階計`. A longer word list would have refused names such as `時計`, and missed the next language.
+A line without a row is now an error if it repeats the name and the seat count of the rows above it. Its two cases in `namesTheLineAndTheCause` failed on the old code.
+Cost: a real `Stalls standing` with exactly the seats of `Stalls` needs the column `not a sum`.

@@ -232,7 +232,12 @@ final class ManifestRow {
     int otherIndex = index + direction;
     while (otherIndex >= 0 && otherIndex < seats.size()) {
       if (!seats.get(otherIndex).hasTextAfterNumber()) {
-        return otherIndex != index + direction
+        int labelCount = Math.abs(otherIndex - index) - 1;
+        boolean repeatsNumber =
+            seats.get(otherIndex).getSuffixNumber()
+                == seats.get(index + direction).getSuffixNumber();
+        // Several labels without their plain number, as 3A and 3B after 2, divide one number.
+        return (labelCount == 1 || (labelCount > 1 && repeatsNumber))
             && seats.get(otherIndex).isComparableTo(seats.get(index))
             && !hasGapBetween(otherIndex, index);
       }

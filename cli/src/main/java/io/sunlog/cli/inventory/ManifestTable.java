@@ -32,7 +32,10 @@ record ManifestTable(List<ManifestLine> lines, List<String> ignoredHeadings) {
   private static final List<Character> SEPARATORS = List.of(',', ';', '\t');
   private static final Set<Column> SEAT_COLUMNS =
       Set.of(Column.SEAT, Column.FIRST_SEAT, Column.SEATS);
-  private static final Pattern SEAT_VALUE = Pattern.compile("\\s*\\p{L}?\\p{Nd}+\\p{L}?\\s*");
+
+  /** A number after a separator and a space is part of a sentence. */
+  private static final Pattern SEAT_VALUE = Pattern.compile("\\p{L}?\\p{Nd}+\\p{L}?\\s*");
+
   private static final int MAX_HEADER_LINE_NUMBER = 50;
 
   static ManifestTable readFile(Path file) throws IOException {
@@ -171,7 +174,8 @@ record ManifestTable(List<ManifestLine> lines, List<String> ignoredHeadings) {
           && separator.matchesAnyOf(cell)
           && separator.countIn(lines[lines.length - 1]) >= columnIndex) {
         throw createError(
-            "a quoted cell contains another line of cells; remove its quotation mark");
+            "a quoted cell contains another line of cells; remove its quotation mark or its line"
+                + " break");
       }
     }
 

@@ -22,6 +22,10 @@ record SumLines(List<ManifestLine> lines, int[] seatCounts) {
   /** A longer cell of an ignored column is a note. */
   private static final int MAX_CAPTION_WORDS = 3;
 
+  private static final String ADVICE =
+      "remove this line or, if it has seats of its own, put yes in a column '%s'"
+          .formatted(Column.NOT_A_SUM.getHeading());
+
   /**
    * Rejects {@code line} if one of its {@code cells} has a word for a sum, unless it is marked as
    * not a sum. Neither its value nor its position can distinguish a sum from seats.
@@ -37,16 +41,14 @@ record SumLines(List<ManifestLine> lines, int[] seatCounts) {
           && (Column.findByHeading(header.get(index)).isPresent()
               || cell.split(" ", -1).length <= MAX_CAPTION_WORDS)) {
         throw line.createError(
-            ("%s '%s' is a sum by its name; remove this line or, if it has seats of its own,"
-                    + " put yes in a column '%s'")
-                .formatted(header.get(index), cell, Column.NOT_A_SUM.getHeading())
-                .strip());
+            "%s '%s' is a sum by its name; %s".formatted(header.get(index), cell, ADVICE).strip());
       }
     }
   }
 
-  /** Warns of a line without a row that has as many seats as all other lines. */
+  /** Rejects subtotals, and warns of a line without a row that has as many seats as all others. */
   void checkValues(Consumer<String> warnings) throws IOException {
+    checkSubtotals();
     long totalCount = Arrays.stream(seatCounts).asLongStream().sum();
     for (int index = 0; index < lines.size(); index++) {
       ManifestLine line = lines.get(index);
@@ -58,6 +60,28 @@ record SumLines(List<ManifestLine> lines, int[] seatCounts) {
                 "is loaded with %d seats, but may be a sum of other lines"
                     .formatted(seatCounts[index])));
       }
+    }
+  }
+
+  /** In any language, a subtotal repeats the name and the seat count of the rows above it. */
+  private void checkSubtotals() throws IOException {
+    String section = "";
+    long rowSeatCount = 0;
+    for (int index = 0; index < lines.size(); index++) {
+      ManifestLine line = lines.get(index);
+      String name = line.getText(Column.SECTION);
+      if (line.hasValue(Column.ROW)) {
+        rowSeatCount = (name.equals(section) ? rowSeatCount : 0) + seatCounts[index];
+        section = name;
+        continue;
+      }
+      if (seatCounts[index] == rowSeatCount
+          && name.contains(section)
+          && !line.getFlag(Column.NOT_A_SUM)) {
+        throw line.createError(
+            Column.SECTION, "is a sum of '%s' by its seat count; %s".formatted(section, ADVICE));
+      }
+      rowSeatCount = 0;
     }
   }
 }

@@ -124,6 +124,10 @@ class SeatManifestTest {
           seat/S,A,１番/S,A,２番/S,A,９番/S,A,１０番 | [2]
           seats,notes/S,A,10,"/"/S,B,10,x | []
           seats,notes/S,A,10,"pillar/see doors a, b, c, d"/S,B,10,x | []
+          seats,notes/S,A,10,"Restricted view/Seats 3, 4, 5, 6"/S,B,10,x | []
+          seat/S,A,1/S,A,2/S,A,3A/S,A,3B/S,A,4A/S,A,4B/S,A,7/S,A,8/S,A,9 | [6]
+          seat/S,A,6/S,A,5/S,A,3B/S,A,3A/S,A,2/S,A,1 | [2]
+          seats/S,A,10/S,B,10/S standing,,15/Zone 1,,5/Zone 10,,5/時計,A,4 | []
           seat/S,A,1L/S,A,2L/S,A,4L/S,A,5L | [2]
           seat/S,A,1a/S,A,1b/S,A,2a/S,A,2b/S,A,4a/S,A,4b | [4]
           seat/S,A,1/S,A,2/S,A,WC/S,A,9/S,A,10 | [3]
@@ -203,6 +207,8 @@ class SeatManifestTest {
           seats,notes/S,A,5," (left only)/S,B,5,/S,C,5,"/S,D,5 | line 2: a quoted cell contains another line of cells
           notes,seats/S,A," left,5/S,B,",5 | line 2: a quoted cell contains another line of cells
           seats/1階,A,10/1階,B,10/1階 集計,,20 | line 4: section '1階 集計' is a sum
+          seats/1階,A,10/1階,B,10/1階計,,20 | line 4: section '1階計' is a sum
+          seats/Parter,A,10/Parter,B,10/Parter razem,,20/Balkon,A,8 | line 4: section 'Parter razem' is a sum
           seats/1階,A,10/1階,B,10/1階,計,20 | line 4: row '計' is a sum
           seat/S,A,1/S,"A,2/S,A,3 | line 3: Missing closing quote
           seat/S,12345678901234567,1 | line 2: row '12345678901234567' is longer than 16 bytes
