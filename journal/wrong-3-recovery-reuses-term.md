@@ -30,6 +30,9 @@ Two cases remain, both only beside a replica of e15b2a44. Neither can be removed
 And a bounded step cannot rise with the clock for ever: every 11.6 days it wraps. Two recoveries across that instant have different terms, but in the wrong order, so a directory of the first
 is not fenced, and stops the others instead. `MixedProtocolTest.recoveryAfterTheEndOfThePeriodHasALaterTerm` is expected to fail.
 
+Two ways around the wrap were rejected by reasoning. New replicas could order generations by their start index, but e15b2a44 obeys the higher term, and this case always has such a replica.
+A longer period only makes the wrap rarer: e15b2a44 turns each term into 60 million indexes, so a period of 3.8 years would let one of its recoveries exhaust the 2^53 exact JSON numbers.
+
 ## Cost
 
 Terms after a recovery have 13 digits. No format changed. `recover --confirm` also waits for a feed transfer.

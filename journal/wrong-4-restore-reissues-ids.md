@@ -26,6 +26,7 @@ In general: with correct clocks, a restore must start above every index of one t
 So all choices for one clock reading lie within a few million indexes, and two logs that start there overlap as soon as one has that many entries.
 A high-water mark in the runtime directory would pass the test, but covers only one machine until its reboot, and one restore under a clock in the future would displace all later ones there.
 A chain of about ten restores would also exhaust the 2^53 exact JSON numbers.
+Ids that include the `cluster_id` would separate two restores, but not two recoveries. They would also break the programs that take a log index from an order id, as the example checkouts do.
 
 ## Cost
 

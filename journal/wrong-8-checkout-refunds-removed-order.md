@@ -21,7 +21,6 @@ Rejected by reasoning: a `recovery` feed record at the restore would turn the pr
 ## Cost
 
 - Snapshot format 3 has one more field. A restored snapshot therefore has protocol 3, and e15b2a44 cannot run a cluster that this release restored.
-- Only the last restore is known, as backups do not carry the range. An order that an earlier restore lost, or a restore by e15b2a44, is `missing`, and the shop has to decide.
 
 ## Tests
 
@@ -41,6 +40,10 @@ By reading, a replacement that the shop removes before any rerun has seen it is 
 
 ## After a second restore
 
-A backup does not carry the indexes that an earlier restore or recovery lost, so such an order is `missing`, and is not refunded.
-A fix needs those ranges in the state and in a new backup format, and was not built.
-`CheckoutContract.refundsACompletedCheckoutWhoseOrderTheRestoreBeforeTheLastLost` is expected to fail.
+A backup did not carry the indexes that an earlier restore or recovery had lost, so such an order was `missing`, and was not refunded. So was one whose recovery entry had expired.
+The state now has the last 255 ranges of both kinds, a backup carries them, and a restore adds its own.
+
+This takes backup format 3, which e15b2a44 refuses. It is written only if there is such a range, which implies protocol 3, so backups during a rolling upgrade keep format 2.
+A restore by e15b2a44 recorded its range nowhere, and a recovery before protocol 3 only in the feed. Their orders can still be `missing`, which asks the shop to decide.
+
+`CheckoutContract.refundsACompletedCheckoutWhoseOrderTheRestoreBeforeTheLastLost` and `second_restore_forgets_lost_indexes.py` failed before. `BackupAfterRecoveryTest` covers a recovery's range in both kinds of backup.

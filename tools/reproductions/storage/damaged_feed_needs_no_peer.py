@@ -7,11 +7,6 @@ Of three replicas, two lose their feed files. The third has two corrupt bytes in
 from harness import *
 
 
-def corrupt_byte(path, offset):
-    with open(path, "r+b") as file:
-        os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, offset)[0] ^ 0xFF]), offset)
-
-
 def run_test():
     is_after_recovery = "--after-recovery" in sys.argv
     with Cluster(["controller=false"], topology=THREE_REPLICAS) as cluster:

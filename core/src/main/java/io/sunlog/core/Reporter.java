@@ -115,7 +115,7 @@ record Reporter(
         log.getCommitIndex(),
         applier.getAppliedIndex(),
         snapshot == null ? 0 : snapshot.position().index(),
-        applier.getState().getIndexesLostByRestore(),
+        applier.getState().getLostIndexes(),
         reads.getQuorumReaders(),
         leases.holdsTermLease(),
         log.getGrants().getSummary(local.terms().getTerm()),

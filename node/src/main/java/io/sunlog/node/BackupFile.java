@@ -2,8 +2,10 @@ package io.sunlog.node;
 
 import io.sunlog.core.disk.UnsupportedVersionException;
 import io.sunlog.core.execution.CheckedFactory;
+import io.sunlog.core.execution.LostIndexes;
 import io.sunlog.core.execution.StateImage;
 import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.log.IndexSet;
 import io.sunlog.core.log.Payload.ClusterVersion;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.support.Versions;
@@ -55,7 +57,10 @@ public final class BackupFile {
                 version == BackupFormat.STATE_ONLY_VERSION
                     ? StateMachine.INITIAL_VERSION
                     : input.readInt(),
-                this::copyState));
+                this::copyState,
+                version > BackupFormat.VERSION_WITHOUT_LOST_INDEXES
+                    ? LostIndexes.readIndexes(input)
+                    : IndexSet.EMPTY));
     if (backup.image().version() < StateMachine.INITIAL_VERSION) {
       throw new IllegalArgumentException("the state's version is " + backup.image().version());
     }

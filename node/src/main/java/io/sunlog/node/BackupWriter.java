@@ -1,6 +1,8 @@
 package io.sunlog.node;
 
+import io.sunlog.core.execution.LostIndexes;
 import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.log.IndexSet;
 import io.sunlog.core.quorum.Membership;
 import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
@@ -93,13 +95,18 @@ public final class BackupWriter {
   }
 
   private void writeState(Backup backup) throws IOException {
+    IndexSet lostIndexes = backup.image().lostIndexes();
     content.writeInt(BackupFormat.MAGIC);
-    content.writeInt(BackupFormat.VERSION);
+    content.writeInt(
+        lostIndexes.isEmpty() ? BackupFormat.VERSION_WITHOUT_LOST_INDEXES : BackupFormat.VERSION);
     content.writeUTF(backup.clusterId());
     content.writeLong(backup.creationTime().toEpochMilli());
     content.writeLong(backup.image().index());
     content.writeLong(backup.image().logTimeMillis());
     content.writeInt(backup.image().version());
+    if (!lostIndexes.isEmpty()) {
+      LostIndexes.writeIndexes(lostIndexes, content);
+    }
     backup.image().stateMachine().writeTo(content);
     content.flush();
     feedOffset = counter.byteCount;

@@ -51,7 +51,8 @@ public final class Restorer {
             startIndex,
             backup.image().logTimeMillis(),
             backup.image().version(),
-            backup.image().stateMachine());
+            backup.image().stateMachine(),
+            backup.image().lostIndexes());
     DiskRequest save =
         new DiskRequest.SaveSnapshot(
             new LogPosition(0, startIndex),

@@ -121,7 +121,7 @@ final class MonitoredCluster implements AutoCloseable {
     servers.forEach(SunlogServer::close);
   }
 
-  private void sendWrite(int replica, String path, String fields) throws Exception {
+  void sendWrite(int replica, String path, String fields) throws Exception {
     sequence++;
     sendPost(
         replica,

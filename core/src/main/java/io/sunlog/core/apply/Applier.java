@@ -152,6 +152,7 @@ public final class Applier {
   private TuningPolicy policy;
   private MemoryUse memoryUse;
   private long appliedBytes;
+  private @Nullable Runnable deferredAction;
 
   public Applier(
       ReplicaContext context,
@@ -281,12 +282,17 @@ public final class Applier {
    */
   public StateImage captureStateMachine() {
     queue.awaitStartedTasks();
-    return executor.captureStateMachine().advanceLogTime(log.getLogTimeMillis());
+    return executor
+        .captureStateMachine()
+        .withLostIndexes(state.getLostIndexes())
+        .advanceLogTime(log.getLogTimeMillis());
   }
 
-  /** Returns whether another flush would queue any entry, or resume one. */
+  /** Returns whether another flush would queue or resume an entry, or run a deferred action. */
   public boolean hasWork() {
-    return (queue.isSuspended() || queuedPosition.index() < getQueueLimit())
+    return (queue.isSuspended()
+            || deferredAction != null
+            || queuedPosition.index() < getQueueLimit())
         && !feed.isBacklogFull();
   }
 
@@ -299,6 +305,25 @@ public final class Applier {
   /** Publishes the work that has been done in the background. */
   public void pollBackgroundWork() {
     queue.pollTasks();
+    Runnable action = deferredAction;
+    if (action != null && !queue.isSuspended()) {
+      deferredAction = null;
+      runAfterQueuedWork(action);
+    }
+  }
+
+  /**
+   * Runs {@code action} once the queued work is done: now, or in a later {@link
+   * #pollBackgroundWork} if large results must wait for the feed. No entry is queued meanwhile.
+   */
+  public void runAfterQueuedWork(Runnable action) {
+    checkInvariant(deferredAction == null, "another action awaits the queued work");
+    runUntilSuspension();
+    if (queue.isSuspended()) {
+      deferredAction = action;
+    } else {
+      action.run();
+    }
   }
 
   /** Starts applying the next committed entries. */
@@ -325,7 +350,10 @@ public final class Applier {
     finishQueuedWork();
   }
 
-  /** Replaces the state with that of a snapshot, unless that would move it backwards. */
+  /**
+   * Replaces the state with that of a snapshot, unless that would move it backwards. Call it
+   * through {@link #runAfterQueuedWork}, which bounds the queued entries' results.
+   */
   public void installState(AppliedState installed) {
     finishQueuedWork();
     if (installed.getIndex() > state.getIndex()) {
@@ -348,10 +376,14 @@ public final class Applier {
     return Math.min(log.getCommitIndex(), state.getIndex() + MAX_QUEUED_INDEX_COUNT);
   }
 
-  private void finishQueuedWork() {
+  private void runUntilSuspension() {
     queue.startTasks();
     queue.awaitStartedTasks();
     queue.pollTasks();
+  }
+
+  private void finishQueuedWork() {
+    runUntilSuspension();
     while (queue.isSuspended()) {
       queue.resumeTasks();
       queue.awaitStartedTasks();

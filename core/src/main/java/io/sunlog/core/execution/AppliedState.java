@@ -36,7 +36,7 @@ public final class AppliedState {
   /**
    * Version 1 has no cluster version, no memory budget, no wall clock offset and no {@link
    * ChangeHistory}. Version 2, which is written before protocol 3, has no {@link SaleSchedule}, no
-   * indexes lost by a restore, and one configured value for each setting.
+   * lost indexes, and one configured value for each setting.
    */
   private static final byte FORMAT_VERSION = 3;
 
@@ -46,7 +46,7 @@ public final class AppliedState {
       new EnumMap<>(TuningPolicy.Setting.class);
   private ChangeHistory changeHistory = new ChangeHistory();
   private SaleSchedule saleSchedule = SaleSchedule.EMPTY;
-  private IndexSet indexesLostByRestore = IndexSet.EMPTY;
+  private IndexSet lostIndexes = IndexSet.EMPTY;
   private WallClockOffset wallClockOffset = WallClockOffset.UNKNOWN;
   private long index;
   private long term;
@@ -94,9 +94,9 @@ public final class AppliedState {
     return changeHistory;
   }
 
-  /** Returns the indexes between the backup from which this cluster started, and its log. */
-  public IndexSet getIndexesLostByRestore() {
-    return indexesLostByRestore;
+  /** Returns the indexes that restores and recoveries have skipped in this state's history. */
+  public IndexSet getLostIndexes() {
+    return lostIndexes;
   }
 
   public SaleSchedule getSaleSchedule() {
@@ -156,10 +156,15 @@ public final class AppliedState {
             clusterVersion.stateMachine());
         clusterVersion = next;
       }
+      case Payload.Recovery _ -> {
+        // A snapshot of an earlier protocol omits them, and all replicas must have the same state.
+        if (clusterVersion.protocol() >= 3) {
+          lostIndexes = LostIndexes.addRange(lostIndexes, entry.getPreviousIndex() + 1, index - 1);
+        }
+      }
       case Payload.Command _,
           Payload.NoOp _,
           Payload.MemoryBudget _,
-          Payload.Recovery _,
           Payload.Handoff _,
           Payload.Rejoin _,
           Payload.RejoinAll _,
@@ -183,7 +188,7 @@ public final class AppliedState {
         capture,
         changeHistory,
         saleSchedule,
-        indexesLostByRestore);
+        lostIndexes);
   }
 
   /**
@@ -213,7 +218,7 @@ public final class AppliedState {
         capture,
         new ChangeHistory(),
         SaleSchedule.EMPTY,
-        IndexSet.ofRange(backupIndex + 1, image.index()));
+        LostIndexes.addRange(image.lostIndexes(), backupIndex + 1, image.index()));
   }
 
   private static Snapshot assembleSnapshot(
@@ -223,7 +228,7 @@ public final class AppliedState {
       ExecutionState.Capture capture,
       ChangeHistory history,
       SaleSchedule sales,
-      IndexSet indexesLostByRestore) {
+      IndexSet lostIndexes) {
     List<Snapshot> snapshots =
         List.of(
             captureProtocolState(
@@ -233,7 +238,7 @@ public final class AppliedState {
                 capture,
                 history.captureSnapshot(),
                 sales.captureSnapshot(),
-                indexesLostByRestore),
+                lostIndexes),
             capture.sessions(),
             capture.stateMachine());
     return Snapshot.concatenateParts(
@@ -247,7 +252,7 @@ public final class AppliedState {
       ExecutionState.Capture capture,
       Snapshot history,
       Snapshot sales,
-      IndexSet indexesLostByRestore) {
+      IndexSet lostIndexes) {
     int version = clusterVersion.protocol() >= 3 ? FORMAT_VERSION : 2;
     Payload.MemoryBudget budget = capture.budget();
     long wallClockOffsetMillis = capture.wallClockOffset().millis();
@@ -282,11 +287,7 @@ public final class AppliedState {
       output.writeLong(wallClockOffsetMillis);
       if (version >= 3) {
         sales.writeTo(output);
-        output.writeByte(indexesLostByRestore.ranges().size());
-        for (IndexSet.Range range : indexesLostByRestore.ranges()) {
-          output.writeLong(range.first());
-          output.writeLong(range.last());
-        }
+        LostIndexes.writeIndexes(lostIndexes, output);
       }
     };
   }
@@ -320,7 +321,7 @@ public final class AppliedState {
     WallClockOffset wallClockOffset =
         version == 1 ? WallClockOffset.UNKNOWN : new WallClockOffset(input.readLong());
     SaleSchedule sales = version >= 3 ? SaleSchedule.restoreSnapshot(input) : SaleSchedule.EMPTY;
-    IndexSet indexesLostByRestore = version >= 3 ? readIndexes(input) : IndexSet.EMPTY;
+    IndexSet lostIndexes = version >= 3 ? readIndexes(input) : IndexSet.EMPTY;
     AppliedState state =
         new AppliedState(
             prefix, SessionTable.restoreSnapshot(input, limits), factory.restoreSnapshot(input));
@@ -334,21 +335,17 @@ public final class AppliedState {
     state.executionState.enableVersion(clusterVersion);
     state.changeHistory = history;
     state.saleSchedule = sales;
-    state.indexesLostByRestore = indexesLostByRestore;
+    state.lostIndexes = lostIndexes;
     return state;
   }
 
   private static IndexSet readIndexes(DataInputStream input) throws IOException {
-    IndexSet indexes = IndexSet.EMPTY;
-    for (int remaining = input.readByte(); remaining > 0; remaining--) {
-      try {
-        indexes = indexes.withIndexes(IndexSet.ofRange(input.readLong(), input.readLong()));
-      } catch (IllegalArgumentException malformed) {
-        throw new IOException(
-            "the snapshot's lost indexes are malformed: " + malformed.getMessage(), malformed);
-      }
+    try {
+      return LostIndexes.readIndexes(input);
+    } catch (IllegalArgumentException malformed) {
+      throw new IOException(
+          "the snapshot's lost indexes are malformed: " + malformed.getMessage(), malformed);
     }
-    return indexes;
   }
 
   private static Payload.PolicyChange readPolicyChange(DataInputStream input, int version)

@@ -47,18 +47,31 @@ class ResultBacklogTest {
     List<Integer> observedCounts = new ArrayList<>();
     applier.addTask(_ -> observedCounts.add(executedIndexes.size()));
 
-    int writtenCount = 0;
-    while (writtenCount < COMMAND_COUNT) {
-      runUntilIdle(applier);
-      assertThat(executedIndexes.size() - writtenCount).isBetween(1, MAX_UNWRITTEN_COUNT);
-      writtenCount = executedIndexes.size();
-      fixture.local().disk().getFeed().completeWrites(writtenCount);
-    }
-    runUntilIdle(applier);
+    executeWithinBacklog(fixture);
 
     assertThat(executedIndexes).hasSize(COMMAND_COUNT).isSorted().doesNotHaveDuplicates();
     assertThat(applier.getAppliedIndex()).isEqualTo(COMMAND_COUNT);
     assertThat(observedCounts).containsExactly((int) queuedIndex);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void snapshotInstallWaitsForTheFeedToTakeTheQueuedResults(boolean inBackground) {
+    ApplierFixture source = ApplierFixture.createFixture(new EchoStateMachine());
+    commitBatch(source, 3 * COMMAND_COUNT);
+    runUntilIdle(source.applier());
+    ApplierFixture fixture =
+        ApplierFixture.createFixture(stateMachine, inBackground ? executor : BatchExecutor.NONE);
+    Applier applier = fixture.applier();
+    commitBatch(fixture, COMMAND_COUNT);
+    applier.applyCommitted();
+    commitBatch(fixture, COMMAND_COUNT);
+
+    applier.runAfterQueuedWork(() -> applier.installState(source.applier().getState()));
+    executeWithinBacklog(fixture);
+
+    assertThat(executedIndexes).hasSize(COMMAND_COUNT);
+    assertThat(applier.getAppliedIndex()).isEqualTo(3 * COMMAND_COUNT);
   }
 
   @Test
@@ -84,6 +97,18 @@ class ResultBacklogTest {
     commands.addAll(LogEntry.wrap(entry.sliceCommands(4, 10).getEncoded()).expandCommands());
 
     assertThat(commands).isEqualTo(entry.expandCommands());
+  }
+
+  private void executeWithinBacklog(ApplierFixture fixture) {
+    Applier applier = fixture.applier();
+    int writtenCount = 0;
+    while (writtenCount < COMMAND_COUNT) {
+      runUntilIdle(applier);
+      assertThat(executedIndexes.size() - writtenCount).isBetween(1, MAX_UNWRITTEN_COUNT);
+      writtenCount = executedIndexes.size();
+      fixture.local().disk().getFeed().completeWrites(writtenCount);
+    }
+    runUntilIdle(applier);
   }
 
   private void runUntilIdle(Applier applier) {

@@ -432,10 +432,21 @@ final class Feed implements Closeable {
     if (!segments.isEmpty()
         && retainedIndex < segments.firstKey()
         && (!pinAllowed || segments.firstKey() <= pinnedIndex)
-        && haveEarlierRecordsExpired(requireNonNull(segments.firstEntry()).getValue())) {
+        && (haveEarlierRecordsExpired(requireNonNull(segments.firstEntry()).getValue())
+            || isFullAfterAbsentPrefix(totalBytes))) {
       retainedIndex = segments.firstKey();
       publishCoverage();
     }
+  }
+
+  /**
+   * Recognizes the state that the size limit leaves. {@link #retainedIndex} is not saved, so a new
+   * start would otherwise fetch the expired records of a peer that was down.
+   */
+  private synchronized boolean isFullAfterAbsentPrefix(long totalBytes) {
+    // The deleted segment may have exceeded segmentBytes by its last record.
+    return totalBytes > sizeLimitBytes - 2 * segmentBytes
+        && absentIndexes.findNextExcluded(1) >= segments.firstKey();
   }
 
   /**

@@ -69,7 +69,11 @@ public final class BackupService {
           BackupWriter.startFile(
               node.captureBackup().join(),
               new BackupOutput(subscriber, mibPerSecond << 20, node::getStatus));
-      writer.writeFeed(membership, this::readFeedPage, Math.max(1, request.getFeedFrom()));
+      long fromIndex =
+          request.getFeedFrom() == 0
+              ? FeedStart.findLastExpiredIndex(node) + 1
+              : request.getFeedFrom();
+      writer.writeFeed(membership, this::readFeedPage, fromIndex);
       writer.finishFile();
       LOGGER.info("Sent a backup at index {}", writer.getLastIndex());
       lastResponse =

@@ -145,8 +145,7 @@ final class FeedReader implements AutoCloseable {
       return Responses.createUnknown(Responses.OVERLOADED, CAPACITY_REFUSAL);
     }
     try {
-      // The entries of a filtered page cannot show that earlier ones are missing.
-      return request.getFrom() == 0 && request.getEvent().isEmpty()
+      return request.getFrom() == 0
           ? fillFirstPage(request, response, charge)
           : fillPage(request, response, charge);
     } catch (FeedUnavailableException e) {
@@ -171,7 +170,14 @@ final class FeedReader implements AutoCloseable {
   private Response.Builder fillFirstPage(
       ReadLogRequest request, Response.Builder response, MemoryAccount.Charge charge)
       throws IOException {
-    long firstIndex = node.getFirstFeedIndex();
+    long lastExpiredIndex = FeedStart.findLastExpiredIndex(node);
+    long firstIndex = Math.max(node.getFirstFeedIndex(), lastExpiredIndex + 1);
+    if (!request.getEvent().isEmpty()) {
+      // The entries of a filtered page cannot show that earlier ones are missing.
+      return lastExpiredIndex == 0
+          ? fillPage(request, response, charge)
+          : createCompactedResponse(request, firstIndex);
+    }
     while (true) {
       Response.Builder page =
           fillPage(request.toBuilder().setFrom(firstIndex).build(), response, charge);
@@ -220,18 +226,7 @@ final class FeedReader implements AutoCloseable {
         if (recovery != null && from > recovery.entry().getPreviousIndex()) {
           return crossRecovery(request, recovery, response);
         }
-        LogPage.Builder gap = LogPage.newBuilder().setNextIndex(batch.firstIndex());
-        IndexSet lostIndexes = node.getStatus().indexesLostByRestore();
-        if (lostIndexes.containsIndex(from)) {
-          gap.setLostAfter(lostIndexes.ranges().getFirst().first() - 1);
-        }
-        return Responses.createInvalid(
-                Responses.LOG_COMPACTED,
-                (request.getFrom() == 0 ? "with event, from defaults to " : "from is ")
-                    + from
-                    + ", but the first index kept is "
-                    + batch.firstIndex())
-            .setLogPage(gap);
+        return createCompactedResponse(request, batch.firstIndex());
       }
       response.setIndex(Math.max(response.getIndex(), batch.lastIndex()));
       encodingPermits.acquireUninterruptibly();
@@ -254,6 +249,23 @@ final class FeedReader implements AutoCloseable {
     return charge.trySetBytes(page.getSizeBytes())
         ? page.addPageTo(response)
         : Responses.createUnknown(Responses.OVERLOADED, CAPACITY_REFUSAL);
+  }
+
+  private Response.Builder createCompactedResponse(ReadLogRequest request, long nextIndex) {
+    long from = Math.max(1, request.getFrom());
+    LogPage.Builder gap = LogPage.newBuilder().setNextIndex(nextIndex);
+    for (IndexSet.Range lost : node.getStatus().lostIndexes().ranges()) {
+      if (lost.first() <= from && from <= lost.last()) {
+        gap.setLostAfter(lost.first() - 1);
+      }
+    }
+    return Responses.createInvalid(
+            Responses.LOG_COMPACTED,
+            (request.getFrom() == 0 ? "with event, from defaults to " : "from is ")
+                + from
+                + ", but the first index kept is "
+                + nextIndex)
+        .setLogPage(gap);
   }
 
   private @Nullable AppliedEntry findRecoveryEntry(long index) throws IOException {

@@ -205,6 +205,25 @@ class FeedTest {
   }
 
   @Test
+  void restartKeepsThePrefixThatTheSizeLimitDeletedExpired() throws IOException {
+    StorageOptions options = createOptions(512).withFeedRetention(8000, Duration.ofDays(1));
+    StorageFixture fixture = new StorageFixture(disk, options);
+    fixture.appendFeed(1, 1000);
+    fixture.storage.runMaintenance();
+    long firstIndex = fixture.storage.getFeedFirstIndex();
+    fixture.execute(new DiskRequest.SaveAbsentIndexes(IndexSet.ofRange(1, firstIndex - 1)));
+    fixture.saveSnapshot(new LogPosition(1, 1000));
+    disk.killProcess();
+
+    fixture = new StorageFixture(disk, options);
+    fixture.storage.runMaintenance();
+
+    assertThat(fixture.storage.getFeedCoverage().retainedIndex())
+        .isGreaterThan(1)
+        .isEqualTo(firstIndex);
+  }
+
+  @Test
   void retainsByAge() throws IOException {
     AtomicLong hours = new AtomicLong();
     InstantSource clock = () -> Instant.EPOCH.plus(Duration.ofHours(hours.get()));

@@ -36,7 +36,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs a checkout program against a real server, and sends it SIGKILL between its steps. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -290,7 +289,6 @@ abstract class CheckoutContract {
   }
 
   @Test
-  @ExpectedToFail(value = "WRONG-8", withExceptions = AssertionError.class)
   void refundsACompletedCheckoutWhoseOrderTheRestoreBeforeTheLastLost() throws Exception {
     Backup withoutOrder = takeBackup();
     assertPaidOrder(killAfterStep("done"));

@@ -1,0 +1,80 @@
+package io.sunlog.server;
+
+import static io.sunlog.server.MonitoredCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sunlog.core.support.Limits;
+import io.sunlog.node.NodeConfiguration;
+import io.sunlog.node.storage.FeedRetention;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A replica returns after the retention of its peers has passed the end of its feed. */
+@Timeout(240)
+class ExpiredGapTest {
+  private static final int RETURNING_REPLICA = 2;
+
+  @Test
+  void readWithoutFromStartsAfterTheGap(@TempDir Path directory) throws Exception {
+    List<ServerConfiguration> configurations =
+        TestConfigurations.createCluster(directory, 3).stream()
+            .map(ExpiredGapTest::limitRetention)
+            .toList();
+    try (MonitoredCluster cluster = new MonitoredCluster(configurations)) {
+      cluster.startCluster();
+      cluster.moveLeader(0);
+      cluster.sendTraffic(RETURNING_REPLICA);
+      cluster.stopReplica(RETURNING_REPLICA);
+      // The log is kept for at most 4 snapshots.
+      for (int snapshotCount = 0; snapshotCount < 8; snapshotCount++) {
+        long snapshotIndex = getSnapshotIndex(cluster);
+        while (getSnapshotIndex(cluster) == snapshotIndex) {
+          cluster.sendWrite(0, "/v1/log", "'data':'" + "A".repeat(32 << 10) + "'");
+        }
+      }
+      cluster.startReplica(RETURNING_REPLICA);
+
+      waitUntil(
+          () -> {
+            JsonNode page = cluster.getJson(RETURNING_REPLICA, "/v1/log");
+            assertThat(page.path("truncated_before").asLong()).isGreaterThan(1);
+            assertThat(page.path("next_index").asLong()).isGreaterThan(page.path("index").asLong());
+          });
+      assertThat(
+              cluster
+                  .sendGet(RETURNING_REPLICA, "/v1/log?event=" + MonitoredCluster.EVENT_ID)
+                  .body())
+          .contains("log_compacted");
+      assertThat(cluster.sendGet(RETURNING_REPLICA, "/v1/log?from=1").body())
+          .contains(MonitoredCluster.EVENT_ID);
+    }
+  }
+
+  private static long getSnapshotIndex(MonitoredCluster cluster) throws Exception {
+    return cluster.getJson(0, "/v1/status").get("snapshot_index").asLong();
+  }
+
+  /** The returning replica's own retention deletes nothing. */
+  private static ServerConfiguration limitRetention(ServerConfiguration server) {
+    NodeConfiguration node = server.node();
+    long retentionBytes = node.self() == RETURNING_REPLICA ? 1 << 30 : 128 << 10;
+    return new ServerConfiguration(
+        new NodeConfiguration(
+            node.clusterId(),
+            node.membership(),
+            node.self(),
+            node.dataDirectory(),
+            node.listenAddress(),
+            node.peerAddresses(),
+            node.policy(),
+            new FeedRetention(retentionBytes, 1, Duration.ofDays(1)),
+            new Limits.Builder().setSnapshotIntervalBytes(64 << 10).setLogCacheBytes(1024).build()),
+        server.grpcAddress(),
+        server.httpAddress());
+  }
+}
