@@ -22,6 +22,7 @@ final class LeaderHealth {
   private final Replicator replicator;
   private final RejoinWait rejoinWait;
   private final LinkHealth links;
+  private final RecentStall stall;
   private final ReplicaContext.Stopwatch sinceCommitProgress;
   private final ReplicaContext.Stopwatch sinceCommit;
   private final ReplicaContext.Stopwatch sinceStart;
@@ -43,6 +44,7 @@ final class LeaderHealth {
     this.applier = applier;
     this.replicator = replicator;
     links = new LinkHealth(context, local, replicator.createLinkBacklogs());
+    stall = new RecentStall(context);
     rejoinWait = new RejoinWait(context, local, replicator, firstEntry);
     sinceCommitProgress = context.startStopwatch();
     sinceCommit = context.startStopwatch();
@@ -56,6 +58,7 @@ final class LeaderHealth {
 
   /** Returns why this leader cannot commit, or null if it can. */
   @Nullable String findReasonToStepDown() {
+    stall.recordTick();
     boolean committing =
         log.getCommitIndex() != observedCommitIndex || log.getCommitIndex() == log.getLastIndex();
     if (committing) {
@@ -73,13 +76,13 @@ final class LeaderHealth {
     if (!(replicator.isEstablished() && isClusterFormed()) && rejoinWait.checkWaiting()) {
       return null;
     }
-    if (!replicator.hasQuorumContact() && !links.isAwaitingTransfer()) {
+    if (!replicator.hasQuorumContact(getReplyTimeoutNanos()) && !links.isAwaitingTransfer()) {
       return "fewer than " + log.getQuorums().replicationQuorum() + " voters reply";
     }
     if (!hasEnoughRecentReplies()) {
       return "too few peers reply for its commits to survive a rollback";
     }
-    if (sinceCommitProgress.hasElapsed(Timeouts.COMMIT_STALL_TIMEOUT_NANOS)) {
+    if (sinceCommitProgress.hasElapsed(stall.extendTimeout(Timeouts.COMMIT_STALL_TIMEOUT_NANOS))) {
       return "the commit index has stopped at " + observedCommitIndex;
     }
     if (!isClusterFormed() && sinceStart.hasElapsed(Timeouts.COMMIT_STALL_TIMEOUT_NANOS)) {
@@ -95,8 +98,12 @@ final class LeaderHealth {
    */
   private boolean hasEnoughRecentReplies() {
     Membership membership = context.getMembership();
-    return 1 + replicator.countReplyingFollowers()
+    return 1 + replicator.countReplyingFollowers(getReplyTimeoutNanos())
         >= Math.min(membership.getToleratedFailures() + 2, membership.getElectionQuorum());
+  }
+
+  private long getReplyTimeoutNanos() {
+    return stall.extendTimeout(Timeouts.CHECK_QUORUM_TIMEOUT_NANOS);
   }
 
   /**

@@ -4,7 +4,6 @@ import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.host.LocalState;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.message.DiskReport;
-import io.sunlog.core.message.Message;
 import io.sunlog.core.state.Metadata;
 import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.support.Timeouts;
@@ -125,14 +124,7 @@ final class DiskVerification {
   }
 
   void recordContact(int peer) {
-    Message.Heartbeat heartbeat = local.peers().getLastHeartbeat(peer);
-    if (heartbeat != null) {
-      clock.recordHeartbeat(
-          peer,
-          local.peers().getBootId(peer),
-          heartbeat.sentNanos(),
-          local.peers().getHeartbeatCount(peer));
-    }
+    clock.recordLastHeartbeat(local.peers(), peer);
     replyNanos[peer] = clock.getElapsedNanos();
     replyWaits[peer].restart(Timeouts.CONTACT_TIMEOUT_NANOS);
   }

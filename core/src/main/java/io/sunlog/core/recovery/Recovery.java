@@ -37,6 +37,7 @@ public final class Recovery implements LogListener {
   private final DiskVerification verification;
   private final TransferReporter transferReporter;
   private final HolderBackoff holderBackoff;
+  private final WithholdingTimeout withholdingTimeout;
   private final Formation formation;
   private final OwnEntries ownEntries;
   private final ReplicaContext.Stopwatch sinceStart;
@@ -61,6 +62,7 @@ public final class Recovery implements LogListener {
     verification = new DiskVerification(context, local);
     transferReporter = new TransferReporter(context, local.peers(), local.log());
     holderBackoff = new HolderBackoff(context, local);
+    withholdingTimeout = new WithholdingTimeout(context, local);
     formation = new Formation(context, local, recovered);
     ownEntries = new OwnEntries(context, local.log());
     sinceStart = context.startStopwatch();
@@ -227,6 +229,7 @@ public final class Recovery implements LogListener {
         || (laterMark && report.markOfSameStart())) {
       stopAsReverted(context.getReplicaId(peer) + " has seen a later state of this process");
     }
+    withholdingTimeout.recordReply(peer, reply.sentNanos());
     if (metadata.isFlagged() || rejoinPending) {
       return;
     }

@@ -1,12 +1,14 @@
 package io.sunlog.core.recovery;
 
 import io.sunlog.core.context.ReplicaContext;
+import io.sunlog.core.message.Message;
+import io.sunlog.core.peer.PeerTable;
 import io.sunlog.core.support.Timeouts;
 
 /**
- * Measures for how long this start could hear its peers. That is the capped clock's time, plus the
- * stalls that it omits if both monotonic clocks and a peer's heartbeats show them. So no jump of
- * one machine's clocks counts.
+ * Measures for how long this replica could hear its peers since the clock's creation. That is the
+ * capped clock's time, plus the stalls that it omits if both monotonic clocks and a peer's
+ * heartbeats show them. So no jump of one machine's clocks counts.
  */
 final class VerificationClock {
   /** A longer interval between two heartbeats of a peer was a loss of contact. */
@@ -20,6 +22,7 @@ final class VerificationClock {
   private final ReplicaContext context;
   private final ReplicaContext.Stopwatch sinceStart;
   private final long startRawNanos;
+  private final long startCappedNanos;
   private final long[] bootIds;
   private final long[] lastSentNanos;
   private final long[] heartbeatCounts;
@@ -33,6 +36,7 @@ final class VerificationClock {
     this.context = context;
     sinceStart = context.startStopwatch();
     startRawNanos = context.getTime().rawNanos();
+    startCappedNanos = context.getTime().cappedNanos();
     bootIds = new long[context.getReplicaCount()];
     lastSentNanos = new long[bootIds.length];
     heartbeatCounts = new long[bootIds.length];
@@ -40,7 +44,15 @@ final class VerificationClock {
   }
 
   long getElapsedNanos() {
-    return context.getTime().cappedNanos() + stallNanos;
+    return context.getTime().cappedNanos() + stallNanos - startCappedNanos;
+  }
+
+  void recordLastHeartbeat(PeerTable peers, int peer) {
+    Message.Heartbeat heartbeat = peers.getLastHeartbeat(peer);
+    if (heartbeat != null) {
+      recordHeartbeat(
+          peer, peers.getBootId(peer), heartbeat.sentNanos(), peers.getHeartbeatCount(peer));
+    }
   }
 
   /** Records the latest of the {@code heartbeatCount} heartbeats that {@code peer} has sent. */

@@ -325,21 +325,19 @@ public final class Replicator {
     return appendSender.isReadingSlowly();
   }
 
-  /** Returns whether enough voters have replied recently to form a replication quorum. */
-  public boolean hasQuorumContact() {
+  /** Returns whether a replication quorum of voters has replied within {@code timeoutNanos}. */
+  public boolean hasQuorumContact(long timeoutNanos) {
     long contactCount =
         followers.stream()
-            .filter(
-                progress ->
-                    !progress.sinceVoterReply.hasElapsed(Timeouts.CHECK_QUORUM_TIMEOUT_NANOS))
+            .filter(progress -> !progress.sinceVoterReply.hasElapsed(timeoutNanos))
             .count();
     return 1 + contactCount >= log.getQuorums().replicationQuorum();
   }
 
-  /** Returns the number of followers, learners included, that have replied recently. */
-  public long countReplyingFollowers() {
+  /** Counts the followers, learners included, that have replied within {@code timeoutNanos}. */
+  public long countReplyingFollowers(long timeoutNanos) {
     return followers.stream()
-        .filter(progress -> !progress.sinceReply.hasElapsed(Timeouts.CHECK_QUORUM_TIMEOUT_NANOS))
+        .filter(progress -> !progress.sinceReply.hasElapsed(timeoutNanos))
         .count();
   }
 

@@ -29,6 +29,7 @@ public final class TermState {
   private long highestKnownCommitIndex;
   private long commitIndexObservationTerm;
   private int quorumReaders;
+  private boolean promisesSuspended;
 
   public TermState(ReplicaContext context, Metadata metadata) {
     this.context = context;
@@ -142,6 +143,7 @@ public final class TermState {
   public void recordLeaderMessage() {
     sinceLeaderMessage.restart();
     leaderMessageCount++;
+    promisesSuspended = false;
     lastMessageSender = leader;
     withholdingAfterLeaderMessage.extendTo(leaseNanos);
   }
@@ -209,9 +211,24 @@ public final class TermState {
     return allowsVote();
   }
 
-  /** Returns how much longer a leader's last message makes this replica withhold its vote. */
+  /** Returns how much longer a leader's last message is certain to prevent this replica's vote. */
   public long getWithholdingNanos() {
-    return withholdingAfterLeaderMessage.getRemainingNanos();
+    return promisesSuspended ? 0 : withholdingAfterLeaderMessage.getRemainingNanos();
+  }
+
+  /** Makes {@link #getWithholdingNanos} return 0 until a leader's next message. */
+  public void suspendPromises() {
+    promisesSuspended = true;
+  }
+
+  public boolean arePromisesSuspended() {
+    return promisesSuspended;
+  }
+
+  /** Call it only once promises have been suspended for longer than any of them lasts. */
+  public void endWithholding() {
+    withholdingAfterStart.restart(0);
+    withholdingAfterLeaderMessage.restart(0);
   }
 
   /** Returns the highest commit index that a leader has announced; the log may end before it. */

@@ -1,19 +1,25 @@
 package io.sunlog.simulator.scenario;
 
+import static io.sunlog.core.context.ProtocolEvent.ELECTION_WON;
+import static io.sunlog.core.context.ProtocolEvent.LEADER_STEPPED_DOWN;
+import static io.sunlog.simulator.scenario.Messages.hasType;
+import static io.sunlog.simulator.scenario.Messages.isFrom;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sunlog.core.message.Message.HeartbeatReply;
+import io.sunlog.simulator.cluster.Envelope;
 import io.sunlog.simulator.cluster.ProcessThrottle;
 import io.sunlog.simulator.cluster.SimulatedReplica;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Replicas lack CPU time, for which stalls of their processes stand. */
 class CpuStarvationTest extends LivenessScenario {
-  /** The capped clock omits the stalls, so the 1 s without a vote after a start takes 20 s. */
+  /** The capped clock omits the stalls, and needs 20 s for the withholding after a start. */
   @Test
-  @ExpectedToFail(value = "HANG-24", withExceptions = AssertionError.class)
   void starvedRestartedVoterDoesNotDelayTheElection() {
     startCluster();
     applyToReplicas(SimulatedReplica::killProcess, TOKYO_1, TOKYO_2);
@@ -25,7 +31,34 @@ class CpuStarvationTest extends LivenessScenario {
   }
 
   @Test
-  @ExpectedToFail(value = "HANG-25", withExceptions = AssertionError.class)
+  void starvedVoterDoesNotDelayTheElection() {
+    startCluster();
+    applyToReplicas(SimulatedReplica::killProcess, TOKYO_1, TOKYO_2);
+
+    startStalls(SEOUL, 200, 8);
+
+    assertWritesResume(getReplicasExcept(TOKYO_1, TOKYO_2));
+  }
+
+  @Test
+  void starvedVoterMakesNoPromiseInTheSecondsBeforeItsVote() {
+    startCluster();
+    applyToReplicas(SimulatedReplica::killProcess, TOKYO_1, TOKYO_2);
+    startStalls(SEOUL, 200, 8);
+    cluster.runFor(ofMillis(1700));
+
+    List<Envelope> promises =
+        recordMessages(
+            isFrom(SEOUL)
+                .and(hasType(HeartbeatReply.class, reply -> reply.withholdingNanos() > 0)));
+    cluster.runFor(ofSeconds(2));
+    assertThat(getEvents(ELECTION_WON)).isEmpty();
+    assertWritesResume(LONDON_1);
+
+    assertThat(promises).isEmpty();
+  }
+
+  @Test
   void sevenStarvedReplicasResumeWritesWithinTenSecondsOfARestartOfAll() {
     startCluster();
     int[] survivors = getReplicasExcept(TOKYO_1, TOKYO_2);
@@ -40,7 +73,6 @@ class CpuStarvationTest extends LivenessScenario {
   }
 
   @Test
-  @ExpectedToFail(value = "HANG-26", withExceptions = AssertionError.class)
   void longStallsOfAllReplicasDoNotStopWrites() {
     startCluster();
 
@@ -49,6 +81,37 @@ class CpuStarvationTest extends LivenessScenario {
     }
 
     assertThat(measureLongestWriteGap(ofSeconds(20), getAllReplicas())).isLessThan(MAX_WRITE_GAP);
+  }
+
+  /** The silence is 0.5 s before the stall, and must reach 2 s without it. */
+  @Test
+  void isolatedLeaderOmitsOnlyItsOwnStallFromTheSilence() {
+    startCluster();
+    network.isolateReplicas(TOKYO_1);
+    cluster.runFor(ofMillis(500));
+
+    getReplica(TOKYO_1).pauseProcess();
+    cluster.runFor(ofSeconds(3));
+    getReplica(TOKYO_1).resumeProcess();
+
+    cluster.runFor(ofMillis(1200));
+    assertThat(getEvents(LEADER_STEPPED_DOWN)).isEmpty();
+    cluster.runFor(ofMillis(500));
+    assertThat(getReporters(LEADER_STEPPED_DOWN)).containsExactly(TOKYO_1);
+  }
+
+  /** A candidate needs replies of 6 peers within 500 ms. */
+  @Test
+  @ExpectedToFail(value = "HANG-26", withExceptions = AssertionError.class)
+  void longStallsOfAllReplicasDoNotPreventAnElection() {
+    startCluster();
+    getReplica(TOKYO_1).killProcess();
+
+    for (int replica : getReplicasExcept(TOKYO_1)) {
+      startStalls(replica, 2800 - 70 * replica, 250 + replica);
+    }
+
+    assertWritesResume(getReplicasExcept(TOKYO_1));
   }
 
   private void startStalls(int replica, int stallMillis, int runMillis) {
