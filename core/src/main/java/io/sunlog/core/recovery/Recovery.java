@@ -230,6 +230,9 @@ public final class Recovery implements LogListener {
       stopAsReverted(context.getReplicaId(peer) + " has seen a later state of this process");
     }
     withholdingTimeout.recordReply(peer, reply.sentNanos());
+    if (repair != null) {
+      repair.recordReport(peer, report);
+    }
     if (metadata.isFlagged() || rejoinPending) {
       return;
     }

@@ -6,6 +6,7 @@ import io.sunlog.core.disk.RecoveredState;
 import io.sunlog.core.host.LocalState;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.message.DiskMark;
+import io.sunlog.core.message.DiskReport;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.peer.PeerTable;
 import io.sunlog.core.state.Metadata;
@@ -15,20 +16,31 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Repairs a rolled-back disk without a leader, whose election may need its vote. With the lost term
- * and a log that is as up to date as the lost one, the disk keeps every promise that it has made.
+ * Repairs a rolled-back disk without a leader, whose election may need its vote.
+ *
+ * <p>The lost state is only a lower bound: nothing shows whether the directory has since run
+ * without updating this mark. So safety rests on {@code e} reliable peers, which include another
+ * holder of each commit. docs/protocol.md#repairing-a-rollback has the argument.
  */
 final class RollbackRepair {
+  /** A starting peer reports its disk as reliable until another peer's reply flags it. */
+  private static final long MIN_PEER_CONTACT_NANOS = 2000 * Timeouts.MILLISECOND;
+
+  /** The last report of one start of a peer, and the time of that start's first. */
+  private record PeerReport(long bootId, long firstReplyNanos, DiskReport disk) {}
+
   private final ReplicaContext context;
   private final LocalState local;
   private final Metadata lostMetadata;
   private final LogPosition lostPosition;
+  private final @Nullable PeerReport[] reports;
 
   private RollbackRepair(ReplicaContext context, LocalState local, LostState lost) {
     this.context = context;
     this.local = local;
     lostMetadata = new Metadata(lost.metadata(), context.getReplicaCount());
     lostPosition = lost.lastPosition();
+    reports = new PeerReport[context.getReplicaCount()];
   }
 
   /** Returns null unless the rollback is the only defect. Call it before the disk is flagged. */
@@ -54,17 +66,26 @@ final class RollbackRepair {
         && local.disk().getDurableMark().rejoin().equals(getLostMark().rejoin());
   }
 
-  /**
-   * The lost state is too old if the directory has since run without this mark. So the log must
-   * also be as up to date as those of {@code e} peers, which include a holder of each commit.
-   */
+  void recordReport(int peer, DiskReport report) {
+    PeerReport earlier = reports[peer];
+    long bootId = local.peers().getBootId(peer);
+    long firstReplyNanos =
+        earlier != null && earlier.bootId() == bootId
+            ? earlier.firstReplyNanos()
+            : context.getNowNanos();
+    reports[peer] = new PeerReport(bootId, firstReplyNanos, report);
+  }
+
+  /** Before protocol 3, an absent leader could still commit with a lost acknowledgement. */
   boolean isComplete() {
     LogPosition durable = local.log().getPosition(local.disk().getDurableIndex());
     PeerTable peers = local.peers();
     return isApplicable()
+        && context.isProtocolEnabled(3)
         && local.terms().isLeaderSilentFor(Timeouts.MAX_LEASE_NANOS)
         && !lostPosition.isAfter(durable)
-        && peers.countPeers(this::isReplying) >= context.getMembership().getElectionQuorum()
+        && peers.countPeers(peer -> confirmsLog(peer, durable))
+            >= context.getMembership().getElectionQuorum()
         && peers.countPeers(peer -> isReplying(peer) && isAhead(peer, durable)) == 0;
   }
 
@@ -83,6 +104,18 @@ final class RollbackRepair {
   private DiskMark getLostMark() {
     return Objects.requireNonNullElse(
         lostMetadata.getStartMark(), lostMetadata.getMark(lostPosition));
+  }
+
+  /**
+   * Returns whether a log that ends at {@code position} has every commit that {@code peer} held.
+   */
+  private boolean confirmsLog(int peer, LogPosition position) {
+    PeerReport report = reports[peer];
+    return report != null
+        && isReplying(peer)
+        && report.disk().reliable()
+        && context.getNowNanos() - report.firstReplyNanos() >= MIN_PEER_CONTACT_NANOS
+        && !report.disk().lastPosition().isAfter(position);
   }
 
   private boolean isReplying(int peer) {

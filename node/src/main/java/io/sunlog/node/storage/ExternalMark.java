@@ -32,6 +32,9 @@ final class ExternalMark implements Closeable {
 
   private static final int FIELD_BYTES = 4 * Long.BYTES;
 
+  /** The tail in a mark that {@link #retireMark} has ended. */
+  private static final LogWriter.Tail RETIRED_TAIL = new LogWriter.Tail(Long.MAX_VALUE, 0);
+
   private static final Logger LOGGER = LoggerFactory.getLogger("io.sunlog.node");
 
   private final FileSystem dataDirectory;
@@ -39,8 +42,9 @@ final class ExternalMark implements Closeable {
   private final @Nullable FileSystem runtimeDirectory;
   private final ByteBuffer record = ByteBuffer.allocate(RECORD_BYTES);
   private FileSystem.@Nullable File file;
-  private LogWriter.@Nullable Tail earlierTail;
   private @Nullable LogWriter writer;
+  private boolean hasEarlierMark;
+  private boolean lastWriteFailed;
 
   /** With a null {@code runtimeDirectory}, no mark is kept. */
   ExternalMark(
@@ -51,8 +55,8 @@ final class ExternalMark implements Closeable {
   }
 
   /**
-   * Reports damage to {@code log} if it ends before the mark, and then returns the lost state if
-   * the mark has it. The identity file must exist.
+   * Reports damage to {@code log} if it has not reached the mark, and then returns the lost state
+   * if the mark has it. The identity file must exist.
    */
   @Nullable LostState verifyLog(LogRecovery log) {
     if (runtimeDirectory == null || log.getMetadata() == null) {
@@ -61,9 +65,13 @@ final class ExternalMark implements Closeable {
     try (FileSystem.File existing = runtimeDirectory.openFile(computeName())) {
       ByteBuffer body = Records.readRecord(Records.readRange(existing, 0, RECORD_BYTES));
       if (body != null && body.remaining() >= FIELD_BYTES) {
-        earlierTail = new LogWriter.Tail(body.getLong(), body.getLong());
+        hasEarlierMark = true;
+        LogWriter.Tail tail = new LogWriter.Tail(body.getLong(), body.getLong());
         LogPosition lastPosition = new LogPosition(body.getLong(), body.getLong());
-        if (!log.requireTail(earlierTail, runtimeDirectory.getPath(computeName()))
+        String path = runtimeDirectory.getPath(computeName());
+        if (tail.equals(RETIRED_TAIL)) {
+          log.reportRollback(path, "a later start has repaired it");
+        } else if (!(log.requireTail(tail, path) && log.requirePosition(lastPosition, path))
             && body.hasRemaining()) {
           return new LostState(Records.readBytes(body, body.remaining()), lastPosition);
         }
@@ -99,22 +107,24 @@ final class ExternalMark implements Closeable {
    * does not erase the evidence against another volume snapshot.
    */
   boolean retireMark() throws IOException {
-    if (earlierTail == null) {
+    if (!hasEarlierMark) {
       return false;
     }
-    openMark(new LogWriter.Tail(earlierTail.segment(), earlierTail.offset() + 1));
+    openMark();
+    writeRecord(RETIRED_TAIL, LogPosition.ORIGIN, null);
     close();
     return true;
   }
 
-  /** The first record has no state, as the metadata does not yet show what this start has found. */
+  /** The first record has no metadata, as that does not yet show what this start has found. */
   void startRecording(LogWriter logWriter) throws IOException {
-    openMark(logWriter.getTail());
+    openMark();
+    writeRecord(logWriter.getTail(), logWriter.getLastPosition(), null);
     writer = logWriter;
   }
 
-  /** Opens or creates the mark of the present identity file, and records {@code tail}. */
-  private void openMark(LogWriter.Tail tail) throws IOException {
+  /** Opens or creates the mark of the present identity file. */
+  private void openMark() throws IOException {
     if (runtimeDirectory == null) {
       return;
     }
@@ -133,19 +143,24 @@ final class ExternalMark implements Closeable {
       logFailure(e);
       close();
     }
-    recordTail(tail);
   }
 
   /**
    * Call this after the fsync of {@code tail}, and before anything reports that as durable. Its own
    * fsync serves a runtime directory on a disk.
    */
-  void recordTail(LogWriter.Tail tail) throws IOException {
+  void recordTail(LogWriter.Tail tail) {
+    if (writer != null) {
+      writeRecord(tail, writer.getLastPosition(), writer.getMetadata());
+    }
+  }
+
+  /** After an error the earlier record is still a lower bound, and the next call tries again. */
+  private void writeRecord(
+      LogWriter.Tail tail, LogPosition lastPosition, byte @Nullable [] metadata) {
     if (file == null) {
       return;
     }
-    LogPosition lastPosition = writer == null ? LogPosition.ORIGIN : writer.getLastPosition();
-    byte[] metadata = writer == null ? null : writer.getMetadata();
     int start = Records.beginRecord(record.clear());
     record.putLong(tail.segment()).putLong(tail.offset());
     record.putLong(lastPosition.term()).putLong(lastPosition.index());
@@ -156,9 +171,12 @@ final class ExternalMark implements Closeable {
     try {
       file.write(record.flip(), 0);
       file.sync();
+      lastWriteFailed = false;
     } catch (IOException e) {
-      logFailure(e);
-      close();
+      if (!lastWriteFailed) {
+        logFailure(e);
+      }
+      lastWriteFailed = true;
     }
   }
 

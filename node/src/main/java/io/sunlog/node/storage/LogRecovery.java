@@ -35,6 +35,9 @@ final class LogRecovery {
   private @Nullable String damage;
   private boolean onlyShortened;
 
+  /** The most up-to-date end that the usable prefix has had, before any truncation. */
+  private LogPosition highestPosition = LogPosition.ORIGIN;
+
   // The end of the usable prefix. Segment numbers start at 1.
   private long tailSegment;
   private int tailOffset;
@@ -122,21 +125,39 @@ final class LogRecovery {
    * and returns whether it does.
    */
   boolean requireTail(LogWriter.Tail tail, String source) {
-    if (tailSegment > 0
-        && (tail.segment() > tailSegment
-            || (tail.segment() == tailSegment && tail.offset() > tailOffset))) {
-      onlyShortened |= damage == null;
-      reportDamage(
-          tailSegment,
-          tailOffset,
-          "the log ends here, but %s says that it had reached offset %d of segment %d"
-              .formatted(source, tail.offset(), tail.segment()));
-      return false;
+    boolean reached =
+        tailSegment == 0
+            || tail.segment() < tailSegment
+            || (tail.segment() == tailSegment && tail.offset() <= tailOffset);
+    if (!reached) {
+      reportRollback(
+          source,
+          "it had reached offset %d of segment %d".formatted(tail.offset(), tail.segment()));
     }
-    return true;
+    return reached;
   }
 
-  /** Returns whether the only damage is that which {@link #requireTail} has found. */
+  /**
+   * Like {@link #requireTail}, for the last entry. A log from a history that an earlier rollback
+   * abandoned can have more bytes and fewer entries.
+   */
+  boolean requirePosition(LogPosition position, String source) {
+    boolean reached = tailSegment == 0 || !position.isAfter(highestPosition);
+    if (!reached) {
+      reportRollback(
+          source,
+          "it had reached index %d of term %d".formatted(position.index(), position.term()));
+    }
+    return reached;
+  }
+
+  void reportRollback(String source, String evidence) {
+    onlyShortened |= damage == null;
+    reportDamage(
+        tailSegment, tailOffset, "the log ends here, but " + source + " says that " + evidence);
+  }
+
+  /** Returns whether the only damage is that of {@link #reportRollback}. */
   boolean isOnlyShortened() {
     return onlyShortened;
   }
@@ -275,6 +296,8 @@ final class LogRecovery {
         metadata = Records.readBytes(body, body.remaining());
       } else if (!metadataOnly) {
         replayRecord(type, body, recordOffset);
+        LogPosition last = index.getLastPosition();
+        highestPosition = last.isAfter(highestPosition) ? last : highestPosition;
       }
     }
   }

@@ -35,7 +35,7 @@ final class MessageCodecTest {
   @Test
   void generatorCoversEveryPermittedType() {
     Set<Class<?>> generatedTypes = new HashSet<>();
-    for (Message message : new MessageGenerator(0, REPLICA_COUNT).generateMessages()) {
+    for (Message message : generateMessages(0, REPLICA_COUNT)) {
       generatedTypes.add(message.getClass());
       if (message instanceof Message.ProxyRequest proxy) {
         generatedTypes.add(proxy.request().getClass());
@@ -50,18 +50,7 @@ final class MessageCodecTest {
                 .flatMap(MessageCodecTest::listConcreteTypes)
                 // A gateway unwraps it, so it has no encoding.
                 .filter(type -> type != Request.TimestampedControl.class)
-                // See decodesReportedSettings.
-                .filter(type -> type != Request.ReportSettings.class)
                 .toList());
-  }
-
-  @Test
-  void decodesReportedSettings() {
-    Message message =
-        new Message.ProxyRequest(0, Request.ReportSettings.create(TuningPolicy.AUTOMATIC));
-
-    assertThat(CODEC.decodeMessage(Unpooled.wrappedBuffer(encodeMessage(message))))
-        .isEqualTo(message);
   }
 
   @ParameterizedTest
@@ -69,7 +58,7 @@ final class MessageCodecTest {
   void decodesWhatItEncoded(int replicaCount) {
     MessageCodec codec = new MessageCodec(replicaCount);
     for (int seed = 0; seed < 50; seed++) {
-      for (Message message : new MessageGenerator(seed, replicaCount).generateMessages()) {
+      for (Message message : generateMessages(seed, replicaCount)) {
         byte[] encoded = encodeMessage(message);
         Message decoded = codec.decodeMessage(Unpooled.wrappedBuffer(encoded));
         assertThat(encodeMessage(decoded)).as("seed %d", seed).isEqualTo(encoded);
@@ -84,7 +73,7 @@ final class MessageCodecTest {
 
   @Test
   void rejectsEveryTruncationAndTrailingBytes() {
-    for (Message message : new MessageGenerator(1, REPLICA_COUNT).generateMessages()) {
+    for (Message message : generateMessages(1, REPLICA_COUNT)) {
       byte[] encoded = encodeMessage(message);
       for (int length = 0; length <= encoded.length + 1; length++) {
         if (length != encoded.length) {
@@ -101,7 +90,7 @@ final class MessageCodecTest {
     int rejectedCount = 0;
     for (int seed = 0; seed < 100; seed++) {
       Random random = new Random(seed);
-      for (Message message : new MessageGenerator(seed, REPLICA_COUNT).generateMessages()) {
+      for (Message message : generateMessages(seed, REPLICA_COUNT)) {
         byte[] encoded = encodeMessage(message);
         for (int attempt = 0; attempt < 30; attempt++) {
           try {
@@ -181,6 +170,14 @@ final class MessageCodecTest {
 
     assertThat(ByteBufUtil.hexDump(encodeMessage(reply)))
         .isEqualTo("0b" + "0000000000000102" + "ac02" + "07" + "01" + "078001" + "03" + "01");
+  }
+
+  private static List<Message> generateMessages(int seed, int replicaCount) {
+    List<Message> messages =
+        new ArrayList<>(new MessageGenerator(seed, replicaCount).generateMessages());
+    messages.add(
+        new Message.ProxyRequest(seed, Request.ReportSettings.create(TuningPolicy.AUTOMATIC)));
+    return messages;
   }
 
   private static Message createAppend(long entryIndex, long entryTerm, Payload payload) {

@@ -9,10 +9,11 @@ import io.sunlog.node.storage.Storage;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The runtime directory is on another disk, and the machine loses power before a rollback. */
+/** The mark in a runtime directory that outlasts power losses, errors and several rollbacks. */
 class PersistentMarkTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6})
@@ -33,6 +34,79 @@ class PersistentMarkTest {
     assertThat(Objects.requireNonNull(state.lostState()).metadata()).containsExactly(2);
     assertThat(Objects.requireNonNull(state.lostState()).lastPosition())
         .isEqualTo(lostEntries.getLast().getPosition());
+  }
+
+  @ParameterizedTest(name = "a start without a write follows the last entry: {0}")
+  @ValueSource(booleans = {false, true})
+  void longerLogWithoutTheLastEntryIsDamaged(boolean restarts) throws IOException {
+    MemoryFileSystem volume = new MemoryFileSystem(1);
+    MemoryFileSystem abandonedVolume = createAbandonedVolume(volume);
+    MemoryFileSystem runtimeDirectory = new MemoryFileSystem(1);
+    try (Storage storage = openStorage(volume, runtimeDirectory)) {
+      writeLog(storage, 1, StorageFixture.createEntries(3, 4));
+    }
+    if (restarts) {
+      openStorage(volume, runtimeDirectory).close();
+    }
+
+    assertThat(openStorage(abandonedVolume, runtimeDirectory).getRecoveredState().damage())
+        .contains("had reached index 4");
+  }
+
+  @Test
+  void retiredMarkIsBeyondALongerLog() throws IOException {
+    MemoryFileSystem volume = new MemoryFileSystem(1);
+    MemoryFileSystem abandonedVolume = createAbandonedVolume(volume);
+    MemoryFileSystem backup = volume.copy();
+    MemoryFileSystem runtimeDirectory = new MemoryFileSystem(1);
+    writeLog(openStorage(volume, runtimeDirectory), 1, List.of());
+    writeLog(openStorage(backup, runtimeDirectory), 1, StorageFixture.createEntries(3, 4));
+
+    assertThat(openStorage(abandonedVolume, runtimeDirectory).getRecoveredState().damage())
+        .contains("a later start has repaired");
+  }
+
+  /** The process was killed between the fsync of the truncation and the write of the mark. */
+  @Test
+  void truncationAfterTheMarkIsNoDamage() throws IOException {
+    MemoryFileSystem volume = new MemoryFileSystem(1);
+    MemoryFileSystem runtimeDirectory = new MemoryFileSystem(1);
+    Storage storage = openStorage(volume, runtimeDirectory);
+    writeLog(storage, 1, StorageFixture.createEntries(1, 4));
+    MemoryFileSystem outdatedMarks = runtimeDirectory.copy();
+    DiskRequest truncation = new DiskRequest.Write(2, null, null, 3, List.of());
+    storage.execute(DiskRequest.Queue.LOG, List.of(truncation), _ -> {});
+
+    assertThat(openStorage(volume.copy(), outdatedMarks).getRecoveredState().damage()).isNull();
+  }
+
+  @Test
+  void markIsWrittenAgainAfterAnError() throws IOException {
+    MemoryFileSystem volume = new MemoryFileSystem(1);
+    MemoryFileSystem runtimeDirectory = new MemoryFileSystem(1);
+    Storage storage = openStorage(volume, runtimeDirectory);
+    runtimeDirectory.scheduleSyncFailure(0);
+    writeLog(storage, 1, StorageFixture.createEntries(1, 2));
+    MemoryFileSystem backup = volume.copy();
+    writeLog(storage, 2, StorageFixture.createEntries(3, 4));
+
+    assertThat(openStorage(backup, runtimeDirectory).getRecoveredState().damage())
+        .contains("the log ends here");
+  }
+
+  /** Writes two entries to {@code volume}, and returns a copy that continued with metadata only. */
+  private static MemoryFileSystem createAbandonedVolume(MemoryFileSystem volume)
+      throws IOException {
+    try (Storage storage = openStorage(volume, new MemoryFileSystem(1))) {
+      writeLog(storage, 1, StorageFixture.createEntries(1, 2));
+    }
+    MemoryFileSystem abandonedVolume = volume.copy();
+    try (Storage storage = openStorage(abandonedVolume, new MemoryFileSystem(1))) {
+      for (int sequence = 1; sequence <= 100; sequence++) {
+        writeLog(storage, sequence, List.of());
+      }
+    }
+    return abandonedVolume;
   }
 
   private static Storage openStorage(MemoryFileSystem volume, MemoryFileSystem runtimeDirectory)

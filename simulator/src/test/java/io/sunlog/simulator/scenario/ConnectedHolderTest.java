@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replica that answers heartbeats, but cannot be elected, has the most up-to-date log. */
 class ConnectedHolderTest extends CrashedHoldersScenario {
@@ -48,18 +49,37 @@ class ConnectedHolderTest extends CrashedHoldersScenario {
 
   /** The mark outside the volume flags seoul-1, whose vote the election needs. */
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(
+      mode = EnumSource.Mode.EXCLUDE,
+      names = {"COPIED_DIRECTORY", "MISSING_IDENTITY"})
   void writesResumeAfterRollbackWithoutReboot(HolderFault fault) {
-    startCluster();
-    sellSeatAndKillHolders();
-    startHolder(fault);
-
-    getReplica(SEOUL).rollBackVolume(backup);
-    getReplica(SEOUL).startProcess();
+    rollBackSeoulWithoutReboot(fault);
 
     assertWritesResume(getReplicasExcept(TOKYO_1, TOKYO_2));
     assertThat(getReporters(DISK_FLAGGED)).contains(SEOUL);
     assertThat(readSeat(LONDON_1, SEAT)).isEqualTo(SEAT_STATE_SOLD);
+    assertSaleSurvives();
+  }
+
+  /** The holder could as well be an old copy, and the mark of seoul-1 outdated. */
+  @Test
+  @ExpectedToFail(value = "HANG-56", withExceptions = AssertionError.class)
+  void writesResumeAfterRollbackBesideACopiedHolder() {
+    writesResumeAfterRollbackWithoutReboot(HolderFault.COPIED_DIRECTORY);
+  }
+
+  @Test
+  @ExpectedToFail(value = "HANG-56", withExceptions = AssertionError.class)
+  void writesResumeAfterRollbackBesideAFlaggedHolder() {
+    writesResumeAfterRollbackWithoutReboot(HolderFault.MISSING_IDENTITY);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"COPIED_DIRECTORY", "MISSING_IDENTITY"})
+  void saleSurvivesRollbackBesideAnUnreliableHolder(HolderFault fault) {
+    rollBackSeoulWithoutReboot(fault);
+    cluster.runFor(ofSeconds(10));
+
     assertSaleSurvives();
   }
 
@@ -186,6 +206,14 @@ class ConnectedHolderTest extends CrashedHoldersScenario {
 
     assertThat(getEvents(DISK_VOUCHED_FOR)).isEmpty();
     assertSaleSurvives();
+  }
+
+  private void rollBackSeoulWithoutReboot(HolderFault fault) {
+    startCluster();
+    sellSeatAndKillHolders();
+    startHolder(fault);
+    getReplica(SEOUL).rollBackVolume(backup);
+    getReplica(SEOUL).startProcess();
   }
 
   private void startHolder(HolderFault fault) {

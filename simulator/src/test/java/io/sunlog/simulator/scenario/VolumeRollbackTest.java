@@ -9,11 +9,20 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import io.sunlog.simulator.disk.MemoryFileSystem;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two holders of a sale are dead, and the volume of the third is rolled back. */
 class VolumeRollbackTest extends CrashedHoldersScenario {
   private static final int OTHER_SEAT = 1;
+
+  enum HolderLoss {
+    WIPE,
+    OLD_COPY,
+    ROLLBACK,
+    ROLLBACK_WITH_REBOOT
+  }
 
   @Test
   void replicaDoesNotVoteIfItsMachineKeptRunning() {
@@ -46,23 +55,68 @@ class VolumeRollbackTest extends CrashedHoldersScenario {
     assertSaleSurvives();
   }
 
-  /** The mark is from before the sale, as if the replica had since run without it. */
+  /** Only the mark shows that tokyo-2, which no other peer reaches, lacks the sale. */
+  @Test
+  void replicaDoesNotVoteIfTheReplyingHolderIsRolledBackWithoutEvidence() {
+    startCluster();
+    MemoryFileSystem holderBackup = getReplica(TOKYO_2).copyDisk();
+    sellSeatAndKillHolders();
+    getReplica(TOKYO_2).rollBackDisk(holderBackup);
+    getReplica(SEOUL).rollBackVolume(backup);
+    network.isolateReplicas(TOKYO_2);
+    network.healLink(TOKYO_2, SEOUL);
+
+    applyToReplicas(SimulatedReplica::startProcess, TOKYO_2, SEOUL);
+
+    assertClusterWaitsForHolder();
+  }
+
   @Test
   void replicaDoesNotVoteWithTheLogOfAnOutdatedMark() {
     startCluster();
-    MemoryFileSystem olderBackup = getReplica(SEOUL).copyDisk();
-    sellSeat(TOKYO_1, OTHER_SEAT);
-    cluster.runFor(ofSeconds(1));
-    MemoryFileSystem outdatedMarks = getReplica(SEOUL).getRuntimeDirectory().copy();
-    sellSeatAndKillHolders();
-    getReplica(SEOUL).rollBackVolume(olderBackup);
-    getReplica(SEOUL).setRuntimeDirectory(outdatedMarks);
+    sellSeatAndRollBackUnderOutdatedMark();
 
     getReplica(SEOUL).startProcess();
+
+    assertClusterWaitsForHolder();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void holderThatLostTheSaleDoesNotCompleteTheRepairUnderAnOutdatedMark(HolderLoss loss) {
+    startCluster();
+    SimulatedReplica holder = getReplica(TOKYO_2);
+    MemoryFileSystem holderBackup = holder.copyDisk();
+    sellSeatAndRollBackUnderOutdatedMark();
+    switch (loss) {
+      case WIPE -> holder.wipeDisk();
+      case OLD_COPY -> holder.restoreFiles(holderBackup);
+      case ROLLBACK -> holder.rollBackVolume(holderBackup);
+      case ROLLBACK_WITH_REBOOT -> holder.rollBackDisk(holderBackup);
+    }
+    getReplica(SEOUL).startProcess();
+    cluster.runFor(ofSeconds(5));
+    // The holder answers seoul-1 before another peer's reply can flag it.
+    for (int peer : getReplicasExcept(TOKYO_2, SEOUL)) {
+      network.delayOneWay(peer, TOKYO_2, ofMillis(300));
+    }
+
+    holder.startProcess();
+
+    assertClusterWaitsForHolder();
+  }
+
+  /** No disk has the sale. Only an operator may accept that loss. */
+  @Test
+  void repliesOfAllPeersDoNotCompleteTheRepairIfTwoAreWiped() {
+    startCluster();
+    sellSeatAndRollBackUnderOutdatedMark();
+    applyToReplicas(SimulatedReplica::wipeDisk, TOKYO_1, TOKYO_2);
+
+    applyToReplicas(SimulatedReplica::startProcess, TOKYO_1, TOKYO_2, SEOUL);
     cluster.runFor(ofSeconds(10));
 
     assertNoReadIsAnswered(SEOUL, LONDON_1);
-    assertSaleSurvives();
   }
 
   @Test
@@ -85,6 +139,29 @@ class VolumeRollbackTest extends CrashedHoldersScenario {
     assertSaleSurvives();
   }
 
+  /** Restarts write metadata, so the abandoned log has more bytes than the one with the sale. */
+  @Test
+  void longerSnapshotOfAnAbandonedHistoryIsFlagged() {
+    startCluster();
+    cluster.runFor(ofSeconds(2));
+    MemoryFileSystem olderBackup = getReplica(SEOUL).copyDisk();
+    for (int restart = 0; restart < 5; restart++) {
+      getReplica(SEOUL).restartProcess();
+      cluster.runFor(ofSeconds(2));
+    }
+    MemoryFileSystem abandonedBackup = getReplica(SEOUL).copyDisk();
+    getReplica(SEOUL).rollBackDisk(olderBackup);
+    getReplica(SEOUL).startProcess();
+    cluster.runFor(ofSeconds(2));
+    sellSeatAndKillHolders();
+
+    getReplica(SEOUL).rollBackVolume(abandonedBackup);
+    getReplica(SEOUL).startProcess();
+
+    assertClusterWaitsForHolder();
+    assertThat(getReporters(DISK_FLAGGED)).containsExactly(SEOUL);
+  }
+
   @Test
   @ExpectedToFail(value = "LOSS-12", withExceptions = AssertionError.class)
   void saleSurvivesIfTheMachineRebootsToo() {
@@ -95,6 +172,23 @@ class VolumeRollbackTest extends CrashedHoldersScenario {
     getReplica(SEOUL).startProcess();
 
     assertThatCode(() -> cluster.runFor(ofSeconds(10))).doesNotThrowAnyException();
+    assertSaleSurvives();
+  }
+
+  /** The mark is from before the sale, as if the replica had since run without it. */
+  private void sellSeatAndRollBackUnderOutdatedMark() {
+    MemoryFileSystem olderBackup = getReplica(SEOUL).copyDisk();
+    sellSeat(TOKYO_1, OTHER_SEAT);
+    cluster.runFor(ofSeconds(1));
+    MemoryFileSystem outdatedMarks = getReplica(SEOUL).getRuntimeDirectory().copy();
+    sellSeatAndKillHolders();
+    getReplica(SEOUL).rollBackVolume(olderBackup);
+    getReplica(SEOUL).setRuntimeDirectory(outdatedMarks);
+  }
+
+  private void assertClusterWaitsForHolder() {
+    cluster.runFor(ofSeconds(10));
+    assertNoReadIsAnswered(SEOUL, LONDON_1);
     assertSaleSurvives();
   }
 }
