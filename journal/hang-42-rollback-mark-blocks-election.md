@@ -22,6 +22,7 @@ It ends the flag once the durable log is as up to date as the lost one, and rest
 A mark can be older than the lost state, after a run of e15b2a44 or on another machine. So seven peers must reply too, and none may have a better log.
 
 Rejected by reasoning: the replies of seven peers without the mark's position. One of them can be a wiped holder, and counting only reliable ones leaves the two cases with a learner.
+Counting every peer lost a sale under an outdated mark. Since [LOSS-31](loss-31-repair-counts-unreliable-peers.md), only reliable peers count, and those two cases wait again.
 
 ## Cost
 
