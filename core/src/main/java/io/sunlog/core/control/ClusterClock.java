@@ -3,6 +3,7 @@ package io.sunlog.core.control;
 import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.support.Timeouts;
+import io.sunlog.core.support.WindowedMinimum;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,10 @@ final class ClusterClock {
   private final class PeerClock {
     final long bootId;
     final ReplicaContext.Stopwatch sinceWindowStart = context.startStopwatch();
+
+    /** The heartbeats' arrival times minus their send times, each on its own boot clock. */
+    final WindowedMinimum arrivalOffsetNanos = new WindowedMinimum(SAMPLE_WINDOW_NANOS);
+
     long previousSampleNanos;
     long sampleNanos;
     Message.@Nullable HostReport report;
@@ -77,10 +82,6 @@ final class ClusterClock {
         : computeMedian(/* ofEstablished= */ false, /* includesSelf= */ true);
   }
 
-  long getUpperTimeMillis() {
-    return Math.max(getTimeMillis(), getOwnTimeMillis());
-  }
-
   boolean isEstablished() {
     return established;
   }
@@ -90,15 +91,26 @@ final class ClusterClock {
         anchorNanos, anchorMillis, established, context.getConfiguredPolicy());
   }
 
-  /** Records that the boot clock of {@code peer} is {@code peerNanos} now, or later. */
-  void recordReading(int peer, long bootId, long peerNanos) {
+  /** Records that {@code peer} read {@code sentNanos} at least {@code transitNanos} ago. */
+  void recordReading(int peer, long bootId, long sentNanos, long transitNanos) {
     PeerClock clock = peers[peer];
-    long sampleNanos = peerNanos - context.getNowNanos();
+    long nowNanos = context.getNowNanos();
+    long sampleNanos = sentNanos + transitNanos - nowNanos;
     if (clock == null || clock.bootId != bootId) {
-      peers[peer] = new PeerClock(bootId, sampleNanos);
+      clock = new PeerClock(bootId, sampleNanos);
+      peers[peer] = clock;
     } else {
       clock.recordSample(sampleNanos);
     }
+    clock.arrivalOffsetNanos.recordSample(nowNanos - sentNanos, nowNanos);
+  }
+
+  /** See {@link HostReports#estimateSentNanos}. */
+  @Nullable Long estimateSentNanos(int peer, long bootId, long arrivalNanos) {
+    PeerClock clock = peers[peer];
+    return clock == null || clock.bootId != bootId
+        ? null
+        : arrivalNanos - clock.arrivalOffsetNanos.getMinimum();
   }
 
   void recordReport(int peer, long bootId, Message.HostReport report) {

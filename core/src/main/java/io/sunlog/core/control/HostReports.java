@@ -72,7 +72,7 @@ public final class HostReports {
   public void recordHeartbeat(int sender, long bootId, Message.Heartbeat heartbeat) {
     if (peers.getBootId(sender) == bootId) {
       clock.recordReading(
-          sender, bootId, heartbeat.sentNanos() + estimateTransitNanos(ReplicaSets.of(sender)));
+          sender, bootId, heartbeat.sentNanos(), estimateTransitNanos(ReplicaSets.of(sender)));
     }
   }
 
@@ -165,9 +165,13 @@ public final class HostReports {
     return clock.getTimeMillis();
   }
 
-  /** Returns the cluster time, or this replica's own if delayed heartbeats have lowered it. */
-  public long getUpperClusterTimeMillis() {
-    return clock.getUpperTimeMillis();
+  /**
+   * Returns when the start {@code bootId} of {@code peer} sent a message that arrived at {@code
+   * arrivalNanos}, if it was as fast as the fastest recent heartbeat. The result is on the peer's
+   * boot clock, or null before its first heartbeat.
+   */
+  public @Nullable Long estimateSentNanos(int peer, long bootId, long arrivalNanos) {
+    return clock.estimateSentNanos(peer, bootId, arrivalNanos);
   }
 
   /** Returns, on the leader, the cluster time with an offset that keeps it after all tickets. */

@@ -13,6 +13,7 @@ import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
 import io.sunlog.core.state.TermState;
 import io.sunlog.core.support.Timeouts;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -138,9 +139,25 @@ public final class ControlRequests {
         message.request(),
         outcome ->
             context.sendMessage(
-                sender, new Message.ProxyReply(senderBootId, message.requestId(), outcome)),
+                sender,
+                new Message.ProxyReply(
+                    senderBootId, message.requestId(), convertSendTime(outcome, origin))),
         origin,
         context.getNowNanos());
+  }
+
+  /** Converts {@link Outcome.TicketIssued#sentNanos} for the replica of {@code origin}. */
+  private Outcome convertSendTime(Outcome outcome, ProxyOrigin origin) {
+    if (!(outcome instanceof Outcome.TicketIssued issued)) {
+      return outcome;
+    }
+    Long localNanos = issued.sentNanos();
+    return new Outcome.TicketIssued(
+        issued.ticket(),
+        issued.ageMillis(),
+        localNanos == null || !context.isProtocolEnabled(3)
+            ? null
+            : hosts.estimateSentNanos(origin.sender(), origin.bootId(), localNanos));
   }
 
   public void handleProxyReply(Message.ProxyReply reply) {
@@ -221,7 +238,8 @@ public final class ControlRequests {
             return;
           }
           long roundTripNanos = estimateRoundTripToLeader();
-          if (context.getNowNanos() - attemptNanos > roundTripNanos + MAX_TICKET_JITTER_NANOS
+          long expectedNanos = roundTripNanos + estimateTermConfirmationNanos();
+          if (context.getNowNanos() - attemptNanos > expectedNanos + MAX_TICKET_JITTER_NANOS
               && attempt < MAX_TICKET_ATTEMPT_COUNT) {
             requestTicket(request, callback, arrivalNanos, hostDelayNanos, attempt + 1);
             return;
@@ -229,7 +247,7 @@ public final class ControlRequests {
           long receivedNanos = arrivalNanos - hostDelayNanos;
           long delayMillis =
               (attemptNanos - receivedNanos) / Timeouts.MILLISECOND
-                  + estimateTransitMillis(issued.ticket(), attemptNanos, roundTripNanos);
+                  + estimateTransitMillis(issued.sentNanos(), attemptNanos, roundTripNanos);
           int ageMillis =
               Math.clamp(
                   (context.getNowNanos() - receivedNanos) / Timeouts.MILLISECOND,
@@ -242,20 +260,41 @@ public final class ControlRequests {
   }
 
   /**
-   * Returns the time from {@code attemptNanos} to the request's arrival at the leader. The
-   * attempt's excess over {@code roundTripNanos} counts as far as this replica's cluster time shows
-   * that it preceded the time of {@code ticket}.
+   * Returns the time from {@code attemptNanos} to the request's arrival at the leader: half of
+   * {@code roundTripNanos}, plus the request's delay relative to the heartbeats, which {@code
+   * sentNanos} gives. Only the former can be too high, and the leader's deferral of an
+   * acknowledgement covers it.
    */
-  private long estimateTransitMillis(Ticket ticket, long attemptNanos, long roundTripNanos) {
-    long attemptMillis = (context.getNowNanos() - attemptNanos) / Timeouts.MILLISECOND;
-    long excessMillis = Math.max(0, attemptMillis - roundTripNanos / Timeouts.MILLISECOND);
+  private long estimateTransitMillis(
+      @Nullable Long sentNanos, long attemptNanos, long roundTripNanos) {
     long transitMillis =
         Math.min(roundTripNanos / 2 / Timeouts.MILLISECOND, Ticket.MAX_TRANSIT_MILLIS);
-    long returnMillis = hosts.getUpperClusterTimeMillis() - ticket.logTimeMillis();
-    // A ticket that is further ahead has the offset that follows a wrong clock.
-    return returnMillis < -MAX_TICKET_JITTER_NANOS / Timeouts.MILLISECOND
-        ? transitMillis
-        : Math.clamp(attemptMillis - returnMillis, transitMillis, transitMillis + excessMillis);
+    if (sentNanos == null) {
+      return transitMillis;
+    }
+    // The limit bounds the effect of a clock step on sentNanos.
+    long maxExcessNanos = Math.max(0, context.getNowNanos() - attemptNanos - roundTripNanos);
+    long excessMillis =
+        Math.clamp(sentNanos - attemptNanos, 0, maxExcessNanos) / Timeouts.MILLISECOND;
+    return transitMillis + excessMillis;
+  }
+
+  /** Returns the leader's round trip to the nearest quorum that can confirm its term. */
+  private long estimateTermConfirmationNanos() {
+    int leader = terms.getLeader();
+    if (leader == Membership.NO_REPLICA) {
+      return 0;
+    }
+    Message.Heartbeat heartbeat = peers.getLastHeartbeat(leader);
+    int[] roundTripsMicros =
+        heartbeat == null ? peers.getAllRoundTripsMicros() : heartbeat.roundTripMicros();
+    return 1000L
+        * Arrays.stream(roundTripsMicros)
+            .filter(micros -> micros >= 0)
+            .sorted()
+            .limit(context.getMembership().getTermConfirmationQuorum())
+            .max()
+            .orElse(0);
   }
 
   /** Returns the round trip in nanoseconds, through the proxy if there is one. */

@@ -8,6 +8,7 @@ import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.log.Ticket;
+import io.sunlog.core.replication.TermConfirmer;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
 import io.sunlog.core.state.ReplicatedLog;
@@ -41,6 +42,9 @@ public final class Administrator {
     final long arrivalNanos;
     @Nullable String refusalReason;
 
+    /** For a request for a ticket, the first round of probes after its arrival. */
+    long probeRound;
+
     QueuedChange(
         Request.Change change,
         @Nullable Ticket ticket,
@@ -62,6 +66,8 @@ public final class Administrator {
   private final ArrayDeque<QueuedChange> queue = new ArrayDeque<>();
   private final ArrayDeque<DeferredAnswer> deferredAnswers = new ArrayDeque<>();
   private final ReplicaContext.Stopwatch sinceFileComparison;
+  private final ReplicaContext.Stopwatch sinceProbe;
+  private long lastProbeRound = TermConfirmer.NO_ROUND;
   private LogPosition lastChangePosition = LogPosition.ORIGIN;
 
   public Administrator(
@@ -76,6 +82,7 @@ public final class Administrator {
     this.leaderRole = leaderRole;
     this.tuner = tuner;
     sinceFileComparison = context.createStopwatch();
+    sinceProbe = context.createStopwatch();
     executor = new ChangeExecutor(context, applier, leaderRole, tuner);
   }
 
@@ -117,10 +124,15 @@ public final class Administrator {
       Outcome outcome = ticket == null ? issueTicket(next) : findOutcome(next, ticket);
       if (outcome != null) {
         answerChange(queue.removeFirst(), outcome);
+      } else if (ticket == null) {
+        if (sinceProbe.hasElapsed(Timeouts.HEARTBEAT_INTERVAL_NANOS)) {
+          sendProbe();
+        }
+        break;
       } else if (executor.isDelayed(next.change)) {
         break;
       } else {
-        next.refusalReason = executor.executeChange(next.change, Objects.requireNonNull(ticket));
+        next.refusalReason = executor.executeChange(next.change, ticket);
         lastChangePosition = log.getLastPosition();
       }
     }
@@ -156,9 +168,22 @@ public final class Administrator {
     if (queue.size() + deferredAnswers.size() >= MAX_QUEUED_CHANGES) {
       change.callback.accept(new Outcome.Unknown(Outcome.Reason.OVERLOADED));
     } else {
+      if (change.ticket == null) {
+        sendProbe();
+        change.probeRound = lastProbeRound;
+      }
       queue.addLast(change);
       advanceChanges();
     }
+  }
+
+  private void sendProbe() {
+    sinceProbe.restart();
+    getTermConfirmer().sendProbe(++lastProbeRound);
+  }
+
+  private TermConfirmer getTermConfirmer() {
+    return Objects.requireNonNull(leaderRole.getReplicator()).getTermConfirmer();
   }
 
   private boolean isHistoryCurrent() {
@@ -167,9 +192,16 @@ public final class Administrator {
         && (appliedIndex >= lastChangePosition.index() || !log.contains(lastChangePosition));
   }
 
-  /** Dates the ticket at the request's arrival, as the gateway subtracts only the transit. */
-  private Outcome issueTicket(QueuedChange queued) {
+  /**
+   * Dates the ticket at the request's arrival, as the gateway subtracts only the transit. Returns
+   * null until the term is confirmed: a deposed leader's ticket would precede the changes that its
+   * successor has already acknowledged.
+   */
+  private @Nullable Outcome issueTicket(QueuedChange queued) {
     String refusalReason = executor.findRefusalReason(queued.change);
+    if (refusalReason == null && !getTermConfirmer().isConfirmed(queued.probeRound)) {
+      return null;
+    }
     long queuedMillis = (context.getNowNanos() - queued.arrivalNanos) / Timeouts.MILLISECOND;
     return refusalReason != null
         ? new Outcome.Refused(refusalReason)
@@ -179,7 +211,9 @@ public final class Administrator {
                 context.isProtocolEnabled(3)
                     ? tuner.getHosts().issueTicketTime() - queuedMillis
                     : log.getLogTimeMillis(),
-                context.getRandom().nextLong()));
+                context.getRandom().nextLong()),
+            Outcome.TicketIssued.NO_AGE,
+            queued.arrivalNanos);
   }
 
   /** Returns the outcome that the applied log determines, or null if the change has yet to run. */

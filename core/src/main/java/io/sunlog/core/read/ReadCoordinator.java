@@ -12,6 +12,7 @@ import io.sunlog.core.message.Message;
 import io.sunlog.core.metrics.LoadMeter;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.recovery.Recovery;
+import io.sunlog.core.replication.Replicator;
 import io.sunlog.core.request.QueryBatch;
 import io.sunlog.core.support.Timeouts;
 import io.sunlog.core.tuning.ReadStrategy;
@@ -39,6 +40,7 @@ public final class ReadCoordinator {
   private final ReplicaContext context;
   private final LocalState local;
   private final Applier applier;
+  private final LeaderRole leaderRole;
   private final ReadExecutor executor;
   private final ProbeResponder responder;
   private final ProbeTargets targets;
@@ -84,6 +86,7 @@ public final class ReadCoordinator {
     this.context = context;
     this.local = local;
     this.applier = applier;
+    this.leaderRole = leaderRole;
     this.leases = leases;
     targets = new ProbeTargets(context, local, applier);
     neighborReads = new NeighborReads(context, applier, holder);
@@ -127,6 +130,10 @@ public final class ReadCoordinator {
   }
 
   private void handleReply(int sender, Message.ProbeReply reply) {
+    Replicator replicator = leaderRole.getReplicator();
+    if (replicator != null) {
+      replicator.getTermConfirmer().recordReply(sender, reply);
+    }
     ReadRound round =
         reply.gatewayBootId() == context.getBootId() ? rounds.get(reply.round()) : null;
     if (round == null) {

@@ -36,6 +36,7 @@ public final class Replicator {
   private final Pacing pacing;
   private final AppendSender appendSender;
   private final long term;
+  private final TermConfirmer termConfirmer;
   private final long takeoverIndex;
   private final List<FollowerProgress> followers = new ArrayList<>();
   private final long[] votingIndexes;
@@ -55,6 +56,7 @@ public final class Replicator {
     this.snapshotter = snapshotter;
     pacing = new Pacing(context, local);
     term = local.terms().getTerm();
+    termConfirmer = new TermConfirmer(context, term);
     takeoverIndex = log.getLastIndex() + 1;
     votingIndexes = new long[context.getReplicaCount()];
     bootIdConflicts = new BootIdConflicts(context, followers);
@@ -72,6 +74,10 @@ public final class Replicator {
 
   public long getTerm() {
     return term;
+  }
+
+  public TermConfirmer getTermConfirmer() {
+    return termConfirmer;
   }
 
   public long getTakeoverIndex() {

@@ -3,6 +3,7 @@ package io.sunlog.core.request;
 import io.sunlog.core.log.ClientId;
 import io.sunlog.core.log.Ticket;
 import io.sunlog.core.tuning.ReadStrategy;
+import org.jspecify.annotations.Nullable;
 
 /** The answer to a {@link Request}. Any request may get {@link Unknown} or {@link Refused}. */
 public sealed interface Outcome {
@@ -30,12 +31,19 @@ public sealed interface Outcome {
    *
    * @param ageMillis the time since the request reached its gateway, if {@code ticket} is dated at
    *     that arrival, or else {@link #NO_AGE}. It is not sent to peers
+   * @param sentNanos when an undelayed request would have had to leave this replica to reach the
+   *     leader at the time of {@code ticket}, on this replica's boot clock. Null if that is
+   *     unknown, as it is for a peer's ticket before protocol 3
    */
-  record TicketIssued(Ticket ticket, int ageMillis) implements Outcome {
+  record TicketIssued(Ticket ticket, int ageMillis, @Nullable Long sentNanos) implements Outcome {
     public static final int NO_AGE = -1;
 
     public TicketIssued(Ticket ticket) {
       this(ticket, NO_AGE);
+    }
+
+    public TicketIssued(Ticket ticket, int ageMillis) {
+      this(ticket, ageMillis, null);
     }
 
     /** Returns the ticket of a sender that waited {@code waitMillis} for this outcome. */

@@ -16,6 +16,7 @@ final class OutcomeCodec {
   private static final int UNKNOWN = 8;
   private static final int TICKET_ISSUED = 12;
   private static final int NOT_ENABLED = 13;
+  private static final int TICKET_ISSUED_WITH_SEND_TIME = 14;
 
   private static final List<ReadStrategy> STRATEGIES = List.of(ReadStrategy.values());
   private static final List<Outcome.Reason> REASONS = List.of(Outcome.Reason.values());
@@ -43,8 +44,12 @@ final class OutcomeCodec {
         RequestCodec.writeClientId(issued.clientId(), writer);
       }
       case Outcome.TicketIssued issued -> {
-        writer.writeByte(TICKET_ISSUED);
+        Long sentNanos = issued.sentNanos();
+        writer.writeByte(sentNanos == null ? TICKET_ISSUED : TICKET_ISSUED_WITH_SEND_TIME);
         RequestCodec.writeTicket(issued.ticket(), writer);
+        if (sentNanos != null) {
+          writer.writeFixedLong(sentNanos);
+        }
       }
       case Outcome.Completed completed -> {
         writer.writeByte(COMPLETED);
@@ -81,6 +86,11 @@ final class OutcomeCodec {
               reader.readBytes("result"));
       case CLIENT_ID_ISSUED -> new Outcome.ClientIdIssued(RequestCodec.readClientId(reader));
       case TICKET_ISSUED -> new Outcome.TicketIssued(RequestCodec.readTicket(reader));
+      case TICKET_ISSUED_WITH_SEND_TIME ->
+          new Outcome.TicketIssued(
+              RequestCodec.readTicket(reader),
+              Outcome.TicketIssued.NO_AGE,
+              reader.readFixedLong("sentNanos"));
       case COMPLETED ->
           new Outcome.Completed(reader.readNonNegativeLong("index"), reader.readBytes("detail"));
       case REFUSED -> new Outcome.Refused(reader.readString("message"));

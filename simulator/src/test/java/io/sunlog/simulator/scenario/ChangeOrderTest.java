@@ -6,6 +6,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sunlog.core.host.ReplicaStatus;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
@@ -15,6 +16,7 @@ import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -195,6 +197,60 @@ class ChangeOrderTest extends Scenario {
     awaitOk(cluster.submitRequest(SEOUL, LATER));
   }
 
+  /** The delayed heartbeats lower the gateway's cluster time, which thus cannot date a ticket. */
+  @Test
+  void changeThatIsQueuedIsNotSupersededAlthoughItsGatewaysTimeIsLow() {
+    startCluster();
+    for (int sender : getReplicasExcept(LONDON_1)) {
+      network.delayOneWay(sender, LONDON_1, ofMillis(800));
+    }
+    cluster.runFor(ofSeconds(10));
+    Iterator<Request.ExecuteChange> cancellations =
+        Stream.generate(() -> prepareChange(TOKYO_1, new Request.CancelAnnouncements(SEOUL)))
+            .limit(200)
+            .toList()
+            .iterator();
+    awaitOk(cluster.submitRequest(TOKYO_1, EARLIER));
+    // A queue of constant length delays each attempt at a ticket.
+    for (int count = 0; count < 14; count++) {
+      submitSequentially(cancellations);
+    }
+
+    Request later = prepareChange(LONDON_1, LATER);
+
+    assertThat(awaitOutcome(cluster.submitRequest(TOKYO_1, later)))
+        .isInstanceOf(Outcome.Completed.class);
+  }
+
+  @Test
+  void changeAtDeposedLeaderIsNotSupersededByAcknowledgedOne() {
+    useShortLinks();
+    startCluster();
+    network.isolateReplicas(TOKYO_1);
+    awaitOk(cluster.submitRequest(awaitElection(), EARLIER));
+    assertThat(cluster.getStatus(TOKYO_1).role()).isEqualTo(ReplicaStatus.Role.LEADER);
+    Call later = cluster.submitRequest(TOKYO_1, LATER);
+    cluster.runFor(ofMillis(100));
+
+    network.healAllLinks();
+
+    assertThat(awaitOutcome(later)).isInstanceOf(Outcome.Completed.class);
+  }
+
+  @Test
+  void ticketIsIssuedAlthoughItsFirstProbesAreLost() {
+    startCluster();
+    Rule probes = network.dropMessages(hasType(Message.ReadProbe.class));
+    Call change = cluster.submitRequest(TOKYO_1, new Request.PrepareChange(LATER));
+    cluster.runFor(ofMillis(200));
+    assertThat(change.isDone()).isFalse();
+
+    probes.releaseMessages();
+    cluster.runFor(ofMillis(300));
+
+    assertThat(change.getOutcome()).isInstanceOf(Outcome.TicketIssued.class);
+  }
+
   @Test
   void changeOfDistantCallerIsNotSuperseded() {
     startCluster();
@@ -259,6 +315,16 @@ class ChangeOrderTest extends Scenario {
           rule.releaseMessages();
           cluster.scheduleAction(ofMillis(1), () -> delayEachMessage(type));
         });
+  }
+
+  /** Submits each of {@code requests} to the leader when the previous one has its outcome. */
+  private void submitSequentially(Iterator<Request.ExecuteChange> requests) {
+    if (requests.hasNext()) {
+      cluster
+          .submitRequest(TOKYO_1, requests.next())
+          .setCallback(
+              () -> cluster.scheduleAction(Duration.ZERO, () -> submitSequentially(requests)));
+    }
   }
 
   private Outcome.TicketIssued awaitTicket(int gateway, Request.Change change) {
