@@ -39,7 +39,7 @@ public final class DisasterRecovery {
   public static boolean isRecovery(Request request) {
     return request instanceof Request.Recover
         || request instanceof Request.PrepareChange(Request.Recover _)
-        || request instanceof Request.ExecuteChange(Request.Recover _, Ticket _);
+        || request instanceof Request.ExecuteChange(Request.Recover _, _, _);
   }
 
   /** Returns the replica that must lead a recovery: the one with the most up-to-date log. */
@@ -54,7 +54,7 @@ public final class DisasterRecovery {
    * the caller then repeats the request.
    */
   public @Nullable Outcome executeRequest(Request.Administration request) {
-    if (request instanceof Request.ExecuteChange(Request.Recover recover, Ticket ticket)
+    if (request instanceof Request.ExecuteChange(Request.Recover recover, Ticket ticket, _)
         && recover.confirmed()) {
       return executeRecovery(recover, ticket);
     }

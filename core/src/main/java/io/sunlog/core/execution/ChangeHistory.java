@@ -70,12 +70,29 @@ public final class ChangeHistory {
   /** Returns whether a later change that {@code conflicts} has run, or may have been evicted. */
   public boolean isSuperseded(
       Ticket ticket, boolean usesClusterTime, Predicate<Payload> conflicts) {
-    return !isIssuedAfter(ticket, latestEvictedTicket)
-        || (usesClusterTime && ticket.logTimeMillis() <= latestEvictedTicket.logTimeMillis())
+    return mayBeEvicted(ticket, usesClusterTime)
         || records.stream()
             .anyMatch(
                 change ->
                     change.isLaterThan(ticket, usesClusterTime) && conflicts.test(change.payload));
+  }
+
+  /**
+   * Returns whether a change that {@code conflicts} has a cluster time over {@code errorMillis}
+   * after that of {@code ticket}, or may have been evicted.
+   */
+  public boolean isSupersededByTime(Ticket ticket, long errorMillis, Predicate<Payload> conflicts) {
+    return mayBeEvicted(ticket, /* usesClusterTime= */ true)
+        || records.stream()
+            .anyMatch(
+                change ->
+                    change.ticket.logTimeMillis() > ticket.logTimeMillis() + errorMillis
+                        && conflicts.test(change.payload));
+  }
+
+  private boolean mayBeEvicted(Ticket ticket, boolean usesClusterTime) {
+    return !isIssuedAfter(ticket, latestEvictedTicket)
+        || (usesClusterTime && ticket.logTimeMillis() <= latestEvictedTicket.logTimeMillis());
   }
 
   /** Returns the highest time of a ticket in this history. */

@@ -206,7 +206,7 @@ public final class ControlRequests {
           if (outcome instanceof Outcome.TicketIssued issued) {
             long delayMillis = (context.getNowNanos() - arrivalNanos) / Timeouts.MILLISECOND;
             admitRequest(
-                new Request.ExecuteChange(change, issued.subtractWait(delayMillis)),
+                issued.createRequest(change, delayMillis),
                 callback,
                 null,
                 arrivalNanos);

@@ -166,11 +166,16 @@ public final class Router {
                     heartbeat -> heartbeat.roundTripMicros()[leader] != Observation.UNREACHABLE));
   }
 
-  /** Subtracts from an announcement's delay its age on arrival at {@code executor}. */
+  /**
+   * Returns {@code request} as it is sent before protocol 3: without a caller's wait, and with an
+   * announcement's delay less its age on arrival at {@code executor}.
+   */
   Request.Control adjustDelay(Request.Control request, long ageNanos, int executor) {
-    if (!(request instanceof Request.ExecuteChange(Request.AnnounceSale sale, Ticket ticket))
-        || !sale.hasValidDelay()) {
+    if (!(request instanceof Request.ExecuteChange(Request.Change change, Ticket ticket, _))) {
       return request;
+    }
+    if (!(change instanceof Request.AnnounceSale sale) || !sale.hasValidDelay()) {
+      return new Request.ExecuteChange(change, ticket);
     }
     long transitNanos = local.peers().getLongestRoundTripNanos(ReplicaSets.of(executor)) / 2;
     long elapsedMillis = (ageNanos + transitNanos) / Timeouts.MILLISECOND;

@@ -30,6 +30,10 @@ public final class Administrator {
   /** Covers the error of a ticket's time, besides that of the transit from its gateway. */
   private static final long TICKET_ERROR_MILLIS = 100;
 
+  private static final String AMBIGUOUS_ORDER_REASON =
+      "a conflicting change has run, and may have been submitted after this request, which had no"
+          + " effect; check the status, and repeat the request if it is still needed";
+
   private record DeferredAnswer(long dueNanos, Consumer<Outcome> callback, Outcome outcome) {}
 
   private static final class QueuedChange {
@@ -38,6 +42,7 @@ public final class Administrator {
     /** Null if the request asks for one. */
     final @Nullable Ticket ticket;
 
+    final Request.@Nullable CallerWait callerWait;
     final Consumer<Outcome> callback;
     final long arrivalNanos;
     @Nullable String refusalReason;
@@ -48,10 +53,12 @@ public final class Administrator {
     QueuedChange(
         Request.Change change,
         @Nullable Ticket ticket,
+        Request.@Nullable CallerWait callerWait,
         Consumer<Outcome> callback,
         long arrivalNanos) {
       this.change = change;
       this.ticket = ticket;
+      this.callerWait = callerWait;
       this.callback = callback;
       this.arrivalNanos = arrivalNanos;
     }
@@ -96,9 +103,9 @@ public final class Administrator {
     }
     switch (request) {
       case Request.PrepareChange(Request.Change change) ->
-          queueChange(new QueuedChange(change, null, callback, context.getNowNanos()));
-      case Request.ExecuteChange(Request.Change change, Ticket ticket) ->
-          queueChange(new QueuedChange(change, ticket, callback, context.getNowNanos()));
+          queueChange(new QueuedChange(change, null, null, callback, context.getNowNanos()));
+      case Request.ExecuteChange(Request.Change change, Ticket ticket, var wait) ->
+          queueChange(new QueuedChange(change, ticket, wait, callback, context.getNowNanos()));
       case Request.Change _ -> callback.accept(new Outcome.Refused("the change has no ticket"));
       case Request.ExplainPlan _ ->
           callback.accept(new Outcome.Completed(log.getCommitIndex(), tuner.explainPlan()));
@@ -129,6 +136,11 @@ public final class Administrator {
           sendProbe();
         }
         break;
+      } else if (isSuperseded(next.change, ticket)) {
+        // Only an ambiguous order leaves such a change without an outcome.
+        next.refusalReason = AMBIGUOUS_ORDER_REASON;
+        executor.appendRefusal(ticket);
+        lastChangePosition = log.getLastPosition();
       } else if (executor.isDelayed(next.change)) {
         break;
       } else {
@@ -233,9 +245,29 @@ public final class Administrator {
       return new Outcome.Completed(
           entry.getIndex(), executor.findWarning(queued.change).getBytes(StandardCharsets.UTF_8));
     }
-    return isSuperseded(queued.change, ticket)
+    return isSuperseded(queued.change, ticket) && (entry != null || !isOrderAmbiguous(queued, ticket))
         ? new Outcome.Unknown(Outcome.Reason.SUPERSEDED)
         : null;
+  }
+
+  /**
+   * Returns whether all conflicting changes may have been submitted before {@code queued}: they
+   * have a later term but no later time, or are later only by the error of the caller's wait.
+   */
+  private boolean isOrderAmbiguous(QueuedChange queued, Ticket ticket) {
+    if (!context.isProtocolEnabled(3)) {
+      return false;
+    }
+    long ageMillis = executor.computeAgeMillis(ticket);
+    long errorMillis =
+        queued.callerWait == null ? 0 : queued.callerWait.computeMaxErrorMillis(ageMillis);
+    // A ticket without an age predates a backward step of the time, so only its term counts.
+    return ageMillis > 0
+        && !applier
+            .getState()
+            .getChangeHistory()
+            .isSupersededByTime(
+                ticket, errorMillis, payload -> executor.isConflict(queued.change, payload));
   }
 
   private boolean isSuperseded(Request.Change change, Ticket ticket) {

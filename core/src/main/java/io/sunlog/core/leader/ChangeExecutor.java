@@ -77,9 +77,14 @@ final class ChangeExecutor {
       }
     }
     if (refusalReason != null) {
-      appendAction(Kind.REFUSE_REQUEST, context.getSelf(), ticket);
+      appendRefusal(ticket);
     }
     return refusalReason;
+  }
+
+  /** Appends the entry that refuses every copy of the change with {@code ticket}. */
+  void appendRefusal(Ticket ticket) {
+    appendAction(Kind.REFUSE_REQUEST, context.getSelf(), ticket);
   }
 
   /**

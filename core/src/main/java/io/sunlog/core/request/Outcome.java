@@ -46,11 +46,16 @@ public sealed interface Outcome {
       this(ticket, ageMillis, null);
     }
 
-    /** Returns the ticket of a sender that waited {@code waitMillis} for this outcome. */
-    public Ticket subtractWait(long waitMillis) {
-      return ageMillis == NO_AGE
-          ? ticket.subtractDelay(waitMillis)
-          : ticket.subtractMillis(waitMillis - ageMillis);
+    /** Returns the second step of a sender that waited {@code waitMillis} for this outcome. */
+    public Request.ExecuteChange createRequest(Request.Change change, long waitMillis) {
+      if (ageMillis == NO_AGE) {
+        return new Request.ExecuteChange(change, ticket.subtractDelay(waitMillis));
+      }
+      long excessMillis = waitMillis - ageMillis;
+      return new Request.ExecuteChange(
+          change,
+          ticket.subtractMillis(excessMillis),
+          excessMillis > 0 ? new Request.CallerWait(waitMillis, excessMillis) : null);
     }
   }
 

@@ -90,8 +90,29 @@ public sealed interface Request {
   /**
    * Executes {@code change} at most once, however many copies arrive, and never after a conflicting
    * change with a later ticket.
+   *
+   * @param callerWait null if no caller's wait has dated {@code ticket} back, and before protocol 3
    */
-  record ExecuteChange(Change change, Ticket ticket) implements Administration {}
+  record ExecuteChange(Change change, Ticket ticket, @Nullable CallerWait callerWait)
+      implements Administration {
+    public ExecuteChange(Change change, Ticket ticket) {
+      this(change, ticket, null);
+    }
+  }
+
+  /**
+   * A caller waited {@code totalMillis} for its ticket. The ticket was dated back by {@code
+   * subtractedMillis} of them, although they may have been a delay of the reply.
+   */
+  record CallerWait(long totalMillis, long subtractedMillis) {
+    /**
+     * Returns by how much a ticket of the present age {@code ageMillis} may be too early. Its
+     * request was submitted at least {@code totalMillis} ago.
+     */
+    public long computeMaxErrorMillis(long ageMillis) {
+      return Math.clamp(ageMillis - totalMillis, 0, subtractedMillis);
+    }
+  }
 
   /** Hands the leadership to {@code target}, and completes when that replica leads. */
   record MoveLeader(int target) implements Change {}

@@ -20,6 +20,7 @@ final class RequestCodec {
   private static final int PREPARE_CHANGE = 20;
   private static final int EXECUTE_CHANGE = 21;
   private static final int REPORT_SETTINGS = 22;
+  private static final int EXECUTE_CHANGE_WITH_WAIT = 23;
 
   private RequestCodec() {}
 
@@ -60,9 +61,14 @@ final class RequestCodec {
         writeRequest(prepare.change(), writer);
       }
       case Request.ExecuteChange execute -> {
-        writer.writeByte(EXECUTE_CHANGE);
+        Request.CallerWait wait = execute.callerWait();
+        writer.writeByte(wait == null ? EXECUTE_CHANGE : EXECUTE_CHANGE_WITH_WAIT);
         writeRequest(execute.change(), writer);
         writeTicket(execute.ticket(), writer);
+        if (wait != null) {
+          writer.writeVarLong(wait.totalMillis());
+          writer.writeVarLong(wait.subtractedMillis());
+        }
       }
     }
   }
@@ -76,11 +82,16 @@ final class RequestCodec {
       case PREPARE_CHANGE ->
           new Request.PrepareChange(
               readChange(reader.readByte("change tag"), reader, replicaCount));
-      case EXECUTE_CHANGE ->
+      case EXECUTE_CHANGE, EXECUTE_CHANGE_WITH_WAIT ->
           new Request.ExecuteChange(
-              readChange(reader.readByte("change tag"), reader, replicaCount), readTicket(reader));
+              readChange(reader.readByte("change tag"), reader, replicaCount), readTicket(reader), tag == EXECUTE_CHANGE ? null : readCallerWait(reader));
       default -> readChange(tag, reader, replicaCount);
     };
+  }
+
+  private static Request.CallerWait readCallerWait(WireReader reader) {
+    return new Request.CallerWait(
+        reader.readNonNegativeLong("totalMillis"), reader.readNonNegativeLong("subtractedMillis"));
   }
 
   private static Request.Change readChange(int tag, WireReader reader, int replicaCount) {

@@ -227,6 +227,7 @@ final class MessageGenerator {
         new Request.ExplainPlan(),
         new Request.PrepareChange(new Request.MoveLeader(nextReplica())),
         new Request.ExecuteChange(new Request.CancelAnnouncements(nextReplica()), nextTicket()),
+        new Request.ExecuteChange(new Request.MoveLeader(nextReplica()), nextTicket(), new Request.CallerWait(nextCount(), nextCount())),
         new Request.Recover(random.nextBoolean(), nextCount()));
   }
 
@@ -240,6 +241,7 @@ final class MessageGenerator {
         new Outcome.ClientIdIssued(new ClientId(nextCount(), random.nextLong())),
         new Outcome.Completed(nextCount(), nextBytes()),
         new Outcome.TicketIssued(nextTicket()),
+        new Outcome.TicketIssued(nextTicket(), Outcome.TicketIssued.NO_AGE, random.nextLong()),
         new Outcome.Refused("région " + random.nextInt()),
         new Outcome.NotEnabled("région " + random.nextInt()),
         new Outcome.Unknown(nextElement(Outcome.Reason.values())));

@@ -53,8 +53,7 @@ public final class ChangeTranslator {
     }
     return fields.prepare()
         ? new Request.PrepareChange(change)
-        : new Request.ExecuteChange(
-            change, parseTicket(fields.ticket(), request).subtractWait(fields.ticketDelayMillis()));
+        : parseTicket(fields.ticket(), request).createRequest(change, fields.ticketDelayMillis());
   }
 
   /** Adds the result in {@code outcome}, if it has one, to the response to {@code request}. */

@@ -10,6 +10,7 @@ import io.sunlog.core.log.Payload.OperatorAction;
 import io.sunlog.core.log.Ticket;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.request.Outcome;
+import io.sunlog.core.request.Request.CallerWait;
 import io.sunlog.core.request.Request.ExecuteChange;
 import io.sunlog.core.request.Request.MoveLeader;
 import java.time.Instant;
@@ -41,9 +42,9 @@ class OperatorTranslationTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1700, 0, 10000", "1700, 1760, 9940", "-1, 1000, 9250"})
+  @CsvSource({"1700, 0, 10000, 0", "1700, 1760, 9940, 60", "-1, 1000, 9250, 0"})
   void ticketDelayCountsOnlyBeyondTheGatewaysWait(
-      int ageMillis, long delayMillis, long expectedMillis) {
+      int ageMillis, long delayMillis, long expectedMillis, long expectedErrorMillis) {
     ChangeTranslator translator = new ChangeTranslator("test", MEMBERSHIP);
     Request.Builder move = Request.newBuilder();
     move.getMoveLeaderBuilder().setReplicaId("tokyo-1");
@@ -57,6 +58,6 @@ class OperatorTranslationTest {
     assertThat(
             translator.translateRequest(
                 new TicketFields(false, ticket, delayMillis).applyTo(move.build()), Instant.EPOCH))
-        .isEqualTo(new ExecuteChange(new MoveLeader(0), new Ticket(1, expectedMillis, 3)));
+        .isEqualTo(new ExecuteChange(new MoveLeader(0), new Ticket(1, expectedMillis, 3), expectedErrorMillis == 0 ? null : new CallerWait(delayMillis, expectedErrorMillis)));
   }
 }

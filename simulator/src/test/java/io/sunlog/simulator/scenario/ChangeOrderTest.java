@@ -135,17 +135,47 @@ class ChangeOrderTest extends Scenario {
 
   /** A caller's wait does not tell whether its request or the reply was delayed. */
   @Test
-  @ExpectedToFail(value = "WRONG-7", withExceptions = AssertionError.class)
   void changeWhoseTicketReachesItsCallerLateIsNotSuperseded() {
     startCluster();
     awaitOk(cluster.submitRequest(TOKYO_1, EARLIER));
     Outcome.TicketIssued issued = awaitTicket(TOKYO_1, LATER);
     cluster.runFor(ofSeconds(2));
 
-    Call later =
-        cluster.submitRequest(TOKYO_1, new Request.ExecuteChange(LATER, issued.subtractWait(2000)));
+    Call later = cluster.submitRequest(TOKYO_1, issued.createRequest(LATER, 2000));
 
     assertThat(awaitOutcome(later)).isNotEqualTo(SUPERSEDED);
+  }
+
+  /** The replicas get the same requests as if the ticket had reached a later caller late. */
+  @Test
+  void changeWhoseTwoStepsAreDelayedIsRefusedAndDoesNotUndoLaterOne() {
+    startCluster();
+    awaitOk(cluster.submitRequest(TOKYO_1, LATER));
+    Request earlier = awaitTicket(TOKYO_1, EARLIER).createRequest(EARLIER, 2000);
+    cluster.runFor(ofSeconds(2));
+
+    for (int gateway : new int[] {SEOUL, TOKYO_1}) {
+      assertThat(awaitOutcome(cluster.submitRequest(gateway, earlier)))
+          .isInstanceOf(Outcome.Refused.class);
+    }
+
+    assertThat(cluster.getStatus(TOKYO_1).policy().pinnedReplicationQuorum()).isEqualTo(3);
+  }
+
+  @Test
+  void changeIsNotSupersededByEarlierOneWithTicketOfLaterTerm() {
+    startCluster();
+    long submitNanos = cluster.getNowNanos();
+    cluster.runFor(ofSeconds(2));
+    Request later = prepareChange(SEOUL, LATER);
+    getReplica(TOKYO_1).killProcess();
+    awaitElection();
+    Outcome.TicketIssued issued = awaitTicket(SEOUL, EARLIER);
+    long waitMillis = (cluster.getNowNanos() - submitNanos) / Timeouts.MILLISECOND;
+    awaitOk(cluster.submitRequest(SEOUL, issued.createRequest(EARLIER, waitMillis)));
+
+    assertThat(awaitOutcome(cluster.submitRequest(SEOUL, later)))
+        .isInstanceOf(Outcome.Refused.class);
   }
 
   /** No replica can tell in which direction a round trip was delayed. */
@@ -259,7 +289,7 @@ class ChangeOrderTest extends Scenario {
     cluster.runFor(ofMillis(120));
 
     awaitOk(
-        cluster.submitRequest(TOKYO_1, new Request.ExecuteChange(LATER, issued.subtractWait(120))));
+        cluster.submitRequest(TOKYO_1, issued.createRequest(LATER, 120)));
   }
 
   @ParameterizedTest(name = "submitted first: {0}")
@@ -281,7 +311,7 @@ class ChangeOrderTest extends Scenario {
     Outcome outcome =
         awaitOutcome(
             cluster.submitRequest(
-                SEOUL, new Request.ExecuteChange(change, issued.subtractWait(waitMillis))));
+                SEOUL, issued.createRequest(change, waitMillis)));
 
     assertThat(outcome)
         .matches(submittedFirst ? SUPERSEDED::equals : Outcome.Completed.class::isInstance);
@@ -301,7 +331,7 @@ class ChangeOrderTest extends Scenario {
 
     Outcome.TicketIssued issued = awaitTicket(SEOUL, EARLIER);
     long waitMillis = (cluster.getNowNanos() - submitNanos) / Timeouts.MILLISECOND;
-    Request earlier = new Request.ExecuteChange(EARLIER, issued.subtractWait(waitMillis));
+    Request earlier = issued.createRequest(EARLIER, waitMillis);
 
     assertThat(awaitOutcome(cluster.submitRequest(SEOUL, earlier))).isEqualTo(SUPERSEDED);
   }
