@@ -92,7 +92,14 @@ record HeartbeatExchange(
             terms.getTerm(),
             leases.getWithholdingNanos(),
             terms.getLeaseNanos(),
-            leaderRole.renewGrants()));
+            leaderRole.renewGrants(), computeUnreachableLogTime(heartbeat)));
+  }
+
+  /** Only a leader has a bound for every replica, from the commit of its first entry on. */
+  private long computeUnreachableLogTime(Message.Heartbeat heartbeat) {
+    return leaderRole.isLeading() && context.isProtocolEnabled(3)
+        ? local.peers().getLogTimes().computeUnreachableBound(heartbeat.roundTripMicros())
+        : 0;
   }
 
   void handleReply(int sender, Message.HeartbeatReply reply) {

@@ -95,6 +95,8 @@ public sealed interface Message {
    * @param withholdingNanos how much longer the replier withholds its vote; 0 for a learner
    * @param leaseNanos the duration of the renewals, and of a withholding that begins now
    * @param renewedGrants the ascending indexes of the grants that the replier renews as the leader
+   * @param unreachableLogTimeMillis a leader's upper bound on the log times of the replicas that
+   *     the requester does not reach, or 0. Needs protocol 3
    */
   record HeartbeatReply(
       long requesterBootId,
@@ -106,7 +108,8 @@ public sealed interface Message {
       long term,
       long withholdingNanos,
       long leaseNanos,
-      long[] renewedGrants)
+      long[] renewedGrants,
+      long unreachableLogTimeMillis)
       implements Message {
     public DiskMark knownMark() {
       return disk.knownMark();

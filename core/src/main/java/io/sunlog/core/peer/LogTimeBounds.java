@@ -2,6 +2,7 @@ package io.sunlog.core.peer;
 
 import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.support.Timeouts;
+import io.sunlog.core.tuning.Observation;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,7 @@ public final class LogTimeBounds {
   private final ReplicaContext context;
   private final @Nullable Sample[] samples;
   private final long[] replyNanos;
+  private final boolean[] hasReplied;
   private final ReportedLogTimes reported;
   private long newestReplyNanos;
 
@@ -38,10 +40,16 @@ public final class LogTimeBounds {
 
   private long nextEntryIndex;
 
+  /** A leader's bound for the peers that this replica does not reach. */
+  private @Nullable Sample leaderSample;
+
+  private long leaderSampleNanos;
+
   LogTimeBounds(ReplicaContext context) {
     this.context = context;
     samples = new Sample[context.getReplicaCount()];
     replyNanos = new long[samples.length];
+    hasReplied = new boolean[samples.length];
     Arrays.fill(replyNanos, context.getNowNanos());
     reported = new ReportedLogTimes(context);
   }
@@ -56,14 +64,39 @@ public final class LogTimeBounds {
     long nowNanos = context.getNowNanos();
     replyNanos[peer] = nowNanos;
     newestReplyNanos = nowNanos;
-    Sample previous = samples[peer];
-    Sample next = new Sample(logTimeMillis, sentNanos);
-    // A delayed reply gives a loose bound. The previous one stays unless the reply disproves it.
-    if (previous == null
-        || next.extrapolateTo(nowNanos) <= previous.extrapolateTo(nowNanos)
-        || logTimeMillis > previous.extrapolateTo(nowNanos)) {
-      samples[peer] = next;
+    samples[peer] =
+        chooseSample(hasReplied[peer] ? samples[peer] : null, new Sample(logTimeMillis, sentNanos));
+    hasReplied[peer] = true;
+  }
+
+  /** Records a leader's {@link #computeUnreachableBound}, unless {@code boundMillis} is 0. */
+  void recordLeaderBound(long sentNanos, long boundMillis) {
+    if (boundMillis != 0) {
+      leaderSample = chooseSample(leaderSample, new Sample(boundMillis, sentNanos));
+      leaderSampleNanos = context.getNowNanos();
     }
+  }
+
+  /** Returns a bound for the replicas that are unreachable in {@code roundTripMicros}, or 0. */
+  public long computeUnreachableBound(int[] roundTripMicros) {
+    long boundMillis = 0;
+    for (int peer = 0; peer < samples.length; peer++) {
+      Sample sample = samples[peer];
+      if (sample != null && roundTripMicros[peer] == Observation.UNREACHABLE) {
+        boundMillis = Math.max(boundMillis, sample.extrapolateTo(context.getNowNanos()));
+      }
+    }
+    return boundMillis;
+  }
+
+  /** A delayed reply gives a loose bound. The previous one stays unless the reply disproves it. */
+  private Sample chooseSample(@Nullable Sample previous, Sample next) {
+    long nowNanos = context.getNowNanos();
+    return previous == null
+            || next.extrapolateTo(nowNanos) <= previous.extrapolateTo(nowNanos)
+            || next.logTimeMillis() > previous.extrapolateTo(nowNanos)
+        ? next
+        : previous;
   }
 
   /**
@@ -71,12 +104,19 @@ public final class LogTimeBounds {
    * entry commits that it must first receive.
    */
   public void observeLog(long lastIndex, long commitIndex, long ownLogTimeMillis) {
-    if (nextEntrySample != null && commitIndex >= nextEntryIndex) {
-      for (int peer = 0; peer < samples.length; peer++) {
-        if (peer != context.getSelf() && isSilent(peer)) {
+    boolean entryCommitted = nextEntrySample != null && commitIndex >= nextEntryIndex;
+    boolean hasSilentPeer = false;
+    for (int peer = 0; peer < samples.length; peer++) {
+      if (peer != context.getSelf() && isSilent(peer)) {
+        hasSilentPeer = true;
+        if (entryCommitted) {
           samples[peer] = nextEntrySample;
         }
       }
+    }
+    if ((entryCommitted || !hasSilentPeer)
+        && newestReplyNanos - leaderSampleNanos > MAX_REPLY_LAG_NANOS) {
+      leaderSample = null;
     }
     if (commitIndex >= nextEntryIndex || lastIndex < nextEntryIndex) {
       long nowNanos = context.getNowNanos();
@@ -95,11 +135,14 @@ public final class LogTimeBounds {
   }
 
   private boolean isSilent(int peer) {
-    return newestReplyNanos - replyNanos[peer] > MAX_REPLY_LAG_NANOS;
+    return !hasReplied[peer] || newestReplyNanos - replyNanos[peer] > MAX_REPLY_LAG_NANOS;
   }
 
   private long computeBound(long ownLogTimeMillis, long atNanos, boolean includesSilentPeers) {
     long boundMillis = new Sample(ownLogTimeMillis, context.getNowNanos()).extrapolateTo(atNanos);
+    if (includesSilentPeers && leaderSample != null) {
+      boundMillis = Math.max(boundMillis, leaderSample.extrapolateTo(atNanos));
+    }
     for (int peer = 0; peer < samples.length; peer++) {
       Sample sample = samples[peer];
       if (sample != null && (includesSilentPeers || !isSilent(peer))) {

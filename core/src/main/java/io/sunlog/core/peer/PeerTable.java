@@ -118,6 +118,7 @@ public final class PeerTable {
     }
     peer.sinceReply.restart();
     logTimes.recordReply(sender, reply.sentNanos(), reply.logTimeMillis());
+    logTimes.recordLeaderBound(sentNanos, reply.unreachableLogTimeMillis());
     heaps.recordHeap(sender, reply.heapBytes());
     peer.versions = reply.versions();
     peer.versionsCurrent = true;

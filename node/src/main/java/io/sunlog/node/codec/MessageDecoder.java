@@ -41,7 +41,7 @@ final class MessageDecoder {
     int tag = reader.readByte("message tag");
     return switch (tag) {
       case MessageTags.HEARTBEAT -> readHeartbeat();
-      case MessageTags.HEARTBEAT_REPLY ->
+      case MessageTags.HEARTBEAT_REPLY, MessageTags.HEARTBEAT_REPLY_WITH_BOUND ->
           new Message.HeartbeatReply(
               reader.readFixedLong("requesterBootId"),
               reader.readFixedLong("sentNanos"),
@@ -52,7 +52,7 @@ final class MessageDecoder {
               readTerm(),
               readLeaseDuration("withholdingNanos"),
               readLeaseDuration("leaseNanos"),
-              LeaseCodec.readGrantIndexes(reader));
+              LeaseCodec.readGrantIndexes(reader), tag == MessageTags.HEARTBEAT_REPLY ? 0 : reader.readNonNegativeLong("unreachableLogTimeMillis"));
       case MessageTags.VOTE_REQUEST -> readVoteRequest();
       case MessageTags.VOTE_REPLY ->
           new Message.VoteReply(

@@ -204,7 +204,8 @@ final class MessageEncoder {
   }
 
   private void writeHeartbeatReply(Message.HeartbeatReply reply) {
-    writer.writeByte(MessageTags.HEARTBEAT_REPLY);
+    boolean hasBound = reply.unreachableLogTimeMillis() != 0;
+    writer.writeByte(hasBound ? MessageTags.HEARTBEAT_REPLY_WITH_BOUND : MessageTags.HEARTBEAT_REPLY);
     writer.writeFixedLong(reply.requesterBootId());
     writer.writeFixedLong(reply.sentNanos());
     writer.writeVarLong(reply.logTimeMillis());
@@ -215,6 +216,9 @@ final class MessageEncoder {
     writer.writeVarLong(reply.withholdingNanos());
     writer.writeVarLong(reply.leaseNanos());
     LeaseCodec.writeGrantIndexes(reply.renewedGrants(), writer);
+    if (hasBound) {
+      writer.writeVarLong(reply.unreachableLogTimeMillis());
+    }
   }
 
   private void writeVoteRequest(Message.VoteRequest request) {

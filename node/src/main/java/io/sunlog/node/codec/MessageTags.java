@@ -43,6 +43,7 @@ final class MessageTags {
   static final int LINK_PROBE_PADDING = 121;
   static final int LINK_PROBE_RECEIPT = 122;
   static final int LINK_PROBE_FAILURE = 123;
+  static final int HEARTBEAT_REPLY_WITH_BOUND = 111;
 
   private MessageTags() {}
 }

@@ -93,7 +93,7 @@ final class MessageGenerator {
             nextCount(),
             random.nextLong(Timeouts.MAX_LEASE_NANOS),
             random.nextLong(Timeouts.MAX_LEASE_NANOS),
-            nextIndexes()),
+            nextIndexes(), random.nextBoolean() ? 0 : nextCount()),
         new Message.VoteRequest(
             nextCount(),
             random.nextBoolean(),

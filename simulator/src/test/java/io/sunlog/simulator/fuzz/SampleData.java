@@ -81,7 +81,7 @@ public final class SampleData {
             1,
             1000,
             1000,
-            grants),
+            grants, 0),
         new Message.ProbeReply(1, 2, 1, 9, grant, 2, true),
         new Message.GrantProbe(2, 1, grants),
         new Message.GrantConfirmation(1, 2, grants),

@@ -86,7 +86,6 @@ class LogTimeTest extends Scenario {
   }
 
   @Test
-  @ExpectedToFail(value = "WRONG-10", withExceptions = AssertionError.class)
   void remainingTimeCoversASuccessorThatTheGatewayHasNeverReached() {
     network.dropMessages(
         envelope -> envelope.sender() == SUCCESSOR && envelope.recipient() == GATEWAY);
@@ -95,6 +94,17 @@ class LogTimeTest extends Scenario {
     isolateReplica(SUCCESSOR);
     pauseLeaderAndGateway();
     assertRemainingTimeOutlastsFailover();
+  }
+
+  @Test
+  void remainingTimeCoversASuccessorThatWasIsolatedBeforeTheGatewaysStart() {
+    isolateReplica(SUCCESSOR);
+    getReplica(GATEWAY).restartProcess();
+    cluster.runFor(ofSeconds(6));
+    pauseLeaderAndGateway();
+    // The successor's log time omits none of the pauses.
+    long elapsedSeconds = ofNanos(cluster.getNowNanos() - holdNanos).toSeconds();
+    assertThat(readRemainingSeconds()).isBetween(1L, TTL_SECONDS - elapsedSeconds);
   }
 
   @Test

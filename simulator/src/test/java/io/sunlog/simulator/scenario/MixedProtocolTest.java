@@ -218,7 +218,7 @@ class MixedProtocolTest extends Scenario {
         reply.term(),
         reply.withholdingNanos(),
         reply.leaseNanos(),
-        reply.renewedGrants());
+        reply.renewedGrants(), 0);
   }
 
   private long getClockMicros() {
