@@ -41,6 +41,7 @@ import io.sunlog.core.lease.Leases;
 import io.sunlog.core.log.AppliedEntry;
 import io.sunlog.core.log.FeedCoverage;
 import io.sunlog.core.log.LogEntry;
+import io.sunlog.core.log.IdleLogTime;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.log.SnapshotDescriptor;
@@ -399,10 +400,6 @@ public final class Replica {
   public boolean saveCommitIndex() {
     commitGuard.recordTermBoundaries();
     recovery.saveCommitIndex();
-    // An offline backup would otherwise have the time of the last entry, however old.
-    local
-        .metadata()
-        .recordStopLogTime(local.log().getLastPosition(), local.log().getConfirmedLogTimeMillis());
     local.disk().flush(0);
     return !local.disk().hasPendingWrites();
   }
@@ -419,6 +416,14 @@ public final class Replica {
     }
     takenCommitIndex = commitIndex;
     return local.log().getPosition(commitIndex);
+  }
+
+  /**
+   * Returns the log time if it has advanced notably since the last entry and the last result, and
+   * otherwise null. The host stores the result for offline backups.
+   */
+  public @Nullable IdleLogTime takeIdleLogTime() {
+    return local.log().takeIdleLogTime();
   }
 
   /** Handles timeouts. The host calls this about every 10 ms. */

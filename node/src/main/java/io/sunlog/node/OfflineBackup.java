@@ -75,7 +75,7 @@ public final class OfflineBackup {
       String clusterId, Membership membership, long feedFromIndex, OutputStream output)
       throws IOException {
     StateImage image =
-        executor.captureStateMachine().advanceLogTime(directory.getStopLogTimeMillis());
+        executor.captureStateMachine().advanceLogTime(directory.getIdleLogTimeMillis());
     BackupWriter writer =
         BackupWriter.startFile(new Backup(clusterId, Instant.now(), image), output);
     writer.writeFeed(membership, this::readPage, feedFromIndex);

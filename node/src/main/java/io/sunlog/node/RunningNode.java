@@ -107,6 +107,7 @@ final class RunningNode implements SunlogNode {
                     ProtocolClock.readClocks()),
             diskWorkers::submitRequest,
             diskWorkers::submitCommitPosition,
+            diskWorkers::submitIdleLogTime,
             feedAccess,
             logger);
     // Netty's allocator keeps its caches only on this kind of thread.

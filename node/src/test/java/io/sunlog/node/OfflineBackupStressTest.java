@@ -23,7 +23,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Stops a replica during writes and snapshots, and backs up its directory each time. */
 @Timeout(120)
@@ -64,7 +63,6 @@ final class OfflineBackupStressTest {
 
   /** A copy of a running replica's directory is what a kill leaves. */
   @Test
-  @ExpectedToFail(value = "WRONG-10", withExceptions = AssertionError.class)
   void backupOfIdleLogHasTheLogTimeOfAKill(@TempDir Path directory) throws IOException {
     assertThat(measureIdleTimeInBackup(directory, /* stopsFirst= */ false)).isGreaterThan(1000);
   }

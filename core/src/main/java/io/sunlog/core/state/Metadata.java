@@ -52,12 +52,6 @@ public final class Metadata {
   private LogPosition rejoin = LogPosition.ORIGIN;
   private @Nullable DiskMark startMark;
   private long wallClockOffsetMillis;
-
-  // At the last orderly stop, the log ended at stopPosition, and the log time was
-  // stopLogTimeMillis.
-  private LogPosition stopPosition = LogPosition.ORIGIN;
-  private long stopLogTimeMillis;
-
   private boolean changed;
   private boolean peerMarksChanged;
 
@@ -116,8 +110,6 @@ public final class Metadata {
     lastOrdinaryTerm = input.hasRemaining() ? input.getLong() : term;
     if (input.hasRemaining()) {
       wallClockOffsetMillis = input.getLong();
-      stopPosition = new LogPosition(input.getLong(), input.getLong());
-      stopLogTimeMillis = input.getLong();
     }
   }
 
@@ -129,20 +121,6 @@ public final class Metadata {
   public void setWallClockOffsetMillis(long offsetMillis) {
     changed |= offsetMillis != wallClockOffsetMillis;
     wallClockOffsetMillis = offsetMillis;
-  }
-
-  /** Returns the log time of an orderly stop at which the log ended at {@code position}, or 0. */
-  public long findStopLogTimeMillis(LogPosition position) {
-    return position.equals(stopPosition) ? stopLogTimeMillis : 0;
-  }
-
-  /** Ignores a rise of less than a second, so that the repeated calls of one stop write once. */
-  public void recordStopLogTime(LogPosition position, long logTimeMillis) {
-    if (logTimeMillis - findStopLogTimeMillis(position) >= 1000) {
-      stopPosition = position;
-      stopLogTimeMillis = logTimeMillis;
-      changed = true;
-    }
   }
 
   public int getReplicaCount() {
@@ -378,16 +356,15 @@ public final class Metadata {
     output.putLong(requiredPosition.term()).putLong(requiredPosition.index());
     output.put((byte) termBoundaries.size());
     termBoundaries.forEach(boundary -> output.putLong(boundary.term()).putLong(boundary.index()));
-    boolean hasTimes = wallClockOffsetMillis != 0 || stopLogTimeMillis != 0;
-    if (clusterFormed || ownTail || lastOrdinaryTerm != term || hasTimes) {
+    boolean hasOffset = wallClockOffsetMillis != 0;
+    if (clusterFormed || ownTail || lastOrdinaryTerm != term || hasOffset) {
       output.put((byte) (clusterFormed ? 1 : 0)).put((byte) (ownTail ? 1 : 0));
     }
-    if (lastOrdinaryTerm != term || hasTimes) {
+    if (lastOrdinaryTerm != term || hasOffset) {
       output.putLong(lastOrdinaryTerm);
     }
-    if (hasTimes) {
+    if (hasOffset) {
       output.putLong(wallClockOffsetMillis);
-      output.putLong(stopPosition.term()).putLong(stopPosition.index()).putLong(stopLogTimeMillis);
     }
     return Arrays.copyOf(output.array(), output.position());
   }

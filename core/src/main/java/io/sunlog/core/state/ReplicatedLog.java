@@ -11,6 +11,7 @@ import io.sunlog.core.log.CommandBatch;
 import io.sunlog.core.log.GrantTable;
 import io.sunlog.core.log.IntentId;
 import io.sunlog.core.log.LogEntry;
+import io.sunlog.core.log.IdleLogTime;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.LogPrefix;
 import io.sunlog.core.log.Payload;
@@ -29,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * snapshots fall between entries, never inside a batch.
  */
 public final class ReplicatedLog {
+  private static final long IDLE_TIME_INTERVAL_MILLIS = 250;
+
   /** Allows for an oscillator that is 0.1% fast, as NTP does not correct the capped clock. */
   private static final long NANOS_PER_LOG_MILLISECOND = Timeouts.MILLISECOND * 1001 / 1000;
 
@@ -70,6 +73,9 @@ public final class ReplicatedLog {
 
   /** Whether the log time is a leader's, rather than that of an entry of unknown age. */
   private boolean logTimeSynchronized;
+
+  /** The log time of the last entry, or of a later result of {@link #takeIdleLogTime}. */
+  private long storedMillis;
 
   /** The offset after this replica's last entry as a leader. */
   private WallClockOffset wallClockOffset = WallClockOffset.UNKNOWN;
@@ -236,6 +242,16 @@ public final class ReplicatedLog {
     return computeLogTime(context.getLogClock().getConfirmedNanos()) - INHERITED_LEAD_MILLIS;
   }
 
+  /** Returns the confirmed log time every {@link #IDLE_TIME_INTERVAL_MILLIS} without an entry. */
+  public @Nullable IdleLogTime takeIdleLogTime() {
+    long confirmedMillis = getConfirmedLogTimeMillis();
+    if (confirmedMillis - storedMillis < IDLE_TIME_INTERVAL_MILLIS) {
+      return null;
+    }
+    storedMillis = confirmedMillis;
+    return new IdleLogTime(getLastPosition(), confirmedMillis);
+  }
+
   /**
    * Catches up with {@code peerMillis}, the log time of a peer with the same last entry. That entry
    * may have been old when this replica received or reloaded it.
@@ -398,6 +414,7 @@ public final class ReplicatedLog {
     firstClientIndex = base.index() > 0 ? 0 : Long.MAX_VALUE;
     onlyRestoredState = base.index() > 0 && base.term() == 0;
     lastEntryMillis = prefix.logTimeMillis();
+    storedMillis = lastEntryMillis;
     setLogTime(prefix.logTimeMillis());
   }
 
@@ -431,6 +448,7 @@ public final class ReplicatedLog {
     }
     cache.addEntry(entry);
     lastEntryMillis = entry.getLogTimeMillis();
+    storedMillis = lastEntryMillis;
     grants.observeEntry(entry);
     if (entry.isClientCommand()) {
       firstClientIndex = Math.min(firstClientIndex, index);

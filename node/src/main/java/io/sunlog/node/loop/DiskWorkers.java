@@ -2,6 +2,7 @@ package io.sunlog.node.loop;
 
 import io.sunlog.core.disk.DiskEvent;
 import io.sunlog.core.disk.DiskRequest;
+import io.sunlog.core.log.IdleLogTime;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.node.storage.Storage;
 import java.io.IOException;
@@ -50,6 +51,7 @@ public final class DiskWorkers {
   private final Map<DiskRequest.Queue, Worker> workers = new EnumMap<>(DiskRequest.Queue.class);
   private final List<Thread> threads = new ArrayList<>();
   private final AtomicReference<@Nullable LogPosition> commitPosition = new AtomicReference<>();
+  private final AtomicReference<@Nullable IdleLogTime> idleLogTime = new AtomicReference<>();
   private final AtomicBoolean commitThreadIdle = new AtomicBoolean();
   private final Thread commitThread;
   private volatile boolean stopping;
@@ -87,6 +89,16 @@ public final class DiskWorkers {
   /** Replaces any earlier position that is not yet written. */
   public void submitCommitPosition(LogPosition position) {
     commitPosition.set(position);
+    wakeCommitThread();
+  }
+
+  /** Replaces any earlier time that is not yet written. */
+  public void submitIdleLogTime(IdleLogTime time) {
+    idleLogTime.set(time);
+    wakeCommitThread();
+  }
+
+  private void wakeCommitThread() {
     if (commitThreadIdle.getAndSet(false)) {
       LockSupport.unpark(commitThread);
     }
@@ -152,11 +164,16 @@ public final class DiskWorkers {
 
   private void writeCommitPosition() throws IOException {
     LogPosition position = commitPosition.getAndSet(null);
-    if (position == null) {
-      awaitWork(commitThreadIdle, () -> commitPosition.get() != null);
-    } else {
+    if (position != null) {
       storage.recordCommitPosition(position);
       LockSupport.parkNanos(this, COMMIT_POSITION_INTERVAL_NANOS);
+      return;
+    }
+    IdleLogTime time = idleLogTime.getAndSet(null);
+    if (time == null) {
+      awaitWork(commitThreadIdle, () -> commitPosition.get() != null || idleLogTime.get() != null);
+    } else {
+      storage.recordIdleLogTime(time);
     }
   }
 

@@ -14,6 +14,7 @@ import io.sunlog.core.disk.DiskRequest;
 import io.sunlog.core.execution.BatchExecutor;
 import io.sunlog.core.execution.StateImage;
 import io.sunlog.core.host.ReplicaStatus;
+import io.sunlog.core.log.IdleLogTime;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.message.LinkEvent;
 import io.sunlog.core.message.Message;
@@ -76,6 +77,7 @@ public final class ProtocolLoop {
   private final NodeCounters counters = new NodeCounters();
   private final Consumer<DiskRequest> diskRequestSink;
   private final Consumer<LogPosition> commitPositionSink;
+  private final Consumer<IdleLogTime> idleLogTimeSink;
   private final FeedAccess feedAccess;
   private final SubmissionQueue submissions = new SubmissionQueue();
   private final QueueingHost.Ports channelPorts;
@@ -111,12 +113,14 @@ public final class ProtocolLoop {
       BiFunction<Effects, BatchExecutor, Replica> replicaFactory,
       Consumer<DiskRequest> diskRequestSink,
       Consumer<LogPosition> commitPositionSink,
+      Consumer<IdleLogTime> idleLogTimeSink,
       FeedAccess feedAccess,
       BackgroundLogger logger) {
     Limits limits = options.replica().limits();
     this.logger = logger;
     this.diskRequestSink = diskRequestSink;
     this.commitPositionSink = commitPositionSink;
+    this.idleLogTimeSink = idleLogTimeSink;
     this.feedAccess = feedAccess;
 
     this.eventLoop =
@@ -333,6 +337,10 @@ public final class ProtocolLoop {
       }
       feedAccess.updateReplica(replica, now);
       replica.advanceTime(now);
+      IdleLogTime idleLogTime = replica.takeIdleLogTime();
+      if (idleLogTime != null) {
+        idleLogTimeSink.accept(idleLogTime);
+      }
       loadIntervalNanos = replica.computeLoadIntervalNanos();
       statusDue = true;
       reportLoad();

@@ -62,7 +62,7 @@ public final class DirectoryInspector implements Closeable {
   private final List<LogEntry> entriesAfterSnapshot;
   private final LogReader logReader;
   private final Report report;
-  private final long stopLogTimeMillis;
+  private final long idleLogTimeMillis;
 
   private DirectoryInspector(FileSystem fileSystem, Closeable lock) throws IOException {
     this.fileSystem = fileSystem;
@@ -112,7 +112,7 @@ public final class DirectoryInspector implements Closeable {
     entriesAfterSnapshot = log.getIndex().containsPosition(snapshot) ? log.getEntries() : List.of();
     LogPosition lastPosition =
         entriesAfterSnapshot.isEmpty() ? snapshot : log.getIndex().getLastPosition();
-    stopLogTimeMillis = metadata == null ? 0 : metadata.findStopLogTimeMillis(lastPosition);
+    idleLogTimeMillis = CommitPositionFile.readLogTimeMillis(fileSystem, lastPosition);
     report =
         new Report(
             identity,
@@ -144,9 +144,9 @@ public final class DirectoryInspector implements Closeable {
     }
   }
 
-  /** Returns the log time of an orderly stop after {@link #getEntriesAfterSnapshot}, or 0. */
-  public long getStopLogTimeMillis() {
-    return stopLogTimeMillis;
+  /** Returns the last log time that was stored after {@link #getEntriesAfterSnapshot}, or 0. */
+  public long getIdleLogTimeMillis() {
+    return idleLogTimeMillis;
   }
 
   public Report getReport() {

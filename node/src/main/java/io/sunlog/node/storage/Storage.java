@@ -9,6 +9,7 @@ import io.sunlog.core.disk.SnapshotReader;
 import io.sunlog.core.log.FeedCoverage;
 import io.sunlog.core.log.FeedRecord;
 import io.sunlog.core.log.LogEntry;
+import io.sunlog.core.log.IdleLogTime;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.SnapshotDescriptor;
 import java.io.Closeable;
@@ -160,6 +161,11 @@ public final class Storage implements Closeable {
    */
   public void recordCommitPosition(LogPosition position) throws IOException {
     runGuarded(() -> commitPositionFile.writePosition(position));
+  }
+
+  /** Sets the log time of an offline backup, on the thread of {@link #recordCommitPosition}. */
+  public void recordIdleLogTime(IdleLogTime time) throws IOException {
+    runGuarded(() -> commitPositionFile.writeLogTime(time));
   }
 
   /** Records the end of the log before a stop, so that the loss of any frame is damage. */
