@@ -10,6 +10,7 @@ import io.sunlog.core.context.Effects;
 import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.context.ReplicaOptions;
 import io.sunlog.core.control.ScopeMeter;
+import io.sunlog.core.control.SettingsRounds;
 import io.sunlog.core.control.Tuner;
 import io.sunlog.core.disk.DiskEvent;
 import io.sunlog.core.disk.RecoveredState;
@@ -112,6 +113,7 @@ public final class Replica {
   private final LeaderSuspicion suspicion;
   private final FastElection fastElection;
   private final ReadCoordinator reads;
+  private final SettingsRounds settingsRounds;
   private final Administrator administrator;
   private final Gateway gateway;
   private final ControlRequests controlRequests;
@@ -177,7 +179,8 @@ public final class Replica {
     reads =
         new ReadCoordinator(
             context, local, recovery, applier, leaderRole, leases, holder, loadMeter);
-    administrator = new Administrator(context, local.log(), applier, leaderRole, tuner);
+    settingsRounds = new SettingsRounds(context, local.peers(), tuner.getHosts());
+    administrator = new Administrator(context, local.log(), applier, leaderRole, tuner, settingsRounds);
     Router router = new Router(context, local, recovery, applier, leaderRole);
     controlRequests =
         new ControlRequests(
@@ -620,6 +623,8 @@ public final class Replica {
           catchUp.handleLogChunk(sender, chunk);
         }
       }
+      case Message.SettingsQuery query -> settingsRounds.handleQuery(sender, senderBootId, query);
+      case Message.SettingsReply reply -> settingsRounds.handleReply(sender, senderBootId, reply);
       case Message.HostReport report -> tuner.getHosts().recordReport(sender, senderBootId, report);
       case Message.LinkProbeMessage probe -> leaderRole.handleLinkProbeMessage(sender, probe);
       case Message.DemandReport report -> tuner.receiveScopeDemand(sender, report.demand());

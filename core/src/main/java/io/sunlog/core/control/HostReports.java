@@ -96,10 +96,17 @@ public final class HostReports {
     reloadedSettings[sender] = new ReloadedSettings(bootId, report);
   }
 
+  /** Returns the settings of this replica's file, as it was last read. */
+  Request.ReportSettings getOwnSettings() {
+    ReloadedSettings reloaded = reloadedSettings[context.getSelf()];
+    return reloaded != null
+        ? reloaded.report()
+        : Request.ReportSettings.create(context.getConfiguredPolicy());
+  }
+
   /** Records the present settings of this replica's file, and sends an edit at once. */
   public void publishSettings(Request.ReportSettings report) {
-    if (reloadedSettings[context.getSelf()] != null
-        || !report.equals(Request.ReportSettings.create(context.getConfiguredPolicy()))) {
+    if (!report.equals(getOwnSettings())) {
       recordSettings(context.getSelf(), context.getBootId(), report);
       Arrays.fill(informedBootIds, 0);
       sendReports();

@@ -2,6 +2,7 @@ package io.sunlog.core.leader;
 
 import io.sunlog.core.apply.Applier;
 import io.sunlog.core.context.ReplicaContext;
+import io.sunlog.core.control.SettingsRounds;
 import io.sunlog.core.control.Tuner;
 import io.sunlog.core.execution.ChangeHistory;
 import io.sunlog.core.log.LogEntry;
@@ -50,6 +51,9 @@ public final class Administrator {
     /** For a request for a ticket, the first round of probes after its arrival. */
     long probeRound;
 
+    /** For a change of the policy, the round that its entries wait for. */
+    SettingsRounds.@Nullable Round settingsRound;
+
     QueuedChange(
         Request.Change change,
         @Nullable Ticket ticket,
@@ -69,6 +73,7 @@ public final class Administrator {
   private final Applier applier;
   private final LeaderRole leaderRole;
   private final Tuner tuner;
+  private final SettingsRounds settingsRounds;
   private final ChangeExecutor executor;
   private final ArrayDeque<QueuedChange> queue = new ArrayDeque<>();
   private final ArrayDeque<DeferredAnswer> deferredAnswers = new ArrayDeque<>();
@@ -82,12 +87,14 @@ public final class Administrator {
       ReplicatedLog log,
       Applier applier,
       LeaderRole leaderRole,
-      Tuner tuner) {
+      Tuner tuner,
+      SettingsRounds settingsRounds) {
     this.context = context;
     this.log = log;
     this.applier = applier;
     this.leaderRole = leaderRole;
     this.tuner = tuner;
+    this.settingsRounds = settingsRounds;
     sinceFileComparison = context.createStopwatch();
     sinceProbe = context.createStopwatch();
     executor = new ChangeExecutor(context, applier, leaderRole, tuner);
@@ -141,7 +148,7 @@ public final class Administrator {
         next.refusalReason = AMBIGUOUS_ORDER_REASON;
         executor.appendRefusal(ticket);
         lastChangePosition = log.getLastPosition();
-      } else if (executor.isDelayed(next.change)) {
+      } else if (executor.isDelayed(next.change) || (next.settingsRound != null && !settingsRounds.isFinished(next.settingsRound))) {
         break;
       } else {
         next.refusalReason = executor.executeChange(next.change, ticket);
@@ -183,6 +190,8 @@ public final class Administrator {
       if (change.ticket == null) {
         sendProbe();
         change.probeRound = lastProbeRound;
+      } else if (change.change instanceof Request.ChangePolicy && context.isProtocolEnabled(3)) {
+        change.settingsRound = settingsRounds.startRound();
       }
       queue.addLast(change);
       advanceChanges();

@@ -31,6 +31,7 @@ public sealed interface Message {
       case ContinuityCheck _, HostReport _ -> Lane.CONTROL;
       case LinkProbeRequest _, LinkProbeReceipt _, LinkProbeFailure _ -> Lane.CONTROL;
       case LinkProbePadding _ -> Lane.BULK;
+      case SettingsQuery _, SettingsReply _ -> Lane.CONTROL;
       default -> Lane.DATA;
     };
   }
@@ -287,6 +288,12 @@ public sealed interface Message {
 
   /** Tells a follower that it has failed a probe which another has passed, and should not lead. */
   record LinkProbeFailure() implements LinkProbeMessage {}
+  /** Asks the receiver to read its configuration file again. Needs protocol 3. */
+  record SettingsQuery(long round) implements Message {}
+
+  /** Has the {@code settings} of the sender's file after a {@link SettingsQuery}. */
+  record SettingsReply(long leaderBootId, long round, Request.ReportSettings settings)
+      implements Message {}
 
   /** Carries a gateway's demand to the leader's controller. */
   record DemandReport(ScopeDemand demand) implements Message {}

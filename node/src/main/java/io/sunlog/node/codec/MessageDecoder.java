@@ -17,6 +17,7 @@ import io.sunlog.core.message.PeerEvidence;
 import io.sunlog.core.message.VoterState;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.quorum.QuorumConfiguration;
+import io.sunlog.core.request.Request;
 import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.support.Timeouts;
 import io.sunlog.core.tuning.GatewayLoad;
@@ -91,6 +92,12 @@ final class MessageDecoder {
       case MessageTags.LINK_PROBE_PADDING -> LinkProbeCodec.readPadding(reader, replicaCount);
       case MessageTags.LINK_PROBE_RECEIPT -> LinkProbeCodec.readReceipt(reader, replicaCount);
       case MessageTags.LINK_PROBE_FAILURE -> new Message.LinkProbeFailure();
+      case MessageTags.SETTINGS_QUERY -> new Message.SettingsQuery(reader.readVarLong("round"));
+      case MessageTags.SETTINGS_REPLY ->
+          new Message.SettingsReply(
+              reader.readFixedLong("leaderBootId"),
+              reader.readVarLong("round"),
+              new Request.ReportSettings(RequestCodec.readSettings(reader)));
       case MessageTags.CONTROLLER_STATE ->
           new Message.ControllerState(readTerm(), reader.readBytes("state"));
       case MessageTags.PROPOSE ->

@@ -91,6 +91,16 @@ final class MessageEncoder {
         }
       }
       case Message.LinkProbeMessage probe -> LinkProbeCodec.writeMessage(probe, writer);
+      case Message.SettingsQuery query -> {
+        writer.writeByte(MessageTags.SETTINGS_QUERY);
+        writer.writeVarLong(query.round());
+      }
+      case Message.SettingsReply reply -> {
+        writer.writeByte(MessageTags.SETTINGS_REPLY);
+        writer.writeFixedLong(reply.leaderBootId());
+        writer.writeVarLong(reply.round());
+        RequestCodec.writeSettings(reply.settings().values(), writer);
+      }
       case Message.ControllerState state -> {
         writer.writeByte(MessageTags.CONTROLLER_STATE);
         writer.writeVarLong(state.term());

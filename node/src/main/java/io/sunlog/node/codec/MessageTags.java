@@ -44,6 +44,8 @@ final class MessageTags {
   static final int LINK_PROBE_RECEIPT = 122;
   static final int LINK_PROBE_FAILURE = 123;
   static final int HEARTBEAT_REPLY_WITH_BOUND = 111;
+  static final int SETTINGS_QUERY = 112;
+  static final int SETTINGS_REPLY = 113;
 
   private MessageTags() {}
 }

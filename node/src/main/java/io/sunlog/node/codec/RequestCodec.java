@@ -109,7 +109,7 @@ final class RequestCodec {
     };
   }
 
-  private static void writeSettings(Map<TuningPolicy.Setting, Integer> values, WireWriter writer) {
+  static void writeSettings(Map<TuningPolicy.Setting, Integer> values, WireWriter writer) {
     writer.writeVarLong(values.size());
     values.forEach(
         (setting, value) -> {
@@ -118,7 +118,7 @@ final class RequestCodec {
         });
   }
 
-  private static Map<TuningPolicy.Setting, Integer> readSettings(WireReader reader) {
+  static Map<TuningPolicy.Setting, Integer> readSettings(WireReader reader) {
     Map<TuningPolicy.Setting, Integer> values = new EnumMap<>(TuningPolicy.Setting.class);
     int settingCount = reader.readInt("values.size", 1, TuningPolicy.Setting.values().length);
     for (int count = 0; count < settingCount; count++) {

@@ -135,6 +135,9 @@ final class MessageGenerator {
         new Message.LinkProbePadding(random.nextLong(), nextReplica(), nextBytes()),
         new Message.LinkProbeReceipt(random.nextLong(), nextReplica(), nextReplica()),
         new Message.LinkProbeFailure(),
+        new Message.SettingsQuery(nextCount()),
+        new Message.SettingsReply(
+            random.nextLong(), nextCount(), Request.ReportSettings.create(TuningPolicy.AUTOMATIC)),
         new Message.ControllerState(nextCount(), nextBytes()),
         new Message.Propose(Stream.generate(this::nextProposal).limit(random.nextInt(4)).toList()),
         new Message.DemandReport(

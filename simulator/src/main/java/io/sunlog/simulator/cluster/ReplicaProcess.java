@@ -99,7 +99,7 @@ final class ReplicaProcess implements Effects {
                 environment.membership,
                 self,
                 bootId,
-                options.policy,
+                host.getConfiguredPolicy(),
                 options.limits.withHeapBytes(options.heapSizes.applyAsLong(self))),
             recovered,
             loader,
@@ -310,6 +310,17 @@ final class ReplicaProcess implements Effects {
     DiskQueue queue = diskQueues.computeIfAbsent(request.getQueue(), _ -> new DiskQueue());
     queue.requests.add(request);
     startBatch(queue);
+  }
+
+  @Override
+  public void refreshSettings(Runnable callback) {
+    scheduleAction(
+        0,
+        () ->
+            replica.submitControlRequest(
+                Request.ReportSettings.create(host.getConfiguredPolicy()),
+                _ -> callback.run(),
+                readClocks()));
   }
 
   @Override

@@ -4,6 +4,7 @@ import io.sunlog.core.disk.DiskRequest;
 import io.sunlog.core.execution.StateLoader;
 import io.sunlog.core.host.ReplicaStatus;
 import io.sunlog.core.log.FeedCoverage;
+import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.node.storage.Storage;
 import io.sunlog.node.storage.StorageIdentity;
 import io.sunlog.node.storage.StorageOptions;
@@ -39,6 +40,7 @@ public final class SimulatedReplica {
   private MemoryFileSystem runtimeDirectory = new MemoryFileSystem(0);
   private @Nullable ReplicaProcess process;
   private @Nullable String stopReason;
+  private @Nullable TuningPolicy configuredPolicy;
   private Instant storageTime = Instant.EPOCH;
   private long minDiskLatencyNanos;
   private long diskLatencySpreadNanos;
@@ -62,6 +64,15 @@ public final class SimulatedReplica {
 
   public int getIndex() {
     return index;
+  }
+
+  /** Edits this replica's configuration file only. {@code policy} takes effect at its next start. */
+  public void setConfiguredPolicy(TuningPolicy policy) {
+    configuredPolicy = policy;
+  }
+
+  TuningPolicy getConfiguredPolicy() {
+    return Objects.requireNonNullElse(configuredPolicy, environment.options.policy);
   }
 
   /** Returns whether a process exists. It may be paused. */

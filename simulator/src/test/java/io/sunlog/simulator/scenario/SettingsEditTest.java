@@ -6,6 +6,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.controller.AdaptiveController;
+import io.sunlog.core.message.Message;
 import io.sunlog.core.request.Request.ChangePolicy;
 import io.sunlog.core.request.Request.ReportSettings;
 import io.sunlog.core.support.ReplicaSets;
@@ -87,19 +88,19 @@ class SettingsEditTest extends Scenario {
   @Test
   void pinHoldsOnEditThatOnlyItsGatewayHasJustRead() {
     startCluster();
-    editFiles(QUORUM, 4);
+    editFile(LONDON_1, QUORUM, 4);
+    network.dropMessages(Messages.hasType(Message.SettingsReply.class));
 
     cluster.submitRequest(
         LONDON_1, ReportSettings.create(TuningPolicy.AUTOMATIC_WITH_LEASES.withValue(QUORUM, 4)));
     awaitOk(cluster.submitRequest(LONDON_1, new ChangePolicy(QUORUM, 7)));
+    editFiles(QUORUM, 4);
     restartReplicas(getAllReplicas());
 
     assertThat(cluster.getStatus(SEOUL).policy().pinnedReplicationQuorum()).isEqualTo(7);
   }
 
-  /** The edit is not in the gateway's file, and the others are polled, so no replica knows it. */
   @Test
-  @ExpectedToFail(value = "WRONG-29", withExceptions = AssertionError.class)
   void pinBetweenEditAndReloadHolds() {
     startCluster();
     editFiles(QUORUM, 4);
@@ -109,6 +110,31 @@ class SettingsEditTest extends Scenario {
     restartReplicas(getAllReplicas());
 
     assertThat(cluster.getStatus(SEOUL).policy().pinnedReplicationQuorum()).isEqualTo(7);
+  }
+
+  @Test
+  void pinHoldsOnEditOfOneDistantFile() {
+    startCluster();
+    editFile(LONDON_1, QUORUM, 4);
+
+    awaitOk(cluster.submitRequest(TOKYO_1, new ChangePolicy(QUORUM, 7)));
+    restartReplicas(LONDON_1);
+
+    assertThat(cluster.getStatus(LONDON_1).policy().pinnedReplicationQuorum()).isEqualTo(7);
+  }
+
+  /** Only the file's timestamps distinguish this from an edit after the pin. */
+  @Test
+  @ExpectedToFail(value = "WRONG-29", withExceptions = AssertionError.class)
+  void pinHoldsOnEditOfStoppedReplicasFile() {
+    startCluster();
+    getReplica(LONDON_1).killProcess();
+    editFile(LONDON_1, QUORUM, 4);
+
+    awaitOk(cluster.submitRequest(TOKYO_1, new ChangePolicy(QUORUM, 7)));
+    restartReplicas(LONDON_1);
+
+    assertThat(cluster.getStatus(LONDON_1).policy().pinnedReplicationQuorum()).isEqualTo(7);
   }
 
   @Test
@@ -170,6 +196,11 @@ class SettingsEditTest extends Scenario {
   /** Takes effect on each replica at its next start. */
   private void editFiles(Setting setting, int value) {
     builder.setPolicy(TuningPolicy.AUTOMATIC_WITH_LEASES.withValue(setting, value));
+  }
+
+  private void editFile(int replica, Setting setting, int value) {
+    getReplica(replica)
+        .setConfiguredPolicy(TuningPolicy.AUTOMATIC_WITH_LEASES.withValue(setting, value));
   }
 
   private void editAndReloadFiles(Setting setting, int value) {
