@@ -20,13 +20,16 @@ final class ClusterClock {
   private static final long MAX_DEVIATION_MILLIS = 500;
   private static final long SAMPLE_WINDOW_NANOS = 500 * Timeouts.MILLISECOND;
 
+  /** Outlasts a round-trip estimate, so that one of the two always includes a new delay. */
+  private static final long OFFSET_WINDOW_NANOS = 1000 * Timeouts.MILLISECOND;
+
   /** One start of a peer. A sample is its boot clock minus this replica's. */
   private final class PeerClock {
     final long bootId;
     final ReplicaContext.Stopwatch sinceWindowStart = context.startStopwatch();
 
     /** The heartbeats' arrival times minus their send times, each on its own boot clock. */
-    final WindowedMinimum arrivalOffsetNanos = new WindowedMinimum(SAMPLE_WINDOW_NANOS);
+    final WindowedMinimum arrivalOffsetNanos = new WindowedMinimum(OFFSET_WINDOW_NANOS);
 
     long previousSampleNanos;
     long sampleNanos;
