@@ -50,4 +50,5 @@ def run_scenario():
         return "leader" in after_rollout.values(), f"strategies after the acknowledged pin of quorum: {after_pin}; after the rollout: {after_rollout}"
 
 
-run_script(run_scenario)
+if __name__ == "__main__":
+    run_script(run_scenario)
