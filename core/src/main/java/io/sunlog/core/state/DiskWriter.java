@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 public final class DiskWriter implements LogListener {
   private static final int SYNC_SMOOTHING = 16;
 
+  /** Exceeds what a pause of the process, which stops its writes too, adds to the capped clock. */
+  private static final long MIN_RUNNING_STALL_NANOS = 300 * Timeouts.MILLISECOND;
+
   /** A submitted write, and the state that it makes durable. */
   private static final class PendingWrite {
     final long sequence;
@@ -42,6 +45,7 @@ public final class DiskWriter implements LogListener {
   private final FeedWriter feed;
   private final ReplicaContext.Stopwatch sinceCompletion;
   private final ReplicaContext.Stopwatch sinceSubmission;
+  private final ReplicaContext.MinimumWait stallWait;
   private long submittedSequence;
   private long submittedIndex;
   private long truncateFrom = DiskRequest.Write.NO_TRUNCATION;
@@ -58,6 +62,7 @@ public final class DiskWriter implements LogListener {
     feed = new FeedWriter(context);
     sinceCompletion = context.createStopwatch();
     sinceSubmission = context.createStopwatch();
+    stallWait = context.startMinimumWait(0);
     submittedIndex = log.getLastIndex();
     durableIndex = submittedIndex;
     durableMark = metadata.getMark(log.getLastPosition());
@@ -94,7 +99,7 @@ public final class DiskWriter implements LogListener {
     return feed.isStalled()
         || (oldest != null
             && context.getNowNanos() - oldest.submitNanos >= Timeouts.DISK_STALL_TIMEOUT_NANOS
-            && sinceCompletion.hasElapsed(Timeouts.DISK_STALL_TIMEOUT_NANOS));
+            && sinceCompletion.hasElapsed(Timeouts.DISK_STALL_TIMEOUT_NANOS) && stallWait.hasEnded());
   }
 
   /** Returns whether the entries that await an fsync have reached their bound. */
@@ -125,6 +130,9 @@ public final class DiskWriter implements LogListener {
       return;
     }
     sinceSubmission.restart();
+    if (pendingWrites.isEmpty()) {
+      stallWait.restart(MIN_RUNNING_STALL_NANOS);
+    }
     hasProtocolEntry = false;
     submittedSequence++;
     context.submitDiskRequest(
@@ -144,6 +152,7 @@ public final class DiskWriter implements LogListener {
 
   public void completeWrites(long sequence) {
     sinceCompletion.restart();
+    stallWait.restart(MIN_RUNNING_STALL_NANOS);
     while (!pendingWrites.isEmpty() && pendingWrites.getFirst().sequence <= sequence) {
       PendingWrite write = pendingWrites.removeFirst();
       checkInvariant(!durableMark.isAfter(write.mark), "the disk mark decreased");

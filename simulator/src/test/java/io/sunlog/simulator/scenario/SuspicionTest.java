@@ -67,6 +67,18 @@ class SuspicionTest extends Scenario {
   }
 
   @Test
+  void leadersPauseDuringAWriteIsNoStallOfItsDisk() {
+    startClusterWithStalledFollowers(600);
+    getReplica(TOKYO_1).slowDisk(ofMillis(20));
+    cluster.runFor(ofMillis(100));
+
+    stallReplicas(1600, TOKYO_1);
+
+    getReplica(TOKYO_1).repairDiskSpeed();
+    assertTermContinues();
+  }
+
+  @Test
   void followersThatHaveStalledReplaceKilledLeaderWithoutDelay() {
     startClusterWithStalledFollowers(600);
 
