@@ -347,7 +347,7 @@ public final class SimulatedReplica {
     Objects.requireNonNull(process).revertMemory(Objects.requireNonNull(snapshot.process));
     fileSystem = snapshot.fileSystem;
     runtimeDirectory = snapshot.runtimeDirectory;
-    diskMonitor.observeAlteration(Alteration.BLOCK_LEVEL_ROLLBACK);
+    diskMonitor.observeRevert();
     if (revertsClocks) {
       long stepNanos = snapshot.clock.getNanos() - clock.getNanos();
       clock.stepClocks(stepNanos, stepNanos);

@@ -43,6 +43,10 @@ public final class DiskMonitor {
 
   private Alteration lastAlteration = Alteration.WIPE;
   private boolean copied;
+
+  /** Whether the machine was reverted since its last rejoin, so that its log may have forked. */
+  private boolean reverted;
+
   private @Nullable Metadata durableMetadata;
 
   /** The original directory's last state, unless it was flagged. A copy leaves its mark intact. */
@@ -71,6 +75,12 @@ public final class DiskMonitor {
       lastAlteration = alteration;
     }
     altered = true;
+  }
+
+  /** Records a revert with the memory. A forked log can reach its former position again. */
+  public void observeRevert() {
+    observeAlteration(Alteration.BLOCK_LEVEL_ROLLBACK);
+    reverted = true;
   }
 
   public void observeMarkLoss() {
@@ -174,13 +184,14 @@ public final class DiskMonitor {
   }
 
   void observeFlag(String reason) {
-    if (isIntact()) {
+    if (isIntact() && !reverted) {
       throw new InvariantViolation(Kind.INTACT_DISK_FLAGGED, reason);
     }
     condition = Condition.UNVERIFIED;
   }
 
   void observeRejoin() {
+    reverted = false;
     markIntact();
   }
 

@@ -154,11 +154,12 @@ class HandoffTest extends Scenario {
   void targetAnswersItsWriteWhenThePredecessorCommitsIt() {
     startCluster();
     Duration usualLatency = sellSeat(VIRGINIA_1, SEAT + 1).getLatency();
+    var move = prepareChange(TOKYO_1, new MoveLeader(VIRGINIA_1));
     Call write = submitOrder(VIRGINIA_1, SEAT);
     // It reaches the leader after 74 ms, and commits 33 ms later.
     cluster.runFor(ofMillis(85));
 
-    cluster.submitRequest(TOKYO_1, new MoveLeader(VIRGINIA_1));
+    cluster.submitRequest(TOKYO_1, move);
 
     assertThat(awaitOk(write).getLatency()).isLessThan(usualLatency.plusMillis(10));
     assertThat(getReporters(HANDOFF_COMPLETED)).containsExactly(VIRGINIA_1);

@@ -1,6 +1,7 @@
 package io.sunlog.simulator.scenario;
 
 import static io.sunlog.core.context.ProtocolEvent.ELECTION_WON;
+import static io.sunlog.core.context.ProtocolEvent.HANDOFF_STARTED;
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static io.sunlog.simulator.scenario.Messages.isFrom;
 import static java.time.Duration.ofMillis;
@@ -50,7 +51,11 @@ class ReplayTest extends Scenario {
 
     ReplicaStatus status = cluster.getStatus(TOKYO_1);
     assertThat(getReporters(ELECTION_WON)).containsExactly(TOKYO_1);
-    assertThat(status.appliedIndex()).isLessThan(status.commitIndex() - 4096);
+    assertThat(getEvents(HANDOFF_STARTED))
+        .singleElement()
+        .matches(event -> event.detail().endsWith("the leader is still replaying its log"));
+    assertThat(cluster.findLeader()).isNotEqualTo(TOKYO_1);
+    assertThat(status.appliedIndex()).isLessThan(status.commitIndex());
     healAndCheckHistory();
   }
 }
