@@ -61,17 +61,18 @@ public final class LinkBacklogs {
   }
 
   /**
-   * Returns the set of followers that still receive committed entries behind a backlog of {@code
-   * ageNanos}, while another link has none. Any other leader would wait for them too.
+   * Returns the set of followers that still receive committed entries behind a backlog, while another
+   * link has none of {@code ageNanos}. Any other leader would wait for them too.
    */
   public int findLaggingReceivers(long ageNanos) {
     int found = ReplicaSets.EMPTY;
     boolean anyTimely = false;
     for (FollowerProgress progress : followers) {
-      if (!hasBacklog(progress, ageNanos)) {
-        anyTimely |= isResponsive(progress) && !progress.probing;
-      } else if (progress.matchedIndex < local.log().getCommitIndex()) {
+      if (progress.matchedIndex < local.log().getCommitIndex()
+          && hasBacklog(progress, Timeouts.CONTACT_TIMEOUT_NANOS)) {
         found |= ReplicaSets.of(progress.follower);
+      } else if (!hasBacklog(progress, ageNanos)) {
+        anyTimely |= isResponsive(progress) && !progress.probing;
       }
     }
     return anyTimely ? found : ReplicaSets.EMPTY;
