@@ -92,7 +92,8 @@ record HeartbeatExchange(
             terms.getTerm(),
             leases.getWithholdingNanos(),
             terms.getLeaseNanos(),
-            leaderRole.renewGrants(), computeUnreachableLogTime(heartbeat)));
+            leaderRole.renewGrants(),
+            computeUnreachableLogTime(heartbeat)));
   }
 
   /** Only a leader has a bound for every replica, from the commit of its first entry on. */

@@ -41,8 +41,8 @@ import io.sunlog.core.lease.LeaseHolder;
 import io.sunlog.core.lease.Leases;
 import io.sunlog.core.log.AppliedEntry;
 import io.sunlog.core.log.FeedCoverage;
-import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.IdleLogTime;
+import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.log.SnapshotDescriptor;
@@ -180,7 +180,8 @@ public final class Replica {
         new ReadCoordinator(
             context, local, recovery, applier, leaderRole, leases, holder, loadMeter);
     settingsRounds = new SettingsRounds(context, local.peers(), tuner.getHosts());
-    administrator = new Administrator(context, local.log(), applier, leaderRole, tuner, settingsRounds);
+    administrator =
+        new Administrator(context, local.log(), applier, leaderRole, tuner, settingsRounds);
     Router router = new Router(context, local, recovery, applier, leaderRole);
     controlRequests =
         new ControlRequests(

@@ -205,11 +205,7 @@ public final class ControlRequests {
         outcome -> {
           if (outcome instanceof Outcome.TicketIssued issued) {
             long delayMillis = (context.getNowNanos() - arrivalNanos) / Timeouts.MILLISECOND;
-            admitRequest(
-                issued.createRequest(change, delayMillis),
-                callback,
-                null,
-                arrivalNanos);
+            admitRequest(issued.createRequest(change, delayMillis), callback, null, arrivalNanos);
           } else {
             callback.accept(outcome);
           }

@@ -148,7 +148,8 @@ public final class Administrator {
         next.refusalReason = AMBIGUOUS_ORDER_REASON;
         executor.appendRefusal(ticket);
         lastChangePosition = log.getLastPosition();
-      } else if (executor.isDelayed(next.change) || (next.settingsRound != null && !settingsRounds.isFinished(next.settingsRound))) {
+      } else if (executor.isDelayed(next.change)
+          || (next.settingsRound != null && !settingsRounds.isFinished(next.settingsRound))) {
         break;
       } else {
         next.refusalReason = executor.executeChange(next.change, ticket);
@@ -254,7 +255,8 @@ public final class Administrator {
       return new Outcome.Completed(
           entry.getIndex(), executor.findWarning(queued.change).getBytes(StandardCharsets.UTF_8));
     }
-    return isSuperseded(queued.change, ticket) && (entry != null || !isOrderAmbiguous(queued, ticket))
+    return isSuperseded(queued.change, ticket)
+            && (entry != null || !isOrderAmbiguous(queued, ticket))
         ? new Outcome.Unknown(Outcome.Reason.SUPERSEDED)
         : null;
   }

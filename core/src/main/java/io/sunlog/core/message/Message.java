@@ -288,6 +288,7 @@ public sealed interface Message {
 
   /** Tells a follower that it has failed a probe which another has passed, and should not lead. */
   record LinkProbeFailure() implements LinkProbeMessage {}
+
   /** Asks the receiver to read its configuration file again. Needs protocol 3. */
   record SettingsQuery(long round) implements Message {}
 

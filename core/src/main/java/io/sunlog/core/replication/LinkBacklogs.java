@@ -61,8 +61,8 @@ public final class LinkBacklogs {
   }
 
   /**
-   * Returns the set of followers that still receive committed entries behind a backlog, while another
-   * link has none of {@code ageNanos}. Any other leader would wait for them too.
+   * Returns the set of followers that still receive committed entries behind a backlog, while
+   * another link has none of {@code ageNanos}. Any other leader would wait for them too.
    */
   public int findLaggingReceivers(long ageNanos) {
     int found = ReplicaSets.EMPTY;

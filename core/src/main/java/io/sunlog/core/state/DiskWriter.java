@@ -99,7 +99,8 @@ public final class DiskWriter implements LogListener {
     return feed.isStalled()
         || (oldest != null
             && context.getNowNanos() - oldest.submitNanos >= Timeouts.DISK_STALL_TIMEOUT_NANOS
-            && sinceCompletion.hasElapsed(Timeouts.DISK_STALL_TIMEOUT_NANOS) && stallWait.hasEnded());
+            && sinceCompletion.hasElapsed(Timeouts.DISK_STALL_TIMEOUT_NANOS)
+            && stallWait.hasEnded());
   }
 
   /** Returns whether the entries that await an fsync have reached their bound. */

@@ -53,7 +53,10 @@ final class MessageDecoder {
               readTerm(),
               readLeaseDuration("withholdingNanos"),
               readLeaseDuration("leaseNanos"),
-              LeaseCodec.readGrantIndexes(reader), tag == MessageTags.HEARTBEAT_REPLY ? 0 : reader.readNonNegativeLong("unreachableLogTimeMillis"));
+              LeaseCodec.readGrantIndexes(reader),
+              tag == MessageTags.HEARTBEAT_REPLY
+                  ? 0
+                  : reader.readNonNegativeLong("unreachableLogTimeMillis"));
       case MessageTags.VOTE_REQUEST -> readVoteRequest();
       case MessageTags.VOTE_REPLY ->
           new Message.VoteReply(

@@ -215,7 +215,8 @@ final class MessageEncoder {
 
   private void writeHeartbeatReply(Message.HeartbeatReply reply) {
     boolean hasBound = reply.unreachableLogTimeMillis() != 0;
-    writer.writeByte(hasBound ? MessageTags.HEARTBEAT_REPLY_WITH_BOUND : MessageTags.HEARTBEAT_REPLY);
+    writer.writeByte(
+        hasBound ? MessageTags.HEARTBEAT_REPLY_WITH_BOUND : MessageTags.HEARTBEAT_REPLY);
     writer.writeFixedLong(reply.requesterBootId());
     writer.writeFixedLong(reply.sentNanos());
     writer.writeVarLong(reply.logTimeMillis());

@@ -84,7 +84,9 @@ final class RequestCodec {
               readChange(reader.readByte("change tag"), reader, replicaCount));
       case EXECUTE_CHANGE, EXECUTE_CHANGE_WITH_WAIT ->
           new Request.ExecuteChange(
-              readChange(reader.readByte("change tag"), reader, replicaCount), readTicket(reader), tag == EXECUTE_CHANGE ? null : readCallerWait(reader));
+              readChange(reader.readByte("change tag"), reader, replicaCount),
+              readTicket(reader),
+              tag == EXECUTE_CHANGE ? null : readCallerWait(reader));
       default -> readChange(tag, reader, replicaCount);
     };
   }

@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Stores the last position that the replica knew as committed, because a recovery may discard the
- * entries after it. A second record has the {@link IdleLogTime}. Both are overwritten without an fsync.
- * They only improve on the log and its metadata, so their loss or corruption is no damage.
+ * entries after it. A second record has the {@link IdleLogTime}. Both are overwritten without an
+ * fsync. They only improve on the log and its metadata, so their loss or corruption is no damage.
  */
 final class CommitPositionFile implements Closeable {
   private static final String NAME = "commit-position";

@@ -93,7 +93,8 @@ final class MessageGenerator {
             nextCount(),
             random.nextLong(Timeouts.MAX_LEASE_NANOS),
             random.nextLong(Timeouts.MAX_LEASE_NANOS),
-            nextIndexes(), random.nextBoolean() ? 0 : nextCount()),
+            nextIndexes(),
+            random.nextBoolean() ? 0 : nextCount()),
         new Message.VoteRequest(
             nextCount(),
             random.nextBoolean(),
@@ -230,7 +231,10 @@ final class MessageGenerator {
         new Request.ExplainPlan(),
         new Request.PrepareChange(new Request.MoveLeader(nextReplica())),
         new Request.ExecuteChange(new Request.CancelAnnouncements(nextReplica()), nextTicket()),
-        new Request.ExecuteChange(new Request.MoveLeader(nextReplica()), nextTicket(), new Request.CallerWait(nextCount(), nextCount())),
+        new Request.ExecuteChange(
+            new Request.MoveLeader(nextReplica()),
+            nextTicket(),
+            new Request.CallerWait(nextCount(), nextCount())),
         new Request.Recover(random.nextBoolean(), nextCount()));
   }
 

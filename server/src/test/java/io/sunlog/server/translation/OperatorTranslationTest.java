@@ -58,6 +58,12 @@ class OperatorTranslationTest {
     assertThat(
             translator.translateRequest(
                 new TicketFields(false, ticket, delayMillis).applyTo(move.build()), Instant.EPOCH))
-        .isEqualTo(new ExecuteChange(new MoveLeader(0), new Ticket(1, expectedMillis, 3), expectedErrorMillis == 0 ? null : new CallerWait(delayMillis, expectedErrorMillis)));
+        .isEqualTo(
+            new ExecuteChange(
+                new MoveLeader(0),
+                new Ticket(1, expectedMillis, 3),
+                expectedErrorMillis == 0
+                    ? null
+                    : new CallerWait(delayMillis, expectedErrorMillis)));
   }
 }

@@ -66,7 +66,9 @@ public final class SimulatedReplica {
     return index;
   }
 
-  /** Edits this replica's configuration file only. {@code policy} takes effect at its next start. */
+  /**
+   * Edits this replica's configuration file only. {@code policy} takes effect at its next start.
+   */
   public void setConfiguredPolicy(TuningPolicy policy) {
     configuredPolicy = policy;
   }

@@ -288,8 +288,7 @@ class ChangeOrderTest extends Scenario {
     Outcome.TicketIssued issued = awaitTicket(TOKYO_1, LATER);
     cluster.runFor(ofMillis(120));
 
-    awaitOk(
-        cluster.submitRequest(TOKYO_1, issued.createRequest(LATER, 120)));
+    awaitOk(cluster.submitRequest(TOKYO_1, issued.createRequest(LATER, 120)));
   }
 
   @ParameterizedTest(name = "submitted first: {0}")
@@ -309,9 +308,7 @@ class ChangeOrderTest extends Scenario {
     Outcome.TicketIssued issued = awaitTicket(SEOUL, change);
     long waitMillis = (cluster.getNowNanos() - submitNanos) / Timeouts.MILLISECOND;
     Outcome outcome =
-        awaitOutcome(
-            cluster.submitRequest(
-                SEOUL, issued.createRequest(change, waitMillis)));
+        awaitOutcome(cluster.submitRequest(SEOUL, issued.createRequest(change, waitMillis)));
 
     assertThat(outcome)
         .matches(submittedFirst ? SUPERSEDED::equals : Outcome.Completed.class::isInstance);

@@ -218,7 +218,8 @@ class MixedProtocolTest extends Scenario {
         reply.term(),
         reply.withholdingNanos(),
         reply.leaseNanos(),
-        reply.renewedGrants(), 0);
+        reply.renewedGrants(),
+        0);
   }
 
   private long getClockMicros() {
