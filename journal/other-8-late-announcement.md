@@ -18,4 +18,6 @@
 
 A wall clock that was set between the start of the cluster time and a restart of all shifted the opening too. While a sale is ahead, each replica now saves the cluster time's offset from its wall clock whenever it changes by a second, and starts from it. `restartOfAllKeepsOpeningIfMostWallClocksWereSetBeforeIt` failed before, by 120 s. The planted bug is `wall-clock-offset-not-saved`. It costs 32 bytes of metadata, which e15b2a44 ignores.
 
-What remains is a change of most wall clocks during the outage, including the correction of clocks that were wrong before it. Across a reboot that has no fix: an outage of 1 minute in which the clocks gain an hour leaves the same disks and clock readings as one of 61 minutes. The expected failure is such a run, as the simulator gives each start new clocks. Without a reboot the boot clocks could measure the outage; that was not tried.
+What remains is a change of most wall clocks during the outage, including the correction of clocks that were wrong before it. Across a reboot that has no fix: an outage of 1 minute in which the clocks gain an hour leaves the same disks and clock readings as one of 61 minutes. The expected failure is such a run, as the simulator gives each start new clocks.
+
+Without a reboot the boot clocks show that the two kinds of clock disagree, but not which is right. Machines that are paused for an hour with their clocks stopped, and whose wall clocks are then corrected, give the same readings as wall clocks that gain an hour. Following the boot clocks would only move the error to that run.

@@ -18,7 +18,7 @@ Only entries carried log time between replicas. A restarted replica, and a backu
 
 We rejected a periodic entry: it would fill the feed of an idle cluster, and make it fsync. Adopting the highest time of any peer is wrong too: a peer that lacks the last entry, or has a fast clock, would end holds early.
 
-An offline backup still has its last entry's time, as does a restart of all replicas. One case of the bound remains, with an expected-to-fail test: a replica that has had no reply from an isolated peer since its own start cannot know that this peer is ahead.
+A restart of all replicas continues from the last entry's time. The sections below have the later fixes.
 
 ## Tests
 
@@ -32,10 +32,14 @@ No message or format changes. While a peer is silent and the log idle, `expires_
 
 ## Offline backups
 
-An orderly stop now saves the log time in the metadata, with the last entry's position, and an offline backup uses it. That adds 32 bytes, which e15b2a44 ignores. `OfflineBackupStressTest.backupOfIdleLogHasTheLogTimeOfTheStop` failed without it.
+A first fix saved the log time in the metadata at an orderly stop, which left the backup after a kill with its last entry's time. Saving the metadata periodically would make an idle replica fsync and grow its log.
 
-After a kill the backup still has its last entry's time, so its holds end late, never early (`backupOfIdleLogHasTheLogTimeOfAKill`). A fix needs a periodic write on every idle replica, and was not tried.
+An idle replica now overwrites a second record of `commit-position` every 250 ms, without an fsync, and the metadata no longer has the time. A backup's holds are thus less than a second too long after a stop or a kill. After a power loss the record is as old as the operating system's last write-back, and holds end later, never earlier.
+
+`OfflineBackupStressTest.backupOfIdleLogHasTheLogTimeOfAKill` was the expected failure.
 
 ## The peer that was never reached
 
-This case has a possible fix, which was designed but not tried. The leader always has a bound for every peer, if it gives an unsampled one the bound from before its first entry. A heartbeat reply could carry that bound to a requester that lacks a peer, and a follower could pass it on. It needs a new field in protocol 3.
+A replica that had no reply from a peer since its own start could not know that this peer was ahead. The leader has a bound for every peer: a sample, or the bound from before a committed entry. Its heartbeat replies now carry the bound for the peers that the requester does not reach. The requester keeps it until it reaches all peers, or a later entry commits. Followers do not pass it on, as each round trip would loosen it.
+
+`LogTimeTest.remainingTimeCoversASuccessorThatTheGatewayHasNeverReached` was the expected failure. The planted bug is `leaders-log-time-bound-ignored`. Neither this fix nor the previous one was run on separate processes. It costs a few bytes in those replies, in protocol 3.

@@ -8,10 +8,12 @@
 
 **Fix.** Each server reloads its file's settings and reports an edit to its peers, and a pin names those values too. Polling alone left a second in which a script's pin was still lost, so a gateway also reads its file before each `SetPolicy`. The report travels as a proxied request, ahead of the change.
 
-**What remains.** An edit that is not in the gateway's file is unknown for about a second (`pinBetweenEditAndReloadHolds`). Closing that needs a round of file reads on all replicas before each change, which was not tried.
+An edit that was not in the gateway's file was then still unknown for about a second. The leader now asks all replicas to read their files before it appends a change of the policy, and waits for the connected ones, for at most 1.5 s.
 
-**Cost.** One new request type in protocol 3. `SetPolicy` waits for one file read, at most 500 ms.
+**What remains.** A replica that is stopped or cut off from the edit until the pin does not report its file, and ignores the pin after its next start (`pinHoldsOnEditOfStoppedReplicasFile`), unless another file has the same value. An edit after the pin must win, and the two runs differ only in the file's timestamps. Those date the whole file on an unverified wall clock, so using them would sometimes ignore a later edit. That was not tried.
 
-**Test.** `SettingsEditTest` and `SunlogServerTest.pinRightAfterAnEditOfTheFileHoldsAtTheRestart`. The planted bugs are `pin-omits-reloaded-settings` and `peers-reloaded-settings-ignored`.
+**Cost.** One request type and two messages in protocol 3. `SetPolicy` waits for the gateway's file, and for a round trip to the leader's farthest peer. Other changes queue behind it.
+
+**Test.** `SettingsEditTest`, in which `pinBetweenEditAndReloadHolds` was the expected failure, and `SunlogServerTest.pinRightAfterAnEditOfTheFileHoldsAtTheRestart`. The planted bugs are `pin-omits-reloaded-settings`, `peers-reloaded-settings-ignored` and `pin-without-settings-round`.
 
 **Rerun.** `pin_before_first_restart_is_lost.py` passes.

@@ -8,7 +8,7 @@
 
 **Fix.** Tickets have the cluster time. The gateway dates a ticket back by its own wait and half the measured round trip, and replaces one that took too long; the Java client repeats a slow `prepare` once. The leader defers the acknowledgement until the ticket is older than the error of any other.
 
-Three cases remain. Overlapping changes that are closer than the error of the measured delay can be reordered. A caller's `ticket_delay_ms` that includes a long delay of the reply dates its change too early. Wrong wall clocks misdate a change that waits through a restart of all.
+Three cases remained after this first fix. Overlapping changes that are closer than the error of the measured delay can be reordered. A caller's `ticket_delay_ms` that includes a long delay of the reply dates its change too early. Wrong wall clocks misdate a change that waits through a restart of all.
 
 The deferral and the new message shifted the simulator's schedule, and eight scenario tests failed. Five of them also failed on other seeds without this change. `Scenario.startCluster` now continues when its move is applied, as it did before. Two failures remained, and both were fixed in the system: a grant to a holder that had just begun to drain, and new leaders that stepped down behind their own first appends.
 
@@ -22,21 +22,30 @@ The deferral and the new message shifted the simulator's schedule, and eight sce
 
 `k7_delayed_change_undoes_later.py` later failed again, always in its first round. Timestamps showed why: on a loaded machine, a replica's first change took 0.4 to 1.2 s from its HTTP head to the protocol thread, while classes loaded, and was dated only there. The server now reads the clock when a request's head or gRPC message arrives, and the gateway dates the ticket back to that. A warm-up was rejected, because it covers only this one cause of a delay.
 
-The gateway also assumed that its last attempt had reached the leader in half the round trip. It now compares the ticket with its own cluster time, which the fastest heartbeats set, and so assigns the attempt's excess to the way out or the way back.
+The gateway also assumed that its last attempt had reached the leader in half the round trip. It then compared the ticket with its own cluster time, to assign the attempt's excess to the way out or the way back. That caused WRONG-33, which has the present method.
 
 **Cost.** One clock reading for each HTTP request and gRPC batch. No format or message changes.
 
 **Test.** `SunlogServerTest.changeThatIsParsedLateDoesNotUndoLaterOne` and `ChangeOrderTest.changeThatIsDelayedTooBrieflyForAnotherAttemptDoesNotUndoLaterOne` failed without the fix. `changeWhoseAttemptsAreAllDelayedDoesNotUndoLaterOne` catches the planted bug `last-ticket-attempt-dated-late`.
 
+## An ambiguous order
+
+A caller's `ticket_delay_ms` of 2 s can precede the ticket or follow it. If step 2 arrives 2 s after the ticket was issued, the replicas cannot tell the two apart. Executing the change would undo a later one in the first run, and `superseded` is false in the second. We first concluded that no fix exists, which overlooked a third answer: a logged refusal is true in both.
+
+The leader now answers `superseded` only if the conflicting change is later than the latest possible submission, and otherwise refuses. The same holds for a conflicting ticket with a later term but no later time, which belongs to an earlier change that waited through an election, or to a later one under clocks that were set back. A ticket that precedes an evicted one stays `superseded`, because it may have run.
+
+**Cost.** In those cases the operator must repeat the newest change. One new request encoding in protocol 3.
+
+**Test.** `changeWhoseTicketReachesItsCallerLateIsNotSuperseded` was the expected failure, `changeWhoseTwoStepsAreDelayedIsRefusedAndDoesNotUndoLaterOne` is its twin, and `changeIsNotSupersededByEarlierOneWithTicketOfLaterTerm` has the terms. The planted bug is `ambiguous-change-superseded`.
+
 ## Why the rest has no fix
 
-O7 and O8 together require that of two overlapping changes the later one runs, and the earlier one is superseded if it comes second. Each remaining case has a twin run, in which every process sees the same messages at the same readings of its own clocks, and the order of submission is the opposite.
+Each remaining case has a twin run, in which every replica sees the same messages at the same readings of its own clocks, and the order of submission is the opposite. Any rule gives both the same answer.
 
-- **An asymmetric link.** Move 30 ms of delay from the gateway's outgoing messages to its incoming ones, and shift its clocks and its caller by 30 ms. No round trip changes. `changesCloserThanTheLinksAsymmetryKeepTheirOrder` is one of these twins. Other replicas' clocks could expose one asymmetric link, but not an asymmetric site.
-- **The way from the caller.** A request that is delayed before its first byte is read equals one that is sent later.
-- **A caller's `ticket_delay_ms`.** A wait of 2 s can precede the ticket, as in `changeThatWaitedThroughRestartOfAllKeepsItsOrder`, or follow it, as in `changeWhoseTicketReachesItsCallerLateIsNotSuperseded`. The caller narrows this by repeating step 1, but any attempt can be delayed.
+- **The way from the caller.** A request that is delayed before its first byte is read equals one that is sent later, by any amount. If the later one runs, the delayed one undoes a later change. Only refusing every change of a setting that was ever changed avoids that.
+- **An asymmetric link.** Move 30 ms of delay from the gateway's outgoing messages to its incoming ones, and shift its clocks and its caller by 30 ms. No round trip changes. `changesCloserThanTheLinksAsymmetryKeepTheirOrder` is one of these twins, so no rule can supersede there and execute in the other. Other replicas' clocks could expose one asymmetric link, but not an asymmetric site.
 
-Superseding a change whenever its order is in doubt would keep O7 and break O8 more often, on congested links even for changes that do not overlap.
+Refusing both twins is possible for the second case, and was not done. It would refuse the later of two changes up to half a round trip apart on healthy links, which `changeWhoseRepliesAreAllDelayedIsNotSuperseded` forbids, and the first case would still break the promise.
 
 ## An evicted change of an earlier term
 
