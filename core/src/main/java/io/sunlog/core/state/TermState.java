@@ -17,6 +17,7 @@ public final class TermState {
   private final ReplicaContext.MinimumWait withholdingAfterLeaderMessage;
   private final ReplicaContext.Stopwatch sinceFastTerm;
   private final ReplicaContext.Stopwatch sinceTermStart;
+  private final ReplicaContext.Stopwatch sinceVote;
   private long leaseNanos = Timeouts.MAX_LEASE_NANOS;
   private long stallAllowanceNanos;
   private long leaderMessageCount;
@@ -38,6 +39,7 @@ public final class TermState {
     sinceLeaderMessage = context.createStopwatch();
     sinceFastTerm = context.createStopwatch();
     sinceTermStart = context.createStopwatch();
+    sinceVote = context.createStopwatch();
     withholdingAfterStart = context.startMinimumWait(Timeouts.MAX_LEASE_NANOS);
     withholdingAfterLeaderMessage = context.startMinimumWait(0);
   }
@@ -111,6 +113,7 @@ public final class TermState {
 
   public void recordVote(int candidate) {
     votedCandidate = candidate;
+    sinceVote.restart();
   }
 
   /** Returns whether the current term is new, and its leader's first message may be on its way. */
@@ -123,7 +126,9 @@ public final class TermState {
    * Writes that wait at the winner are committed with its first entry.
    */
   public int getExpectedLeader() {
-    return isElectionInProgress() ? votedCandidate : leader;
+    return leaderTakeoverIndex == 0 && !sinceVote.hasElapsed(Timeouts.CONTACT_TIMEOUT_NANOS)
+        ? votedCandidate
+        : leader;
   }
 
   /** Returns whether this replica keeps proposals, because it may be about to win an election. */
