@@ -37,19 +37,17 @@ def run_round(cluster):
     is_on_time = first["outcome"] == "ok" and cluster.get_status(FORMER_LEADER).get("role") == "leader"
     change = {"replication_quorum": 5}
     cluster.log_message(f"sending B, replication_quorum 5, to {gateway}")
+    healer = threading.Thread(target=lambda: (isolation.wait(), cluster.inject_fault("heal")))
+    healer.start()
     if "--ticket" in sys.argv:
         start = time.monotonic()
         second = cluster.send_request(gateway, POLICY_PATH, {**change, "prepare": True})
         if "ticket" in second:
             ticket_delay_ms = int(1000 * (time.monotonic() - start))
             second = cluster.send_request(SUCCESSOR, POLICY_PATH, {**change, "ticket": second["ticket"], "ticket_delay_ms": ticket_delay_ms})
-        isolation.wait()
-        cluster.inject_fault("heal")
     else:
-        healer = threading.Thread(target=lambda: (isolation.wait(), cluster.inject_fault("heal")))
-        healer.start()
         second = cluster.send_request(gateway, POLICY_PATH, change)
-        healer.join()
+    healer.join()
     cluster.log_message(f"B: {second}")
     return second if is_on_time and (second["outcome"] == "ok" or second["reason"] == "superseded") else None
 
