@@ -61,7 +61,7 @@ public final class Candidate {
   private final RecoveryTakeover takeover;
   private final Consumer<Payload> startLeadership;
   private final ReplicaContext.Stopwatch sinceResend;
-  private final ReplicaContext.Stopwatch sinceUnelectable;
+  private final ElectableTime electableTime;
   private final ReplicaContext.Stopwatch sinceRecoveryConfirmation;
   private final ReplicaContext.Stopwatch sinceBetterPreVote;
 
@@ -98,7 +98,7 @@ public final class Candidate {
           startLeadership.accept(firstEntry);
         };
     sinceResend = context.createStopwatch();
-    sinceUnelectable = context.startStopwatch();
+    electableTime = new ElectableTime(context);
     sinceRecoveryConfirmation = context.createStopwatch();
     sinceBetterPreVote = context.createStopwatch();
     yieldedTerms = new long[context.getReplicaCount()];
@@ -165,9 +165,7 @@ public final class Candidate {
   }
 
   public void advanceTime() {
-    if (!isElectable()) {
-      sinceUnelectable.restart();
-    }
+    electableTime.recordTick(isElectable(), terms.hasRecentLeaderMessage());
     updateLeaderDistance();
     voter.observeElectionStart();
     dropObsoleteBallots();
@@ -307,7 +305,7 @@ public final class Candidate {
    * itself first until the others' heartbeats have reported that.
    */
   private boolean hasBeenElectableFor(long rankDelayNanos) {
-    return sinceUnelectable.hasElapsed(computeReportDelayNanos() + rankDelayNanos);
+    return electableTime.hasReached(computeReportDelayNanos() + rankDelayNanos);
   }
 
   /** Returns how long the heartbeats may take to show a peer's reaction to a message. */

@@ -14,6 +14,8 @@ import io.sunlog.simulator.cluster.ProcessThrottle;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Replicas lack CPU time, for which stalls of their processes stand. */
@@ -58,18 +60,41 @@ class CpuStarvationTest extends LivenessScenario {
     assertThat(promises).isEmpty();
   }
 
+  /** Each stall exceeds the contact timeout, and so makes all replicas unelectable. */
+  @ParameterizedTest(name = "for {0} ms after each {1} ms")
+  @CsvSource({"550, 400", "700, 8", "900, 100", "1500, 400"})
+  void voterThatStallsBeyondTheContactTimeoutDoesNotPreventTheElection(
+      int stallMillis, int runMillis) {
+    startCluster();
+    applyToReplicas(SimulatedReplica::killProcess, TOKYO_1, TOKYO_2);
+
+    startStalls(SEOUL, stallMillis, runMillis);
+
+    assertWritesResume(getReplicasExcept(TOKYO_1, TOKYO_2, SEOUL));
+  }
+
+  /** An election needs several of the voter's running periods. */
+  @Test
+  @ExpectedToFail(value = "HANG-24", withExceptions = AssertionError.class)
+  void voterThatStallsForSecondsDoesNotDelayTheElection() {
+    startCluster();
+    applyToReplicas(SimulatedReplica::killProcess, TOKYO_1, TOKYO_2);
+
+    startStalls(SEOUL, 2200, 8);
+
+    assertWritesResume(getReplicasExcept(TOKYO_1, TOKYO_2, SEOUL));
+  }
+
   @Test
   void sevenStarvedReplicasResumeWritesWithinTenSecondsOfARestartOfAll() {
-    startCluster();
-    int[] survivors = getReplicasExcept(TOKYO_1, TOKYO_2);
-    applyToReplicas(SimulatedReplica::killProcess, getAllReplicas());
+    assertSevenReplicasResumeWrites(300);
+  }
 
-    applyToReplicas(SimulatedReplica::startProcess, survivors);
-    for (int replica : survivors) {
-      startStalls(replica, 300 - 7 * replica, 30 + replica);
-    }
-
-    assertWritesResume(survivors);
+  /** A heartbeat shows at most 200 ms of the 4 s for which a start waits for absent holders. */
+  @Test
+  @ExpectedToFail(value = "HANG-25", withExceptions = AssertionError.class)
+  void longerStallsOfSevenRestartedReplicasDoNotProlongTheWaitForAbsentHolders() {
+    assertSevenReplicasResumeWrites(450);
   }
 
   @Test
@@ -112,6 +137,19 @@ class CpuStarvationTest extends LivenessScenario {
     }
 
     assertWritesResume(getReplicasExcept(TOKYO_1));
+  }
+
+  private void assertSevenReplicasResumeWrites(int stallMillis) {
+    startCluster();
+    int[] survivors = getReplicasExcept(TOKYO_1, TOKYO_2);
+    applyToReplicas(SimulatedReplica::killProcess, getAllReplicas());
+
+    applyToReplicas(SimulatedReplica::startProcess, survivors);
+    for (int replica : survivors) {
+      startStalls(replica, stallMillis - 7 * replica, 30 + replica);
+    }
+
+    assertWritesResume(survivors);
   }
 
   private void startStalls(int replica, int stallMillis, int runMillis) {
