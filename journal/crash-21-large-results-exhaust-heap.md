@@ -30,5 +30,12 @@ A limit on an entry's results, beyond which its commands would be refused, was r
 
 - Each 8 MiB of results cost one hand-off to the protocol thread. Reads wait while the queue is suspended.
 - e15b2a44 stores such an entry as one record, so it cannot serve the fetch of a gap that starts or ends inside it. Reads through it work.
-- A snapshot install finishes the queued entries without waiting for the feed. Its offer is deferred until all committed entries are applied, so only those that commit during the transfer count.
-- An offline backup still holds all results since the last snapshot in its own process.
+
+## Snapshot installs and offline backups
+
+The first fix left two cases, both found by reading. An install finished the queued entries without waiting for the feed, and an offline backup held all results since the last snapshot.
+
+The install is now deferred while the queue is suspended, and no further entry is queued meanwhile. Dropping the queued entries was rejected by reasoning: queued reads depend on them, and the log may be one of their few copies.
+The offline backup replays the log twice, for the state and then for the feed, and keeps one record. That costs a second load of the snapshot.
+
+`ResultBacklogTest.snapshotInstallWaitsForTheFeedToTakeTheQueuedResults` and `OfflineBackupHeapTest` fail without these fixes. Neither case has a script.

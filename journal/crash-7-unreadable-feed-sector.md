@@ -10,6 +10,8 @@
 
 **Attempts and alternatives.** The first version caused [LOSS-21](loss-21-read-error-erases-feed.md), and the second [WRONG-26](wrong-26-failed-attach-not-retried.md). A segment with holes was rejected by reasoning: the previous release would truncate it at the first fetched record.
 
+A corrupt index made a record's header implausible, so a run in its data displaced the real one after it. The test had been changed to expect that, which an independent tester of the fixes to recovery (a model) judged weaker. The header now also counts if its length leads to the next index, and the test expects every intact record.
+
 **Cost and limits.** A repair copies up to 16 MiB, during which the feed takes no appends. Data that was forged to continue into the next real record, with the right indexes, would be accepted if exactly its record were corrupted. So would a forged inner run, if its record's header were corrupted and no peer had those indexes.
 
 **Tests.** `DamageIsolationTest.unreadableFeedSectorBecomesAGap`, `corruptFeedBytesCostOnlyTheirRecords`, `crashDuringTheRepairOfAFeedSegmentCostsNoIntactRecord` and `recordInsideTheDataOfACorruptRecordIsNotServed`. For two corruptions: `recordInsideTheDataOfACorruptRecordIsNotAttached`, `FeedReadErrorTest.recordsBetweenZeroedRangesNeedNoPeer`, and `recordsBetweenTwoCorruptOnesNeedNoPeer`, which failed before that fix.

@@ -44,6 +44,6 @@ A backup did not carry the indexes that an earlier restore or recovery had lost,
 The state now has the last 255 ranges of both kinds, a backup carries them, and a restore adds its own.
 
 This takes backup format 3, which e15b2a44 refuses. It is written only if there is such a range, which implies protocol 3, so backups during a rolling upgrade keep format 2.
-A restore by e15b2a44 recorded its range nowhere, and a recovery before protocol 3 only in the feed. Their orders can still be `missing`, which asks the shop to decide.
+A restore by e15b2a44 recorded its range nowhere, and a recovery before protocol 3 only in the feed. Their orders can still be `missing`, which asks the shop to decide. `refundsAnOrderThatARestoreOfProtocol2Lost` is expected to fail.
 
 `CheckoutContract.refundsACompletedCheckoutWhoseOrderTheRestoreBeforeTheLastLost` and `second_restore_forgets_lost_indexes.py` failed before. `BackupAfterRecoveryTest` covers a recovery's range in both kinds of backup.

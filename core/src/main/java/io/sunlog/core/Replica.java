@@ -202,7 +202,13 @@ public final class Replica {
             reads,
             new GatewayIntake(context, loadMeter, scopeMeter));
     offerGate = new SnapshotOfferGate(context, local, applier::getAppliedIndex);
-    feedHistory = new FeedHistory(context, local, offerGate, router::isServing);
+    feedHistory =
+        new FeedHistory(
+            context,
+            local,
+            offerGate,
+            router::isServing,
+            () -> applier.getState().getLostIndexes());
     feedHistory.setDetachedIndexes(recovered.detachedFeed());
     versions =
         new VersionGuard(
@@ -355,7 +361,8 @@ public final class Replica {
       case DiskEvent.ChunkRead read -> snapshotSender.completeRead(read);
       case DiskEvent.ChunkWritten(int sizeBytes) -> snapshotReceiver.completeChunkWrite(sizeBytes);
       case DiskEvent.HistoryEvent completed -> feedHistory.completeDiskRequest(completed);
-      case DiskEvent.SnapshotInstalled installed -> installSnapshot(installed);
+      case DiskEvent.SnapshotInstalled installed ->
+          applier.runAfterQueuedWork(() -> installSnapshot(installed));
     }
   }
 

@@ -1,13 +1,10 @@
 package io.sunlog.node;
 
 import io.sunlog.core.execution.AppliedState;
-import io.sunlog.core.execution.CallbackQueue;
-import io.sunlog.core.execution.StateExecutor;
 import io.sunlog.core.execution.StateImage;
 import io.sunlog.core.execution.StateLoader;
 import io.sunlog.core.log.AppliedEntry;
 import io.sunlog.core.log.FeedRecord;
-import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.SnapshotDescriptor;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.support.Limits;
@@ -17,9 +14,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Instant;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A backup from a stopped replica's files. Like a recovery it keeps the whole log: the saved commit
@@ -27,25 +22,26 @@ import java.util.TreeMap;
  */
 public final class OfflineBackup {
   private final DirectoryInspector directory;
-  private final long snapshotIndex;
-  private final StateExecutor executor;
+  private final StateLoader loader;
+  private final Membership replicas;
+  private final @Nullable SnapshotDescriptor snapshot;
 
-  /** The feed after the snapshot is not synced, so it is computed again. */
-  private final NavigableMap<Long, FeedRecord> replayedByLastIndex = new TreeMap<>();
+  /** The state's pass, until {@link #writeFile} takes it. Only one state is in memory at a time. */
+  private @Nullable LogReplay firstReplay;
 
-  private OfflineBackup(DirectoryInspector directory, AppliedState snapshot) {
+  private OfflineBackup(DirectoryInspector directory, StateLoader loader, Membership replicas)
+      throws IOException {
     this.directory = directory;
-    snapshotIndex = snapshot.getIndex();
-    executor =
-        new StateExecutor(snapshot.getExecutionState(), snapshot.getPrefix(), new CallbackQueue());
-    for (LogEntry entry : directory.getEntriesAfterSnapshot()) {
-      replayedByLastIndex.put(entry.getLastIndex(), executor.applyEntry(entry, null));
-    }
+    this.loader = loader;
+    this.replicas = replicas;
+    List<SnapshotDescriptor> snapshots = directory.getReport().snapshots();
+    snapshot = snapshots.isEmpty() ? null : snapshots.getLast();
+    firstReplay = startReplay();
   }
 
   /**
-   * Applies the log of {@code directory} to its newest snapshot, in memory. {@code limits} must be
-   * the replica's.
+   * Loads the newest snapshot of {@code directory}, for the replay of its log. {@code limits} must
+   * be the replica's.
    *
    * @throws IOException also if the directory has no entry, or needs a newer release
    */
@@ -57,38 +53,55 @@ public final class OfflineBackup {
       throws IOException {
     StateLoader loader = new StateLoader(factory, limits);
     loader.validateEntries(directory.getEntriesAfterSnapshot());
-    List<SnapshotDescriptor> snapshots = directory.getReport().snapshots();
-    if (!snapshots.isEmpty()) {
-      directory.readSnapshot(snapshots.getLast(), loader);
-      return new OfflineBackup(directory, loader.takeState(snapshots.getLast()));
-    }
-    if (directory.getEntriesAfterSnapshot().isEmpty()) {
+    if (directory.getReport().snapshots().isEmpty()
+        && directory.getEntriesAfterSnapshot().isEmpty()) {
       throw new IOException(
           "the data directory has neither a valid snapshot nor a log from index 1; use another"
               + " replica's");
     }
-    return new OfflineBackup(directory, loader.createEmptyState(membership));
+    return new OfflineBackup(directory, loader, membership);
   }
 
   /** Writes the state, and the stored feed from {@code feedFromIndex} on. */
   public void writeFile(
       String clusterId, Membership membership, long feedFromIndex, OutputStream output)
       throws IOException {
-    StateImage image =
-        executor.captureStateMachine().advanceLogTime(directory.getIdleLogTimeMillis());
-    BackupWriter writer =
-        BackupWriter.startFile(new Backup(clusterId, Instant.now(), image), output);
-    writer.writeFeed(membership, this::readPage, feedFromIndex);
+    BackupWriter writer = writeState(clusterId, output);
+    // The feed after the snapshot is not synced, and its results may exceed the heap.
+    LogReplay replay =
+        feedFromIndex > writer.getLastIndex() || directory.getEntriesAfterSnapshot().isEmpty()
+            ? null
+            : startReplay();
+    writer.writeFeed(
+        membership, index -> readPage(index, writer.getLastIndex(), replay), feedFromIndex);
     writer.finishFile();
   }
 
-  private FeedPage readPage(long fromIndex) throws IOException {
-    List<AppliedEntry> records = directory.readFeed(fromIndex, snapshotIndex);
-    Map.Entry<Long, FeedRecord> replayed = replayedByLastIndex.ceilingEntry(fromIndex);
-    if (records.isEmpty() && replayed != null) {
-      records = replayed.getValue().expandCommands(fromIndex, replayed.getKey());
+  private BackupWriter writeState(String clusterId, OutputStream output) throws IOException {
+    LogReplay replay = firstReplay == null ? startReplay() : firstReplay;
+    firstReplay = null;
+    StateImage image = replay.computeFinalState().advanceLogTime(directory.getIdleLogTimeMillis());
+    return BackupWriter.startFile(new Backup(clusterId, Instant.now(), image), output);
+  }
+
+  private LogReplay startReplay() throws IOException {
+    if (snapshot != null) {
+      directory.readSnapshot(snapshot, loader);
     }
-    long lastIndex = executor.getIndex();
+    AppliedState state =
+        snapshot == null ? loader.createEmptyState(replicas) : loader.takeState(snapshot);
+    return new LogReplay(state, directory.getEntriesAfterSnapshot());
+  }
+
+  private FeedPage readPage(long fromIndex, long lastIndex, @Nullable LogReplay replay)
+      throws IOException {
+    List<AppliedEntry> records =
+        directory.readFeed(fromIndex, snapshot == null ? 0 : snapshot.position().index());
+    FeedRecord replayed =
+        records.isEmpty() && replay != null ? replay.applyThrough(fromIndex) : null;
+    if (replayed != null) {
+      records = replayed.expandCommands(fromIndex, replayed.entry().getLastIndex());
+    }
     return new FeedPage(
         records.isEmpty() ? lastIndex + 1 : records.getFirst().entry().getIndex(),
         lastIndex,

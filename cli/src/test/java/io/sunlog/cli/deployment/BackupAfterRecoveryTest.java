@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.cli.Execution;
 import io.sunlog.client.Transport;
+import io.sunlog.core.log.IndexSet;
 import io.sunlog.core.log.LogEntry;
+import io.sunlog.node.Backup;
 import io.sunlog.node.BackupFile;
 import io.sunlog.node.storage.DirectoryInspector;
 import java.nio.file.Files;
@@ -45,6 +47,13 @@ class BackupAfterRecoveryTest {
           .contains("lost the entries after index " + recovery.getPreviousIndex());
       assertThat(executeBackup(deployment, recovery.getPreviousIndex() + 1).exitCode()).isZero();
       assertThat(executeBackup(deployment, recovery.getIndex()).exitCode()).isZero();
+
+      deployment.stopServer(0);
+      executeCommand("backup", getFile(0).toString(), "--data-directory=" + data);
+      for (Path file : List.of(getFile(0), getFile(recovery.getIndex()))) {
+        assertThat(Backup.readFile(file).image().lostIndexes())
+            .isEqualTo(IndexSet.ofRange(recovery.getPreviousIndex() + 1, recovery.getIndex() - 1));
+      }
     }
   }
 

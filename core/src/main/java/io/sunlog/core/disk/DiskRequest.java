@@ -133,9 +133,11 @@ public sealed interface DiskRequest {
 
   /**
    * Copies those of {@code indexes} that one detached segment has into the feed's gaps. If they end
-   * in a term before {@code minTerm}, a later record must show that no recovery discarded them.
+   * in a term before {@code minTerm}, a later record or the state's {@code lostIndexes} must show
+   * that no recovery discarded them.
    */
-  record AttachFeed(IndexSet indexes, long minTerm) implements HistoryRequest {}
+  record AttachFeed(IndexSet indexes, long minTerm, IndexSet lostIndexes)
+      implements HistoryRequest {}
 
   /** Durably replaces {@link FeedCoverage#absent}. */
   record SaveAbsentIndexes(IndexSet indexes) implements HistoryRequest {}

@@ -14,6 +14,7 @@ import io.sunlog.core.support.Timeouts;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Tracks the coverage of this replica's change feed, and dispatches the work on its gaps. */
@@ -25,6 +26,7 @@ public final class FeedHistory {
   private final LocalState local;
   private final SnapshotOfferGate offerGate;
   private final BooleanSupplier isInSync;
+  private final Supplier<IndexSet> lostIndexes;
   private final PeerFeeds peerFeeds;
   private final FeedFetcher fetcher;
   private final FeedSender sender;
@@ -56,12 +58,16 @@ public final class FeedHistory {
   private boolean savingAbsentIndexes;
   private boolean hasGaps;
 
-  /** {@code isInSync} tells whether the replica has caught up with the leader's log. */
+  /**
+   * {@code isInSync} tells whether the replica has caught up with the leader's log. {@code
+   * lostIndexes} returns those of the applied state.
+   */
   public FeedHistory(
       ReplicaContext context,
       LocalState local,
       SnapshotOfferGate offerGate,
-      BooleanSupplier isInSync) {
+      BooleanSupplier isInSync,
+      Supplier<IndexSet> lostIndexes) {
     this.context = context;
     this.local = local;
     this.offerGate = offerGate;
@@ -70,6 +76,7 @@ public final class FeedHistory {
     indexesBeforeRejoin =
         IndexSet.ofRange(1, rejoin.term() > initialUnanimousVoteTerm ? rejoin.index() : 0);
     this.isInSync = isInSync;
+    this.lostIndexes = lostIndexes;
     peerFeeds = new PeerFeeds(context, local);
     fetcher = new FeedFetcher(context, peerFeeds);
     sender = new FeedSender(context, local.peers());
@@ -227,7 +234,7 @@ public final class FeedHistory {
         && isInSync.getAsBoolean()) {
       attachingIndexes = indexes;
       context.submitDiskRequest(
-          new DiskRequest.AttachFeed(indexes, local.metadata().getGeneration()));
+          new DiskRequest.AttachFeed(indexes, local.metadata().getGeneration(), lostIndexes.get()));
     }
   }
 

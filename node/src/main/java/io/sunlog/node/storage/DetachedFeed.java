@@ -150,7 +150,7 @@ final class DetachedFeed {
     long minTerm = servedSegments.contains(name) ? 0 : request.minTerm();
     // A gap that is filled during the attempt must cause another one.
     IndexSet laterGaps = findLaterGaps(segment, feed);
-    AttachResult result = copyRecords(segment, indexes, minTerm, feed);
+    AttachResult result = copyRecords(segment, indexes, minTerm, request.lostIndexes(), feed);
     if (result == AttachResult.UNPROVEN) {
       if (!laterGaps.isEmpty()) {
         awaitedIndexes.put(name, laterGaps);
@@ -173,7 +173,8 @@ final class DetachedFeed {
                 name, segment.indexes(), segment.untried(), segment.failedAttempts() + 1));
   }
 
-  private AttachResult copyRecords(Segment segment, IndexSet indexes, long minTerm, Feed feed)
+  private AttachResult copyRecords(
+      Segment segment, IndexSet indexes, long minTerm, IndexSet lostIndexes, Feed feed)
       throws IOException {
     String name = segment.name();
     try (FeedFile file = new FeedFile(fileSystem, name)) {
@@ -188,6 +189,7 @@ final class DetachedFeed {
         for (IndexSet.Range gap : gaps.ranges().reversed()) {
           unproven |=
               !attachRecords(salvage, part, gap, minTerm, feed)
+                  && !attachBeforeLostIndexes(salvage, part, gap, lostIndexes, feed)
                   && !attachKeptRecords(salvage, part, gap, feed);
         }
       }
@@ -214,6 +216,28 @@ final class DetachedFeed {
       }
       return copy != null;
     }
+  }
+
+  /**
+   * Attaches records that shortly precede a range of {@code lostIndexes}, whose recovery entry may
+   * be corrupt. Returns whether such a range has decided on all of {@code gap}.
+   */
+  private boolean attachBeforeLostIndexes(
+      FeedSalvage salvage, FeedSegment part, IndexSet.Range gap, IndexSet lostIndexes, Feed feed)
+      throws IOException {
+    for (IndexSet.Range lost : lostIndexes.ranges()) {
+      long keptIndex = lost.first() - 1;
+      if (lost.last() >= gap.last() && keptIndex - gap.last() <= MAX_CONTINUOUS_DISTANCE) {
+        return keptIndex < gap.first()
+            || attachRecords(
+                salvage,
+                part,
+                new IndexSet.Range(gap.first(), Math.min(gap.last(), keptIndex)),
+                0,
+                feed);
+      }
+    }
+    return false;
   }
 
   /**

@@ -125,16 +125,33 @@ final class FeedSegment {
 
   /**
    * Returns the end of the entry in the corrupt record at {@code start}. Returns {@code start}
-   * unless that record states {@code firstIndex}, and a length that includes the entry.
+   * unless that record or its successor confirms {@code firstIndex}, and its length includes the
+   * entry.
    */
   static long findEntryEnd(ByteBuffer bytes, int start, long firstIndex) {
-    if (start > bytes.limit() - MIN_RECORD_BYTES || peekFirstIndex(bytes, start) != firstIndex) {
+    if (start > bytes.limit() - MIN_RECORD_BYTES
+        || (peekFirstIndex(bytes, start) != firstIndex
+            && !hasSuccessor(bytes, start, firstIndex))) {
       return start;
     }
     int bodyStart = start + Records.HEADER_BYTES;
     int entryStart = bodyStart + getEntryOffset(bytes.get(bodyStart));
     long entryEnd = (long) entryStart + bytes.getInt(entryStart - Integer.BYTES);
     return entryEnd <= (long) bodyStart + bytes.getInt(start) ? entryEnd : start;
+  }
+
+  /** Returns whether the length and index count at {@code start} lead to the next index. */
+  private static boolean hasSuccessor(ByteBuffer bytes, int start, long firstIndex) {
+    int bodyStart = start + Records.HEADER_BYTES;
+    int bodyBytes = bytes.getInt(start);
+    return bodyBytes >= ENTRY_OFFSET
+        && bodyBytes <= bytes.limit() - MIN_RECORD_BYTES - bodyStart
+        && peekFirstIndex(bytes, bodyStart + bodyBytes)
+            == firstIndex + peekIndexCount(bytes.slice(bodyStart, bodyBytes));
+  }
+
+  private static int peekIndexCount(ByteBuffer body) {
+    return hasIndexCount(body) ? body.getShort(0) & (COUNT_FLAG - 1) : 1;
   }
 
   static int computeRecordBytes(FeedRecord record) {
@@ -212,7 +229,7 @@ final class FeedSegment {
         || body.getLong(entryOffset) != firstIndex) {
       return 0;
     }
-    return hasIndexCount(body) ? body.getShort(0) & (COUNT_FLAG - 1) : 1;
+    return peekIndexCount(body);
   }
 
   /** Decodes {@code body}, or throws {@link IllegalArgumentException}. */

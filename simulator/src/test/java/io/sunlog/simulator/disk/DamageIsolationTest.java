@@ -144,21 +144,26 @@ class DamageIsolationTest {
     fixture.checkFeed();
   }
 
-  /** With a corrupt index, at offset 69, two runs claim index 2, and neither is trusted. */
+  /**
+   * The offsets are in the first record's entry (80), index (69) and length (51). If both of the
+   * latter are corrupt, two runs claim index 2, and either may be a command's data.
+   */
   @ParameterizedTest
-  @CsvSource({"80, 2, 5", "69, 1, 0"})
-  void recordInsideTheDataOfACorruptRecordIsNotAttached(int offset, int firstIndex, int lastIndex)
-      throws IOException {
+  @CsvSource({"80, 2, 5", "69, 2, 5", "69 51, 1, 0"})
+  void recordInsideTheDataOfACorruptRecordIsNotAttached(
+      String offsets, int firstIndex, int lastIndex) throws IOException {
     StorageFixture other = new StorageFixture(new MemoryFileSystem(2), LARGE_SEGMENTS);
     appendCommand(other, 2, new byte[] {1});
     StorageFixture fixture = new StorageFixture(disk, LARGE_SEGMENTS);
     appendCommand(fixture, 1, other.readExtent(new IndexSet.Range(2, 2)).data());
     fixture.appendFeed(2, 6);
-    disk.flipBit(FIRST_FEED, offset, 0);
+    for (String offset : offsets.split(" ", -1)) {
+      disk.flipBit(FIRST_FEED, Integer.parseInt(offset), 0);
+    }
     disk.flipBit(FIRST_FEED, disk.getFileSize(FIRST_FEED) - 1, 0);
 
     fixture.storage.readFeed(1, 9, 1000);
-    fixture.execute(new DiskRequest.AttachFeed(IndexSet.ofRange(1, 6), 0));
+    fixture.execute(new DiskRequest.AttachFeed(IndexSet.ofRange(1, 6), 0, IndexSet.EMPTY));
 
     assertThat(fixture.storage.getFeedCoverage().stored())
         .isEqualTo(IndexSet.ofRange(firstIndex, lastIndex));
@@ -196,7 +201,7 @@ class DamageIsolationTest {
     fixture.checkFeed();
 
     disk.setUnreadableRange("detached-feed-1-500", 0, 0);
-    fixture.execute(new DiskRequest.AttachFeed(IndexSet.ofRange(1, 500), 1));
+    fixture.execute(new DiskRequest.AttachFeed(IndexSet.ofRange(1, 500), 1, IndexSet.EMPTY));
     assertThat(fixture.storage.getFeedCoverage().stored()).isEqualTo(IndexSet.ofRange(1, 500));
     fixture.checkFeed();
   }

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which detached feed records from before a recovery are attached. */
 class DetachedRecoveryTest {
@@ -26,6 +27,7 @@ class DetachedRecoveryTest {
   private static final long RANGE_START = 1_000_500;
 
   private StorageFixture fixture;
+  private IndexSet lostIndexes = IndexSet.EMPTY;
 
   @BeforeEach
   void detachFeed() throws IOException {
@@ -48,6 +50,26 @@ class DetachedRecoveryTest {
     assertThat(getAttachedIndexes()).isEqualTo(IndexSet.ofRange(1, Math.min(keptIndex, 500)));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 300, 500, 900})
+  void stateDecidesIfTheRecoveryEntryHasNoCopy(int keptIndex) throws IOException {
+    loseRecoveryEntry();
+    lostIndexes = IndexSet.ofRange(keptIndex + 1L, RANGE_START - 1);
+
+    assertThat(attachSegments()).isEqualTo(IndexSet.EMPTY);
+    assertThat(getAttachedIndexes()).isEqualTo(IndexSet.ofRange(1, Math.min(keptIndex, 500)));
+  }
+
+  @Test
+  @ExpectedToFail(value = "LOSS-27", withExceptions = AssertionError.class)
+  void recordsThatARecoveryOfProtocol2KeptNeedNoCopyOfItsEntry() throws IOException {
+    loseRecoveryEntry();
+
+    attachSegments();
+
+    assertThat(getAttachedIndexes()).isEqualTo(DETACHED_INDEXES);
+  }
+
   @Test
   void recordsWaitForTheFetchOfTheRecoveryEntry() throws IOException {
     appendEntry(fixture, StorageFixture.createEntry(GENERATION, RANGE_START + 1));
@@ -65,9 +87,18 @@ class DetachedRecoveryTest {
   @Test
   void laterRecoveryDoesNotProveWhatAnEarlierOneKept() throws IOException {
     appendEntry(fixture, createRecoveryEntry(2 * RANGE_START, RANGE_START));
-    fixture.execute(new DiskRequest.SaveAbsentIndexes(IndexSet.ofRange(1, 2 * RANGE_START - 1)));
+    lostIndexes = IndexSet.ofRange(RANGE_START + 1, 2 * RANGE_START - 1);
 
-    assertThat(attachSegments()).isEqualTo(IndexSet.EMPTY);
+    IndexSet remaining = DETACHED_INDEXES;
+    while (!remaining.isEmpty()) {
+      // As in FeedHistory, an index becomes absent only once storage no longer offers it.
+      IndexSet absent = IndexSet.ofRange(1, 2 * RANGE_START - 1).withoutIndexes(remaining);
+      fixture.execute(new DiskRequest.SaveAbsentIndexes(absent));
+      long previousCount = remaining.countIndexes();
+      remaining = attachSegments();
+      assertThat(remaining.countIndexes()).isLessThan(previousCount);
+    }
+
     assertThat(getAttachedIndexes()).isEqualTo(IndexSet.EMPTY);
   }
 
@@ -77,6 +108,11 @@ class DetachedRecoveryTest {
 
     assertThat(attachSegments()).isEqualTo(IndexSet.EMPTY);
     assertThat(getAttachedIndexes()).isEqualTo(DETACHED_INDEXES);
+  }
+
+  private void loseRecoveryEntry() throws IOException {
+    appendEntry(fixture, StorageFixture.createEntry(GENERATION, RANGE_START + 1));
+    fixture.execute(new DiskRequest.SaveAbsentIndexes(IndexSet.ofRange(501, RANGE_START)));
   }
 
   private static LogEntry createRecoveryEntry(long index, long keptIndex) {
@@ -92,7 +128,7 @@ class DetachedRecoveryTest {
   private IndexSet attachSegments() throws IOException {
     IndexSet remaining = DETACHED_INDEXES;
     for (int attempt = 0; attempt < 20; attempt++) {
-      if (fixture.execute(new DiskRequest.AttachFeed(remaining, GENERATION))
+      if (fixture.execute(new DiskRequest.AttachFeed(remaining, GENERATION, lostIndexes))
           instanceof DiskEvent.FeedAttached(IndexSet indexes)) {
         remaining = indexes;
       }

@@ -133,7 +133,7 @@ class FeedReadErrorTest {
 
   /** Returns the indexes that need another attempt. */
   private IndexSet attachSegment() throws IOException {
-    return switch (fixture.execute(new DiskRequest.AttachFeed(ALL_INDEXES, 1))) {
+    return switch (fixture.execute(new DiskRequest.AttachFeed(ALL_INDEXES, 1, IndexSet.EMPTY))) {
       case DiskEvent.FeedAttached(IndexSet remaining) -> remaining;
       case DiskEvent event -> throw new IllegalStateException("unexpected event " + event);
     };

@@ -266,8 +266,9 @@ class FeedHistoryTest extends Scenario {
     healAndCheckHistory();
   }
 
-  @Test
-  void detachedRecordsThatARecoveryKeptAreServed() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void detachedRecordsThatARecoveryKeptAreServed(boolean corruptsRecoveryEntry) throws IOException {
     builder.setSegmentBytes(1024);
     startClusterWithSale();
     applyToReplicas(SimulatedReplica::wipeDisk, TOKYO_1, TOKYO_2, SEOUL);
@@ -275,7 +276,11 @@ class FeedHistoryTest extends Scenario {
     cluster.runFor(ofSeconds(5));
     awaitOk(cluster.submitRequest(LONDON_1, new Recover(true)));
     leaveOneCopyOn(LONDON_1);
+    long recoveryIndex = getCoverage(LONDON_1).stored().ranges().getLast().first();
     damageSnapshots(LONDON_1);
+    if (corruptsRecoveryEntry) {
+      getReplica(LONDON_1).getFileSystem().flipBit("feed-%019d".formatted(recoveryIndex), 80, 0);
+    }
     healCluster();
     cluster.runFor(ofSeconds(5));
 

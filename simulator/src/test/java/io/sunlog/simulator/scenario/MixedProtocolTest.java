@@ -20,6 +20,7 @@ import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.Envelope;
 import io.sunlog.simulator.cluster.InventoryRequests;
+import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import io.sunlog.simulator.disk.MemoryFileSystem;
 import java.util.List;
@@ -107,6 +108,43 @@ class MixedProtocolTest extends Scenario {
 
     assertThat(sellSeat(LONDON_1, SEAT).getResponse().getIndex())
         .isStrictlyBetween(lostClockMicros + 1_000_000, getClockMicros());
+  }
+
+  /** The vote requests are rewritten to the next term, which a candidate of protocol 2 takes. */
+  @Test
+  void repeatedRecoveryStartsAfterAnyRangeThatProtocol2HasInTheLostTerm() {
+    startProtocol2Cluster();
+    long lostTerm = cluster.getStatus(LONDON_1).term() + 1;
+    replaceDisks(TOKYO_1, TOKYO_2, SEOUL);
+    network.rewriteMessages(
+        message ->
+            message instanceof Message.VoteRequest request && !request.preVote()
+                ? new Message.VoteRequest(
+                    lostTerm, false, request.lastPosition(), request.bootIds(), request.recovery())
+                : rewriteVersionReport(message));
+    Rule laterTerms =
+        network.dropMessages(
+            envelope ->
+                envelope.message() instanceof Message.Heartbeat heartbeat
+                    && heartbeat.mark().term() > lostTerm);
+    Rule votes =
+        network.dropMessages(
+            envelope -> envelope.message() instanceof Message.VoteReply vote && !vote.preVote());
+    long lostClockMicros = getClockMicros();
+    confirmRecovery();
+    int candidate = cluster.awaitEvent(ProtocolEvent.ELECTION_STARTED).replica();
+    cluster.awaitCondition("all votes", () -> votes.getMatchCount() >= REPLICA_COUNT - 1);
+    replaceDisks(candidate);
+    assertThat(cluster.getStatus(candidate == LONDON_1 ? LONDON_2 : LONDON_1).term())
+        .isEqualTo(lostTerm);
+    laterTerms.releaseMessages();
+    votes.releaseMessages();
+    network.rewriteMessages(this::rewriteVersionReport);
+
+    awaitOk(confirmRecovery());
+
+    assertThat(sellSeat(LONDON_1, SEAT).getResponse().getIndex())
+        .isStrictlyBetween(lostClockMicros + PROTOCOL_2_INDEXES_PER_TERM, 1L << 53);
   }
 
   @Test

@@ -11,6 +11,8 @@ import io.sunlog.api.v1.Section;
 import io.sunlog.client.Inventory;
 import io.sunlog.client.Result;
 import io.sunlog.client.SunlogClient;
+import io.sunlog.core.execution.StateImage;
+import io.sunlog.core.log.IndexSet;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.node.Backup;
 import io.sunlog.node.NodeBuilder;
@@ -28,6 +30,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -36,6 +39,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs a checkout program against a real server, and sends it SIGKILL between its steps. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -290,10 +294,24 @@ abstract class CheckoutContract {
 
   @Test
   void refundsACompletedCheckoutWhoseOrderTheRestoreBeforeTheLastLost() throws Exception {
+    assertRefundAfterTwoRestores(UnaryOperator.identity());
+  }
+
+  @Test
+  @ExpectedToFail(value = "WRONG-8", withExceptions = AssertionError.class)
+  void refundsAnOrderThatARestoreOfProtocol2Lost() throws Exception {
+    assertRefundAfterTwoRestores(image -> image.withLostIndexes(IndexSet.EMPTY));
+  }
+
+  private void assertRefundAfterTwoRestores(UnaryOperator<StateImage> secondImageEditor)
+      throws Exception {
     Backup withoutOrder = takeBackup();
     assertPaidOrder(killAfterStep("done"));
     restoreBackup(withoutOrder);
-    restoreBackup(takeBackup());
+    Backup second = takeBackup();
+    restoreBackup(
+        new Backup(
+            second.clusterId(), second.creationTime(), secondImageEditor.apply(second.image())));
 
     assertThat(killAfterStep("done")).startsWith("failed: ");
     assertThat(getPaymentFile("refund")).exists();

@@ -1,0 +1,18 @@
+# LOSS-27: a corrupt recovery record hid the records that the recovery kept
+
+**Found by.** An independent tester of the fixes to recovery (a model).
+
+**Symptom.** Damage had detached the only copy of the feed. With one corrupt byte in the recovery's record, all earlier records were `log_compacted`, although they were intact.
+
+**Cause.** Detached records from before a recovery are served only if it kept them, and only its feed record had the last kept index.
+
+**Fix.** The applied state now has the range that each recovery skipped ([WRONG-8](wrong-8-checkout-refunds-removed-order.md)), so every snapshot is a further copy. The attachment uses it.
+
+**What remains.** A recovery from before protocol 3 is in no snapshot. If every copy of its record is lost, disks on which it kept the records equal those on which it discarded them, and serving them could show a lost sale. They stay on disk. `DetachedRecoveryTest.recordsThatARecoveryOfProtocol2KeptNeedNoCopyOfItsEntry` is expected to fail.
+
+**Cost.** 16 bytes in a snapshot for each recovery.
+
+**Tests.** `FeedHistoryTest.detachedRecordsThatARecoveryKeptAreServed` with the corruption, and `corrupt_recovery_record_hides_kept_feed.py`, failed before the fix. `DetachedRecoveryTest.stateDecidesIfTheRecoveryEntryHasNoCopy` covers the discarded records.
+
+**Changed tests.** The same tester judged two further test changes weaker. `DetachedRecoveryTest.laterRecoveryDoesNotProveWhatAnEarlierOneKept` declared the detached indexes absent in advance; its first version never did, and could not pass. It now does so only once storage no longer offers them, as a replica does.
+`MixedProtocolTest.repeatedRecoveryStartsAfterAnyRangeThatProtocol2HasInTheLostTerm` had been replaced by a unit test. It is back, with the term that e15b2a44 would take.
