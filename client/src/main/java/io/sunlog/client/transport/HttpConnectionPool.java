@@ -16,7 +16,9 @@ import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Response;
 import io.sunlog.client.security.Credentials;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -27,9 +29,17 @@ import org.jspecify.annotations.Nullable;
  * are busy, except that a status request may open one more, so that probes measure liveness.
  */
 public final class HttpConnectionPool implements Connection {
+  /** The request of a busy socket, and when it was sent or bytes of its response last arrived. */
+  private record Exchange(long requestId, long lastActivityNanos) {}
+
   private static final int CONNECT_TIMEOUT_MILLIS = 5_000;
   private static final int MIN_CONCURRENT_HANDSHAKES = 8;
   private static final long CONNECT_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** A replica answers within this time. An earlier close would add handshakes to an overload. */
+  private static final long SILENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private static final long SILENCE_SCAN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final String host;
   private final int port;
@@ -40,6 +50,7 @@ public final class HttpConnectionPool implements Connection {
   private final Listener listener;
   private final UnsentRequests unsentRequests;
   private final ArrayDeque<HttpSocket> idleSockets = new ArrayDeque<>();
+  private final Map<HttpSocket, Exchange> exchanges = new HashMap<>();
 
   /** The open and the connecting sockets. */
   private final Set<Channel> channels = new HashSet<>();
@@ -47,6 +58,7 @@ public final class HttpConnectionPool implements Connection {
   private int busySocketCount;
   private int connectingCount;
   private long connectBackoffEndNanos = System.nanoTime();
+  private long lastSilenceScanNanos;
   private boolean closed;
 
   /** Creates an empty pool, with I/O spread over {@code group} and events on {@code loop}. */
@@ -66,6 +78,7 @@ public final class HttpConnectionPool implements Connection {
     this.loop = loop;
     this.listener = listener;
     unsentRequests = new UnsentRequests(listener);
+    lastSilenceScanNanos = listener.getTimeNanos();
   }
 
   @Override
@@ -80,6 +93,7 @@ public final class HttpConnectionPool implements Connection {
 
   @Override
   public void flushRequests() {
+    closeAbandonedSockets();
     for (var next = unsentRequests.peekRequest();
         next != null && !closed;
         next = unsentRequests.peekRequest()) {
@@ -94,7 +108,32 @@ public final class HttpConnectionPool implements Connection {
       if (socket == null) {
         openSocket(request);
       } else {
-        socket.sendRequest(listener.addClockFields(request));
+        startExchange(socket, request);
+      }
+    }
+  }
+
+  private void startExchange(HttpSocket socket, Request request) {
+    exchanges.put(socket, new Exchange(request.getRequestId(), listener.getTimeNanos()));
+    socket.sendRequest(listener.addClockFields(request));
+  }
+
+  /** Closes the silent sockets whose responses are no longer awaited. Each probe triggers it. */
+  private void closeAbandonedSockets() {
+    long nowNanos = listener.getTimeNanos();
+    if (nowNanos - lastSilenceScanNanos < SILENCE_SCAN_INTERVAL_NANOS) {
+      return;
+    }
+    lastSilenceScanNanos = nowNanos;
+    for (var iterator = exchanges.entrySet().iterator(); iterator.hasNext(); ) {
+      var entry = iterator.next();
+      HttpSocket socket = entry.getKey();
+      Exchange exchange = entry.getValue();
+      if (nowNanos - exchange.lastActivityNanos() >= SILENCE_TIMEOUT_NANOS
+          && !listener.isPending(exchange.requestId())) {
+        iterator.remove();
+        busySocketCount--;
+        socket.close();
       }
     }
   }
@@ -153,17 +192,11 @@ public final class HttpConnectionPool implements Connection {
     String authority = (host.contains(":") ? "[" + host + "]" : host) + ":" + port;
     HttpSocket socket =
         new HttpSocket(
-            channel,
-            authority,
-            credentials,
-            this::forwardResponse,
-            pending ->
-                runOnLoop(
-                    pending.hasReadLog() ? listener::onLogPageBytes : listener::onResponseBytes));
+            channel, authority, credentials, this::forwardResponse, this::forwardResponseBytes);
     channel.pipeline().addLast(new HttpObjectAggregator(Sockets.MAX_RESPONSE_BYTES), socket);
     var unused =
         channel.closeFuture().addListener(future -> runOnLoop(() -> removeSocket(channel, socket)));
-    socket.sendRequest(listener.addClockFields(request));
+    startExchange(socket, request);
     flushRequests();
   }
 
@@ -187,10 +220,26 @@ public final class HttpConnectionPool implements Connection {
     idleSockets.remove(socket);
   }
 
+  private void forwardResponseBytes(HttpSocket socket, Request request) {
+    runOnLoop(
+        () -> {
+          exchanges.replace(socket, new Exchange(request.getRequestId(), listener.getTimeNanos()));
+          if (request.hasReadLog()) {
+            listener.onLogPageBytes();
+          } else {
+            listener.onResponseBytes();
+          }
+        });
+  }
+
   private void forwardResponse(
       HttpSocket socket, long requestId, Response response, boolean reusable) {
     runOnLoop(
         () -> {
+          if (exchanges.remove(socket) == null) {
+            // The pool has closed the socket, which must not count as a response of the replica.
+            return;
+          }
           busySocketCount--;
           if (reusable && !closed) {
             idleSockets.addLast(socket);

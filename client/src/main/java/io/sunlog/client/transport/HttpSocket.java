@@ -12,7 +12,7 @@ import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Response;
 import io.sunlog.client.security.Credentials;
 import java.io.IOException;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +28,7 @@ final class HttpSocket extends SimpleChannelInboundHandler<FullHttpResponse> {
   private final String authority;
   private final @Nullable Credentials credentials;
   private final Owner owner;
-  private final Consumer<Request> partialResponseListener;
+  private final BiConsumer<HttpSocket, Request> partialResponseListener;
   private @Nullable Request pendingRequest;
 
   HttpSocket(
@@ -36,7 +36,7 @@ final class HttpSocket extends SimpleChannelInboundHandler<FullHttpResponse> {
       String authority,
       @Nullable Credentials credentials,
       Owner owner,
-      Consumer<Request> partialResponseListener) {
+      BiConsumer<HttpSocket, Request> partialResponseListener) {
     this.credentials = credentials;
     this.channel = channel;
     this.authority = authority;
@@ -85,7 +85,7 @@ final class HttpSocket extends SimpleChannelInboundHandler<FullHttpResponse> {
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
     if (pendingRequest != null) {
-      partialResponseListener.accept(pendingRequest);
+      partialResponseListener.accept(this, pendingRequest);
     }
     context.fireChannelReadComplete();
   }

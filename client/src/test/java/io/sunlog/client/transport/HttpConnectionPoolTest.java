@@ -11,12 +11,15 @@ import io.sunlog.api.v1.GetSeatRequest;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Response;
 import java.io.BufferedReader;
+import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
@@ -32,6 +35,8 @@ class HttpConnectionPoolTest implements Connection.Listener {
       new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
   private final EventLoop loop = group.next();
   private final BlockingQueue<String> events = new LinkedBlockingQueue<>();
+  private final Set<Long> abandonedRequestIds = ConcurrentHashMap.newKeySet();
+  private volatile long timeNanos;
 
   @AfterEach
   void stopEventLoop() {
@@ -64,6 +69,57 @@ class HttpConnectionPoolTest implements Connection.Listener {
         .anyMatch(event -> event.startsWith("failure: Connection refused"));
   }
 
+  @Test
+  void replacesOnlyTheSilentSocketOfAnAbandonedRequest() throws Exception {
+    try (var server = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
+      server.setSoTimeout(10_000);
+      String host = server.getInetAddress().getHostAddress();
+      var pool = new HttpConnectionPool(host, server.getLocalPort(), null, 2, group, loop, this);
+      sendRequest(pool, 1);
+      try (Socket abandoned = server.accept()) {
+        assertNextRequest(abandoned, 1);
+        sendRequest(pool, 2);
+        try (Socket pending = server.accept()) {
+          assertNextRequest(pending, 2);
+          abandonedRequestIds.add(1L);
+          timeNanos = TimeUnit.SECONDS.toNanos(6);
+          sendRequest(pool, 3);
+
+          try (Socket replacement = server.accept()) {
+            assertNextRequest(replacement, 3);
+            assertThat(abandoned.getInputStream().read()).isEqualTo(-1);
+            pending.getOutputStream().write(OK_RESPONSE);
+            assertThat(events.take()).isEqualTo("2 OUTCOME_OK");
+          }
+        }
+      }
+    }
+  }
+
+  @Test
+  void reusesTheSocketOfAnAbandonedRequestThatIsAnsweredLate() throws Exception {
+    try (var server = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
+      String host = server.getInetAddress().getHostAddress();
+      var pool = new HttpConnectionPool(host, server.getLocalPort(), null, 1, group, loop, this);
+      sendRequest(pool, 1);
+      try (Socket socket = server.accept()) {
+        assertNextRequest(socket, 1);
+        abandonedRequestIds.add(1L);
+        timeNanos = TimeUnit.SECONDS.toNanos(4);
+        sendRequest(pool, 2);
+        loop.submit(() -> {}).sync();
+        socket.getOutputStream().write(OK_RESPONSE);
+
+        assertNextRequest(socket, 2);
+      }
+    }
+  }
+
+  private static void assertNextRequest(Socket socket, int seat) throws IOException {
+    var input = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
+    assertThat(readRequestLine(input)).isEqualTo("GET /v1/events/e/seats/" + seat + " HTTP/1.1");
+  }
+
   private void sendRequest(Connection pool, int seat) {
     var read = GetSeatRequest.newBuilder().setEventId("e").setSeat(seat);
     loop.execute(
@@ -80,7 +136,12 @@ class HttpConnectionPoolTest implements Connection.Listener {
 
   @Override
   public boolean isPending(long requestId) {
-    return true;
+    return !abandonedRequestIds.contains(requestId);
+  }
+
+  @Override
+  public long getTimeNanos() {
+    return timeNanos;
   }
 
   @Override
