@@ -12,6 +12,7 @@ import io.sunlog.client.transport.Responses;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -138,7 +139,7 @@ public final class ChangeFeed implements AutoCloseable {
   }
 
   private void requireAvailability() {
-    if (outageTimer.advanceTime(System.nanoTime())) {
+    if (outageTimer.advanceTime(System.nanoTime()) && !isCompactedOnAvailableReplicas()) {
       String message =
           "no replica has served the change feed at index %s for %s ms; last failure: %s"
               .formatted(
@@ -202,28 +203,34 @@ public final class ChangeFeed implements AutoCloseable {
   }
 
   private @Nullable Subscription openSubscription() {
-    boolean anyReplicaMayHaveIndex = false;
     for (ReplicaView view : client.getReachableReplicas()) {
       Endpoint endpoint = view.endpoint();
-      if (compactedEndpoints.contains(endpoint)) {
-        continue;
-      }
-      anyReplicaMayHaveIndex = true;
-      if (!failedEndpoints.contains(endpoint)) {
+      if (!compactedEndpoints.contains(endpoint) && !failedEndpoints.contains(endpoint)) {
         ReadLogRequest resumed = request.toBuilder().setFrom(nextIndex).build();
         subscription = new Subscription(endpoint, client.openPageSource(endpoint, resumed));
         stallTimer.resetTime();
         return subscription;
       }
     }
-    // An unreachable replica may still have the index, so it gets the client timeout to return.
-    if (compactedResponse != null
-        && !anyReplicaMayHaveIndex
+    // An unavailable replica may still have the index, so it gets the client timeout to return.
+    if (isCompactedOnAvailableReplicas()
         && (compactedEndpoints.size() == client.getEndpoints().size()
             || System.nanoTime() - firstCompactedNanos >= client.getTimeout().toNanos())) {
-      throw new SunlogException(compactedResponse);
+      throw new SunlogException(Objects.requireNonNull(compactedResponse));
     }
     return null;
+  }
+
+  /** A reachable replica counts as unavailable if it is not ready while another one is. */
+  private boolean isCompactedOnAvailableReplicas() {
+    if (compactedResponse == null) {
+      return false;
+    }
+    List<ReplicaView> views = client.getReachableReplicas();
+    boolean anyReady = views.stream().anyMatch(view -> view.status().getReady());
+    return views.stream()
+        .filter(view -> view.status().getReady() || !anyReady)
+        .allMatch(view -> compactedEndpoints.contains(view.endpoint()));
   }
 
   private void recordRefusal(Endpoint endpoint, Response response) {

@@ -116,6 +116,37 @@ class ChangeFeedTest extends ClientFixture {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"no_leader", "silent", "unreachable"})
+  void reportsTheCompactionAlthoughAReplicaIsIsolated(String fault) throws Exception {
+    near.feedHandler = request -> List.of(COMPACTED);
+    far.feedHandler =
+        request ->
+            fault.equals("silent") ? List.of() : List.of(Responses.createUnknown(fault, "resend"));
+    try (ChangeFeed feed = openFeed(connectClient(createOptions().setTimeout(OUTAGE_TIMEOUT)), 5)) {
+      far.ready = false;
+      if (fault.equals("unreachable")) {
+        far.close();
+      }
+      assertThatThrownBy(() -> pollIndexes(feed)).hasMessageStartingWith("invalid: log_compacted");
+    }
+  }
+
+  @Test
+  void waitsForAReadyReplicaThatMayHaveACompactedIndex() throws Exception {
+    var healthyHandler = far.feedHandler;
+    near.feedHandler = request -> List.of(COMPACTED);
+    far.feedHandler = request -> List.of(Responses.createUnknown("overloaded", "resend"));
+    try (ChangeFeed feed = openFeed(connectClient(createOptions().setTimeout(OUTAGE_TIMEOUT)), 5)) {
+      for (int count = 0; count < 2; count++) {
+        assertThatThrownBy(() -> pollIndexes(feed))
+            .hasMessageStartingWith("unknown: feed_unavailable");
+      }
+      far.feedHandler = healthyHandler;
+      assertThat(pollIndexes(feed)).containsExactly(5L);
+    }
+  }
+
   @Test
   void skipsOnlyTheIndexesThatARecoveryNames() throws Exception {
     Response.Builder page = createPage(91, 1, 2, 90).toBuilder();
