@@ -21,3 +21,8 @@ A wall clock that was set between the start of the cluster time and a restart of
 What remains is a change of most wall clocks during the outage, including the correction of clocks that were wrong before it. Across a reboot that has no fix: an outage of 1 minute in which the clocks gain an hour leaves the same disks and clock readings as one of 61 minutes. The expected failure is such a run, as the simulator gives each start new clocks.
 
 Without a reboot the boot clocks show that the two kinds of clock disagree, but not which is right. Machines that are paused for an hour with their clocks stopped, and whose wall clocks are then corrected, give the same readings as wall clocks that gain an hour. Following the boot clocks would only move the error to that run.
+
+## A sale that had opened
+
+An independent tester of the rollback repair (a model) set the wall clocks back, let a sale open, and restarted all replicas. The sale was announced again, because the saved offset had been dropped at the opening.
+It now stays until the opening has passed on the wall clock too. `openedSaleDoesNotReturnIfTheWallClocksWereSetBackBeforeARestartOfAll` failed before, and `past_sale_returns_after_restart.py` passes.

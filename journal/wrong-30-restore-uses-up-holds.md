@@ -13,3 +13,8 @@
 **Test.** `RestoredClusterTest.logTimeOmitsTheWaitForPeersAndTheirTransfers`, which failed without the fix. The planted bug is `log-time-runs-before-restored-commit`.
 
 **Rerun.** `tools/reproductions/operator/hold_expires_while_restore_waits.py` showed the bug before the fix, and passes with it.
+
+## The wait after the first commit
+
+An independent tester of the operator's tools (a model) showed the same on nine replicas, three of them behind slow links. The first commit needs 3 replicas, but the first write 7; the first script had only 3.
+The pause now lasts until the cluster has formed. `logTimeOmitsTheWaitBetweenTheFirstCommitAndTheFirstWrite` failed before, and `restored_hold_expires_during_transfer.py` passes.

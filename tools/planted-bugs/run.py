@@ -28,7 +28,7 @@ CAMPAIGN_SUITE = ["--select-class=io.sunlog.simulator.campaign.CampaignTest",
 # The first seeds catch most bugs, so they run before the campaign's whole default range.
 FIRST_SEEDS = ["-Dsimulator.seedCount=100"]
 DEPENDENCY_PLUGIN = "org.apache.maven.plugins:maven-dependency-plugin:3.8.1"
-JAVA_OPTIONS = ["-XX:+UseSerialGC", "-XX:ActiveProcessorCount=2", "-Xmx2g",
+JAVA_OPTIONS = ["-XX:+UseSerialGC", "-XX:ActiveProcessorCount=2", "-Xmx6g",
                 "--sun-misc-unsafe-memory-access=allow"]
 TEST_TIMEOUT_SECONDS = 600
 MAX_MESSAGE_LENGTH = 160

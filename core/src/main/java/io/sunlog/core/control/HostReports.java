@@ -150,7 +150,7 @@ public final class HostReports {
     }
   }
 
-  /** Lets a future sale keep its opening through a restart of all with wrong wall clocks. */
+  /** Lets a sale that is ahead by either clock keep its opening through a restart of all. */
   private void saveWallClockOffset() {
     if (!clock.isEstablished()) {
       return;
@@ -158,7 +158,9 @@ public final class HostReports {
     long timeMillis = clock.getTimeMillis();
     List<SaleSchedule.Sale> sales = applier.getState().getSaleSchedule().sales();
     long offsetMillis =
-        !sales.isEmpty() && sales.getLast().openingMillis() > timeMillis
+        !sales.isEmpty()
+                && sales.getLast().openingMillis()
+                    > Math.min(timeMillis, context.getWallTimeMillis())
             ? timeMillis - context.getWallTimeMillis()
             : 0;
     if (Math.abs(offsetMillis - local.metadata().getWallClockOffsetMillis())

@@ -147,6 +147,12 @@ public final class DisasterRecovery {
               + " are running, and such disks are on: "
               + describeFlaggedReplicas());
     }
+    Candidacy bestPeer = local.peers().findBestCandidacy(_ -> true);
+    if (bestPeer.lastPosition().isAfter(candidate.getCandidacy().lastPosition())) {
+      return new Outcome.Refused(
+          "the gateway does not reach %s, which has the most up-to-date log; connect all replicas"
+              .formatted(context.getReplicaId(bestPeer.replica())));
+    }
     return createCompletion(
         "Empty, damaged or old disks: "
             + describeFlaggedReplicas()

@@ -51,11 +51,13 @@ public final class Formation {
   }
 
   void advanceTime(boolean voter) {
-    // The log time of a backup continues only from the new cluster's first commit.
+    // The log time of a backup continues only once the new cluster can take writes.
     ReplicatedLog log = local.log();
     context
         .getLogClock()
-        .setPaused(log.hasOnlyRestoredState() && log.getTerm(log.getCommitIndex()) == 0);
+        .setPaused(
+            log.hasOnlyRestoredState()
+                && (log.getTerm(log.getCommitIndex()) == 0 || !hasClusterFormed()));
     if (!local.metadata().hasClusterFormed() && (hasClusterFormed() || isShownByPeers(voter))) {
       local.metadata().recordFormation();
       local.disk().runWhenDurable(() -> durable = true);

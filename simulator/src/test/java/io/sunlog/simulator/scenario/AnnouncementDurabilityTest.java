@@ -13,8 +13,12 @@ import io.sunlog.controller.Explanation;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
 import io.sunlog.core.tuning.Controller;
+import io.sunlog.node.storage.FileSystem;
 import io.sunlog.simulator.cluster.SimulatedReplica;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -22,6 +26,9 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An acknowledged announcement keeps its opening time through restarts and clock faults. */
 class AnnouncementDurabilityTest extends Scenario {
+  /** A file's version follows its first record's length, checksum and magic number. */
+  private static final int VERSION_OFFSET = 3 * Integer.BYTES;
+
   private long openingNanos;
 
   @BeforeEach
@@ -110,6 +117,46 @@ class AnnouncementDurabilityTest extends Scenario {
     healCluster();
 
     assertOpeningIsUnchanged();
+  }
+
+  @Test
+  void openedSaleDoesNotReturnIfTheWallClocksWereSetBackBeforeARestartOfAll() {
+    builder.synchronizeWallClocks();
+    startCluster();
+    awaitOk(cluster.submitRequest(SEOUL, createAnnouncement(ofSeconds(45))));
+    for (int replica : getReplicasExcept(TOKYO_1)) {
+      getReplica(replica).killProcess();
+      getReplica(replica).stepClocks(ofMinutes(-2), Duration.ZERO);
+      getReplica(replica).startProcess();
+      cluster.runFor(ofSeconds(7));
+    }
+
+    applyToReplicas(SimulatedReplica::killProcess, getAllReplicas());
+    healCluster();
+
+    assertThat(listSales()).noneMatch(sale -> sale.opensInSeconds() > 0);
+  }
+
+  /** e15b2a44 calls the entry malformed, unless a file's header has a version that it refuses. */
+  @Test
+  @ExpectedToFail(value = "OTHER-37", withExceptions = AssertionError.class)
+  void directoryWithAnAnnouncementHasAFileOfFormat3() throws IOException {
+    startCluster();
+
+    awaitOk(cluster.submitRequest(SEOUL, createAnnouncement(ofMinutes(5))));
+
+    FileSystem fileSystem = getReplica(TOKYO_1).copyDisk();
+    List<Integer> versions = new ArrayList<>();
+    for (String name : fileSystem.listFiles()) {
+      if (name.matches("identity|file-ids|log-[0-9a-f]+")) {
+        try (FileSystem.File file = fileSystem.openFile(name)) {
+          ByteBuffer version = ByteBuffer.allocate(Integer.BYTES);
+          file.read(version, VERSION_OFFSET);
+          versions.add(version.getInt(0));
+        }
+      }
+    }
+    assertThat(versions).contains(3);
   }
 
   @Test

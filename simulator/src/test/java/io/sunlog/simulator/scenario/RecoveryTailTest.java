@@ -53,6 +53,24 @@ class RecoveryTailTest extends Scenario {
   }
 
   @Test
+  void dryRunDoesNotDescribeAnEmptyDiskIfItsGatewayMissesTheSurvivor() {
+    startCluster();
+    sellSeat(TOKYO_1, SEAT);
+    cluster.runFor(ofSeconds(2));
+    replaceDisks(getReplicasExcept(SEOUL));
+    network.cutLink(VIRGINIA_2, SEOUL);
+    cluster.runFor(ofSeconds(4));
+
+    Outcome report = awaitOutcome(cluster.submitRequest(VIRGINIA_2, new Recover(false)));
+
+    assertThat(report).isInstanceOf(Outcome.Refused.class).asString().contains("seoul-1");
+    network.healAllLinks();
+    cluster.runFor(ofSeconds(2));
+    awaitOk(cluster.submitRequest(VIRGINIA_2, new Recover(true)));
+    assertThat(readSeat(TOKYO_1, SEAT)).isEqualTo(SEAT_STATE_SOLD);
+  }
+
+  @Test
   void tailThatThreeSurvivorsHoldIsKeptAfterFailedElection() {
     sellSeatWithoutAnnouncingTheCommitTo(getAllReplicas());
     replaceDisks(TOKYO_1, TOKYO_2, SEOUL);

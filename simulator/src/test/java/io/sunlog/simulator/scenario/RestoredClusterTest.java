@@ -81,10 +81,18 @@ class RestoredClusterTest extends Scenario {
 
   @Test
   void logTimeOmitsTheWaitForPeersAndTheirTransfers() {
+    assertLogTimeOmitsTransfersTo(getReplicasExcept(TOKYO_2));
+  }
+
+  @Test
+  void logTimeOmitsTheWaitBetweenTheFirstCommitAndTheFirstWrite() {
+    assertLogTimeOmitsTransfersTo(LONDON_2, VIRGINIA_1, VIRGINIA_2);
+  }
+
+  private void assertLogTimeOmitsTransfersTo(int... slowReplicas) {
     applyToReplicas(SimulatedReplica::killProcess, getReplicasExcept(TOKYO_1));
     cluster.runFor(ofSeconds(30));
-    network.dropMessages(
-        isTo(getReplicasExcept(TOKYO_2)).and(hasType(Message.SnapshotChunk.class)));
+    network.dropMessages(isTo(slowReplicas).and(hasType(Message.SnapshotChunk.class)));
     applyToReplicas(SimulatedReplica::startProcess, getReplicasExcept(TOKYO_1));
     awaitElection();
     cluster.runFor(ofSeconds(30));
