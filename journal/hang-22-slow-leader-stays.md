@@ -33,3 +33,7 @@ The history was linearizable, with no lost write. The benchmark declared the run
 `LeaderReplacementTest.secondDelayedLeaderIsReplacedWithinTheTimeThatMakesALeaderSlow` shows the delay: a write takes 3.6 s. It does not show the unknown outcomes.
 The least of 8 round trips rises after 1.7 s, the evidence takes 0.6 s, and the election 1.3 s.
 Allowing a second suspicion within the 10 s was rejected on paper, as it would double the elections of an [overloaded cluster](hang-26-overload-causes-elections.md).
+A trial without those 10 s lowered the write's time only to 3.06 s. The first leader is still delayed, so the fast ballot failed, and an ordinary election followed.
+It also broke `SuspicionTest.secondStallWithinTenSecondsStartsNoFastBallot`, and was not kept.
+
+Another run of `K11` on 4 cores had 59,283 unknown outcomes, but did not test a second leader: both delays hit the first, which stayed for 5.5 s. The benchmark declared it void.

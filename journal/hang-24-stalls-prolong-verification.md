@@ -11,8 +11,7 @@ With six peers, a start waits 4 s for absent holders. That wait used the capped 
 `VerificationClock` adds the time that both the boot clock and one peer's heartbeat times show. Two options were rejected by reasoning:
 the boot clock alone lets a clock jump end the wait, and a change to the capped clock would affect leases and holds.
 
-The 1 s for which a start withholds its vote protects leases, and stays on the capped clock. It overlaps the 4 s, and lasts as long as they do at a
-share of 25% of the time. A replica that runs for much less than that, between stalls of over 100 ms, still delays an election that needs it.
+The 1 s for which a start withholds its vote protects leases, and at first stayed on the capped clock.
 
 A campaign seed then stepped the boot clocks of the replica and of a peer together, and the wait ended 0.8 s early. The raw clock must now show the stall too (`VerificationClockTest`). Another seed stepped the raw clock as well, so each heartbeat now shows at most 200 ms. Longer stalls of all replicas at once therefore prolong the wait.
 
@@ -23,5 +22,25 @@ It costs no speed, and changes no format.
 `ConnectedHolderTest.shortStallsDoNotProlongTheWaitForAbsentHolders` failed before the fix, and `clockStepsDoNotShortenTheWaitForAbsentHolders` guards the other direction.
 The planted bug is `stalls-prolong-verification`. The original script passed on real processes, in one run.
 
-`CpuStarvationTest.starvedRestartedVoterDoesNotDelayTheElection` is expected to fail: its replica runs for 8 ms after each stall of 150 ms.
+`CpuStarvationTest.starvedRestartedVoterDoesNotDelayTheElection` still failed: its replica runs for 8 ms after each stall of 150 ms.
 Counting 100 ms of each longer step was rejected on paper, since repeated clock jumps would then end a promise early. Timing the 1 s on a peer's capped clock looks safe, but needs a new field and was not built.
+
+## The withholding (fixed)
+
+A developer (a model) found that a voter needs no restart for this. The withholding after a leader's message uses the same clock, and `liveness/stalls_stop_writes.py voter` had no write in its 25 s.
+After 1 s without a leader, a replica now stops making promises, and votes once a new `VerificationClock` shows 3 s (`WithholdingTimeout`). No promise lasts over 1 s.
+To end one early, both local clocks must jump by 2 s, and a peer must send 10 heartbeats within 1 s whose times span 2 s more. No message changes, and a replica without stalls votes when it did before.
+The tests are `starvedRestartedVoterDoesNotDelayTheElection`, `starvedVoterDoesNotDelayTheElection` and `starvedVoterMakesNoPromiseInTheSecondsBeforeItsVote`.
+The planted bugs are `stalls-prolong-withholding` and `promise-outlasts-withholding`.
+
+## The candidates' wait (fixed)
+
+The script still failed twice, with gaps of 19.7 and 10.5 s, and the voter's replies were over 500 ms late. A sweep in the simulator then found a worse case:
+with stalls of 550 ms after each 400 ms, no leader was elected in 30 s. Each stall made all replicas unelectable, which restarted their wait before a campaign.
+`ElectableTime` now adds up the periods without a leader, across interruptions of under 3 s. The cost is that candidates can start together after such an interruption, and split a vote.
+The test is `voterThatStallsBeyondTheContactTimeoutDoesNotPreventTheElection`, and the planted bug is `stall-restarts-candidate-wait`. The script then passed, with 6.7 s, in one run.
+
+## Still open
+
+An election needs several of the voter's running periods. With stalls of 2.2 s it took 7.6 s if those lasted 400 ms, 13.8 s for 100 ms, and over 30 s for 8 ms.
+`voterThatStallsForSecondsDoesNotDelayTheElection` is expected to fail.

@@ -1,4 +1,4 @@
-# HANG-26: elections and failed requests under overload (open)
+# HANG-26: elections and failed requests under overload (partly fixed)
 
 ## Found by
 Earlier benchmarks. An independent tester of histories (a model) could not repeat it.
@@ -18,9 +18,18 @@ The simulator charges no CPU time for work, so that is weak evidence. No run on 
 With all processes on 4 cores, `history/known_bugs.py K17` showed the bug in one run: 543,632 of 800,563 outcomes were unknown, and the leader changed 4 times. Elections and handoffs were not told apart.
 The host achieved 12,800 of 40,000 operations a second. `K16` failed in its set-up, as its rate exceeds that capacity. Both histories were linearizable, with no lost write.
 
-## Expected failure
-`CpuStarvationTest.longStallsOfAllReplicasDoNotStopWrites` stalls each replica for about 2 s after each 0.5 s. The leader counts its own stall as its followers' silence and steps down.
-No election follows, as no replica has replies of 6 peers within 500 ms. With stalls of up to 1.5 s, no request fails.
+## A leader's own stall (fixed)
+`CpuStarvationTest.longStallsOfAllReplicasDoNotStopWrites` stalls each replica for about 2 s after each 0.5 s. The leader counted its own stall as its followers' silence and stepped down.
+No election followed. Its timeouts now omit its last stall of 0.5 to 5 s (`RecentStall`), and the planted bug is `own-stall-counts-as-silence`.
+A cut-off leader therefore steps down later by its stall, in which it has committed nothing (`isolatedLeaderOmitsOnlyItsOwnStallFromTheSilence`).
+
+Of 32 simulated patterns with stalls of up to 2.8 s, 18 had a step-down before and none after. Six still have a gap of over 10 s at some gateway.
+`liveness/stalls_stop_writes.py all` did not show the step-down on real processes. Its longest gap was 9.2 s before the fix, and 10.7 and 7.9 s after it.
+
+## Still open under stalls
+- Each of those three runs had two handoffs, because equally stalled replicas found each other slow.
+- A dead leader is not replaced, as a candidate needs replies of 6 peers within 500 ms. `longStallsOfAllReplicasDoNotPreventAnElection` is expected to fail.
+- Another run of `K17`, before this fix, had 531,663 unknown outcomes at three times the host's capacity. It had no election: the controller chose all 4 leader changes, 8 to 9 s apart. Why it did was not examined.
 
 ## Retries that sustained a backlog (fixed)
 Without its elections, the burst of [HANG-38](hang-38-overload-causes-elections.md) still stopped all writes for the whole 60 s of its script. Each retry became another entry, behind a queue of over 5 s.
@@ -34,3 +43,5 @@ Writes of over 1 KiB can therefore get `overloaded` after any timeout, until ans
 
 `BacklogAttributionTest.retriesDoNotSustainTheBacklogOfABurst` shows it, and the planted bug is `retries-sustain-backlog`.
 The first copy of the burst is still appended whole, and delays other writes for 16 s: `otherWritesDoNotWaitTenSecondsForTheBytesOfABurst` is expected to fail.
+A trial passed that test with a limit of 2 MiB on the leader's uncommitted bytes, together with the reordering and expiry of proposals that slow commands get.
+It was not kept. A fixed limit caps the throughput of healthy links, and still exceeds 10 s on slower ones. One that follows the commit rate was not tested.

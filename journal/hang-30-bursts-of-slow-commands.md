@@ -34,3 +34,8 @@ We rejected a cost estimate by the state machine, which existing embedded ones d
 ## Cost
 
 A burst on an idle cluster needs more commit round trips: the window is 256, 1,024, 3,072 and then about doubles. We did not measure the benchmark. No message or format changes.
+
+## A smaller first window
+
+A trial with 16 commands in place of 256 passed the expected failure, and was not kept. After 1,000 cheap writes the same burst still stopped all writes for over 10 s,
+and `burstOfCheapCommandsNeedsOnlyAFewRoundTrips` failed. Any window that carries a high rate of cheap commands admits as many slow ones, since their cost is unknown before they commit.
