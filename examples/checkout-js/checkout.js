@@ -20,13 +20,37 @@ export async function completeCheckout({ client, store, payments, cart, reportSt
   const { eventId, buyer } = cart;
   // A saved result does not skip buySeats, because the cluster may have lost its order since.
   const result = await buySeats();
+  const purchased = !result.startsWith(FAILED) && !result.startsWith(MISSING);
+  if (purchased) await savePurchaseLogTime(result);
   await executeOnce('result', () => result);
   const savedResults = readSavedResults();
   // After a restore, another session can purchase the hold again, under a new order id.
-  if (!result.startsWith(FAILED) && !result.startsWith(MISSING) && result !== savedResults.at(-1)) {
+  if (purchased && result !== savedResults.at(-1)) {
     store.saveIfAbsent(getResultKey(savedResults.length), result);
   }
   return result;
+
+  /** The sale does not depend on the feed: after a failed read, the next run tries again. */
+  async function savePurchaseLogTime(orderId) {
+    if (store.findValue(getLogTimeKey(orderId)) !== undefined) return;
+    const page = await readEntry(parseIndex(orderId)).catch(() => undefined);
+    const entry = page?.entries[0];
+    if (entry?.write) store.saveIfAbsent(getLogTimeKey(orderId), entry.logTimeMs);
+  }
+
+  function getLogTimeKey(orderId) {
+    return `${cart.id}.log-time-${orderId}`;
+  }
+
+  /** An order id is "o" and the log index of its purchase. */
+  function parseIndex(orderId) {
+    return Number(orderId.slice(1));
+  }
+
+  /** Returns a page with the feed's entry at `index`, or with 0 the first one kept. */
+  async function readEntry(index) {
+    return (await client.callMethod('ReadLog', { from: index, limit: 1 })).logPage;
+  }
 
   /** Returns the first result, and each order id that has replaced it since. */
   function readSavedResults() {
@@ -109,10 +133,20 @@ export async function completeCheckout({ client, store, payments, cart, reportSt
   async function classifyAbsentOrder(failure) {
     const orderId = readSavedResults().at(-1) ?? failure;
     if (orderId.startsWith(FAILED)) return failure;
-    // An order id is "o" and the log index of its purchase.
-    const { logPage } = await client.callMethod('ReadLog', { from: orderId.slice(1), limit: 1 });
+    const logPage = await readEntry(parseIndex(orderId));
     if (logPage.lostAfter !== undefined || logPage.entries.some((entry) => entry.recovery)) return failure;
-    return logPage.entries.length > 0 ? orderId : MISSING + orderId;
+    if (logPage.entries.length > 0) return orderId;
+    return (await hasLogTimeDecreased(orderId)) ? failure : MISSING + orderId;
+  }
+
+  /**
+   * Detects the loss of `orderId` in a restore by e15b2a44, which has no `lost_after`. Log time
+   * never decreases in one history, and a restore continues it from the backup.
+   */
+  async function hasLogTimeDecreased(orderId) {
+    const purchaseLogTimeMs = Number(store.findValue(getLogTimeKey(orderId)) ?? 0);
+    const { entries } = await readEntry(0);
+    return entries.some((entry) => Number(entry.index) > parseIndex(orderId) && Number(entry.logTimeMs) < purchaseLogTimeMs);
   }
 
   async function findOrder() {

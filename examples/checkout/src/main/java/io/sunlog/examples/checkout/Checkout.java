@@ -59,15 +59,44 @@ record Checkout(
   String completeCheckout() throws IOException {
     // A saved result does not skip buySeats, because the cluster may have lost its order since.
     String result = buySeats();
+    boolean purchased = !result.startsWith(FAILED) && !result.startsWith(MISSING);
+    if (purchased) {
+      savePurchaseLogTime(result);
+    }
     executeOnce("result", () -> result);
     List<String> savedResults = readSavedResults();
     // After a restore, another session can purchase the hold again, under a new order id.
-    if (!result.startsWith(FAILED)
-        && !result.startsWith(MISSING)
-        && !result.equals(savedResults.get(savedResults.size() - 1))) {
+    if (purchased && !result.equals(savedResults.get(savedResults.size() - 1))) {
       store.saveIfAbsent(getResultKey(savedResults.size()), result);
     }
     return result;
+  }
+
+  /** The sale does not depend on the feed: after a failed read, the next run tries again. */
+  private void savePurchaseLogTime(String orderId) throws IOException {
+    if (store.findValue(getLogTimeKey(orderId)).isEmpty()) {
+      for (LogEntry entry :
+          readEntry(parseIndex(orderId)).response().getLogPage().getEntriesList()) {
+        if (entry.hasWrite()) {
+          store.saveIfAbsent(getLogTimeKey(orderId), Long.toString(entry.getLogTimeMs()));
+        }
+      }
+    }
+  }
+
+  private String getLogTimeKey(String orderId) {
+    return cart.id() + ".log-time-" + orderId;
+  }
+
+  /** An order id is "o" and the log index of its purchase. */
+  private static long parseIndex(String orderId) {
+    return Long.parseLong(orderId.substring(1));
+  }
+
+  /** Reads the feed's entry at {@code index}, or with 0 the first one kept. */
+  private Result<LogPage> readEntry(long index) {
+    var request = ReadLogRequest.newBuilder().setFrom(index).setLimit(1);
+    return client.getInventory().readLog(request.build());
   }
 
   /** Returns the first result, and each order id that has replaced it since. */
@@ -187,18 +216,29 @@ record Checkout(
     if (orderId.startsWith(FAILED)) {
       return failure;
     }
-    // An order id is "o" and the log index of its purchase.
-    var request =
-        ReadLogRequest.newBuilder().setFrom(Long.parseLong(orderId.substring(1))).setLimit(1);
-    Result<LogPage> result = client.getInventory().readLog(request.build());
+    Result<LogPage> result = readEntry(parseIndex(orderId));
     LogPage page = result.response().getLogPage();
     if (page.hasLostAfter() || page.getEntriesList().stream().anyMatch(LogEntry::hasRecovery)) {
       return failure;
     }
     if (result.getReason().equals("log_compacted")) {
-      return MISSING + orderId;
+      return hasLogTimeDecreased(orderId) ? failure : MISSING + orderId;
     }
     return result.getValueOrThrow().getEntriesCount() > 0 ? orderId : MISSING + orderId;
+  }
+
+  /**
+   * Detects the loss of {@code orderId} in a restore by e15b2a44, which has no {@code lost_after}.
+   * Log time never decreases in one history, and a restore continues it from the backup.
+   */
+  private boolean hasLogTimeDecreased(String orderId) throws IOException {
+    long purchaseLogTimeMillis =
+        Long.parseLong(store.findValue(getLogTimeKey(orderId)).orElse("0"));
+    return readEntry(0).getValueOrThrow().getEntriesList().stream()
+        .anyMatch(
+            entry ->
+                entry.getIndex() > parseIndex(orderId)
+                    && entry.getLogTimeMs() < purchaseLogTimeMillis);
   }
 
   private Optional<String> findOrderId() {

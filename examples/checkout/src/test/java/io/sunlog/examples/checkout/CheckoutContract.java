@@ -12,7 +12,6 @@ import io.sunlog.client.Inventory;
 import io.sunlog.client.Result;
 import io.sunlog.client.SunlogClient;
 import io.sunlog.core.execution.StateImage;
-import io.sunlog.core.log.IndexSet;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.node.Backup;
 import io.sunlog.node.NodeBuilder;
@@ -300,7 +299,14 @@ abstract class CheckoutContract {
   @Test
   @ExpectedToFail(value = "WRONG-8", withExceptions = AssertionError.class)
   void refundsAnOrderThatARestoreOfProtocol2Lost() throws Exception {
-    assertRefundAfterTwoRestores(image -> image.withLostIndexes(IndexSet.EMPTY));
+    // The image has no lost indexes, and its log time has passed that of the purchase.
+    assertRefundAfterTwoRestores(
+        image ->
+            new StateImage(
+                image.index(),
+                image.logTimeMillis() + Duration.ofMinutes(5).toMillis(),
+                image.version(),
+                image.stateMachine()));
   }
 
   private void assertRefundAfterTwoRestores(UnaryOperator<StateImage> secondImageEditor)
@@ -315,6 +321,26 @@ abstract class CheckoutContract {
 
     assertThat(killAfterStep("done")).startsWith("failed: ");
     assertThat(getPaymentFile("refund")).exists();
+  }
+
+  @Test
+  void refundsAnOrderThatARestoreWithoutLostAfterLost() throws Exception {
+    Backup withoutOrder = takeBackup();
+    assertPaidOrder(killAfterStep("done"));
+    restoreWithoutLostAfter(withoutOrder);
+
+    assertThat(killAfterStep("done")).isEqualTo("failed: invalid_client_id");
+    assertThat(getPaymentFile("refund")).exists();
+  }
+
+  @Test
+  void doesNotRefundARemovedOrderAfterARestoreWithoutLostAfter() throws Exception {
+    String orderId = killAfterStep("done");
+    inventory.refundOrder(id, orderId, BUYER).getValueOrThrow();
+    restoreWithoutLostAfter(takeBackup());
+
+    assertThat(killAfterStep("done")).isEqualTo("missing: " + orderId);
+    assertThat(getPaymentFile("refund")).doesNotExist();
   }
 
   @Test
@@ -414,6 +440,17 @@ abstract class CheckoutContract {
     NodeConfiguration configuration = createConfiguration();
     Restorer.restoreBackup(backup, configuration, Instant.now());
     startServer(configuration);
+  }
+
+  /** Imitates e15b2a44: no existing index gets {@code lost_after}. */
+  private static void restoreWithoutLostAfter(Backup backup) throws IOException {
+    var image =
+        new StateImage(
+            client.getAdmin().getStatus().join().getValueOrThrow().getLastIndex() + 1000,
+            backup.image().logTimeMillis(),
+            backup.image().version(),
+            backup.image().stateMachine());
+    restoreBackup(new Backup(backup.clusterId(), backup.creationTime(), image));
   }
 
   /** Runs the checkout until it prints {@code step}, and returns the rest of that line. */
