@@ -80,13 +80,16 @@ public final class SunlogCommand {
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
         .registerConverter(String.class, SunlogCommand::requireDecodedText)
-        .setParameterExceptionHandler((failure, _) -> reportUsageError(failure))
+        .setParameterExceptionHandler(SunlogCommand::reportUsageError)
         .setExecutionExceptionHandler((failure, command, _) -> reportFailure(failure, command));
   }
 
   private static int executeAndCheckOutput(CommandLine.ParseResult arguments) {
-    int exitCode = new CommandLine.RunLast().execute(arguments);
     CommandLine command = arguments.asCommandLineList().getLast();
+    if (command.getParseResult().matchedOptionValue(JsonFailures.OPTION_NAME, false)) {
+      JsonFailures.trackOutput(command);
+    }
+    int exitCode = new CommandLine.RunLast().execute(arguments);
     if (exitCode != CommandLine.ExitCode.OK || !command.getOut().checkError()) {
       return exitCode;
     }
@@ -155,7 +158,7 @@ public final class SunlogCommand {
     return argument;
   }
 
-  private static int reportUsageError(ParameterException failure) {
+  private static int reportUsageError(ParameterException failure, String[] arguments) {
     CommandLine command = failure.getCommandLine();
     String name = command.getCommandSpec().qualifiedName();
     String suggestion =
@@ -166,7 +169,9 @@ public final class SunlogCommand {
                 .map(closest -> "; did you mean '" + closest + "'?")
                 .orElse("")
             : "";
-    printError(command, describeFailure(failure) + suggestion + " (see '" + name + " --help')");
+    String message = describeFailure(failure) + suggestion + " (see '" + name + " --help')";
+    JsonFailures.printUsageError(command, arguments, message);
+    printError(command, message);
     return CommandLine.ExitCode.USAGE;
   }
 
@@ -180,7 +185,9 @@ public final class SunlogCommand {
             .map(RemoteOptions.class::cast)
             .toList();
     remotes.forEach(remote -> remote.printFailure(failure));
-    printError(command, describeFailure(failure));
+    String message = describeFailure(failure);
+    JsonFailures.printFailure(command, failure, message);
+    printError(command, message);
     remotes.forEach(RemoteOptions::clearInterruptMessage);
     return CommandLine.ExitCode.SOFTWARE;
   }

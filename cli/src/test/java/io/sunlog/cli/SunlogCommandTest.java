@@ -45,6 +45,31 @@ class SunlogCommandTest {
   }
 
   @Test
+  void everyCommandWithJsonPrintsAUsageErrorAsJson() {
+    for (CommandLine command : listCommands(SunlogCommand.createCommandLine()).toList()) {
+      String name = command.getCommandSpec().qualifiedName();
+      output.getBuffer().setLength(0);
+
+      assertThat(runCommand((name + " --typo --json").substring("sunlog ".length()))).isEqualTo(2);
+
+      if (command.getCommandSpec().findOption("--json") == null) {
+        assertThat(output.toString()).as(name).isEmpty();
+      } else {
+        assertThat(output.toString())
+            .as(name)
+            .hasLineCount(1)
+            .startsWith("{\"outcome\":\"invalid\"");
+      }
+    }
+  }
+
+  @Test
+  void failureOfALocalCommandIsPrintedAsJson() {
+    assertThat(runCommand("cluster down --dir DIR --json")).isOne();
+    assertThat(output.toString()).hasLineCount(1).contains("command_failed", "holds no cluster");
+  }
+
+  @Test
   void rootHelpListsEverySubcommand() {
     assertThat(runCommand("--help")).isZero();
     assertThat(output.toString()).contains("bench-merge", "serve", "order");

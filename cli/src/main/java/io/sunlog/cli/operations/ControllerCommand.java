@@ -14,6 +14,7 @@ import java.time.OffsetDateTime;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -68,9 +69,9 @@ public final class ControllerCommand {
     if (leader.isEmpty() && replicationQuorum.isEmpty() && readStrategy.isEmpty()) {
       throw remote.createUsageError("give --leader, --replication-quorum or --read-strategy");
     }
-    if (leader.equals(Optional.of(""))
+    if (leader.filter(ControllerCommand::isAutomatic).isPresent()
         || replicationQuorum.equals(Optional.of(0))
-        || readStrategy.filter(name -> name.isEmpty() || name.equals("auto")).isPresent()) {
+        || readStrategy.filter(ControllerCommand::isAutomatic).isPresent()) {
       throw remote.createUsageError("a pin must not be empty, 0 or auto; use 'controller unpin'");
     }
     var request = SetPolicyRequest.newBuilder();
@@ -117,7 +118,7 @@ public final class ControllerCommand {
       throw remote.createUsageError("give either replica ids and regions, or --none");
     }
     String excluded = names == null ? "" : String.join(",", names);
-    if (!none && (excluded.isBlank() || excluded.equals("auto"))) {
+    if (!none && Stream.of(excluded.split(",", -1)).allMatch(ControllerCommand::isAutomatic)) {
       throw remote.createUsageError("a name must not be empty or auto; use --none");
     }
     setPolicy(
@@ -162,6 +163,11 @@ public final class ControllerCommand {
           return result;
         },
         _ -> "Announced for " + opening.truncatedTo(ChronoUnit.SECONDS) + ".");
+  }
+
+  /** Returns whether {@code name} would clear a setting. */
+  private static boolean isAutomatic(String name) {
+    return name.isBlank() || name.strip().equals("auto");
   }
 
   private static Instant parseOpening(String text, RemoteOptions remote) {

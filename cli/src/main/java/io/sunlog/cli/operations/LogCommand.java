@@ -99,14 +99,23 @@ public final class LogCommand implements Callable<Integer> {
 
   private void printFeed() throws IOException, InterruptedException {
     try (SunlogClient client = remote.connectClient()) {
-      // A linearizable read, so the output includes every write acknowledged before the command.
-      var head = client.getInventory().readLog(ReadLogRequest.newBuilder().setLimit(1).build());
-      head.getValueOrThrow();
       var request = ReadLogRequest.newBuilder().setFrom(from).setEvent(event).build();
+      long commitIndex = readCommitIndex(client, request);
       try (ChangeFeed feed = client.openChangeFeed(request)) {
-        printEntries(feed, follow ? Long.MAX_VALUE : head.getIndex());
+        printEntries(feed, follow ? Long.MAX_VALUE : commitIndex);
       }
     }
+  }
+
+  /** A linearizable read, so the output includes every write acknowledged before the command. */
+  private static long readCommitIndex(SunlogClient client, ReadLogRequest request) {
+    var result = client.getInventory().readLog(request.toBuilder().setLimit(1).build());
+    if (result.getReason().equals(Responses.LOG_COMPACTED)) {
+      // The change feed looks for the index on the other replicas.
+      result = client.getInventory().readLog(ReadLogRequest.newBuilder().setLimit(1).build());
+    }
+    result.getValueOrThrow();
+    return result.getIndex();
   }
 
   private void printBackup(Path file) throws IOException {

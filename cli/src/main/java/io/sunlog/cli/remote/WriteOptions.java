@@ -25,6 +25,12 @@ public final class WriteOptions {
   private @Nullable Long sequence;
 
   private String resendArguments = "";
+  private boolean submitted;
+
+  /** Returns whether this run or an earlier one may have sent the write. */
+  public boolean mayHaveEffect() {
+    return submitted || isResend();
+  }
 
   /** Returns whether the command may repeat a write that has taken effect. */
   public boolean isResend() {
@@ -79,6 +85,7 @@ public final class WriteOptions {
         clientId != null && sequence != null
             ? new WriteIdentity(clientId, sequence, 0)
             : new WriteIdentity(acquireClientId(remote, session), 1, 0);
+    submitted = true;
     remote.setInterruptMessage(describeResend(identity));
     printResult(remote, session.executeRequest(request).join(), formatter);
     remote.clearInterruptMessage();

@@ -134,6 +134,48 @@ class RemoteCommandsTest {
   }
 
   @ParameterizedTest
+  @CsvSource({
+    "quorum set 3 --timeout 3, unknown, timeout",
+    "leader move b --timeout 3, unknown, timeout",
+    "seat block e --section typo, invalid, invalid_argument",
+    "event create e --map absent.csv, invalid, invalid_argument",
+    "log --limit 0, invalid, invalid_argument",
+    "seat get e typo, invalid, invalid_argument"
+  })
+  void jsonHasOneLineForAFailureWithoutAResponse(String arguments, String outcome, String reason) {
+    Execution execution = executeCommand(arguments + " --json");
+
+    assertThat(execution.exitCode()).isNotZero();
+    assertThat(execution.output())
+        .hasLineCount(1)
+        .startsWith("{\"outcome\":\"%s\",\"reason\":\"%s\"".formatted(outcome, reason));
+  }
+
+  @Test
+  void statusWithoutAnyReplicaHasOneLineOfJson() throws Exception {
+    String arguments = "status --json --endpoints 127.0.0.1:" + server.getPort();
+    server.shutdownNow().awaitTermination();
+
+    assertThat(executeArguments(arguments).output()).hasLineCount(1).contains("\"replicas\"");
+  }
+
+  @Test
+  void logReadsNoEntryBeforeFrom() {
+    assertThat(executeCommand("log --from 3 --event e").exitCode()).isZero();
+
+    assertThat(requests)
+        .extracting(Request::getReadLog)
+        .containsExactly(ReadLogRequest.newBuilder().setFrom(3).setEvent("e").setLimit(1).build());
+  }
+
+  @Test
+  void logOpensTheFeedAlthoughOneReplicaHasCompactedFrom() {
+    responses.add("outcome: OUTCOME_INVALID reason: 'log_compacted'");
+
+    assertThat(executeCommand("log --from 1").output()).hasLineCount(2);
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"order list e --json", "status"})
   void failedWriteToStandardOutputFailsTheCommand(String command) {
     String[] arguments = (command + " --endpoints 127.0.0.1:" + server.getPort()).split(" ", -1);
@@ -236,6 +278,9 @@ class RemoteCommandsTest {
           event open e --sequence 3 | both --client-id
           quorum set many | W 'many' must be
           controller pin | give --leader
+          controller pin --leader auto | use 'controller unpin'
+          controller exclude , | use --none
+          controller exclude auto auto | use --none
           log --limit 0 | --limit 0 must be
           status --timeout 0 | --timeout 0.0 must be
           status --dir d | exactly one of --dir
