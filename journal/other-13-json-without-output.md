@@ -23,3 +23,11 @@ On real processes, `json_without_output.py` passes.
 ## Cost
 
 None.
+
+## Failures without a response
+
+An independent tester of the clients (a model) found that a `quorum set` whose wait timed out, and a `seat block` of an unknown section, still printed nothing. The handler knew only failures that carry a response.
+
+It now prints a line for any command with `--json` that fails without having printed one, usage errors and local commands included. The outcome is `invalid` only if nothing can have taken effect.
+
+`RemoteCommandsTest.jsonHasOneLineForAFailureWithoutAResponse` and `SunlogCommandTest.everyCommandWithJsonPrintsAUsageErrorAsJson` failed on the old code. `json_is_empty_after_accepted_change.py` passes.
