@@ -14,4 +14,4 @@ The offset first had a window of 0.5 s. That is shorter than the round-trip esti
 
 **Cost.** 8 bytes in a ticket's reply, from protocol 3 on.
 
-**Test.** `ChangeOrderTest.changeThatIsQueuedIsNotSupersededAlthoughItsGatewaysTimeIsLow`, which failed without the fix. The planted bug is `ticket-queue-counts-as-transit`.
+**Test.** `ChangeOrderTest.changeThatIsQueuedIsNotSupersededAlthoughItsGatewaysTimeIsLow`, which failed without the fix. The planted bug is `ticket-queue-counts-as-transit`. It and `change-acknowledged-at-once` survived once pins waited for a round of file reads (WRONG-29), so their tests now use announcements. `slow-ticket-is-used` survived the new measurement, and has a new test with a stopped clock.

@@ -32,6 +32,10 @@ class ChangeOrderTest extends Scenario {
   private static final Request.Change LATER =
       new Request.ChangePolicy(Setting.PINNED_REPLICATION_QUORUM, 3);
 
+  // Unlike a pin, these wait for no round of file reads, so only the deferral delays their answers.
+  private static final Request.Change ANNOUNCEMENT = new Request.AnnounceSale(VIRGINIA_1, 600_000);
+  private static final Request.Change CANCELLATION = new Request.CancelAnnouncements(VIRGINIA_1);
+
   @Test
   void changeInTransitDoesNotUndoLaterOne() {
     startCluster();
@@ -227,6 +231,31 @@ class ChangeOrderTest extends Scenario {
     awaitOk(cluster.submitRequest(SEOUL, LATER));
   }
 
+  @Test
+  void cancellationOverAsymmetricLinkIsNotSuperseded() {
+    startCluster();
+    network.delayOneWay(TOKYO_1, SEOUL, ofMillis(420));
+    cluster.runFor(ofSeconds(2));
+    awaitOk(cluster.submitRequest(TOKYO_1, ANNOUNCEMENT));
+
+    awaitOk(cluster.submitRequest(SEOUL, CANCELLATION));
+  }
+
+  /** The stopped clock makes the reply's delay look like one of the request. */
+  @Test
+  void changeWhoseTicketIsDelayedAfterItsGatewaysClockStoppedIsNotSuperseded() {
+    startCluster();
+    getReplica(SEOUL).freezeMachine();
+    cluster.runFor(ofMillis(400));
+    getReplica(SEOUL).resumeProcess();
+    awaitOk(cluster.submitRequest(TOKYO_1, ANNOUNCEMENT));
+    Rule replies = network.holdMessages(hasType(Message.ProxyReply.class));
+    cluster.scheduleAction(ofMillis(800), replies::releaseMessages);
+
+    assertThat(awaitOutcome(cluster.submitRequest(SEOUL, CANCELLATION)))
+        .isInstanceOf(Outcome.Completed.class);
+  }
+
   /** The delayed heartbeats lower the gateway's cluster time, which thus cannot date a ticket. */
   @Test
   void changeThatIsQueuedIsNotSupersededAlthoughItsGatewaysTimeIsLow() {
@@ -240,13 +269,13 @@ class ChangeOrderTest extends Scenario {
             .limit(200)
             .toList()
             .iterator();
-    awaitOk(cluster.submitRequest(TOKYO_1, EARLIER));
+    awaitOk(cluster.submitRequest(TOKYO_1, ANNOUNCEMENT));
     // A queue of constant length delays each attempt at a ticket.
     for (int count = 0; count < 14; count++) {
       submitSequentially(cancellations);
     }
 
-    Request later = prepareChange(LONDON_1, LATER);
+    Request later = prepareChange(LONDON_1, CANCELLATION);
 
     assertThat(awaitOutcome(cluster.submitRequest(TOKYO_1, later)))
         .isInstanceOf(Outcome.Completed.class);

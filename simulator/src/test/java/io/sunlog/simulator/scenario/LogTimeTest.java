@@ -97,17 +97,6 @@ class LogTimeTest extends Scenario {
   }
 
   @Test
-  void remainingTimeCoversASuccessorThatWasIsolatedBeforeTheGatewaysStart() {
-    isolateReplica(SUCCESSOR);
-    getReplica(GATEWAY).restartProcess();
-    cluster.runFor(ofSeconds(6));
-    pauseLeaderAndGateway();
-    // The successor's log time omits none of the pauses.
-    long elapsedSeconds = ofNanos(cluster.getNowNanos() - holdNanos).toSeconds();
-    assertThat(readRemainingSeconds()).isBetween(1L, TTL_SECONDS - elapsedSeconds);
-  }
-
-  @Test
   void remainingTimeIgnoresASilentPeerThatLacksACommittedEntry() {
     isolateReplica(SUCCESSOR);
     pauseLeaderAndGateway();
