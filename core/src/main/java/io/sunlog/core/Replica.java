@@ -422,7 +422,9 @@ public final class Replica {
    */
   public @Nullable LogPosition takeCommitPosition() {
     long commitIndex = local.log().getCommitIndex();
-    if (commitIndex == takenCommitIndex || !local.log().hasClientEntriesThrough(commitIndex)) {
+    if (commitIndex == takenCommitIndex
+        || !local.log().hasClientEntriesThrough(commitIndex)
+        || !local.disk().mayPersistCommit(local.log().getPosition(commitIndex))) {
       return null;
     }
     takenCommitIndex = commitIndex;

@@ -204,7 +204,7 @@ public final class CatchUp {
     } else if (snapshotReceiver.isInstalling()) {
       snapshotInstalled = true;
     } else if (snapshotReceiver.isFetching()) {
-      snapshotReceiver.requestChunks();
+      snapshotReceiver.requestChunks(local.disk());
     } else {
       fetchLog();
     }
@@ -240,10 +240,22 @@ public final class CatchUp {
 
   private int findSource() {
     int leader = local.terms().getLeader();
-    return TransferSources.findNearestSource(
-        local,
-        peer ->
-            !hasFailed(peer) && (peer == leader || local.peers().isConnected(peer, this::isAhead)));
+    int preferredSource =
+        findSource(peer -> peer == leader || local.peers().isConnected(peer, this::isAhead));
+    return preferredSource != Membership.NO_REPLICA
+        ? preferredSource
+        : findSource(peer -> local.peers().isConnected(peer, this::isLastResortSource));
+  }
+
+  private int findSource(IntPredicate isEligible) {
+    return TransferSources.findNearestSource(local, isEligible.and(peer -> !hasFailed(peer)));
+  }
+
+  /** All peers that reach the leader may have slow links to it, and so not be serving. */
+  private boolean isLastResortSource(Message.Heartbeat heartbeat) {
+    return followsUnreachableLeader(heartbeat)
+        && !heartbeat.diskStalled()
+        && heartbeat.monitoring().commitIndex() > local.log().getCommitIndex();
   }
 
   private boolean isAhead(Message.Heartbeat heartbeat) {
@@ -254,7 +266,7 @@ public final class CatchUp {
 
   private boolean followsUnreachableLeader(Message.Heartbeat heartbeat) {
     int leader = heartbeat.monitoring().leader();
-    return heartbeat.serving()
+    return (heartbeat.serving() || heartbeat.electable())
         && heartbeat.term() == local.terms().getTerm()
         && leader != Membership.NO_REPLICA
         && leader != context.getSelf()

@@ -284,13 +284,29 @@ public final class ControlRequests {
     Message.Heartbeat heartbeat = peers.getLastHeartbeat(leader);
     int[] roundTripsMicros =
         heartbeat == null ? peers.getAllRoundTripsMicros() : heartbeat.roundTripMicros();
-    return 1000L
-        * Arrays.stream(roundTripsMicros)
-            .filter(micros -> micros >= 0)
-            .sorted()
-            .limit(context.getMembership().getTermConfirmationQuorum())
-            .max()
-            .orElse(0);
+    return estimateAddedDelayNanos(leader, roundTripsMicros)
+        + 1000L
+            * Arrays.stream(roundTripsMicros)
+                .filter(micros -> micros >= 0)
+                .sorted()
+                .limit(context.getMembership().getTermConfirmationQuorum())
+                .max()
+                .orElse(0);
+  }
+
+  /**
+   * Returns by how much the proxy's round trip to {@code leader} exceeds that in {@code
+   * roundTripsMicros}, which are outdated if this replica does not reach the leader.
+   */
+  private long estimateAddedDelayNanos(int leader, int[] roundTripsMicros) {
+    int proxy = router.getProxy();
+    if (proxy == Membership.NO_REPLICA || peers.isConnected(leader)) {
+      return 0;
+    }
+    Message.Heartbeat heartbeat = peers.getLastHeartbeat(proxy);
+    return heartbeat == null
+        ? 0
+        : 1000L * Math.max(0, heartbeat.roundTripMicros()[leader] - roundTripsMicros[proxy]);
   }
 
   /** Returns the round trip in nanoseconds, through the proxy if there is one. */
@@ -365,7 +381,7 @@ public final class ControlRequests {
   private int chooseExecutorAsProxy(Request.Control request, int sender) {
     return request instanceof Request.Administration
             && !DisasterRecovery.isRecovery(request)
-            && router.isServing()
+            && router.canActAsProxy()
             && terms.getLeader() != sender
         ? terms.getLeader()
         : context.getSelf();
@@ -374,7 +390,7 @@ public final class ControlRequests {
   private void executeLocally(PendingRequest pending) {
     switch (pending.request) {
       case Request.IssueClientId _ -> {
-        if (router.isServing()) {
+        if (pending.origin == null ? router.isServing() : router.canActAsProxy()) {
           var clientId =
               new ClientId(terms.getHighestKnownCommitIndex(), context.getRandom().nextLong());
           completeRequest(pending, new Outcome.ClientIdIssued(clientId));

@@ -82,6 +82,15 @@ public final class Router {
         && hasLeaderContact();
   }
 
+  /** Returns whether this replica acts for peers, which may have chosen it as a last resort. */
+  boolean canActAsProxy() {
+    return isServing()
+        || (recovery.isVoter()
+            && hasLeaderContact()
+            && local.terms().getHighestKnownCommitIndex() > 0
+            && applier.getState().getTerm() == local.terms().getTerm());
+  }
+
   private boolean hasLeaderContact() {
     int leader = local.terms().getLeader();
     return local.terms().hasRecentLeaderMessage()

@@ -243,6 +243,10 @@ public final class Administrator {
     ChangeHistory history = applier.getState().getChangeHistory();
     LogEntry entry = history.findEntry(ticket, _ -> true);
     if (entry != null && hasFailed(entry, history)) {
+      if (history.findEntry(ticket, Payload.PolicyChange.class::isInstance) != null) {
+        // An election kept some of its entries, and the others have since become invalid.
+        return new Outcome.Unknown(Outcome.Reason.SUPERSEDED);
+      }
       String reason =
           queued.refusalReason != null
               ? queued.refusalReason

@@ -8,6 +8,7 @@ import io.sunlog.core.execution.AppliedState;
 import io.sunlog.core.execution.StateLoader;
 import io.sunlog.core.log.SnapshotDescriptor;
 import io.sunlog.core.message.Message;
+import io.sunlog.core.state.DiskWriter;
 import io.sunlog.core.state.ReplicatedLog;
 import io.sunlog.core.transfer.TransferPacer;
 import org.jspecify.annotations.Nullable;
@@ -117,8 +118,8 @@ public final class SnapshotReceiver {
   }
 
   /** Sends the requests that the pacer allows. Call it during each flush. */
-  public void requestChunks() {
-    if (transfer == null) {
+  public void requestChunks(DiskWriter disk) {
+    if (transfer == null || !disk.mayPersistCommit(transfer.snapshot.position())) {
       return;
     }
     if (!transfer.pacer.hasPendingRequests() || transfer.requestedBytes < transfer.receivedBytes) {

@@ -100,7 +100,9 @@ public final class Snapshotter {
             capturedExecutionNanos = applier.getCosts().getTotalNanos();
           });
     }
-    if (captured != null && local.disk().getFeed().isWrittenThrough(captured.position().index())) {
+    if (captured != null
+        && local.disk().mayPersistCommit(captured.position())
+        && local.disk().getFeed().isWrittenThrough(captured.position().index())) {
       context.submitDiskRequest(captured);
       captured = null;
     }

@@ -77,6 +77,15 @@ public final class DiskWriter implements LogListener {
     return durableMark;
   }
 
+  /**
+   * Returns whether a file outside the log may show {@code position} as committed. A restart must
+   * not recover a commit together with an earlier term than the one in which it was learned, as
+   * that term's leader would take the pair for evidence of its own revert.
+   */
+  public boolean mayPersistCommit(LogPosition position) {
+    return Math.max(position.term(), durableMark.term()) >= metadata.getTerm();
+  }
+
   public int getSyncMicros() {
     return Math.clamp(syncNanos / 1000, 0, Integer.MAX_VALUE);
   }

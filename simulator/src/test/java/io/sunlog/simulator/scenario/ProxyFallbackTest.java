@@ -4,6 +4,9 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sunlog.core.request.Outcome;
+import io.sunlog.core.request.Request;
+import io.sunlog.core.tuning.TuningPolicy.Setting;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import org.junit.jupiter.api.Test;
 
@@ -49,6 +52,55 @@ class ProxyFallbackTest extends LivenessScenario {
 
   @Test
   void followersWithSlowLinksToTheLeaderServeAsTheOnlyProxies() {
+    startWithOnlyLastResortProxies();
+
+    assertThat(measureLongestWriteGap(ofSeconds(20), getReplicasExcept(SEOUL, TOKYO_1)))
+        .isLessThan(ofSeconds(4));
+    healAndCheckHistory();
+  }
+
+  @Test
+  void lastResortProxyIssuesClientIds() {
+    startWithOnlyLastResortProxies();
+    cluster.runFor(ofSeconds(12));
+
+    Outcome outcome = awaitOutcome(cluster.submitRequest(LONDON_1, new Request.IssueClientId()));
+
+    assertThat(outcome).isInstanceOf(Outcome.ClientIdIssued.class);
+    session = cluster.awaitSession(LONDON_1);
+    sellSeat(LONDON_1, SEAT);
+    healAndCheckHistory();
+  }
+
+  @Test
+  void lastResortProxyForwardsOperatorRequests() {
+    startWithOnlyLastResortProxies();
+    cluster.runFor(ofSeconds(12));
+
+    awaitOk(
+        cluster.submitRequest(LONDON_1, new Request.ChangePolicy(Setting.CONTROLLER_ENABLED, 0)));
+
+    assertThat(cluster.getStatus(SEOUL).policy().controllerEnabled()).isFalse();
+    healAndCheckHistory();
+  }
+
+  @Test
+  void lastResortProxyServesCatchUp() {
+    startWithOnlyLastResortProxies();
+    cluster.runFor(ofSeconds(12));
+
+    long index = sellSeat(LONDON_1, SEAT).getResponse().getIndex();
+    cluster.runFor(ofSeconds(3));
+
+    for (int replica : EUROPE) {
+      assertThat(getReplica(replica).getFeedCoverage().stored().containsIndex(index))
+          .as("the feed of replica %d contains index %d", replica, index)
+          .isTrue();
+    }
+    healAndCheckHistory();
+  }
+
+  private void startWithOnlyLastResortProxies() {
     startCluster();
     moveLeader(SEOUL);
 
@@ -58,9 +110,5 @@ class ProxyFallbackTest extends LivenessScenario {
       delayLinks(extraMillis, SEOUL, TOKYO_2, VIRGINIA_1, VIRGINIA_2);
       cluster.runFor(ofMillis(100));
     }
-
-    assertThat(measureLongestWriteGap(ofSeconds(20), getReplicasExcept(SEOUL, TOKYO_1)))
-        .isLessThan(ofSeconds(4));
-    healAndCheckHistory();
   }
 }

@@ -1,0 +1,40 @@
+package io.sunlog.simulator.scenario;
+
+import static io.sunlog.simulator.scenario.Messages.carriesEntry;
+import static io.sunlog.simulator.scenario.Messages.isTo;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+/** A follower learns from a new leader that an entry of the old one is committed. */
+class CommitBeforeDurableTermTest extends Scenario {
+  @Test
+  void oldLeaderKeepsRunningIfTheFollowerIsKilledBeforeItsTermIsDurable() {
+    startCluster();
+    long oldTerm = cluster.getStatus(TOKYO_1).term();
+    long index = cluster.getStatus(TOKYO_1).lastIndex() + 1;
+    network.dropMessages(isTo(TOKYO_1));
+    submitOrder(TOKYO_1, SEAT);
+    cluster.runFor(ofMillis(300));
+    network.isolateReplicas(TOKYO_1);
+    getReplica(LONDON_2).slowDisk(ofSeconds(20));
+    network.dropMessages(isTo(LONDON_2).and(carriesEntry(entry -> entry.getTerm() > oldTerm)));
+    pollUntil("london-2 to commit", () -> cluster.getStatus(LONDON_2).commitIndex() == index);
+    cluster.runFor(ofMillis(50));
+
+    network.isolateReplicas(LONDON_2);
+    getReplica(LONDON_2).killProcess();
+    cluster.runFor(ofSeconds(1));
+    getReplica(LONDON_2).repairDiskSpeed();
+    getReplica(LONDON_2).startProcess();
+    network.releaseAllRules();
+    network.healLink(TOKYO_1, LONDON_2);
+    cluster.runFor(ofSeconds(2));
+
+    assertThat(cluster.getStatus(LONDON_2).term()).isEqualTo(oldTerm);
+    assertThat(getReplica(TOKYO_1).getStopReason()).isNull();
+    healAndCheckHistory();
+  }
+}
