@@ -42,4 +42,4 @@ An idle replica now overwrites a second record of `commit-position` every 250 ms
 
 A replica that had no reply from a peer since its own start could not know that this peer was ahead. The leader has a bound for every peer: a sample, or the bound from before a committed entry. Its heartbeat replies now carry the bound for the peers that the requester does not reach. The requester keeps it until it reaches all peers, or a later entry commits. Followers do not pass it on, as each round trip would loosen it.
 
-`LogTimeTest.remainingTimeCoversASuccessorThatTheGatewayHasNeverReached` was the expected failure. The planted bug is `leaders-log-time-bound-ignored`. Neither this fix nor the previous one was run on separate processes. It costs a few bytes in those replies, in protocol 3.
+`LogTimeTest.remainingTimeCoversASuccessorThatTheGatewayHasNeverReached` was the expected failure. A peer that has never replied now also counts as silent. That alone passes this test, because an entry commits after the gateway's restart. Three attempts at a scenario that needs the leader's bound failed, so no test covers that bound alone. The planted bug `log-time-bound-omits-unreached-peer` removes both rules. Neither this fix nor the previous one was run on separate processes. It costs a few bytes in those replies, in protocol 3.
