@@ -51,3 +51,21 @@ An independent tester of the clients' fixes (a model) found two.
 
 - An HTTP `ChangeFeed` reported no outage, because the partial response of any probe counted as progress of its page. Only the bytes of a `ReadLog` response count now. `HttpTransportTest.bytesOfAnotherResponseAreNoProgressOfAPage` failed without that.
 - A write of 440 kB whose replica was killed waited 14 s at a second, paused one. A request now stays at a silent replica only after two lost attempts, as the cluster tolerates two failures. That costs a slow upload one more abandoned attempt. `LargeMessageTest.largeRequestLeavesTwoFailedReplicasWithinTenSeconds` failed without it.
+
+## Copies of an upload on a shared uplink
+
+An independent tester of the embedding and client fixes (a model) found that this extra attempt was a regression. A map of 342 kB needs 5.5 s at 500 kbit/s, but was `unknown` after 15 s.
+Abandoned uploads continue, so three copies shared the uplink. The earlier script gave each connection its own bandwidth.
+
+Both earlier rules guessed from a count of losses whether a silence was a slow upload or a failed replica, and no count suits both. The client now observes it.
+
+- A probe precedes a large request. Its response shows that the connection worked when the upload began.
+- If that connection then falls silent, `UploadProbe` probes the replica on a separate one. Each ready response lets the upload stay for 4 s more, up to 32 ms for each kB. Other calls still leave.
+- Without that evidence the earlier rules apply unchanged.
+
+Closing an abandoned attempt's connection was rejected by reasoning: the kernel still sends what it has buffered.
+
+`LargeMessageTest.slowUploadToALiveReplicaIsSentOnce` failed without the fix. Two further tests check that an upload leaves a paused replica and a silent connection.
+`upload_fails_on_shared_uplink.py` now sends one copy at 280, 500 and 1,000 kbit/s. The other four scripts of this bug in `cases.txt` still pass.
+
+Cost: a status request for a large request, and a further connection until 6 s after a slow upload. If only the upload's connection falls silent after it has begun, or only the path to that replica is slow, the request waits up to 32 ms for each kB, or until its timeout.

@@ -1,5 +1,7 @@
 package io.sunlog.client;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.sunlog.api.v1.GetStatusRequest;
 import io.sunlog.api.v1.Outcome;
 import io.sunlog.api.v1.Request;
@@ -20,6 +22,9 @@ final class Gateway {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(Gateway.class);
   private static final int PROBE_LINK_INDEX = 0;
+
+  /** Above the interval of a busy link's probes, so that a fast upload opens no connection. */
+  private static final long UPLOAD_PROBE_DELAY_NANOS = MILLISECONDS.toNanos(120);
 
   final Endpoint endpoint;
   final GatewayHealth health = new GatewayHealth();
@@ -56,6 +61,7 @@ final class Gateway {
   private final List<Link> deferredLinks = new ArrayList<>();
   private volatile @Nullable String lastFailure;
   private @Nullable Response refusal;
+  private @Nullable UploadProbe uploadProbe;
   private boolean answeredProbe;
 
   Gateway(Dispatcher dispatcher, ConnectionFactory connectionFactory, Endpoint endpoint) {
@@ -146,6 +152,34 @@ final class Gateway {
     }
     sendProbeIfDue(nowNanos);
     checkOtherLinks(elapsedNanos);
+    checkUploads(nowNanos);
+  }
+
+  /** An abandoned upload would continue, and share a slow uplink with the next attempt. */
+  private void checkUploads(long nowNanos) {
+    if (uploadProbe != null && uploadProbe.isExpired(nowNanos)) {
+      closeUploadProbe();
+    }
+    for (Link link : links) {
+      if (link != null && link.hasSilentUpload(nowNanos - UPLOAD_PROBE_DELAY_NANOS)) {
+        if (uploadProbe == null) {
+          uploadProbe = new UploadProbe(dispatcher, endpoint, this::extendUploads);
+        }
+        uploadProbe.sendProbeIfDue(nowNanos);
+      }
+    }
+  }
+
+  private void extendUploads() {
+    long deadlineNanos = dispatcher.getRecentTimeNanos() + GatewayHealth.MAX_LIVENESS_TIMEOUT_NANOS;
+    forEachLink(link -> link.extendUploads(deadlineNanos));
+  }
+
+  private void closeUploadProbe() {
+    if (uploadProbe != null) {
+      uploadProbe.close();
+      uploadProbe = null;
+    }
   }
 
   /**
@@ -256,6 +290,7 @@ final class Gateway {
 
   void close() {
     forEachLink(Link::close);
+    closeUploadProbe();
   }
 
   private void forEachLink(Consumer<Link> action) {

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class GatewayHealth {
   private static final long MIN_LIVENESS_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
-  private static final long MAX_LIVENESS_TIMEOUT_NANOS = MILLISECONDS.toNanos(4_000);
+  static final long MAX_LIVENESS_TIMEOUT_NANOS = MILLISECONDS.toNanos(4_000);
   private static final long RECONNECT_TIMEOUT_NANOS = MILLISECONDS.toNanos(6_000);
   private static final long BUSY_PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
   private static final long IDLE_PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(500);

@@ -11,6 +11,8 @@ import io.sunlog.api.v1.Response;
 import io.sunlog.client.ClockTokens.Timestamp;
 import io.sunlog.client.transport.Connection;
 import io.sunlog.client.transport.Responses;
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One connection to a gateway and the attempts that it carries. Owned by the event loop. */
@@ -42,9 +44,13 @@ final class Link implements Connection.Listener {
   /** The sum of the times passed to {@link #checkSilence} since the last bytes arrived. */
   private long silenceNanos;
 
-  /** The number of attempts with a {@link Call#uploadTimeoutNanos}. */
-  private int retriedUploadCount;
+  /** The attempts with a large request. */
+  private final Set<Call> uploads = new HashSet<>();
 
+  /** The value of {@link #lastRequestId} when the last response arrived. */
+  private long lastRequestIdAtResponse;
+
+  private long lastResponseNanos;
   private Timestamp probeTime = Timestamp.readClocks();
   private boolean flushScheduled;
   private boolean flushDeferred;
@@ -68,12 +74,10 @@ final class Link implements Connection.Listener {
     call.link = this;
     // Failures are likelier than a slow link, until they would exceed those that a cluster
     // tolerates.
-    call.uploadTimeoutNanos =
-        call.lostAttemptCount < MAX_FAILED_REPLICA_COUNT
-            ? 0
-            : GatewayHealth.computeUploadTimeoutNanos(call);
-    if (call.uploadTimeoutNanos > 0) {
-      retriedUploadCount++;
+    long maxUploadNanos = GatewayHealth.computeUploadTimeoutNanos(call);
+    call.uploadTimeoutNanos = call.lostAttemptCount < MAX_FAILED_REPLICA_COUNT ? 0 : maxUploadNanos;
+    if (maxUploadNanos > 0) {
+      startUpload(call);
     }
     gateway.health.recordRequest(call.request.getSerializedSize());
     call.attemptId = sendRequest(call.request);
@@ -87,6 +91,41 @@ final class Link implements Connection.Listener {
     if (gateway.attemptCount++ == 0) {
       gateway.waitStartNanos = call.attemptStartNanos;
     }
+  }
+
+  /** A probe in a batch before the request shows that the connection worked at its start. */
+  private void startUpload(Call call) {
+    uploads.add(call);
+    if (silenceProbeRequestId < 0) {
+      silenceProbeRequestId = sendRequest(Gateway.GET_STATUS);
+      if (connection != null) {
+        connection.flushRequests();
+      }
+    }
+  }
+
+  /** Returns whether an upload may be the cause of a silence since {@code limitNanos}. */
+  boolean hasSilentUpload(long limitNanos) {
+    return !uploads.isEmpty()
+        && limitNanos - lastResponseNanos >= 0
+        && uploads.stream().anyMatch(this::hasRespondedDuring);
+  }
+
+  /** Lets the uploads outlast a silence until {@code deadlineNanos}, within their timeouts. */
+  void extendUploads(long deadlineNanos) {
+    for (Call call : uploads) {
+      if (hasRespondedDuring(call)) {
+        long timeoutNanos =
+            Math.min(
+                deadlineNanos - call.attemptStartNanos,
+                GatewayHealth.computeUploadTimeoutNanos(call));
+        call.uploadTimeoutNanos = Math.max(call.uploadTimeoutNanos, timeoutNanos);
+      }
+    }
+  }
+
+  private boolean hasRespondedDuring(Call call) {
+    return call.attemptId <= lastRequestIdAtResponse;
   }
 
   long getSendDelayNanos(long nowNanos) {
@@ -123,7 +162,7 @@ final class Link implements Connection.Listener {
   }
 
   private long computePendingUploadNanos() {
-    return attempts.listCalls().stream()
+    return uploads.stream()
         .mapToLong(call -> GatewayHealth.computeUploadNanos(call.request.getSerializedSize()))
         .sum();
   }
@@ -131,8 +170,7 @@ final class Link implements Connection.Listener {
   /** Fails the link with {@code failure}, unless an upload explains its silence. */
   void closeIfNotUploading(String failure) {
     long nowNanos = dispatcher.getRecentTimeNanos();
-    if (retriedUploadCount == 0
-        || attempts.listCalls().stream().noneMatch(call -> call.mayBeUploading(nowNanos))) {
+    if (uploads.stream().noneMatch(call -> call.mayBeUploading(nowNanos))) {
       onFailure(failure);
     }
   }
@@ -173,8 +211,8 @@ final class Link implements Connection.Listener {
   void removeAttempt(Call call) {
     attempts.removeCall(call);
     call.link = null;
-    if (call.uploadTimeoutNanos > 0) {
-      retriedUploadCount--;
+    if (!uploads.isEmpty()) {
+      uploads.remove(call);
     }
     gateway.attemptCount--;
   }
@@ -288,7 +326,9 @@ final class Link implements Connection.Listener {
       silenceProbeRequestId = -1;
     }
     highestAnsweredRequestId = Math.max(highestAnsweredRequestId, requestId);
-    gateway.health.recordResponse(dispatcher.getRecentTimeNanos());
+    lastRequestIdAtResponse = lastRequestId;
+    lastResponseNanos = dispatcher.getRecentTimeNanos();
+    gateway.health.recordResponse(lastResponseNanos);
     if (requestId == probeRequestId) {
       probeRequestId = -1;
       if (gateway.clockTokens != null) {

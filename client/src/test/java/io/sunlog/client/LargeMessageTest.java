@@ -91,6 +91,44 @@ class LargeMessageTest extends ClientFixture {
   }
 
   @Test
+  void slowUploadToALiveReplicaIsSentOnce() {
+    SimulatedClient client = createUploadingClient(16_000);
+
+    client.runLoad(1, 1);
+    client.runLoad(20_000, 0);
+
+    assertUploadSucceeded(client);
+    assertThat(client.countAttempts()).isEqualTo(1);
+    assertThat(List.of(client.leader, client.neighbor))
+        .allMatch(replica -> replica.openConnectionCount == 1);
+  }
+
+  @Test
+  void slowUploadLeavesReplicasThatPauseDuringIt() {
+    SimulatedClient client = createUploadingClient(16_000);
+    client.runLoad(1, 1);
+    client.runLoad(2_000, 0);
+
+    client.leader.pauseProcess();
+    client.neighbor.pauseProcess();
+    client.runLoad(4_100, 0);
+
+    assertUploadSucceeded(client);
+  }
+
+  @Test
+  void largeRequestLeavesSilentConnectionsToLiveReplicas() {
+    SimulatedClient client = createUploadingClient(0);
+    client.leader.silenceConnections();
+    client.neighbor.silenceConnections();
+
+    client.runLoad(1, 1);
+    client.runLoad(4_100, 0);
+
+    assertUploadSucceeded(client);
+  }
+
+  @Test
   void feedPageOutlastsTheStallTimeout() throws Exception {
     Response.Builder page = FakeReplica.OK.toBuilder().setMessage("x".repeat(2_500_000));
     page.getLogPageBuilder().setNextIndex(2).addEntriesBuilder().setIndex(1);
@@ -108,6 +146,23 @@ class LargeMessageTest extends ClientFixture {
       listener.close();
     }
     executor.shutdownNow();
+  }
+
+  /** Returns a client of 700 kB requests. The upload time applies to the two near replicas. */
+  private static SimulatedClient createUploadingClient(long uploadNanosPerByte) {
+    SimulatedClient client = new SimulatedClient();
+    Request.Builder request = Request.newBuilder();
+    request.getAppendRecordBuilder().setData(ByteString.copyFrom(new byte[700_000]));
+    client.onlyRequest = request.build();
+    client.leader.uploadNanosPerByte = uploadNanosPerByte;
+    client.neighbor.uploadNanosPerByte = uploadNanosPerByte;
+    return client;
+  }
+
+  private static void assertUploadSucceeded(SimulatedClient client) {
+    assertThat(client.completions)
+        .extracting(SimulatedClient.Completion::response)
+        .containsExactly(FakeReplica.OK);
   }
 
   private void assertResponseArrives(Transport transport, int sizeBytes) throws Exception {

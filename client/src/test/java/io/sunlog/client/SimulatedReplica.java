@@ -34,6 +34,11 @@ final class SimulatedReplica {
   /** The time to read one attempt. Later requests and probes wait in the connection. */
   long readNanos;
 
+  /** The upload time of a byte. Later requests on the same connection wait for it. */
+  long uploadNanosPerByte;
+
+  int openConnectionCount;
+
   /** How long the connection has taken no input. */
   long sendDelayMillis;
 
@@ -47,6 +52,7 @@ final class SimulatedReplica {
   private final List<Runnable> heldResponses = new ArrayList<>();
   private int usedCreditCount;
   private long readEndNanos;
+  private int connectionGeneration;
   private boolean paused;
   private boolean killed;
 
@@ -70,10 +76,22 @@ final class SimulatedReplica {
     killed = true;
   }
 
+  /** Makes the open connections discard their requests. New connections work. */
+  void silenceConnections() {
+    connectionGeneration++;
+  }
+
   Connection openConnection(Connection.Listener listener) {
+    openConnectionCount++;
     return new Connection() {
+      private final int generation = connectionGeneration;
+      private long uploadEndNanos = loop.ticker().nanoTime();
+
       @Override
       public void sendRequest(long requestId, Request request) {
+        if (generation != connectionGeneration) {
+          return;
+        }
         long delayMillis = roundTripMillis + extraDelayMillis.getAsLong();
         Runnable reply;
         if (request.hasGetStatus()) {
@@ -94,9 +112,15 @@ final class SimulatedReplica {
         }
         long nowNanos = loop.ticker().nanoTime();
         readEndNanos = Math.max(readEndNanos, nowNanos) + readNanos;
+        uploadEndNanos =
+            Math.max(uploadEndNanos, nowNanos) + uploadNanosPerByte * request.getSerializedSize();
         var unused =
             loop.schedule(
-                reply, readEndNanos - nowNanos + MILLISECONDS.toNanos(delayMillis), NANOSECONDS);
+                reply,
+                Math.max(readEndNanos, uploadEndNanos)
+                    - nowNanos
+                    + MILLISECONDS.toNanos(delayMillis),
+                NANOSECONDS);
       }
 
       @Override
@@ -110,7 +134,9 @@ final class SimulatedReplica {
       }
 
       @Override
-      public void close() {}
+      public void close() {
+        openConnectionCount--;
+      }
     };
   }
 
