@@ -42,3 +42,14 @@ Streams that catch up have half as many concurrent scans, and streams can use on
 
 The server's tests logged leaked Netty buffers. With paranoid leak detection, a run of `FeedBoundsTest` and some memory tests gave 345 reports, all from the pipelines of the tests' own gRPC clients.
 A blocking call releases its unread messages only when it is read, and `FeedBoundsTest` abandoned its stalled streams. It now drains them, and the same run gives no report.
+
+## Again, after one burst
+
+An independent tester of the embedding and client fixes (a model) added 3,400 writes a second and one batch of 3,000 to the 60 readers. The live stream then lagged by up to 10.5 s.
+One full page had moved it to the streams that catch up, where it got one page in each round: less than the write rate.
+
+`StreamLag` now measures the lag in time. A stream is live while it reaches, within 10 s, the index that was the feed's end. So a stream also becomes live without ever reaching the end of a growing feed.
+
+`FeedBoundsTest.streamStaysLiveThroughABurstOfSeveralPages` failed on the old code. With `tools/reproductions/limits/burst_demotes_live_stream.py` the lag is below 0.1 s.
+
+Cost: a stream that falls behind shares the live streams' permits for up to 10 s. One that lags by more still gets one page in each round.

@@ -148,10 +148,20 @@ class FeedBoundsTest {
 
   @Test
   void liveStreamDoesNotWaitForTheScansOfStreamsThatCatchUp() throws Exception {
+    assertLiveStreamAdvancesBesideBlockedScans(1);
+  }
+
+  @Test
+  void streamStaysLiveThroughABurstOfSeveralPages() throws Exception {
+    assertLiveStreamAdvancesBesideBlockedScans(3);
+  }
+
+  private void assertLiveStreamAdvancesBesideBlockedScans(int pageCount) throws Exception {
     var diskReady = new CompletableFuture<Void>();
     blockReadsOfFirstIndex(diskReady);
     try {
-      var liveStream = openStream(ReadLogRequest.newBuilder().setFrom(LAST_INDEX).build());
+      var liveStream =
+          openStream(ReadLogRequest.newBuilder().setFrom(LAST_INDEX).setLimit(1).build());
       assertThat(liveStream.read().getLogPage().getNextIndex()).isEqualTo(LAST_INDEX + 1);
       var channel = fixture.connectGrpc(null);
       for (int count = 0; count < READER_COUNT; count++) {
@@ -164,16 +174,24 @@ class FeedBoundsTest {
       fixture.node.feedPages =
           fromIndex ->
               fromIndex > LAST_INDEX
-                  ? new FeedPage(1, fromIndex, List.of(createRecord(fromIndex)))
+                  ? new FeedPage(
+                      1,
+                      Math.max(fromIndex, LAST_INDEX + pageCount),
+                      List.of(createRecord(fromIndex)))
                   : blockingPages.apply(fromIndex);
-      // Each barrier, once a second, causes a page. Some may precede the new record.
-      Response page = liveStream.read();
-      for (int count = 0; count < 5 && page.getLogPage().getEntriesCount() == 0; count++) {
-        assertThat(page.hasLogPage()).as(page.getMessage()).isTrue();
-        page = liveStream.read();
+      if (pageCount > 1) {
+        fixture.node.lastFeedIndex = LAST_INDEX + pageCount;
       }
+      // Each barrier, once a second, causes a page. Some may precede the new record.
+      for (int pageIndex = 0; pageIndex < pageCount; pageIndex++) {
+        Response page = liveStream.read();
+        for (int count = 0; count < 5 && page.getLogPage().getEntriesCount() == 0; count++) {
+          assertThat(page.hasLogPage()).as(page.getMessage()).isTrue();
+          page = liveStream.read();
+        }
 
-      assertThat(page.getLogPage().getEntriesCount()).as(page.getMessage()).isOne();
+        assertThat(page.getLogPage().getEntriesCount()).as(page.getMessage()).isOne();
+      }
     } finally {
       // The other streams would repeat their empty scans during later tests.
       fixture.node.lastFeedIndex = 0;

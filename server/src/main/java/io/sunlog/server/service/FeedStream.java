@@ -29,14 +29,14 @@ final class FeedStream {
   private final FeedReader reader;
   private final FeedReader liveReader;
   private final MemoryAccount.Charge pageCharge;
+  private final StreamLag lag = new StreamLag();
   private ReadLogRequest nextRequest;
   private long committedIndex;
   private long nextBarrierNanos;
   private int refusalCount;
-  private boolean caughtUp;
   private @Nullable CompletableFuture<Response.Builder> pendingBarrier;
 
-  /** {@code liveReader} builds each page that follows one that has reached the feed's end. */
+  /** {@code liveReader} builds the pages while {@link StreamLag#isLive} holds. */
   FeedStream(
       FeedReader reader, FeedReader liveReader, ReadLogRequest request, MemoryAccount account) {
     pageCharge = account.createProcessingCharge();
@@ -135,11 +135,11 @@ final class FeedStream {
   private Response advancePosition(Response page) {
     nextRequest = nextRequest.toBuilder().setFrom(page.getLogPage().getNextIndex()).build();
     committedIndex = page.getIndex();
-    caughtUp = nextRequest.getFrom() > committedIndex;
+    lag.recordPage(nextRequest.getFrom(), committedIndex, System.nanoTime());
     return page;
   }
 
   private FeedReader selectPageReader() {
-    return caughtUp ? liveReader : reader;
+    return lag.isLive() ? liveReader : reader;
   }
 }
