@@ -39,3 +39,16 @@ The install is now deferred while the queue is suspended, and no further entry i
 The offline backup replays the log twice, for the state and then for the feed, and keeps one record. That costs a second load of the snapshot.
 
 `ResultBacklogTest.snapshotInstallWaitsForTheFeedToTakeTheQueuedResults` and `OfflineBackupHeapTest` fail without these fixes. Neither case has a script.
+
+## Again, with heaps of 1 GiB and less
+
+An independent tester of the embedding and client fixes (a model) ran the same script with `-Xmx1g`. One replica stopped, and all three with 4,000 results of 300 kB.
+
+- `NodeBuilder` reported no heap, so the leader set no memory budget, and sessions kept 256 MiB of results, in up to three copies. It now reports the JVM's maximum heap, as the server does.
+- With only that, the submitting replica still stopped at 512 MiB: it retained delivered results. The first guess was `AsyncNodeSession`'s window, which kept completed futures behind a pending one. Releasing them was not enough, because a pending batch kept its notified listeners, and through them the same futures. Both now release them.
+
+Storing large results outside a session's array was rejected by reasoning: it removes the copies, but 256 MiB still exceed a small heap.
+
+`NodeBuilderTest.reportsTheHeapSoThatTheLeaderSetsAMemoryBudget`, `SessionOutcomeTest.pendingCommandDoesNotRetainTheResultOfALaterOne` and `ResultDispatcherTest.pendingBatchDoesNotRetainTheResultOfANotifiedListener` failed without the fixes. The script passes at 1 GiB, 512 MiB and 256 MiB.
+
+Cost: below 5 GiB an embedded cluster keeps fewer ids and results, so more late retries end as `SessionExpired`: 488 of the burst's 1,000 at 256 MiB. A state machine that implements `setMemoryBudget` now gets a budget.

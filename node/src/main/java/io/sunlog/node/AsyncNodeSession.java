@@ -28,12 +28,30 @@ public final class AsyncNodeSession {
   private record PendingCommand(
       byte[] command, long deadlineNanos, CompletableFuture<byte[]> result) {}
 
+  /** Releases a delivered result, which an earlier pending sequence would otherwise retain. */
+  private static final class WindowSlot {
+    private volatile @Nullable CompletableFuture<byte[]> result;
+
+    WindowSlot(CompletableFuture<byte[]> result) {
+      this.result = result;
+    }
+
+    boolean isDone() {
+      CompletableFuture<byte[]> future = result;
+      return future == null || future.isDone();
+    }
+
+    void releaseResult() {
+      result = null;
+    }
+  }
+
   private final SunlogNode node;
   private final long timeoutNanos;
   private final ArrayDeque<PendingCommand> queuedCommands = new ArrayDeque<>();
 
-  /** The results of the consecutive sequences that end with {@link #lastSequence}. */
-  private final ArrayDeque<CompletableFuture<byte[]>> window = new ArrayDeque<>();
+  /** The consecutive sequences that end with {@link #lastSequence}. */
+  private final ArrayDeque<WindowSlot> window = new ArrayDeque<>();
 
   private @Nullable ClientId clientId;
   private boolean clientIdRequested;
@@ -149,13 +167,17 @@ public final class AsyncNodeSession {
     var write =
         new Request.Write(
             new Payload.ClientCommand(id, sequence, sequence - window.size(), next.command()));
-    window.addLast(next.result());
+    WindowSlot slot = new WindowSlot(next.result());
+    window.addLast(slot);
     return new RetriedRequest(
             node,
             write,
             next.deadlineNanos(),
             next.result()::isDone,
-            (outcome, unknown) -> handleWriteOutcome(id, sequence, next.result(), outcome, unknown))
+            (outcome, unknown) -> {
+              handleWriteOutcome(id, sequence, next.result(), outcome, unknown);
+              slot.releaseResult();
+            })
         ::submitAttempt;
   }
 

@@ -96,7 +96,7 @@ public final class NodeBuilder {
         addresses,
         policy,
         feedRetention,
-        Limits.DEFAULT,
+        Limits.DEFAULT.withHeapBytes(Runtime.getRuntime().maxMemory()),
         tls);
   }
 

@@ -44,6 +44,12 @@ class NodeBuilderTest {
   }
 
   @Test
+  void reportsTheHeapSoThatTheLeaderSetsAMemoryBudget() {
+    assertThat(createBuilder("a").buildConfiguration().limits().heapBytes())
+        .isEqualTo(Runtime.getRuntime().maxMemory());
+  }
+
+  @Test
   void namesAnUnknownReplicaId() {
     assertThatIllegalArgumentException()
         .isThrownBy(createBuilder("c")::buildConfiguration)

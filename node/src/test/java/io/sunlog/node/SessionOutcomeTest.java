@@ -7,6 +7,7 @@ import io.sunlog.core.log.ClientId;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
+import java.lang.ref.WeakReference;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -45,6 +46,19 @@ class SessionOutcomeTest {
     Payload.ClientCommand last = attempts.get(3).command();
     assertThat(last.clientId()).isEqualTo(cancelled.clientId());
     assertThat(last.firstUnansweredSequence()).isGreaterThan(cancelled.sequence());
+  }
+
+  @Test
+  void pendingCommandDoesNotRetainTheResultOfALaterOne() {
+    var first = session.submitCommand(COMMAND);
+    var delivered = session.submitCommand(COMMAND).thenApply(WeakReference::new);
+
+    attempts.remove(1).callback().accept(WRITTEN);
+    System.gc();
+
+    assertThat(delivered.join().get()).isNull();
+    attempts.getFirst().callback().accept(WRITTEN);
+    assertThat(first).isCompleted();
   }
 
   @Test

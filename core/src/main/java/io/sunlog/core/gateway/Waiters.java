@@ -5,6 +5,7 @@ import io.sunlog.core.request.OutcomeListener;
 import io.sunlog.core.request.ResultBatch;
 import io.sunlog.core.request.ResultSink;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +14,7 @@ final class Waiters implements ResultSink {
   private static final int INITIAL_CAPACITY = 4;
 
   private final ResultDispatcher dispatcher;
-  private OutcomeListener[] listeners = new OutcomeListener[INITIAL_CAPACITY];
+  private @Nullable OutcomeListener[] listeners = new OutcomeListener[INITIAL_CAPACITY];
 
   /** The request id and then the sequence of each position. */
   private long[] identifiers = new long[2 * INITIAL_CAPACITY];
@@ -35,8 +36,10 @@ final class Waiters implements ResultSink {
   }
 
   void notifyWaiter(int position, Outcome outcome) {
-    listeners[position].handleOutcome(
-        identifiers[2 * position], identifiers[2 * position + 1], outcome);
+    OutcomeListener listener = Objects.requireNonNull(listeners[position]);
+    // A listener may reference its result, which the rest of the batch must not retain.
+    listeners[position] = null;
+    listener.handleOutcome(identifiers[2 * position], identifiers[2 * position + 1], outcome);
   }
 
   @Override

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sunlog.core.request.Outcome;
+import io.sunlog.core.request.OutcomeListener;
 import io.sunlog.core.request.Request;
 import io.sunlog.core.request.ResultBatch;
 import io.sunlog.core.tuning.ReadStrategy;
+import java.lang.ref.WeakReference;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -36,6 +38,30 @@ class ResultDispatcherTest {
     fixture.channel.deliverResults();
 
     assertOutcomes(ANSWER_ABOVE_BOUND, ANSWER_ABOVE_BOUND);
+  }
+
+  @Test
+  void pendingBatchDoesNotRetainTheResultOfANotifiedListener() {
+    Waiters waiters = new Waiters(new ResultDispatcher(fixture.intake, fixture));
+    waiters.addWaiter(createRetainingListener(), 1, 0);
+    waiters.addWaiter(createRetainingListener(), 2, 0);
+
+    WeakReference<Outcome> delivered = deliverAnswer(waiters, 0);
+    System.gc();
+
+    assertThat(delivered.get()).isNull();
+    deliverAnswer(waiters, 1);
+  }
+
+  private static OutcomeListener createRetainingListener() {
+    Outcome[] outcomes = new Outcome[1];
+    return (_, _, outcome) -> outcomes[0] = outcome;
+  }
+
+  private static WeakReference<Outcome> deliverAnswer(Waiters waiters, int position) {
+    Outcome answer = createAnswer(1);
+    waiters.notifyWaiter(position, answer);
+    return new WeakReference<>(answer);
   }
 
   @Test
