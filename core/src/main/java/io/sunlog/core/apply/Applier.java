@@ -333,6 +333,7 @@ public final class Applier {
       return;
     }
     if (queue.isSuspended()) {
+      costs.recordFeedWait(queue.getSuspensionNanos());
       queue.resumeTasks();
     } else {
       startEntries(log.getEntries(queuedPosition.index() + 1, getQueueLimit(), Long.MAX_VALUE));

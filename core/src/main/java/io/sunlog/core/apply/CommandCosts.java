@@ -31,6 +31,7 @@ public final class CommandCosts {
   private long totalNanos;
   private double recentNanos;
   private double recentCount;
+  private long feedWaitNanos;
 
   // A round ends when all entries that the log had at its start are applied.
   private long roundStartIndex;
@@ -66,10 +67,16 @@ public final class CommandCosts {
     return Math.clamp((long) (durationNanos / getMeanNanos()), 1, maxCount);
   }
 
+  /** Adds the time for which results have waited for the change feed to the next execution's. */
+  void recordFeedWait(long durationNanos) {
+    feedWaitNanos += durationNanos;
+  }
+
   void recordExecution(long commandCount, long durationNanos) {
     double weight = StrictMath.exp(-Math.max(0, sinceExecution.getElapsedNanos()) / DECAY_NANOS);
     sinceExecution.restart();
-    recentNanos = weight * recentNanos + durationNanos;
+    recentNanos = weight * recentNanos + durationNanos + feedWaitNanos;
+    feedWaitNanos = 0;
     recentCount = weight * recentCount + commandCount;
     totalNanos += durationNanos;
     periodCommandCount += commandCount;
