@@ -25,3 +25,18 @@ With `tools/reproductions/clients/large_feed_record_is_not_served.py`, no read f
 ## Cost
 
 Three new messages, which need protocol 3 at both ends. A large result takes one round trip for each chunk, and `readFeed` blocks for as long as chunks arrive.
+
+## Again, with smaller records on slow links
+
+An independent tester of the embedding and client fixes (a model) showed that a record of 3.0 MB timed out at 5 Mbit/s, while one of 3.3 MB arrived. Concurrent reads of 1 MB failed at 10 Mbit/s.
+A reader sees no progress within one message, and its timeout ignored the replies that were queued before its own.
+
+- Records of over 256 KiB are now sent in chunks. These include the entry, because a command of 2 MiB in the header had the same fault.
+- The header has a checksum, so that a read that changes its source never joins two different encodings of an entry. That check has no test.
+- A reply restarts the timeouts of the later requests to the same peer.
+- A replica fetches one record in chunks at a time, for all reads of that index. A test confirmed that concurrent reads had alternated their indexes, and each change evicts the sender's one cached record.
+
+Three new tests of `LargeResultTest` failed on the old code. `largeCommandArrivesInChunks` was not run on it. `unchunked_feed_record_times_out.py` passes, also with a command of 2 MB.
+
+Cost: `FeedRecordHeader` has other fields, and a record of 1 MB takes five round trips instead of one. A large record waits for those before it.
+By reading, below 2 Mbit/s a page or chunk outlasts the 1 s after which it is requested again, and reads can still time out.

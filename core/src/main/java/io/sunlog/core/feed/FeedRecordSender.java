@@ -5,26 +5,28 @@ import io.sunlog.core.log.AppliedEntry;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.peer.PeerTable;
 import io.sunlog.core.support.Timeouts;
-import java.util.Arrays;
+import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.zip.CRC32C;
 
-/** Sends records to a peer's {@link RemoteFeedReads}, and the result of a large one in chunks. */
+/** Sends records to a peer's {@link RemoteFeedReads}, and a large one in chunks. */
 final class FeedRecordSender {
-  /** Above the largest entry, and below the transport's frame limit by more than a page. */
-  static final int MAX_RECORD_BYTES = 3 << 20;
+  /** A reader sees no progress within one message, so a larger record takes several. */
+  private static final int MAX_RECORD_BYTES = 256 << 10;
 
-  private static final int CHUNK_BYTES = 256 << 10;
+  private static final int CHUNK_BYTES = MAX_RECORD_BYTES;
+
   private static final long IDLE_TIMEOUT_NANOS = 3000 * Timeouts.MILLISECOND;
 
-  private record CachedResult(long index, byte[] bytes, ReplicaContext.Stopwatch sinceUse) {}
+  private record CachedRecord(AppliedEntry record, ReplicaContext.Stopwatch sinceUse) {}
 
   private final ReplicaContext context;
   private final PeerTable peers;
 
-  /** Each peer's latest large result, which storage would otherwise read for every chunk. */
-  private final Map<Integer, CachedResult> resultsByPeer = new HashMap<>();
+  /** Each peer's latest large record, which storage would otherwise read for every chunk. */
+  private final Map<Integer, CachedRecord> resultsByPeer = new HashMap<>();
 
   FeedRecordSender(ReplicaContext context, PeerTable peers) {
     this.context = context;
@@ -35,10 +37,12 @@ final class FeedRecordSender {
   void sendReply(int peer, Message.FeedRequest request, Message.FeedReadReply reply) {
     List<AppliedEntry> records = reply.records();
     if (request instanceof Message.FeedResultRequest resultRequest) {
-      sendChunk(
-          peer,
-          resultRequest,
-          records.isEmpty() ? new byte[0] : cacheResult(peer, records.getFirst()));
+      byte[] data = new byte[0];
+      if (!records.isEmpty()) {
+        cacheRecord(peer, records.getFirst());
+        data = copyChunk(records.getFirst(), resultRequest.offset());
+      }
+      sendChunk(peer, resultRequest, data);
     } else if (records.size() > 1 && isOversized(records.getLast())) {
       context.sendMessage(
           peer,
@@ -47,11 +51,15 @@ final class FeedRecordSender {
         && isOversized(records.getFirst())
         && peers.supportsProtocol(peer, 3)) {
       AppliedEntry record = records.getFirst();
+      cacheRecord(peer, record);
       context.sendMessage(
           peer,
           new Message.FeedRecordHeader(
-              new AppliedEntry(record.entry(), record.disposition(), new byte[0]),
-              cacheResult(peer, record).length));
+              record.entry().getPosition(),
+              record.disposition(),
+              record.entry().getEncoded().length,
+              record.result().length,
+              computeChecksum(record.entry().getEncoded(), record.result())));
     } else {
       context.sendMessage(peer, reply);
     }
@@ -59,12 +67,12 @@ final class FeedRecordSender {
 
   /** Returns whether it has answered {@code request}. */
   boolean trySendCachedChunk(int peer, Message.FeedResultRequest request) {
-    CachedResult result = resultsByPeer.get(peer);
-    if (result == null || result.index() != request.index()) {
+    CachedRecord cached = resultsByPeer.get(peer);
+    if (cached == null || cached.record().entry().getIndex() != request.index()) {
       return false;
     }
-    result.sinceUse().restart();
-    sendChunk(peer, request, result.bytes());
+    cached.sinceUse().restart();
+    sendChunk(peer, request, copyChunk(cached.record(), request.offset()));
     return true;
   }
 
@@ -72,18 +80,34 @@ final class FeedRecordSender {
     resultsByPeer.values().removeIf(result -> result.sinceUse().hasElapsed(IDLE_TIMEOUT_NANOS));
   }
 
-  private byte[] cacheResult(int peer, AppliedEntry record) {
-    resultsByPeer.put(
-        peer,
-        new CachedResult(record.entry().getIndex(), record.result(), context.startStopwatch()));
-    return record.result();
+  static long computeChecksum(byte[] entry, byte[] result) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(entry);
+    checksum.update(result);
+    return checksum.getValue();
   }
 
-  private void sendChunk(int peer, Message.FeedResultRequest request, byte[] result) {
-    int start = Math.min(request.offset(), result.length);
-    byte[] data =
-        Arrays.copyOfRange(result, start, start + Math.min(CHUNK_BYTES, result.length - start));
+  private void cacheRecord(int peer, AppliedEntry record) {
+    resultsByPeer.put(peer, new CachedRecord(record, context.startStopwatch()));
+  }
+
+  private void sendChunk(int peer, Message.FeedResultRequest request, byte[] data) {
     context.sendMessage(peer, new Message.FeedResultChunk(request.index(), request.offset(), data));
+  }
+
+  /** {@code offset} counts the bytes of the encoded entry, and then those of the result. */
+  private static byte[] copyChunk(AppliedEntry record, int offset) {
+    byte[] entry = record.entry().getEncoded();
+    byte[] result = record.result();
+    int chunkBytes = Math.clamp((long) entry.length + result.length - offset, 0, CHUNK_BYTES);
+    int entryBytes = Math.clamp((long) entry.length - offset, 0, chunkBytes);
+    return ByteBuffer.allocate(chunkBytes)
+        .put(entry, Math.min(offset, entry.length), entryBytes)
+        .put(
+            result,
+            Math.clamp((long) offset - entry.length, 0, result.length),
+            chunkBytes - entryBytes)
+        .array();
   }
 
   private static boolean isOversized(AppliedEntry record) {

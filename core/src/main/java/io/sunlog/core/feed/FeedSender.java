@@ -9,6 +9,9 @@ import io.sunlog.core.transfer.TransferPacer;
 
 /** Passes peers' requests for feed records to storage, and drops those beyond a peer's bounds. */
 final class FeedSender {
+  /** The estimated size of a record that is sent in chunks. */
+  private static final int LARGE_RECORD_READ_BYTES = 3 << 20;
+
   private final ReplicaContext context;
   private final int[] pendingCounts;
   private final long[] pendingBytes;
@@ -54,7 +57,7 @@ final class FeedSender {
       case Message.FeedExtentRequest _ -> TransferPacer.MAX_PENDING_BYTES / 2;
       case Message.FeedChunkRequest chunk -> chunk.maxBytes();
       case Message.FeedReadRequest read -> read.maxBytes();
-      case Message.FeedResultRequest _ -> FeedRecordSender.MAX_RECORD_BYTES;
+      case Message.FeedResultRequest _ -> LARGE_RECORD_READ_BYTES;
     };
   }
 }

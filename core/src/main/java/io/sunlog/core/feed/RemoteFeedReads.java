@@ -3,14 +3,16 @@ package io.sunlog.core.feed;
 import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.log.AppliedEntry;
 import io.sunlog.core.log.FeedCoverage;
+import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.peer.PeerTable;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.support.Timeouts;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
-import java.util.Iterator;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,7 @@ final class RemoteFeedReads {
     final ReplicaContext.Stopwatch sinceProgress = context.startStopwatch();
     final ReplicaContext.Stopwatch sinceAttempt = context.createStopwatch();
     int source = Membership.NO_REPLICA;
+    long attemptNumber;
 
     // The received parts of a record that needs several messages.
     Message.@Nullable FeedRecordHeader header;
@@ -45,6 +48,10 @@ final class RemoteFeedReads {
   private final PeerTable peers;
   private final PeerFeeds peerFeeds;
   private final List<PendingRead> reads = new ArrayList<>();
+  private long attemptCount;
+
+  /** The only read that requests chunks. A sender caches one record for each peer. */
+  private @Nullable PendingRead chunkedRead;
 
   RemoteFeedReads(ReplicaContext context, PeerTable peers, PeerFeeds peerFeeds) {
     this.context = context;
@@ -70,72 +77,128 @@ final class RemoteFeedReads {
   /** Records never change, so a reply serves every read from its index, whichever caused it. */
   void handleReply(int sender, Message.FeedReadReply reply) {
     List<AppliedEntry> records = reply.records();
-    for (Iterator<PendingRead> iterator = reads.iterator(); iterator.hasNext(); ) {
-      PendingRead read = iterator.next();
-      if (read.request.fromIndex() != reply.fromIndex()) {
-        continue;
-      }
+    for (PendingRead read : findReads(reply.fromIndex())) {
       if (!records.isEmpty()) {
-        iterator.remove();
-        read.callback.accept(records.subList(0, Math.min(records.size(), read.request.maxCount())));
+        recordProgress(read, sender);
+        completeRead(read, records.subList(0, Math.min(records.size(), read.request.maxCount())));
       } else if (read.source == sender) {
         abortAttempt(read);
       }
     }
+    startNextChunkedRead();
   }
 
   void handleHeader(int sender, Message.FeedRecordHeader header) {
-    for (PendingRead read : reads) {
-      if (read.header == null && read.request.fromIndex() == header.record().entry().getIndex()) {
+    for (PendingRead read : findReads(header.position().index())) {
+      if (read.header == null) {
+        recordProgress(read, sender);
         read.header = header;
-        continueRead(read, sender);
       }
     }
+    startNextChunkedRead();
   }
 
-  /** A result is the same on all peers, so a read continues at its offset with any source. */
+  /**
+   * A read continues at its offset with any source. It fails if their encodings of the entry
+   * differ.
+   */
   void handleChunk(int sender, Message.FeedResultChunk chunk) {
-    for (Iterator<PendingRead> iterator = reads.iterator(); iterator.hasNext(); ) {
-      PendingRead read = iterator.next();
-      Message.FeedRecordHeader header = read.header;
-      if (header == null
-          || read.request.fromIndex() != chunk.index()
-          || read.result.size() != chunk.offset()) {
-        continue;
+    PendingRead read = chunkedRead;
+    if (read == null
+        || read.request.fromIndex() != chunk.index()
+        || read.result.size() != chunk.offset()) {
+      return;
+    }
+    if (chunk.data().length == 0) {
+      if (read.source == sender) {
+        abortAttempt(read);
       }
-      if (chunk.data().length == 0) {
-        if (read.source == sender) {
-          abortAttempt(read);
-        }
-        continue;
-      }
-      read.result.writeBytes(chunk.data());
-      if (read.result.size() < header.resultBytes()) {
-        continueRead(read, sender);
-      } else {
-        iterator.remove();
-        AppliedEntry record = header.record();
-        read.callback.accept(
-            List.of(
-                new AppliedEntry(record.entry(), record.disposition(), read.result.toByteArray())));
-      }
+      return;
+    }
+    Message.FeedRecordHeader header = Objects.requireNonNull(read.header);
+    read.result.writeBytes(chunk.data());
+    recordProgress(read, sender);
+    if (read.result.size() < header.entryBytes() + header.resultBytes()) {
+      startAttempt(read);
+      return;
+    }
+    byte[] bytes = read.result.toByteArray();
+    byte[] entry = Arrays.copyOf(bytes, header.entryBytes());
+    byte[] result = Arrays.copyOfRange(bytes, entry.length, bytes.length);
+    if (FeedRecordSender.computeChecksum(entry, result) == header.checksum()) {
+      AppliedEntry record = new AppliedEntry(LogEntry.wrap(entry), header.disposition(), result);
+      handleReply(sender, new Message.FeedReadReply(chunk.index(), List.of(record)));
+    } else {
+      completeRead(read, List.of());
     }
   }
 
   /** Retries reads, and ends those that timed out or that {@code coverage} now answers. */
   void advanceTime(FeedCoverage coverage) {
-    for (Iterator<PendingRead> iterator = reads.iterator(); iterator.hasNext(); ) {
-      PendingRead read = iterator.next();
+    for (PendingRead read : List.copyOf(reads)) {
       if (read.sinceProgress.hasElapsed(READ_TIMEOUT_NANOS)
           || !coverage.getMissing().containsIndex(read.request.fromIndex())) {
-        iterator.remove();
-        read.callback.accept(List.of());
-      } else if (read.source == Membership.NO_REPLICA) {
-        sendRequest(read);
-      } else if (read.sinceAttempt.hasElapsed(SOURCE_TIMEOUT_NANOS)) {
-        abortAttempt(read);
+        completeRead(read, List.of());
+      } else if (!awaitsChunkedRead(read)) {
+        retryIfDue(read);
       }
     }
+    startNextChunkedRead();
+  }
+
+  private void retryIfDue(PendingRead read) {
+    if (read.source == Membership.NO_REPLICA) {
+      sendRequest(read);
+    } else if (read.sinceAttempt.hasElapsed(SOURCE_TIMEOUT_NANOS)) {
+      abortAttempt(read);
+    }
+  }
+
+  private List<PendingRead> findReads(long fromIndex) {
+    return reads.stream().filter(read -> read.request.fromIndex() == fromIndex).toList();
+  }
+
+  private boolean awaitsChunkedRead(PendingRead read) {
+    return read.header != null && !read.equals(chunkedRead);
+  }
+
+  private void startNextChunkedRead() {
+    for (PendingRead read : reads) {
+      if (chunkedRead == null && read.header != null) {
+        chunkedRead = read;
+        if (read.source != Membership.NO_REPLICA) {
+          startAttempt(read);
+        }
+      }
+    }
+  }
+
+  /**
+   * Restarts the timeouts of {@code read} and of the reads that wait behind it. An earlier attempt
+   * at {@code sender} is not among them, because its request or reply may be lost.
+   */
+  private void recordProgress(PendingRead read, int sender) {
+    read.source = sender;
+    for (PendingRead other : reads) {
+      if (awaitsChunkedRead(other)
+          ? chunkedRead != null && followsAttempt(chunkedRead, read)
+          : followsAttempt(other, read)) {
+        other.sinceProgress.restart();
+        other.sinceAttempt.restart();
+      }
+    }
+  }
+
+  private static boolean followsAttempt(PendingRead read, PendingRead answered) {
+    return read.source == answered.source && read.attemptNumber >= answered.attemptNumber;
+  }
+
+  private void completeRead(PendingRead read, List<AppliedEntry> records) {
+    reads.remove(read);
+    if (read.equals(chunkedRead)) {
+      chunkedRead = null;
+    }
+    read.callback.accept(records);
   }
 
   private void sendRequest(PendingRead read) {
@@ -145,14 +208,9 @@ final class RemoteFeedReads {
     }
   }
 
-  private void continueRead(PendingRead read, int source) {
-    read.source = source;
-    read.sinceProgress.restart();
-    startAttempt(read);
-  }
-
   private void startAttempt(PendingRead read) {
     read.sinceAttempt.restart();
+    read.attemptNumber = ++attemptCount;
     context.sendMessage(
         read.source,
         read.header != null && peers.supportsProtocol(read.source, 3)

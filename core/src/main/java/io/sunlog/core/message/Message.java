@@ -467,12 +467,20 @@ public sealed interface Message {
   record FeedReadReply(long fromIndex, List<AppliedEntry> records) implements FeedMessage {}
 
   /**
-   * Replaces a {@link FeedReadReply} whose first record is too large for it. The result of {@code
-   * record} is empty. This and the next two messages need protocol version 3.
+   * Answers a {@link FeedReadRequest} whose first record needs several messages. This and the next
+   * two messages need protocol version 3.
+   *
+   * @param checksum the CRC-32C of the encoded entry, followed by the result
    */
-  record FeedRecordHeader(AppliedEntry record, int resultBytes) implements FeedMessage {}
+  record FeedRecordHeader(
+      LogPosition position,
+      AppliedEntry.Disposition disposition,
+      int entryBytes,
+      int resultBytes,
+      long checksum)
+      implements FeedMessage {}
 
-  /** Asks for a part of the result of the record {@code index}. */
+  /** Asks for a part of the record {@code index}: of its encoded entry, followed by its result. */
   record FeedResultRequest(long index, int offset) implements FeedRequest {}
 
   /** Has empty {@code data} if the sender does not store {@code index}. */

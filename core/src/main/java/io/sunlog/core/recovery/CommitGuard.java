@@ -2,7 +2,6 @@ package io.sunlog.core.recovery;
 
 import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.host.LocalState;
-import io.sunlog.core.log.AppliedEntry;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.message.Message;
@@ -83,20 +82,22 @@ public final class CommitGuard {
   /** Compares a feed record of {@code sender} that this guard has requested. */
   public void handleFeedMessage(int sender, Message.FeedMessage message) {
     if (message instanceof Message.FeedRecordHeader header) {
-      AppliedEntry record = header.record();
-      handleFeedMessage(
-          sender, new Message.FeedReadReply(record.entry().getIndex(), List.of(record)));
-      return;
+      comparePositions(sender, header.position().index(), List.of(header.position()));
+    } else if (message instanceof Message.FeedReadReply reply) {
+      comparePositions(
+          sender,
+          reply.fromIndex(),
+          reply.records().stream().map(record -> record.entry().getPosition()).toList());
     }
+  }
+
+  private void comparePositions(int sender, long fromIndex, List<LogPosition> positions) {
     ReplicatedLog log = local.log();
-    if (sinceFeedRequests[sender] == null
-        || !(message instanceof Message.FeedReadReply reply)
-        || reply.fromIndex() != log.getCommitIndex()) {
+    if (sinceFeedRequests[sender] == null || fromIndex != log.getCommitIndex()) {
       return;
     }
     peersWithComparedFeed |= ReplicaSets.of(sender);
-    for (AppliedEntry record : reply.records()) {
-      LogPosition position = record.entry().getPosition();
+    for (LogPosition position : positions) {
       // Of two entries at one index, the cluster has lost the earlier term's.
       if (position.term() > log.getTerm(log.getCommitIndex())
           && position.term() >= local.metadata().getGeneration()) {

@@ -111,9 +111,12 @@ final class FeedCodec {
       }
       case Message.FeedRecordHeader header -> {
         writer.writeByte(RECORD_HEADER);
-        writer.writeVarLong(header.record().entry().getIndex());
-        writeRecord(header.record(), writer);
+        writer.writeVarLong(header.position().index());
+        writer.writeVarLong(header.position().term());
+        writer.writeEnum(header.disposition());
+        writer.writeVarLong(header.entryBytes());
         writer.writeVarLong(header.resultBytes());
+        writer.writeSigned(header.checksum());
       }
       case Message.FeedResultRequest request -> {
         writer.writeByte(RESULT_REQUEST);
@@ -149,10 +152,7 @@ final class FeedCodec {
               reader.readInt("maxCount", 1, Integer.MAX_VALUE),
               readMaxBytes(reader));
       case READ_REPLY -> readRecords(reader, entryReader);
-      case RECORD_HEADER ->
-          new Message.FeedRecordHeader(
-              readRecord(reader, entryReader, readBoundedLong(reader, "index", 1)),
-              reader.readInt("resultBytes", 1, Integer.MAX_VALUE));
+      case RECORD_HEADER -> readRecordHeader(reader);
       case RESULT_REQUEST ->
           new Message.FeedResultRequest(
               readBoundedLong(reader, "index", 1), reader.readInt("offset", 0, Integer.MAX_VALUE));
@@ -185,6 +185,17 @@ final class FeedCodec {
       records.add(readRecord(reader, entryReader, index));
     }
     return new Message.FeedReadReply(fromIndex, records);
+  }
+
+  private static Message.FeedRecordHeader readRecordHeader(WireReader reader) {
+    long index = readBoundedLong(reader, "index", 1);
+    long term = readBoundedLong(reader, "term", 0);
+    return new Message.FeedRecordHeader(
+        new LogPosition(term, index),
+        reader.readEnum("disposition", DISPOSITIONS),
+        reader.readInt("entryBytes", 1, LogEntry.MAX_ENCODED_BYTES),
+        reader.readInt("resultBytes", 0, Integer.MAX_VALUE - LogEntry.MAX_ENCODED_BYTES),
+        reader.readSignedLong("checksum"));
   }
 
   private static void writeRecord(AppliedEntry record, WireWriter writer) {

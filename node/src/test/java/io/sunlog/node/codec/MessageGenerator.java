@@ -212,7 +212,11 @@ final class MessageGenerator {
             1L + nextSmallCount(), random.nextInt(1, 1000), random.nextInt(1, 1 << 20)),
         nextFeedReadReply(),
         new Message.FeedRecordHeader(
-            nextFeedRecord(1L + nextSmallCount()), random.nextInt(1, 1 << 30)),
+            new LogPosition(nextSmallCount(), 1L + nextSmallCount()),
+            AppliedEntry.Disposition.DUPLICATE,
+            random.nextInt(1, LogEntry.MAX_ENCODED_BYTES),
+            random.nextInt(1 << 30),
+            random.nextLong(1L << 32)),
         new Message.FeedResultRequest(1L + nextSmallCount(), random.nextInt(1 << 30)),
         new Message.FeedResultChunk(1L + nextSmallCount(), random.nextInt(1 << 30), nextBytes()),
         new Message.FeedPin(1L + nextSmallCount()),

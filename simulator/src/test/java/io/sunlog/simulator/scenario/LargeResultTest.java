@@ -6,6 +6,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sunlog.api.v1.Request;
 import io.sunlog.core.log.AppliedEntry;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.support.Limits;
@@ -23,8 +24,10 @@ import io.sunlog.statemachine.StateMachineFactory;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -33,9 +36,9 @@ class LargeResultTest extends Scenario {
   private static final int FRAME_LIMIT_BYTES = 4 << 20;
   private static final int SNAPSHOT_INTERVAL_BYTES = 4 << 10;
   private static final int RECORD_BYTES = 13;
-  private static final byte[] LARGE_RESULT = createLargeResult();
+  private static final long SLOW_BYTES_PER_SECOND = 625_000;
 
-  private static final class LargeResultFactory implements StateMachineFactory {
+  private final class LargeResultFactory implements StateMachineFactory {
     @Override
     public StateMachine createEmpty() {
       return wrapInventory(new InventoryFactory().createEmpty());
@@ -46,7 +49,7 @@ class LargeResultTest extends Scenario {
       return wrapInventory(new InventoryFactory().restoreSnapshot(input));
     }
 
-    private static StateMachine wrapInventory(StateMachine inventory) {
+    private StateMachine wrapInventory(StateMachine inventory) {
       byte[] command = CommandCodec.encodeCommand(new Command.AppendRecord(new byte[RECORD_BYTES]));
       return (StateMachine)
           Proxy.newProxyInstance(
@@ -54,11 +57,15 @@ class LargeResultTest extends Scenario {
               new Class<?>[] {StateMachine.class},
               (_, method, arguments) ->
                   method.getName().equals("apply") && Arrays.equals((byte[]) arguments[2], command)
-                      ? LARGE_RESULT
+                      ? largeResult
                       : method.invoke(inventory, arguments));
     }
   }
 
+  private byte[] largeResult = createLargeResult(FRAME_LIMIT_BYTES + 1);
+  private Request largeRequest = InventoryRequests.appendRecord(RECORD_BYTES);
+  private int largeRecordCount = 1;
+  private final List<Long> largeIndexes = new ArrayList<>();
   private long largeIndex;
 
   @Test
@@ -87,6 +94,73 @@ class LargeResultTest extends Scenario {
     assertThat(cluster.getNowNanos() - startNanos).isGreaterThan(ofSeconds(3).toNanos());
   }
 
+  @Test
+  void recordBelowTheFrameLimitArrivesOnASlowLink() {
+    largeResult = createLargeResult(3_000_000);
+    startClusterWithGap();
+    network.limitDownlink(LONDON_1, SLOW_BYTES_PER_SECOND);
+
+    assertHasLargeResult(getReplica(LONDON_1).readFeed(largeIndex, 1, 1));
+  }
+
+  @Test
+  void largeCommandArrivesInChunks() {
+    Request.Builder request = Request.newBuilder();
+    var event = request.getCreateEventBuilder().setEventId("map");
+    for (int number = 0; number < 40; number++) {
+      var section = event.addSectionsBuilder().setName("s" + number);
+      for (int row = 0; row < 500; row++) {
+        section.addRowsBuilder().setName("%016d".formatted(row)).setSeats(1);
+      }
+    }
+    largeRequest = request.build();
+    startClusterWithGap();
+    List<Envelope> chunks = recordMessages(hasType(Message.FeedResultChunk.class));
+
+    assertThat(awaitRecords(getReplica(LONDON_1).readFeed(largeIndex, 1, 1)))
+        .map(AppliedEntry::entry)
+        .containsExactly(
+            awaitRecords(getReplica(TOKYO_1).readFeed(largeIndex, 1, 1)).getFirst().entry());
+    assertThat(chunks).hasSizeGreaterThan(1);
+  }
+
+  @Test
+  void concurrentReadsTransferEachRecordOnceAndOneAtATime() {
+    largeRecordCount = 3;
+    startClusterWithGap();
+    List<Envelope> requests = recordMessages(hasType(Message.FeedResultRequest.class));
+
+    assertConcurrentReadsSucceed(
+        Stream.generate(() -> largeIndexes).limit(2).flatMap(List::stream).toList());
+
+    // The sender reads a record from disk again after each change of the index.
+    List<Message.FeedResultRequest> messages =
+        requests.stream().map(request -> (Message.FeedResultRequest) request.message()).toList();
+    assertThat(
+            IntStream.range(1, messages.size())
+                .filter(i -> messages.get(i).index() != messages.get(i - 1).index()))
+        .hasSize(largeRecordCount - 1);
+    assertThat(messages).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void readsDoNotTimeOutBehindTheRepliesOfEarlierOnes() {
+    largeResult = createLargeResult(200_000);
+    largeRecordCount = 16;
+    startClusterWithGap();
+    network.limitDownlink(LONDON_1, SLOW_BYTES_PER_SECOND);
+
+    assertConcurrentReadsSucceed(largeIndexes);
+  }
+
+  private void assertConcurrentReadsSucceed(List<Long> indexes) {
+    List<FeedRead> reads =
+        indexes.stream().map(index -> getReplica(LONDON_1).readFeed(index, 1, 1)).toList();
+    for (int position = 0; position < reads.size(); position++) {
+      assertHasLargeResult(reads.get(position), indexes.get(position));
+    }
+  }
+
   private void startClusterWithGap() {
     builder.setStateMachines(_ -> new LargeResultFactory()).setEncodesMessages(true);
     builder.setFeedRetentionBytes(1 << 30);
@@ -98,10 +172,10 @@ class LargeResultTest extends Scenario {
             .build());
     useShortLinks();
     startCluster();
-    largeIndex =
-        awaitOk(submitWrite(TOKYO_1, InventoryRequests.appendRecord(RECORD_BYTES)))
-            .getResponse()
-            .getIndex();
+    for (int count = 0; count < largeRecordCount; count++) {
+      largeIndex = awaitOk(submitWrite(TOKYO_1, largeRequest)).getResponse().getIndex();
+      largeIndexes.add(largeIndex);
+    }
     for (int batch = 0; batch < 16; batch++) {
       List<Call> calls =
           Stream.generate(() -> submitWrite(TOKYO_1, InventoryRequests.appendRecord(1024)))
@@ -129,13 +203,17 @@ class LargeResultTest extends Scenario {
   }
 
   private void assertHasLargeResult(FeedRead read) {
-    List<AppliedEntry> records = awaitRecords(read);
-    assertThat(records).map(record -> record.entry().getIndex()).containsExactly(largeIndex);
-    assertThat(Arrays.mismatch(records.getFirst().result(), LARGE_RESULT)).isNegative();
+    assertHasLargeResult(read, largeIndex);
   }
 
-  private static byte[] createLargeResult() {
-    byte[] states = new byte[FRAME_LIMIT_BYTES + 1];
+  private void assertHasLargeResult(FeedRead read, long expectedIndex) {
+    List<AppliedEntry> records = awaitRecords(read);
+    assertThat(records).map(record -> record.entry().getIndex()).containsExactly(expectedIndex);
+    assertThat(Arrays.mismatch(records.getFirst().result(), largeResult)).isNegative();
+  }
+
+  private static byte[] createLargeResult(int seatCount) {
+    byte[] states = new byte[seatCount];
     for (int seat = 0; seat < states.length; seat++) {
       states[seat] = (byte) (seat % 3);
     }
