@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The conditions under which a leader cannot commit, and so steps down or hands off. */
 final class LeaderHealth {
+  /** With a round trip of 2 s to the leader and a proxy, a longer one nears the request timeout. */
+  private static final long MAX_COMMIT_LATENCY_NANOS = 2000 * Timeouts.MILLISECOND;
+
   private final ReplicaContext context;
   private final LocalState local;
   private final ReplicatedLog log;
@@ -27,10 +30,12 @@ final class LeaderHealth {
   private final ReplicaContext.Stopwatch sinceCommit;
   private final ReplicaContext.Stopwatch sinceStart;
   private final ReplicaContext.Stopwatch sinceApplied;
+  private final ReplicaContext.Stopwatch sinceSample;
 
   private boolean clusterFormed;
   private long observedCommitIndex;
   private long observedQuorumIndex;
+  private long sampledLastIndex;
 
   LeaderHealth(
       ReplicaContext context,
@@ -50,6 +55,7 @@ final class LeaderHealth {
     sinceCommit = context.startStopwatch();
     sinceStart = context.startStopwatch();
     sinceApplied = context.startStopwatch();
+    sinceSample = context.startStopwatch();
   }
 
   LinkHealth getLinks() {
@@ -59,6 +65,7 @@ final class LeaderHealth {
   /** Returns why this leader cannot commit, or null if it can. */
   @Nullable String findReasonToStepDown() {
     stall.recordTick();
+    sampleLastIndex();
     boolean committing =
         log.getCommitIndex() != observedCommitIndex || log.getCommitIndex() == log.getLastIndex();
     if (committing) {
@@ -85,6 +92,10 @@ final class LeaderHealth {
     if (sinceCommitProgress.hasElapsed(stall.extendTimeout(Timeouts.COMMIT_STALL_TIMEOUT_NANOS))) {
       return "the commit index has stopped at " + observedCommitIndex;
     }
+    if (sinceSample.hasElapsed(stall.extendTimeout(MAX_COMMIT_LATENCY_NANOS))) {
+      return "the commit of index %d is late, and only its peers reach an election quorum"
+          .formatted(sampledLastIndex);
+    }
     if (!isClusterFormed() && sinceStart.hasElapsed(Timeouts.COMMIT_STALL_TIMEOUT_NANOS)) {
       return "an election quorum does not hold the first entry of a new cluster's leader";
     }
@@ -100,6 +111,19 @@ final class LeaderHealth {
     Membership membership = context.getMembership();
     return 1 + replicator.countReplyingFollowers(getReplyTimeoutNanos())
         >= Math.min(membership.getToleratedFailures() + 2, membership.getElectionQuorum());
+  }
+
+  /**
+   * Times the commit of one entry, but only while the peers alone have an election quorum. Late
+   * commits of a connected leader may come from the load, which a successor would have too.
+   */
+  private void sampleLastIndex() {
+    if (log.getCommitIndex() >= sampledLastIndex
+        || !hasBetterConnectedPeer()
+        || !local.peers().canElectWithoutThisReplica()) {
+      sampledLastIndex = log.getLastIndex();
+      sinceSample.restart();
+    }
   }
 
   private long getReplyTimeoutNanos() {
