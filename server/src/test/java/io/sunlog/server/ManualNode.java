@@ -29,6 +29,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
@@ -40,6 +41,7 @@ final class ManualNode implements SunlogNode {
 
   final BlockingQueue<Submission> submissions = new LinkedBlockingQueue<>();
   volatile boolean hasCredit = true;
+  final AtomicInteger refusalCount = new AtomicInteger();
   volatile long lastFeedIndex = 10;
   volatile LongFunction<FeedPage> feedPages = _ -> new FeedPage(11, 10, List.of());
 
@@ -54,6 +56,16 @@ final class ManualNode implements SunlogNode {
       @Override
       public boolean checkCredit(boolean write) {
         return hasCredit;
+      }
+
+      @Override
+      public void recordRefusal(boolean write) {
+        refusalCount.incrementAndGet();
+      }
+
+      @Override
+      public void recordDiscardedAnswer() {
+        refusalCount.incrementAndGet();
       }
 
       @Override

@@ -130,13 +130,17 @@ final class MonitoredCluster implements AutoCloseable {
   }
 
   JsonNode sendPost(int replica, String path, String body) throws Exception {
+    return sendPost(replica, path, body, 200);
+  }
+
+  JsonNode sendPost(int replica, String path, String body, int expectedStatus) throws Exception {
     HttpResponse<String> response =
         http.send(
             createRequest(replica, path)
                 .POST(HttpRequest.BodyPublishers.ofString(body.replace('\'', '"')))
                 .build(),
             HttpResponse.BodyHandlers.ofString());
-    assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
+    assertThat(response.statusCode()).as(response.body()).isEqualTo(expectedStatus);
     return new ObjectMapper().readTree(response.body());
   }
 

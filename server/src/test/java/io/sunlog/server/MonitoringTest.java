@@ -78,6 +78,24 @@ class MonitoringTest {
   }
 
   @Test
+  void writeOfAnExpiredSessionCountsAsFailed() throws Exception {
+    cluster.startCluster();
+    String clientId = cluster.sendPost(1, "/v1/clients", "").get("client_id").asText();
+    String path = "/v1/events/" + MonitoredCluster.EVENT_ID + "/open";
+    String identity = "{'client_id':'" + clientId + "','sequence':";
+    cluster.sendPost(1, path, identity + "1}");
+    cluster.sendPost(1, path, identity + "2,'first_unanswered_sequence':2}");
+
+    cluster.sendPost(1, path, identity + "1}", 410);
+
+    waitUntil(
+        () -> assertThat(cluster.sumSeries(1, "sunlog_failed_requests_total", "")).isEqualTo(1));
+    assertThat(cluster.sumSeries(1, "sunlog_completed_requests_total", "write")).isEqualTo(2);
+    assertThat(cluster.sumSeries(1, "sunlog_unknown_outcomes_total", "session_expired"))
+        .isEqualTo(1);
+  }
+
+  @Test
   void metricsCountRequestsAndCoverTheRulesAndTheDocumentation() throws Exception {
     cluster.startCluster();
     for (int count = 0; count < 5; count++) {

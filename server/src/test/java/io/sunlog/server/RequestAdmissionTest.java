@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sunlog.api.v1.BackupRequest;
+import io.sunlog.api.v1.CreateOrderRequest;
 import io.sunlog.api.v1.GetStatusRequest;
 import io.sunlog.api.v1.RequestBatch;
 import io.sunlog.api.v1.SunlogGrpc;
@@ -134,6 +135,22 @@ class RequestAdmissionTest {
 
     assertThat(messages).anyMatch(message -> message.contains("requests_per_second"));
     assertThat(sendGet(client, "/v1/status", "").status()).isEqualTo(200);
+  }
+
+  @Test
+  void refusalsForTheRateAreCounted() throws Exception {
+    fixture.node.hasCredit = true;
+    replaceTokens(TOKEN, Role.ADMIN, 1);
+    var stub = SunlogGrpc.newBlockingStub(fixture.connectGrpc(TOKEN));
+    int overloadedCount = 0;
+
+    // An admitted order is invalid, so it needs no outcome from the node.
+    for (int count = 0; count < 30; count++) {
+      String reason = stub.createOrder(CreateOrderRequest.getDefaultInstance()).getReason();
+      overloadedCount += reason.equals("overloaded") ? 1 : 0;
+    }
+
+    assertThat(fixture.node.refusalCount.get()).isPositive().isEqualTo(overloadedCount);
   }
 
   @Test

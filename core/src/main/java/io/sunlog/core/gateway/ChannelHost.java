@@ -29,8 +29,8 @@ public interface ChannelHost {
     return null;
   }
 
-  /** Counts a request that ended with {@code outcome}. */
-  default void recordUnknownOutcome(Outcome.Unknown outcome) {}
+  /** Counts a request that ended with an unknown {@code outcome}, or an expired session. */
+  default void recordUnknownOutcome(Outcome outcome) {}
 
   /** Handles an exception from an {@link OutcomeListener}. */
   default void handleListenerFailure(RuntimeException failure) {

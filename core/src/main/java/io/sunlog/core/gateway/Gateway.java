@@ -332,9 +332,6 @@ public final class Gateway {
       if (batch instanceof PendingCommandBatch && unknown.reason() == Outcome.Reason.TIMEOUT) {
         writeByteLimit.recordTimeout();
       }
-      if (batch.proxyOrigin == null) {
-        intake.loadMeter.recordFailures(results.getCount());
-      }
       return;
     }
     long latencyNanos = context.getNowNanos() - batch.arrivalNanos;

@@ -77,7 +77,8 @@ final class QueryCollector {
     } else {
       batch.builder.addBarrier();
     }
-    batch.waiters.addWaiter(listener, requestId, 0);
+    batch.waiters.addWaiter(
+        batch.barriers ? dispatcher.createUncountedListener(listener) : listener, requestId, 0);
     return true;
   }
 

@@ -115,6 +115,17 @@ public final class RequestChannel {
     dispatcher.deliverResults();
   }
 
+  /** Counts the answer whose listener is running as overloaded. Only that listener may call it. */
+  public void recordDiscardedAnswer() {
+    dispatcher.recordDiscardedAnswer();
+  }
+
+  /** Counts a read or write that the caller has refused itself as failed, but not as demand. */
+  public void recordCallerRefusal() {
+    intake.loadMeter.recordOutcomes(0, 0, 1);
+    host.recordUnknownOutcome(OVERLOADED);
+  }
+
   private boolean claimReserveCredit(Request request) {
     return request instanceof Request.Write write
         && intake.credits.hasReserveCredit(openCount, openBytes)
@@ -155,7 +166,7 @@ public final class RequestChannel {
   private void submitControlRequest(
       Request.Control request, OutcomeListener listener, long requestId) {
     Waiters waiters = new Waiters(dispatcher);
-    waiters.addWaiter(listener, requestId, 0);
+    waiters.addWaiter(dispatcher.createUncountedListener(listener), requestId, 0);
     host.submitControlRequest(
         request,
         outcome -> {

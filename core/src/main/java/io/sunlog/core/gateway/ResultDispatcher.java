@@ -1,6 +1,7 @@
 package io.sunlog.core.gateway;
 
 import io.sunlog.core.request.Outcome;
+import io.sunlog.core.request.OutcomeListener;
 import io.sunlog.core.request.ResultBatch;
 import io.sunlog.core.support.Limits;
 import java.util.ArrayDeque;
@@ -45,6 +46,13 @@ final class ResultDispatcher {
 
   private boolean deliveredSinceCheck;
   private int deliveringBatchCount;
+
+  // Only the delivering thread uses these, for the outcomes of the running delivery.
+  private int completedReadCount;
+  private int completedWriteCount;
+  private int failedCount;
+  private boolean answerDiscarded;
+  private boolean outcomeCounted;
 
   ResultDispatcher(GatewayIntake intake, ChannelHost host) {
     this.intake = intake;
@@ -106,6 +114,10 @@ final class ResultDispatcher {
       deliverBatches(smallResults, smallBatchCount);
       deliverBatches(largeAnswers, largeBatchCount);
     } finally {
+      intake.loadMeter.recordOutcomes(completedReadCount, completedWriteCount, failedCount);
+      completedReadCount = 0;
+      completedWriteCount = 0;
+      failedCount = 0;
       scheduleDelivery();
     }
   }
@@ -183,14 +195,39 @@ final class ResultDispatcher {
 
   private void deliverResult(QueuedResults queued, int offset) {
     Outcome outcome = queued.results().getOutcome(offset);
-    if (outcome instanceof Outcome.Unknown unknown) {
-      host.recordUnknownOutcome(unknown);
+    boolean unknown =
+        outcome instanceof Outcome.Unknown || outcome instanceof Outcome.SessionExpired;
+    if (unknown) {
+      host.recordUnknownOutcome(outcome);
     }
+    answerDiscarded = false;
+    outcomeCounted = true;
     try {
       queued.waiters().notifyWaiter(queued.results().getPosition(offset), outcome);
     } catch (RuntimeException failure) {
       host.handleListenerFailure(failure);
+    } finally {
+      if (unknown || answerDiscarded) {
+        failedCount += outcomeCounted ? 1 : 0;
+      } else if (outcome instanceof Outcome.Written) {
+        completedWriteCount++;
+      } else if (outcomeCounted && outcome instanceof Outcome.Answered) {
+        completedReadCount++;
+      }
     }
+  }
+
+  /** Wraps the {@code listener} of a request that counts as neither a read nor a write. */
+  OutcomeListener createUncountedListener(OutcomeListener listener) {
+    return (requestId, sequence, outcome) -> {
+      outcomeCounted = false;
+      listener.handleOutcome(requestId, sequence, outcome);
+    };
+  }
+
+  void recordDiscardedAnswer() {
+    answerDiscarded = true;
+    host.recordUnknownOutcome(RequestChannel.OVERLOADED);
   }
 
   private void addToQueue(Deque<QueuedResults> queue, Waiters waiters, ResultBatch results) {

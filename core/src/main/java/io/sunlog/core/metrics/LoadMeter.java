@@ -22,13 +22,11 @@ public final class LoadMeter {
   private final ReplicaContext.Stopwatch sinceWindowStart;
   private final BitSet clientBitmap = new BitSet();
   private final RequestLatencies latencies = new RequestLatencies();
+  private final CompletionCounter completedReads = new CompletionCounter();
+  private final CompletionCounter completedWrites = new CompletionCounter();
   private int activeClientCount;
   private long readCount;
   private long writeCount;
-  private long answeredReadCount;
-  private long readLatencySumMicros;
-  private long answeredWriteCount;
-  private long writeLatencySumMicros;
   private long quorumReadCount;
   private long conflictingReadCount;
   private long refusedCount;
@@ -61,12 +59,15 @@ public final class LoadMeter {
     recordReads(refusedReadCount, lastReadHadToken);
     writeCount += refusedWriteCount;
     refusedCount += refusedReadCount + refusedWriteCount;
-    recordFailures(refusedReadCount + refusedWriteCount);
+    failedCount += refusedReadCount + refusedWriteCount;
   }
 
-  /** Counts reads and writes of this gateway's own clients that got an unknown outcome. */
-  public synchronized void recordFailures(int count) {
-    failedCount += count;
+  /** Counts the outcomes that this gateway's own clients got for their reads and writes. */
+  public synchronized void recordOutcomes(
+      int completedReadCount, int completedWriteCount, int unknownCount) {
+    completedReads.recordCompletions(completedReadCount);
+    completedWrites.recordCompletions(completedWriteCount);
+    failedCount += unknownCount;
   }
 
   public synchronized long getFailedCount() {
@@ -79,14 +80,12 @@ public final class LoadMeter {
 
   public void recordAnsweredWrites(int count, long latencyNanos) {
     latencies.recordWrites(count, latencyNanos);
-    answeredWriteCount += count;
-    writeLatencySumMicros += count * (latencyNanos / 1000);
+    completedWrites.recordAnswers(count, latencyNanos);
   }
 
   public void recordAnsweredReads(int count, ReadStrategy strategy, long latencyNanos) {
     latencies.recordReads(count, strategy, latencyNanos);
-    answeredReadCount += count;
-    readLatencySumMicros += count * (latencyNanos / 1000);
+    completedReads.recordAnswers(count, latencyNanos);
   }
 
   public void recordConflictTests(int count, int conflictCount) {
@@ -116,10 +115,10 @@ public final class LoadMeter {
         readCount,
         writeCount,
         activeClientCount,
-        answeredReadCount,
-        readLatencySumMicros,
-        answeredWriteCount,
-        writeLatencySumMicros,
+        completedReads.getCompletedCount(),
+        completedReads.sampleLatencySumMicros(),
+        completedWrites.getCompletedCount(),
+        completedWrites.sampleLatencySumMicros(),
         quorumReadCount,
         conflictingReadCount,
         refusedCount,

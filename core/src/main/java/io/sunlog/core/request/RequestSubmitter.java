@@ -10,4 +10,10 @@ public interface RequestSubmitter {
 
   /** Queues {@code request}. {@code listener} is called exactly once, on the event loop. */
   void submitRequest(Request request, OutcomeListener listener, long requestId);
+
+  /** Counts a read or {@code write} that the caller answers "overloaded" for a limit of its own. */
+  void recordRefusal(boolean write);
+
+  /** Counts the answer whose listener is running, and replaces it by "overloaded", as failed. */
+  void recordDiscardedAnswer();
 }

@@ -37,6 +37,17 @@ final class EventLoopChannel extends QueueingHost implements RequestSubmitter {
   }
 
   @Override
+  public void recordRefusal(boolean write) {
+    ports.counters().recordCallerRefusal(write);
+    channel.recordCallerRefusal();
+  }
+
+  @Override
+  public void recordDiscardedAnswer() {
+    channel.recordDiscardedAnswer();
+  }
+
+  @Override
   public void scheduleFlush() {
     scheduleTask(flushTask);
   }

@@ -46,7 +46,7 @@ abstract class QueueingHost implements ChannelHost {
   }
 
   @Override
-  public final void recordUnknownOutcome(Outcome.Unknown outcome) {
+  public final void recordUnknownOutcome(Outcome outcome) {
     ports.counters().recordOutcome(outcome);
   }
 

@@ -82,7 +82,7 @@ public final class GrpcServer implements AutoCloseable {
             // The last interceptor runs first.
             .intercept(new ConnectionCapInterceptor(network.getConnectionLimiter()))
             .intercept(new AuthenticationInterceptor(security, network.getConnectionLimiter()))
-            .intercept(new GuardedCall.Interceptor());
+            .intercept(new GuardedCall.Interceptor(service::recordOverload));
     addService(builder, sunlogService);
     addService(builder, health.getHealthService());
     SslContext sslContext = security.createSslContext(GrpcSslContexts::configure);

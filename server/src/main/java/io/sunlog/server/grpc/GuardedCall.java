@@ -40,11 +40,12 @@ final class GuardedCall extends SimpleForwardingServerCall<InputStream, InputStr
 
   private final ClientConnection connection;
   private final CallInput input;
+  private final Runnable overloadRecorder;
   private volatile boolean closed;
   private boolean inputEnded;
 
   /** It must be the outermost interceptor, and every service must use {@link InputStream}s. */
-  static final class Interceptor implements ServerInterceptor {
+  record Interceptor(Runnable overloadRecorder) implements ServerInterceptor {
     @Override
     @SuppressWarnings("unchecked") // See GrpcServer.addService.
     public <Q, R> ServerCall.Listener<Q> interceptCall(
@@ -55,13 +56,17 @@ final class GuardedCall extends SimpleForwardingServerCall<InputStream, InputStr
         return new ServerCall.Listener<>() {};
       }
       return (ServerCall.Listener<Q>)
-          new GuardedCall((ServerCall<InputStream, InputStream>) call, connection)
+          new GuardedCall((ServerCall<InputStream, InputStream>) call, connection, overloadRecorder)
               .startCall(headers, (ServerCallHandler<InputStream, InputStream>) next);
     }
   }
 
-  private GuardedCall(ServerCall<InputStream, InputStream> call, GrpcConnection transport) {
+  private GuardedCall(
+      ServerCall<InputStream, InputStream> call,
+      GrpcConnection transport,
+      Runnable overloadRecorder) {
     super(call);
+    this.overloadRecorder = overloadRecorder;
     connection = transport.getClient();
     input = transport.getStartingInput();
   }
@@ -93,6 +98,7 @@ final class GuardedCall extends SimpleForwardingServerCall<InputStream, InputStr
   }
 
   void refuseForMemory() {
+    overloadRecorder.run();
     refuseCall(Responses.createUnknown(Responses.OVERLOADED, MemoryAccount.REFUSAL_MESSAGE));
   }
 

@@ -323,6 +323,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> imple
       // The buffer grows by doubling.
       if (sizeBytes > MAX_UNCHARGED_BODY_BYTES
           && !exchange.contentCharge.trySetBytes(2L * sizeBytes)) {
+        handler.recordOverload();
         exchange.setRefusal(createMemoryRefusal());
         enqueueExchange(exchange);
         return;
@@ -425,6 +426,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> imple
       if (exchange.resource != null) {
         startResource(exchange, exchange.resource, exchange.parseUrl());
       } else if (connection.isExcess()) {
+        handler.recordOverload();
         exchange.setRefusal(
             Responses.createUnknown(Responses.OVERLOADED, limiter.describeRefusal()));
       } else {

@@ -15,6 +15,7 @@ import io.sunlog.node.NodeConfiguration;
 import io.sunlog.node.SunlogNode;
 import io.sunlog.node.loop.ProtocolClock;
 import io.sunlog.node.tls.ReplicaTls;
+import io.sunlog.server.translation.Responses;
 import java.io.File;
 
 /** Converts a replica's status and counters to metrics, at the time of a scrape. */
@@ -168,11 +169,11 @@ final class ReplicaMetrics {
     Message.Heartbeat heartbeat = status.peers().get(status.self()).heartbeat();
     GatewayLoad load = heartbeat == null ? GatewayLoad.NONE : heartbeat.load();
     var arrivals =
-        metrics.createCounter(
-            "requests",
-            "Reads and writes of this replica's own clients that reached the protocol.");
-    arrivals.addSeries(load.readCount(), "operation", "read");
-    arrivals.addSeries(load.writeCount(), "operation", "write");
+        metrics.createCounter("requests", "Reads and writes of this replica's own clients.");
+    long readCount = load.readCount() + node.getCounters().getCallerRefusalCount(false);
+    long writeCount = load.writeCount() + node.getCounters().getCallerRefusalCount(true);
+    arrivals.addSeries(readCount, "operation", "read");
+    arrivals.addSeries(writeCount, "operation", "write");
     var completed =
         metrics.createCounter(
             "completed_requests", "Own clients' reads and writes that were ok or rejected.");
@@ -193,6 +194,8 @@ final class ReplicaMetrics {
       unknown.addSeries(
           node.getCounters().getUnknownOutcomeCount(reason), "reason", formatName(reason));
     }
+    unknown.addSeries(
+        node.getCounters().getExpiredSessionCount(), "reason", Responses.SESSION_EXPIRED);
     metrics.addGauge(
         "pending_requests", "Requests that await an answer.", status.pendingRequestCount());
     metrics.addGauge(

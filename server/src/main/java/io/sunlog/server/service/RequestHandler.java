@@ -132,6 +132,9 @@ public final class RequestHandler {
       BatchClock clock) {
     Response.Builder refusal = caller.admitRequest(request);
     if (refusal != null) {
+      if (refusal.getReason().equals(Responses.OVERLOADED)) {
+        recordRefusal(request.getOperationCase());
+      }
       sendResponse(requestId, refusal);
       return;
     }
@@ -146,6 +149,19 @@ public final class RequestHandler {
     } catch (IllegalArgumentException invalid) {
       sendResponse(requestId, Responses.createInvalid(invalid));
     }
+  }
+
+  private void recordRefusal(OperationCase operation) {
+    if (CREDIT_FREE_OPERATIONS.contains(operation)) {
+      recordOverload();
+    } else {
+      submitter.recordRefusal(WriteIdentity.isWrite(operation));
+    }
+  }
+
+  /** See {@link RequestService#recordOverload}. */
+  public void recordOverload() {
+    service.recordOverload();
   }
 
   private void submitRequest(io.sunlog.api.v1.Request request, long requestId, BatchClock clock) {
@@ -197,10 +213,13 @@ public final class RequestHandler {
     } else if (outcome instanceof Outcome.Written written) {
       sink.addEncoded(requestId, written, AnswerEncoder::encodeWriteResult);
     } else {
-      Response.Builder response =
-          outcome instanceof Outcome.Answered
-              ? Responses.createUnknown(Responses.OVERLOADED, MemoryAccount.REFUSAL_MESSAGE)
-              : translator.translateOutcome(sequence, outcome);
+      Response.Builder response;
+      if (outcome instanceof Outcome.Answered) {
+        submitter.recordDiscardedAnswer();
+        response = Responses.createUnknown(Responses.OVERLOADED, MemoryAccount.REFUSAL_MESSAGE);
+      } else {
+        response = translator.translateOutcome(sequence, outcome);
+      }
       sendResponse(requestId, token == null ? response : token.addFields(response));
     }
   }
@@ -240,6 +259,7 @@ public final class RequestHandler {
     if (charge.trySetBytes(UNBATCHED_REQUEST_BYTES)) {
       return charge;
     }
+    recordOverload();
     sendResponse(
         requestId, Responses.createUnknown(Responses.OVERLOADED, MemoryAccount.REFUSAL_MESSAGE));
     return null;

@@ -90,6 +90,11 @@ public final class RequestService {
     return new RequestHandler(this, getSubmitter(), requests, network, sink, account);
   }
 
+  /** Counts the outcome "overloaded" of a request that is not known to be a read or a write. */
+  public void recordOverload() {
+    node.getCounters().recordOutcome(new Outcome.Unknown(Outcome.Reason.OVERLOADED));
+  }
+
   /** Returns the encoded response to a request without a credit. */
   byte[] getOverloadedResponse() {
     return overloadedResponse;
