@@ -104,6 +104,20 @@ class FeedBoundsTest {
     await().atMost(Duration.ofSeconds(30)).until(() -> openStream(ALL_ENTRIES).read().hasLogPage());
   }
 
+  /** The count exceeds both the 64 streams and their 128 threads. */
+  @Test
+  void cancelledIdleStreamsReleaseTheirSlots() throws Exception {
+    var stub = SunlogGrpc.newBlockingV2Stub(fixture.connectGrpc(null));
+    for (int count = 0; count < 1000; count++) {
+      var stream = stub.streamLog(ReadLogRequest.newBuilder().setFrom(LAST_INDEX + 1).build());
+      streams.add(stream);
+      Response page = stream.read();
+      stream.cancel("the first page has arrived", null);
+
+      assertThat(page.hasLogPage()).as(page.getMessage()).isTrue();
+    }
+  }
+
   @Test
   void streamSkipsNoEntryWhileTheReplicaLacksMemoryForItsPages() throws Exception {
     var stream = openStream(ALL_ENTRIES);

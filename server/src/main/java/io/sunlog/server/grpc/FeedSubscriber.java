@@ -27,13 +27,23 @@ final class FeedSubscriber implements FeedService.Subscriber {
   private volatile long waitStartNanos;
   private volatile boolean waiting;
   private volatile boolean evicted;
+  private volatile Runnable cancellationListener = () -> {};
 
   FeedSubscriber(ServerCallStreamObserver<Response> call, Caller caller) {
     this.caller = caller;
     this.call = call;
     call.setOnReadyHandler(stateChange::wakeWaiters);
-    call.setOnCancelHandler(stateChange::wakeWaiters);
+    call.setOnCancelHandler(
+        () -> {
+          stateChange.wakeWaiters();
+          cancellationListener.run();
+        });
     call.setOnCloseHandler(stateChange::wakeWaiters);
+  }
+
+  @Override
+  public void setCancellationListener(Runnable listener) {
+    cancellationListener = listener;
   }
 
   @Override

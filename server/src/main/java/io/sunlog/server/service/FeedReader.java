@@ -131,6 +131,11 @@ final class FeedReader implements AutoCloseable {
     return progress.waitUntil(condition, timeout);
   }
 
+  /** Makes the callers of {@link #waitUntil} test their conditions again. */
+  void wakeWaiters() {
+    progress.wakeWaiters();
+  }
+
   @Override
   public void close() {
     closed = true;

@@ -60,7 +60,7 @@ public final class FeedService implements AutoCloseable {
   private final ExecutorService readThreads =
       createThreadPool("sunlog-feed-read-", MAX_CONCURRENT_READS);
 
-  /** The thread of an evicted stream ends after its successor has started. */
+  /** The thread of an evicted or cancelled stream ends after its successor has started. */
   private final ExecutorService streamThreads =
       createThreadPool("sunlog-feed-stream-", 2 * MAX_STREAMS);
 
@@ -81,6 +81,9 @@ public final class FeedService implements AutoCloseable {
     default boolean evictIfStalled() {
       return false;
     }
+
+    /** Runs {@code listener} when the receiver cancels. It must be set in the call's handler. */
+    default void setCancellationListener(Runnable listener) {}
 
     void endStream();
   }
@@ -161,6 +164,11 @@ public final class FeedService implements AutoCloseable {
           }
         });
     subscribers.add(subscriber);
+    subscriber.setCancellationListener(
+        () -> {
+          stream.cancelStream();
+          removeSubscriber(subscriber);
+        });
   }
 
   private synchronized void removeSubscriber(Subscriber subscriber) {

@@ -34,6 +34,7 @@ final class FeedStream {
   private long committedIndex;
   private long nextBarrierNanos;
   private int refusalCount;
+  private volatile boolean cancelled;
   private @Nullable CompletableFuture<Response.Builder> pendingBarrier;
 
   /** {@code liveReader} builds the pages while {@link StreamLag#isLive} holds. */
@@ -53,12 +54,19 @@ final class FeedStream {
       scheduleBarrier();
       // A page is built only when it can be sent, so a stalled stream holds none here.
       while (open && subscriber.waitUntilWritable()) {
-        open = sendPage(subscriber, waitForPage());
+        Response page = waitForPage();
+        open = page != null && sendPage(subscriber, page);
       }
     } finally {
       pageCharge.setBytes(0);
     }
     subscriber.endStream();
+  }
+
+  /** Ends the wait for the next page. Any thread may call it. */
+  void cancelStream() {
+    cancelled = true;
+    reader.wakeWaiters();
   }
 
   /** Returns whether the stream continues after {@code page}. */
@@ -68,8 +76,9 @@ final class FeedStream {
     return sent && page.getOutcome() == Outcome.OUTCOME_OK;
   }
 
-  private Response waitForPage() {
-    while (true) {
+  /** Returns the next page, or null after {@link #cancelStream}. */
+  private @Nullable Response waitForPage() {
+    while (!cancelled) {
       Response.Builder barrier = pollBarrier();
       if (barrier != null) {
         Response page =
@@ -96,6 +105,7 @@ final class FeedStream {
         waitForProgress();
       }
     }
+    return null;
   }
 
   /** Starts a barrier if one is due, and returns the response of one that has completed. */
@@ -125,7 +135,9 @@ final class FeedStream {
     CompletableFuture<Response.Builder> barrier = pendingBarrier;
     reader.waitUntil(
         () ->
-            reader.hasReachedIndex(nextRequest.getFrom()) || (barrier != null && barrier.isDone()),
+            cancelled
+                || reader.hasReachedIndex(nextRequest.getFrom())
+                || (barrier != null && barrier.isDone()),
         barrier == null
             ? Duration.ofNanos(nextBarrierNanos - System.nanoTime())
             : BARRIER_INTERVAL);

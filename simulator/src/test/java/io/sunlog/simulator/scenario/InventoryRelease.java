@@ -60,8 +60,7 @@ enum InventoryRelease implements StateMachineFactory {
               } else if (name.equals("apply")
                   && isNewCommand(arguments[2])
                   && enabledVersion[0] < NEXT.getVersion()) {
-                throw new AssertionError(
-                    "the new command runs in version " + enabledVersion[0]);
+                throw new AssertionError("the new command runs in version " + enabledVersion[0]);
               }
               return method.invoke(inventory, arguments);
             });
