@@ -26,7 +26,7 @@ A result's size is unknown until its command has committed, and a committed comm
 
 `ResultBacklogTest.costOfACommandIncludesTheWaitOfItsResultForTheFeed` covers the partial fix, and `firstWindowAfterCheapCommandsIsAppliedWithinTenSeconds` is expected to fail.
 
-The outcome of `tools/reproductions/clients/large_results_stop_other_writes.py` depends on the disk. Before the partial fix, one run waited only 8.7 s.
+The outcome of `tools/reproductions/clients/large_results_stop_other_writes.py` depends on the disk. Before the partial fix, one run waited only 8.7 s. With it and `SESSION_COUNT=8`, the request still times out after 15 s.
 
 ## Cost
 
