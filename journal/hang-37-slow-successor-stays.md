@@ -24,3 +24,8 @@ That of the probe.
 
 ## Rerun
 `liveness/handoff_to_slow_follower.py` passes, with gaps of at most 1.0 s.
+
+## A handoff to the failed sender
+
+An independent tester of the leader's health rules (a model) slowed Tokyo's shared uplink. The leader handed off to its neighbor, which had just failed its probe but was the only follower to have caught up. Writes stopped for 13 s.
+Failed senders are no longer successors. `neighborBehindTheRegionsSlowUplinkGetsNoHandoff` failed before, and `region_uplink_stops_writes.py` passes with a gap of 8.5 s.

@@ -34,3 +34,9 @@ A leader stays if shedding keeps its backlog under 2 s, although another might r
 
 ## Rerun
 Both scripts pass. The longest gaps were 9.0 s (6.2 s in an earlier run) with the slow uplink, and 0.9 s with the capped follower. These runs preceded the empty first append.
+
+## Beside e15b2a44
+
+An independent tester of the leader's health rules (a model) found that the probe, which needs protocol 3, brought this bug back for a lone upgraded leader.
+With too few upgraded peers, the backlog of commits alone now decides. `MixedProtocolTest.leaderWithSlowUplinkIsReplacedWithoutAProbe` failed before, and `upgraded_leader_with_slow_uplink_stays.py` passes with a gap of 7.8 s.
+Cost: in that part of an upgrade, an overload of all links can replace the leader. A slow downlink still needs the probe.

@@ -10,7 +10,10 @@ Those bytes were requests, not entries.
 
 ## Fix
 
-`TransferReporter` omits a sender whose last heartbeat shows neither a longer log nor a term after that of the reporter's last entry. The reporter's own log then covers the sender's.
+`TransferReporter` omits a sender whose last heartbeat shows no longer log, unless it is the reporter's leader. The reporter's own log then covers the sender's.
+
+The first fix also reported every sender with a term after that of the reporter's last entry. An independent tester of the leader's health rules (a model) showed that this holds for all peers after a failed ballot.
+The test's second case failed for that reason, and `slow_gateway_blocks_election_after_failed_ballot.py` now passes.
 
 ## Cost
 

@@ -327,7 +327,9 @@ public final class LeaderRole {
         findSuccessor(
             isEligible.and(peer -> ReplicaSets.contains(links.getFasterReceivers(), peer)));
     if (target == Membership.NO_REPLICA || isExcludedLeader(target)) {
-      target = findSuccessor(isEligible);
+      target =
+          findSuccessor(
+              isEligible.and(peer -> !ReplicaSets.contains(links.getSlowSenders(), peer)));
     }
     if (target == Membership.NO_REPLICA) {
       resignLeadership(active, "writes queue on its links");

@@ -78,7 +78,9 @@ final class LinkHealth {
       uplinks.resetResults();
       return false;
     }
-    return (uplinks.checkFasterPeer(MAX_BACKLOG_AGE_NANOS) || isTooSlowToProbe())
+    return (uplinks.checkFasterPeer(MAX_BACKLOG_AGE_NANOS)
+            || isTooSlowToProbe()
+            || uplinks.hasTooFewUpgradedPeers())
         && (sinceTimelyCommits.hasElapsed(MAX_LATE_DURATION_NANOS)
             || backlogs.delaysCommitsBy(Timeouts.REQUEST_TIMEOUT_NANOS));
   }

@@ -82,10 +82,7 @@ final class UplinkComparison {
       // A successor would wait for the same late replies.
       int recipients =
           probe.findRecipientsWithin(maxTransferNanos) & ~backlogs.findLateRepliers(ageNanos);
-      // The quorum includes the sender, and this replica, whose congested link gets no padding.
-      fasterPeerFound =
-          ReplicaSets.countMembers(recipients)
-              >= Math.max(1, local.log().getQuorums().replicationQuorum() - 2);
+      fasterPeerFound = ReplicaSets.countMembers(recipients) >= getRequiredRecipientCount();
       if (fasterPeerFound || probe.hasTimedOut(maxTransferNanos)) {
         probe = null;
       }
@@ -95,6 +92,18 @@ final class UplinkComparison {
       startProbe(ageNanos);
     }
     return fasterPeerFound;
+  }
+
+  /** Returns whether a rolling upgrade has not reached enough peers for any probe to pass. */
+  boolean hasTooFewUpgradedPeers() {
+    return !context.isProtocolEnabled(3)
+        && ReplicaSets.countMembers(LinkProbe.findParticipants(context, local))
+            <= getRequiredRecipientCount();
+  }
+
+  /** The quorum includes the sender, and this replica, whose congested link gets no padding. */
+  private int getRequiredRecipientCount() {
+    return Math.max(1, local.log().getQuorums().replicationQuorum() - 2);
   }
 
   private void startProbe(long ageNanos) {

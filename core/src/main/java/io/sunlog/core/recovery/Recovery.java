@@ -60,7 +60,7 @@ public final class Recovery implements LogListener {
     this.local = local;
     this.metadata = local.metadata();
     verification = new DiskVerification(context, local);
-    transferReporter = new TransferReporter(context, local.peers(), local.log());
+    transferReporter = new TransferReporter(context, local);
     holderBackoff = new HolderBackoff(context, local);
     withholdingTimeout = new WithholdingTimeout(context, local);
     formation = new Formation(context, local, recovered);

@@ -1,9 +1,9 @@
 package io.sunlog.core.recovery;
 
 import io.sunlog.core.context.ReplicaContext;
+import io.sunlog.core.host.LocalState;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.peer.PeerTable;
-import io.sunlog.core.state.ReplicatedLog;
 import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.support.Timeouts;
 
@@ -14,16 +14,16 @@ import io.sunlog.core.support.Timeouts;
 final class TransferReporter {
   private final ReplicaContext context;
   private final PeerTable peers;
-  private final ReplicatedLog log;
+  private final LocalState local;
   private final ReplicaContext.Stopwatch sinceReport;
 
   /** The peers from which entries have arrived since the last report was due. */
   private int senders = ReplicaSets.EMPTY;
 
-  TransferReporter(ReplicaContext context, PeerTable peers, ReplicatedLog log) {
+  TransferReporter(ReplicaContext context, LocalState local) {
     this.context = context;
-    this.peers = peers;
-    this.log = log;
+    this.local = local;
+    peers = local.peers();
     sinceReport = context.createStopwatch();
   }
 
@@ -52,8 +52,8 @@ final class TransferReporter {
   private boolean mayBeAhead(int peer) {
     Message.Heartbeat heartbeat = peers.getLastHeartbeat(peer);
     return heartbeat == null
-        || heartbeat.lastPosition().isAfter(log.getLastPosition())
-        || heartbeat.term() > log.getLastPosition().term();
+        || heartbeat.lastPosition().isAfter(local.log().getLastPosition())
+        || peer == local.terms().getLeader();
   }
 
   private boolean hasDelayedReplies(int peer) {

@@ -88,6 +88,7 @@ public final class SimulatedNetwork {
   private UnaryOperator<Message> rewriter = UnaryOperator.identity();
   private long transmitNanosPerByte;
   private boolean capsReportPartialMessages;
+  private int unlimitedGroup = ReplicaSets.EMPTY;
 
   SimulatedNetwork(Environment environment, Consumer<Envelope> receiver) {
     this.environment = environment;
@@ -184,6 +185,11 @@ public final class SimulatedNetwork {
   public void limitUplink(int replica, long bytesPerSecond) {
     environment.traceLine(replica, "FAULT uplink of " + bytesPerSecond + " bytes a second");
     uplinks[replica].setRate(bytesPerSecond);
+  }
+
+  /** Exempts the links within the set {@code replicas} from uplink and downlink limits. */
+  public void exemptLinksFromLimits(int replicas) {
+    unlimitedGroup = replicas;
   }
 
   /** Like {@link #limitUplink}, for all that {@code replica} receives. */
@@ -300,7 +306,10 @@ public final class SimulatedNetwork {
       int recipient = Integer.numberOfTrailingZeros(remaining);
       if (!cut[sender][recipient] && !isDrawn(noise.lossProbability())) {
         Envelope envelope = new Envelope(sender, senderBootId, recipient, received);
-        if (usesFairQueue(sender, ReplicaSets.of(recipient))) {
+        boolean exempt =
+            ReplicaSets.contains(unlimitedGroup, sender)
+                && ReplicaSets.contains(unlimitedGroup, recipient);
+        if (!exempt && usesFairQueue(sender, ReplicaSets.of(recipient))) {
           sendPackets(envelope, arrivals, sizeBytes);
         } else {
           transmitMessage(envelope, arrivals, sizeBytes);

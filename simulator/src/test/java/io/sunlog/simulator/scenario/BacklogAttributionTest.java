@@ -137,6 +137,21 @@ class BacklogAttributionTest extends LivenessScenario {
     assertThat(countLeaderChanges()).isZero();
   }
 
+  /** It is the only follower that has caught up. */
+  @Test
+  void neighborBehindTheRegionsSlowUplinkGetsNoHandoff() {
+    startCluster();
+    startRecordLoad(TOKYO_1, ofMillis(20), 10_000);
+
+    network.exemptLinksFromLimits(ReplicaSets.of(TOKYO_1) | ReplicaSets.of(TOKYO_2));
+    network.limitUplink(TOKYO_1, 8 * MEGABIT);
+    network.limitUplink(TOKYO_2, 8 * MEGABIT);
+
+    assertThat(measureLongestWriteGap(ofSeconds(20), getReplicasExcept(TOKYO_1, TOKYO_2)))
+        .isLessThan(MAX_WRITE_GAP);
+    assertThat(countLeaderChanges()).isOne();
+  }
+
   @Test
   void neighborWithEquallySlowUplinkDoesNotSucceedTheLeader() {
     startCluster();

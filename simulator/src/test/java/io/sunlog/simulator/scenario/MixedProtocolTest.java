@@ -23,6 +23,7 @@ import io.sunlog.simulator.cluster.InventoryRequests;
 import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import io.sunlog.simulator.disk.MemoryFileSystem;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -30,7 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The rules for peers of protocol 2. Every replica's version report is rewritten to claim it. */
-class MixedProtocolTest extends Scenario {
+class MixedProtocolTest extends LivenessScenario {
   private static final long START_CLOCK_MICROS = 1_800_000_000_000_000L;
   private static final long PROTOCOL_2_INDEXES_PER_TERM = 60_000_000;
 
@@ -55,6 +56,17 @@ class MixedProtocolTest extends Scenario {
                 .filter(Objects::nonNull)
                 .map(CommandBatch::isPartial))
         .containsOnly(false);
+  }
+
+  @Test
+  void leaderWithSlowUplinkIsReplacedWithoutAProbe() {
+    startProtocol2Cluster();
+    startRecordLoad(SEOUL, Duration.ofMillis(20), 10_000);
+
+    network.limitUplink(TOKYO_1, 4 * MEGABIT);
+
+    assertThat(measureLongestWriteGap(ofSeconds(15), getReplicasExcept(TOKYO_1)))
+        .isLessThan(MAX_WRITE_GAP);
   }
 
   @Test

@@ -97,10 +97,14 @@ class SlowHolderTest extends CrashedHoldersScenario {
     assertSaleSurvives();
   }
 
-  @Test
-  void restartedVotersDoNotWaitForTheUploadsOfASlowGateway() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restartedVotersDoNotWaitForTheUploadsOfASlowGateway(boolean afterFailedBallot) {
     startCluster();
-    getReplica(VIRGINIA_2).killProcess();
+    if (!afterFailedBallot) {
+      getReplica(VIRGINIA_2).killProcess();
+    }
+    network.cutLink(VIRGINIA_1, VIRGINIA_2);
     network.cutLink(VIRGINIA_1, TOKYO_1);
     network.cutLink(VIRGINIA_1, TOKYO_2);
     for (int peer : getReplicasExcept(VIRGINIA_1)) {
@@ -111,6 +115,15 @@ class SlowHolderTest extends CrashedHoldersScenario {
     network.limitUplink(VIRGINIA_1, 125_000);
     cluster.runFor(ofSeconds(3));
     stopLoad();
+    if (afterFailedBallot) {
+      network.dropMessages(
+          envelope -> envelope.message() instanceof Message.VoteReply reply && !reply.preVote());
+      getReplica(TOKYO_1).pauseProcess();
+      pollUntil("a ballot", () -> cluster.getStatus(VIRGINIA_1).term() > 1);
+      getReplica(VIRGINIA_2).killProcess();
+      cluster.runFor(ofSeconds(1));
+      network.releaseAllRules();
+    }
 
     applyToReplicas(SimulatedReplica::restartProcess, TOKYO_1, TOKYO_2);
 
