@@ -44,6 +44,20 @@ class ProtocolSinkTest {
     }
   }
 
+  /** All 32 answers would fit in the heap, so a missing bound fails the assertion. */
+  @Test
+  void batchesOfOneReadShareTheBound() {
+    for (int batch = 0; batch < 32; batch++) {
+      queueReads(1);
+    }
+
+    fixture.flushReplica();
+    fixture.flushReplica();
+
+    assertThat(deliveries.stream().mapToLong(ResultBatch::countAnswerBytes).sum())
+        .isBetween(1L << 20, 8L << 20);
+  }
+
   private void queueReads(int readCount) {
     QueryBatch.Builder builder = new QueryBatch.Builder();
     for (int count = 0; count < readCount; count++) {

@@ -110,12 +110,32 @@ class SlowExecutionTest {
     assertThat(clockNanos).isBetween(CALL_NANOS, Timeouts.HEARTBEAT_INTERVAL_NANOS);
 
     fixture.log.commitThrough(1);
+    flushUntilIdle(fixture);
+    assertThat(fixture.answers).hasSize(1000);
+  }
+
+  @Test
+  void conflictTestLeavesItsRemainingQueriesAfterTheTimeout() {
+    ReadFixture fixture = new ReadFixture(new SlowCounters(), new SlicingExecutor());
+    fixture.appendCommands(1, 1);
+    fixture.reads.executeAfterConflicts(
+        fixture.createReads(Runnable::run, repeatScope(2, 50)), fixture.log.getLastPosition());
+
+    fixture.flushReplica();
+    runBackgroundBatches();
+
+    assertThat(fixture.answers).hasSize(10);
+    fixture.log.commitThrough(1);
+    flushUntilIdle(fixture);
+    assertThat(fixture.answers).hasSize(50);
+  }
+
+  private void flushUntilIdle(ReadFixture fixture) {
     fixture.flushReplica();
     while (!backgroundBatches.isEmpty()) {
       runBackgroundBatches();
       fixture.flushReplica();
     }
-    assertThat(fixture.answers).hasSize(1000);
   }
 
   private void runBackgroundBatches() {

@@ -275,6 +275,22 @@ class SlowLeaderTest extends GrantScenario {
     healAndCheckHistory();
   }
 
+  /** The leader's appends arrive in time, so the gateway does not count as lagging. */
+  @Test
+  void gatewayWhoseProposalsAreDelayedUsesProxy() {
+    useShortLinks();
+    startCluster();
+    network.delayOneWay(FRANKFURT_1, TOKYO_1, ofMillis(700));
+    cluster.runFor(ofSeconds(15));
+
+    startLoad(FRANKFURT_1);
+    cluster.runFor(ofSeconds(2));
+
+    assertThat(listNewLeaders()).isEmpty();
+    assertLoadSucceeded(ofMillis(200));
+    healAndCheckHistory();
+  }
+
   @Test
   void leaderIsReplacedIfOneOfItsQuorumIsDistantAndAnotherReplicaIsDown() {
     startCluster();

@@ -8,12 +8,14 @@ import static io.sunlog.core.context.ProtocolEvent.SNAPSHOT_INSTALLED;
 import static io.sunlog.core.context.ProtocolEvent.SNAPSHOT_SAVED;
 import static io.sunlog.core.context.ProtocolEvent.SNAPSHOT_TRANSFER_STARTED;
 import static io.sunlog.simulator.scenario.Messages.hasType;
+import static io.sunlog.simulator.scenario.Messages.isFrom;
 import static io.sunlog.simulator.scenario.Messages.isTo;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.api.v1.Request;
+import io.sunlog.core.message.Lane;
 import io.sunlog.core.message.Message.SnapshotChunk;
 import io.sunlog.core.message.Message.SnapshotChunkRequest;
 import io.sunlog.core.message.Message.SnapshotOffer;
@@ -65,6 +67,21 @@ class SnapshotTest extends Scenario {
 
   @Test
   void voterThatFetchesSnapshotCountsTowardTheQuorumCheck() {
+    assertLeaderStaysDuringSnapshotFetch(
+        () -> applyToReplicas(SimulatedReplica::killProcess, VIRGINIA_1, VIRGINIA_2));
+  }
+
+  /** A leader that cannot be replaced waits for any catch-up, but this one could be. */
+  @Test
+  void voterThatFetchesSnapshotCountsAlthoughAnElectionIsPossible() {
+    assertLeaderStaysDuringSnapshotFetch(
+        () ->
+            network.dropMessages(
+                isFrom(VIRGINIA_1, VIRGINIA_2)
+                    .and(envelope -> envelope.message().getLane() == Lane.DATA)));
+  }
+
+  private void assertLeaderStaysDuringSnapshotFetch(Runnable disableTwoVoters) {
     useShortLinks();
     startCluster();
     network.isolateReplicas(FRANKFURT_1);
@@ -77,7 +94,7 @@ class SnapshotTest extends Scenario {
 
     Rule chunks = network.holdMessages(hasType(SnapshotChunk.class));
     network.healAllLinks();
-    applyToReplicas(SimulatedReplica::killProcess, VIRGINIA_1, VIRGINIA_2);
+    disableTwoVoters.run();
     cluster.runFor(ofMillis(2500));
     chunks.releaseMessages();
 

@@ -1,0 +1,38 @@
+package io.sunlog.core.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sunlog.core.clock.ClockReading;
+import io.sunlog.core.request.Request;
+import io.sunlog.core.support.Timeouts;
+import org.junit.jupiter.api.Test;
+
+class CreditControllerTest {
+  private final ChannelFixture fixture = new ChannelFixture();
+  private final CreditController controller =
+      new CreditController(fixture.context, fixture.intake.credits);
+
+  /** 5,000 requests a second arrive, while the late answers still show a demand of 100. */
+  @Test
+  void growingQueueIsAnOverloadOnlyOnceARequestHasWaitedOneSecond() {
+    for (int ageMillis = 100; ageMillis <= 1000; ageMillis += 100) {
+      sampleInterval(ageMillis);
+      assertThat(controller.isOverloaded()).as("overloaded after %d ms", ageMillis).isFalse();
+    }
+
+    sampleInterval(1100);
+
+    assertThat(controller.isOverloaded()).isTrue();
+  }
+
+  private void sampleInterval(int oldestAgeMillis) {
+    for (int count = 0; count < 500; count++) {
+      fixture.addRequest(new Request.Read(new byte[1]));
+    }
+    fixture.channel.flushBatches();
+    long ageNanos = oldestAgeMillis * Timeouts.MILLISECOND;
+    fixture.context.advanceClocks(new ClockReading(ageNanos, ageNanos));
+    controller.recordAnswers(/* writes= */ false, 10, ageNanos);
+    controller.sampleLoad(0, ageNanos, 0, /* leaderReachable= */ true);
+  }
+}
