@@ -45,3 +45,9 @@ Writes of over 1 KiB can therefore get `overloaded` after any timeout, until ans
 The first copy of the burst is still appended whole, and delays other writes for 16 s: `otherWritesDoNotWaitTenSecondsForTheBytesOfABurst` is expected to fail.
 A trial passed that test with a limit of 2 MiB on the leader's uncommitted bytes, together with the reordering and expiry of proposals that slow commands get.
 It was not kept. A fixed limit caps the throughput of healthy links, and still exceeds 10 s on slower ones. One that follows the commit rate was not tested.
+
+## Retries at all gateways (open)
+
+An independent tester of the leader's health rules (a model) sent 4 MB in records of 900 bytes to nine gateways with 20 Mbit/s each, and resent every unknown write. No write succeeded in the 50 s observed; without resends the gap was 18 to 30 s.
+The gateway's byte limit exempts writes of up to 1 KiB. Records of 1,200 bytes gave 47 s in one run, so there is a second cause, which was not traced. No fix was tried yet.
+`retriesAtAllGatewaysDoNotSustainTheBacklogOfSmallWrites` is expected to fail, and the script is `retries_sustain_backlog.py`.

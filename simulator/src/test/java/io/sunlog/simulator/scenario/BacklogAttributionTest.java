@@ -2,6 +2,7 @@ package io.sunlog.simulator.scenario;
 
 import static io.sunlog.core.context.ProtocolEvent.ELECTION_WON;
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,7 +11,9 @@ import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.InventoryRequests;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -95,22 +98,44 @@ class BacklogAttributionTest extends LivenessScenario {
     assertWritesResume(SEOUL);
   }
 
+  /** The 4 MB need 13 s to reach 8 followers. */
+  @Test
+  @ExpectedToFail(value = "HANG-26", withExceptions = AssertionError.class)
+  void retriesAtAllGatewaysDoNotSustainTheBacklogOfSmallWrites() {
+    startCluster();
+    List<Request> writes = new ArrayList<>();
+    for (int gateway : getAllReplicas()) {
+      var client = cluster.awaitSession(gateway);
+      for (int count = 0; count < 492; count++) {
+        writes.add(client.assignSequence(InventoryRequests.appendRecord(900)));
+      }
+      network.capBandwidth(gateway, 20 * MEGABIT, ofMinutes(5));
+    }
+    for (int index = 0; index < writes.size(); index++) {
+      submitUntilOk(index / 492, writes.get(index));
+    }
+
+    cluster.runFor(ofSeconds(20));
+
+    assertThat(measureLongestWriteGap(ofSeconds(15), getAllReplicas())).isLessThan(MAX_WRITE_GAP);
+  }
+
   /** The 12 MB need 15.4 s to reach 8 followers. */
   private void startRetriedBurst() {
     startCluster();
     Arrays.stream(getAllReplicas()).forEach(replica -> network.limitUplink(replica, 50 * MEGABIT));
     for (int count = 0; count < BURST_RECORD_COUNT; count++) {
-      submitUntilOk(session.assignSequence(InventoryRequests.appendRecord(60_000)));
+      submitUntilOk(TOKYO_1, session.assignSequence(InventoryRequests.appendRecord(60_000)));
     }
   }
 
-  private void submitUntilOk(Request write) {
-    Call call = cluster.submitRequest(TOKYO_1, write);
+  private void submitUntilOk(int gateway, Request write) {
+    Call call = cluster.submitRequest(gateway, write);
     loadCalls.add(call);
     call.setCallback(
         () -> {
           if (!call.isOk()) {
-            cluster.scheduleAction(ofSeconds(1), () -> submitUntilOk(write));
+            cluster.scheduleAction(ofSeconds(1), () -> submitUntilOk(gateway, write));
           }
         });
   }
