@@ -4,11 +4,21 @@ import static io.sunlog.server.MonitoredCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.grpc.ManagedChannel;
+import io.grpc.ManagedChannelBuilder;
+import io.sunlog.api.v1.BackupRequest;
+import io.sunlog.api.v1.Response;
+import io.sunlog.api.v1.SunlogGrpc;
 import io.sunlog.core.support.Limits;
+import io.sunlog.node.BackupFile;
 import io.sunlog.node.NodeConfiguration;
 import io.sunlog.node.storage.FeedRetention;
+import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -52,7 +62,31 @@ class ExpiredGapTest {
           .contains("log_compacted");
       assertThat(cluster.sendGet(RETURNING_REPLICA, "/v1/log?from=1").body())
           .contains(MonitoredCluster.EVENT_ID);
+
+      BackupFile backup =
+          downloadBackup(configurations.get(RETURNING_REPLICA), directory.resolve("backup"));
+      List<Long> indexes = new ArrayList<>();
+      backup.readFeed(1, record -> indexes.add(record.entry().getIndex()));
+      assertThat(indexes).as("the backup's indexes").startsWith(1L, 2L);
+      assertThat(backup.getFirstFeedIndex()).as("the index after the gap").isGreaterThan(1);
     }
+  }
+
+  private static BackupFile downloadBackup(ServerConfiguration server, Path file) throws Exception {
+    ManagedChannel channel =
+        ManagedChannelBuilder.forAddress("localhost", server.grpcAddress().getPort())
+            .usePlaintext()
+            .build();
+    try (OutputStream output = Files.newOutputStream(file)) {
+      Iterator<Response> responses =
+          SunlogGrpc.newBlockingStub(channel).streamBackup(BackupRequest.getDefaultInstance());
+      while (responses.hasNext()) {
+        responses.next().getBackupChunk().getData().writeTo(output);
+      }
+    } finally {
+      channel.shutdownNow();
+    }
+    return BackupFile.verifyFile(file);
   }
 
   private static long getSnapshotIndex(MonitoredCluster cluster) throws Exception {

@@ -85,7 +85,8 @@ public final class RecoveryPlanner {
     termBeforePlans = getTermBeforeOwnElections();
     long reachedTerm =
         Math.max(termBeforePlans, Math.ceilDiv(log.getLastIndex(), INDEXES_PER_TERM));
-    long clockMillis = Math.ceilDiv(wallClockMicros, INDEXES_PER_TERM) + computeIndexLeadMillis();
+    long wallClockMillis = Math.ceilDiv(wallClockMicros, INDEXES_PER_TERM);
+    long clockMillis = wallClockMillis + computeIndexLeadMillis(wallClockMillis);
     long term =
         wallClockMicros == 0 || clockMillis + MAX_CLOCK_AGE_MILLIS < reachedTerm
             ? reachedTerm + TERM_STEP_WITHOUT_CLOCK
@@ -109,13 +110,18 @@ public final class RecoveryPlanner {
   /**
    * Returns how far the last applied index was ahead of its entry's wall time. With this lead added
    * to the clock, two recoveries from one log differ although the clock is behind that log.
+   *
+   * <p>Returns 0 unless the index is also ahead of {@code wallClockMillis}: the operator checks
+   * that clock, whereas the entry's wall time may come from a leader whose clock was behind.
    */
-  private long computeIndexLeadMillis() {
+  private long computeIndexLeadMillis(long wallClockMillis) {
     AppliedState state = appliedState.get();
-    if (state.getWallTimeMillis() == LogEntry.NO_WALL_TIME) {
+    long indexMillis = state.getIndex() / INDEXES_PER_TERM;
+    if (state.getWallTimeMillis() == LogEntry.NO_WALL_TIME
+        || indexMillis <= wallClockMillis + MAX_CLOCK_AGE_MILLIS) {
       return 0;
     }
-    long leadMillis = state.getIndex() / INDEXES_PER_TERM - state.getWallTimeMillis();
+    long leadMillis = indexMillis - state.getWallTimeMillis();
     return leadMillis > MAX_INDEX_LEAD_MILLIS ? 0 : Math.max(0, leadMillis);
   }
 

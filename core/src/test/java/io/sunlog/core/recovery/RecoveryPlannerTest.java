@@ -15,6 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The plans of a survivor whose log ends in term 1, beside peers that may have protocol 2. */
 class RecoveryPlannerTest {
@@ -97,19 +98,45 @@ class RecoveryPlannerTest {
   @Test
   void rangeOfALogThatIsAheadOfTheClockAdvancesWithTheClock() {
     long leadIndex = CLOCK_MICROS + Duration.ofDays(331).toMillis() * 1000;
+    applyRecoveryEntry(leadIndex, CLOCK_MICROS / 1000);
+
+    for (long ageMicros : new long[] {10_000_000, 30_000_000}) {
+      assertThat(planStartIndex(CLOCK_MICROS + ageMicros)).isEqualTo(leadIndex + ageMicros);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {30_000, 3_600_000, 365 * 86_400_000L})
+  void slowWallClockOfTheLastLeaderDoesNotMoveTheRangeAheadOfTheClock(long lagMillis) {
+    applyRecoveryEntry(CLOCK_MICROS, CLOCK_MICROS / 1000 - lagMillis);
+
+    assertThat(planStartIndex(CLOCK_MICROS + 2_000_000)).isEqualTo(CLOCK_MICROS + 2_000_000);
+  }
+
+  @Test
+  @ExpectedToFail(value = "WRONG-3", withExceptions = AssertionError.class)
+  void rangeAdvancesWhileTheClockPassesALogThatWasAheadOfIt() {
+    long leadIndex = CLOCK_MICROS + 10 * PROTOCOL_2_INDEXES_PER_TERM;
+    applyRecoveryEntry(leadIndex, CLOCK_MICROS / 1000);
+
+    assertThat(planStartIndex(leadIndex + 30_000_000))
+        .isGreaterThan(planStartIndex(leadIndex - 30_000_000));
+  }
+
+  private void applyRecoveryEntry(long index, long wallTimeMillis) {
     LogEntry entry =
-        LogEntry.create(leadIndex, 2, 0, new Payload.Recovery(0)).withWallTime(CLOCK_MICROS / 1000);
+        LogEntry.create(index, 2, 0, new Payload.Recovery(0)).withWallTime(wallTimeMillis);
     metadata.raiseTerm(2);
     fixture.applier().getState().observeEntry(entry, entry.decodePayload());
     fixture.log().acceptSnapshot(fixture.applier().getState().getPrefix());
+  }
 
-    for (long ageMicros : new long[] {10_000_000, 30_000_000}) {
-      RecoveryPlanner planner =
-          new RecoveryPlanner(fixture.context(), fixture.local(), fixture.applier()::getState);
-      planner.planElection(CLOCK_MICROS + ageMicros);
-
-      assertThat(planner.getPlannedStartIndex()).isEqualTo(leadIndex + ageMicros);
-    }
+  /** Returns the start of a new plan's range, and leaves the replica's state unchanged. */
+  private long planStartIndex(long clockMicros) {
+    RecoveryPlanner planner =
+        new RecoveryPlanner(fixture.context(), fixture.local(), fixture.applier()::getState);
+    planner.planElection(clockMicros);
+    return planner.getPlannedStartIndex();
   }
 
   /** Votes in the election of a new start, and returns the start of its range. */

@@ -69,11 +69,7 @@ public final class BackupService {
           BackupWriter.startFile(
               node.captureBackup().join(),
               new BackupOutput(subscriber, mibPerSecond << 20, node::getStatus));
-      long fromIndex =
-          request.getFeedFrom() == 0
-              ? FeedStart.findLastExpiredIndex(node) + 1
-              : request.getFeedFrom();
-      writer.writeFeed(membership, this::readFeedPage, fromIndex);
+      writer.writeFeed(membership, this::readFeedPage, Math.max(1, request.getFeedFrom()));
       writer.finishFile();
       LOGGER.info("Sent a backup at index {}", writer.getLastIndex());
       lastResponse =
