@@ -175,6 +175,61 @@ class VolumeRollbackTest extends CrashedHoldersScenario {
     assertSaleSurvives();
   }
 
+  /** The snapshot passes the mark of its own identity file. */
+  @Test
+  @ExpectedToFail(value = "LOSS-33", withExceptions = AssertionError.class)
+  void saleSurvivesASnapshotFromBeforeAWipe() {
+    assertSaleSurvivesEarlierDirectory(false);
+  }
+
+  /** The snapshot's identity file has no mark. */
+  @Test
+  @ExpectedToFail(value = "LOSS-33", withExceptions = AssertionError.class)
+  void saleSurvivesASnapshotFromBeforeARebootAndAWipe() {
+    assertSaleSurvivesEarlierDirectory(true);
+  }
+
+  @Test
+  @ExpectedToFail(value = "LOSS-35", withExceptions = AssertionError.class)
+  void saleSurvivesARollbackWhileWritesOfTheMarkFail() {
+    startCluster();
+    MemoryFileSystem runtimeDirectory = getReplica(SEOUL).getRuntimeDirectory();
+    // The next write succeeds. Its fsync and all later operations throw an IOException.
+    runtimeDirectory.scheduleCrash(1);
+    sellSeat(TOKYO_1, OTHER_SEAT);
+    cluster.runFor(ofSeconds(1));
+    sellSeatAndKillHolders();
+    runtimeDirectory.killProcess();
+
+    getReplica(SEOUL).rollBackVolume(backup);
+    getReplica(SEOUL).startProcess();
+
+    assertThatCode(this::assertClusterWaitsForHolder).doesNotThrowAnyException();
+  }
+
+  private void assertSaleSurvivesEarlierDirectory(boolean reboots) {
+    startCluster();
+    SimulatedReplica seoul = getReplica(SEOUL);
+    seoul.killProcess();
+    MemoryFileSystem earlierDirectory = seoul.copyDisk();
+    if (reboots) {
+      seoul.losePower();
+    }
+    seoul.wipeDisk();
+    // Only the other two holders learn the mark of the rejoin.
+    for (int peer : getReplicasExcept(TOKYO_1, TOKYO_2, SEOUL)) {
+      network.cutLink(SEOUL, peer);
+    }
+    seoul.startProcess();
+    cluster.runFor(ofSeconds(8));
+    sellSeatAndKillHolders();
+
+    seoul.rollBackVolume(earlierDirectory);
+    seoul.startProcess();
+
+    assertThatCode(this::assertClusterWaitsForHolder).doesNotThrowAnyException();
+  }
+
   /** The mark is from before the sale, as if the replica had since run without it. */
   private void sellSeatAndRollBackUnderOutdatedMark() {
     MemoryFileSystem olderBackup = getReplica(SEOUL).copyDisk();
