@@ -14,7 +14,8 @@ import io.sunlog.core.message.Message.VoteRequest;
 import io.sunlog.core.support.Limits;
 import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
 import io.sunlog.simulator.cluster.SimulatedReplica;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The replay of a long log after a restart. */
 class ReplayTest extends Scenario {
@@ -31,12 +32,14 @@ class ReplayTest extends Scenario {
           .setSnapshotChunkBytes(64 << 10)
           .build();
 
-  @Test
-  void leaderThatStillReplaysHandsOffToPeerThatHasFinished() {
+  /** A slow disk can delay the campaign by 3 s, in which most of the shorter log is replayed. */
+  @ParameterizedTest(name = "{0} s of load")
+  @CsvSource({"5, 0", "7, 4096"})
+  void leaderThatStillReplaysHandsOffToPeerThatHasFinished(int loadSeconds, int minBacklogCount) {
     builder.setLimits(LIMITS);
     startCluster();
     startRecordLoad(TOKYO_1, ofNanos(100_000), 16);
-    cluster.runFor(ofSeconds(5));
+    cluster.runFor(ofSeconds(loadSeconds));
     assertLoadSucceeded(ofSeconds(1));
     cluster.runFor(ofSeconds(2));
     applyToReplicas(SimulatedReplica::losePower, getAllReplicas());
@@ -55,7 +58,9 @@ class ReplayTest extends Scenario {
         .singleElement()
         .matches(event -> event.detail().endsWith("the leader is still replaying its log"));
     assertThat(cluster.findLeader()).isNotEqualTo(TOKYO_1);
-    assertThat(status.appliedIndex()).isLessThan(status.commitIndex());
+    assertThat(status.appliedIndex()).isLessThan(status.commitIndex() - minBacklogCount);
+    assertThat(ofNanos(cluster.getNowNanos() - getEvents(ELECTION_WON).getFirst().timeNanos()))
+        .isLessThan(ofMillis(2500));
     healAndCheckHistory();
   }
 }
