@@ -127,3 +127,15 @@ five would not be, and the monitor requires a majority at every size.
 
 After an install, an offer that was still in flight started a second snapshot transfer, which competed with the log entries.
 A follower now ignores offers for 1 s after an install (`SnapshotTest#transferThatSpansTwoSnapshotsIsNotRepeated`).
+
+## Bugs that later rules masked
+
+Six planted bugs survived after the fixes, and one exhausted its test's heap. No rule was redundant, and each has a new test.
+
+| Bug | Its new test |
+|---|---|
+| `draining-holder-never-campaigns` | No voter fetches the holder's log tail |
+| `snapshot-voter-not-counted` | An election is possible, so the leader does not wait for the catch-up |
+| `slow-link-not-bypassed` | Only the direction to the leader is slow, so the gateway does not lag |
+| `reported-sender-without-reply-ignored`, `conflict-test-without-timeout`, `ramp-counts-as-overload` | A unit test of the rule |
+| `regional-answers-unbounded` | 32 MiB of answers, which fit in the heap |

@@ -149,7 +149,8 @@ public final class Replica {
     recovery = new Recovery(context, local, recovered);
     peerMarks = new PeerMarks(local, recovery.getOwnEntries());
     local.log().addListener(recovery.getOwnEntries());
-    revertDetector = new RevertDetector(context, local, recovery, peerMarks);
+    revertDetector =
+        new RevertDetector(context, local, recovery, peerMarks, recovered.snapshotEntry());
     local.log().addListener(revertDetector);
     commitGuard = new CommitGuard(context, local, recovery);
     local.log().addListener(recovery);

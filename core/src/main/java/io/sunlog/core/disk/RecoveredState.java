@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param snapshot the newest snapshot, whose content storage has passed to the reader, or null
  * @param logBase the position before the first stored entry; not after the snapshot's position
  * @param termStarts for each term among the stored entries, the position of its first one
+ * @param snapshotEntry the stored entry at the snapshot's position, or null
  * @param entries the stored entries after the snapshot
  * @param commitPosition a position that an earlier start knew as committed, or the origin. The log
  *     need not contain it.
@@ -39,6 +40,7 @@ public record RecoveredState(
     @Nullable SnapshotDescriptor snapshot,
     LogPosition logBase,
     List<LogPosition> termStarts,
+    @Nullable LogEntry snapshotEntry,
     List<LogEntry> entries,
     LogPosition commitPosition,
     IndexSet detachedFeed) {
@@ -52,6 +54,7 @@ public record RecoveredState(
           null,
           LogPosition.ORIGIN,
           List.of(),
+          null,
           List.of(),
           LogPosition.ORIGIN,
           IndexSet.EMPTY);

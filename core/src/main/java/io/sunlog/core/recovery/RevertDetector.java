@@ -91,6 +91,10 @@ public final class RevertDetector implements LogListener {
   private final PeerMarks peerMarks;
   private final LeaderContinuity continuity;
   private final Peer[] peers;
+
+  /** Of the last entry of the snapshot that this start has loaded. The cache starts after it. */
+  private final @Nullable EntryDigest snapshotDigest;
+
   private long checkNumber;
 
   /**
@@ -100,12 +104,20 @@ public final class RevertDetector implements LogListener {
   private boolean connectedSinceTakeover;
 
   public RevertDetector(
-      ReplicaContext context, LocalState local, Recovery recovery, PeerMarks peerMarks) {
+      ReplicaContext context,
+      LocalState local,
+      Recovery recovery,
+      PeerMarks peerMarks,
+      @Nullable LogEntry snapshotEntry) {
     this.context = context;
     this.local = local;
     this.recovery = recovery;
     this.peerMarks = peerMarks;
     log = local.log();
+    snapshotDigest =
+        snapshotEntry == null
+            ? null
+            : new EntryDigest(snapshotEntry.getPosition(), computeDigest(snapshotEntry));
     continuity = new LeaderContinuity(context, local.terms());
     peers = new Peer[context.getReplicaCount()];
     Arrays.setAll(peers, _ -> new Peer(context.createStopwatch()));
@@ -198,12 +210,12 @@ public final class RevertDetector implements LogListener {
   public void handleCheck(int sender, long senderBootId, Message.ContinuityCheck check) {
     PeerEvidence evidence = check.evidence();
     PeerStart start = peers[sender].startsByBootId.get(senderBootId);
-    // An unknown start may be fenced, and its entries then prove nothing.
-    if (hasForgotten(evidence, start)
-        || (start != null && evidence.entries().stream().anyMatch(this::contradictsOwnEntries))) {
+    boolean contradicted = evidence.entries().stream().anyMatch(this::contradictsOwnEntries);
+    // An unknown start may be fenced, so its entries only withhold the reply until its heartbeat.
+    if (hasForgotten(evidence, start) || (start != null && contradicted)) {
       recovery.stopAsReverted(
           context.getReplicaId(sender) + " has seen another state of this replica");
-    } else if (!check.reply()) {
+    } else if (!check.reply() && !contradicted) {
       // Without the reply, the sender ignores this replica's appends, and repeats its check.
       if (isConfirmed(sender)) {
         context.sendMessage(
@@ -291,6 +303,8 @@ public final class RevertDetector implements LogListener {
     long index = heartbeat == null ? 0 : log.findLastPossibleMatch(heartbeat.lastPosition());
     if (index >= log.getFirstCachedIndex() && index >= log.getBase().index()) {
       digests.add(new EntryDigest(log.getPosition(index), computeDigest(log.getEntry(index))));
+    } else if (snapshotDigest != null && snapshotDigest.position().index() == index) {
+      digests.add(snapshotDigest);
     }
     long bootId = local.peers().getBootId(peer);
     PeerStart start = findPresentStart(peer);

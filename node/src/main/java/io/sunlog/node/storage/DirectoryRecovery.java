@@ -124,6 +124,7 @@ final class DirectoryRecovery {
               snapshot,
               lacksSnapshot ? position : index.getBase(),
               lacksSnapshot ? List.of() : index.getTermStarts(),
+              log.getSnapshotEntry(),
               log.getEntries(),
               CommitPositionFile.readPosition(fileSystem),
               detachedFeed.getUntriedIndexes());

@@ -30,6 +30,7 @@ final class LogRecovery {
   /** The segments before {@link #segments}, which have damage and which the snapshot replaces. */
   private List<Long> skippedSegments = List.of();
 
+  private @Nullable LogEntry snapshotEntry;
   private LogIndex prefixIndex = index;
   private byte @Nullable [] metadata;
   private @Nullable String damage;
@@ -189,6 +190,13 @@ final class LogRecovery {
     return entries;
   }
 
+  /** Returns the entry at the snapshot's position, or null if the log does not have it. */
+  @Nullable LogEntry getSnapshotEntry() {
+    return index.getBase().index() < snapshot.index() && index.containsPosition(snapshot)
+        ? snapshotEntry
+        : null;
+  }
+
   /** Returns the end of the usable prefix. */
   LogWriter.Tail getTail() {
     return new LogWriter.Tail(tailSegment, tailOffset);
@@ -318,6 +326,9 @@ final class LogRecovery {
             "the snapshot at %d ends inside entry %d",
             snapshot.index(),
             entry.getFirstIndex());
+        if (entry.getLastIndex() == snapshot.index()) {
+          snapshotEntry = entry;
+        }
       }
       return;
     }
@@ -338,6 +349,7 @@ final class LogRecovery {
       case LogFormat.RESET -> {
         index.resetLog(tailSegment, position);
         entryBytes = 0;
+        snapshotEntry = null;
         entries.clear();
       }
       default -> throw new IllegalStateException("unknown log record type " + type);

@@ -14,6 +14,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.sunlog.core.message.Lane;
 import io.sunlog.core.message.Message;
+import io.sunlog.core.support.Limits;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
 import io.sunlog.simulator.cluster.SimulatedReplica;
@@ -71,6 +72,45 @@ class RevertedMachineTest extends GrantScenario {
     cluster.runFor(ofSeconds(3));
 
     assertThat(secondSale.isOk()).isFalse();
+    assertStopsAndRejoins(leader);
+  }
+
+  /** Each peer's link to the new start opens late, so its first message is a repeated check. */
+  @Test
+  void restartedLeaderThatIsCheckedBeforeAnyHeartbeatSellsNoSeatTwice() {
+    SimulatedReplica leader = forkLeadersLog();
+    // The six other replicas cannot elect a leader, whose entries would expose the fork.
+    applyToReplicas(SimulatedReplica::killProcess, VIRGINIA_1, VIRGINIA_2);
+    leader.restartProcess();
+    network.healAllLinks();
+    Rule closedLinks = network.dropMessages(isTo(TOKYO_1));
+    cluster.runFor(ofMillis(300));
+    boolean[] connected = new boolean[REPLICA_COUNT];
+    network.dropMessages(
+        isTo(TOKYO_1)
+            .and(
+                envelope -> {
+                  connected[envelope.sender()] |=
+                      envelope.message() instanceof Message.ContinuityCheck;
+                  return !connected[envelope.sender()];
+                }));
+
+    closedLinks.releaseMessages();
+
+    assertThatCode(() -> cluster.runFor(ofSeconds(5))).doesNotThrowAnyException();
+    assertStopsAndRejoins(leader);
+  }
+
+  /** No peer has the entry at the last shared position in its cache. */
+  @Test
+  void restartedLeaderSellsNoSeatTwiceIfItsPeersRestartFromSnapshotsOfTheSale() {
+    builder.setLimits(new Limits.Builder().setSnapshotIntervalBytes(1).build());
+    SimulatedReplica leader = forkLeadersLog();
+
+    applyToReplicas(SimulatedReplica::restartProcess, getAllReplicas());
+    network.healAllLinks();
+
+    assertThatCode(() -> cluster.runFor(ofSeconds(5))).doesNotThrowAnyException();
     assertStopsAndRejoins(leader);
   }
 
@@ -250,6 +290,26 @@ class RevertedMachineTest extends GrantScenario {
     assertThat(getReporters(REJOINED)).containsExactly(reverted.getIndex());
     assertThat(readSeat(reverted.getIndex(), SEAT)).isEqualTo(SEAT_STATE_SOLD);
     healAndCheckHistory();
+  }
+
+  /** Returns the isolated leader, which has another order at the position of the sale. */
+  private SimulatedReplica forkLeadersLog() {
+    useShortLinks();
+    SimulatedReplica leader =
+        revertMachinePastSale(
+            () -> {
+              startCluster();
+              cluster.acceptForkAfterRevert();
+            },
+            TOKYO_1,
+            500);
+    network.isolateReplicas(TOKYO_1);
+    submitOrder(TOKYO_1, SEAT);
+    cluster.runFor(ofMillis(10));
+    submitOrder(TOKYO_1, OTHER_SEAT);
+    cluster.runFor(ofMillis(40));
+    leader.expectFailure();
+    return leader;
   }
 
   private SimulatedReplica revertMachinePastSale(
