@@ -7,11 +7,15 @@ The reproduction also showed that peers that had restarted since their last dele
 
 **Cause.** The old records fitted under the size limit, and a read started at the first stored index. A restart forgot how far the size limit had deleted.
 
-**Fix.** A read or an online backup without a first index starts after the last absent range that a replica's retention has passed, unless a recovery skipped that range. With `event`, it is `log_compacted`.
+**Fix.** A read without a first index starts after the last absent range that most peers' retention has passed, unless a recovery skipped that range. With `event`, it is `log_compacted`.
 A start takes an absent prefix as expired if its feed is within two segments of the size limit.
 
 **Alternatives.** Deleting the old records was rejected by reasoning: the limit is per replica, so one with a larger limit would lose its history on its peers' word. They stay readable with `from` until its own limit deletes them.
 
-**Cost and limits.** An offline backup of such a directory has the old records, and reports the gap. An embedder's `getFirstFeedIndex` and the status name the first stored index.
+**Cost and limits.** A backup of such a replica has the old records, and reports the gap. The first fix omitted them from an online backup, which caused [LOSS-36](loss-36-backup-omits-retained-records.md). An embedder's `getFirstFeedIndex` and the status name the first stored index.
+
+**What stays open.** An independent tester of the backup and recovery fixes (a model) restarted the peers with a larger `log_retention` (`raised_retention_spreads_expired_prefix.py`).
+They fetch the old records, so reads on every replica start before the gap, and every backup reports it. No record is lost. The fix is to save the first retained index, and it was not attempted for lack of time.
+`FeedTest.restartWithALargerSizeLimitKeepsTheDeletedPrefixExpired` is expected to fail. A read also starts before the gap if at least half of the peers were down too.
 
 **Tests.** `ExpiredGapTest` and `FeedTest.restartKeepsThePrefixThatTheSizeLimitDeletedExpired` fail without the fix, as did `returning_replica_serves_expired_prefix.py` in both modes.

@@ -24,9 +24,9 @@ The term is now congruent to the range's start in seconds, modulo a million. The
 
 That step lets e15b2a44 move the log up to two years ahead of the clock. An independent tester of the fixes to recovery (a model) showed that two later recoveries from one copy
 then had the same term and ids, because the plan ignored a clock that was behind the log. It now adds to the clock the lead of the last index over its entry's wall time, up to ten years.
-A last leader whose wall clock was behind the start of its range therefore moves the new range ahead by that difference.
+That caused [WRONG-42](wrong-42-slow-leader-clock-moves-recovery.md), so the lead now counts only while the clock is behind the log. That entry describes the case that this leaves open.
 
-Two cases remain, both only beside a replica of e15b2a44. Neither can be removed. e15b2a44 chooses its own terms when it leads a recovery.
+Two other cases remain, both only beside a replica of e15b2a44. Neither can be removed. e15b2a44 chooses its own terms when it leads a recovery.
 And a bounded step cannot rise with the clock for ever: every 11.6 days it wraps. Two recoveries across that instant have different terms, but in the wrong order, so a directory of the first
 is not fenced, and stops the others instead. `MixedProtocolTest.recoveryAfterTheEndOfThePeriodHasALaterTerm` is expected to fail.
 

@@ -24,6 +24,7 @@ Rejected by reading the code:
 ## What stays open
 
 e15b2a44 advances log time from the restored replica's start to the first election. An order that followed the backup by less than that time is still `missing`.
+An independent tester of the backup and recovery fixes (a model) showed that with `released_restore_is_not_refunded.py`, which starts the other replicas 15 s after the restored one.
 So is one without a saved log time, and one that is rerun after the earlier log times have left the feed.
 The restored cluster then answers alike for a lost order and for one that was refunded before the backup. Only the backup's index separates them, and the examples' README gives the shop that rule.
 
