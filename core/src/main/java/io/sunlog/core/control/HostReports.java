@@ -227,6 +227,11 @@ public final class HostReports {
     return listConfiguredValues(setting).contains(value);
   }
 
+  /** Returns whether every replica has reported its file since this replica's start. */
+  public boolean areAllFilesKnown() {
+    return Arrays.stream(configuredPolicies).allMatch(Objects::nonNull);
+  }
+
   /** Returns whether {@code peer} has other settings, by which it would hand the leadership on. */
   boolean rejectsLeadership(int peer) {
     TuningPolicy configured = configuredPolicies[peer];

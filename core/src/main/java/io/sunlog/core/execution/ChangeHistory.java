@@ -82,8 +82,21 @@ public final class ChangeHistory {
    * after that of {@code ticket}, or may have been evicted.
    */
   public boolean isSupersededByTime(Ticket ticket, long errorMillis, Predicate<Payload> conflicts) {
+    return isSupersededBefore(Long.MAX_VALUE, ticket, errorMillis, conflicts);
+  }
+
+  /** Applies {@link #isSupersededByTime} to the entry at {@code index} and those before it. */
+  public boolean wasSupersededWhenAppended(long index, Predicate<Payload> conflicts) {
+    return records.stream()
+        .filter(change -> change.entry.getIndex() == index)
+        .anyMatch(change -> isSupersededBefore(index, change.ticket, 0, conflicts));
+  }
+
+  private boolean isSupersededBefore(
+      long endIndex, Ticket ticket, long errorMillis, Predicate<Payload> conflicts) {
     return mayBeEvicted(ticket, /* usesClusterTime= */ true)
         || records.stream()
+            .filter(change -> change.entry.getIndex() < endIndex)
             .anyMatch(
                 change ->
                     change.ticket.logTimeMillis() > ticket.logTimeMillis() + errorMillis

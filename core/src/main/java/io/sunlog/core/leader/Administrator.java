@@ -144,9 +144,8 @@ public final class Administrator {
         }
         break;
       } else if (isSuperseded(next.change, ticket)) {
-        // Only an ambiguous order leaves such a change without an outcome.
-        next.refusalReason = AMBIGUOUS_ORDER_REASON;
-        executor.appendRefusal(ticket);
+        // The outcome depends on the present time, so the entry records it for all copies.
+        executor.appendRefusal(computeLatestTicket(next, ticket));
         lastChangePosition = log.getLastPosition();
       } else if (executor.isDelayed(next.change)
           || (next.settingsRound != null && !settingsRounds.isFinished(next.settingsRound))) {
@@ -247,13 +246,7 @@ public final class Administrator {
         // An election kept some of its entries, and the others have since become invalid.
         return new Outcome.Unknown(Outcome.Reason.SUPERSEDED);
       }
-      String reason =
-          queued.refusalReason != null
-              ? queued.refusalReason
-              : executor.findRefusalReason(queued.change);
-      return new Outcome.Refused(
-          Objects.requireNonNullElse(
-              reason, "the cluster changed during the request, which had no effect; repeat it"));
+      return createFailureOutcome(queued, ticket, entry, history);
     }
     if (entry != null && hasAllEntries(queued.change, ticket)) {
       return new Outcome.Completed(
@@ -265,24 +258,53 @@ public final class Administrator {
         : null;
   }
 
+  /** Returns the outcome of a change that had no effect, according to its {@code entry}. */
+  private Outcome createFailureOutcome(
+      QueuedChange queued, Ticket ticket, LogEntry entry, ChangeHistory history) {
+    boolean hasConflict = context.isProtocolEnabled(3) && isSuperseded(queued.change, ticket);
+    if (hasConflict
+        && history.wasSupersededWhenAppended(
+            entry.getIndex(), payload -> executor.isConflict(queued.change, payload))) {
+      return new Outcome.Unknown(Outcome.Reason.SUPERSEDED);
+    }
+    String reason =
+        queued.refusalReason != null
+            ? queued.refusalReason
+            : executor.findRefusalReason(queued.change);
+    return new Outcome.Refused(
+        Objects.requireNonNullElse(
+            reason,
+            hasConflict
+                ? AMBIGUOUS_ORDER_REASON
+                : "the cluster changed during the request, which had no effect; repeat it"));
+  }
+
   /**
-   * Returns whether all conflicting changes may have been submitted before {@code queued}: they
-   * have a later term but no later time, or are later only by the error of the caller's wait.
+   * Returns whether all conflicting changes have a later term but no later time, or are later only
+   * by the subtracted part of the caller's wait. The result is independent of the present time.
    */
   private boolean isOrderAmbiguous(QueuedChange queued, Ticket ticket) {
-    if (!context.isProtocolEnabled(3)) {
-      return false;
-    }
-    long ageMillis = executor.computeAgeMillis(ticket);
-    long errorMillis =
-        queued.callerWait == null ? 0 : queued.callerWait.computeMaxErrorMillis(ageMillis);
-    // A ticket without an age predates a backward step of the time, so only its term counts.
-    return ageMillis > 0
+    long errorMillis = queued.callerWait == null ? 0 : queued.callerWait.subtractedMillis();
+    return context.isProtocolEnabled(3)
         && !applier
             .getState()
             .getChangeHistory()
             .isSupersededByTime(
                 ticket, errorMillis, payload -> executor.isConflict(queued.change, payload));
+  }
+
+  /**
+   * Returns {@code ticket} with the latest time at which {@code queued} can have been submitted.
+   */
+  private Ticket computeLatestTicket(QueuedChange queued, Ticket ticket) {
+    long ageMillis = executor.computeAgeMillis(ticket);
+    long errorMillis =
+        queued.callerWait == null ? 0 : queued.callerWait.computeMaxErrorMillis(ageMillis);
+    // A ticket without an age predates a backward step of the time, so only its term counts.
+    return new Ticket(
+        ticket.term(),
+        ageMillis > 0 ? ticket.logTimeMillis() + errorMillis : 0,
+        ticket.randomBits());
   }
 
   private boolean isSuperseded(Request.Change change, Ticket ticket) {

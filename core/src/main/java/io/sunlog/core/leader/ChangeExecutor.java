@@ -100,6 +100,10 @@ final class ChangeExecutor {
           formerValues.stream()
               .filter(value -> tuner.getHosts().mayBeConfigured(setting, value))
               .toList();
+      if (!remainingValues.isEmpty() && !tuner.getHosts().areAllFilesKnown()) {
+        // The change is still in force, and an absent replica's file may have any of its values.
+        continue;
+      }
       if (!remainingValues.equals(formerValues) && !formerValues.equals(List.of(change.value()))) {
         int ownValue = context.getConfiguredPolicy().getValue(setting);
         leaderRole.appendEntry(

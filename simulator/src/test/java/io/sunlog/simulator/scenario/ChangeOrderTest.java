@@ -167,6 +167,36 @@ class ChangeOrderTest extends Scenario {
   }
 
   @Test
+  void supersededChangeStaysSupersededAsItsTicketAges() {
+    startCluster();
+    awaitOk(cluster.submitRequest(TOKYO_1, LATER));
+    cluster.runFor(ofSeconds(1));
+    Request earlier = awaitTicket(TOKYO_1, EARLIER).createRequest(EARLIER, 2000);
+    assertThat(awaitOutcome(cluster.submitRequest(TOKYO_1, earlier))).isEqualTo(SUPERSEDED);
+
+    cluster.runFor(ofSeconds(3));
+    assertThat(awaitOutcome(cluster.submitRequest(TOKYO_1, earlier))).isEqualTo(SUPERSEDED);
+
+    getReplica(TOKYO_1).killProcess();
+    awaitElection();
+    assertThat(awaitOutcome(cluster.submitRequest(SEOUL, earlier))).isEqualTo(SUPERSEDED);
+  }
+
+  @Test
+  void copyOfAmbiguousChangeGetsTheFirstRefusalReason() {
+    startCluster();
+    awaitOk(cluster.submitRequest(TOKYO_1, LATER));
+    Request earlier = awaitTicket(TOKYO_1, EARLIER).createRequest(EARLIER, 2000);
+    cluster.runFor(ofSeconds(2));
+    Outcome firstOutcome = awaitOutcome(cluster.submitRequest(TOKYO_1, earlier));
+    awaitOk(cluster.submitRequest(TOKYO_1, LATER));
+
+    assertThat(awaitOutcome(cluster.submitRequest(SEOUL, earlier)))
+        .isInstanceOf(Outcome.Refused.class)
+        .isEqualTo(firstOutcome);
+  }
+
+  @Test
   void changeIsNotSupersededByEarlierOneWithTicketOfLaterTerm() {
     startCluster();
     long submitNanos = cluster.getNowNanos();

@@ -123,6 +123,34 @@ class SettingsEditTest extends Scenario {
     assertThat(cluster.getStatus(LONDON_1).policy().pinnedReplicationQuorum()).isEqualTo(7);
   }
 
+  @Test
+  void pinHoldsOnEditedReplicaThatStartsLastInRestartOfAll() {
+    startCluster();
+    editFile(LONDON_1, QUORUM, 4);
+    awaitOk(cluster.submitRequest(TOKYO_1, new ChangePolicy(QUORUM, 7)));
+
+    applyToReplicas(SimulatedReplica::killProcess, getAllReplicas());
+    restartReplicas(getReplicasExcept(LONDON_1));
+    restartReplicas(LONDON_1);
+
+    assertThat(cluster.getStatus(LONDON_1).policy().pinnedReplicationQuorum()).isEqualTo(7);
+  }
+
+  @Test
+  void replacedPinDoesNotReturnWhileOneReplicaIsStopped() {
+    startCluster();
+    awaitOk(cluster.submitRequest(SEOUL, new ChangePolicy(QUORUM, 7)));
+    getReplica(LONDON_1).killProcess();
+    editFiles(QUORUM, 4);
+    restartReplicas(getReplicasExcept(LONDON_1));
+
+    editFiles(QUORUM, TuningPolicy.UNPINNED);
+    restartReplicas(getReplicasExcept(LONDON_1));
+
+    assertThat(cluster.getStatus(SEOUL).policy().pinnedReplicationQuorum())
+        .isEqualTo(TuningPolicy.UNPINNED);
+  }
+
   /** Only the file's timestamps distinguish this from an edit after the pin. */
   @Test
   @ExpectedToFail(value = "WRONG-29", withExceptions = AssertionError.class)
