@@ -271,6 +271,19 @@ class ChangeOrderTest extends Scenario {
     awaitOk(cluster.submitRequest(SEOUL, CANCELLATION));
   }
 
+  /** The leader defers by the old round trip, and the gateway subtracts half of the new one. */
+  @Test
+  @ExpectedToFail(value = "WRONG-45", withExceptions = AssertionError.class)
+  void sequentialChangeIsNotSupersededWhenOneWayDelayBegins() {
+    useShortLinks();
+    startCluster();
+    cluster.runFor(ofSeconds(5));
+    network.delayOneWay(TOKYO_1, SEOUL, ofMillis(300));
+    awaitOk(cluster.submitRequest(TOKYO_1, ANNOUNCEMENT));
+
+    assertThat(awaitOutcome(cluster.submitRequest(SEOUL, CANCELLATION))).isNotEqualTo(SUPERSEDED);
+  }
+
   /** The stopped clock makes the reply's delay look like one of the request. */
   @Test
   void changeWhoseTicketIsDelayedAfterItsGatewaysClockStoppedIsNotSuperseded() {

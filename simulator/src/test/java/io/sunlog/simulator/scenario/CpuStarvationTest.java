@@ -73,6 +73,17 @@ class CpuStarvationTest extends LivenessScenario {
     assertWritesResume(getReplicasExcept(TOKYO_1, TOKYO_2, SEOUL));
   }
 
+  @Test
+  @ExpectedToFail(value = "HANG-60", withExceptions = AssertionError.class)
+  void voterThatStallsForUnderASecondDoesNotDelayTheElection() {
+    startCluster();
+    applyToReplicas(SimulatedReplica::killProcess, TOKYO_1, TOKYO_2);
+
+    startStalls(SEOUL, 950, 100);
+
+    assertWritesResume(getReplicasExcept(TOKYO_1, TOKYO_2, SEOUL));
+  }
+
   /** An election needs several of the voter's running periods. */
   @Test
   @ExpectedToFail(value = "HANG-24", withExceptions = AssertionError.class)
