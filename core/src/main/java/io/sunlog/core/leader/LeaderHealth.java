@@ -89,6 +89,7 @@ final class LeaderHealth {
     if (!hasEnoughRecentReplies()) {
       return "too few peers reply for its commits to survive a rollback";
     }
+    replicator.suspendCommitsUntilReplies(getMinReplyCount());
     if (sinceCommitProgress.hasElapsed(stall.extendTimeout(Timeouts.COMMIT_STALL_TIMEOUT_NANOS))) {
       return "the commit index has stopped at " + observedCommitIndex;
     }
@@ -108,9 +109,12 @@ final class LeaderHealth {
    * commits.
    */
   private boolean hasEnoughRecentReplies() {
+    return replicator.countReplyingFollowers(getReplyTimeoutNanos()) >= getMinReplyCount();
+  }
+
+  private int getMinReplyCount() {
     Membership membership = context.getMembership();
-    return 1 + replicator.countReplyingFollowers(getReplyTimeoutNanos())
-        >= Math.min(membership.getToleratedFailures() + 2, membership.getElectionQuorum());
+    return Math.min(membership.getToleratedFailures() + 1, membership.getElectionQuorum() - 1);
   }
 
   /**

@@ -46,6 +46,9 @@ public final class Replicator {
   /** The index of this leader's handoff entry, which it must not commit; absent while it leads. */
   private long handoffIndex = Long.MAX_VALUE;
 
+  /** The number of replying followers for which commits wait, or 0. */
+  private int awaitedReplyCount;
+
   /** Starts replication for a leader that is about to append its first entry. */
   public Replicator(
       ReplicaContext context, LocalState local, Recovery recovery, Snapshotter snapshotter) {
@@ -247,8 +250,23 @@ public final class Replicator {
     }
   }
 
+  /**
+   * Suspends commits until {@code followerCount} followers have replied within the unextended
+   * timeout. During this leader's stall, a rolled-back follower can have elected a successor.
+   */
+  public void suspendCommitsUntilReplies(int followerCount) {
+    awaitedReplyCount = hasRecentReplies(followerCount) ? 0 : followerCount;
+  }
+
+  private boolean hasRecentReplies(int followerCount) {
+    return countReplyingFollowers(Timeouts.CHECK_QUORUM_TIMEOUT_NANOS) >= followerCount;
+  }
+
   /** Commits the highest entry of this term that {@code w} voters hold durably. */
   public void advanceCommitIndex() {
+    if (awaitedReplyCount > 0 && !hasRecentReplies(awaitedReplyCount)) {
+      return;
+    }
     long index =
         Math.min(findUndisputedIndex(log.getQuorums().replicationQuorum()), handoffIndex - 1);
     if (index > log.getCommitIndex() && log.getTerm(index) == term) {
