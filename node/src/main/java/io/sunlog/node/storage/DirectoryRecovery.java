@@ -57,8 +57,17 @@ final class DirectoryRecovery {
     boolean onlyShortened =
         log.isOnlyShortened() && findings.size() == 1 && !names.contains(FileKind.DAMAGE.getName());
     int version = identityValid ? records.readIdentityVersion() : 0;
+    // A damaged, new or restored directory does not vote on its own state anyway.
+    String replacementEvidence =
+        findings.isEmpty() && log.getMetadata() != null
+            ? externalMark.findReplacementEvidence()
+            : null;
     CopyDetector copyDetector =
-        new CopyDetector(fileSystem, version >= CopyDetector.FIRST_FORMAT_VERSION, log.getTail());
+        new CopyDetector(
+            fileSystem,
+            version >= CopyDetector.FIRST_FORMAT_VERSION,
+            log.getTail(),
+            replacementEvidence);
 
     if (snapshot != null) {
       snapshots.readContent(snapshot, reader);
@@ -114,6 +123,9 @@ final class DirectoryRecovery {
         records.writeIdentity();
       }
       externalMark.startRecording(writer);
+      if (replacementEvidence == null) {
+        externalMark.recordAsLatest();
+      }
       RecoveredState state =
           new RecoveredState(
               damage,

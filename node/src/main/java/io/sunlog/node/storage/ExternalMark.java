@@ -40,6 +40,7 @@ final class ExternalMark implements Closeable {
   private final FileSystem dataDirectory;
   private final StorageIdentity identity;
   private final @Nullable FileSystem runtimeDirectory;
+  private final @Nullable LatestMarkFile latestMark;
   private final ByteBuffer record = ByteBuffer.allocate(RECORD_BYTES);
   private FileSystem.@Nullable File file;
   private @Nullable LogWriter writer;
@@ -52,6 +53,10 @@ final class ExternalMark implements Closeable {
     this.dataDirectory = dataDirectory;
     this.identity = identity;
     this.runtimeDirectory = runtimeDirectory;
+    latestMark =
+        runtimeDirectory == null
+            ? null
+            : new LatestMarkFile(runtimeDirectory, identity, dataDirectory.getPath(""));
   }
 
   /**
@@ -82,6 +87,21 @@ final class ExternalMark implements Closeable {
       logFailure(e);
     }
     return null;
+  }
+
+  /**
+   * Returns the evidence that the replica has since run with another identity file, whose writes
+   * this mark omits, or null. The identity file must exist.
+   */
+  @Nullable String findReplacementEvidence() throws IOException {
+    return latestMark == null ? null : latestMark.compareMarkName(computeName());
+  }
+
+  /** Ends the report of {@link #findReplacementEvidence}. */
+  void recordAsLatest() throws IOException {
+    if (latestMark != null) {
+      latestMark.writeMarkName(computeName());
+    }
   }
 
   /**
@@ -130,11 +150,7 @@ final class ExternalMark implements Closeable {
     }
     String name = computeName();
     try {
-      try {
-        file = runtimeDirectory.openFile(name);
-      } catch (NoSuchFileException e) {
-        file = runtimeDirectory.createFile(name);
-      }
+      file = openOrCreateFile(runtimeDirectory, name);
       byte[] path = dataDirectory.getPath("").getBytes(UTF_8);
       file.write(ByteBuffer.wrap(path), RECORD_BYTES);
       file.truncate((long) RECORD_BYTES + path.length);
@@ -186,6 +202,14 @@ final class ExternalMark implements Closeable {
     file = null;
     if (openFile != null) {
       openFile.close();
+    }
+  }
+
+  static FileSystem.File openOrCreateFile(FileSystem directory, String name) throws IOException {
+    try {
+      return directory.openFile(name);
+    } catch (NoSuchFileException e) {
+      return directory.createFile(name);
     }
   }
 

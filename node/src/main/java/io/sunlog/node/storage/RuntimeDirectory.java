@@ -66,7 +66,8 @@ public final class RuntimeDirectory {
       throw new IOException(
           directory + " must be a directory of user " + user.getName() + " with mode 0700");
     }
-    deleteObsoleteMarks(directory);
+    deleteObsoleteMarks(directory, ExternalMark.NAME_PREFIX);
+    deleteObsoleteMarks(directory, LatestMarkFile.NAME_PREFIX);
     return LocalFileSystem.open(directory);
   }
 
@@ -81,12 +82,12 @@ public final class RuntimeDirectory {
   }
 
   /** Deletes the older marks whose data directories were removed or replaced. */
-  private static void deleteObsoleteMarks(Path directory) throws IOException {
+  private static void deleteObsoleteMarks(Path directory, String namePrefix) throws IOException {
     List<MarkFile> marks;
     try (Stream<Path> paths = Files.list(directory)) {
       marks =
           paths
-              .filter(path -> path.toFile().getName().startsWith(ExternalMark.NAME_PREFIX))
+              .filter(path -> path.toFile().getName().startsWith(namePrefix))
               .map(path -> new MarkFile(path, path.toFile().lastModified()))
               .sorted(Comparator.comparingLong(MarkFile::modifiedMillis).reversed())
               .toList();

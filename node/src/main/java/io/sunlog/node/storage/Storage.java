@@ -301,6 +301,7 @@ public final class Storage implements Closeable {
       return;
     }
     copyDetector.acknowledgeCopy(logWriter.getTail());
+    externalMark.recordAsLatest();
     if (hasDamageFile) {
       directoryRecords.deleteDamage();
       hasDamageFile = false;

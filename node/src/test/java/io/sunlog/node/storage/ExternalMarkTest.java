@@ -109,7 +109,9 @@ class ExternalMarkTest {
 
   private List<Path> listMarks() throws IOException {
     try (Stream<Path> paths = Files.list(runtimeDirectory)) {
-      return paths.toList();
+      return paths
+          .filter(path -> path.toFile().getName().startsWith(ExternalMark.NAME_PREFIX))
+          .toList();
     }
   }
 }

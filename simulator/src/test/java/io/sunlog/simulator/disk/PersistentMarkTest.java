@@ -94,6 +94,26 @@ class PersistentMarkTest {
         .contains("the log ends here");
   }
 
+  @Test
+  void replacedDirectoryIsACopyUntilItsMetadataRecordsThat() throws IOException {
+    MemoryFileSystem volume = new MemoryFileSystem(1);
+    MemoryFileSystem runtimeDirectory = new MemoryFileSystem(1);
+    for (MemoryFileSystem newVolume : List.of(volume, new MemoryFileSystem(2))) {
+      try (Storage storage = openStorage(newVolume, runtimeDirectory)) {
+        assertThat(storage.getRecoveredState().copyEvidence()).isNull();
+        writeLog(storage, 1, StorageFixture.createEntries(1, 2));
+      }
+    }
+    openStorage(volume, runtimeDirectory).close();
+
+    try (Storage storage = openStorage(volume, runtimeDirectory)) {
+      assertThat(storage.getRecoveredState().copyEvidence()).contains("another identity file");
+      writeLog(storage, 2, List.of());
+    }
+
+    assertThat(openStorage(volume, runtimeDirectory).getRecoveredState().copyEvidence()).isNull();
+  }
+
   /** Writes two entries to {@code volume}, and returns a copy that continued with metadata only. */
   private static MemoryFileSystem createAbandonedVolume(MemoryFileSystem volume)
       throws IOException {

@@ -177,14 +177,12 @@ class VolumeRollbackTest extends CrashedHoldersScenario {
 
   /** The snapshot passes the mark of its own identity file. */
   @Test
-  @ExpectedToFail(value = "LOSS-33", withExceptions = AssertionError.class)
   void saleSurvivesASnapshotFromBeforeAWipe() {
     assertSaleSurvivesEarlierDirectory(false);
   }
 
   /** The snapshot's identity file has no mark. */
   @Test
-  @ExpectedToFail(value = "LOSS-33", withExceptions = AssertionError.class)
   void saleSurvivesASnapshotFromBeforeARebootAndAWipe() {
     assertSaleSurvivesEarlierDirectory(true);
   }

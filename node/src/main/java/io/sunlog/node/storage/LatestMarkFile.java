@@ -1,0 +1,59 @@
+package io.sunlog.node.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Names the {@link ExternalMark} that a replica last used for one data path. The file has a mark's
+ * layout, with that name as its record. An I/O error is logged, and does not stop the replica.
+ */
+final class LatestMarkFile {
+  static final String NAME_PREFIX = "latest-mark-";
+
+  private final FileSystem runtimeDirectory;
+  private final String dataPath;
+  private final String name;
+
+  LatestMarkFile(FileSystem runtimeDirectory, StorageIdentity identity, String dataPath) {
+    this.runtimeDirectory = runtimeDirectory;
+    this.dataPath = dataPath;
+    String key = String.join("\0", identity.clusterId(), identity.replicaId(), dataPath);
+    name = NAME_PREFIX + UUID.nameUUIDFromBytes(key.getBytes(UTF_8));
+  }
+
+  /** Returns the evidence that a mark other than {@code markName} was used last, or null. */
+  @Nullable String compareMarkName(String markName) {
+    try (FileSystem.File file = runtimeDirectory.openFile(name)) {
+      ByteBuffer body = Records.readRecord(Records.readRange(file, 0, ExternalMark.RECORD_BYTES));
+      if (body != null && !body.equals(UTF_8.encode(markName))) {
+        return "%s says that this replica last ran with another identity file in %s"
+            .formatted(runtimeDirectory.getPath(name), dataPath);
+      }
+    } catch (NoSuchFileException e) {
+      // The machine has restarted, or the replica has not run on it.
+    } catch (IOException e) {
+      ExternalMark.logFailure(e);
+    }
+    return null;
+  }
+
+  void writeMarkName(String markName) {
+    byte[] path = dataPath.getBytes(UTF_8);
+    ByteBuffer content = ByteBuffer.allocate(ExternalMark.RECORD_BYTES + path.length);
+    int start = Records.beginRecord(content);
+    Records.endRecord(content.put(markName.getBytes(UTF_8)), start);
+    content.position(ExternalMark.RECORD_BYTES).put(path);
+    try (FileSystem.File file = ExternalMark.openOrCreateFile(runtimeDirectory, name)) {
+      file.write(content.flip(), 0);
+      file.sync();
+      runtimeDirectory.syncDirectory();
+    } catch (IOException e) {
+      ExternalMark.logFailure(e);
+    }
+  }
+}
