@@ -7,6 +7,22 @@ seoul-1 stops, gets a snapshot, is wiped, and rejoins while only Tokyo hears it.
 
 Each `identity` file has its own mark. The snapshot passes the mark of its own file, or that mark ended with an earlier reboot. No start read the mark of the later file.
 
+The upgrade from e15b2a44 keeps `identity`, so it is no such case. A repair and the upgrade from format 1 replace the file.
+
+## Fix
+
+`LatestMarkFile` names the mark that the replica last used for its data path. An undamaged directory with metadata and another mark counts as a copy, so it needs a leader or all peers.
+The name changes only once the durable metadata records the copy. A new or restored directory has no metadata, and is not affected.
+
+Counting it as damage was rejected by reasoning: an operator who moves all original directories back after a trial would need `sunlog recover`.
+The path is part of the file's name, because two clusters on one machine can have equal ids. So a snapshot with an earlier `identity` still passes under another path.
+
+## Cost
+
+Each start writes one more file of about 4 KiB. A directory that is moved back after another ran in its path counts as a copy.
+So does one that e15b2a44 has created there since this version last ran.
+
 ## Tests
 
-`VolumeRollbackTest.saleSurvivesASnapshotFromBeforeAWipe` is expected to fail.
+`VolumeRollbackTest.saleSurvivesASnapshotFromBeforeAWipe` and `saleSurvivesASnapshotFromBeforeARebootAndAWipe` failed before the fix.
+`PersistentMarkTest.replacedDirectoryIsACopyUntilItsMetadataRecordsThat` covers a restart. Planted bug: `earlier-identity-passes`. No run on real processes was made.
