@@ -23,6 +23,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FeedTest {
   private static final int SEGMENT_HEADER_BYTES = 48;
@@ -206,6 +207,16 @@ class FeedTest {
 
   @Test
   void restartKeepsThePrefixThatTheSizeLimitDeletedExpired() throws IOException {
+    assertPrefixIsExpiredAfterRestart(8000);
+  }
+
+  @Test
+  @ExpectedToFail(value = "OTHER-31", withExceptions = AssertionError.class)
+  void restartWithALargerSizeLimitKeepsTheDeletedPrefixExpired() throws IOException {
+    assertPrefixIsExpiredAfterRestart(16_000);
+  }
+
+  private void assertPrefixIsExpiredAfterRestart(long limitBytes) throws IOException {
     StorageOptions options = createOptions(512).withFeedRetention(8000, Duration.ofDays(1));
     StorageFixture fixture = new StorageFixture(disk, options);
     fixture.appendFeed(1, 1000);
@@ -215,7 +226,7 @@ class FeedTest {
     fixture.saveSnapshot(new LogPosition(1, 1000));
     disk.killProcess();
 
-    fixture = new StorageFixture(disk, options);
+    fixture = new StorageFixture(disk, options.withFeedRetention(limitBytes, Duration.ofDays(1)));
     fixture.storage.runMaintenance();
 
     assertThat(fixture.storage.getFeedCoverage().retainedIndex())
