@@ -25,14 +25,24 @@ public final class AsyncNodeSession {
 
   private static final int WINDOW_SIZE = Limits.DEFAULT.sessionWindow();
 
+  /**
+   * The command bytes at which the window is full: half of what a gateway with the smallest heap
+   * admits. A sequence that is refused as overloaded makes the cluster keep all later results, and
+   * expires if one of them is evicted.
+   */
+  private static final long MAX_WINDOW_BYTES =
+      Limits.DEFAULT.withHeapBytes(1).getMaxPendingBytes() / 2;
+
   private record PendingCommand(
       byte[] command, long deadlineNanos, CompletableFuture<byte[]> result) {}
 
   /** Releases a delivered result, which an earlier pending sequence would otherwise retain. */
   private static final class WindowSlot {
+    private final int commandBytes;
     private volatile @Nullable CompletableFuture<byte[]> result;
 
-    WindowSlot(CompletableFuture<byte[]> result) {
+    WindowSlot(int commandBytes, CompletableFuture<byte[]> result) {
+      this.commandBytes = commandBytes;
       this.result = result;
     }
 
@@ -53,6 +63,7 @@ public final class AsyncNodeSession {
   /** The consecutive sequences that end with {@link #lastSequence}. */
   private final ArrayDeque<WindowSlot> window = new ArrayDeque<>();
 
+  private long windowBytes;
   private @Nullable ClientId clientId;
   private boolean clientIdRequested;
   private boolean actionRunning;
@@ -137,12 +148,13 @@ public final class AsyncNodeSession {
       queuedCommands.removeFirst();
     }
     while (!window.isEmpty() && window.getFirst().isDone()) {
-      window.removeFirst();
+      windowBytes -= window.removeFirst().commandBytes;
     }
     if (queuedCommands.isEmpty()
         || clientIdRequested
         || clientIdSuspected
-        || window.size() == WINDOW_SIZE) {
+        || window.size() == WINDOW_SIZE
+        || windowBytes >= MAX_WINDOW_BYTES) {
       return null;
     }
     PendingCommand next = queuedCommands.getFirst();
@@ -167,8 +179,9 @@ public final class AsyncNodeSession {
     var write =
         new Request.Write(
             new Payload.ClientCommand(id, sequence, sequence - window.size(), next.command()));
-    WindowSlot slot = new WindowSlot(next.result());
+    WindowSlot slot = new WindowSlot(next.command().length, next.result());
     window.addLast(slot);
+    windowBytes += slot.commandBytes;
     return new RetriedRequest(
             node,
             write,

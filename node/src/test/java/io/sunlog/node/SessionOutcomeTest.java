@@ -7,6 +7,7 @@ import io.sunlog.core.log.ClientId;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
+import io.sunlog.core.support.Limits;
 import java.lang.ref.WeakReference;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
@@ -59,6 +60,33 @@ class SessionOutcomeTest {
     assertThat(delivered.join().get()).isNull();
     attempts.getFirst().callback().accept(WRITTEN);
     assertThat(first).isCompleted();
+  }
+
+  @Test
+  void windowOfLargeCommandsFitsThePendingBytesOfTheSmallestHeap() {
+    byte[] command = new byte[50_000];
+    int commandCount = 400;
+    List<CompletableFuture<byte[]>> results = new ArrayList<>();
+    for (int index = 0; index < commandCount; index++) {
+      results.add(session.submitCommand(command));
+    }
+    int windowSize = attempts.size();
+    assertThat(windowSize).isGreaterThan(1);
+    assertThat((long) windowSize * command.length)
+        .isLessThan(Limits.DEFAULT.withHeapBytes(1).getMaxPendingBytes());
+
+    // The cluster keeps these results while the first sequence is unanswered.
+    for (int index = 1; index < windowSize; index++) {
+      attempts.get(index).callback().accept(WRITTEN);
+    }
+    assertThat(attempts.size()).isEqualTo(windowSize);
+
+    attempts.getFirst().callback().accept(WRITTEN);
+    assertThat(attempts.size()).isEqualTo(2 * windowSize);
+    for (int index = windowSize; index < commandCount; index++) {
+      attempts.get(index).callback().accept(WRITTEN);
+    }
+    assertThat(results).allSatisfy(result -> assertThat(result).isCompleted());
   }
 
   @Test
