@@ -1,0 +1,15 @@
+# HANG-62: pipelined embedded commands expire without a fault
+
+**Found by.** An independent tester of the embedding and gateway fixes (a model). It is a regression of c27ae7b5, which gave embedded clusters a memory budget.
+
+**Symptom.** With heaps of 512 MiB, one `AsyncNodeSession` submitted 1,000 commands of 50 kB with results of 50 kB. 122 to 205 ended as `SessionExpired` before their timeout. The feed had none of the 122.
+
+**Cause.** The session numbered 1,024 commands at once, but the gateway admitted only 16 MiB, and the refused ones were retried in random order. A low sequence in backoff held `firstUnansweredSequence` back, so delivered results stayed in the session table. Their eviction raised `firstKeptSequence` above sequences that had never run.
+
+**Fix.** The window is also full at 4 MiB of commands, half of what a gateway with the smallest heap admits. Answered commands count until every earlier one is done. It was the only attempt.
+
+**Not covered.** The bound is per session and counts no results. If other callers overload the gateway, a refused sequence can still expire when the later results exceed the budget.
+
+**Cost.** One session commits at most about 4 MiB of commands per commit latency. Commands of up to 4 KiB are unaffected.
+
+**Test.** `SessionOutcomeTest.windowOfLargeCommandsFitsThePendingBytesOfTheSmallestHeap` fails without the fix. `tools/reproductions/clients/pipelined_commands_expire_under_budget.py` passes with each of the three loads that failed.
