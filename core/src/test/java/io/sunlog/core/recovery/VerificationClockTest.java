@@ -7,6 +7,7 @@ import io.sunlog.core.apply.EchoStateMachine;
 import io.sunlog.core.clock.ClockReading;
 import io.sunlog.core.context.ReplicaContext;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class VerificationClockTest {
   @Test
@@ -27,5 +28,26 @@ final class VerificationClockTest {
     context.advanceClocks(new ClockReading(900_000_000, 900_000_000));
     clock.recordHeartbeat(0, 1, 900_000_000, 2);
     assertThat(clock.getElapsedNanos()).isLessThanOrEqualTo(200_000_000);
+  }
+
+  @Test
+  @ExpectedToFail(value = "LOSS-37", withExceptions = AssertionError.class)
+  void delayedHeartbeatsDoNotConfirmALocalClockJump() {
+    long intervalNanos = 50_000_000;
+    int intervalCount = 50;
+    long trueNanos = intervalCount * intervalNanos;
+    ReplicaContext context = ApplierFixture.createFixture(new EchoStateMachine()).context();
+    VerificationClock clock = new VerificationClock(context);
+    for (int index = 1; index <= intervalCount; index++) {
+      context.advanceClocks(new ClockReading(index * intervalNanos, index * intervalNanos));
+    }
+    long steppedNanos = trueNanos + 2_000_000_000L;
+    context.advanceClocks(new ClockReading(steppedNanos, steppedNanos));
+
+    for (int index = 0; index <= intervalCount; index++) {
+      clock.recordHeartbeat(0, 1, index * intervalNanos, index + 1);
+    }
+
+    assertThat(clock.getElapsedNanos()).isLessThanOrEqualTo(trueNanos);
   }
 }
