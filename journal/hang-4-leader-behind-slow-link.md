@@ -40,3 +40,6 @@ Both scripts pass. The longest gaps were 9.0 s (6.2 s in an earlier run) with th
 An independent tester of the leader's health rules (a model) found that the probe, which needs protocol 3, brought this bug back for a lone upgraded leader.
 With too few upgraded peers, the backlog of commits alone now decides. `MixedProtocolTest.leaderWithSlowUplinkIsReplacedWithoutAProbe` failed before, and `upgraded_leader_with_slow_uplink_stays.py` passes with a gap of 7.8 s.
 Cost: in that part of an upgrade, an overload of all links can replace the leader. A slow downlink still needs the probe.
+
+An independent tester of the embedding and gateway fixes (a model) then cut the only two upgraded peers from each other. The count now allows for `f - 1` faulty ones.
+`leaderWithSlowUplinkIsReplacedIfItsUpgradedPeersCannotProbeEachOther` failed before. Its first version passed, because the fixture still reported every peer as old.

@@ -42,3 +42,5 @@ New cases in `SeatManifestTest` failed on the old code, and `manifest_ditto_mark
 An independent tester of the clients' fixes (a model) lost 20 of 50 seats to a note `" (left only)` and a later `"`. A quoted cell of several lines is now also refused if one of them, read as a record, has a number in the seats' column. A last cell with only a line break is accepted again. `SeatManifestTest` has the cases.
 
 An independent tester of the embedding and client fixes (a model) found a regression of that rule: it refused a note whose second line was `Seats 3, 4, 5, 6`. A number after a space no longer counts, since a mark after a space quotes nothing. Its case failed on the old code.
+
+That reasoning was wrong. An independent tester of the embedding and gateway fixes (a model) padded only the seat counts, and lost two rows. A line now counts as a sentence only with a space after every separator. The new case failed before.

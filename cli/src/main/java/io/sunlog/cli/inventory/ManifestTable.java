@@ -32,9 +32,7 @@ record ManifestTable(List<ManifestLine> lines, List<String> ignoredHeadings) {
   private static final List<Character> SEPARATORS = List.of(',', ';', '\t');
   private static final Set<Column> SEAT_COLUMNS =
       Set.of(Column.SEAT, Column.FIRST_SEAT, Column.SEATS);
-
-  /** A number after a separator and a space is part of a sentence. */
-  private static final Pattern SEAT_VALUE = Pattern.compile("\\p{L}?\\p{Nd}+\\p{L}?\\s*");
+  private static final Pattern SEAT_VALUE = Pattern.compile("\\s*\\p{L}?\\p{Nd}+\\p{L}?\\s*");
 
   private static final int MAX_HEADER_LINE_NUMBER = 50;
 
@@ -184,7 +182,11 @@ record ManifestTable(List<ManifestLine> lines, List<String> ignoredHeadings) {
       Splitter splitter = Splitter.on(parser.getSchema().getColumnSeparator());
       for (int lineIndex = 0; lineIndex < lines.length; lineIndex++) {
         int index = lineIndex == 0 ? seatColumnIndex - columnIndex : seatColumnIndex;
+        // A sentence has a space after every separator, but a quoted cell of a record has none.
+        boolean sentence =
+            splitter.splitToStream(lines[lineIndex]).skip(1).allMatch(part -> part.startsWith(" "));
         if (index >= 0
+            && !sentence
             && SEAT_VALUE
                 .matcher(Iterables.get(splitter.split(lines[lineIndex]), index, ""))
                 .matches()) {

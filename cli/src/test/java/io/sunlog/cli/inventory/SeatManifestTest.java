@@ -205,6 +205,7 @@ class SeatManifestTest {
           seats/S,A,10/Subtotal,1,10/T,A,8/T,B,8/Subtotal,2,16 | line 3: section 'Subtotal' is a sum
           seats,notes/S,A,5,"/S,B,5,"/S,C,5 | line 2: a quoted cell contains another line of cells
           seats,notes/S,A,5," (left only)/S,B,5,/S,C,5,"/S,D,5 | line 2: a quoted cell contains another line of cells
+          seats,notes/S,A, 10 ,"side view/S,B, 10 ,/S,C, 10 ,width 18"/S,D, 10 | line 2: a quoted cell contains another line of cells
           notes,seats/S,A," left,5/S,B,",5 | line 2: a quoted cell contains another line of cells
           seats/1階,A,10/1階,B,10/1階 集計,,20 | line 4: section '1階 集計' is a sum
           seats/1階,A,10/1階,B,10/1階計,,20 | line 4: section '1階計' is a sum

@@ -134,7 +134,7 @@ public final class TermState {
   /** Returns whether this replica keeps proposals, because it may be about to win an election. */
   public boolean holdsProposals() {
     if (votedCandidate == context.getSelf() && leaderTakeoverIndex == 0) {
-      return !sinceTermStart.hasElapsed(Timeouts.REQUEST_TIMEOUT_NANOS);
+      return !sinceVote.hasElapsed(Timeouts.REQUEST_TIMEOUT_NANOS);
     }
     return suspect != Membership.NO_REPLICA
         || (isElectionInProgress() && votedCandidate == Membership.NO_REPLICA);

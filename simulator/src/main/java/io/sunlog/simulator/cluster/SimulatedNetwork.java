@@ -86,6 +86,7 @@ public final class SimulatedNetwork {
   private final FairQueue[] downlinks;
   private Noise noise = Noise.NONE;
   private UnaryOperator<Message> rewriter = UnaryOperator.identity();
+  private int rewrittenSenders = ReplicaSets.EMPTY;
   private long transmitNanosPerByte;
   private boolean capsReportPartialMessages;
   private int unlimitedGroup = ReplicaSets.EMPTY;
@@ -227,6 +228,12 @@ public final class SimulatedNetwork {
 
   /** Replaces each message that reaches its recipient with the result of {@code rewriter}. */
   public void rewriteMessages(UnaryOperator<Message> rewriter) {
+    rewriteMessagesFrom(~ReplicaSets.EMPTY, rewriter);
+  }
+
+  /** Like {@link #rewriteMessages}, for the messages of the set {@code senders}. */
+  public void rewriteMessagesFrom(int senders, UnaryOperator<Message> rewriter) {
+    rewrittenSenders = senders;
     this.rewriter = rewriter;
   }
 
@@ -434,6 +441,8 @@ public final class SimulatedNetwork {
             envelope.sender(),
             envelope.senderBootId(),
             envelope.recipient(),
-            rewriter.apply(envelope.message())));
+            ReplicaSets.contains(rewrittenSenders, envelope.sender())
+                ? rewriter.apply(envelope.message())
+                : envelope.message()));
   }
 }

@@ -37,6 +37,21 @@ class CatchUpProgressTest extends LivenessScenario {
   }
 
   @Test
+  @ExpectedToFail(value = "HANG-63", withExceptions = AssertionError.class)
+  void restartedReplicaLeavesASourceThatIsSlowerThanTheLog() {
+    startCluster();
+    getReplica(VIRGINIA_2).killProcess();
+    network.limitUplink(VIRGINIA_1, 2 * MEGABIT);
+    startRecordLoad(TOKYO_1, ofMillis(20), 10_000);
+    cluster.runFor(ofSeconds(20));
+
+    getReplica(VIRGINIA_2).startProcess();
+    cluster.runFor(ofSeconds(15));
+
+    assertThat(cluster.getStatus(VIRGINIA_2).ready()).as(cluster.describeReplicas()).isTrue();
+  }
+
+  @Test
   void replicaCutOnlyFromTheLeaderServesTheFeedEntriesOfItsWrites() {
     startCluster();
     network.cutLink(TOKYO_1, FRANKFURT_2);

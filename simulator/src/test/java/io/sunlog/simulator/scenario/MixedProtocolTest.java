@@ -16,6 +16,7 @@ import io.sunlog.core.message.Message;
 import io.sunlog.core.message.VersionReport;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
+import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.Envelope;
@@ -36,6 +37,7 @@ class MixedProtocolTest extends LivenessScenario {
   private static final long PROTOCOL_2_INDEXES_PER_TERM = 60_000_000;
 
   private boolean upgraded;
+  private int upgradedReplicas = ReplicaSets.EMPTY;
   private long clockOffsetMicros;
 
   @Test
@@ -66,6 +68,21 @@ class MixedProtocolTest extends LivenessScenario {
     network.limitUplink(TOKYO_1, 4 * MEGABIT);
 
     assertThat(measureLongestWriteGap(ofSeconds(15), getReplicasExcept(TOKYO_1)))
+        .isLessThan(MAX_WRITE_GAP);
+  }
+
+  @Test
+  void leaderWithSlowUplinkIsReplacedIfItsUpgradedPeersCannotProbeEachOther() {
+    upgradedReplicas = ReplicaSets.of(TOKYO_1) | ReplicaSets.of(TOKYO_2) | ReplicaSets.of(SEOUL);
+    startProtocol2Cluster();
+    startRecordLoad(SEOUL, Duration.ofMillis(20), 10_000);
+
+    network.cutLink(TOKYO_2, SEOUL);
+    cluster.runFor(ofSeconds(3));
+    assertThat(cluster.findLeader()).isEqualTo(TOKYO_1);
+    network.limitUplink(TOKYO_1, 4 * MEGABIT);
+
+    assertThat(measureLongestWriteGap(ofSeconds(15), getReplicasExcept(TOKYO_1, TOKYO_2)))
         .isLessThan(MAX_WRITE_GAP);
   }
 
@@ -151,7 +168,7 @@ class MixedProtocolTest extends LivenessScenario {
         .isEqualTo(lostTerm);
     laterTerms.releaseMessages();
     votes.releaseMessages();
-    network.rewriteMessages(this::rewriteVersionReport);
+    network.rewriteMessagesFrom(~upgradedReplicas, this::rewriteVersionReport);
 
     awaitOk(confirmRecovery());
 
@@ -239,7 +256,7 @@ class MixedProtocolTest extends LivenessScenario {
   @Override
   void startProcesses() {
     super.startProcesses();
-    network.rewriteMessages(this::rewriteVersionReport);
+    network.rewriteMessagesFrom(~upgradedReplicas, this::rewriteVersionReport);
   }
 
   private void startProtocol2Cluster() {
