@@ -6,6 +6,6 @@
 
 **Cause.** The leader defers the acknowledgement by half the old round trip, and the gateway dates the next ticket back by half the new one.
 
-**Status.** Open. Always deferring by the highest transit, 350 ms in all, should remove the cause. It changes the timing of every test that awaits a change. Using the older round trip at the gateway was rejected, because a delayed request could then undo a later change.
+**Fix.** The leader always defers by the highest transit. The cost is that every change takes 350 ms, also on short links. Using the older round trip at the gateway was rejected, because a delayed request could then undo a later change.
 
-**Test.** `ChangeOrderTest.sequentialChangeIsNotSupersededWhenOneWayDelayBegins` is expected to fail. A first version, whose delay began after the acknowledgement, passed.
+**Test.** `ChangeOrderTest.sequentialChangeIsNotSupersededWhenOneWayDelayBegins` failed before the fix. A first version, whose delay began after the acknowledgement, passed.

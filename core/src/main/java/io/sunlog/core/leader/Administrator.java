@@ -169,9 +169,8 @@ public final class Administrator {
     if (queued.ticket != null
         && outcome instanceof Outcome.Completed
         && context.isProtocolEnabled(3)) {
-      long errorMillis =
-          TICKET_ERROR_MILLIS
-              + tuner.getHosts().estimateTransitNanos(context.getPeerSet()) / Timeouts.MILLISECOND;
+      // A gateway may measure a longer round trip than this leader has yet.
+      long errorMillis = TICKET_ERROR_MILLIS + Ticket.MAX_TRANSIT_MILLIS;
       waitMillis = errorMillis - executor.computeAgeMillis(queued.ticket);
     }
     if (waitMillis > 0) {

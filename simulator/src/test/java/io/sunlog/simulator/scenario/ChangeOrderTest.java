@@ -273,7 +273,6 @@ class ChangeOrderTest extends Scenario {
 
   /** The leader defers by the old round trip, and the gateway subtracts half of the new one. */
   @Test
-  @ExpectedToFail(value = "WRONG-45", withExceptions = AssertionError.class)
   void sequentialChangeIsNotSupersededWhenOneWayDelayBegins() {
     useShortLinks();
     startCluster();
