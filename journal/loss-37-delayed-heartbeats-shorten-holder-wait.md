@@ -1,6 +1,6 @@
 # LOSS-37: delayed heartbeats and a clock jump shorten the wait for holders
 
-A simulator campaign at 1872af90 failed with `INVALID_PROMOTION` for three seeds, which a developer (a model) traced. Two show this bug, which is open. No run showed a lost write, and none was repeated on real processes.
+A simulator campaign at 1872af90 failed with `INVALID_PROMOTION` for three seeds, which a developer (a model) traced. Two show this bug. No run showed a lost write, and none was repeated on real processes.
 
 ## Cause
 
@@ -16,9 +16,9 @@ After a rollback without evidence, a holder that returns within 4 s can therefor
 
 ## Fix
 
-None was tried, for lack of time. One candidate counts only the sum of a peer's intervals, without the local time at its first heartbeat. That can prolong elections with stalled voters (HANG-24).
+The clock now counts only the sum of a peer's intervals, without the local time at its first heartbeat. That can prolong elections with stalled voters (HANG-24), although `CpuStarvationTest` still passes.
 
-`VerificationClockTest.delayedHeartbeatsDoNotConfirmALocalClockJump` is expected to fail.
+`VerificationClockTest.delayedHeartbeatsDoNotConfirmALocalClockJump` failed before the fix.
 
 ## Seed 40010924 is a false alarm
 

@@ -27,7 +27,7 @@ final class VerificationClock {
   private final long[] lastSentNanos;
   private final long[] heartbeatCounts;
 
-  /** For each peer, this clock's time according to its heartbeats. */
+  /** For each peer, the sum of its heartbeat intervals. Arrival times count a queue twice. */
   private final long[] peerNanos;
 
   private long stallNanos;
@@ -63,7 +63,6 @@ final class VerificationClock {
     lastSentNanos[peer] = sentNanos;
     if (bootIds[peer] != bootId || gapNanos < 0 || gapNanos > MAX_HEARTBEAT_GAP_NANOS) {
       bootIds[peer] = bootId;
-      peerNanos[peer] = getElapsedNanos();
       return;
     }
     peerNanos[peer] += Math.min(gapNanos, maxGapNanos);

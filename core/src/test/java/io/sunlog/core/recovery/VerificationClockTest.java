@@ -7,7 +7,6 @@ import io.sunlog.core.apply.EchoStateMachine;
 import io.sunlog.core.clock.ClockReading;
 import io.sunlog.core.context.ReplicaContext;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class VerificationClockTest {
   @Test
@@ -31,7 +30,6 @@ final class VerificationClockTest {
   }
 
   @Test
-  @ExpectedToFail(value = "LOSS-37", withExceptions = AssertionError.class)
   void delayedHeartbeatsDoNotConfirmALocalClockJump() {
     long intervalNanos = 50_000_000;
     int intervalCount = 50;
