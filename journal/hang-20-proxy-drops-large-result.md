@@ -32,3 +32,7 @@ An independent tester of the clients (a model) then showed that 8 answers of 5 M
 The transfers now share one window, and each has at least one chunk in flight. `ResultChunksTest.concurrentTransfersOnASlowLinkAllComplete` failed without that, and `proxied_large_answers_never_arrive.py` passes: all 8 arrived in 7.8 s. By calculation, a chunk waits behind at most 23 others, which fits the timeout from 12 Mbit/s.
 
 An independent tester of the clients' fixes (a model) confirmed the limit: three concurrent answers starve at 3 Mbit/s, and passed from 6 Mbit/s. `ResultChunksTest.concurrentTransfersOnAVerySlowLinkAllComplete` is expected to fail. A fix needs both ends to count another transfer's chunks as progress, and the gateway not to resend a batch whose first chunk is queued. It has not been tried.
+
+## A race in the test's set-up
+
+`LargeProxiedResultTest` once timed out before its first query. The gateway had won the election, and the set-up kept asking it to hand off to the replica that it cannot reach. It now moves the leader through the third replica.

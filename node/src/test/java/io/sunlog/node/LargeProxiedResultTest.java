@@ -99,7 +99,9 @@ class LargeProxiedResultTest {
     nodes.get(2).close();
     nodes.set(2, startNode(2, silentPort, ports[1], ports[2]));
     while (!nodes.get(0).isLeader() || nodes.get(2).getStatus().proxy() == Membership.NO_REPLICA) {
-      InProcessCluster.submitRequest(nodes.get(1), new Request.MoveLeader(0)).join();
+      // Replica 2 may win the election, and has no link for a handoff to replica 0.
+      int target = nodes.get(2).isLeader() ? 1 : 0;
+      InProcessCluster.submitRequest(nodes.get(1), new Request.MoveLeader(target)).join();
       Thread.sleep(100);
     }
     return nodes.get(2);
