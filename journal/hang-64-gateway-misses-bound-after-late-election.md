@@ -7,3 +7,5 @@
 **Cause.** Not traced, and no fix was tried yet.
 
 **Test.** `CampaignTest.writesResumeAtEveryGatewayAfterALateElection` is expected to fail. Any change of the schedule can make its seeds pass without a fix; replay them at 1872af90.
+
+Seed 41019724, one of 20,000 with the rollback profile, fails likewise after an election at 5.4 s.
