@@ -11,7 +11,9 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -134,8 +136,36 @@ final class ConfigurationWatcher implements AutoCloseable {
     Membership membership = configuration.node().membership();
     Map<String, String> values = ServerConfiguration.readSettings(YamlValue.read(file), membership);
     TuningPolicy policy = Settings.parse(values, membership.members()).policy();
-    node.submit(Request.ReportSettings.create(policy), _ -> onRecorded.run());
+    // Read after the content, so that a concurrent edit cannot get an earlier time.
+    long modifiedMillis = readModifiedMillis(file.toAbsolutePath());
+    node.submit(
+        Request.ReportSettings.create(policy).withModifiedMillis(modifiedMillis),
+        _ -> onRecorded.run());
     return !policy.equals(configuration.node().policy());
+  }
+
+  /**
+   * Returns the latest status change time of {@code file} and of the symbolic links that lead to
+   * it. The modification time would not do, as {@code mv} and {@code cp -p} preserve it.
+   */
+  static long readModifiedMillis(Path file) throws IOException {
+    return Math.max(readChangeMillis(file.toRealPath()), readLinkChangeMillis(file));
+  }
+
+  private static long readLinkChangeMillis(Path file) throws IOException {
+    long latestMillis = 0;
+    for (Path path = file; path != null; path = path.getParent()) {
+      if (Files.isSymbolicLink(path)) {
+        long targetMillis = readLinkChangeMillis(path.resolveSibling(Files.readSymbolicLink(path)));
+        latestMillis = Math.max(latestMillis, Math.max(readChangeMillis(path), targetMillis));
+      }
+    }
+    return latestMillis;
+  }
+
+  private static long readChangeMillis(Path path) throws IOException {
+    return ((FileTime) Files.getAttribute(path, "unix:ctime", LinkOption.NOFOLLOW_LINKS))
+        .toMillis();
   }
 
   private static void checkExpiry(ReplicaTls tls) {

@@ -2,6 +2,7 @@ package io.sunlog.core.control;
 
 import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.message.Message;
+import io.sunlog.core.request.Request;
 import io.sunlog.core.support.Timeouts;
 import io.sunlog.core.support.WindowedMinimum;
 import java.util.Arrays;
@@ -89,9 +90,9 @@ final class ClusterClock {
     return established;
   }
 
-  Message.HostReport createReport() {
+  Message.HostReport createReport(Request.@Nullable ReportSettings reloadedSettings) {
     return new Message.HostReport(
-        anchorNanos, anchorMillis, established, context.getConfiguredPolicy());
+        anchorNanos, anchorMillis, established, context.getConfiguredPolicy(), reloadedSettings);
   }
 
   /** Records that {@code peer} read {@code sentNanos} at least {@code transitNanos} ago. */

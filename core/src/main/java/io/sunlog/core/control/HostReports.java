@@ -13,7 +13,9 @@ import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.support.Timeouts;
 import io.sunlog.core.tuning.TuningPolicy;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +45,10 @@ public final class HostReports {
 
   /** Null for a replica whose settings have not been edited since its start. */
   private final @Nullable ReloadedSettings[] reloadedSettings;
+
+  /** For each setting, the boot time since which this replica's file is known to have its value. */
+  private final Map<TuningPolicy.Setting, Long> editTimesNanos =
+      new EnumMap<>(TuningPolicy.Setting.class);
 
   /** For each peer, the start to which the present report has been sent, or 0. */
   private final long[] informedBootIds;
@@ -87,7 +93,9 @@ public final class HostReports {
     clock.recordReport(sender, bootId, report);
     configuredPolicies[sender] = report.configuredPolicy();
     ReloadedSettings reloaded = reloadedSettings[sender];
-    if (reloaded != null && reloaded.bootId() != bootId) {
+    if (report.reloadedSettings() != null) {
+      recordSettings(sender, bootId, report.reloadedSettings());
+    } else if (reloaded != null && reloaded.bootId() != bootId) {
       reloadedSettings[sender] = null;
     }
   }
@@ -106,11 +114,37 @@ public final class HostReports {
 
   /** Records the present settings of this replica's file, and sends an edit at once. */
   public void publishSettings(Request.ReportSettings report) {
-    if (!report.equals(getOwnSettings())) {
-      recordSettings(context.getSelf(), context.getBootId(), report);
+    recordEditTimes(report);
+    if (!report.values().equals(getOwnSettings().values())) {
+      recordSettings(
+          context.getSelf(), context.getBootId(), new Request.ReportSettings(report.values()));
       Arrays.fill(informedBootIds, 0);
       sendReports();
     }
+  }
+
+  /** An unchanged value keeps its time, as the modification then concerned another setting. */
+  private void recordEditTimes(Request.ReportSettings report) {
+    Map<TuningPolicy.Setting, Integer> previousValues = getOwnSettings().values();
+    editTimesNanos
+        .keySet()
+        .removeIf(
+            setting -> !Objects.equals(previousValues.get(setting), report.values().get(setting)));
+    if (report.modifiedMillis() != null) {
+      long ageMillis = Math.max(0, context.getWallTimeMillis() - report.modifiedMillis());
+      for (TuningPolicy.Setting setting : report.values().keySet()) {
+        editTimesNanos.putIfAbsent(
+            setting, context.getNowNanos() - ageMillis * Timeouts.MILLISECOND);
+      }
+    }
+  }
+
+  /** Returns {@link Message.SettingsReply#agesMillis} for this replica's file. */
+  Map<TuningPolicy.Setting, Long> computeSettingAgesMillis() {
+    Map<TuningPolicy.Setting, Long> agesMillis = new EnumMap<>(editTimesNanos);
+    agesMillis.replaceAll(
+        (_, editNanos) -> Math.max(0, context.getNowNanos() - editNanos) / Timeouts.MILLISECOND);
+    return agesMillis;
   }
 
   public void advanceTime() {
@@ -130,7 +164,7 @@ public final class HostReports {
     sendReports();
   }
 
-  /** Edited settings go as a proxied request, so they precede this gateway's later changes. */
+  /** Edited settings also go as a proxied request, so they precede this gateway's later changes. */
   private void sendReports() {
     int recipients = ReplicaSets.EMPTY;
     for (int peer = 0; peer < informedBootIds.length; peer++) {
@@ -142,8 +176,9 @@ public final class HostReports {
       }
     }
     if (recipients != ReplicaSets.EMPTY) {
-      context.multicastMessage(recipients, clock.createReport());
       ReloadedSettings reloaded = reloadedSettings[context.getSelf()];
+      context.multicastMessage(
+          recipients, clock.createReport(reloaded == null ? null : reloaded.report()));
       if (reloaded != null) {
         context.multicastMessage(recipients, new Message.ProxyRequest(0, reloaded.report()));
       }

@@ -3,18 +3,28 @@ package io.sunlog.core.control;
 import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.peer.PeerTable;
+import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.support.Timeouts;
+import io.sunlog.core.tuning.TuningPolicy;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes all replicas read their configuration files before the leader appends a change of the
- * policy, so that the change holds on every earlier edit.
+ * policy, so that the change holds on every earlier edit. A replica that misses this round is
+ * queried when it returns.
  */
 public final class SettingsRounds {
   /** A replica that has not replied by then has usually reported its edit after a poll. */
   private static final long ROUND_TIMEOUT_NANOS = 1500 * Timeouts.MILLISECOND;
 
   public record Round(long number, long startNanos) {}
+
+  /** A file has had {@code value} since the ticket time {@code editMillis}, or longer. */
+  public record DatedValue(int value, long editMillis) {}
+
+  /** The {@code reply} to the query of one replica, which it sent at about {@code sentNanos}. */
+  private record FileReading(Round query, Message.SettingsReply reply, long sentNanos) {}
 
   private final ReplicaContext context;
   private final PeerTable peers;
@@ -23,6 +33,10 @@ public final class SettingsRounds {
   /** For each replica, the latest round that it has answered. */
   private final long[] answeredRounds;
 
+  /** For each replica, the unanswered query that went to it alone. */
+  private final @Nullable Round[] queries;
+
+  private final @Nullable FileReading[] readings;
   private long lastRound;
 
   public SettingsRounds(ReplicaContext context, PeerTable peers, HostReports hosts) {
@@ -30,6 +44,8 @@ public final class SettingsRounds {
     this.peers = peers;
     this.hosts = hosts;
     answeredRounds = new long[context.getReplicaCount()];
+    queries = new Round[context.getReplicaCount()];
+    readings = new FileReading[context.getReplicaCount()];
   }
 
   /** Queries all replicas, this one included. Needs protocol 3. */
@@ -42,25 +58,90 @@ public final class SettingsRounds {
 
   /** Returns whether all connected replicas have answered {@code round}, or it has timed out. */
   public boolean isFinished(Round round) {
-    return context.getNowNanos() - round.startNanos() >= ROUND_TIMEOUT_NANOS
+    return hasTimedOut(round)
         || IntStream.range(0, answeredRounds.length)
-            .filter(replica -> replica == context.getSelf() || peers.isConnected(replica))
+            .filter(this::isReachable)
             .allMatch(replica -> answeredRounds[replica] >= round.number());
+  }
+
+  /** Returns the set of replicas that have not answered {@code round}. */
+  public int findUnreadReplicas(Round round) {
+    return IntStream.range(0, answeredRounds.length)
+        .filter(replica -> answeredRounds[replica] < round.number())
+        .reduce(ReplicaSets.EMPTY, (replicas, replica) -> replicas | ReplicaSets.of(replica));
+  }
+
+  /**
+   * Returns {@code setting} from a reading of the file of {@code replica} after the ticket time
+   * {@code minTimeMillis}. Without such a reading, it queries that replica and returns null.
+   */
+  public @Nullable DatedValue pollValue(
+      int replica, TuningPolicy.Setting setting, long minTimeMillis) {
+    FileReading reading = readings[replica];
+    if (reading != null && convertToTicketTime(reading.query().startNanos()) >= minTimeMillis) {
+      Integer value = reading.reply().settings().values().get(setting);
+      Long ageMillis = reading.reply().agesMillis().get(setting);
+      if (value != null && ageMillis != null) {
+        return new DatedValue(value, convertToTicketTime(reading.sentNanos()) - ageMillis);
+      }
+    }
+    queryReplica(replica);
+    return null;
+  }
+
+  /** Repeats a query that has timed out, because a delayed reply dates an edit too late. */
+  private void queryReplica(int replica) {
+    Round pending = queries[replica];
+    if (!isReachable(replica) || (pending != null && !hasTimedOut(pending))) {
+      return;
+    }
+    long number = ++lastRound;
+    queries[replica] = new Round(number, context.getNowNanos());
+    if (replica == context.getSelf()) {
+      long bootId = context.getBootId();
+      context.refreshSettings(() -> recordReading(replica, createReply(bootId, number)));
+    } else {
+      context.sendMessage(replica, new Message.SettingsQuery(number));
+    }
   }
 
   public void handleQuery(int sender, long senderBootId, Message.SettingsQuery query) {
     context.refreshSettings(
-        () ->
-            context.sendMessage(
-                sender,
-                new Message.SettingsReply(senderBootId, query.round(), hosts.getOwnSettings())));
+        () -> context.sendMessage(sender, createReply(senderBootId, query.round())));
   }
 
   public void handleReply(int sender, long senderBootId, Message.SettingsReply reply) {
     if (reply.leaderBootId() == context.getBootId() && reply.round() > answeredRounds[sender]) {
       hosts.recordSettings(sender, senderBootId, reply.settings());
       recordAnswer(sender, reply.round());
+      recordReading(sender, reply);
     }
+  }
+
+  private Message.SettingsReply createReply(long leaderBootId, long round) {
+    return new Message.SettingsReply(
+        leaderBootId, round, hosts.getOwnSettings(), hosts.computeSettingAgesMillis());
+  }
+
+  private void recordReading(int replica, Message.SettingsReply reply) {
+    Round query = queries[replica];
+    if (query != null && query.number() == reply.round() && !hasTimedOut(query)) {
+      queries[replica] = null;
+      long sentNanos = context.getNowNanos() - hosts.estimateTransitNanos(ReplicaSets.of(replica));
+      readings[replica] = new FileReading(query, reply, sentNanos);
+    }
+  }
+
+  private long convertToTicketTime(long bootNanos) {
+    return hosts.getTicketTimeMillis() - (context.getNowNanos() - bootNanos) / Timeouts.MILLISECOND;
+  }
+
+  private boolean hasTimedOut(Round round) {
+    return context.getNowNanos() - round.startNanos() >= ROUND_TIMEOUT_NANOS;
+  }
+
+  private boolean isReachable(int replica) {
+    return replica == context.getSelf() || peers.isConnected(replica);
   }
 
   private void recordAnswer(int replica, long round) {

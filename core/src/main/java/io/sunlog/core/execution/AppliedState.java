@@ -40,6 +40,9 @@ public final class AppliedState {
    */
   private static final byte FORMAT_VERSION = 3;
 
+  /** Set in a policy change's count of configured values if its unread files follow. */
+  private static final int UNREAD_FILES_FLAG = 0x80;
+
   private final ExecutionState executionState;
   private final GrantTable grants;
   private final Map<TuningPolicy.Setting, Payload.PolicyChange> policyChanges =
@@ -271,7 +274,14 @@ public final class AppliedState {
         output.writeByte(change.setting().getCode());
         output.writeInt(change.value());
         if (version >= 3) {
-          output.writeByte(change.otherConfiguredValues().size());
+          int otherValueCount = change.otherConfiguredValues().size();
+          if (change.unreadFiles() instanceof Payload.UnreadFiles(int replicas, long timeMillis)) {
+            output.writeByte(otherValueCount | UNREAD_FILES_FLAG);
+            output.writeInt(replicas);
+            output.writeLong(timeMillis);
+          } else {
+            output.writeByte(otherValueCount);
+          }
         }
         for (int configuredValue : change.listConfiguredValues()) {
           output.writeInt(configuredValue);
@@ -353,12 +363,16 @@ public final class AppliedState {
     TuningPolicy.Setting setting = TuningPolicy.Setting.fromCode(input.readByte());
     int value = input.readInt();
     List<Integer> configuredValues = new ArrayList<>();
-    for (int remaining = version >= 3 ? 1 + input.readUnsignedByte() : 1;
-        remaining > 0;
-        remaining--) {
+    int countAndFlag = version >= 3 ? input.readUnsignedByte() : 0;
+    Payload.UnreadFiles unreadFiles =
+        (countAndFlag & UNREAD_FILES_FLAG) == 0
+            ? null
+            : new Payload.UnreadFiles(input.readInt(), input.readLong());
+    for (int remaining = 1 + (countAndFlag & ~UNREAD_FILES_FLAG); remaining > 0; remaining--) {
       configuredValues.add(input.readInt());
     }
-    return Payload.PolicyChange.create(setting, value, configuredValues, null);
+    return Payload.PolicyChange.create(setting, value, configuredValues, null)
+        .withUnreadFiles(unreadFiles);
   }
 
   private static Payload.ClusterVersion readClusterVersion(DataInputStream input)

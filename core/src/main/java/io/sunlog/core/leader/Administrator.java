@@ -29,7 +29,7 @@ public final class Administrator {
   private static final int MAX_QUEUED_CHANGES = 256;
 
   /** Covers the error of a ticket's time, besides that of the transit from its gateway. */
-  private static final long TICKET_ERROR_MILLIS = 100;
+  static final long TICKET_ERROR_MILLIS = 100;
 
   private static final String AMBIGUOUS_ORDER_REASON =
       "a conflicting change has run, and may have been submitted after this request, which had no"
@@ -53,6 +53,9 @@ public final class Administrator {
 
     /** For a change of the policy, the round that its entries wait for. */
     SettingsRounds.@Nullable Round settingsRound;
+
+    /** Whether the last attempt to decide the change ended because that round was unfinished. */
+    boolean awaitsRound;
 
     QueuedChange(
         Request.Change change,
@@ -97,7 +100,7 @@ public final class Administrator {
     this.settingsRounds = settingsRounds;
     sinceFileComparison = context.createStopwatch();
     sinceProbe = context.createStopwatch();
-    executor = new ChangeExecutor(context, applier, leaderRole, tuner);
+    executor = new ChangeExecutor(context, applier, leaderRole, tuner, settingsRounds);
   }
 
   /**
@@ -133,11 +136,16 @@ public final class Administrator {
       lastChangePosition = log.getLastPosition();
     }
     while (!queue.isEmpty() && leaderRole.isLeading() && isHistoryCurrent()) {
-      QueuedChange next = queue.getFirst();
+      QueuedChange next = findNextChange();
+      if (next == null) {
+        break;
+      }
+      next.awaitsRound = false;
       Ticket ticket = next.ticket;
       Outcome outcome = ticket == null ? issueTicket(next) : findOutcome(next, ticket);
       if (outcome != null) {
-        answerChange(queue.removeFirst(), outcome);
+        queue.removeFirstOccurrence(next);
+        answerChange(next, outcome);
       } else if (ticket == null) {
         if (sinceProbe.hasElapsed(Timeouts.HEARTBEAT_INTERVAL_NANOS)) {
           sendProbe();
@@ -147,17 +155,39 @@ public final class Administrator {
         // The outcome depends on the present time, so the entry records it for all copies.
         executor.appendRefusal(computeLatestTicket(next, ticket));
         lastChangePosition = log.getLastPosition();
-      } else if (executor.isDelayed(next.change)
-          || (next.settingsRound != null && !settingsRounds.isFinished(next.settingsRound))) {
+      } else if (executor.isDelayed(next.change)) {
         break;
+      } else if (hasUnfinishedRound(next)) {
+        next.awaitsRound = true;
       } else {
-        next.refusalReason = executor.executeChange(next.change, ticket);
+        next.refusalReason = executor.executeChange(next.change, ticket, next.settingsRound);
         lastChangePosition = log.getLastPosition();
       }
     }
     if (!queue.isEmpty() && !leaderRole.isLeading()) {
       queue.clear();
     }
+  }
+
+  /**
+   * Returns the first change that awaits no settings round, or null. Changes that affect the
+   * leadership keep their order, as each can decide whether the next is valid.
+   */
+  private @Nullable QueuedChange findNextChange() {
+    boolean leadershipChangeWaits = false;
+    for (QueuedChange queued : queue) {
+      boolean affectsLeadership = ChangeExecutor.affectsLeadership(queued.change);
+      if (queued.awaitsRound && hasUnfinishedRound(queued)) {
+        leadershipChangeWaits |= affectsLeadership;
+      } else if (!affectsLeadership || !leadershipChangeWaits) {
+        return queued;
+      }
+    }
+    return null;
+  }
+
+  private boolean hasUnfinishedRound(QueuedChange queued) {
+    return queued.settingsRound != null && !settingsRounds.isFinished(queued.settingsRound);
   }
 
   /**

@@ -2,6 +2,7 @@ package io.sunlog.core.leader;
 
 import io.sunlog.core.apply.Applier;
 import io.sunlog.core.context.ReplicaContext;
+import io.sunlog.core.control.SettingsRounds;
 import io.sunlog.core.control.Tuner;
 import io.sunlog.core.execution.SaleSchedule;
 import io.sunlog.core.lease.Grantor;
@@ -14,8 +15,10 @@ import io.sunlog.core.support.Timeouts;
 import io.sunlog.core.tuning.Controller;
 import io.sunlog.core.tuning.PendingSale;
 import io.sunlog.core.tuning.TuningPolicy;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Validates and executes operators' changes on the leader. Each leaves its ticket in the log. */
@@ -29,12 +32,19 @@ final class ChangeExecutor {
   private final Applier applier;
   private final LeaderRole leaderRole;
   private final Tuner tuner;
+  private final SettingsRounds settingsRounds;
 
-  ChangeExecutor(ReplicaContext context, Applier applier, LeaderRole leaderRole, Tuner tuner) {
+  ChangeExecutor(
+      ReplicaContext context,
+      Applier applier,
+      LeaderRole leaderRole,
+      Tuner tuner,
+      SettingsRounds settingsRounds) {
     this.context = context;
     this.applier = applier;
     this.leaderRole = leaderRole;
     this.tuner = tuner;
+    this.settingsRounds = settingsRounds;
   }
 
   /** Returns why {@code change} cannot be executed now, or null. */
@@ -60,13 +70,18 @@ final class ChangeExecutor {
         && grantor.delaysHandoff();
   }
 
-  /** Executes {@code change} and returns null, or appends its refusal and returns the reason. */
-  @Nullable String executeChange(Request.Change change, Ticket ticket) {
+  /**
+   * Executes {@code change} and returns null, or appends its refusal and returns the reason.
+   *
+   * @param round the finished round of a change of the policy; null before protocol 3
+   */
+  @Nullable String executeChange(
+      Request.Change change, Ticket ticket, SettingsRounds.@Nullable Round round) {
     String refusalReason = findRefusalReason(change);
     if (refusalReason == null) {
       switch (change) {
         case Request.MoveLeader(int target) -> moveLeader(target, ticket);
-        case Request.ChangePolicy policy -> changePolicy(policy, ticket);
+        case Request.ChangePolicy policy -> changePolicy(policy, ticket, round);
         case Request.AnnounceSale sale -> refusalReason = announceSale(sale, ticket);
         case Request.CancelAnnouncements(int replica) -> {
           appendAction(Kind.CANCEL_ANNOUNCEMENTS, findFirstInRegion(replica), ticket);
@@ -94,6 +109,10 @@ final class ChangeExecutor {
   boolean recordFileEdits() {
     boolean appended = false;
     for (Payload.PolicyChange change : applier.getState().listPolicyChanges()) {
+      if (recordUnreadFiles(change)) {
+        appended = true;
+        continue;
+      }
       TuningPolicy.Setting setting = change.setting();
       List<Integer> formerValues = change.listConfiguredValues();
       List<Integer> remainingValues =
@@ -109,11 +128,41 @@ final class ChangeExecutor {
         leaderRole.appendEntry(
             remainingValues.isEmpty()
                 ? new Payload.PolicyChange(setting, ownValue, ownValue, null)
-                : Payload.PolicyChange.create(setting, change.value(), remainingValues, null));
+                : Payload.PolicyChange.create(setting, change.value(), remainingValues, null)
+                    .withUnreadFiles(change.unreadFiles()));
         appended = true;
       }
     }
     return appended;
+  }
+
+  /**
+   * Extends {@code change} to the values that its unread files had before it, once their replicas
+   * have reported them. Returns whether it has appended an entry.
+   */
+  private boolean recordUnreadFiles(Payload.PolicyChange change) {
+    if (!(change.unreadFiles() instanceof Payload.UnreadFiles(int replicas, long timeMillis))) {
+      return false;
+    }
+    int remainingReplicas = replicas;
+    Set<Integer> values = new LinkedHashSet<>(change.listConfiguredValues());
+    for (int replica = 0; replica < context.getReplicaCount(); replica++) {
+      if (ReplicaSets.contains(replicas, replica)
+          && settingsRounds.pollValue(replica, change.setting(), timeMillis)
+              instanceof SettingsRounds.DatedValue(int value, long editMillis)) {
+        remainingReplicas &= ~ReplicaSets.of(replica);
+        if (editMillis <= timeMillis) {
+          values.add(value);
+        }
+      }
+    }
+    if (remainingReplicas == replicas) {
+      return false;
+    }
+    leaderRole.appendEntry(
+        Payload.PolicyChange.create(change.setting(), change.value(), List.copyOf(values), null)
+            .withUnreadFiles(Payload.UnreadFiles.createIfNotEmpty(remainingReplicas, timeMillis)));
+    return true;
   }
 
   /** Appends one sale that was announced before protocol 3. Returns whether there was one. */
@@ -185,6 +234,11 @@ final class ChangeExecutor {
         != null;
   }
 
+  static boolean affectsLeadership(Request.Change change) {
+    return changesSetting(change, TuningPolicy.Setting.PINNED_LEADERS)
+        || changesSetting(change, TuningPolicy.Setting.EXCLUDED_LEADERS);
+  }
+
   /** A move and a pin of the leader can undo each other. */
   private static boolean changesSetting(Request.Change change, TuningPolicy.Setting setting) {
     return change instanceof Request.ChangePolicy policy
@@ -231,8 +285,7 @@ final class ChangeExecutor {
           || changesSetting(change, TuningPolicy.Setting.LEASES_ENABLED)) {
         applyChange(context.getConfiguredPolicy(), change).validateReadStrategy();
       }
-      if (changesSetting(change, TuningPolicy.Setting.PINNED_LEADERS)
-          || changesSetting(change, TuningPolicy.Setting.EXCLUDED_LEADERS)) {
+      if (affectsLeadership(change)) {
         applyChange(applier.getPolicy(), change).validateLeaders(context.getMembership());
       }
       return null;
@@ -260,7 +313,14 @@ final class ChangeExecutor {
   }
 
   /** An election may have removed only some of the entries of an earlier copy. */
-  private void changePolicy(Request.ChangePolicy change, Ticket ticket) {
+  private void changePolicy(
+      Request.ChangePolicy change, Ticket ticket, SettingsRounds.@Nullable Round round) {
+    Payload.UnreadFiles unreadFiles =
+        round != null && isProtocol3InLog()
+            ? Payload.UnreadFiles.createIfNotEmpty(
+                settingsRounds.findUnreadReplicas(round),
+                ticket.logTimeMillis() + Administrator.TICKET_ERROR_MILLIS)
+            : null;
     change
         .values()
         .forEach(
@@ -268,7 +328,8 @@ final class ChangeExecutor {
               if (!hasChangedSetting(ticket, setting)) {
                 leaderRole.appendEntry(
                     Payload.PolicyChange.create(
-                        setting, value, listConfiguredValues(setting), ticket));
+                            setting, value, listConfiguredValues(setting), ticket)
+                        .withUnreadFiles(unreadFiles));
               }
             });
   }

@@ -55,11 +55,12 @@ public sealed interface Payload {
       int value,
       int configuredValue,
       @Nullable Ticket ticket,
-      List<Integer> otherConfiguredValues)
+      List<Integer> otherConfiguredValues,
+      @Nullable UnreadFiles unreadFiles)
       implements Payload {
     public PolicyChange(
         TuningPolicy.Setting setting, int value, int configuredValue, @Nullable Ticket ticket) {
-      this(setting, value, configuredValue, ticket, List.of());
+      this(setting, value, configuredValue, ticket, List.of(), null);
     }
 
     /** Returns a change that holds on the files with one of {@code configuredValues}. */
@@ -73,11 +74,29 @@ public sealed interface Payload {
           value,
           configuredValues.getFirst(),
           ticket,
-          List.copyOf(configuredValues.subList(1, configuredValues.size())));
+          List.copyOf(configuredValues.subList(1, configuredValues.size())),
+          null);
+    }
+
+    public PolicyChange withUnreadFiles(@Nullable UnreadFiles files) {
+      return new PolicyChange(
+          setting, value, configuredValue, ticket, otherConfiguredValues, files);
     }
 
     public List<Integer> listConfiguredValues() {
       return Stream.concat(Stream.of(configuredValue), otherConfiguredValues.stream()).toList();
+    }
+  }
+
+  /**
+   * The set of {@code replicas} whose configuration files the leader could not read for a {@link
+   * PolicyChange}. The change is extended to a value that such a file had at the ticket time {@code
+   * timeMillis}.
+   */
+  record UnreadFiles(int replicas, long timeMillis) {
+    /** Returns null if {@code replicas} is empty. */
+    public static @Nullable UnreadFiles createIfNotEmpty(int replicas, long timeMillis) {
+      return replicas == 0 ? null : new UnreadFiles(replicas, timeMillis);
     }
   }
 

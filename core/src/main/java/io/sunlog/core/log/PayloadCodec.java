@@ -27,6 +27,7 @@ final class PayloadCodec {
   private static final byte OPERATOR_ACTION = 12;
   private static final byte ANNOUNCEMENT = 25;
   private static final byte POLICY_CHANGE_DURING_EDIT = 26;
+  private static final byte POLICY_CHANGE_WITH_UNREAD_FILES = 27;
   static final byte RECOVERY = 13;
 
   /** Precedes a {@link CommandBatch}, which is not a payload. */
@@ -54,7 +55,10 @@ final class PayloadCodec {
               1
                   + 2 * Integer.BYTES
                   + (change.ticket() == null ? 0 : TICKET_BYTES)
-                  + (change.otherConfiguredValues().isEmpty() ? 0 : 1)
+                  + (change.unreadFiles() == null ? 0 : Integer.BYTES + Long.BYTES)
+                  + (change.unreadFiles() == null && change.otherConfiguredValues().isEmpty()
+                      ? 0
+                      : 1)
                   + Integer.BYTES * change.otherConfiguredValues().size();
           case Payload.OperatorAction action ->
               1 + TICKET_BYTES + (action.openingMillis() == null ? 1 : Long.BYTES);
@@ -90,11 +94,14 @@ final class PayloadCodec {
         bootIds.forEach(output::putLong);
       }
       case Payload.PolicyChange change -> {
-        if (change.otherConfiguredValues().isEmpty()) {
+        if (change.unreadFiles() instanceof Payload.UnreadFiles(int replicas, long timeMillis)) {
+          output.put(POLICY_CHANGE_WITH_UNREAD_FILES).putInt(replicas).putLong(timeMillis);
+          writeConfiguredValues(change.otherConfiguredValues(), output);
+        } else if (change.otherConfiguredValues().isEmpty()) {
           output.put(POLICY_CHANGE);
         } else {
-          output.put(POLICY_CHANGE_DURING_EDIT).put((byte) change.otherConfiguredValues().size());
-          change.otherConfiguredValues().forEach(output::putInt);
+          output.put(POLICY_CHANGE_DURING_EDIT);
+          writeConfiguredValues(change.otherConfiguredValues(), output);
         }
         output
             .put(change.setting().getCode())
@@ -166,7 +173,11 @@ final class PayloadCodec {
       case REJOIN -> new Payload.Rejoin(input.get(), input.getLong());
       case REJOIN_ALL -> new Payload.RejoinAll(input.get(), readRemainingLongs(input));
       case POLICY_CHANGE -> readPolicyChange(List.of(), input);
-      case POLICY_CHANGE_DURING_EDIT -> readPolicyChange(readConfiguredValues(input), input);
+      case POLICY_CHANGE_DURING_EDIT -> readPolicyChange(readConfiguredValues(input, 1), input);
+      case POLICY_CHANGE_WITH_UNREAD_FILES -> {
+        var unreadFiles = new Payload.UnreadFiles(input.getInt(), input.getLong());
+        yield readPolicyChange(readConfiguredValues(input, 0), input).withUnreadFiles(unreadFiles);
+      }
       case OPERATOR_ACTION ->
           new Payload.OperatorAction(readActionKind(input), input.get(), readTicket(input));
       case ANNOUNCEMENT -> {
@@ -191,18 +202,25 @@ final class PayloadCodec {
     };
   }
 
-  private static Payload readPolicyChange(List<Integer> otherConfiguredValues, ByteBuffer input) {
+  private static Payload.PolicyChange readPolicyChange(
+      List<Integer> otherConfiguredValues, ByteBuffer input) {
     return new Payload.PolicyChange(
         TuningPolicy.Setting.fromCode(input.get()),
         input.getInt(),
         input.getInt(),
         input.hasRemaining() ? readTicket(input) : null,
-        otherConfiguredValues);
+        otherConfiguredValues,
+        null);
   }
 
-  private static List<Integer> readConfiguredValues(ByteBuffer input) {
+  private static void writeConfiguredValues(List<Integer> values, ByteBuffer output) {
+    output.put((byte) values.size());
+    values.forEach(output::putInt);
+  }
+
+  private static List<Integer> readConfiguredValues(ByteBuffer input, int minCount) {
     int count = input.get();
-    if (count < 1) {
+    if (count < minCount) {
       throw new IllegalArgumentException("otherConfiguredValues cannot have size " + count);
     }
     return Stream.generate(input::getInt).limit(count).toList();

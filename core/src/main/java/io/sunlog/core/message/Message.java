@@ -17,6 +17,7 @@ import io.sunlog.core.tuning.Plan;
 import io.sunlog.core.tuning.ScopeDemand;
 import io.sunlog.core.tuning.TuningPolicy;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A message between replicas. The transport adds the sender's index and boot id. */
@@ -266,9 +267,14 @@ public sealed interface Message {
    * @param timeMillis the sender's time at {@code bootNanos}, on the clock of {@link
    *     Heartbeat#sentNanos}
    * @param established whether that is the cluster time, and not the sender's wall clock
+   * @param reloadedSettings the present settings of the file; null if the sender has read no edit
    */
   record HostReport(
-      long bootNanos, long timeMillis, boolean established, TuningPolicy configuredPolicy)
+      long bootNanos,
+      long timeMillis,
+      boolean established,
+      TuningPolicy configuredPolicy,
+      Request.@Nullable ReportSettings reloadedSettings)
       implements Message {}
 
   /** A message of a leader's measurement of the bandwidth of a follower. Needs protocol 3. */
@@ -292,8 +298,17 @@ public sealed interface Message {
   /** Asks the receiver to read its configuration file again. Needs protocol 3. */
   record SettingsQuery(long round) implements Message {}
 
-  /** Has the {@code settings} of the sender's file after a {@link SettingsQuery}. */
-  record SettingsReply(long leaderBootId, long round, Request.ReportSettings settings)
+  /**
+   * Has the {@code settings} of the sender's file after a {@link SettingsQuery}.
+   *
+   * @param agesMillis for each setting, a lower bound on the time for which the file has had its
+   *     value; empty if the sender has read no file
+   */
+  record SettingsReply(
+      long leaderBootId,
+      long round,
+      Request.ReportSettings settings,
+      Map<TuningPolicy.Setting, Long> agesMillis)
       implements Message {}
 
   /** Carries a gateway's demand to the leader's controller. */

@@ -60,10 +60,22 @@ public sealed interface Request {
    * Reports the {@code values} with which the replica would restart, so that a later {@link
    * ChangePolicy} also holds on them. They do not take effect. Gives {@link Outcome.Completed}, and
    * the replica passes the request on to its peers, which do not answer.
+   *
+   * @param modifiedMillis the wall time of the file's last modification, or null if it is unknown.
+   *     It is not sent to peers
    */
-  record ReportSettings(Map<TuningPolicy.Setting, Integer> values) implements Control {
+  record ReportSettings(Map<TuningPolicy.Setting, Integer> values, @Nullable Long modifiedMillis)
+      implements Control {
     public ReportSettings {
       values = Collections.unmodifiableMap(new EnumMap<>(values));
+    }
+
+    public ReportSettings(Map<TuningPolicy.Setting, Integer> values) {
+      this(values, null);
+    }
+
+    public ReportSettings withModifiedMillis(long wallTimeMillis) {
+      return new ReportSettings(values, wallTimeMillis);
     }
 
     public static ReportSettings create(TuningPolicy policy) {

@@ -90,7 +90,10 @@ final class MessageDecoder {
               reader.readFixedLong("bootNanos"),
               reader.readFixedLong("timeMillis"),
               reader.readBoolean("established"),
-              readPolicy());
+              readPolicy(),
+              reader.readBoolean("hasReloadedSettings")
+                  ? new Request.ReportSettings(RequestCodec.readSettings(reader))
+                  : null);
       case MessageTags.LINK_PROBE_REQUEST -> LinkProbeCodec.readRequest(reader, replicaCount);
       case MessageTags.LINK_PROBE_PADDING -> LinkProbeCodec.readPadding(reader, replicaCount);
       case MessageTags.LINK_PROBE_RECEIPT -> LinkProbeCodec.readReceipt(reader, replicaCount);
@@ -100,7 +103,8 @@ final class MessageDecoder {
           new Message.SettingsReply(
               reader.readFixedLong("leaderBootId"),
               reader.readVarLong("round"),
-              new Request.ReportSettings(RequestCodec.readSettings(reader)));
+              new Request.ReportSettings(RequestCodec.readSettings(reader)),
+              RequestCodec.readSettingAges(reader));
       case MessageTags.CONTROLLER_STATE ->
           new Message.ControllerState(readTerm(), reader.readBytes("state"));
       case MessageTags.PROPOSE ->

@@ -89,6 +89,10 @@ final class MessageEncoder {
         for (TuningPolicy.Setting setting : TuningPolicy.Setting.values()) {
           writer.writeSigned(report.configuredPolicy().getValue(setting));
         }
+        writer.writeBoolean(report.reloadedSettings() != null);
+        if (report.reloadedSettings() != null) {
+          RequestCodec.writeSettings(report.reloadedSettings().values(), writer);
+        }
       }
       case Message.LinkProbeMessage probe -> LinkProbeCodec.writeMessage(probe, writer);
       case Message.SettingsQuery query -> {
@@ -100,6 +104,7 @@ final class MessageEncoder {
         writer.writeFixedLong(reply.leaderBootId());
         writer.writeVarLong(reply.round());
         RequestCodec.writeSettings(reply.settings().values(), writer);
+        RequestCodec.writeSettingAges(reply.agesMillis(), writer);
       }
       case Message.ControllerState state -> {
         writer.writeByte(MessageTags.CONTROLLER_STATE);

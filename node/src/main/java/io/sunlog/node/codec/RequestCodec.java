@@ -120,6 +120,24 @@ final class RequestCodec {
         });
   }
 
+  static void writeSettingAges(Map<TuningPolicy.Setting, Long> agesMillis, WireWriter writer) {
+    writer.writeVarLong(agesMillis.size());
+    agesMillis.forEach(
+        (setting, ageMillis) -> {
+          writer.writeByte(setting.getCode());
+          writer.writeVarLong(ageMillis);
+        });
+  }
+
+  static Map<TuningPolicy.Setting, Long> readSettingAges(WireReader reader) {
+    Map<TuningPolicy.Setting, Long> agesMillis = new EnumMap<>(TuningPolicy.Setting.class);
+    int settingCount = reader.readInt("agesMillis.size", 0, TuningPolicy.Setting.values().length);
+    for (int count = 0; count < settingCount; count++) {
+      agesMillis.put(readSetting(reader), reader.readVarLong("ageMillis"));
+    }
+    return agesMillis;
+  }
+
   static Map<TuningPolicy.Setting, Integer> readSettings(WireReader reader) {
     Map<TuningPolicy.Setting, Integer> values = new EnumMap<>(TuningPolicy.Setting.class);
     int settingCount = reader.readInt("values.size", 1, TuningPolicy.Setting.values().length);

@@ -38,6 +38,7 @@ import io.sunlog.core.tuning.ScopeDemand;
 import io.sunlog.core.tuning.TuningPolicy;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -130,7 +131,8 @@ final class MessageGenerator {
             random.nextLong(),
             random.nextBoolean(),
             TuningPolicy.AUTOMATIC_WITH_LEASES.withValue(
-                TuningPolicy.Setting.PINNED_LEADERS, 1 << nextReplica())),
+                TuningPolicy.Setting.PINNED_LEADERS, 1 << nextReplica()),
+            random.nextBoolean() ? Request.ReportSettings.create(TuningPolicy.AUTOMATIC) : null),
         new Message.LinkProbeRequest(
             random.nextLong(), 1 << nextReplica(), random.nextInt(1 << 20)),
         new Message.LinkProbePadding(random.nextLong(), nextReplica(), nextBytes()),
@@ -138,7 +140,10 @@ final class MessageGenerator {
         new Message.LinkProbeFailure(),
         new Message.SettingsQuery(nextCount()),
         new Message.SettingsReply(
-            random.nextLong(), nextCount(), Request.ReportSettings.create(TuningPolicy.AUTOMATIC)),
+            random.nextLong(),
+            nextCount(),
+            Request.ReportSettings.create(TuningPolicy.AUTOMATIC),
+            Map.of(TuningPolicy.Setting.PINNED_LEADERS, nextCount())),
         new Message.ControllerState(nextCount(), nextBytes()),
         new Message.Propose(Stream.generate(this::nextProposal).limit(random.nextInt(4)).toList()),
         new Message.DemandReport(
@@ -417,6 +422,8 @@ final class MessageGenerator {
           new Payload.RejoinAll(nextReplica(), nextBootIds()),
           new Payload.PolicyChange(TuningPolicy.Setting.CONTROLLER_ENABLED, 0, 1, null),
           new Payload.PolicyChange(TuningPolicy.Setting.CONTROLLER_ENABLED, 0, 1, nextTicket()),
+          new Payload.PolicyChange(TuningPolicy.Setting.CONTROLLER_ENABLED, 0, 1, nextTicket())
+              .withUnreadFiles(new Payload.UnreadFiles(1 << nextReplica(), nextCount())),
           Payload.PolicyChange.create(
               TuningPolicy.Setting.PINNED_LEADERS, 1, List.of(0, 2, 4), nextTicket()),
           new Payload.OperatorAction(

@@ -318,7 +318,9 @@ final class ReplicaProcess implements Effects {
         0,
         () ->
             replica.submitControlRequest(
-                Request.ReportSettings.create(host.getConfiguredPolicy()),
+                Request.ReportSettings.create(host.getConfiguredPolicy())
+                    .withModifiedMillis(
+                        readClocks().wallTimeMillis() - host.getConfigurationAgeMillis()),
                 _ -> callback.run(),
                 readClocks()));
   }

@@ -7,11 +7,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.controller.AdaptiveController;
 import io.sunlog.core.message.Message;
+import io.sunlog.core.request.Request.AnnounceSale;
 import io.sunlog.core.request.Request.ChangePolicy;
+import io.sunlog.core.request.Request.MoveLeader;
 import io.sunlog.core.request.Request.ReportSettings;
 import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.core.tuning.TuningPolicy.Setting;
+import io.sunlog.simulator.cluster.Call;
+import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -88,6 +92,20 @@ class SettingsEditTest extends Scenario {
   @Test
   void pinHoldsOnEditThatOnlyItsGatewayHasJustRead() {
     startCluster();
+    editFiles(QUORUM, 4);
+
+    cluster.submitRequest(
+        LONDON_1, ReportSettings.create(TuningPolicy.AUTOMATIC_WITH_LEASES.withValue(QUORUM, 4)));
+    awaitOk(cluster.submitRequest(LONDON_1, new ChangePolicy(QUORUM, 7)));
+    restartReplicas(getAllReplicas());
+
+    assertThat(cluster.getStatus(SEOUL).policy().pinnedReplicationQuorum()).isEqualTo(7);
+  }
+
+  @Test
+  void pinHoldsOnEditOfItsGatewaysFileAlthoughItsOtherReportsAreLost() {
+    startCluster();
+    network.dropMessages(Messages.hasType(Message.HostReport.class).and(Messages.isFrom(LONDON_1)));
     editFile(LONDON_1, QUORUM, 4);
     network.dropMessages(Messages.hasType(Message.SettingsReply.class));
 
@@ -124,6 +142,22 @@ class SettingsEditTest extends Scenario {
   }
 
   @Test
+  void pinHoldsOnEditOfSlowReplicaThatStopsAtTheAcknowledgement() {
+    startCluster();
+    network.delayOneWay(LONDON_1, TOKYO_1, ofMillis(400));
+    cluster.runFor(ofSeconds(2));
+    editFile(LONDON_1, QUORUM, 4);
+
+    awaitOk(cluster.submitRequest(TOKYO_1, new ChangePolicy(QUORUM, 7)));
+    getReplica(LONDON_1).killProcess();
+    editFile(LONDON_1, QUORUM, 4);
+    network.healAllLinks();
+    restartReplicas(LONDON_1);
+
+    assertThat(getPinnedQuorum(LONDON_1)).isEqualTo(7);
+  }
+
+  @Test
   void pinHoldsOnEditedReplicaThatStartsLastInRestartOfAll() {
     startCluster();
     editFile(LONDON_1, QUORUM, 4);
@@ -151,9 +185,7 @@ class SettingsEditTest extends Scenario {
         .isEqualTo(TuningPolicy.UNPINNED);
   }
 
-  /** Only the file's timestamps distinguish this from an edit after the pin. */
   @Test
-  @ExpectedToFail(value = "WRONG-29", withExceptions = AssertionError.class)
   void pinHoldsOnEditOfStoppedReplicasFile() {
     startCluster();
     getReplica(LONDON_1).killProcess();
@@ -163,6 +195,119 @@ class SettingsEditTest extends Scenario {
     restartReplicas(LONDON_1);
 
     assertThat(cluster.getStatus(LONDON_1).policy().pinnedReplicationQuorum()).isEqualTo(7);
+  }
+
+  @Test
+  void editOfStoppedReplicasFileRightAfterPinReplacesIt() {
+    startCluster();
+    getReplica(LONDON_1).killProcess();
+    awaitOk(cluster.submitRequest(TOKYO_1, new ChangePolicy(QUORUM, 7)));
+
+    editFile(LONDON_1, QUORUM, 4);
+    cluster.runFor(ofSeconds(30));
+    restartReplicas(LONDON_1);
+
+    assertThat(getPinnedQuorum(LONDON_1)).isEqualTo(4);
+  }
+
+  @Test
+  void pinHoldsOnEditOfStoppedReplicasFileAfterSnapshotsAndRestartOfAll() {
+    builder.setLimits(SmallLimits.LIMITS).synchronizeWallClocks();
+    startCluster();
+    getReplica(LONDON_1).killProcess();
+    editFile(LONDON_1, QUORUM, 4);
+    cluster.runFor(ofSeconds(1));
+    awaitOk(cluster.submitRequest(TOKYO_1, new ChangePolicy(QUORUM, 7)));
+    startRecordLoad(TOKYO_1, ofMillis(20), 4096);
+    cluster.runFor(ofSeconds(3));
+    stopLoad();
+
+    restartReplicas(getAllReplicas());
+
+    assertThat(getPinnedQuorum(LONDON_1)).isEqualTo(7);
+  }
+
+  @Test
+  void pinHoldsOnEditOfIsolatedReplicasFileThatIsWrittenAgain() {
+    startCluster();
+    network.isolateReplicas(LONDON_1);
+    editFile(LONDON_1, QUORUM, 4);
+    getReplica(LONDON_1).reloadSettings();
+    awaitOk(cluster.submitRequest(TOKYO_1, new ChangePolicy(QUORUM, 7)));
+    editFile(LONDON_1, QUORUM, 4);
+
+    network.healAllLinks();
+    cluster.runFor(ofSeconds(4));
+    restartReplicas(LONDON_1);
+
+    assertThat(getPinnedQuorum(LONDON_1)).isEqualTo(7);
+  }
+
+  /**
+   * The replicas' inputs equal those of {@link #editOfStoppedReplicasFileRightAfterPinReplacesIt}.
+   */
+  @Test
+  @ExpectedToFail(value = "WRONG-29", withExceptions = AssertionError.class)
+  void pinHoldsOnEditOfStoppedReplicasFileThatIsWrittenAgain() {
+    startCluster();
+    getReplica(LONDON_1).killProcess();
+    editFile(LONDON_1, QUORUM, 4);
+    awaitOk(cluster.submitRequest(TOKYO_1, new ChangePolicy(QUORUM, 7)));
+
+    editFile(LONDON_1, QUORUM, 4);
+    cluster.runFor(ofSeconds(30));
+    restartReplicas(LONDON_1);
+
+    assertThat(getPinnedQuorum(LONDON_1)).isEqualTo(7);
+  }
+
+  @Test
+  void restartedLeaderKeepsPinOnEditWhoseProxiedReportIsDelayed() {
+    startCluster();
+    editFile(LONDON_1, QUORUM, 4);
+    awaitOk(cluster.submitRequest(TOKYO_1, new ChangePolicy(QUORUM, 7)));
+    Rule reports =
+        network.holdMessages(
+            Messages.hasType(Message.ProxyRequest.class).and(Messages.isFrom(LONDON_1)));
+
+    restartReplicas(TOKYO_2);
+    moveLeader(TOKYO_2);
+    cluster.runFor(ofSeconds(1));
+    reports.releaseMessages();
+    restartReplicas(LONDON_1);
+
+    assertThat(getPinnedQuorum(LONDON_1)).isEqualTo(7);
+  }
+
+  @Test
+  void settingsRoundDoesNotDelayUnrelatedChange() {
+    startCluster();
+    network.dropMessages(Messages.hasType(Message.SettingsReply.class));
+    Call pin = cluster.submitRequest(TOKYO_1, new ChangePolicy(QUORUM, 4));
+    cluster.runFor(ofMillis(100));
+
+    Call announcement = cluster.submitRequest(TOKYO_1, new AnnounceSale(SEOUL, 600_000));
+    cluster.runFor(ofMillis(500));
+
+    assertThat(announcement.isDone()).isTrue();
+    awaitOk(announcement);
+    awaitOk(pin);
+  }
+
+  @Test
+  void moveDoesNotOvertakeUnpinThatWaitsForSettingsRound() {
+    startCluster();
+    awaitOk(
+        cluster.submitRequest(
+            TOKYO_1, new ChangePolicy(Setting.PINNED_LEADERS, ReplicaSets.of(TOKYO_1))));
+    network.dropMessages(Messages.hasType(Message.SettingsReply.class));
+    Call unpin =
+        cluster.submitRequest(
+            TOKYO_1, new ChangePolicy(Setting.PINNED_LEADERS, TuningPolicy.UNPINNED));
+    cluster.runFor(ofMillis(300));
+
+    awaitOk(cluster.submitRequest(TOKYO_1, new MoveLeader(TOKYO_2)));
+    awaitOk(unpin);
   }
 
   @Test
@@ -219,6 +364,10 @@ class SettingsEditTest extends Scenario {
 
     assertThat(cluster.findLeader()).isEqualTo(leader);
     pollUntil("the leader to follow the demand", () -> cluster.findLeader() != leader);
+  }
+
+  private int getPinnedQuorum(int replica) {
+    return cluster.getStatus(replica).policy().pinnedReplicationQuorum();
   }
 
   /** Takes effect on each replica at its next start. */
