@@ -20,3 +20,8 @@ The leader could not tell which end was slow, which caused [HANG-41](hang-41-fol
 
 ## Rerun
 The script passes, with gaps of at most 1.5 s.
+
+## Beside e15b2a44
+
+Since the fix of [HANG-41](hang-41-follower-deposes-leaders.md), a leader leaves only if a probe shows that its downlink is the bottleneck, and replicas of e15b2a44 cannot probe. So the bug stays until the busy gateway and a successor are upgraded; `MixedProtocolTest.leaderWithSlowDownlinkIsReplacedWithoutAProbe` is expected to fail.
+Leaving on the backlog alone was rejected on paper. The leader sees the same late messages if the gateway's uplink is slow, so it would bring HANG-41 into every upgrade, which e15b2a44 does not have.

@@ -72,6 +72,17 @@ class MixedProtocolTest extends LivenessScenario {
   }
 
   @Test
+  @ExpectedToFail(value = "HANG-32", withExceptions = AssertionError.class)
+  void leaderWithSlowDownlinkIsReplacedWithoutAProbe() {
+    startProtocol2Cluster();
+    startRecordLoad(TOKYO_2, Duration.ofMillis(20), 10_000);
+
+    network.limitDownlink(TOKYO_1, 2 * MEGABIT);
+
+    assertThat(measureLongestWriteGap(ofSeconds(25), TOKYO_2)).isLessThan(MAX_WRITE_GAP);
+  }
+
+  @Test
   void leaderWithSlowUplinkIsReplacedIfItsUpgradedPeersCannotProbeEachOther() {
     upgradedReplicas = ReplicaSets.of(TOKYO_1) | ReplicaSets.of(TOKYO_2) | ReplicaSets.of(SEOUL);
     startProtocol2Cluster();
