@@ -45,7 +45,7 @@ final class CommandProposer {
   void proposeBatch(PendingCommandBatch batch, boolean repeated) {
     batchesByNumber.put(batch.commands.getOrigin().number(), batch);
     if (batch.maxIssueIndex <= terms.getHighestKnownCommitIndex()) {
-      proposals.addProposal(new Proposal(batch.commands, null, repeated ? 1 : 0));
+      proposals.addProposalEvictingOldest(new Proposal(batch.commands, null, repeated ? 1 : 0));
     } else if (!heldBatches.add(batch) && batch.barrier == null) {
       verifyIssueIndexes(batch);
     }

@@ -95,7 +95,7 @@ public final class LeaderRole {
   }
 
   public void receiveProposals(int sender, Message.Propose propose) {
-    propose.proposals().forEach(proposals.getIncoming()::addProposal);
+    propose.proposals().forEach(proposals.getIncoming()::addProposalEvictingOldest);
     if (leadership != null) {
       leadership.getHealth().getLinks().recordProposals(sender, propose);
     }

@@ -39,6 +39,19 @@ public final class ProposalQueue {
     }
   }
 
+  /**
+   * Queues {@code proposal}, for which a full queue drops its oldest ones: their requests are the
+   * likeliest to time out before a commit. A reordered queue starts with those of the highest
+   * priority, and keeps them.
+   */
+  public void addProposalEvictingOldest(Proposal proposal) {
+    while (sizeBytes >= context.getLimits().maxBacklogBytes()
+        && sinceReorder.hasElapsed(2 * REORDER_INTERVAL_NANOS)) {
+      removeFirst();
+    }
+    addProposal(proposal);
+  }
+
   /** Queues {@code added}, which are of one kind, in batches without an origin. */
   void addCommands(List<Payload.Command> added, ToLongFunction<byte[]> scopes) {
     CommandBatchBuilder builder = new CommandBatchBuilder();

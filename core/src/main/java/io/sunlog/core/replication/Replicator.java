@@ -184,13 +184,15 @@ public final class Replicator {
 
   /**
    * Returns whether the follower should fetch what follows {@code matchIndex} itself. One that has
-   * just done so gets the rest from this leader, or it would never reach a growing log's end.
+   * just done so gets the rest from this leader, or it would never reach a growing log's end. So
+   * does the target of a handoff, for which all writes wait.
    */
   private boolean needsCatchUp(FollowerProgress progress, long matchIndex) {
     if (matchIndex < log.getBase().index()) {
       return true;
     }
     return hasLongBacklog(matchIndex)
+        && progress.follower != local.terms().getLeader()
         && progress.sinceCatchUp.hasElapsed(MIN_CATCH_UP_INTERVAL_NANOS)
         && (hasQuorumWithout(progress) || snapshotter.isSmallerThanLogAfter(matchIndex));
   }

@@ -6,7 +6,6 @@ import io.sunlog.simulator.invariant.RareState;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CampaignTest {
   private static final int DEFAULT_SEED_COUNT = 2000;
@@ -44,13 +43,6 @@ class CampaignTest {
     assertThat(summary.failures()).isEmpty();
     assertThat(summary.excludedCount()).isZero();
     assertThat(summary.seedCounts().get(RareState.OLD_DISK_REFUSED)).isGreaterThan(80);
-  }
-
-  @Test
-  @ExpectedToFail(value = "HANG-64", withExceptions = AssertionError.class)
-  void writesResumeAtEveryGatewayAfterALateElection() {
-    assertThat(Simulation.runSeed(40_004_988).violation()).isNull();
-    assertThat(Simulation.runSeed(40_014_366).violation()).isNull();
   }
 
   @Test

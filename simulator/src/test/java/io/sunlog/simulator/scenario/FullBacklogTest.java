@@ -1,0 +1,70 @@
+package io.sunlog.simulator.scenario;
+
+import static io.sunlog.core.context.ProtocolEvent.ELECTION_STARTED;
+import static io.sunlog.core.context.ProtocolEvent.HANDOFF_COMPLETED;
+import static io.sunlog.simulator.scenario.Messages.hasType;
+import static io.sunlog.simulator.scenario.Messages.isTo;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sunlog.core.message.Message;
+import io.sunlog.core.request.Request;
+import io.sunlog.core.support.Limits;
+import io.sunlog.simulator.cluster.Call;
+import io.sunlog.simulator.cluster.Envelope;
+import io.sunlog.simulator.cluster.InventoryRequests;
+import io.sunlog.simulator.cluster.SimulatedReplica;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The leader changes while the pending writes reach {@link Limits#maxBacklogBytes}. */
+class FullBacklogTest extends LivenessScenario {
+  @BeforeEach
+  void limitBacklog() {
+    builder.setLimits(
+        new Limits.Builder().setMaxBatchBytes(8 << 10).setMaxBacklogBytes(128 << 10).build());
+  }
+
+  @Test
+  void recentWriteIsNotDroppedForTheBacklogOfALateElection() {
+    startCluster();
+    applyToReplicas(SimulatedReplica::killProcess, TOKYO_1, TOKYO_2);
+    getReplica(SEOUL).restartProcess();
+    for (int gateway : getReplicasExcept(TOKYO_1, TOKYO_2)) {
+      startRecordLoad(gateway, ofMillis(25), 1000);
+    }
+    cluster.awaitEvent(ELECTION_STARTED);
+    stopLoad();
+
+    Call write = submitWrite(VIRGINIA_1, InventoryRequests.appendRecord(1));
+
+    assertThat(awaitOk(write).getLatency()).isLessThan(ofSeconds(1));
+    healAndCheckHistory();
+  }
+
+  @Test
+  void handoffTargetWithAFullWindowGetsTheRemainingEntriesFromTheLeader() {
+    startCluster();
+    startRecordLoad(TOKYO_1, ofMillis(20), 4000);
+    cluster.runFor(ofSeconds(3));
+    stopLoad();
+    cluster.runFor(ofSeconds(1));
+    Request.ExecuteChange move = prepareChange(TOKYO_1, new Request.MoveLeader(FRANKFURT_1));
+    List<Envelope> catchUpRequests =
+        recordMessages(isTo(FRANKFURT_1).and(hasType(Message.CatchUpRequest.class)));
+
+    for (int recordIndex = 0; recordIndex < 28; recordIndex++) {
+      submitWrite(TOKYO_1, InventoryRequests.appendRecord(4000));
+      cluster.runFor(ofMillis(1));
+    }
+    cluster.submitRequest(TOKYO_1, move);
+    cluster.runFor(ofSeconds(3));
+
+    assertThat(catchUpRequests).isEmpty();
+    assertThat(getReporters(HANDOFF_COMPLETED)).containsExactly(FRANKFURT_1);
+    assertThat(getEvents(ELECTION_STARTED)).isEmpty();
+    healAndCheckHistory();
+  }
+}
