@@ -33,6 +33,7 @@ public final class CatchUp {
   private final Follower follower;
   private final SnapshotReceiver snapshotReceiver;
   private final TransferTimer timer;
+  private final LagTrend lagTrend;
   private final ReplicaContext.Stopwatch sincePeriodStart;
   private final ReplicaContext.Stopwatch sinceStart;
   private final ReplicaContext.Stopwatch sinceLeaderConnected;
@@ -47,6 +48,7 @@ public final class CatchUp {
   private boolean snapshotInstalled;
   private boolean urgent;
   private int slowSourceCount;
+  private int lagIncreaseCount;
   private long periodBytes;
 
   public CatchUp(
@@ -59,6 +61,7 @@ public final class CatchUp {
     this.follower = follower;
     this.snapshotReceiver = snapshotReceiver;
     timer = TransferTimer.createWithBackoff(context);
+    lagTrend = new LagTrend(context);
     sincePeriodStart = context.createStopwatch();
     sinceStart = context.startStopwatch();
     sinceLeaderConnected = context.startStopwatch();
@@ -182,7 +185,7 @@ public final class CatchUp {
       // The transfer waits for this replica's disk, not for the source.
       timer.recordProgress();
     }
-    if (timer.hasSourceTimedOut() || checkUrgentPeriod()) {
+    if (timer.hasSourceTimedOut() || checkUrgentPeriod() || checkLagTrend()) {
       replaceSource();
     }
     if (timer.startAttemptIfDue()) {
@@ -289,6 +292,9 @@ public final class CatchUp {
   }
 
   private void switchSource(int nextSource) {
+    if (source == Membership.NO_REPLICA) {
+      lagIncreaseCount = 0;
+    }
     source = nextSource;
     startTransfer();
   }
@@ -299,6 +305,7 @@ public final class CatchUp {
     logReceiver = null;
     pacer = new TransferPacer(context);
     timer.recordProgress();
+    lagTrend.discardSample();
     startPeriod();
   }
 
@@ -318,6 +325,19 @@ public final class CatchUp {
     startPeriod();
     // If more sources are slow than can be faulty, another would only restart the transfer.
     return slow && slowSourceCount++ < context.getMembership().getToleratedFailures();
+  }
+
+  /** Returns whether the source has just been found to send its entries slower than it commits. */
+  private boolean checkLagTrend() {
+    Message.Heartbeat heartbeat = local.peers().getLastHeartbeat(source);
+    if (urgent || logReceiver == null || heartbeat == null || follower.isBacklogFull()) {
+      lagTrend.discardSample();
+      return false;
+    }
+    // If more sources are slow than can be faulty, this replica's own link is the limit.
+    return lagTrend.checkIncrease(
+            heartbeat.monitoring().commitIndex() - local.log().getCommitIndex())
+        && lagIncreaseCount++ < context.getMembership().getToleratedFailures();
   }
 
   private void recordProgress(int sizeBytes) {

@@ -37,7 +37,6 @@ class CatchUpProgressTest extends LivenessScenario {
   }
 
   @Test
-  @ExpectedToFail(value = "HANG-63", withExceptions = AssertionError.class)
   void restartedReplicaLeavesASourceThatIsSlowerThanTheLog() {
     startCluster();
     getReplica(VIRGINIA_2).killProcess();
@@ -49,6 +48,21 @@ class CatchUpProgressTest extends LivenessScenario {
     cluster.runFor(ofSeconds(15));
 
     assertThat(cluster.getStatus(VIRGINIA_2).ready()).as(cluster.describeReplicas()).isTrue();
+  }
+
+  @Test
+  void replicaWithASlowDownlinkReplacesOnlyTwoSources() {
+    startCluster();
+    getReplica(VIRGINIA_2).killProcess();
+    startRecordLoad(TOKYO_1, ofMillis(20), 10_000);
+    cluster.runFor(ofSeconds(5));
+    network.limitDownlink(VIRGINIA_2, 3 * MEGABIT);
+    List<Envelope> requests = recordMessages(hasType(Message.LogChunkRequest.class));
+
+    getReplica(VIRGINIA_2).startProcess();
+    cluster.runFor(ofSeconds(25));
+
+    assertThat(requests.stream().map(Envelope::recipient).distinct()).hasSize(3);
   }
 
   @Test
