@@ -1,11 +1,13 @@
-# HANG-63: a catch-up keeps a source that is slower than the log (open)
+# HANG-63: a catch-up keeps a source that is slower than the log
 
 **Found by.** An independent tester of the embedding and gateway fixes (a model), in two of three runs. e15b2a44 has it too.
 
 **Symptom.** A restarted replica's neighbor had an uplink of 2 Mbit/s under writes of 0.5 MB/s. After 50 s the replica was further behind, and not ready.
 
-**Cause, by reading.** Unless commits wait, a source is replaced only after 3 s without any progress.
+**Cause.** Unless commits wait, a source is replaced only after 3 s without any progress.
 
-**Not fixed.** No fix was tried yet. The finder suggests the next source once the gap has not shrunk for a few seconds.
+**Fix.** As the finder suggested, `LagTrend` samples the lag behind the source every 2 s, and the source is replaced if it has grown. That happens at most `f` times in a catch-up, as the replica's own link may be the limit.
 
-**Test.** `CatchUpProgressTest.restartedReplicaLeavesASourceThatIsSlowerThanTheLog` is expected to fail. `catch_up_keeps_slow_source.py` can pass without a fix.
+**Cost.** A replica with a slow downlink ends at its third nearest source. A source that is barely faster than the log is kept, and so is one that sends a snapshot.
+
+**Tests.** `CatchUpProgressTest.restartedReplicaLeavesASourceThatIsSlowerThanTheLog` failed before, and `replicaWithASlowDownlinkReplacesOnlyTwoSources` shows the bound. `catch_up_keeps_slow_source.py` can pass without a fix.
