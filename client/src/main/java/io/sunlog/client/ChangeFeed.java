@@ -144,6 +144,13 @@ public final class ChangeFeed implements AutoCloseable {
           "no replica has served the change feed at index %s for %s ms; last failure: %s"
               .formatted(
                   nextIndex, NANOSECONDS.toMillis(outageTimer.getTimeoutNanos()), lastFailure);
+      List<Endpoint> retainingEndpoints = findRetainingEndpoints();
+      if (compactedResponse != null && !retainingEndpoints.isEmpty()) {
+        message +=
+            "; %s retains the index, and other replicas continue at index %s"
+                .formatted(
+                    retainingEndpoints.get(0), compactedResponse.getLogPage().getNextIndex());
+      }
       throw new SunlogException(Responses.createUnknown(FEED_UNAVAILABLE, message));
     }
   }
@@ -221,9 +228,12 @@ public final class ChangeFeed implements AutoCloseable {
     return null;
   }
 
-  /** A reachable replica counts as unavailable if it is not ready while another one is. */
+  /**
+   * A reachable replica counts as unavailable if it is not ready while another one is. The result
+   * is false while any replica is known to retain the index.
+   */
   private boolean isCompactedOnAvailableReplicas() {
-    if (compactedResponse == null) {
+    if (compactedResponse == null || !findRetainingEndpoints().isEmpty()) {
       return false;
     }
     List<ReplicaView> views = client.getReachableReplicas();
@@ -231,6 +241,17 @@ public final class ChangeFeed implements AutoCloseable {
     return views.stream()
         .filter(view -> view.status().getReady() || !anyReady)
         .allMatch(view -> compactedEndpoints.contains(view.endpoint()));
+  }
+
+  /** Returns the replicas whose last status has the index that another one has compacted. */
+  private List<Endpoint> findRetainingEndpoints() {
+    if (compactedResponse == null || compactedResponse.getLogPage().hasLostAfter()) {
+      return List.of();
+    }
+    return client.getEndpoints().stream()
+        .filter(endpoint -> !compactedEndpoints.contains(endpoint))
+        .filter(endpoint -> client.retainsFeedIndex(endpoint, Math.max(1, nextIndex)))
+        .toList();
   }
 
   private void recordRefusal(Endpoint endpoint, Response response) {

@@ -14,7 +14,9 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ChangeFeedTest extends ClientFixture {
   private static final Response COMPACTED =
@@ -130,6 +132,66 @@ class ChangeFeedTest extends ClientFixture {
       }
       assertThatThrownBy(() -> pollIndexes(feed)).hasMessageStartingWith("invalid: log_compacted");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"no_leader", "paused"})
+  void waitsForAnIsolatedReplicaThatRetainsTheIndex(String fault) throws Exception {
+    var healthyHandler = far.feedHandler;
+    near.feedHandler = request -> List.of(COMPACTED);
+    try (ChangeFeed feed = openFeedWithIsolatedReplica(5, 5)) {
+      if (fault.equals("paused")) {
+        far.pauseRequests();
+      }
+      for (int count = 0; count < 3; count++) {
+        assertThatThrownBy(() -> pollIndexes(feed))
+            .hasMessageStartingWith("unknown: feed_unavailable")
+            .hasMessageContaining("retains the index");
+      }
+      far.feedHandler = healthyHandler;
+      far.resumeRequests();
+      assertThat(pollIndexes(feed)).containsExactly(5L);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 4", "6, 20"})
+  void doesNotWaitForAnIsolatedReplicaThatLacksTheIndex(long firstIndex, long commitIndex)
+      throws Exception {
+    near.feedHandler = request -> List.of(COMPACTED);
+    try (ChangeFeed feed = openFeedWithIsolatedReplica(firstIndex, commitIndex)) {
+      assertThatThrownBy(() -> pollIndexes(feed)).hasMessageStartingWith("invalid: log_compacted");
+    }
+  }
+
+  @Test
+  void doesNotWaitForAnIndexThatARecoveryLost() throws Exception {
+    Response lost = COMPACTED.toBuilder().setLogPage(LogPage.newBuilder().setLostAfter(3)).build();
+    near.feedHandler = request -> List.of(lost);
+    try (ChangeFeed feed = openFeedWithIsolatedReplica(1, 20)) {
+      assertThatThrownBy(() -> pollIndexes(feed)).hasMessageStartingWith("invalid: log_compacted");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "OTHER-36", withExceptions = AssertionError.class)
+  void waitsForAHolderThatHasNeverAnsweredTheClient() throws Exception {
+    near.feedHandler = request -> List.of(COMPACTED);
+    far.pauseRequests();
+    try (ChangeFeed feed = openFeedWithIsolatedReplica(1, 20)) {
+      assertThatThrownBy(() -> pollIndexes(feed))
+          .hasMessageStartingWith("unknown: feed_unavailable");
+    }
+  }
+
+  /** Opens a feed at index 5, while {@link #far} has the given indexes but no leader. */
+  private ChangeFeed openFeedWithIsolatedReplica(long firstIndex, long commitIndex)
+      throws InterruptedException {
+    far.firstFeedIndex = firstIndex;
+    far.commitIndex = commitIndex;
+    far.ready = false;
+    far.feedHandler = request -> List.of(Responses.createUnknown("no_leader", "resend"));
+    return openFeed(connectClient(createOptions().setTimeout(OUTAGE_TIMEOUT)), 5);
   }
 
   @Test
