@@ -36,7 +36,10 @@ An independent tester of clients (a model) let a webhook purchase the surviving 
 Each order id that differs from the last saved one is now saved under the next key, and the last is judged.
 
 `doesNotRefundTheReplacementOfALostOrder` failed on the old code in both languages, and `checkout_refunds_repurchased_order.py` passes.
-By reading, a replacement that the shop removes before any rerun has seen it is still refunded, like the order of a checkout that never completed.
+
+Reading the code showed that a replacement was still refunded if the shop removed it before any rerun. Before they refund a lost order, both checkouts now search the event's feed after it for a purchase with their payment.
+That costs one filtered scan of the entries since the loss for each lost order, and the refund waits while the feed is unavailable.
+`doesNotRefundAReplacementThatWasRemovedBeforeAnyRerun` and `doesNotRefundAReplacementThatTheShopRefundedAfterARecovery` failed before (run in Java), and pass in both languages. `checkout_refunds_repurchased_order.py --no-rerun` passes.
 
 ## After a second restore
 
@@ -47,3 +50,29 @@ This takes backup format 3, which e15b2a44 refuses. It is written only if there 
 A restore by e15b2a44 recorded its range nowhere, and a recovery before protocol 3 only in the feed. Their orders can still be `missing`, which asks the shop to decide. `refundsAnOrderThatARestoreOfProtocol2Lost` is expected to fail.
 
 `CheckoutContract.refundsACompletedCheckoutWhoseOrderTheRestoreBeforeTheLastLost` and `second_restore_forgets_lost_indexes.py` failed before. `BackupAfterRecoveryTest` covers a recovery's range in both kinds of backup.
+
+## A replacement test was weaker
+
+A reviewer of the changed tests (a model) found it. In the test of e15b2a44, neither the hold nor the order remained. In its replacement the hold survives, so a checkout that refunds only when it finds the hold would pass.
+`refundsACompletedCheckoutWhoseOrderAndSessionAreGone` is back with its three assertions, after a real recovery that loses the hold too. The tests with two restores now assert the exact result and the seat counts.
+
+## Why a rerun cannot decide the two open cases
+
+A rerun's decision is a function of its saved values, the payment's state, the inventory, the session table, the feed and the lost ranges. Each case has two histories that agree in all of them, and need opposite decisions.
+Both rest on two facts: a restore empties the feed and the session table, and the inventory keeps nothing of a deleted event.
+
+**A restore by e15b2a44.** The event is created at index 10, purchased at 12 and deleted at 13.
+
+| History | Backup | Correct decision |
+|---|---|---|
+| A | At index 9 | Refund: the order was lost |
+| B | At index 13 | Keep the charge: the shop removed the order |
+
+The checkout has saved the same values, and both inventories lack the event. That release starts the new log at the wall time in microseconds, whatever the backup's index, and records no lost range.
+Only the log time differs, and not if A's restored replica waits for its peers longer by the time between the two backups. `refundsAnOrderThatARestoreOfProtocol2Lost` edits the log time to that effect.
+No later release can recover an index that was never written down. `missing` is the one answer that is false in neither history, and leaves the decision to the shop, which has the backup.
+
+A checkout could separate the histories in advance, with a second order in a ledger event that the shop never changes. That was not built: it keeps an order in memory for every sale for ever, which deleting an event is meant to end. It also cannot help a checkout that ran before the upgrade.
+
+**A replacement that has left the feed.** A restore loses the order and keeps its hold. In A the hold expires, and in B a webhook purchases it. In both, the shop deletes the event, and a second restore or the retention removes those entries before any rerun.
+A needs a refund and B none, but only the removed entries differ. The checkout refunds, as promised for a lost order, so the buyer has neither an order nor a charge. `doesNotRefundARemovedReplacementThatHasLeftTheFeed` is expected to fail.

@@ -134,9 +134,31 @@ export async function completeCheckout({ client, store, payments, cart, reportSt
     const orderId = readSavedResults().at(-1) ?? failure;
     if (orderId.startsWith(FAILED)) return failure;
     const logPage = await readEntry(parseIndex(orderId));
-    if (logPage.lostAfter !== undefined || logPage.entries.some((entry) => entry.recovery)) return failure;
-    if (logPage.entries.length > 0) return orderId;
-    return (await hasLogTimeDecreased(orderId)) ? failure : MISSING + orderId;
+    if (logPage.lostAfter === undefined && !logPage.entries.some((entry) => entry.recovery)) {
+      if (logPage.entries.length > 0) return orderId;
+      if (!(await hasLogTimeDecreased(orderId))) return MISSING + orderId;
+    }
+    return (await findReplacementId(orderId)) ?? failure;
+  }
+
+  /**
+   * Searches the feed after `lostOrderId` for another session's purchase with this payment. The
+   * feed has it even if the shop has removed its order.
+   */
+  async function findReplacementId(lostOrderId) {
+    let from = parseIndex(lostOrderId);
+    let lastIndex = Infinity;
+    while (from <= lastIndex) {
+      const response = await client.callMethod('ReadLog', { from, event: eventId });
+      for (const { write } of response.logPage.entries) {
+        if (write?.result.orderResult && write.request.purchaseHold?.paymentReference === cart.id) {
+          return write.result.orderResult.orderId;
+        }
+      }
+      if (response.outcome === 'OUTCOME_OK') lastIndex = Math.min(lastIndex, Number(response.index));
+      from = Number(response.logPage.nextIndex);
+    }
+    return undefined;
   }
 
   /**

@@ -2,9 +2,10 @@
 """A checkout keeps the id of a lost order although a rerun found its replacement, and later refunds that valid sale (J8).
 
 A restore loses the purchase but keeps the hold, and the payment's webhook purchases it again. After the event is
-deleted, a rerun refunds the charge. In the control the backup has the purchase.
+deleted, a rerun refunds the charge. In the control the backup has the purchase. With --no-rerun, no rerun precedes the deletion.
 """
 import os
+import sys
 
 from harness import BASE_PORT, IS_CONTROL, require_condition, run_scenario
 
@@ -33,8 +34,8 @@ def run_case(environment):
     cluster.stop_cluster()
     cluster = environment.start_cluster("--restore", environment.get_path("backup"), name="restored", base_port=BASE_PORT + 50)
     webhook = {"client_id": cluster.send_http("/v1/clients", {})["client_id"], "sequence": 1, "buyer": "ada", "payment_reference": "c1"}
-    cluster.send_http(f"/v1/events/final/holds/{hold_id}/purchase", webhook)
-    order_id = run_checkout()
+    purchase = cluster.send_http(f"/v1/events/final/holds/{hold_id}/purchase", webhook)
+    order_id = purchase["order_id"] if "--no-rerun" in sys.argv and not IS_CONTROL else run_checkout()
     require_condition(order_id.startswith("o"), f"the rerun after the restore returned {order_id}")
     cluster.run_cli("event", "delete", "final", "--force")
     result = run_checkout()

@@ -10,6 +10,7 @@ import io.sunlog.api.v1.OrderPage;
 import io.sunlog.api.v1.OrderResult;
 import io.sunlog.api.v1.PurchaseHoldRequest;
 import io.sunlog.api.v1.ReadLogRequest;
+import io.sunlog.api.v1.WriteEntry;
 import io.sunlog.client.Result;
 import io.sunlog.client.SunlogClient;
 import java.io.IOException;
@@ -219,12 +220,39 @@ record Checkout(
     Result<LogPage> result = readEntry(parseIndex(orderId));
     LogPage page = result.response().getLogPage();
     if (page.hasLostAfter() || page.getEntriesList().stream().anyMatch(LogEntry::hasRecovery)) {
-      return failure;
+      return findReplacementId(orderId).orElse(failure);
     }
     if (result.getReason().equals("log_compacted")) {
-      return hasLogTimeDecreased(orderId) ? failure : MISSING + orderId;
+      return hasLogTimeDecreased(orderId)
+          ? findReplacementId(orderId).orElse(failure)
+          : MISSING + orderId;
     }
     return result.getValueOrThrow().getEntriesCount() > 0 ? orderId : MISSING + orderId;
+  }
+
+  /**
+   * Searches the feed after {@code lostOrderId} for another session's purchase with this payment.
+   * The feed has it even if the shop has removed its order.
+   */
+  private Optional<String> findReplacementId(String lostOrderId) {
+    var request =
+        ReadLogRequest.newBuilder().setEvent(cart.eventId()).setFrom(parseIndex(lostOrderId));
+    long lastIndex = Long.MAX_VALUE;
+    while (request.getFrom() <= lastIndex) {
+      Result<LogPage> result = client.getInventory().readLog(request.build());
+      if (!Set.of("log_compacted", "entries_lost").contains(result.getReason())) {
+        for (LogEntry entry : result.getValueOrThrow().getEntriesList()) {
+          WriteEntry write = entry.getWrite();
+          if (write.getResult().hasOrderResult()
+              && write.getRequest().getPurchaseHold().getPaymentReference().equals(cart.id())) {
+            return Optional.of(write.getResult().getOrderResult().getOrderId());
+          }
+        }
+        lastIndex = Math.min(lastIndex, result.getIndex());
+      }
+      request.setFrom(result.response().getLogPage().getNextIndex());
+    }
+    return Optional.empty();
   }
 
   /**

@@ -2,6 +2,7 @@ package io.sunlog.examples.checkout;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sunlog.api.WriteIdentity;
 import io.sunlog.api.v1.CreateEventRequest;
@@ -37,6 +38,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -246,26 +248,60 @@ abstract class CheckoutContract {
 
   @Test
   void releasesTheSurvivingHoldOfALostOrder() throws Exception {
-    killAfterStep("charge");
-    Backup withHold = takeBackup();
-    assertPaidOrder(killAfterStep("done"));
-    restoreBackup(withHold);
+    restoreHoldOfCompletedCheckout();
     killAfterStep("refund");
 
     assertSeatCounts(0, 0);
     assertThat(getPaymentFile("refund")).exists();
   }
 
+  /** No hold survives, so the inventory is the same as after a refund by the shop. */
   @Test
-  void refundsACompletedCheckoutWhoseOrderARecoveryLost() throws Exception {
+  void refundsACompletedCheckoutWhoseOrderAndSessionAreGone() throws Throwable {
+    runAfterRecovery("saved client", 0, this::assertRefundAfterRecovery);
+  }
+
+  @Test
+  void refundsACompletedCheckoutWhoseOrderARecoveryLost() throws Throwable {
+    runAfterRecovery("charge", 2, this::assertRefundAfterRecovery);
+  }
+
+  private void assertRefundAfterRecovery() throws Exception {
+    assertThat(killAfterStep("done")).isEqualTo("failed: session_expired");
+    assertSeatCounts(0, 0);
+    assertThat(inventory.releaseHold(id, readSavedValue("hold"), BUYER))
+        .isInstanceOf(Result.Rejected.class);
+    assertThat(getPaymentFile("refund")).exists();
+  }
+
+  @Test
+  void doesNotRefundAReplacementThatTheShopRefundedAfterARecovery() throws Throwable {
+    runAfterRecovery(
+        "charge",
+        2,
+        () -> {
+          String orderId = purchaseInAnotherSession(id);
+          inventory.refundOrder(id, orderId, BUYER).getValueOrThrow();
+
+          assertThat(killAfterStep("done")).isEqualTo(orderId);
+          assertThat(getPaymentFile("refund")).doesNotExist();
+        });
+  }
+
+  /**
+   * Completes the checkout, and runs {@code assertions} after a recovery to the state at {@code
+   * lastKeptStep}, which has {@code heldCount} held seats.
+   */
+  private void runAfterRecovery(String lastKeptStep, int heldCount, Executable assertions)
+      throws Throwable {
     String clusterId = "test-" + ++clusterCount;
     List<InetSocketAddress> addresses = LoopbackAddresses.findUnusedAddresses(3);
     List<TestServer> peers = new ArrayList<>();
     try {
       restartReplicas(clusterId, addresses, "first", peers);
       createEvent();
-      killAfterStep("charge");
-      assertSeatCounts(2, 0);
+      killAfterStep(lastKeptStep);
+      assertSeatCounts(heldCount, 0);
       // Only replica 0 keeps a directory, which ends before the purchase.
       stopServer();
       copyDirectory(
@@ -278,12 +314,9 @@ abstract class CheckoutContract {
         Thread.sleep(100);
       }
       assertThat(client.waitUntilReady(Duration.ofMinutes(1))).isTrue();
+      assertSeatCounts(heldCount, 0);
 
-      assertThat(killAfterStep("done")).isEqualTo("failed: session_expired");
-      assertSeatCounts(0, 0);
-      assertThat(inventory.releaseHold(id, readSavedValue("hold"), BUYER))
-          .isInstanceOf(Result.Rejected.class);
-      assertThat(getPaymentFile("refund")).exists();
+      assertions.execute();
     } finally {
       peers.forEach(TestServer::close);
       stopServer();
@@ -319,7 +352,8 @@ abstract class CheckoutContract {
         new Backup(
             second.clusterId(), second.creationTime(), secondImageEditor.apply(second.image())));
 
-    assertThat(killAfterStep("done")).startsWith("failed: ");
+    assertThat(killAfterStep("done")).isEqualTo("failed: invalid_client_id");
+    assertSeatCounts(0, 0);
     assertThat(getPaymentFile("refund")).exists();
   }
 
@@ -367,16 +401,60 @@ abstract class CheckoutContract {
 
   @Test
   void doesNotRefundTheReplacementOfALostOrder() throws Exception {
-    killAfterStep("charge");
-    Backup withHold = takeBackup();
-    assertPaidOrder(killAfterStep("done"));
-    restoreBackup(withHold);
+    restoreHoldOfCompletedCheckout();
     String orderId = purchaseInAnotherSession(id);
     assertThat(killAfterStep("done")).isEqualTo(orderId);
     inventory.forceDeleteEvent(id).getValueOrThrow();
 
     assertThat(killAfterStep("done")).isEqualTo(orderId);
     assertThat(getPaymentFile("refund")).doesNotExist();
+  }
+
+  @Test
+  void doesNotRefundAReplacementThatWasRemovedBeforeAnyRerun() throws Exception {
+    restoreHoldOfCompletedCheckout();
+    // The replacement is not on the feed's first page.
+    Stream.generate(() -> client.getAsyncInventory().openEvent(id))
+        .limit(1100)
+        .toList()
+        .forEach(result -> result.join().getValueOrThrow());
+    String orderId = purchaseInAnotherSession(id);
+    inventory.forceDeleteEvent(id).getValueOrThrow();
+
+    assertThat(killAfterStep("done")).isEqualTo(orderId);
+    restoreBackup(takeBackup());
+    assertThat(killAfterStep("done")).isEqualTo("missing: " + orderId);
+    assertThat(getPaymentFile("refund")).doesNotExist();
+  }
+
+  @Test
+  void refundsALostOrderWhoseHoldAnotherPaymentPurchased() throws Exception {
+    restoreHoldOfCompletedCheckout();
+    purchaseInAnotherSession("another payment");
+    assertThatThrownBy(() -> purchaseInAnotherSession(id)).hasMessageContaining("hold_not_found");
+
+    assertThat(killAfterStep("done")).isEqualTo("failed: invalid_client_id");
+    assertSeatCounts(0, 2);
+    assertThat(getPaymentFile("refund")).exists();
+  }
+
+  @Test
+  @ExpectedToFail(value = "WRONG-8", withExceptions = AssertionError.class)
+  void doesNotRefundARemovedReplacementThatHasLeftTheFeed() throws Exception {
+    restoreHoldOfCompletedCheckout();
+    inventory.refundOrder(id, purchaseInAnotherSession(id), BUYER).getValueOrThrow();
+    restoreBackup(takeBackup());
+
+    killAfterStep("done");
+    assertThat(getPaymentFile("refund")).doesNotExist();
+  }
+
+  /** Completes the checkout, and restores a backup that has its hold instead of its order. */
+  private void restoreHoldOfCompletedCheckout() throws Exception {
+    killAfterStep("charge");
+    Backup withHold = takeBackup();
+    assertPaidOrder(killAfterStep("done"));
+    restoreBackup(withHold);
   }
 
   /** Replaces the running replicas with three on the directories of {@code generation}. */
