@@ -31,3 +31,9 @@ An independent tester of the clients (a model) found that a `quorum set` whose w
 It now prints a line for any command with `--json` that fails without having printed one, usage errors and local commands included. The outcome is `invalid` only if nothing can have taken effect.
 
 `RemoteCommandsTest.jsonHasOneLineForAFailureWithoutAResponse` and `SunlogCommandTest.everyCommandWithJsonPrintsAUsageErrorAsJson` failed on the old code. `json_is_empty_after_accepted_change.py` passes.
+
+## `--json=true`
+
+After a usage error, the handler searched the arguments for exactly `--json`, although the parser also accepts a value. It now accepts `=true` in any case. `SunlogCommandTest.usageErrorFollowsTheValueOfTheJsonOption` covers both values.
+
+A write with a `--dir` that has no cluster is `invalid_argument`, since nothing was sent. Its message names the missing `cluster.json` and the command that starts a cluster, so it was left unchanged.

@@ -49,3 +49,11 @@ An independent tester of the clients' fixes (a model) loaded 36 seats as 72 with
 An independent tester of the embedding and client fixes (a model) loaded 40 seats as 80 with `1階計`. A longer word list would have refused names such as `時計`, and missed the next language.
 A line without a row is now an error if it repeats the name and the seat count of the rows above it. Its two cases in `namesTheLineAndTheCause` failed on the old code.
 Cost: a real `Stalls standing` with exactly the seats of `Stalls` needs the column `not a sum`.
+
+## Why the remaining sums cannot be recognized
+
+Take the lines `North,A,10`, `South,A,10` and `Arena,,20` under `section,row,seats`. In one venue, `Arena` captions the total of 20 seats. In another it is a standing area, and there are 40.
+The two files have the same bytes, and the loader has no other input, so every rule treats them alike. e15b2a44 loads the second, which is valid and must keep loading. Therefore the first loads too.
+The argument holds for any name that can be a section's, so no word list or rule on values and positions ends it. Each one only refuses more valid files.
+
+The line gets a warning if it equals all others together. `SeatManifestTest.rejectsASumWithoutAKnownWordOrItsSectionsName` is expected to fail, and `warnsOfASectionWithOnlyTheValueOfASum` requires the valid reading.

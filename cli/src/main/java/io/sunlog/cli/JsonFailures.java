@@ -31,7 +31,7 @@ final class JsonFailures {
     if (command.getCommandSpec().findOption(OPTION_NAME) != null
         && Stream.of(arguments)
             .takeWhile(argument -> !argument.equals("--"))
-            .anyMatch(OPTION_NAME::equals)) {
+            .anyMatch(argument -> argument.matches(OPTION_NAME + "(=(?i:true))?"))) {
       printResponse(command, Responses.createInvalid(Responses.INVALID_ARGUMENT, message));
     }
   }

@@ -63,6 +63,15 @@ class SunlogCommandTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, 1", "TRUE, 1", "false, 0"})
+  void usageErrorFollowsTheValueOfTheJsonOption(String value, int lineCount) {
+    assertThat(runCommand("event list --typo --json=" + value)).isEqualTo(2);
+    assertThat(output.toString().lines())
+        .hasSize(lineCount)
+        .allMatch(line -> line.startsWith("{\"outcome\":\"invalid\""));
+  }
+
   @Test
   void failureOfALocalCommandIsPrintedAsJson() {
     assertThat(runCommand("cluster down --dir DIR --json")).isOne();

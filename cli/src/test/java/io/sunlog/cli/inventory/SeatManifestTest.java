@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** In the tables, a slash ends a line. */
 class SeatManifestTest {
@@ -169,6 +170,17 @@ class SeatManifestTest {
     parseManifest("section,row,seats\nS,A,10\nS,B,10\nHouse,,20", UTF_8);
 
     assertThat(warnings).singleElement().asString().contains("line 4", "'House'", "may be a sum");
+  }
+
+  /** "Arena" is the venue's total here. Another venue's standing area gives the same file. */
+  @Test
+  @ExpectedToFail(value = "WRONG-9", withExceptions = AssertionError.class)
+  void rejectsASumWithoutAKnownWordOrItsSectionsName() {
+    String text = "section,row,seats\nNorth,A,10\nSouth,A,10\nArena,,20";
+
+    assertThatIOException()
+        .isThrownBy(() -> parseManifest(text, UTF_8))
+        .withMessageContaining("line 4: section 'Arena' is a sum");
   }
 
   @ParameterizedTest
