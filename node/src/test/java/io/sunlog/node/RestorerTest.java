@@ -68,6 +68,27 @@ final class RestorerTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {0, 30})
+  void restoreStartsAfterTheLogThatItReplacesAlthoughTheClockIsBehind(long lagSeconds)
+      throws IOException {
+    try (InProcessCluster cluster = new InProcessCluster(directory, 1, Limits.DEFAULT)) {
+      NodeConfiguration first = cluster.createConfiguration("test", 0);
+      long firstStart = Restorer.restoreBackup(BACKUP, first, NOW);
+      cluster.startAllNodes();
+      cluster.addToCounter(0, 3);
+      cluster.stopNode(0);
+      Files.move(first.dataDirectory(), directory.resolve("lost"));
+
+      long secondStart =
+          Restorer.restoreBackup(
+              BACKUP, cluster.createConfiguration("second", 0), NOW.minusSeconds(lagSeconds));
+
+      assertThat(secondStart - firstStart).isBetween(1_000_001L, 1_001_000L);
+    }
+  }
+
+  /** No mark of the first cluster exists at the second one's path, as on another machine. */
   @Test
   @ExpectedToFail(value = "WRONG-4", withExceptions = AssertionError.class)
   void restoreUnderClockThatWasSetBackReissuesNoId() throws IOException {

@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  *     need not contain it.
  * @param detachedFeed the change feed's indexes that damage has separated from the usable part; see
  *     {@link DiskRequest.AttachFeed}
+ * @param highestMarkedPosition the position with the highest index in this machine's marks of the
+ *     data directory's path, or the origin. It may belong to a replaced directory or another
+ *     cluster.
  */
 public record RecoveredState(
     @Nullable String damage,
@@ -43,7 +46,8 @@ public record RecoveredState(
     @Nullable LogEntry snapshotEntry,
     List<LogEntry> entries,
     LogPosition commitPosition,
-    IndexSet detachedFeed) {
+    IndexSet detachedFeed,
+    LogPosition highestMarkedPosition) {
   public static final RecoveredState EMPTY =
       new RecoveredState(
           null,
@@ -57,5 +61,6 @@ public record RecoveredState(
           null,
           List.of(),
           LogPosition.ORIGIN,
-          IndexSet.EMPTY);
+          IndexSet.EMPTY,
+          LogPosition.ORIGIN);
 }

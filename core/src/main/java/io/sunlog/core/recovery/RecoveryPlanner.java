@@ -66,6 +66,7 @@ public final class RecoveryPlanner {
   private final PeerTable peers;
   private final Supplier<AppliedState> appliedState;
 
+  private LogPosition highestMarkedPosition = LogPosition.ORIGIN;
   private long plannedTerm;
   private long plannedKeptIndex;
   private long plannedStartIndex;
@@ -79,12 +80,20 @@ public final class RecoveryPlanner {
     this.peers = local.peers();
   }
 
+  /**
+   * Takes {@link io.sunlog.core.disk.RecoveredState#highestMarkedPosition}, which shows a recovery
+   * that no surviving disk knows.
+   */
+  public void setHighestMarkedPosition(LogPosition position) {
+    highestMarkedPosition = position;
+  }
+
   /** Fixes the entries to keep, and returns the term of the election that is about to start. */
   public long planElection(long wallClockMicros) {
     plannedKeptIndex = findKeptIndex();
     termBeforePlans = getTermBeforeOwnElections();
-    long reachedTerm =
-        Math.max(termBeforePlans, Math.ceilDiv(log.getLastIndex(), INDEXES_PER_TERM));
+    long reachedIndex = Math.max(log.getLastIndex(), highestMarkedPosition.index());
+    long reachedTerm = Math.max(termBeforePlans, Math.ceilDiv(reachedIndex, INDEXES_PER_TERM));
     long wallClockMillis = Math.ceilDiv(wallClockMicros, INDEXES_PER_TERM);
     long clockMillis = wallClockMillis + computeIndexLeadMillis(wallClockMillis);
     long term =
@@ -96,7 +105,11 @@ public final class RecoveryPlanner {
     long skippedTermCount = Math.max(0, termBeforePlans - log.getLastPosition().term());
     plannedStartIndex = clockTerm * INDEXES_PER_TERM;
     if (mayHaveProtocol2Peer() && skippedTermCount <= MAX_PROTOCOL_2_TERM_COUNT) {
-      planBesideProtocol2(minTerm);
+      long markedTerm = highestMarkedPosition.term();
+      planBesideProtocol2(
+          markedTerm > MAX_PROTOCOL_2_TERM_COUNT
+              ? minTerm
+              : Math.max(minTerm, markedTerm + MIN_TERM_STEP));
     } else {
       plannedTerm = clockTerm;
     }

@@ -50,6 +50,7 @@ final class DirectoryRecovery {
     LogPosition position = snapshot == null ? LogPosition.ORIGIN : snapshot.position();
     boolean snapshotDamaged = !findings.isEmpty();
     LogRecovery log = scanLog(fileSystem, records.computeFingerprint(), position, snapshotDamaged);
+    LogPosition highestMarkedPosition = externalMark.findHighestPosition();
     LostState lostState = identityValid ? externalMark.verifyLog(log) : null;
     findings.addAll(findLogDamage(fileSystem, log, identityValid, snapshot != null));
     boolean lostEntries =
@@ -139,7 +140,8 @@ final class DirectoryRecovery {
               log.getSnapshotEntry(),
               log.getEntries(),
               CommitPositionFile.readPosition(fileSystem),
-              detachedFeed.getUntriedIndexes());
+              detachedFeed.getUntriedIndexes(),
+              highestMarkedPosition);
       return new Result(
           state,
           copyDetector,

@@ -44,7 +44,7 @@ final class ExternalMark implements Closeable {
   private final ByteBuffer record = ByteBuffer.allocate(RECORD_BYTES);
   private FileSystem.@Nullable File file;
   private @Nullable LogWriter writer;
-  private boolean hasEarlierMark;
+  private @Nullable LogPosition earlierPosition;
   private boolean lastWriteFailed;
 
   /** With a null {@code runtimeDirectory}, no mark is kept. */
@@ -59,6 +59,33 @@ final class ExternalMark implements Closeable {
             : new LatestMarkFile(runtimeDirectory, identity, dataDirectory.getPath(""));
   }
 
+  /** See {@link RuntimeDirectory#findHighestPosition}. */
+  LogPosition findHighestPosition() {
+    return RuntimeDirectory.findHighestPosition(runtimeDirectory, dataDirectory);
+  }
+
+  /**
+   * Returns the last position in the mark {@code name}, or the origin unless it has {@code
+   * dataPath}.
+   */
+  static LogPosition readPosition(FileSystem runtimeDirectory, String name, String dataPath) {
+    byte[] path = dataPath.getBytes(UTF_8);
+    try (FileSystem.File mark = runtimeDirectory.openFile(name)) {
+      if (Records.readRange(mark, RECORD_BYTES, path.length + 1).equals(ByteBuffer.wrap(path))) {
+        ByteBuffer body = Records.readRecord(Records.readRange(mark, 0, RECORD_BYTES));
+        if (body != null && body.remaining() >= FIELD_BYTES) {
+          body.position(body.position() + 2 * Long.BYTES);
+          return new LogPosition(body.getLong(), body.getLong());
+        }
+      }
+    } catch (NoSuchFileException e) {
+      // Another replica's start has deleted the mark.
+    } catch (IOException e) {
+      logFailure(e);
+    }
+    return LogPosition.ORIGIN;
+  }
+
   /**
    * Reports damage to {@code log} if it has not reached the mark, and then returns the lost state
    * if the mark has it. The identity file must exist.
@@ -70,9 +97,9 @@ final class ExternalMark implements Closeable {
     try (FileSystem.File existing = runtimeDirectory.openFile(computeName())) {
       ByteBuffer body = Records.readRecord(Records.readRange(existing, 0, RECORD_BYTES));
       if (body != null && body.remaining() >= FIELD_BYTES) {
-        hasEarlierMark = true;
         LogWriter.Tail tail = new LogWriter.Tail(body.getLong(), body.getLong());
         LogPosition lastPosition = new LogPosition(body.getLong(), body.getLong());
+        earlierPosition = lastPosition;
         String path = runtimeDirectory.getPath(computeName());
         if (tail.equals(RETIRED_TAIL)) {
           log.reportRollback(path, "a later start has repaired it");
@@ -127,11 +154,11 @@ final class ExternalMark implements Closeable {
    * does not erase the evidence against another volume snapshot.
    */
   boolean retireMark() throws IOException {
-    if (!hasEarlierMark) {
+    if (earlierPosition == null) {
       return false;
     }
     openMark();
-    writeRecord(RETIRED_TAIL, LogPosition.ORIGIN, null);
+    writeRecord(RETIRED_TAIL, earlierPosition, null);
     close();
     return true;
   }

@@ -3,6 +3,7 @@ package io.sunlog.node.storage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
+import io.sunlog.core.log.LogPosition;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -50,6 +51,27 @@ public final class RuntimeDirectory {
     } catch (IOException e) {
       ExternalMark.logFailure(e);
       return null;
+    }
+  }
+
+  /**
+   * Returns the position with the highest index that any log at the path of {@code dataDirectory}
+   * has reached on this machine, in any cluster. Returns the origin if no mark remains.
+   */
+  public static LogPosition findHighestPosition(
+      @Nullable FileSystem runtimeDirectory, FileSystem dataDirectory) {
+    if (runtimeDirectory == null) {
+      return LogPosition.ORIGIN;
+    }
+    try {
+      return runtimeDirectory.listFiles().stream()
+          .filter(name -> name.startsWith(ExternalMark.NAME_PREFIX))
+          .map(name -> ExternalMark.readPosition(runtimeDirectory, name, dataDirectory.getPath("")))
+          .max(Comparator.comparingLong(LogPosition::index))
+          .orElse(LogPosition.ORIGIN);
+    } catch (IOException e) {
+      ExternalMark.logFailure(e);
+      return LogPosition.ORIGIN;
     }
   }
 

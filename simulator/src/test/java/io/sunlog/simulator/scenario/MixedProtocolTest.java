@@ -6,6 +6,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import java.util.function.Consumer;
 import io.sunlog.controller.AdaptiveController;
 import io.sunlog.controller.Explanation;
 import io.sunlog.core.context.ProtocolEvent;
@@ -189,23 +190,30 @@ class MixedProtocolTest extends LivenessScenario {
 
   @Test
   void recoveryThatNoSurvivorRemembersHasAnotherTerm() {
-    assertSecondRecoveryFromOneCopyHasLaterTerm();
+    assertSecondRecoveryFromOneCopyHasLaterTerm(SimulatedReplica::losePower);
   }
 
   @Test
   @ExpectedToFail(value = "WRONG-3", withExceptions = AssertionError.class)
   void recoveryAfterTheEndOfThePeriodHasALaterTerm() {
     clockOffsetMicros = 990_000_000;
-    assertSecondRecoveryFromOneCopyHasLaterTerm();
+    assertSecondRecoveryFromOneCopyHasLaterTerm(SimulatedReplica::losePower);
   }
 
-  private void assertSecondRecoveryFromOneCopyHasLaterTerm() {
+  @Test
+  void markOrdersTwoRecoveriesAcrossTheEndOfThePeriod() {
+    clockOffsetMicros = 990_000_000;
+    assertSecondRecoveryFromOneCopyHasLaterTerm(SimulatedReplica::killProcess);
+  }
+
+  private void assertSecondRecoveryFromOneCopyHasLaterTerm(Consumer<SimulatedReplica> stopSurvivor) {
     startProtocol2Cluster();
     MemoryFileSystem survivor = getReplica(LONDON_1).copyDisk();
     replaceDisks(getReplicasExcept(LONDON_1));
     awaitOk(confirmRecovery());
     long lostTerm = cluster.getStatus(LONDON_1).term();
 
+    stopSurvivor.accept(getReplica(LONDON_1));
     getReplica(LONDON_1).restoreFiles(survivor);
     replaceDisks(getReplicasExcept(LONDON_1));
     confirmRecovery();

@@ -16,8 +16,19 @@ import org.junit.jupiter.api.Test;
 class RecoveryGenerationTest extends Scenario {
   private static final long START_CLOCK_MICROS = 1_800_000_000_000_000L;
 
+  private long clockLagMicros;
+
   @Test
   void directoryOfRecoveryThatNoSurvivorRemembersIsFenced() {
+    assertSecondRecoveryFromOneCopyFencesTheFirst(() -> getReplica(LONDON_1).losePower());
+  }
+
+  @Test
+  void markOrdersTwoRecoveriesAlthoughTheClockWasSetBack() {
+    assertSecondRecoveryFromOneCopyFencesTheFirst(() -> clockLagMicros = 3_600_000_000L);
+  }
+
+  private void assertSecondRecoveryFromOneCopyFencesTheFirst(Runnable faultBetweenRecoveries) {
     startCluster();
     cluster.runFor(ofSeconds(1));
     MemoryFileSystem survivor = getReplica(LONDON_1).copyDisk();
@@ -27,6 +38,7 @@ class RecoveryGenerationTest extends Scenario {
     cluster.runFor(ofSeconds(1));
     MemoryFileSystem oldDirectory = getReplica(SEOUL).copyDisk();
 
+    faultBetweenRecoveries.run();
     getReplica(LONDON_1).restoreFiles(survivor);
     replaceDisks(getReplicasExcept(LONDON_1));
     awaitOk(confirmRecovery());
@@ -93,7 +105,7 @@ class RecoveryGenerationTest extends Scenario {
   }
 
   private long getClockMicros() {
-    return START_CLOCK_MICROS + cluster.getNowNanos() / 1000;
+    return START_CLOCK_MICROS + cluster.getNowNanos() / 1000 - clockLagMicros;
   }
 
   private Call confirmRecovery() {
