@@ -47,6 +47,28 @@ Each remaining case has a twin run, in which every replica sees the same message
 
 Refusing both twins is possible for the second case, and was not done. It would refuse the later of two changes up to half a round trip apart on healthy links, which `changeWhoseRepliesAreAllDelayedIsNotSuperseded` forbids, and the first case would still break the promise.
 
+## A comparison with e15b2a44
+
+e15b2a44 promised the order of changes that are over 250 ms apart. A developer (a model) ran 432 simulated cases on both versions: delays of 200, 450 and 800 ms, in either direction or both, between a caller and its gateway or on all links of that gateway.
+They cover plain requests, one `prepare` and the Java client's two, gaps of 300 and 650 ms in both orders, and a second step of the other change that is prompt or 8 s late.
+
+| The later change | e15b2a44 | Before this fix | Now |
+|---|---|---|---|
+| Is in force | 400 | 384 | 380 |
+| Is refused, without effect | 0 | 12 | 40 |
+| Is undone, or `superseded` | 32 | 36 | 12 |
+| Of those, in force at e15b2a44 | | 20 | 0 |
+
+The 20 regressions had two causes. A gateway subtracted at most 250 ms of its round trip, where e15b2a44 subtracted all but 250 ms. It now counts the part above 500 ms like a caller's wait.
+And a delayed reply dated a ticket too early by its whole length, so an earlier change that arrived afterwards undid it. The entry now records that uncertainty, and a conflicting change from that interval is refused.
+The 12 remaining cases are plain requests that take longer to reach a replica than the gap. Both versions fail them.
+
+**Cost.** 30 of the 40 refusals ran at e15b2a44. Each has a twin with the delay in the other direction and the opposite order, so running the change would be wrong there.
+In 2 cases a pin over a round trip of 1.6 s takes effect but times out, as it did before this fix. An uncertain ticket's entry has 4 more bytes in protocol 3, and its acknowledgement is deferred from its latest possible time.
+Omitting a repeated attempt near the timeout did not remove the 2 timeouts, and was dropped.
+
+**Test.** `DelayedChangeTest` has these cases, without the plain requests that are delayed by over 250 ms. The planted bugs are `long-round-trip-not-subtracted` and `ticket-uncertainty-not-logged`.
+
 ## An evicted change of an earlier term
 
 An independent tester of the core (a model) saw by reading that evicted tickets were compared by term first. A change that waited through 256 others and an election thus undid a later one. The history now keeps the highest term and the highest time of all evicted tickets, and compares the time across terms too. `changeWithTicketOfLaterTermDoesNotUndoEvictedOne` failed before. It was not tried on real processes.

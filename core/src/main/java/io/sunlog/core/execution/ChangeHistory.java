@@ -43,6 +43,13 @@ public final class ChangeHistory {
           : (usesClusterTime ? ticket.logTimeMillis() : entry.getLogTimeMillis())
               > other.logTimeMillis();
     }
+
+    boolean mayBeLaterThan(Ticket other, boolean usesClusterTime) {
+      return isLaterThan(other, usesClusterTime)
+          || (ticket.uncertaintyMillis() > 0
+              && ticket.randomBits() != other.randomBits()
+              && ticket.logTimeMillis() + ticket.uncertaintyMillis() > other.logTimeMillis());
+    }
   }
 
   private final ArrayDeque<ChangeRecord> records = new ArrayDeque<>();
@@ -61,20 +68,33 @@ public final class ChangeHistory {
         .orElse(null);
   }
 
+  /** Returns the highest logged uncertainty of the change with {@code ticket}, or 0. */
+  public int findUncertaintyMillis(Ticket ticket) {
+    return records.stream()
+        .filter(change -> change.ticket.randomBits() == ticket.randomBits())
+        .mapToInt(change -> change.ticket.uncertaintyMillis())
+        .max()
+        .orElse(0);
+  }
+
   /** Returns whether the handoff that followed the entry at {@code index} was completed. */
   public boolean isFollowedByTakeover(long index) {
     return records.stream()
         .anyMatch(change -> change.entry.getIndex() == index && change.followedByTakeover);
   }
 
-  /** Returns whether a later change that {@code conflicts} has run, or may have been evicted. */
+  /**
+   * Returns whether a possibly later change that {@code conflicts} has run, or may have been
+   * evicted.
+   */
   public boolean isSuperseded(
       Ticket ticket, boolean usesClusterTime, Predicate<Payload> conflicts) {
     return mayBeEvicted(ticket, usesClusterTime)
         || records.stream()
             .anyMatch(
                 change ->
-                    change.isLaterThan(ticket, usesClusterTime) && conflicts.test(change.payload));
+                    change.mayBeLaterThan(ticket, usesClusterTime)
+                        && conflicts.test(change.payload));
   }
 
   /**

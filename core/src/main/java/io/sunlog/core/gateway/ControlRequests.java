@@ -244,9 +244,19 @@ public final class ControlRequests {
           long delayMillis =
               (attemptNanos - receivedNanos) / Timeouts.MILLISECOND
                   + estimateTransitMillis(issued.sentNanos(), attemptNanos, roundTripNanos);
+          // The rest of a long round trip may lie on either side of the ticket's time. It is
+          // omitted
+          // from the age, so that it counts like a caller's wait.
+          long unattributedMillis =
+              Math.max(
+                  0,
+                  Math.min(roundTripNanos, context.getNowNanos() - attemptNanos)
+                          / Timeouts.MILLISECOND
+                      - 2 * Ticket.MAX_TRANSIT_MILLIS);
           int ageMillis =
               Math.clamp(
-                  (context.getNowNanos() - receivedNanos) / Timeouts.MILLISECOND,
+                  (context.getNowNanos() - receivedNanos) / Timeouts.MILLISECOND
+                      - unattributedMillis,
                   0,
                   Integer.MAX_VALUE);
           callback.accept(

@@ -160,7 +160,8 @@ public final class Administrator {
       } else if (hasUnfinishedRound(next)) {
         next.awaitsRound = true;
       } else {
-        next.refusalReason = executor.executeChange(next.change, ticket, next.settingsRound);
+        next.refusalReason =
+            executor.executeChange(next.change, addUncertainty(next, ticket), next.settingsRound);
         lastChangePosition = log.getLastPosition();
       }
     }
@@ -201,6 +202,7 @@ public final class Administrator {
         && context.isProtocolEnabled(3)) {
       // A gateway may measure a longer round trip than this leader has yet.
       long errorMillis = TICKET_ERROR_MILLIS + Ticket.MAX_TRANSIT_MILLIS;
+      errorMillis += applier.getState().getChangeHistory().findUncertaintyMillis(queued.ticket);
       waitMillis = errorMillis - executor.computeAgeMillis(queued.ticket);
     }
     if (waitMillis > 0) {
@@ -334,6 +336,23 @@ public final class Administrator {
         ticket.term(),
         ageMillis > 0 ? ticket.logTimeMillis() + errorMillis : 0,
         ticket.randomBits());
+  }
+
+  /**
+   * Returns {@code ticket} with the time by which a delayed reply may have dated it too early, so
+   * that a conflicting change from that interval is refused. A tolerated error is omitted.
+   */
+  private Ticket addUncertainty(QueuedChange queued, Ticket ticket) {
+    if (queued.callerWait == null || !executor.isProtocol3InLog()) {
+      return ticket;
+    }
+    long ageAtArrivalMillis =
+        executor.computeAgeMillis(ticket)
+            - (context.getNowNanos() - queued.arrivalNanos) / Timeouts.MILLISECOND;
+    long uncertaintyMillis = queued.callerWait.computeMaxErrorMillis(ageAtArrivalMillis);
+    return uncertaintyMillis > TICKET_ERROR_MILLIS
+        ? ticket.withUncertainty(uncertaintyMillis)
+        : ticket;
   }
 
   private boolean isSuperseded(Request.Change change, Ticket ticket) {

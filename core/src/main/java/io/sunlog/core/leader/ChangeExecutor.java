@@ -374,7 +374,7 @@ final class ChangeExecutor {
         : List.of(context.getConfiguredPolicy().getValue(setting));
   }
 
-  private boolean isProtocol3InLog() {
+  boolean isProtocol3InLog() {
     return applier.getState().getClusterVersion().protocol() >= 3;
   }
 

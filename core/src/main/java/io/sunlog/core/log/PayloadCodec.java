@@ -54,18 +54,24 @@ final class PayloadCodec {
           case Payload.PolicyChange change ->
               1
                   + 2 * Integer.BYTES
-                  + (change.ticket() == null ? 0 : TICKET_BYTES)
+                  + (change.ticket() == null ? 0 : getEncodedSize(change.ticket()))
                   + (change.unreadFiles() == null ? 0 : Integer.BYTES + Long.BYTES)
                   + (change.unreadFiles() == null && change.otherConfiguredValues().isEmpty()
                       ? 0
                       : 1)
                   + Integer.BYTES * change.otherConfiguredValues().size();
           case Payload.OperatorAction action ->
-              1 + TICKET_BYTES + (action.openingMillis() == null ? 1 : Long.BYTES);
+              1
+                  + getEncodedSize(action.ticket())
+                  + (action.openingMillis() == null ? 1 : Long.BYTES);
           case Payload.Recovery _ -> Long.BYTES;
           case Payload.GrantScopes grant -> 1 + Long.BYTES * (1 + grant.scopes().length);
           case Payload.ActivateGrant _, Payload.RevokeGrant _ -> Long.BYTES;
         };
+  }
+
+  private static int getEncodedSize(Ticket ticket) {
+    return TICKET_BYTES + (ticket.uncertaintyMillis() == 0 ? 0 : Integer.BYTES);
   }
 
   static void encodePayload(Payload payload, ByteBuffer output) {
@@ -228,10 +234,23 @@ final class PayloadCodec {
 
   private static void writeTicket(Ticket ticket, ByteBuffer output) {
     output.putLong(ticket.term()).putLong(ticket.logTimeMillis()).putLong(ticket.randomBits());
+    if (ticket.uncertaintyMillis() != 0) {
+      output.putInt(ticket.uncertaintyMillis());
+    }
   }
 
+  /** A ticket is the last field of its payload. */
   private static Ticket readTicket(ByteBuffer input) {
-    return new Ticket(input.getLong(), input.getLong(), input.getLong());
+    Ticket ticket = new Ticket(input.getLong(), input.getLong(), input.getLong());
+    if (!input.hasRemaining()) {
+      return ticket;
+    }
+    int uncertaintyMillis = input.getInt();
+    if (uncertaintyMillis <= 0) {
+      throw new IllegalArgumentException(
+          "uncertaintyMillis must be positive, not " + uncertaintyMillis);
+    }
+    return ticket.withUncertainty(uncertaintyMillis);
   }
 
   private static Payload.OperatorAction.Kind readActionKind(ByteBuffer input) {

@@ -30,7 +30,8 @@ public sealed interface Outcome {
    * A change has its ticket.
    *
    * @param ageMillis the time since the request reached its gateway, if {@code ticket} is dated at
-   *     that arrival, or else {@link #NO_AGE}. It is not sent to peers
+   *     that arrival, or else {@link #NO_AGE}. It omits the part of the round trip to the leader
+   *     that exceeds twice {@link Ticket#MAX_TRANSIT_MILLIS}, and is not sent to peers
    * @param sentNanos when an undelayed request would have had to leave this replica to reach the
    *     leader at the time of {@code ticket}, on this replica's boot clock. Null if that is
    *     unknown, as it is for a peer's ticket before protocol 3

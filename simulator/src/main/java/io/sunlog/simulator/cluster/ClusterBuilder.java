@@ -28,6 +28,7 @@ public final class ClusterBuilder {
   Function<Membership, Controller> controllerFactory = AdaptiveController::new;
   long tickNanos = 10 * Timeouts.MILLISECOND;
   long diskLatencyNanos = Timeouts.MILLISECOND;
+  long maintenanceIntervalNanos = 200 * Timeouts.MILLISECOND;
   long maxFlushDelayNanos;
   long maxBatchNanos;
   @Nullable ToLongFunction<byte[]> commandNanos;
@@ -50,6 +51,12 @@ public final class ClusterBuilder {
   /** Sets the settings of every replica's configuration file. */
   public ClusterBuilder setPolicy(TuningPolicy policy) {
     this.policy = policy;
+    return this;
+  }
+
+  /** Sets the interval of the storage's maintenance. The default is twice that of a server. */
+  public ClusterBuilder setMaintenanceInterval(Duration interval) {
+    maintenanceIntervalNanos = interval.toNanos();
     return this;
   }
 

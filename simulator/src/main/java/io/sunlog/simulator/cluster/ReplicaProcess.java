@@ -35,7 +35,6 @@ import java.util.function.Consumer;
 
 /** One start of a replica: the event loop and the disk threads around the production code. */
 final class ReplicaProcess implements Effects {
-  private static final long MAINTENANCE_INTERVAL_NANOS = 200 * Timeouts.MILLISECOND;
   private static final long MAX_COMPLETION_DELAY_NANOS = Timeouts.MILLISECOND / 5;
 
   /** The timer slack of Linux. It also bounds the flushes of a replica whose clock is frozen. */
@@ -110,7 +109,7 @@ final class ReplicaProcess implements Effects {
             readClocks());
     channel = openChannel();
     scheduleAction(environment.random.nextLong(options.tickNanos), this::runTick);
-    scheduleAction(MAINTENANCE_INTERVAL_NANOS, this::runMaintenance);
+    scheduleAction(environment.options.maintenanceIntervalNanos, this::runMaintenance);
   }
 
   private BatchExecutor createBatchExecutor(ClusterBuilder options) {
@@ -455,7 +454,7 @@ final class ReplicaProcess implements Effects {
   }
 
   private void runMaintenance() {
-    scheduleAction(MAINTENANCE_INTERVAL_NANOS, this::runMaintenance);
+    scheduleAction(environment.options.maintenanceIntervalNanos, this::runMaintenance);
     try {
       if (!host.isQueueHung(DiskRequest.Queue.FEED)) {
         storage.runMaintenance();

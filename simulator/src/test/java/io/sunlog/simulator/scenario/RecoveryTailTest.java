@@ -123,9 +123,9 @@ class RecoveryTailTest extends Scenario {
   @ParameterizedTest
   @ValueSource(ints = {10, 12, 14, 16})
   void onlySurvivorKeepsTheSalesFromBeforeItsLastMaintenanceAfterPowerLoss(int saleCount) {
+    builder.setMaintenanceInterval(ofMillis(100));
     long lastIndex = sellSeats(saleCount);
-    // The simulator runs the maintenance every 200 ms.
-    cluster.runFor(ofMillis(210));
+    cluster.runFor(ofMillis(110));
     applyToReplicas(SimulatedReplica::losePower, getAllReplicas());
 
     assertRecoveryKeepsIndex(TOKYO_1, lastIndex);
