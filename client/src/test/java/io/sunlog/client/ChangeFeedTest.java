@@ -139,7 +139,9 @@ class ChangeFeedTest extends ClientFixture {
   void waitsForAnIsolatedReplicaThatRetainsTheIndex(String fault) throws Exception {
     var healthyHandler = far.feedHandler;
     near.feedHandler = request -> List.of(COMPACTED);
-    try (ChangeFeed feed = openFeedWithIsolatedReplica(5, 5)) {
+    SunlogClient client = connectWithIsolatedReplica(5, 5);
+    waitUntil(() -> client.getReachableReplicas().size() == 2);
+    try (ChangeFeed feed = openFeed(client, 5)) {
       if (fault.equals("paused")) {
         far.pauseRequests();
       }
@@ -159,7 +161,7 @@ class ChangeFeedTest extends ClientFixture {
   void doesNotWaitForAnIsolatedReplicaThatLacksTheIndex(long firstIndex, long commitIndex)
       throws Exception {
     near.feedHandler = request -> List.of(COMPACTED);
-    try (ChangeFeed feed = openFeedWithIsolatedReplica(firstIndex, commitIndex)) {
+    try (ChangeFeed feed = openFeed(connectWithIsolatedReplica(firstIndex, commitIndex), 5)) {
       assertThatThrownBy(() -> pollIndexes(feed)).hasMessageStartingWith("invalid: log_compacted");
     }
   }
@@ -168,7 +170,7 @@ class ChangeFeedTest extends ClientFixture {
   void doesNotWaitForAnIndexThatARecoveryLost() throws Exception {
     Response lost = COMPACTED.toBuilder().setLogPage(LogPage.newBuilder().setLostAfter(3)).build();
     near.feedHandler = request -> List.of(lost);
-    try (ChangeFeed feed = openFeedWithIsolatedReplica(1, 20)) {
+    try (ChangeFeed feed = openFeed(connectWithIsolatedReplica(1, 20), 5)) {
       assertThatThrownBy(() -> pollIndexes(feed)).hasMessageStartingWith("invalid: log_compacted");
     }
   }
@@ -178,20 +180,20 @@ class ChangeFeedTest extends ClientFixture {
   void waitsForAHolderThatHasNeverAnsweredTheClient() throws Exception {
     near.feedHandler = request -> List.of(COMPACTED);
     far.pauseRequests();
-    try (ChangeFeed feed = openFeedWithIsolatedReplica(1, 20)) {
+    try (ChangeFeed feed = openFeed(connectWithIsolatedReplica(1, 20), 5)) {
       assertThatThrownBy(() -> pollIndexes(feed))
           .hasMessageStartingWith("unknown: feed_unavailable");
     }
   }
 
-  /** Opens a feed at index 5, while {@link #far} has the given indexes but no leader. */
-  private ChangeFeed openFeedWithIsolatedReplica(long firstIndex, long commitIndex)
+  /** Connects while {@link #far} has the given indexes but no leader. */
+  private SunlogClient connectWithIsolatedReplica(long firstIndex, long commitIndex)
       throws InterruptedException {
     far.firstFeedIndex = firstIndex;
     far.commitIndex = commitIndex;
     far.ready = false;
     far.feedHandler = request -> List.of(Responses.createUnknown("no_leader", "resend"));
-    return openFeed(connectClient(createOptions().setTimeout(OUTAGE_TIMEOUT)), 5);
+    return connectClient(createOptions().setTimeout(OUTAGE_TIMEOUT));
   }
 
   @Test
