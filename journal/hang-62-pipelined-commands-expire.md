@@ -8,8 +8,18 @@
 
 **Fix.** The window is also full at 4 MiB of commands, half of what a gateway with the smallest heap admits. Answered commands count until every earlier one is done. It was the only attempt.
 
-**Not covered.** The bound is per session and counts no results. If other callers overload the gateway, a refused sequence can still expire when the later results exceed the budget.
-
 **Cost.** One session commits at most about 4 MiB of commands per commit latency. Commands of up to 4 KiB are unaffected.
 
 **Test.** `SessionOutcomeTest.windowOfLargeCommandsFitsThePendingBytesOfTheSmallestHeap` fails without the fix. `tools/reproductions/clients/pipelined_commands_expire_under_budget.py` passes with each of the three loads that failed.
+
+## Several sessions
+
+The bound is per session, so reading the code suggested that several sessions still overload a gateway. On real processes, all of 16 sessions with 200 such commands each had expired ones.
+
+**Fix.** A session starts no command while its newest one waits for a retry. The gateway refuses a write during its submission, so a session's commands are now admitted in the order of their sequences. No result is then kept above a refused sequence.
+
+**Rejected by reasoning.** One window for all sessions of a node ignores other callers, and caps a large heap's throughput. A new sequence for an expired command could run it twice, as `overloaded` does not prove that it never ran.
+
+**Cost.** A refusal pauses the session for its backoff, 10 ms at first and up to 1 s. A command that a fault delays after its admission can still be overtaken.
+
+**Test.** `SessionOutcomeTest.noSequenceOvertakesOneThatTheGatewayRefused` and `several_sessions_expire_under_budget.py` failed before, and pass.

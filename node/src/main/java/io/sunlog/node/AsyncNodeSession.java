@@ -8,6 +8,7 @@ import io.sunlog.core.support.Limits;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,10 @@ public final class AsyncNodeSession {
   /** Releases a delivered result, which an earlier pending sequence would otherwise retain. */
   private static final class WindowSlot {
     private final int commandBytes;
+
+    /** A refused retry starts its backoff before the previous one ends. */
+    private final AtomicInteger backoffCount = new AtomicInteger();
+
     private volatile @Nullable CompletableFuture<byte[]> result;
 
     WindowSlot(int commandBytes, CompletableFuture<byte[]> result) {
@@ -49,6 +54,10 @@ public final class AsyncNodeSession {
     boolean isDone() {
       CompletableFuture<byte[]> future = result;
       return future == null || future.isDone();
+    }
+
+    boolean isInBackoff() {
+      return backoffCount.get() > 0 && !isDone();
     }
 
     void releaseResult() {
@@ -150,7 +159,9 @@ public final class AsyncNodeSession {
     while (!window.isEmpty() && window.getFirst().isDone()) {
       windowBytes -= window.removeFirst().commandBytes;
     }
+    // The gateway refuses a write during its submission, so no later sequence overtakes it.
     if (queuedCommands.isEmpty()
+        || (!window.isEmpty() && window.getLast().isInBackoff())
         || clientIdRequested
         || clientIdSuspected
         || window.size() == WINDOW_SIZE
@@ -187,9 +198,23 @@ public final class AsyncNodeSession {
             write,
             next.deadlineNanos(),
             next.result()::isDone,
-            (outcome, unknown) -> {
-              handleWriteOutcome(id, sequence, next.result(), outcome, unknown);
-              slot.releaseResult();
+            new RetriedRequest.Callback() {
+              @Override
+              public void handleOutcome(Outcome outcome, boolean anyOutcomeUnknown) {
+                handleWriteOutcome(id, sequence, next.result(), outcome, anyOutcomeUnknown);
+                slot.releaseResult();
+              }
+
+              @Override
+              public void startBackoff() {
+                slot.backoffCount.incrementAndGet();
+              }
+
+              @Override
+              public void endBackoff() {
+                slot.backoffCount.decrementAndGet();
+                startQueuedCommands();
+              }
             })
         ::submitAttempt;
   }

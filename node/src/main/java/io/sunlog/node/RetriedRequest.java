@@ -16,6 +16,12 @@ final class RetriedRequest {
   @FunctionalInterface
   interface Callback {
     void handleOutcome(Outcome outcome, boolean anyOutcomeUnknown);
+
+    /** Runs when an attempt has failed and another is scheduled. */
+    default void startBackoff() {}
+
+    /** Runs once for each {@link #startBackoff}, after the next attempt or the last outcome. */
+    default void endBackoff() {}
   }
 
   private final SunlogNode node;
@@ -53,6 +59,7 @@ final class RetriedRequest {
     if (outcome instanceof Outcome.Unknown && allowsRetry()) {
       long sleepMillis = ThreadLocalRandom.current().nextLong(delayMillis, 2 * delayMillis);
       delayMillis = Math.min(2 * delayMillis, MAX_RETRY_DELAY_MILLIS);
+      callback.startBackoff();
       CompletableFuture.delayedExecutor(sleepMillis, TimeUnit.MILLISECONDS, Runnable::run)
           .execute(() -> retryIfAllowed(outcome));
     } else {
@@ -66,6 +73,7 @@ final class RetriedRequest {
     } else {
       callback.handleOutcome(lastOutcome, anyOutcomeUnknown);
     }
+    callback.endBackoff();
   }
 
   private boolean allowsRetry() {

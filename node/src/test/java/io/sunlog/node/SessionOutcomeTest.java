@@ -14,7 +14,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -31,6 +34,9 @@ class SessionOutcomeTest {
   private final AsyncNodeSession session = createSession(Duration.ofHours(1));
   private int issuedIdCount;
   private @Nullable Error scopeError;
+
+  /** If set, answers each write during its submission, as a gateway's refusal does. */
+  private volatile @Nullable Function<Payload.ClientCommand, Outcome> writeHandler;
 
   @Test
   void expiryOfAFencedCommandKeepsTheIdThatFencesALaterOne() {
@@ -87,6 +93,27 @@ class SessionOutcomeTest {
       attempts.get(index).callback().accept(WRITTEN);
     }
     assertThat(results).allSatisfy(result -> assertThat(result).isCompleted());
+  }
+
+  /** The eviction of a later sequence's result would expire the refused one. */
+  @Test
+  void noSequenceOvertakesOneThatTheGatewayRefused() {
+    List<Long> sequences = new CopyOnWriteArrayList<>();
+    AtomicBoolean overloaded = new AtomicBoolean(true);
+    writeHandler =
+        command -> {
+          sequences.add(command.sequence());
+          return overloaded.get() || sequences.size() < 3
+              ? new Outcome.Unknown(Outcome.Reason.OVERLOADED)
+              : WRITTEN;
+        };
+
+    var results = List.of(session.submitCommand(COMMAND), session.submitCommand(COMMAND));
+    overloaded.set(false);
+
+    assertThat(results)
+        .allSatisfy(result -> assertThat(result).succeedsWithin(Duration.ofMinutes(1)));
+    assertThat(sequences).isSorted().startsWith(1L, 1L, 1L).endsWith(1L, 2L);
   }
 
   @Test
@@ -151,6 +178,9 @@ class SessionOutcomeTest {
                 SunlogNode.class.getClassLoader(),
                 new Class<?>[] {SunlogNode.class},
                 (_, method, arguments) -> {
+                  if (method.getName().equals("getTerminationFuture")) {
+                    return new CompletableFuture<Void>();
+                  }
                   assertThat(method.getName()).isEqualTo("submit");
                   handleRequest((Request) arguments[0], (Consumer<Outcome>) arguments[1]);
                   return null;
@@ -161,6 +191,8 @@ class SessionOutcomeTest {
   private void handleRequest(Request request, Consumer<Outcome> callback) {
     if (!(request instanceof Request.Write(Payload.ClientCommand command))) {
       callback.accept(new Outcome.ClientIdIssued(new ClientId(++issuedIdCount, 1)));
+    } else if (writeHandler != null) {
+      callback.accept(writeHandler.apply(command));
     } else if (scopeError != null) {
       throw scopeError;
     } else if (command.command().length == 0) {
