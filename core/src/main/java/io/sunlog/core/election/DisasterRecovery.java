@@ -102,7 +102,8 @@ public final class DisasterRecovery {
             "The cluster has recovered in term "
                 + generation
                 + ". The log continues at a new index range. Client ids and data directories from"
-                + " before the recovery are refused.")
+                + " before the recovery are refused. If a replica has logged LOG_TRUNCATED, `sunlog"
+                + " log --data-directory` prints the writes that it has discarded.")
         : null;
   }
 
@@ -169,8 +170,10 @@ public final class DisasterRecovery {
         ? "The most up-to-date surviving log, on %s, ends at index %d. A recovery keeps that log."
             .formatted(selfId, lastIndex)
         : ("The committed part of the most up-to-date surviving log, on %s, ends at index %d. A"
-                + " recovery keeps that part. It discards the entries %d to %d, because a later"
-                + " leader may have acknowledged other writes at those indexes.")
+               + " recovery keeps that part. It discards the entries %d to %d, because a later"
+               + " leader may have acknowledged other writes at those indexes. Some of them may"
+               + " have been acknowledged: `sunlog log --data-directory` still prints their"
+               + " writes.")
             .formatted(selfId, keptIndex, keptIndex + 1, lastIndex);
   }
 

@@ -161,6 +161,7 @@ public final class FastElection {
       return;
     }
     voters |= ReplicaSets.of(replica);
+    takeover.getPlanner().recordOwnVotes(counted.term(), ReplicaSets.countMembers(voters));
     if (ReplicaSets.contains(voters, context.getSelf())
         && ReplicaSets.countMembers(voters) >= context.getMembership().getFastElectionQuorum()
         && candidate.mayCountOwnVote(counted.lastPosition())) {

@@ -72,6 +72,9 @@ public final class RecoveryPlanner {
   private long plannedStartIndex;
   private long termBeforePlans;
 
+  /** The last term in which this start's votes have left no other replica an election quorum. */
+  private long ownCandidacyTerm;
+
   RecoveryPlanner(ReplicaContext context, LocalState local, Supplier<AppliedState> appliedState) {
     this.appliedState = appliedState;
     this.context = context;
@@ -86,6 +89,13 @@ public final class RecoveryPlanner {
    */
   public void setHighestMarkedPosition(LogPosition position) {
     highestMarkedPosition = position;
+  }
+
+  /** Takes the number of durable votes for this replica in {@code term}. */
+  public void recordOwnVotes(long term, int voteCount) {
+    if (voteCount > context.getMembership().getToleratedFailures()) {
+      ownCandidacyTerm = term;
+    }
   }
 
   /** Fixes the entries to keep, and returns the term of the election that is about to start. */
@@ -199,7 +209,10 @@ public final class RecoveryPlanner {
     int reliableCount =
         (metadata.isFlagged() || metadata.isCopied() ? 0 : 1)
             + peers.countPeers(peers::hasReliableDisk);
-    return metadata.getLastOrdinaryTerm() <= log.getLastPosition().term()
+    long logTerm = log.getLastPosition().term();
+    // The log would have an entry of ownCandidacyTerm if this replica had won it.
+    return metadata.getLastOrdinaryTerm()
+            <= (ownCandidacyTerm == logTerm + 1 ? ownCandidacyTerm : logTerm)
         && reliableCount > context.getMembership().getToleratedFailures();
   }
 
