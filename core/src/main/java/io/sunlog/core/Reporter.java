@@ -107,6 +107,7 @@ record Reporter(
         isOfferingService()
             && applier.getState().getTerm() == local.terms().getTerm()
             && !feedHistory.isRestoringCopies()
+            && (!log.hasOnlyRestoredState() || recovery.getFormation().hasClusterFormed())
             && versions.isStartComplete(),
         local.drain().getPhase(),
         log.getQuorums(),

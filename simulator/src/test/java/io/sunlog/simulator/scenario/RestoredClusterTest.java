@@ -80,6 +80,21 @@ class RestoredClusterTest extends Scenario {
   }
 
   @Test
+  void noReplicaIsReadyWhileWritesWaitForAnElectionQuorum() {
+    network.dropMessages(
+        isTo(LONDON_2, VIRGINIA_1, VIRGINIA_2).and(hasType(Message.SnapshotChunk.class)));
+    awaitElection();
+    cluster.runFor(ofSeconds(10));
+
+    for (int replica : getAllReplicas()) {
+      assertThat(cluster.getStatus(replica).ready()).as("replica %d", replica).isFalse();
+    }
+    network.releaseAllRules();
+    cluster.awaitReady();
+    createEvent();
+  }
+
+  @Test
   void logTimeOmitsTheWaitForPeersAndTheirTransfers() {
     assertLogTimeOmitsTransfersTo(getReplicasExcept(TOKYO_2));
   }
