@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.core.execution.StateImage;
 import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.log.IndexSet;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.Payload;
+import io.sunlog.core.log.Payload.OperatorAction.Kind;
+import io.sunlog.core.log.Ticket;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.node.Backup;
+import io.sunlog.node.BackupFile;
 import io.sunlog.node.BackupWriter;
 import io.sunlog.node.FeedPage;
 import java.io.IOException;
@@ -15,6 +19,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -22,17 +27,24 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Reads a backup that lacks index 2, and whose cluster recovered at index 100 after index 3. */
+/** Reads a backup that has lost index 2, and whose cluster recovered at index 100 after index 3. */
 class BackupFeedTest {
+  private static final Ticket TICKET = new Ticket(1, 2, 3);
+  private static final Payload ANNOUNCEMENT =
+      new Payload.OperatorAction(Kind.ANNOUNCE_SALE, 0, TICKET, 5000L);
+
+  private Path file;
   private String backupOption;
 
   @BeforeEach
   void writeBackup(@TempDir Path directory) throws IOException {
     Payload noOp = new Payload.NoOp(0);
-    var payloads = new TreeMap<>(Map.of(1L, noOp, 3L, noOp, 100L, new Payload.Recovery(3)));
-    Path file = directory.resolve("backup");
+    var payloads = new TreeMap<>(Map.of(1L, ANNOUNCEMENT, 3L, noOp, 100L, new Payload.Recovery(3)));
+    file = directory.resolve("backup");
     try (OutputStream output = Files.newOutputStream(file)) {
-      Backup backup = new Backup("test", Instant.EPOCH, new StateImage(100, 0, 1, _ -> {}));
+      Backup backup =
+          new Backup(
+              "test", Instant.EPOCH, new StateImage(100, 0, 1, _ -> {}, IndexSet.ofRange(2, 2)));
       BackupWriter writer = BackupWriter.startFile(backup, output);
       writer.writeFeed(
           new Membership(List.of(new Membership.Member("a-1", "a"))),
@@ -49,6 +61,20 @@ class BackupFeedTest {
     assertThat(log.output()).startsWith("1 ").hasLineCount(1);
     assertThat(log.error()).contains("lacks the indexes 2 to 2; --from 3");
     assertThat(log.exitCode()).isOne();
+  }
+
+  @Test
+  void lostIndexIsReportedWithLostAfter() {
+    Execution log = Execution.executeCommand("log", backupOption, "--from=2", "--json");
+    assertThat(log.output()).contains("log_compacted").containsPattern("\"lost_after\": ?1\\b");
+  }
+
+  @Test
+  void announcementIsStoredInTheFormThatThePreviousReleaseReads() throws IOException {
+    List<Payload> payloads = new ArrayList<>();
+    BackupFile.verifyFile(file).readFeed(1, record -> payloads.add(record.entry().decodePayload()));
+
+    assertThat(payloads).startsWith(new Payload.OperatorAction(Kind.ANNOUNCE_SALE, 0, TICKET));
   }
 
   @Test

@@ -1,9 +1,9 @@
 package io.sunlog.cli.operations;
 
 import io.sunlog.api.v1.LogEntry;
-import io.sunlog.api.v1.LogPage;
 import io.sunlog.client.SunlogException;
 import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.log.IndexSet;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.node.BackupFile;
 import io.sunlog.server.translation.FeedTranslator;
@@ -39,13 +39,13 @@ final class BackupFeed {
     backup.readFeed(
         fromIndex,
         record -> {
-          advancePosition(record);
+          advancePosition(record, backup.getBackup().image().lostIndexes());
           return (!eventId.isEmpty() && !FeedTranslator.isOnEvent(record, eventId))
               || visitor.test(translator.translateEntry(record));
         });
   }
 
-  private void advancePosition(AppliedEntry record) {
+  private void advancePosition(AppliedEntry record, IndexSet lostIndexes) {
     long index = record.entry().getIndex();
     long previousIndex = record.entry().getPreviousIndex();
     if (nextIndex > previousIndex + 1 && nextIndex < index) {
@@ -60,7 +60,7 @@ final class BackupFeed {
             Responses.createInvalid(
                     Responses.LOG_COMPACTED,
                     "the backup lacks the indexes " + nextIndex + " to " + (index - 1))
-                .setLogPage(LogPage.newBuilder().setNextIndex(index))
+                .setLogPage(FeedTranslator.createGapPage(nextIndex, index, lostIndexes))
                 .build());
       }
       truncationListener.accept(index);

@@ -139,6 +139,12 @@ public sealed interface DiskRequest {
   record AttachFeed(IndexSet indexes, long minTerm, IndexSet lostIndexes)
       implements HistoryRequest {}
 
+  /**
+   * Lowers {@link FeedCoverage#retainedIndex} to {@code index}, if an earlier start has set it and
+   * the present retention allows earlier records.
+   */
+  record LowerRetainedIndex(long index) implements HistoryRequest {}
+
   /** Durably replaces {@link FeedCoverage#absent}. */
   record SaveAbsentIndexes(IndexSet indexes) implements HistoryRequest {}
 }

@@ -54,6 +54,9 @@ public final class FeedHistory {
   /** The next {@link #detachedIndexes}, once the coverage includes what was attached. */
   private @Nullable IndexSet remainingDetachedIndexes;
 
+  /** The index of the last {@link DiskRequest.LowerRetainedIndex}. */
+  private long requestedRetainedIndex = Long.MAX_VALUE;
+
   private long installedIndex;
   private boolean savingAbsentIndexes;
   private boolean hasGaps;
@@ -182,6 +185,7 @@ public final class FeedHistory {
       case DiskEvent.FeedExtentImported imported -> fetcher.completeImport(imported);
       case DiskEvent.FeedAttached(IndexSet remaining) -> remainingDetachedIndexes = remaining;
       case DiskEvent.AbsentIndexesSaved _ -> savingAbsentIndexes = false;
+      case DiskEvent.RetainedIndexUpdated _ -> {}
     }
   }
 
@@ -196,6 +200,7 @@ public final class FeedHistory {
     if (!savingAbsentIndexes
         && sinceAbsenceCheck.restartIfElapsed(Timeouts.HEARTBEAT_INTERVAL_NANOS)) {
       updateAbsentIndexes();
+      requestEarlierRecords();
     }
     remoteReads.advanceTime(coverage);
     sender.advanceTime();
@@ -273,6 +278,24 @@ public final class FeedHistory {
       peerFeeds.clearFailures();
     }
     hasGaps = !missing.isEmpty();
+  }
+
+  /**
+   * After a restart with a larger retention, the feed takes back those deleted records that adjoin
+   * its own. Records before an expired gap, on a peer that was down, stay deleted.
+   */
+  private void requestEarlierRecords() {
+    if (coverage.retainedIndex() == 1) {
+      return;
+    }
+    for (IndexSet.Range range :
+        peerFeeds.getReachableIndexes().withIndexes(lostIndexes.get()).ranges()) {
+      if (range.first() < Math.min(coverage.retainedIndex(), requestedRetainedIndex)
+          && range.last() >= coverage.retainedIndex() - 1) {
+        requestedRetainedIndex = range.first();
+        context.submitDiskRequest(new DiskRequest.LowerRetainedIndex(range.first()));
+      }
+    }
   }
 
   private void updateAbsentIndexes() {

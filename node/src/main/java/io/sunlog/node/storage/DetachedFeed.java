@@ -123,6 +123,14 @@ final class DetachedFeed {
     }
   }
 
+  /** Returns the lowest index of any segment, or {@link Long#MAX_VALUE}. */
+  long findFirstIndex() {
+    return segments.values().stream()
+        .mapToLong(segment -> segment.indexes().first())
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
   IndexSet getUntriedIndexes() {
     return segments.values().stream()
         .filter(segment -> !exhaustedSegments.contains(segment.name()))

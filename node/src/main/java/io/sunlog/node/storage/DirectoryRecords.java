@@ -13,6 +13,7 @@ final class DirectoryRecords {
 
   private final FileSystem fileSystem;
   private final StorageIdentity identity;
+  private boolean identityVersionRaised;
 
   DirectoryRecords(FileSystem fileSystem, StorageIdentity identity) {
     this.fileSystem = fileSystem;
@@ -63,6 +64,24 @@ final class DirectoryRecords {
 
   void writeIdentity() throws IOException {
     writeText(FileKind.IDENTITY, encodeIdentity());
+  }
+
+  /**
+   * Makes the previous release refuse the directory by its format version. The file is changed in
+   * place, because marks belong to its id. Only its first 16 bytes change, which is atomic.
+   */
+  void raiseIdentityVersion() throws IOException {
+    if (identityVersionRaised) {
+      return;
+    }
+    ByteBuffer header =
+        FileKind.IDENTITY.encodeVersionedHeader(
+            FileKind.FORMAT_VERSION, encodeIdentity().getBytes(UTF_8));
+    try (FileSystem.File file = fileSystem.openFile(FileKind.IDENTITY.getName())) {
+      file.write(header.limit(FileKind.HEADER_BYTES), 0);
+      file.sync();
+    }
+    identityVersionRaised = true;
   }
 
   /** Returns the description in the existing damage file. */

@@ -122,6 +122,9 @@ final class DirectoryRecovery {
       boolean markRetired = log.getDamage() != null && externalMark.retireMark();
       if (markRetired || version < FileKind.IDENTITY.getWrittenVersion()) {
         records.writeIdentity();
+        if (version > FileKind.IDENTITY.getWrittenVersion()) {
+          records.raiseIdentityVersion();
+        }
       }
       externalMark.startRecording(writer);
       if (replacementEvidence == null) {

@@ -58,7 +58,14 @@ final class Feed implements Closeable {
 
   private IndexSet storedIndexes = IndexSet.EMPTY;
   private IndexSet absentIndexes;
-  private long retainedIndex = 1;
+  private long retainedIndex;
+
+  /** Whether {@link #retainedIndex} results only from the retention of an earlier start. */
+  private boolean retainedIndexRestored = true;
+
+  /** The content of {@link RetainedIndexFile}. It belongs to the maintenance thread. */
+  private long savedRetainedIndex;
+
   private volatile long sizeLimitBytes;
   private volatile long pinnedIndex = Long.MAX_VALUE;
   private volatile long peerPinnedIndex = Long.MAX_VALUE;
@@ -94,6 +101,11 @@ final class Feed implements Closeable {
     this.sizeLimitBytes = options.feedRetentionBytes();
     this.lastIndex = lastIndex;
     this.absentIndexes = absentIndexes;
+    savedRetainedIndex = RetainedIndexFile.readIndex(fileSystem);
+    // The file never hides a record that is on disk, or that the log will compute again.
+    long firstIndex =
+        recovered.isEmpty() ? lastIndex + 1 : recovered.getFirst().header.firstIndex();
+    retainedIndex = Math.min(savedRetainedIndex, Math.min(firstIndex, detached.findFirstIndex()));
     recovered.forEach(this::addSegment);
     publishCoverage();
     this.usage = createUsage(computeSizeBytes());
@@ -425,6 +437,7 @@ final class Feed implements Closeable {
       }
       totalBytes -= oldest.sizeBytes;
       retainedIndex = Math.max(retainedIndex, oldest.lastIndex + 1);
+      retainedIndexRestored = false;
       discardRecords(oldest, oldest.header.firstIndex());
     }
     usage = createUsage(totalBytes);
@@ -435,18 +448,44 @@ final class Feed implements Closeable {
         && (haveEarlierRecordsExpired(requireNonNull(segments.firstEntry()).getValue())
             || isFullAfterAbsentPrefix(totalBytes))) {
       retainedIndex = segments.firstKey();
+      retainedIndexRestored = false;
+      publishCoverage();
+    }
+  }
+
+  /** Saves the retained index if it has changed. Only maintenance calls this. */
+  void saveRetainedIndex() throws IOException {
+    long index = coverage.retainedIndex();
+    if (index != savedRetainedIndex) {
+      RetainedIndexFile.writeIndex(fileSystem, index);
+      savedRetainedIndex = index;
+    }
+  }
+
+  /** See {@link io.sunlog.core.disk.DiskRequest.LowerRetainedIndex}. */
+  synchronized void lowerRetainedIndex(long index) {
+    if (retainedIndexRestored
+        && !isFull(computeSizeBytes())
+        && segments.values().stream().limit(1).noneMatch(this::haveEarlierRecordsExpired)) {
+      absentIndexes = absentIndexes.withoutIndexes(IndexSet.ofRange(index, retainedIndex - 1));
+      retainedIndex = Math.min(retainedIndex, index);
       publishCoverage();
     }
   }
 
   /**
-   * Recognizes the state that the size limit leaves. {@link #retainedIndex} is not saved, so a new
-   * start would otherwise fetch the expired records of a peer that was down.
+   * Recognizes the state that the size limit leaves, in a directory without a {@link
+   * RetainedIndexFile}. Detached records are absent only for as long as they are unreadable.
    */
   private synchronized boolean isFullAfterAbsentPrefix(long totalBytes) {
+    return isFull(totalBytes)
+        && absentIndexes.findNextExcluded(1) >= segments.firstKey()
+        && detached.findFirstIndex() >= segments.firstKey();
+  }
+
+  private boolean isFull(long totalBytes) {
     // The deleted segment may have exceeded segmentBytes by its last record.
-    return totalBytes > sizeLimitBytes - 2 * segmentBytes
-        && absentIndexes.findNextExcluded(1) >= segments.firstKey();
+    return totalBytes > sizeLimitBytes - 2 * segmentBytes;
   }
 
   /**

@@ -176,19 +176,24 @@ final class FeedSegment {
     long indexedOffset = requireNonNull(offsets.lastEntry()).getValue();
 
     for (FeedRecord record : records) {
-      int start = Records.beginRecord(output);
       indexedOffset =
-          indexRecord(record.entry().getFirstIndex(), startOffset + start, indexedOffset);
-      byte[] entry = record.entry().getEncoded();
-      output.putShort((short) (COUNT_FLAG | record.entry().getIndexCount()));
-      output.putInt(entry.length).put(entry);
-      Records.endRecord(output.put(record.results()), start);
+          indexRecord(
+              record.entry().getFirstIndex(), startOffset + output.position(), indexedOffset);
+      encodeRecord(record, output);
     }
     file.write(output.flip(), startOffset);
     sizeBytes = startOffset + output.limit();
     if (records.getFirst().entry().getFirstIndex() == header.firstIndex()) {
       firstLogTimeMillis = records.getFirst().entry().getLogTimeMillis();
     }
+  }
+
+  static void encodeRecord(FeedRecord record, ByteBuffer output) {
+    int start = Records.beginRecord(output);
+    byte[] entry = record.entry().getEncoded();
+    output.putShort((short) (COUNT_FLAG | record.entry().getIndexCount()));
+    output.putInt(entry.length).put(entry);
+    Records.endRecord(output.put(record.results()), start);
   }
 
   /** Returns a cursor at or shortly before the record {@code index}. */

@@ -5,23 +5,36 @@ import static java.util.Objects.requireNonNull;
 
 import io.sunlog.core.disk.DiskEvent;
 import io.sunlog.core.disk.DiskRequest;
+import io.sunlog.core.log.AppliedEntry;
 import io.sunlog.core.log.FeedExtent;
+import io.sunlog.core.log.FeedRecord;
 import io.sunlog.core.log.IndexSet;
 import io.sunlog.core.message.Message;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Executes {@link DiskRequest.Queue#HISTORY}: reads the feed for peers, and imports theirs. */
 final class FeedTransfers implements Closeable {
   private static final String INCOMING_NAME = FileKind.FEED.getName() + "incoming";
 
+  /** The start offset of a {@link Slice}. No record of a file starts there. */
+  private static final long SLICE_OFFSET = 0;
+
+  /**
+   * A part of one record, encoded as a record for each index. A gap can start or end inside a
+   * record, because the previous release did not divide large ones.
+   */
+  private record Slice(FeedExtent extent, ByteBuffer content) {}
+
   private final FileSystem fileSystem;
   private final Feed feed;
   private final DetachedFeed detached;
   private @Nullable TemporaryFile incoming;
+  private @Nullable Slice cachedSlice;
 
   FeedTransfers(FileSystem fileSystem, Feed feed, DetachedFeed detached) {
     this.fileSystem = fileSystem;
@@ -42,6 +55,10 @@ final class FeedTransfers implements Closeable {
       case DiskRequest.AttachFeed attach -> {
         detached.attachSegment(attach, feed);
         yield new DiskEvent.FeedAttached(detached.getUntriedIndexes());
+      }
+      case DiskRequest.LowerRetainedIndex(long index) -> {
+        feed.lowerRetainedIndex(index);
+        yield new DiskEvent.RetainedIndexUpdated();
       }
       case DiskRequest.SaveAbsentIndexes(IndexSet indexes) -> {
         AbsentIndexFile.writeIndexes(fileSystem, indexes);
@@ -83,9 +100,16 @@ final class FeedTransfers implements Closeable {
     long firstIndex = Math.max(gap.first(), segmentIndex);
     try (FeedFile file = new FeedFile(fileSystem, segment.name)) {
       FeedSegment.Cursor cursor = segment.openCursor(file, firstIndex);
-      boolean reachedStart = cursor.verifyThrough(firstIndex - 1) == firstIndex - 1;
+      if (cursor.verifyThrough(firstIndex - 1) < firstIndex - 1) {
+        List<AppliedEntry> entries = cursor.readEntries(firstIndex, gap.last());
+        if (cursor.getNextIndex() > gap.last()) {
+          return createSlice(entries, segmentIndex).extent();
+        }
+        // The next request takes the part of this record.
+        firstIndex = cursor.getNextIndex();
+      }
       long startOffset = cursor.getOffset();
-      if (reachedStart && cursor.verifyThrough(gap.last()) == gap.last()) {
+      if (cursor.verifyThrough(gap.last()) == gap.last()) {
         return new FeedExtent(
             new IndexSet.Range(firstIndex, gap.last()),
             feed.findTimeBoundMillis(firstIndex),
@@ -93,17 +117,57 @@ final class FeedTransfers implements Closeable {
             startOffset,
             cursor.getOffset() - startOffset);
       }
-      // A gap that starts or ends inside a record is no evidence of corruption here.
-      if (cursor.isBlocked()) {
-        feed.repairSegment(segment, cursor, file.hasReadFailed());
+      List<AppliedEntry> entries = cursor.readEntries(cursor.getNextIndex(), gap.last());
+      if (!entries.isEmpty()) {
+        return createSlice(entries, segmentIndex).extent();
       }
+      feed.repairSegment(segment, cursor, file.hasReadFailed());
     } catch (NoSuchFileException _) {
       feed.discardSegmentIfMissing(segment);
     }
     return null;
   }
 
+  private Slice createSlice(List<AppliedEntry> entries, long segmentIndex) {
+    List<FeedRecord> records = entries.stream().map(FeedRecord::of).toList();
+    ByteBuffer output =
+        ByteBuffer.allocate(records.stream().mapToInt(FeedSegment::computeRecordBytes).sum());
+    records.forEach(record -> FeedSegment.encodeRecord(record, output));
+    IndexSet.Range indexes =
+        new IndexSet.Range(
+            entries.getFirst().entry().getIndex(), entries.getLast().entry().getIndex());
+    return new Slice(
+        new FeedExtent(
+            indexes,
+            feed.findTimeBoundMillis(indexes.first()),
+            segmentIndex,
+            SLICE_OFFSET,
+            output.capacity()),
+        output.flip());
+  }
+
+  private byte[] readSliceChunk(FeedExtent extent, long offset, int maxBytes) throws IOException {
+    IndexSet.Range indexes = extent.indexes();
+    Slice slice = cachedSlice;
+    if (slice == null || !slice.extent().indexes().equals(indexes)) {
+      int count = Math.clamp(indexes.last() - indexes.first() + 1, 1, Short.MAX_VALUE);
+      List<AppliedEntry> entries =
+          feed.readRecords(indexes.first(), count, Integer.MAX_VALUE).records();
+      if (entries.isEmpty()) {
+        return new byte[0];
+      }
+      slice = createSlice(entries, extent.segmentIndex());
+    }
+    ByteBuffer content = slice.content().position(Math.clamp(offset, 0, slice.content().limit()));
+    byte[] chunk = Records.readBytes(content, Math.min(maxBytes, content.remaining()));
+    cachedSlice = content.hasRemaining() ? slice : null;
+    return chunk;
+  }
+
   private byte[] readChunk(FeedExtent extent, long offset, int maxBytes) throws IOException {
+    if (extent.startOffset() == SLICE_OFFSET) {
+      return readSliceChunk(extent, offset, maxBytes);
+    }
     try (FeedFile file = new FeedFile(fileSystem, FileKind.FEED.getName(extent.segmentIndex()))) {
       int length = Math.clamp(extent.sizeBytes() - offset, 0, maxBytes);
       ByteBuffer chunk = Records.readRange(file, extent.startOffset() + offset, length);

@@ -14,6 +14,7 @@ enum FileKind {
   LOST_ENTRIES("lost-entries", 0x534c4c45, 0, 3),
   FILE_IDS("file-ids", 0x534c4649, 6, 2),
   ABSENT_INDEXES("absent-indexes", 0x534c4149, 0, 2),
+  RETAINED_INDEX("retained-index", 0x534c5249, 1, 3),
   DISCARDED("discarded-", 0x534c4445, 1, 3),
   LOG("log-", 0x534c4c47, 3, 2),
   SNAPSHOT("snapshot-", 0x534c534e, 2, 2),
@@ -100,9 +101,13 @@ enum FileKind {
   }
 
   ByteBuffer encodeHeader(byte[] fields) {
+    return encodeVersionedHeader(writtenVersion, fields);
+  }
+
+  ByteBuffer encodeVersionedHeader(int version, byte[] fields) {
     ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES + fields.length);
     int start = Records.beginRecord(header);
-    header.putInt(magic).putInt(writtenVersion).put(fields);
+    header.putInt(magic).putInt(version).put(fields);
     Records.endRecord(header, start);
     return header.flip();
   }

@@ -148,6 +148,7 @@ public final class Storage implements Closeable {
           } while (logWriter.deleteObsoleteSegment()
               || feed.deleteObsoleteSegment()
               || detachedFeed.deleteObsoleteSegment(feed));
+          feed.saveRetainedIndex();
           copyDetector.recordFilesIfDue(logWriter.getTail());
           // This also leaves little for the fsync before a snapshot.
           feed.syncSegments(TemporaryFile.SYNC_INTERVAL_BYTES);
@@ -293,6 +294,13 @@ public final class Storage implements Closeable {
     if (deferredReset != null && writes.stream().anyMatch(Storage::changesEntries)) {
       discardUnusableLog(deferredReset);
       deferredReset = null;
+    }
+    for (DiskRequest.Write write : writes) {
+      for (LogEntry entry : write.entries()) {
+        if (entry.requiresProtocol3()) {
+          directoryRecords.raiseIdentityVersion();
+        }
+      }
     }
     logWriter.writeBatch(writes);
     externalMark.recordTail(logWriter.getTail());

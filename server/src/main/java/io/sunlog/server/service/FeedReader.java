@@ -6,7 +6,6 @@ import io.sunlog.api.v1.Outcome;
 import io.sunlog.api.v1.ReadLogRequest;
 import io.sunlog.api.v1.Response;
 import io.sunlog.core.log.AppliedEntry;
-import io.sunlog.core.log.IndexSet;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.request.Request;
 import io.sunlog.node.FeedPage;
@@ -258,12 +257,8 @@ final class FeedReader implements AutoCloseable {
 
   private Response.Builder createCompactedResponse(ReadLogRequest request, long nextIndex) {
     long from = Math.max(1, request.getFrom());
-    LogPage.Builder gap = LogPage.newBuilder().setNextIndex(nextIndex);
-    for (IndexSet.Range lost : node.getStatus().lostIndexes().ranges()) {
-      if (lost.first() <= from && from <= lost.last()) {
-        gap.setLostAfter(lost.first() - 1);
-      }
-    }
+    LogPage.Builder gap =
+        FeedTranslator.createGapPage(from, nextIndex, node.getStatus().lostIndexes());
     return Responses.createInvalid(
             Responses.LOG_COMPACTED,
             (request.getFrom() == 0 ? "with event, from defaults to " : "from is ")

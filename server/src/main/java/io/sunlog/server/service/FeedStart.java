@@ -12,11 +12,14 @@ import java.util.List;
 
 /** Finds the index at which a read of the change feed starts if its request names none. */
 final class FeedStart {
+  /** This many replicas commit entries, and later delete them, while all others are down. */
+  private static final int MIN_COMMIT_REPLICA_COUNT = 3;
+
   private FeedStart() {}
 
   /**
-   * Returns the last index of the last absent range that most peers' retention has passed, or 0. A
-   * replica that was down for longer than the retention still stores records before that range.
+   * Returns the last index of the last absent range that enough peers' retention has passed, or 0.
+   * A replica that was down for longer than the retention still stores records before that range.
    */
   static long findLastExpiredIndex(SunlogNode node) throws IOException {
     ReplicaStatus status = node.getStatus();
@@ -41,11 +44,14 @@ final class FeedStart {
     return 0;
   }
 
-  /** Returns the highest index that more than half of {@code retainedIndexes} reach, or 1. */
+  /**
+   * Returns the highest index that more than half of {@code retainedIndexes} reach, or {@link
+   * #MIN_COMMIT_REPLICA_COUNT} of them; otherwise 1.
+   */
   static long findMajorityRetainedIndex(List<Long> retainedIndexes) {
     return retainedIndexes.stream()
         .sorted(Comparator.reverseOrder())
-        .skip(retainedIndexes.size() / 2)
+        .skip(Math.min(retainedIndexes.size() / 2, MIN_COMMIT_REPLICA_COUNT - 1))
         .findFirst()
         .orElse(1L);
   }

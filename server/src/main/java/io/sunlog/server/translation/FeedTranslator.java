@@ -8,6 +8,7 @@ import io.sunlog.api.v1.ExpiryEntry;
 import io.sunlog.api.v1.GrantEntry;
 import io.sunlog.api.v1.HandoffEntry;
 import io.sunlog.api.v1.LogEntry;
+import io.sunlog.api.v1.LogPage;
 import io.sunlog.api.v1.MemoryBudgetEntry;
 import io.sunlog.api.v1.NoOpEntry;
 import io.sunlog.api.v1.OperatorActionEntry;
@@ -18,6 +19,7 @@ import io.sunlog.api.v1.RevokeEntry;
 import io.sunlog.api.v1.SkippedWriteEntry;
 import io.sunlog.api.v1.WriteEntry;
 import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.log.IndexSet;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.inventory.Command;
@@ -216,5 +218,17 @@ public final class FeedTranslator {
 
   private static List<String> formatHoldIds(long[] ids) {
     return Arrays.stream(ids).mapToObj(ReservationIds.HOLD::formatId).toList();
+  }
+
+  /** Returns the page of a {@code log_compacted} response to a read from {@code fromIndex}. */
+  public static LogPage.Builder createGapPage(
+      long fromIndex, long nextIndex, IndexSet lostIndexes) {
+    LogPage.Builder gap = LogPage.newBuilder().setNextIndex(nextIndex);
+    for (IndexSet.Range lost : lostIndexes.ranges()) {
+      if (lost.first() <= fromIndex && fromIndex <= lost.last()) {
+        gap.setLostAfter(lost.first() - 1);
+      }
+    }
+    return gap;
   }
 }

@@ -14,6 +14,14 @@ class FeedStartTest {
   }
 
   @Test
+  void indexExpiresOnceAReplicationQuorumHasDeletedIt() {
+    assertThat(FeedStart.findMajorityRetainedIndex(List.of(1L, 1L, 1L, 1L, 1L, 1L, 500L, 600L)))
+        .isOne();
+    assertThat(FeedStart.findMajorityRetainedIndex(List.of(1L, 1L, 1L, 1L, 1L, 400L, 500L, 600L)))
+        .isEqualTo(400);
+  }
+
+  @Test
   void indexExpiresOnceMostPeersHaveDeletedIt() {
     assertThat(FeedStart.findMajorityRetainedIndex(List.of(500L))).isEqualTo(500);
     assertThat(FeedStart.findMajorityRetainedIndex(List.of(400L, 1L, 500L))).isEqualTo(400);

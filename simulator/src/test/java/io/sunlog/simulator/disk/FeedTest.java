@@ -23,7 +23,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FeedTest {
   private static final int SEGMENT_HEADER_BYTES = 48;
@@ -211,12 +210,49 @@ class FeedTest {
   }
 
   @Test
-  @ExpectedToFail(value = "OTHER-31", withExceptions = AssertionError.class)
   void restartWithALargerSizeLimitKeepsTheDeletedPrefixExpired() throws IOException {
     assertPrefixIsExpiredAfterRestart(16_000);
   }
 
-  private void assertPrefixIsExpiredAfterRestart(long limitBytes) throws IOException {
+  @Test
+  void onlyALargerSizeLimitTakesDeletedRecordsBack() throws IOException {
+    for (long limitBytes : new long[] {8000, 16_000}) {
+      disk.wipe();
+      StorageFixture fixture = assertPrefixIsExpiredAfterRestart(limitBytes);
+      IndexSet deleted = IndexSet.ofRange(700, fixture.storage.getFeedFirstIndex() - 1);
+
+      fixture.execute(new DiskRequest.LowerRetainedIndex(700));
+
+      assertThat(fixture.storage.getFeedCoverage().getMissing())
+          .isEqualTo(limitBytes > 8000 ? deleted : IndexSet.EMPTY);
+    }
+  }
+
+  @Test
+  void nearlyFullFeedKeepsAnUnreadableFirstSegment() throws IOException {
+    StorageFixture fixture = new StorageFixture(disk, createOptions(512));
+    fixture.appendFeed(1, 200);
+    fixture.saveSnapshot(new LogPosition(1, 200));
+    fixture.storage.runMaintenance();
+    long sizeBytes = fixture.storage.getFeedUsage().sizeBytes();
+    disk.killProcess();
+    fixture =
+        new StorageFixture(
+            disk, createOptions(512).withFeedRetention(sizeBytes + 100, Duration.ofDays(1)));
+    disk.setUnreadableFiles("feed-0000000000000000001"::equals);
+    fixture.storage.readFeed(1, 1, 1);
+    IndexSet unreadable = fixture.storage.getFeedCoverage().getMissing();
+    assertThat(unreadable.containsIndex(1)).isTrue();
+    fixture.execute(new DiskRequest.SaveAbsentIndexes(unreadable));
+
+    fixture.storage.runMaintenance();
+    disk.setUnreadableFiles(_ -> false);
+    fixture.execute(new DiskRequest.AttachFeed(unreadable, 1, IndexSet.EMPTY));
+
+    assertThat(fixture.storage.getFeedCoverage().stored()).isEqualTo(IndexSet.ofRange(1, 200));
+  }
+
+  private StorageFixture assertPrefixIsExpiredAfterRestart(long limitBytes) throws IOException {
     StorageOptions options = createOptions(512).withFeedRetention(8000, Duration.ofDays(1));
     StorageFixture fixture = new StorageFixture(disk, options);
     fixture.appendFeed(1, 1000);
@@ -232,6 +268,7 @@ class FeedTest {
     assertThat(fixture.storage.getFeedCoverage().retainedIndex())
         .isGreaterThan(1)
         .isEqualTo(firstIndex);
+    return fixture;
   }
 
   @Test

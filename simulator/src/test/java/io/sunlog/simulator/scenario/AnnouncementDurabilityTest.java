@@ -139,7 +139,6 @@ class AnnouncementDurabilityTest extends Scenario {
 
   /** e15b2a44 calls the entry malformed, unless a file's header has a version that it refuses. */
   @Test
-  @ExpectedToFail(value = "OTHER-37", withExceptions = AssertionError.class)
   void directoryWithAnAnnouncementHasAFileOfFormat3() throws IOException {
     startCluster();
 

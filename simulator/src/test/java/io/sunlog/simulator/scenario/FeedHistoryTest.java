@@ -59,6 +59,40 @@ class FeedHistoryTest extends Scenario {
   }
 
   @Test
+  void restartWithALargerRetentionFetchesTheDeletedRecordsThatPeersStore() {
+    startClusterWithSale();
+    builder.setFeedRetentionBytes(16 << 10);
+    getReplica(SEOUL).restartProcess();
+    writeUntilLogIsCompacted();
+    cluster.runFor(ofSeconds(1));
+    assertThat(getCoverage(SEOUL).retainedIndex()).isGreaterThan(saleIndex);
+
+    builder.setFeedRetentionBytes(1 << 20);
+    getReplica(SEOUL).restartProcess();
+    cluster.runFor(ofSeconds(10));
+
+    assertThat(getCoverage(SEOUL).stored().containsIndex(saleIndex)).isTrue();
+  }
+
+  @Test
+  void restartWithALargerRetentionFetchesNoRecordsBeforeAnExpiredGap() {
+    builder.setFeedRetentionBytes(16 << 10);
+    startClusterWithSale();
+    writeUntilLogIsCompacted();
+    getReplica(SEOUL).killProcess();
+    appendRecords(TOKYO_1);
+    cluster.runFor(ofSeconds(1));
+
+    builder.setFeedRetentionBytes(1 << 20);
+    applyToReplicas(SimulatedReplica::killProcess, getAllReplicas());
+    healCluster();
+    cluster.runFor(ofSeconds(10));
+
+    assertThat(getCoverage(SEOUL).stored().ranges()).hasSize(2);
+    assertThat(getCoverage(TOKYO_1).stored().ranges()).hasSize(1);
+  }
+
+  @Test
   void rollingRestartUnderWritesKeepsTheSaleOnEveryReplica() {
     startClusterWithSale();
     for (int replica : getAllReplicas()) {

@@ -95,6 +95,22 @@ class LargeResultTest extends Scenario {
   }
 
   @Test
+  void chunksThatDoNotMatchTheHeadersChecksumGiveNoRecord() {
+    startClusterWithGap();
+    network.rewriteMessages(
+        message ->
+            message instanceof Message.FeedResultChunk chunk && chunk.offset() > 0
+                ? new Message.FeedResultChunk(
+                    chunk.index(), chunk.offset(), new byte[chunk.data().length])
+                : message);
+
+    assertThat(awaitRecords(getReplica(LONDON_1).readFeed(largeIndex, 1, 1)).size()).isZero();
+
+    network.rewriteMessages(message -> message);
+    assertHasLargeResult(getReplica(LONDON_1).readFeed(largeIndex, 1, 1));
+  }
+
+  @Test
   void recordBelowTheFrameLimitArrivesOnASlowLink() {
     largeResult = createLargeResult(3_000_000);
     startClusterWithGap();

@@ -6,7 +6,6 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import java.util.function.Consumer;
 import io.sunlog.controller.AdaptiveController;
 import io.sunlog.controller.Explanation;
 import io.sunlog.core.context.ProtocolEvent;
@@ -28,6 +27,7 @@ import io.sunlog.simulator.disk.MemoryFileSystem;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -206,7 +206,8 @@ class MixedProtocolTest extends LivenessScenario {
     assertSecondRecoveryFromOneCopyHasLaterTerm(SimulatedReplica::killProcess);
   }
 
-  private void assertSecondRecoveryFromOneCopyHasLaterTerm(Consumer<SimulatedReplica> stopSurvivor) {
+  private void assertSecondRecoveryFromOneCopyHasLaterTerm(
+      Consumer<SimulatedReplica> stopSurvivor) {
     startProtocol2Cluster();
     MemoryFileSystem survivor = getReplica(LONDON_1).copyDisk();
     replaceDisks(getReplicasExcept(LONDON_1));

@@ -1,0 +1,30 @@
+package io.sunlog.node.storage;
+
+import io.sunlog.core.log.FeedCoverage;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+
+/** Stores {@link FeedCoverage#retainedIndex}. The previous release ignores the file. */
+final class RetainedIndexFile {
+  private static final String NAME = FileKind.RETAINED_INDEX.getName();
+
+  private RetainedIndexFile() {}
+
+  static void writeIndex(FileSystem fileSystem, long index) throws IOException {
+    try (TemporaryFile file = new TemporaryFile(fileSystem, NAME)) {
+      file.appendBytes(FileKind.RETAINED_INDEX.encodeHeader(index));
+      file.publishAs(NAME);
+    }
+  }
+
+  /** Returns 1 if the file is missing, unreadable or corrupt. */
+  static long readIndex(FileSystem fileSystem) throws IOException {
+    try (FeedFile file = new FeedFile(fileSystem, NAME)) {
+      ByteBuffer fields = FileKind.RETAINED_INDEX.readHeader(file, fileSystem.getPath(NAME));
+      return fields == null ? 1 : Math.max(1, fields.getLong());
+    } catch (NoSuchFileException | FileKind.VersionException _) {
+      return 1;
+    }
+  }
+}
