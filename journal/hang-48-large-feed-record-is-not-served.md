@@ -32,7 +32,7 @@ An independent tester of the embedding and client fixes (a model) showed that a 
 A reader sees no progress within one message, and its timeout ignored the replies that were queued before its own.
 
 - Records of over 256 KiB are now sent in chunks. These include the entry, because a command of 2 MiB in the header had the same fault.
-- The header has a checksum, so that a read that changes its source never joins two different encodings of an entry. That check has no test.
+- The header has a checksum, so that a read that changes its source never joins two different encodings of an entry. `chunksThatDoNotMatchTheHeadersChecksumGiveNoRecord` covers it.
 - A reply restarts the timeouts of the later requests to the same peer.
 - A replica fetches one record in chunks at a time, for all reads of that index. A test confirmed that concurrent reads had alternated their indexes, and each change evicts the sender's one cached record.
 

@@ -17,6 +17,20 @@
 
 **Cost.** One more thread and file, up to 1,000 small writes and 10 fsyncs a second. The effect on throughput was not measured. A stop waits for about two more fsyncs, for at most 5 s.
 
-**What remains.** A recovery from at most `f` disks still discards an acknowledged write whose commit no survivor had learned: about a round trip of writes, 1 ms more after a kill, and 100 ms more after a power loss. The round trip cannot be removed. Such a survivor's disk is byte for byte the same if the leader was deposed instead, and a later one acknowledged another order at that index. An order's id is its index, so keeping the entry is WRONG-2 in one history, and discarding it is this loss in the other. The dry run names the entries, and they are kept in a `discarded-N` file. `RecoveryTailTest.onlySurvivorKeepsTheSaleWhoseCommitItNeverLearned` is expected to fail.
+**What remains.** A recovery still discards an acknowledged write whose commit no survivor had learned, if the survivors cannot exclude a later leader: about a round trip of writes, 1 ms more after a kill, and 100 ms more after a power loss.
+`RecoveryTailTest.onlySurvivorKeepsTheSaleWhoseCommitItNeverLearned` is expected to fail. [LOSS-40](loss-40-own-election-discards-sale.md) was a case with evidence that the plan did not use.
+
+**Why no fix is possible.** A follower stores Ada's order at index i, and is killed. Then all other disks are lost, after one of two continuations:
+
+| Run | Meanwhile | The recovery must |
+|---|---|---|
+| A | A third replica stores the order, and the leader acknowledges it | Keep the order, with id i |
+| B | The leader dies too. The other seven elect one, and sell the seat to Bob with id i. Ada's retry is `rejected` | Not execute Ada's order at any index, as she was told that it failed. Id i must not name it |
+
+`UncommittedTailTest.survivorsDiskIsTheSameWhetherItsLastSaleIsAcknowledgedOrRejected` runs both, and finds the survivor's files equal byte for byte. So executing the tail at new indexes is wrong in B too.
+Nor can the survivor know that its term is the highest: any `f` disks leave an election quorum outside them.
+
+**The discarded writes.** Both steps of `sunlog recover` now say how to print them. `UncommittedTailTest.discardedSaleIsReportedAndStaysReadable` reads the sale from the `discarded-N` file.
+The first attempt named their indexes in the confirmation too. It failed, because a replica other than the winner can answer that request.
 
 **Tests.** `OrderlyStopTest` failed before the first fix. `RecoveryTailTest.onlySurvivorKeepsTheSalesFromJustBeforeItsKill` and `onlySurvivorKeepsTheSalesFromBeforeItsLastMaintenanceAfterPowerLoss`; planted bugs `start-ignores-commit-position` and `commit-position-not-synced`. Both bugs survived the first version of these tests, whose last sale happened to precede a save of the metadata. `CheckoutContract.refundsACompletedCheckoutWhoseOrderARecoveryLost` again requires the event to survive.

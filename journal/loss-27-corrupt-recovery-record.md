@@ -8,7 +8,11 @@
 
 **Fix.** The applied state now has the range that each recovery skipped ([WRONG-8](wrong-8-checkout-refunds-removed-order.md)), so every snapshot is a further copy. The attachment uses it.
 
-**What remains.** A recovery from before protocol 3 is in no snapshot. If every copy of its record is lost, disks on which it kept the records equal those on which it discarded them, and serving them could show a lost sale. They stay on disk. `DetachedRecoveryTest.recordsThatARecoveryOfProtocol2KeptNeedNoCopyOfItsEntry` is expected to fail.
+**What remains.** A recovery from before protocol 3 is in no snapshot. If every copy of its record is lost, the detached records stay on disk, and are not served. `DetachedRecoveryTest.recordsThatARecoveryOfProtocol2KeptNeedNoCopyOfItsEntry` is expected to fail.
+
+**Why no fix is possible.** A damaged replica has detached the records 1 to 500, of which those after 300 change no state, as `AppendRecord` does not. In run A, the winner's log ended at 500; in run B, at 300.
+The range's start came from the clock, the recovery expired every session, and the winner's disk has since been replaced. So the only remaining record of 300 or 500 was the recovery entry.
+Run A must serve index 400. Run B must not, because its consumers were told `entries_lost` for it.
 
 **Cost.** 16 bytes in a snapshot for each recovery.
 

@@ -14,8 +14,13 @@ A start takes an absent prefix as expired if its feed is within two segments of 
 
 **Cost and limits.** A backup of such a replica has the old records, and reports the gap. The first fix omitted them from an online backup, which caused [LOSS-36](loss-36-backup-omits-retained-records.md). An embedder's `getFirstFeedIndex` and the status name the first stored index.
 
-**What stays open.** An independent tester of the backup and recovery fixes (a model) restarted the peers with a larger `log_retention` (`raised_retention_spreads_expired_prefix.py`).
-They fetch the old records, so reads on every replica start before the gap, and every backup reports it. No record is lost. The fix is to save the first retained index, and it was not attempted for lack of time.
-`FeedTest.restartWithALargerSizeLimitKeepsTheDeletedPrefixExpired` is expected to fail. A read also starts before the gap if at least half of the peers were down too.
+**After a larger retention.** An independent tester of the backup and recovery fixes (a model) restarted the peers with a larger `log_retention` (`raised_retention_spreads_expired_prefix.py`).
+They fetched the old records, so reads on every replica started before the gap. The file `retained-index` now keeps the first retained index. A start never takes it above a record that is on disk.
+That alone would keep a replica whose limit was too small from ever fetching its history again. So once the retention has room, the index falls to the start of the peers' records that adjoin it.
+`FeedTest.restartWithALargerSizeLimitKeepsTheDeletedPrefixExpired` failed before, and two tests of `FeedHistoryTest` cover both directions. It costs two fsyncs for each deletion, on the maintenance thread.
+The script required exit code 0 of the returning replica's backup, which is LOSS-36. It now requires 1 there.
+
+**With most peers down.** Three replicas can commit and delete entries alone, so the retention of three peers now suffices, as does that of most peers.
+If one of those three is also unreachable or replaced, a read starts at the old records, and then gets `log_compacted`: the heartbeats are then those of a lost record beside two small limits.
 
 **Tests.** `ExpiredGapTest` and `FeedTest.restartKeepsThePrefixThatTheSizeLimitDeletedExpired` fail without the fix, as did `returning_replica_serves_expired_prefix.py` in both modes.

@@ -1,4 +1,4 @@
-# OTHER-37: e15b2a44 calls an upgraded directory malformed (open)
+# OTHER-37: e15b2a44 called an upgraded directory malformed
 
 **Found by.** An independent tester of the operator's tools (a model).
 
@@ -6,6 +6,11 @@
 
 **Cause.** Entries of protocol 3 are written into log segments and backups that keep format version 2.
 
-**Not fixed.** No fix was built yet. A directory could raise the version of `file-ids` before the first such entry. Rewriting `identity` would change the file id by which copies and marks are recognized.
+**Fix.** Before a replica writes the first such entry, it raises the version in `identity` to 3. It overwrites the file's first 16 bytes in place, so the file id by which marks are named stays.
+A backup stores those entries without their new fields, which the feed does not show, so e15b2a44 reads it.
 
-**Test.** `AnnouncementDurabilityTest.directoryWithAnAnnouncementHasAFileOfFormat3` is expected to fail. The script is `upgrade/old_release_reports_malformed_data.py`.
+**Alternatives.** Raising the version of `file-ids` was rejected by reading e15b2a44: it scans the log before that file. Backup format 3 was rejected because the `sunlog backup` of e15b2a44 would then write no file.
+
+**Cost.** One more fsync before the first such entry after each start.
+
+**Tests.** `AnnouncementDurabilityTest.directoryWithAnAnnouncementHasAFileOfFormat3` failed before the fix. `BackupFeedTest.announcementIsStoredInTheFormThatThePreviousReleaseReads` covers the backup. The script is `upgrade/old_release_reports_malformed_data.py`.

@@ -33,6 +33,15 @@ is not fenced, and stops the others instead. `MixedProtocolTest.recoveryAfterThe
 Two ways around the wrap were rejected by reasoning. New replicas could order generations by their start index, but e15b2a44 obeys the higher term, and this case always has such a replica.
 A longer period only makes the wrap rarer: e15b2a44 turns each term into 60 million indexes, so a period of 3.8 years would let one of its recoveries exhaust the 2^53 exact JSON numbers.
 
+The winner's [marks](wrong-4-restore-reissues-ids.md) now order two recoveries across the wrap, and while the clock passes a log that was ahead of it. The wrap's test then passed, so it now also reboots the survivor.
+So do two passing tests that are meant to check the clock alone. Without a mark, the plan is a function of one disk and the clock, and no such function serves:
+
+- **The wrap.** It would have to rise by a term every few seconds, to order any two recoveries. e15b2a44 turns each term into 60 million indexes, at least ten times the clock's rate, so its range would run ahead of every later restore without bound.
+- **A log ahead of the clock.** A disk ends at index I, with a wall time an hour before I. In run A, e15b2a44 moved it there, and k lost recoveries ran before the clock reached I. Each starts a million after the last, so a recovery just after that instant must start above I + k million.
+  In run B, the last leader's clock was an hour behind, and no recovery was lost. The same recovery must start at the clock, or a restore a few seconds later starts below it. The disk and the clock are equal.
+
+Refusing every recovery beside a replica of e15b2a44 would remove the wrap, and that release's lead. It was not built: the operator would have to finish the upgrade during the outage, or return to the release that reuses every term.
+
 ## Cost
 
 Terms after a recovery have 13 digits. No format changed. `recover --confirm` also waits for a feed transfer.
