@@ -76,3 +76,5 @@ A checkout could separate the histories in advance, with a second order in a led
 
 **A replacement that has left the feed.** A restore loses the order and keeps its hold. In A the hold expires, and in B a webhook purchases it. In both, the shop deletes the event, and a second restore or the retention removes those entries before any rerun.
 A needs a refund and B none, but only the removed entries differ. The checkout refunds, as promised for a lost order, so the buyer has neither an order nor a charge. `doesNotRefundARemovedReplacementThatHasLeftTheFeed` is expected to fail.
+
+`sunlog log --backup` omitted `lost_after`, and now shares the replica's code for it. `BackupFeedTest.lostIndexIsReportedWithLostAfter` covers that.
