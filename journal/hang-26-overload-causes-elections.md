@@ -49,5 +49,23 @@ It was not kept. A fixed limit caps the throughput of healthy links, and still e
 ## Retries at all gateways (open)
 
 An independent tester of the leader's health rules (a model) sent 4 MB in records of 900 bytes to nine gateways with 20 Mbit/s each, and resent every unknown write. No write succeeded in the 50 s observed; without resends the gap was 18 to 30 s.
-The gateway's byte limit exempts writes of up to 1 KiB. Records of 1,200 bytes gave 47 s in one run, so there is a second cause, which was not traced. No fix was tried yet.
+The gateway's byte limit exempts writes of up to 1 KiB. Records of 1,200 bytes gave 47 s in one run, so there is a second cause.
 `retriesAtAllGatewaysDoNotSustainTheBacklogOfSmallWrites` is expected to fail, and the script is `retries_sustain_backlog.py`.
+
+A trace of that test showed two more causes. Followers that lag send their batches to a proxy too, so 4,428 writes were 6,888 entries before any client had resent one.
+The leader's queued link then causes elections, and each new leader gets every pending batch at once. The leader changed up to 7 times in 35 s, and at least 3 times with each rule below that covered the records.
+
+These changes of the gateway's byte limit were tried in the simulator, with seeds 1 to 4. Each cell has the range of the longest gap in seconds, of 15 s observed.
+
+| Attempt | Records of 200 bytes | 900 bytes | 1,200 bytes |
+|---|---|---|---|
+| Exempt only 256 bytes | | 10.2 to 14.4 | 14.6 to 15 |
+| The same, and start at 16 KiB | | 4.0 to 7.0 | |
+| The same, and start at 8 KiB | 15 | 4.6 to 14.6 | 8.8 to 15 |
+| No exemption, a limit inversely proportional to a small write's size, and 8 KiB | 8.6 to 12.9 | 4.2 to 12.4 | |
+| The same with 1 KiB | 7.0 to 9.0 | 4.4 to 7.8 | 3.8 to 14.4 |
+| The same, doubling only after answers within 500 ms | 5.8 to 9.2 | 3.0 to 7.8 | 3.8 to 13.4 |
+| The same with 4 KiB, and no change of route while the limit applies | 7.0 to 15 | 3.4 to 7.4 | 3.6 to 14.2 |
+
+None was kept. Several pass the test, but only for its record size or its seed, and the last four refuse ordinary writes after every timeout.
+A gateway acts only after its first timeout, when the leader's queue already exceeds the election timeout. The remaining idea is a bound at the leader that follows its commit rate.

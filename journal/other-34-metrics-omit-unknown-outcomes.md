@@ -16,10 +16,15 @@ Each outcome is counted at its delivery. The server reports its refusals and the
 Subtracting replaced answers was rejected on paper, as a counter must not fall. Refusals for a rate do not count as demand, so that a throttled token cannot move the leader.
 
 ## Cost
-One more lock acquisition for each delivery. The heartbeat's latency sums give each completed request the mean latency of its interval. `SunlogUnknownOutcomes` now includes `session_expired`. The failures that the feed and backup services produce themselves are still in no request counter.
+One more lock acquisition for each delivery. The heartbeat's latency sums give each completed request the mean latency of its interval. `SunlogUnknownOutcomes` now includes `session_expired`.
 
 ## Test
 `OutcomeCountTest`, `MonitoringTest.writeOfAnExpiredSessionCountsAsFailed` and `RequestAdmissionTest.refusalsForTheRateAreCounted`.
 
 ## Rerun
 All three cases of `metrics_omit_unknown_outcomes.py` pass, with exact counts.
+
+## Feed reads and backups
+The gateway sees only their read barrier, so the failures before and after it were in no counter. `ServiceFailures` now adds them to `unknown_outcomes_total`, as for operators' requests.
+A page that an open stream retries for lack of memory does not count, as no client sees it. A backup whose client disconnects counts as a timeout.
+Two cases of `FeedFailureCountTest` failed before, and the third checks that a failed barrier is not counted twice. There is no script for real processes.

@@ -304,6 +304,8 @@ final class RunningNode implements SunlogNode {
       if (image.index() >= answer.index()) {
         return new Backup(clusterId, Instant.now(), image);
       }
+      // The gateway counts only a barrier that fails.
+      getCounters().recordOutcome(new Outcome.Unknown(Outcome.Reason.TIMEOUT));
     }
     throw new CompletionException(new IOException("the replica is not in sync with a leader"));
   }

@@ -42,6 +42,8 @@ final class ManualNode implements SunlogNode {
   final BlockingQueue<Submission> submissions = new LinkedBlockingQueue<>();
   volatile boolean hasCredit = true;
   final AtomicInteger refusalCount = new AtomicInteger();
+  final NodeCounters counters = new NodeCounters();
+  final CompletableFuture<Backup> backup = new CompletableFuture<>();
   volatile long lastFeedIndex = 10;
   volatile LongFunction<FeedPage> feedPages = _ -> new FeedPage(11, 10, List.of());
 
@@ -123,7 +125,7 @@ final class ManualNode implements SunlogNode {
 
   @Override
   public NodeCounters getCounters() {
-    return new NodeCounters();
+    return counters;
   }
 
   @Override
@@ -163,7 +165,7 @@ final class ManualNode implements SunlogNode {
 
   @Override
   public CompletableFuture<Backup> captureBackup() {
-    return new CompletableFuture<>();
+    return backup;
   }
 
   @Override

@@ -170,10 +170,10 @@ public final class DisasterRecovery {
         ? "The most up-to-date surviving log, on %s, ends at index %d. A recovery keeps that log."
             .formatted(selfId, lastIndex)
         : ("The committed part of the most up-to-date surviving log, on %s, ends at index %d. A"
-               + " recovery keeps that part. It discards the entries %d to %d, because a later"
-               + " leader may have acknowledged other writes at those indexes. Some of them may"
-               + " have been acknowledged: `sunlog log --data-directory` still prints their"
-               + " writes.")
+                + " recovery keeps that part. It discards the entries %d to %d, because a later"
+                + " leader may have acknowledged other writes at those indexes. Some of them may"
+                + " have been acknowledged: `sunlog log --data-directory` still prints their"
+                + " writes.")
             .formatted(selfId, keptIndex, keptIndex + 1, lastIndex);
   }
 

@@ -27,6 +27,7 @@ public final class BackupService {
   private static final Duration FEED_POLL_INTERVAL = Duration.ofMillis(10);
 
   private final SunlogNode node;
+  private final ServiceFailures failures;
   private final Membership membership;
 
   /** A backup keeps the replaced pages of its state in memory until that is sent. */
@@ -35,6 +36,7 @@ public final class BackupService {
   BackupService(SunlogNode node, Membership membership) {
     this.membership = membership;
     this.node = node;
+    failures = new ServiceFailures(node);
   }
 
   /** Sends a backup or its refusal to {@code subscriber}, without blocking. */
@@ -50,8 +52,7 @@ public final class BackupService {
             .start(() -> runBackup(request, subscriber));
         return;
       }
-      refusal =
-          Responses.createUnknown(Responses.OVERLOADED, "the replica is already sending a backup");
+      refusal = failures.recordOverload("the replica is already sending a backup");
     } catch (IllegalArgumentException invalid) {
       refusal = Responses.createInvalid(invalid);
     }
@@ -80,7 +81,11 @@ public final class BackupService {
       String message =
           "the backup failed: " + Objects.requireNonNullElse(e.getCause(), e).getMessage();
       LOGGER.warn("{}", message);
-      lastResponse = Responses.createUnknown(Responses.TIMEOUT, message);
+      // The node has counted a failure of captureBackup.
+      lastResponse =
+          e instanceof CompletionException
+              ? Responses.createUnknown(Responses.TIMEOUT, message)
+              : failures.recordTimeout(message);
     } finally {
       node.pinFeed(Long.MAX_VALUE);
       permit.release();

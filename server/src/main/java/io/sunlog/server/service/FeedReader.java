@@ -59,6 +59,7 @@ final class FeedReader implements AutoCloseable {
   private static final long SLOW_READ_NANOS = Duration.ofMillis(25).toNanos();
 
   private final SunlogNode node;
+  private final ServiceFailures failures;
   private final RequestTranslator requests;
   private final FeedTranslator entries;
   private final Semaphore encodingPermits;
@@ -82,6 +83,7 @@ final class FeedReader implements AutoCloseable {
     this.scanPermits = scanPermits;
     this.encodingPermits = encodingPermits;
     this.node = node;
+    failures = new ServiceFailures(node);
     requests = new RequestTranslator(configuration.clusterId());
     entries = new FeedTranslator(configuration.clusterId(), configuration.membership());
     feedListener = _ -> progress.wakeWaiters();
@@ -103,7 +105,9 @@ final class FeedReader implements AutoCloseable {
 
   /** Returns a page whose index covers every write acknowledged before the call. */
   Response readPage(ReadLogRequest request, MemoryAccount.Charge charge) {
-    return readAfterBarrier(request, submitBarrier().join(), charge).build();
+    Response page = readAfterBarrier(request, submitBarrier().join(), charge).build();
+    // An open stream retries a capacity refusal, so only this one reaches a client.
+    return isCapacityRefusal(page) ? failures.recordOverload(CAPACITY_REFUSAL).build() : page;
   }
 
   /** Adds a page to the response {@code barrier}, unless that is not OK. */
@@ -114,8 +118,7 @@ final class FeedReader implements AutoCloseable {
     }
     long requiredIndex = Math.min(barrier.getIndex(), request.getFrom() + request.getLimit());
     if (!waitUntil(() -> hasReachedIndex(requiredIndex), CATCH_UP_TIMEOUT)) {
-      return Responses.createUnknown(
-          Responses.TIMEOUT,
+      return failures.recordTimeout(
           "this replica's feed has not reached index " + requiredIndex + "; try another replica");
     }
     return scanPage(request, barrier, charge);
@@ -153,13 +156,12 @@ final class FeedReader implements AutoCloseable {
           ? fillFirstPage(request, response, charge)
           : fillPage(request, response, charge);
     } catch (FeedUnavailableException e) {
-      return Responses.createUnknown(Responses.TIMEOUT, e.getMessage() + "; try another replica");
+      return failures.recordTimeout(e.getMessage() + "; try another replica");
     } catch (IOException | RuntimeException e) {
       if (!closed) {
         LOGGER.error("Cannot read the change feed from index {}", request.getFrom(), e);
       }
-      return Responses.createUnknown(
-          Responses.OVERLOADED, "this replica cannot read its feed; try another replica");
+      return failures.recordOverload("this replica cannot read its feed; try another replica");
     } finally {
       scanPermits.release();
     }

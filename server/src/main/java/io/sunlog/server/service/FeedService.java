@@ -41,6 +41,7 @@ public final class FeedService implements AutoCloseable {
 
   private final Set<Subscriber> subscribers = new LinkedHashSet<>();
   private final Semaphore pagePermits = new Semaphore(MAX_ENCODING_THREADS, true);
+  private final ServiceFailures failures;
   private final FeedReader reader;
   private final FeedReader streamReader;
   private final FeedReader liveStreamReader;
@@ -89,6 +90,7 @@ public final class FeedService implements AutoCloseable {
   }
 
   public FeedService(SunlogNode node, NodeConfiguration configuration) {
+    failures = new ServiceFailures(node);
     long heapBytes = ClientMemory.getHeapBytes(configuration.limits());
     // Reads and streams each have half of the scans, so neither waits for the other.
     int scanCount =
@@ -136,8 +138,7 @@ public final class FeedService implements AutoCloseable {
       refusal = Responses.createInvalid(invalid);
     } catch (RejectedExecutionException full) {
       refusal =
-          Responses.createUnknown(
-              Responses.OVERLOADED, "the replica already serves " + MAX_STREAMS + " feed streams");
+          failures.recordOverload("the replica already serves " + MAX_STREAMS + " feed streams");
     }
     subscriber.sendResponse(refusal.build());
     subscriber.endStream();
@@ -203,10 +204,9 @@ public final class FeedService implements AutoCloseable {
     streamThreads.shutdown();
   }
 
-  private static void refuseRead(Consumer<Response.Builder> callback) {
+  private void refuseRead(Consumer<Response.Builder> callback) {
     callback.accept(
-        Responses.createUnknown(
-            Responses.OVERLOADED,
+        failures.recordOverload(
             "the replica already serves " + MAX_CONCURRENT_READS + " feed reads"));
   }
 
