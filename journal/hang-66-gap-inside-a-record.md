@@ -11,3 +11,4 @@
 **Cost and limits.** The peer holds one such part in memory. A peer that still runs e15b2a44 offers nothing, so the gap waits for its upgrade.
 
 **Test.** `FeedSliceTest`, with the planted bug `feed-slice-not-served`.
+`BatchStorageTest.requestForAPartOfARecordDiscardsNothing` required the empty offer, which was the bug. It now requires the offered ranges.

@@ -97,8 +97,10 @@ class BatchStorageTest {
   void requestForAPartOfARecordDiscardsNothing() throws IOException {
     StorageFixture fixture = createFeed(disk, OPTIONS);
 
-    assertThat(fixture.readExtent(new IndexSet.Range(15, 30))).isNull();
-    assertThat(fixture.readExtent(new IndexSet.Range(11, 35))).isNull();
+    assertThat(fixture.readExtent(new IndexSet.Range(15, 30)).extent().indexes())
+        .isEqualTo(new IndexSet.Range(21, 30));
+    assertThat(fixture.readExtent(new IndexSet.Range(11, 35)).extent().indexes())
+        .isEqualTo(new IndexSet.Range(31, 35));
     assertThat(fixture.storage.getFeedCoverage().isComplete()).isTrue();
   }
 
