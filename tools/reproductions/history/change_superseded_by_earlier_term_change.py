@@ -4,6 +4,7 @@
 The leader is isolated. Its successor acknowledges change A (replication_quorum 4). Change B
 (replication_quorum 5) is then sent to the former leader, which has not stepped down yet, and the partition is healed.
 `--control` sends B to another replica. `--ticket` prepares B there and sends the ticket to the successor, as the CLI does.
+`--late-heal` keeps the partition until that step has an answer, and repeats it at the successor if it gave no ticket.
 """
 
 import subprocess
@@ -38,18 +39,24 @@ def run_round(cluster):
     change = {"replication_quorum": 5}
     cluster.log_message(f"sending B, replication_quorum 5, to {gateway}")
     healer = threading.Thread(target=lambda: (isolation.wait(), cluster.inject_fault("heal")))
-    healer.start()
+    heals_late = "--late-heal" in sys.argv
+    if not heals_late:
+        healer.start()
     if "--ticket" in sys.argv:
         start = time.monotonic()
         second = cluster.send_request(gateway, POLICY_PATH, {**change, "prepare": True})
+        if heals_late and second["outcome"] == "unknown":
+            second = cluster.send_request(SUCCESSOR, POLICY_PATH, {**change, "prepare": True})
         if "ticket" in second:
             ticket_delay_ms = int(1000 * (time.monotonic() - start))
             second = cluster.send_request(SUCCESSOR, POLICY_PATH, {**change, "ticket": second["ticket"], "ticket_delay_ms": ticket_delay_ms})
     else:
         second = cluster.send_request(gateway, POLICY_PATH, change)
+    if heals_late:
+        healer.start()
     healer.join()
     cluster.log_message(f"B: {second}")
-    return second if is_on_time and (second["outcome"] == "ok" or second["reason"] == "superseded") else None
+    return second if is_on_time and (second["outcome"] != "unknown" or second["reason"] == "superseded") else None
 
 
 def run_scenario():

@@ -2,7 +2,7 @@
 """A restore right after a recovery must start above every index of the recovered cluster.
 
 A restored log that starts below them reissues their ids once it has grown.
---control omits the recoveries.
+RECOVERY_COUNT defaults to 2. --control omits the recoveries.
 """
 
 import json
@@ -39,7 +39,7 @@ def compare_indexes(directory, cluster):
                "--dir", cluster)
     run_sunlog("event", "create", "gala", "--section=floor:5", "--dir", cluster)
     run_sunlog("backup", directory / "early.backup", "--dir", cluster)
-    for _ in range(0 if "--control" in sys.argv else 2):
+    for _ in range(0 if "--control" in sys.argv else int(os.environ.get("RECOVERY_COUNT", 2))):
         recover_cluster(cluster)
     run_sunlog("event", "create", "later", "--section=floor:5", "--dir", cluster)
     summary = run_sunlog("backup", directory / "late.backup", "--no-feed", "--json", "--dir", cluster)

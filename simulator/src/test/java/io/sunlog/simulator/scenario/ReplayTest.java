@@ -9,6 +9,7 @@ import static java.time.Duration.ofNanos;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sunlog.core.disk.DiskRequest;
 import io.sunlog.core.host.ReplicaStatus;
 import io.sunlog.core.message.Message.VoteRequest;
 import io.sunlog.core.support.Limits;
@@ -32,10 +33,15 @@ class ReplayTest extends Scenario {
           .setSnapshotChunkBytes(64 << 10)
           .build();
 
-  /** A slow disk can delay the campaign by 3 s, in which most of the shorter log is replayed. */
-  @ParameterizedTest(name = "{0} s of load")
-  @CsvSource({"5, 0", "7, 4096"})
-  void leaderThatStillReplaysHandsOffToPeerThatHasFinished(int loadSeconds, int minBacklogCount) {
+  /**
+   * A candidate with a slow disk yields for 3 s to its peers, whose campaigns are dropped here, and
+   * replays most of the shorter log meanwhile. A replay that stops at the election keeps its
+   * backlog.
+   */
+  @ParameterizedTest(name = "{0} s of load, replay stops: {2}")
+  @CsvSource({"5, 0, false", "5, 4096, true", "7, 4096, false"})
+  void leaderThatStillReplaysHandsOffToPeerThatHasFinished(
+      int loadSeconds, int minBacklogCount, boolean stopsReplay) {
     builder.setLimits(LIMITS);
     startCluster();
     startRecordLoad(TOKYO_1, ofNanos(100_000), 16);
@@ -49,6 +55,10 @@ class ReplayTest extends Scenario {
     Rule otherCampaigns =
         network.dropMessages(hasType(VoteRequest.class).and(isFrom(getReplicasExcept(TOKYO_1))));
     cluster.runOnNextEvent(ELECTION_WON, _ -> otherCampaigns.releaseMessages());
+    if (stopsReplay) {
+      cluster.runOnNextEvent(
+          ELECTION_WON, _ -> getReplica(TOKYO_1).hangDiskQueue(DiskRequest.Queue.FEED));
+    }
 
     assertWritesResume(getAllReplicas());
 
@@ -59,8 +69,10 @@ class ReplayTest extends Scenario {
         .matches(event -> event.detail().endsWith("the leader is still replaying its log"));
     assertThat(cluster.findLeader()).isNotEqualTo(TOKYO_1);
     assertThat(status.appliedIndex()).isLessThan(status.commitIndex() - minBacklogCount);
+    if (!stopsReplay) {
     assertThat(ofNanos(cluster.getNowNanos() - getEvents(ELECTION_WON).getFirst().timeNanos()))
         .isLessThan(ofMillis(2500));
+}
     healAndCheckHistory();
   }
 }
