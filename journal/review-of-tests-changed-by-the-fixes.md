@@ -46,3 +46,19 @@ from e15b2a44 to 20aeb1cc. The verdicts are from reading, except under [Runs](#r
 The restored tests and `stale_read_on_default_settings.py` pass (one run each).
 `replaced_disks_keep_feed.py` shows the loss on e15b2a44. The four planted clock bugs, and the two of the recovery that were edited last, are caught by their tests.
 Seed 1392 failed once, with a promotion just after several machines' clocks had jumped. That checkout lacked 7567242e, which bounds such jumps; the campaign passes with it.
+
+## Tests that reviewers judged weaker
+
+| Test | Result |
+|---|---|
+| `RecoveryTailTest`, power loss after 210 ms | It waits 110 ms again, and sets the simulator's maintenance interval to the server's 100 ms |
+| `change_superseded_by_earlier_term_change.py --ticket` | `--late-heal` keeps the partition through the first step again. An isolated leader now issues no ticket, so the script repeats that step at the successor, as a client does. A refusal now fails the script |
+| `ReplayTest`, 5 s of load | The backlog of 4,096 depends on the schedule: e15b2a44 misses it in 2 of 12 seeds, and the present code in 3. There the slow disk yields the election for 3 s (HANG-9) to peers whose campaigns the test drops; without that rule all 12 pass. A new case stops the replay at the election, and requires 4,096. Writes resume 2.7 s after the election there, so only the other cases have the bound of 2.5 s |
+
+## Testers' scripts whose set-up no longer holds
+
+| Script | Cause | Replacement |
+|---|---|---|
+| `ticket_order_after_leader_pause.py`, `change_undone_after_leader_pause.py` | They pin `lease`, which is refused while leases are off | The same scripts with `leases=true` |
+| `k9_conditions.py` | It waits for a lease read on default settings | `stale_read_on_default_settings.py` has the same four trials, and also fails on any lease read |
+| `restore_after_recovery_reissues_ids.py` | It needs a restore that starts below the recovered ids, which is the bug | `restore_after_recovery_passes_its_ids.py` fails on any such restore. `RECOVERY_COUNT=1` has the original's single recovery |

@@ -29,3 +29,10 @@ On real processes, `stale_read_after_disjoint_pauses.py` and `stale_read_after_b
 ## Cost
 
 On default settings, the sale's read p99 rises from 5 / 4 / 5 ms to 37 / 23 / 81 ms, and the mean of all operations from 27 to 67 ms. That was measured at e15b2a44 with `leases: false`, in the main job at 0.2 of its length. With leases on, a read that takes 100 ms longer to arrive than its token's request uses no lease.
+
+## The two runs
+
+In both, a caller, its gateway and one peer are cut off from the other seven replicas at time t, while the lease is valid. In run A, the caller reads at once.
+In run B, a hypervisor stops all three with all their clocks at t. The seven wait out the lease, elect a leader and sell the seat. The three resume, and the caller reads.
+Each of the three has the same state, clock readings and messages in A and B, so the read gets the same answer. In B it is stale.
+Only two rules avoid that. The read can wait for a third replica in A too, which is `leases: false`. Or the seven can wait for the two in B, which breaks the promise that writes resume with any seven.

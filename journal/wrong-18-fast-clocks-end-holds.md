@@ -37,3 +37,18 @@ Holds and other due commands are 100 to 200 ms later. If the delay of every peer
 One peer's confirmation sufficed, so two fast clocks of nine shortened a hold. Half of the peers heard in the last 400 ms must now confirm a time, and the lead over that half is discarded. `ClockFaultTest.fastClocksOfLeaderAndThreePeersDoNotShortenHold` failed before. The planted bug is `one-peer-confirms-log-time`.
 
 The cost is that log time loses a rise in the delay of most peers' heartbeats, not only of all. Following the slowest peer was rejected: one stopped clock would then stop every expiry. With most clocks fast, the run equals one in which the few others are slow, and with all of them fast the argument above applies.
+
+## A majority of fast clocks
+
+The two runs above need not get different answers, because a hold may expire late. Log time now also discards a lead over any one peer, if it grew by at most 50 ms in a window of 400 ms.
+A faster growth is a delay or a stopped clock, and only moves that peer's baseline. One correct clock thus suffices, and no clock can stop the expiry.
+
+**Cost.** One peer whose clock is up to about 15% slow lengthens every hold by that rate. A lasting rise of 20 to 70 ms in the delay of one peer's heartbeats costs log time up to 50 ms.
+
+**Test.** `LogTimeTest.onePeersCorrectClockKeepsHold` and `onePeersSlowClockDelaysExpiryByABoundedTime`. The planted bug is `slowest-peer-ignored`.
+The new rule also covers the gradual gain that caught `one-peer-confirms-log-time`, which now names a test with jumps.
+
+**The wall clock as a witness** was built the same way, with a limit of 10%, and removed. It failed two tests of `LocalLogTimeTest`, which require that a slewed or stopped wall clock does not slow log time.
+On Linux it also has the rate of the boot clock, which the heartbeats already carry.
+
+**What remains** is the run in which all clocks are fast, which has no fix, and a majority that is over 10% fast or jumps. The latter equals a minority whose clocks are that slow, or stop. Any limit on their effect leaves such a rate, and without a limit one stopped clock keeps every hold for ever.

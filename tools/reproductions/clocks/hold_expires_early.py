@@ -1,15 +1,17 @@
 #!/usr/bin/env python3
-"""R8: a 10 s hold ends early if the monotonic clocks of all replicas jump, or if all clocks of the leader jump or run fast.
+"""R8: a 10 s hold ends early if the monotonic clocks of all replicas jump, or if all clocks of the leader jump,
+or if those of the leader or of most replicas run fast.
 
 --control omits the faults.
 """
 from harness import *
 
 TTL_S = 10
-# Whether only the leader has the fault, the clocks that have it, their step after every 200 ms, and their rate.
-FAULTS = {"all replicas, monotonic clocks +80 ms": (False, MONOTONIC_CLOCKS, 0.08, 1.0),
-          "leader, all clocks +80 ms": (True, ALL_CLOCKS, 0.08, 1.0),
-          "leader, oscillator +5%": (True, ALL_CLOCKS, 0, 1.05)}
+# The replicas with the fault, the clocks that have it, their step after every 200 ms, and their rate.
+FAULTS = {"all replicas, monotonic clocks +80 ms": (["tokyo-1", "tokyo-2", "seoul-1"], MONOTONIC_CLOCKS, 0.08, 1.0),
+          "leader, all clocks +80 ms": (["tokyo-1"], ALL_CLOCKS, 0.08, 1.0),
+          "leader, oscillator +5%": (["tokyo-1"], ALL_CLOCKS, 0, 1.05),
+          "leader and one of two peers, oscillator +5%": (["tokyo-1", "tokyo-2"], ALL_CLOCKS, 0, 1.05)}
 
 
 def measure_holds():
@@ -18,8 +20,8 @@ def measure_holds():
         cluster.move_leader("tokyo-1")
         writer = Writer(cluster, "tokyo-1")
         writer.create_event()
-        for seat, (fault, (leader_only, clock_ids, step_s, rate)) in enumerate(FAULTS.items()):
-            replicas = [] if IS_CONTROL else ["tokyo-1"] if leader_only else cluster.ids
+        for seat, (fault, (faulty_replicas, clock_ids, step_s, rate)) in enumerate(FAULTS.items()):
+            replicas = [] if IS_CONTROL else faulty_replicas
             for replica in replicas:
                 cluster.clocks[replica].set_rate(rate, clock_ids)
             send_time = time.monotonic()

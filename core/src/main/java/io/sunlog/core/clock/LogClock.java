@@ -23,6 +23,9 @@ public final class LogClock {
   /** A peer's oscillator may be slower by this part without slowing this clock. */
   private static final int RATE_TOLERANCE_DIVISOR = 1000;
 
+  /** A lead over one peer that grows faster than this in a window is a delay or a stopped clock. */
+  private static final long MAX_DRIFT_PER_WINDOW_NANOS = LEAD_WINDOW_NANOS / 8;
+
   private final long[] bootIds;
   private final long[] sentNanos;
 
@@ -31,6 +34,11 @@ public final class LogClock {
 
   /** For each peer, this clock's lead over it at its last heartbeat. */
   private final long[] leadNanosByPeer;
+
+  private final long[] minWindowLeadNanosByPeer;
+
+  /** For each peer, the part of the lead that is not attributed to the clocks' rates. */
+  private final long[] baselineLeadNanosByPeer;
 
   private final long[] heardNanos;
   private final long[] sortBuffer;
@@ -47,6 +55,8 @@ public final class LogClock {
     sentNanos = new long[replicaCount];
     confirmedNanosByPeer = new long[replicaCount];
     leadNanosByPeer = new long[replicaCount];
+    minWindowLeadNanosByPeer = new long[replicaCount];
+    baselineLeadNanosByPeer = new long[replicaCount];
     heardNanos = new long[replicaCount];
     sortBuffer = new long[replicaCount];
     heardInWindow = new boolean[replicaCount];
@@ -88,13 +98,15 @@ public final class LogClock {
     sentNanos[peer] = peerNanos;
     heardNanos[peer] = nanos;
     leadNanosByPeer[peer] = nanos - confirmedNanosByPeer[peer];
+    minWindowLeadNanosByPeer[peer] =
+        Math.min(minWindowLeadNanosByPeer[peer], leadNanosByPeer[peer]);
     int heardCount = sortValuesOfHeardPeers(confirmedNanosByPeer);
     confirmedNanos = Math.max(confirmedNanos, sortBuffer[heardCount / 2]);
     sortValuesOfHeardPeers(leadNanosByPeer);
     leadNanos = Math.min(nanos - confirmedNanos, sortBuffer[(heardCount - 1) / 2]);
     minWindowLeadNanos = Math.min(minWindowLeadNanos, leadNanos);
     if (nanos - windowStartNanos >= LEAD_WINDOW_NANOS) {
-      finishWindow(minWindowLeadNanos);
+      finishWindow(Math.max(minWindowLeadNanos, measureHighestDrift()));
     }
     heardInWindow[peer] = true;
   }
@@ -102,6 +114,20 @@ public final class LogClock {
   /** Discards the lead at the last heartbeat, without waiting for the end of the window. */
   public void discardLead() {
     finishWindow(leadNanos);
+  }
+
+  /** Returns the highest lead over one peer that has lasted for the window and grown gradually. */
+  private long measureHighestDrift() {
+    long highestNanos = 0;
+    for (int peer = 0; peer < bootIds.length; peer++) {
+      long driftNanos = minWindowLeadNanosByPeer[peer] - baselineLeadNanosByPeer[peer];
+      if (driftNanos < 0 || driftNanos > LEAD_TOLERANCE_NANOS + MAX_DRIFT_PER_WINDOW_NANOS) {
+        baselineLeadNanosByPeer[peer] = Math.max(0, minWindowLeadNanosByPeer[peer]);
+      } else if (heardInWindow[peer]) {
+        highestNanos = Math.max(highestNanos, driftNanos);
+      }
+    }
+    return highestNanos;
   }
 
   /** Sorts the values of the recently heard peers into {@link #sortBuffer}, and counts them. */
@@ -125,6 +151,7 @@ public final class LogClock {
     for (int peer = 0; peer < bootIds.length; peer++) {
       heardNanos[peer] -= excessNanos;
       leadNanosByPeer[peer] -= excessNanos;
+      minWindowLeadNanosByPeer[peer] = leadNanosByPeer[peer];
       if (heardInWindow[peer]) {
         heardInWindow[peer] = false;
         confirmedNanosByPeer[peer] =

@@ -88,6 +88,20 @@ class ClockFaultTest extends GrantScenario {
   }
 
   @Test
+  void jumpsOfLeaderAndThreePeersBeforeTheDeadlineDoNotShortenHold() {
+    startCluster();
+    awaitOk(submitWrite(TOKYO_1, InventoryRequests.createHold(EVENT_ID, "ann", SEAT, 30)));
+    cluster.runFor(ofSeconds(29));
+    Duration step = ofMillis(50);
+    for (int count = 0; count < 34; count++) {
+      applyToReplicas(replica -> replica.stepClocks(step, step), TOKYO_1, TOKYO_2, SEOUL, LONDON_1);
+      cluster.runFor(ofMillis(25));
+    }
+
+    assertThat(readSeat(TOKYO_1, SEAT)).isEqualTo(SEAT_STATE_HELD);
+  }
+
+  @Test
   void leaseEndsWhenOnlyTheBootClockCountsSuspension() {
     startCluster();
     assertThat(cluster.getStatus(LONDON_1).termLease()).isTrue();

@@ -16,6 +16,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -145,6 +146,25 @@ class LogTimeTest extends Scenario {
             envelope.sender() == GATEWAY && envelope.message() instanceof Message.VoteRequest);
     failOverToSuccessor();
     assertHoldEndsOnTime();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 5, 8})
+  void onePeersCorrectClockKeepsHold(int gainPercent) {
+    accelerateClocks(gainPercent, LEADER, SUCCESSOR);
+    assertHoldEndsOnTime();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, 32", "10, 34", "13, 35", "50, 31", "100, 31"})
+  void onePeersSlowClockDelaysExpiryByABoundedTime(int lossPercent, int maxHoldSeconds) {
+    Duration step = ofNanos(-100_000L * lossPercent);
+    repeatAction(ofMillis(10), () -> getReplica(GATEWAY).stepClocks(step, Duration.ZERO));
+    assertHeldUntil(holdNanos + ofSeconds(TTL_SECONDS).toNanos());
+
+    cluster.runFor(ofSeconds(maxHoldSeconds).minusSeconds(TTL_SECONDS));
+
+    assertThat(readSeat(LEADER, SEAT)).isEqualTo(SEAT_STATE_FREE);
   }
 
   @Test

@@ -70,9 +70,9 @@ class ReplayTest extends Scenario {
     assertThat(cluster.findLeader()).isNotEqualTo(TOKYO_1);
     assertThat(status.appliedIndex()).isLessThan(status.commitIndex() - minBacklogCount);
     if (!stopsReplay) {
-    assertThat(ofNanos(cluster.getNowNanos() - getEvents(ELECTION_WON).getFirst().timeNanos()))
-        .isLessThan(ofMillis(2500));
-}
+      assertThat(ofNanos(cluster.getNowNanos() - getEvents(ELECTION_WON).getFirst().timeNanos()))
+          .isLessThan(ofMillis(2500));
+    }
     healAndCheckHistory();
   }
 }
