@@ -188,6 +188,8 @@ public final class LogTailExchange {
         sinceProgress.restart();
         if (chunk.endsResponse() && chunk.lastPosition().isAfter(log.getLastPosition())) {
           requestTail(sender, log.getLastPosition());
+        } else if (chunk.endsResponse() && sender == source) {
+          source = Membership.NO_REPLICA;
         }
       }
     } else if (chunk.endsResponse() && sender == source) {

@@ -14,9 +14,11 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import io.sunlog.core.message.Lane;
 import io.sunlog.core.message.Message;
 import io.sunlog.simulator.cluster.Call;
+import io.sunlog.simulator.cluster.Envelope;
 import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import io.sunlog.simulator.disk.MemoryFileSystem;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -36,6 +38,29 @@ class SlowHolderTest extends CrashedHoldersScenario {
     getReplica(SEOUL).startProcess();
 
     assertWritesResume(getReplicasExcept(TOKYO_1, VIRGINIA_2));
+  }
+
+  @Test
+  void restartedVoterAsksTheNextHolderOnceItHasTheWholeLogOfTheNearest() {
+    startCluster();
+    network.dropMessages(
+        hasType(Message.VoteRequest.class).or(hasType(Message.AppendAccepted.class)));
+    network.dropMessages(carriesEntry(_ -> true).and(isTo(TOKYO_2, LONDON_1).negate()));
+    submitOrder(TOKYO_1, SEAT);
+    cluster.runFor(ofMillis(20));
+    network.dropMessages(carriesEntry(_ -> true).and(isTo(TOKYO_2)));
+    submitOrder(TOKYO_1, SEAT + 1);
+    cluster.runFor(ofMillis(200));
+    getReplica(TOKYO_1).killProcess();
+    List<Envelope> requests =
+        recordMessages(isFrom(SEOUL).and(hasType(Message.LogTailRequest.class)));
+
+    getReplica(SEOUL).restartProcess();
+    pollUntil("the first request", () -> !requests.isEmpty());
+    cluster.runFor(ofMillis(300));
+
+    assertThat(requests).extracting(Envelope::recipient).containsExactly(TOKYO_2, LONDON_1);
+    healAndCheckHistory();
   }
 
   @Test
