@@ -6,6 +6,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.time.Duration;
 import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,9 +27,40 @@ public final class Simulation {
     return runSeed(seed, replicaCount, FaultProfile.STANDARD, trace);
   }
 
-  /** As {@link #runSeed(long, int, Consumer)}, with the faults of {@code profile}. */
+  /**
+   * As {@link #runSeed(long, int, Consumer)}, with the faults of {@code profile}. Load can starve a
+   * write, and can also hide a stall that only other traffic ends. So a successful run is replayed
+   * up to the end of its resumption phase, which has load in exactly one of the two.
+   */
   public static SimulationResult runSeed(
       long seed, int replicaCount, FaultProfile profile, @Nullable Consumer<String> trace) {
+    boolean withLoad = seed % 2 == 0;
+    SimulationResult result =
+        runCluster(
+            seed,
+            replicaCount,
+            trace,
+            (cluster, choices) -> runPhases(cluster, choices, profile, withLoad));
+    if (result.violation() != null) {
+      return result;
+    }
+    if (trace != null) {
+      trace.accept("Replay with a resumption phase " + (withLoad ? "without" : "under") + " load");
+    }
+    SimulationResult replay =
+        runCluster(
+            seed,
+            replicaCount,
+            trace,
+            (cluster, choices) -> runThroughResumption(cluster, choices, profile, !withLoad));
+    return replay.violation() == null ? result : replay;
+  }
+
+  private static SimulationResult runCluster(
+      long seed,
+      int replicaCount,
+      @Nullable Consumer<String> trace,
+      BiConsumer<SimulatedCluster, RandomChoices> phases) {
     RandomChoices choices = new RandomChoices(new SplittableRandom(seed));
     int drawnCount = RandomClusters.drawReplicaCount(choices);
     SimulatedCluster cluster =
@@ -39,7 +71,7 @@ public final class Simulation {
     String violation = null;
     String rollbackEvidence = null;
     try {
-      runPhases(cluster, choices, profile, /* withLoad= */ seed % 2 == 0);
+      phases.accept(cluster, choices);
     } catch (RuntimeException failure) {
       violation = failure instanceof InvariantViolation ? failure.getMessage() : failure.toString();
       if (failure instanceof InvariantViolation broken) {
@@ -61,7 +93,7 @@ public final class Simulation {
         cluster.getCoverage().getReachedStates());
   }
 
-  private static void runPhases(
+  private static LivenessCheck runThroughResumption(
       SimulatedCluster cluster, RandomChoices choices, FaultProfile profile, boolean withLoad) {
     Workload workload = new Workload(cluster, choices.split());
     FaultInjector faults = new FaultInjector(cluster, choices.split(), profile);
@@ -74,9 +106,14 @@ public final class Simulation {
     faults.stopFaults();
     workload.pauseClients();
     LivenessCheck liveness = new LivenessCheck(cluster, choices.split());
-    // Load can starve a write, and can also hide a stall that only other traffic ends.
     liveness.requireWritesToResume(withLoad ? workload::resumeClientsWithoutNewSessions : () -> {});
     workload.stopClients();
+    return liveness;
+  }
+
+  private static void runPhases(
+      SimulatedCluster cluster, RandomChoices choices, FaultProfile profile, boolean withLoad) {
+    LivenessCheck liveness = runThroughResumption(cluster, choices, profile, withLoad);
     liveness.requireConvergence();
     cluster.checkHistory();
     if (cluster.getMembership().getToleratedFailures() > 0 && choices.drawBoolean(0.15)) {
