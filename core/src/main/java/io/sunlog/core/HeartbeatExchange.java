@@ -66,6 +66,7 @@ record HeartbeatExchange(
       terms.observeTerm(heartbeat.term());
       suspicion.recordHeartbeat(sender);
       local.peers().recordHeartbeat(sender, senderBootId, heartbeat);
+      recovery.recordHeartbeat(sender);
       local.elections().recordHeartbeat(sender, heartbeat);
       synchronizeLogTime(sender, senderBootId, heartbeat);
     }

@@ -62,6 +62,7 @@ public final class Candidate {
   private final Consumer<Payload> startLeadership;
   private final ReplicaContext.Stopwatch sinceResend;
   private final ElectableTime electableTime;
+  private final VoterStalls stalls;
   private final ReplicaContext.Stopwatch sinceRecoveryConfirmation;
   private final ReplicaContext.Stopwatch sinceBetterPreVote;
 
@@ -99,6 +100,7 @@ public final class Candidate {
         };
     sinceResend = context.createStopwatch();
     electableTime = new ElectableTime(context);
+    stalls = new VoterStalls(context, local);
     sinceRecoveryConfirmation = context.createStopwatch();
     sinceBetterPreVote = context.createStopwatch();
     yieldedTerms = new long[context.getReplicaCount()];
@@ -116,7 +118,11 @@ public final class Candidate {
         && !local.disk().isStalled()
         && (!local.drain().isStarted() || isNeededAsLeader(DRAINING_CANDIDATE_DELAY_NANOS))
         && (!isYielding() || isNeededAsLeader(YIELDING_CANDIDATE_DELAY_NANOS))
-        && 1 + peers.countPeers(peers::isHealthy) >= context.getMembership().getElectionQuorum();
+        && 1 + peers.countPeers(this::canVote) >= context.getMembership().getElectionQuorum();
+  }
+
+  private boolean canVote(int peer) {
+    return stalls.isResponsive(peer) && peers.hasReportedHealthy(peer);
   }
 
   /**
@@ -148,8 +154,12 @@ public final class Candidate {
             == 0;
   }
 
+  /** Of equal logs, that of a replica which has just stalled ranks last. */
   public Candidacy getCandidacy() {
-    return new Candidacy(context.getSelf(), local.log().getLastPosition(), leaderDistanceMillis);
+    return new Candidacy(
+        context.getSelf(),
+        local.log().getLastPosition(),
+        stalls.hasRecentOwnStall() ? Candidacy.UNKNOWN_DISTANCE : leaderDistanceMillis);
   }
 
   /** Returns the last index that a recovery would keep if this replica led it. */
@@ -165,6 +175,7 @@ public final class Candidate {
   }
 
   public void advanceTime() {
+    stalls.recordTick();
     electableTime.recordTick(isElectable(), terms.hasRecentLeaderMessage());
     updateLeaderDistance();
     voter.observeElectionStart();
@@ -174,7 +185,8 @@ public final class Candidate {
       preVote = null;
     } else if (preVote == null
         || !preVote.request.equals(request)
-        || preVote.sinceStart.hasElapsed(PRE_VOTE_VALIDITY_NANOS)) {
+        || preVote.sinceStart.hasElapsed(
+            PRE_VOTE_VALIDITY_NANOS + stalls.computeReplyDelayNanos())) {
       preVote = new Ballot(request, context.startStopwatch());
       recordGrant(preVote, context.getSelf());
       requestMissingGrants(preVote);
@@ -198,6 +210,7 @@ public final class Candidate {
         && best.replica() == context.getSelf()
         && !takeover.isInProgress()
         && !suspicion.isAwaitingFastBallot()
+        && hasBeenElectableFor(0)
         && terms.allowsVoteOrRequestsFlush()) {
       startVote(
           new Message.VoteRequest(
@@ -276,10 +289,12 @@ public final class Candidate {
       return null;
     }
     int rank = countBetterCandidates(unanimous);
-    long rankDelayNanos = rank == 0 ? 0 : LOWER_RANK_DELAY_NANOS + rank * RANK_DELAY_NANOS;
+    long replyDelayNanos = stalls.computeReplyDelayNanos();
+    long rankDelayNanos =
+        rank == 0 ? 0 : LOWER_RANK_DELAY_NANOS + rank * (RANK_DELAY_NANOS + replyDelayNanos);
     long delayNanos = Timeouts.MAX_LEASE_NANOS + jitterNanos + rankDelayNanos;
     if (!terms.isLeaderSilentFor(rank == 0 ? delayNanos - PRE_VOTE_LEAD_NANOS : delayNanos)
-        || voter.isAwaitingElection(delayNanos)
+        || voter.isAwaitingElection(delayNanos + replyDelayNanos)
         || !(unanimous || hasBeenElectableFor(rankDelayNanos))) {
       return null;
     }
@@ -323,7 +338,7 @@ public final class Candidate {
     int better = ReplicaSets.EMPTY;
     for (int peer = 0; peer < context.getReplicaCount(); peer++) {
       Message.Heartbeat heartbeat = peers.getLastHeartbeat(peer);
-      if (heartbeat == null || !peers.isConnected(peer)) {
+      if (heartbeat == null || !stalls.isResponsive(peer)) {
         continue;
       }
       if ((unanimous || heartbeat.electable()) && heartbeat.getCandidacy(peer).isBetterThan(own)) {

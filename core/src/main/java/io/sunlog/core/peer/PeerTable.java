@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The latest heartbeat of each peer, and the state of the link to it. */
 public final class PeerTable {
+  /** A longer interval between two replies is an outage, which predicts no further stall. */
+  public static final long MAX_STALL_NANOS = 6000 * Timeouts.MILLISECOND;
+
   /** A round-trip estimate is the least of this many samples, which discards pauses. */
   private static final int ROUND_TRIP_SAMPLE_COUNT = 8;
 
@@ -31,6 +34,8 @@ public final class PeerTable {
     long bootId;
     long heartbeatCount;
     long leaderContactNanos;
+    long stallNanos;
+    long stallEndNanos;
 
     /** The end of its last restart or long silence. Earlier heartbeats measure only that outage. */
     long outageEndNanos;
@@ -100,6 +105,7 @@ public final class PeerTable {
         || heartbeat.sentNanos() - peer.heartbeat.sentNanos() >= 0) {
       if (peer.bootId != bootId) {
         peer.versionsCurrent = false;
+        peer.stallNanos = 0;
         peer.outageEndNanos = context.getNowNanos();
       }
       peer.bootId = bootId;
@@ -115,6 +121,12 @@ public final class PeerTable {
     Peer peer = peers[sender];
     if (peer.sinceReply.hasElapsed(ResponseWindow.DURATION_NANOS)) {
       peer.outageEndNanos = context.getNowNanos();
+    }
+    if (peer.versionsCurrent
+        && !hasRecentReply(sender)
+        && !peer.sinceReply.hasElapsed(MAX_STALL_NANOS)) {
+      peer.stallNanos = peer.sinceReply.getElapsedNanos();
+      peer.stallEndNanos = context.getNowNanos();
     }
     peer.sinceReply.restart();
     logTimes.recordReply(sender, reply.sentNanos(), reply.logTimeMillis());
@@ -193,8 +205,26 @@ public final class PeerTable {
 
   /** Returns whether {@code peer} is a connected voter that can make writes durable. */
   public boolean isHealthy(int peer) {
-    return isConnected(
-        peer, heartbeat -> heartbeat.voterState() == VoterState.VOTER && !heartbeat.diskStalled());
+    return isConnected(peer) && hasReportedHealthy(peer);
+  }
+
+  /** As {@link #isHealthy}, by the last heartbeat of {@code peer}, whatever its age. */
+  public boolean hasReportedHealthy(int peer) {
+    Message.Heartbeat heartbeat = peers[peer].heartbeat;
+    return heartbeat != null
+        && heartbeat.voterState() == VoterState.VOTER
+        && !heartbeat.diskStalled();
+  }
+
+  /**
+   * Returns the last interval between two replies of one start of {@code peer} that exceeded the
+   * contact timeout, or 0 once a repetition of it should have ended.
+   */
+  public long getRecentStallNanos(int peer) {
+    long stallNanos = peers[peer].stallNanos;
+    long retentionNanos =
+        Math.min(2 * stallNanos + Timeouts.CONTACT_TIMEOUT_NANOS, MAX_STALL_NANOS);
+    return context.getNowNanos() - peers[peer].stallEndNanos < retentionNanos ? stallNanos : 0;
   }
 
   /** Returns whether a peer reports an election quorum of replicas other than this one. */

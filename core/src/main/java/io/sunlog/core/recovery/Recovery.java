@@ -110,6 +110,10 @@ public final class Recovery implements LogListener {
     verification.recordReportedTransfers(senders);
   }
 
+  public void recordHeartbeat(int peer) {
+    withholdingTimeout.recordHeartbeat(peer);
+  }
+
   /** Returns whether this replica leaves the election to a voter that fetches its log. */
   public boolean isAwaitingTailFetch() {
     return holderBackoff.isActive();

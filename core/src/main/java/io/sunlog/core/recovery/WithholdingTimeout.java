@@ -3,6 +3,7 @@ package io.sunlog.core.recovery;
 import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.host.LocalState;
 import io.sunlog.core.state.TermState;
+import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.support.Timeouts;
 
 /**
@@ -17,6 +18,9 @@ final class WithholdingTimeout {
   private final LocalState local;
   private VerificationClock sinceLastPromise;
   private long startNanos;
+
+  /** The set of peers that have answered a heartbeat sent after {@link #startNanos}. */
+  private int repliedPeers = ReplicaSets.EMPTY;
 
   WithholdingTimeout(ReplicaContext context, LocalState local) {
     this.context = context;
@@ -34,8 +38,20 @@ final class WithholdingTimeout {
       terms.suspendPromises();
       sinceLastPromise = new VerificationClock(context);
       startNanos = context.getNowNanos();
+      repliedPeers = ReplicaSets.EMPTY;
     } else if (sentNanos - startNanos >= 0) {
       // The heartbeats before an older reply may have been queued since before the last promise.
+      repliedPeers |= ReplicaSets.of(peer);
+      recordHeartbeat(peer);
+    }
+  }
+
+  /**
+   * Counts the last heartbeat of {@code peer}. During a stall, many are queued behind one reply.
+   */
+  void recordHeartbeat(int peer) {
+    TermState terms = local.terms();
+    if (terms.arePromisesSuspended() && ReplicaSets.contains(repliedPeers, peer)) {
       sinceLastPromise.recordLastHeartbeat(local.peers(), peer);
       if (sinceLastPromise.getElapsedNanos() >= TIMEOUT_NANOS) {
         terms.endWithholding();

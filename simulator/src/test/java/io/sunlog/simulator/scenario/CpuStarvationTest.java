@@ -1,5 +1,6 @@
 package io.sunlog.simulator.scenario;
 
+import static io.sunlog.core.context.ProtocolEvent.ELECTION_STARTED;
 import static io.sunlog.core.context.ProtocolEvent.ELECTION_WON;
 import static io.sunlog.core.context.ProtocolEvent.LEADER_STEPPED_DOWN;
 import static io.sunlog.simulator.scenario.Messages.hasType;
@@ -74,7 +75,6 @@ class CpuStarvationTest extends LivenessScenario {
   }
 
   @Test
-  @ExpectedToFail(value = "HANG-60", withExceptions = AssertionError.class)
   void voterThatStallsForUnderASecondDoesNotDelayTheElection() {
     startCluster();
     applyToReplicas(SimulatedReplica::killProcess, TOKYO_1, TOKYO_2);
@@ -84,9 +84,7 @@ class CpuStarvationTest extends LivenessScenario {
     assertWritesResume(getReplicasExcept(TOKYO_1, TOKYO_2, SEOUL));
   }
 
-  /** An election needs several of the voter's running periods. */
   @Test
-  @ExpectedToFail(value = "HANG-24", withExceptions = AssertionError.class)
   void voterThatStallsForSecondsDoesNotDelayTheElection() {
     startCluster();
     applyToReplicas(SimulatedReplica::killProcess, TOKYO_1, TOKYO_2);
@@ -94,6 +92,41 @@ class CpuStarvationTest extends LivenessScenario {
     startStalls(SEOUL, 2200, 8);
 
     assertWritesResume(getReplicasExcept(TOKYO_1, TOKYO_2, SEOUL));
+  }
+
+  /** The withholding of its vote ends only in its fourth running period. */
+  @Test
+  @ExpectedToFail(value = "HANG-24", withExceptions = AssertionError.class)
+  void voterThatStallsForNearlyThreeSecondsDoesNotDelayTheElection() {
+    startCluster();
+    applyToReplicas(SimulatedReplica::killProcess, TOKYO_1, TOKYO_2);
+
+    startStalls(LONDON_1, 2800, 8);
+
+    assertWritesResume(getReplicasExcept(TOKYO_1, TOKYO_2, LONDON_1));
+  }
+
+  @Test
+  void returnOfAStalledVoterStartsOneElectionWhichAnotherReplicaWins() {
+    startCluster();
+    applyToReplicas(SimulatedReplica::killProcess, TOKYO_1, TOKYO_2);
+
+    startStalls(SEOUL, 550, 400);
+
+    assertThat(awaitElection()).isNotEqualTo(SEOUL);
+    assertThat(getEvents(ELECTION_STARTED)).hasSize(1);
+  }
+
+  @Test
+  void replicasThatAllStallBeyondTheContactTimeoutElectALeader() {
+    startCluster();
+    getReplica(TOKYO_1).killProcess();
+
+    for (int replica : getReplicasExcept(TOKYO_1)) {
+      startStalls(replica, 800 - 20 * replica, 250 + replica);
+    }
+
+    assertWritesResume(getReplicasExcept(TOKYO_1));
   }
 
   @Test
@@ -136,7 +169,7 @@ class CpuStarvationTest extends LivenessScenario {
     assertThat(getReporters(LEADER_STEPPED_DOWN)).containsExactly(TOKYO_1);
   }
 
-  /** A candidate needs replies of 6 peers within 500 ms. */
+  /** Each replica runs three times in 10 s, and the pre-vote, vote and commit need more. */
   @Test
   @ExpectedToFail(value = "HANG-26", withExceptions = AssertionError.class)
   void longStallsOfAllReplicasDoNotPreventAnElection() {
