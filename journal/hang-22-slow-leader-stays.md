@@ -37,3 +37,8 @@ A trial without those 10 s lowered the write's time only to 3.06 s. The first le
 It also broke `SuspicionTest.secondStallWithinTenSecondsStartsNoFastBallot`, and was not kept.
 
 Another run of `K11` on 4 cores had 59,283 unknown outcomes, but did not test a second leader: both delays hit the first, which stayed for 5.5 s. The benchmark declared it void.
+
+## The longer outage of `slow-leader.yaml`
+Its longest write outage was 4.6 s at c66cc309 and 2.6 s at e15b2a44. The simulator ran its delays on both the release and this round's code, with 12 timings and starting states, and found no rule that explains it.
+The longest gap outside Tokyo was 2.1 s for both. In one traced case both replaced the second leader 4.6 s after its election. At Tokyo's gateways it was 2.1 s against 1.5 s, in cases in which different replicas won the first election.
+The simulator has neither the client library nor the load, and earlier real runs ranged from 0.7 to 3.8 s.

@@ -40,7 +40,13 @@ with stalls of 550 ms after each 400 ms, no leader was elected in 30 s. Each sta
 `ElectableTime` now adds up the periods without a leader, across interruptions of under 3 s. The cost is that candidates can start together after such an interruption, and split a vote.
 The test is `voterThatStallsBeyondTheContactTimeoutDoesNotPreventTheElection`, and the planted bug is `stall-restarts-candidate-wait`. The script then passed, with 6.7 s, in one run.
 
+## Stalls of seconds (fixed up to 2.2 s)
+
+Stalls of 2.2 s after each 8 ms prevented an election for over 30 s. The candidates gave up, as in [HANG-60](hang-60-short-stalls-delay-election.md).
+`WithholdingTimeout` also read a peer's heartbeat only at a reply, so a stall of over 1 s looked like a loss of contact. It now counts each heartbeat after that peer's first new reply.
+`voterThatStallsForSecondsDoesNotDelayTheElection` failed before.
+
 ## Still open
 
-An election needs several of the voter's running periods. With stalls of 2.2 s it took 7.6 s if those lasted 400 ms, 13.8 s for 100 ms, and over 30 s for 8 ms.
-`voterThatStallsForSecondsDoesNotDelayTheElection` is expected to fail.
+The voter receives the leader's last message in its first running period, stops its promises in the second, and then waits 3 s. With stalls of 2.8 s, writes resume after 12 s.
+`voterThatStallsForNearlyThreeSecondsDoesNotDelayTheElection` is expected to fail.

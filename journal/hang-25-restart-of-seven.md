@@ -25,3 +25,4 @@ The withholding of the vote no longer does, and writes resume after 8.9 s in tha
 ## Still open
 The wait for absent holders counts at most 200 ms for each heartbeat, so longer stalls of all 7 prolong it. That bound stays, as campaign seeds ended the wait early without it.
 `longerStallsOfSevenRestartedReplicasDoNotProlongTheWaitForAbsentHolders`, with stalls of about 400 ms, is expected to fail.
+The fix of HANG-60 does not change its 19 s, of which that wait alone takes about 9 s.

@@ -28,7 +28,8 @@ Of 32 simulated patterns with stalls of up to 2.8 s, 18 had a step-down before a
 
 ## Still open under stalls
 - Each of those three runs had two handoffs, because equally stalled replicas found each other slow.
-- A dead leader is not replaced, as a candidate needs replies of 6 peers within 500 ms. `longStallsOfAllReplicasDoNotPreventAnElection` is expected to fail.
+- A dead leader was not replaced, as a candidate needed replies of 6 peers within 500 ms. Since the fix of [HANG-60](hang-60-short-stalls-delay-election.md), writes resume after 9.3 s with stalls of 1.2 s after each 250 ms, and after 13.8 s with 2.2 s.
+  `longStallsOfAllReplicasDoNotPreventAnElection`, with 2.8 s, is still expected to fail. Each replica runs three times in its 10 s, and even a live leader has a gap of 25 s under those stalls.
 - Another run of `K17`, before this fix, had 531,663 unknown outcomes at three times the host's capacity. It had no election: the controller chose all 4 leader changes, 8 to 9 s apart. Why it did was not examined.
 
 ## Retries that sustained a backlog (fixed)

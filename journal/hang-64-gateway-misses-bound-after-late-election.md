@@ -25,3 +25,9 @@
 Every running gateway had acknowledged a write 6.8 s after the faults. The check is unchanged, so a rare seed can fail in this way.
 
 **Tests.** Both tests of `FullBacklogTest` fail without the fix. They replace `CampaignTest.writesResumeAtEveryGatewayAfterALateElection`, whose seeds depended on the schedule.
+
+**Later seeds, at 955c32ea.**
+
+- Seed 1242 of the rollback profile failed the check while other writes succeeded at its gateway. The leader dropped the check's write, and answers to other resent batches then postponed its resend by 2.3 s. The resend timer was not changed.
+- In seed 1064, restarted voters needed the log of a holder whose round trip grew to 11 s, as in HANG-35. They waited 1 s after a nearer peer's complete response before they asked it.
+  They now ask at once (`SlowHolderTest.restartedVoterAsksTheNextHolderOnceItHasTheWholeLogOfTheNearest`), and the election ends 1.9 s earlier.
