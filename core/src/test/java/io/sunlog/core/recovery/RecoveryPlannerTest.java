@@ -6,6 +6,7 @@ import io.sunlog.core.apply.ApplierFixture;
 import io.sunlog.core.apply.EchoStateMachine;
 import io.sunlog.core.execution.BatchExecutor;
 import io.sunlog.core.log.LogEntry;
+import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.state.Metadata;
@@ -121,6 +122,20 @@ class RecoveryPlannerTest {
 
     assertThat(planStartIndex(leadIndex + 30_000_000))
         .isGreaterThan(planStartIndex(leadIndex - 30_000_000));
+  }
+
+  @Test
+  void markOrdersTwoRangesWhileTheClockPassesALogThatWasAheadOfIt() {
+    long leadIndex = CLOCK_MICROS + 10 * PROTOCOL_2_INDEXES_PER_TERM;
+    applyRecoveryEntry(leadIndex, CLOCK_MICROS / 1000);
+    long lostIndex = planStartIndex(leadIndex - 30_000_000);
+    RecoveryPlanner planner =
+        new RecoveryPlanner(fixture.context(), fixture.local(), fixture.applier()::getState);
+    planner.setHighestMarkedPosition(new LogPosition(lostIndex / 1000, lostIndex));
+
+    planner.planElection(leadIndex + 30_000_000);
+
+    assertThat(planner.getPlannedStartIndex()).isGreaterThanOrEqualTo(lostIndex + 1_000_000);
   }
 
   private void applyRecoveryEntry(long index, long wallTimeMillis) {
