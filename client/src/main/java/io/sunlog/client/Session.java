@@ -120,12 +120,15 @@ public final class Session {
             requestTicket(change, callback, startNanos, attempt + 1);
             return;
           }
-          long delayMillis = TimeUnit.NANOSECONDS.toMillis(elapsedNanos);
+          String placeholder = TicketFields.readFrom(change).ticket();
+          long submissionNanos =
+              dispatcher.getPlaceholders().findSubmissionNanos(placeholder).orElse(startNanos);
+          long delayMillis =
+              TimeUnit.NANOSECONDS.toMillis(startNanos - submissionNanos + elapsedNanos);
           TicketFields fields =
               new TicketFields(false, response.getTicketResult().getTicket(), delayMillis);
           Call call = new Call(fields.applyTo(change), callback);
           call.usedTimeoutNanos = elapsedNanos;
-          String placeholder = TicketFields.readFrom(change).ticket();
           if (placeholder.isEmpty() || assignTicket(call, placeholder, fields)) {
             dispatcher.submitCall(call);
           } else {
@@ -177,12 +180,13 @@ public final class Session {
       Request request, Function<Response, T> valueReader) {
     CompletableFuture<Result<T>> future = new CompletableFuture<>();
     ResponseCallback callback = createCallback(future, valueReader);
+    long submissionNanos = dispatcher.getTimeNanos();
     submitRequest(
         request,
         (sent, response) ->
             callback.onResponse(
                 response.getOutcome() == Outcome.OUTCOME_UNKNOWN
-                    ? dispatcher.getPlaceholders().addPlaceholder(sent)
+                    ? dispatcher.getPlaceholders().addPlaceholder(sent, submissionNanos)
                     : sent,
                 response));
     return future;
