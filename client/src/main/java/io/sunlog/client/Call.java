@@ -61,6 +61,12 @@ final class Call {
   long attemptId;
   long attemptStartNanos;
 
+  /** When the present attempt started, or bytes of its response last arrived. */
+  long lastProgressNanos;
+
+  /** Whether the caller no longer awaits the response. Any thread may set it. */
+  volatile boolean cancelled;
+
   /** The link that carries the present attempt. */
   @Nullable Link link;
 

@@ -224,6 +224,7 @@ final class Dispatcher {
       retryBudget.recordCall();
     }
     call.attemptStartNanos = recentTimeNanos;
+    call.lastProgressNanos = recentTimeNanos;
     call.lastGateway = gateway;
     Link link = gateway.getLink(routingKey / router.getSpreadCount());
     if (call.pinnedGateway == null
@@ -394,7 +395,7 @@ final class Dispatcher {
         call != null && nowNanos - call.startNanos >= ATTEMPT_TIMEOUT_NANOS;
         call = call.next) {
       if (call.link != null
-          && nowNanos - call.attemptStartNanos >= ATTEMPT_TIMEOUT_NANOS
+          && nowNanos - call.lastProgressNanos >= ATTEMPT_TIMEOUT_NANOS
           && nowNanos - call.attemptStartNanos >= GatewayHealth.computeUploadTimeoutNanos(call)
           && !call.link.isReceivingSince(nowNanos - ATTEMPT_TIMEOUT_NANOS)) {
         lostCalls.add(call);
@@ -406,7 +407,7 @@ final class Dispatcher {
         call.lostAttemptCount++;
         finishAttempt(call, Responses.createUnknown("timeout", "the replica did not respond"));
       } else if (link != null) {
-        link.closeIfNotUploading("the connection is silent");
+        link.failSilentLink("the connection is silent");
       }
     }
   }

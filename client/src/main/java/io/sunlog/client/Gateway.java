@@ -9,6 +9,7 @@ import io.sunlog.api.v1.Response;
 import io.sunlog.client.transport.Connection;
 import io.sunlog.client.transport.Responses;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +60,10 @@ final class Gateway {
   private final ConnectionFactory connectionFactory;
   private final @Nullable Link[] links;
   private final List<Link> deferredLinks = new ArrayList<>();
+
+  /** The silent links that have left {@link #links}. Each has at least one call in flight. */
+  private final List<Link> drainingLinks = new ArrayList<>();
+
   private volatile @Nullable String lastFailure;
   private @Nullable Response refusal;
   private @Nullable UploadProbe uploadProbe;
@@ -148,7 +153,11 @@ final class Gateway {
     deferredLinks.forEach(Link::scheduleFlush);
     deferredLinks.clear();
     if (health.needsReconnect()) {
-      forEachLink(link -> link.closeIfNotUploading("no response to a liveness probe"));
+      forEachLink(link -> link.failSilentLink("no response to a liveness probe"));
+    }
+    if (health.isProbeExpired() && getLink(PROBE_LINK_INDEX).hasAnsweredAfterProbe()) {
+      // Only the probe's HTTP socket is silent.
+      sendProbe(nowNanos);
     }
     sendProbeIfDue(nowNanos);
     checkOtherLinks(elapsedNanos);
@@ -160,14 +169,26 @@ final class Gateway {
     if (uploadProbe != null && uploadProbe.isExpired(nowNanos)) {
       closeUploadProbe();
     }
-    for (Link link : links) {
-      if (link != null && link.hasSilentUpload(nowNanos - UPLOAD_PROBE_DELAY_NANOS)) {
-        if (uploadProbe == null) {
-          uploadProbe = new UploadProbe(dispatcher, endpoint, this::extendUploads);
-        }
-        uploadProbe.sendProbeIfDue(nowNanos);
+    forEachLink(link -> checkLinkUploads(link, nowNanos));
+    drainingLinks.forEach(link -> link.failSilentLink("the connection is silent"));
+    drainingLinks.removeIf(Link::isClosed);
+  }
+
+  private void checkLinkUploads(Link link, long nowNanos) {
+    link.hedgeUploads(nowNanos);
+    if (link.hasSilentUpload(nowNanos - UPLOAD_PROBE_DELAY_NANOS)) {
+      if (uploadProbe == null) {
+        uploadProbe = new UploadProbe(dispatcher, endpoint, this::extendUploads);
       }
+      uploadProbe.sendProbeIfDue(nowNanos);
     }
+  }
+
+  /** Records the failure of {@code link}, and keeps it open until its uploads end. */
+  void drainLink(Link link, String cause) {
+    recordLinkFailure(link, cause);
+    links[Arrays.asList(links).indexOf(link)] = null;
+    drainingLinks.add(link);
   }
 
   private void extendUploads() {
@@ -280,10 +301,9 @@ final class Gateway {
 
   /** Closes the links on which nothing has arrived since a request up to {@code limitNanos}. */
   void closeLinksSilentSince(long limitNanos) {
-    for (int index = PROBE_LINK_INDEX + 1; index < links.length; index++) {
-      Link link = links[index];
+    for (Link link : links) {
       if (link != null && link.isSilentSince(limitNanos)) {
-        link.closeIfNotUploading("the connection is silent");
+        link.failSilentLink("the connection is silent");
       }
     }
   }
@@ -294,6 +314,7 @@ final class Gateway {
   }
 
   private void forEachLink(Consumer<Link> action) {
+    drainingLinks.forEach(action);
     for (Link link : links) {
       if (link != null) {
         action.accept(link);

@@ -39,10 +39,11 @@ final class GatewayHealth {
   /** The time that a probe may wait behind a large request, as at 4 Mbit/s. */
   private static final long UPLOAD_NANOS_PER_BYTE = 2_000;
 
-  /** The time for the upload of a large request's first two attempts, as at 250 kbit/s. */
+  /** The time for the upload of a request's first two attempts, as at 250 kbit/s. */
   private static final long SLOW_UPLOAD_NANOS_PER_BYTE = 32_000;
 
   private static final int MAX_UPLOAD_TIMEOUT_DOUBLINGS = 6;
+  private static final int MAX_FAILED_REPLICA_COUNT = 2;
 
   private static final long OVERLOAD_GRACE_NANOS = MILLISECONDS.toNanos(1_000);
   private static final long OVERLOAD_RETENTION_NANOS = MILLISECONDS.toNanos(5_000);
@@ -200,24 +201,48 @@ final class GatewayHealth {
     return silenceNanos >= RECONNECT_TIMEOUT_NANOS;
   }
 
+  /** Returns whether the probe is unanswered for the reconnect timeout, despite other responses. */
+  boolean isProbeExpired() {
+    return probeOutstanding && isReachable() && probeAgeNanos >= RECONNECT_TIMEOUT_NANOS;
+  }
+
   long getLivenessTimeoutNanos() {
     return livenessTimeoutNanos;
   }
 
   /** Returns the silence that the first attempt of a request of {@code sizeBytes} can explain. */
   static long computeUploadNanos(int sizeBytes) {
-    return sizeBytes < MIN_LARGE_REQUEST_BYTES ? 0 : sizeBytes * UPLOAD_NANOS_PER_BYTE;
+    return isLargeRequest(sizeBytes) ? sizeBytes * UPLOAD_NANOS_PER_BYTE : 0;
+  }
+
+  static boolean isLargeRequest(int sizeBytes) {
+    return sizeBytes >= MIN_LARGE_REQUEST_BYTES;
   }
 
   /**
-   * Returns how long an attempt of {@code call} may need for its upload, or 0. It grows with each
-   * lost attempt, because a slow uplink would make every replica seem silent.
+   * Returns how long an attempt of {@code call} stays at a silent replica without evidence that the
+   * replica works. Failures are likelier than a slow link, until they would exceed those that a
+   * cluster tolerates. After a further loss, a small request is probably queued behind others.
+   */
+  static long computeSilenceTimeoutNanos(Call call) {
+    int excessLossCount = call.lostAttemptCount - MAX_FAILED_REPLICA_COUNT;
+    if (excessLossCount < 0) {
+      return 0;
+    }
+    long queueingNanos =
+        excessLossCount == 0
+            ? 0
+            : MIN_LIVENESS_TIMEOUT_NANOS << Math.min(excessLossCount, MAX_UPLOAD_TIMEOUT_DOUBLINGS);
+    return Math.max(
+        computeUploadTimeoutNanos(call), Math.min(queueingNanos, MAX_LIVENESS_TIMEOUT_NANOS));
+  }
+
+  /**
+   * Returns how long an attempt of {@code call} may need for its upload. It grows with each lost
+   * attempt, because a slow uplink would make every replica seem silent.
    */
   static long computeUploadTimeoutNanos(Call call) {
     int sizeBytes = call.request.getSerializedSize();
-    if (sizeBytes < MIN_LARGE_REQUEST_BYTES) {
-      return 0;
-    }
     int doublingCount =
         Math.min(Math.max(0, call.lostAttemptCount - 1), MAX_UPLOAD_TIMEOUT_DOUBLINGS);
     return (sizeBytes * SLOW_UPLOAD_NANOS_PER_BYTE) << doublingCount;

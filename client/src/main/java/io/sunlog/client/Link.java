@@ -11,7 +11,9 @@ import io.sunlog.api.v1.Response;
 import io.sunlog.client.ClockTokens.Timestamp;
 import io.sunlog.client.transport.Connection;
 import io.sunlog.client.transport.Responses;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +24,11 @@ final class Link implements Connection.Listener {
   /** The time beyond the liveness timeout for a handshake or a retransmission. */
   private static final long SILENCE_PROBE_GRACE_NANOS = MILLISECONDS.toNanos(1_000);
 
-  private static final int MAX_FAILED_REPLICA_COUNT = 2;
+  /** The age at which a silence probe counts as lost, so that its HTTP socket can be closed. */
+  private static final long SILENCE_PROBE_TIMEOUT_NANOS = MILLISECONDS.toNanos(4_000);
+
+  /** The fraction of the client timeout after which an unanswered upload is hedged. */
+  private static final double HEDGE_TIMEOUT_FRACTION = 0.8;
 
   private final Dispatcher dispatcher;
   private final Gateway gateway;
@@ -41,11 +47,18 @@ final class Link implements Connection.Listener {
   /** The request id of the outstanding probe of {@link #checkSilence}, or -1. */
   private long silenceProbeRequestId = -1;
 
+  private long silenceProbeStartNanos;
+
   /** The sum of the times passed to {@link #checkSilence} since the last bytes arrived. */
   private long silenceNanos;
 
   /** The attempts with a large request. */
   private final Set<Call> uploads = new HashSet<>();
+
+  /**
+   * The uploads that have a later attempt, but still accept this link's response, by request id.
+   */
+  private final Map<Long, Call> hedgedUploads = new HashMap<>();
 
   /** The value of {@link #lastRequestId} when the last response arrived. */
   private long lastRequestIdAtResponse;
@@ -55,6 +68,10 @@ final class Link implements Connection.Listener {
   private boolean flushScheduled;
   private boolean flushDeferred;
   private boolean closed;
+
+  /** Whether the gateway has replaced this link, which stays open only for its uploads. */
+  private boolean draining;
+
   private boolean awaitsResponse;
   private boolean receivingResponse;
 
@@ -72,11 +89,8 @@ final class Link implements Connection.Listener {
       waitStartNanos = call.attemptStartNanos;
     }
     call.link = this;
-    // Failures are likelier than a slow link, until they would exceed those that a cluster
-    // tolerates.
-    long maxUploadNanos = GatewayHealth.computeUploadTimeoutNanos(call);
-    call.uploadTimeoutNanos = call.lostAttemptCount < MAX_FAILED_REPLICA_COUNT ? 0 : maxUploadNanos;
-    if (maxUploadNanos > 0) {
+    call.uploadTimeoutNanos = GatewayHealth.computeSilenceTimeoutNanos(call);
+    if (GatewayHealth.isLargeRequest(call.request.getSerializedSize())) {
       startUpload(call);
     }
     gateway.health.recordRequest(call.request.getSerializedSize());
@@ -96,12 +110,47 @@ final class Link implements Connection.Listener {
   /** A probe in a batch before the request shows that the connection worked at its start. */
   private void startUpload(Call call) {
     uploads.add(call);
-    if (silenceProbeRequestId < 0) {
-      silenceProbeRequestId = sendRequest(Gateway.GET_STATUS);
-      if (connection != null) {
-        connection.flushRequests();
-      }
+    if (sendSilenceProbe() && connection != null) {
+      connection.flushRequests();
     }
+  }
+
+  /** Queues a silence probe and returns true, unless one is pending. */
+  private boolean sendSilenceProbe() {
+    if (hasPendingSilenceProbe()) {
+      return false;
+    }
+    silenceProbeStartNanos = getTimeNanos();
+    silenceProbeRequestId = sendRequest(Gateway.GET_STATUS);
+    return true;
+  }
+
+  private boolean hasPendingSilenceProbe() {
+    return silenceProbeRequestId >= 0
+        && getTimeNanos() - silenceProbeStartNanos < SILENCE_PROBE_TIMEOUT_NANOS;
+  }
+
+  /**
+   * Retries the uploads that approach the client timeout, and accepts the response to either
+   * attempt. A connection that has failed silently during an upload looks like a slow one.
+   */
+  void hedgeUploads(long nowNanos) {
+    if (uploads.isEmpty() && hedgedUploads.isEmpty()) {
+      return;
+    }
+    hedgedUploads.values().removeIf(call -> call.completed);
+    for (Call call : uploads.stream().filter(call -> isHedgeDue(call, nowNanos)).toList()) {
+      hedgedUploads.put(call.attemptId, call);
+      dispatcher.finishAttempt(
+          call, Responses.createUnreachable(gateway.endpoint + ": no response"));
+    }
+  }
+
+  private boolean isHedgeDue(Call call, long nowNanos) {
+    long timeoutNanos = dispatcher.getTimeoutNanos();
+    return nowNanos - call.startNanos >= (long) (HEDGE_TIMEOUT_FRACTION * (double) timeoutNanos)
+        && nowNanos - call.lastProgressNanos >= timeoutNanos / 2
+        && nowNanos - call.attemptStartNanos < GatewayHealth.computeUploadTimeoutNanos(call);
   }
 
   /** Returns whether an upload may be the cause of a silence since {@code limitNanos}. */
@@ -147,8 +196,7 @@ final class Link implements Connection.Listener {
     if (closed || silenceNanos < SILENCE_PROBE_DELAY_NANOS) {
       return;
     }
-    if (silenceProbeRequestId < 0) {
-      silenceProbeRequestId = sendRequest(Gateway.GET_STATUS);
+    if (sendSilenceProbe()) {
       scheduleFlush();
     }
     long overdueNanos =
@@ -157,7 +205,7 @@ final class Link implements Connection.Listener {
             - SILENCE_PROBE_GRACE_NANOS
             - gateway.health.getLivenessTimeoutNanos();
     if (overdueNanos >= 0 && overdueNanos >= computePendingUploadNanos()) {
-      closeIfNotUploading("the connection is silent");
+      failSilentLink("the connection is silent");
     }
   }
 
@@ -167,12 +215,26 @@ final class Link implements Connection.Listener {
         .sum();
   }
 
-  /** Fails the link with {@code failure}, unless an upload explains its silence. */
-  void closeIfNotUploading(String failure) {
-    long nowNanos = dispatcher.getRecentTimeNanos();
-    if (uploads.stream().noneMatch(call -> call.mayBeUploading(nowNanos))) {
+  /**
+   * Fails the link with {@code failure}. If an upload may explain the silence, the link drains
+   * instead: the connection stays open for its uploads, and all other calls leave it.
+   */
+  void failSilentLink(String failure) {
+    if (closed || !mayBeUploading()) {
       onFailure(failure);
+      return;
     }
+    if (!draining) {
+      draining = true;
+      probeRequestId = -1;
+      gateway.drainLink(this, failure);
+    }
+    abandonAttempts(Responses.createUnreachable(gateway.endpoint + ": " + failure));
+  }
+
+  private boolean mayBeUploading() {
+    return !hedgedUploads.isEmpty()
+        || uploads.stream().anyMatch(call -> call.mayBeUploading(getTimeNanos()));
   }
 
   private long sendRequest(Request request) {
@@ -217,6 +279,11 @@ final class Link implements Connection.Listener {
     gateway.attemptCount--;
   }
 
+  /** Returns whether the outstanding probe is followed by a request that was answered. */
+  boolean hasAnsweredAfterProbe() {
+    return probeRequestId >= 0 && highestAnsweredRequestId > probeRequestId;
+  }
+
   /** Returns whether the attempt of {@code call} is followed by a request that was answered. */
   boolean hasAnsweredAfter(Call call) {
     return highestAnsweredRequestId > call.attemptId;
@@ -228,11 +295,12 @@ final class Link implements Connection.Listener {
    * would cause it at every replica.
    */
   void abandonAttempts(Response response) {
-    boolean onlyStalled = !closed && gateway.stalled && gateway.health.isReady();
-    boolean lost = closed || gateway.stalled || !gateway.health.isReachable();
+    boolean failed = closed || draining;
+    boolean onlyStalled = !failed && gateway.stalled && gateway.health.isReady();
+    boolean lost = failed || gateway.stalled || !gateway.health.isReachable();
     for (Call call : attempts.listCalls()) {
       boolean stays =
-          call.pinnedGateway != null
+          (call.pinnedGateway != null && !draining)
               || (onlyStalled && call.movedByStall)
               || (lost && call.mayBeUploading(dispatcher.getRecentTimeNanos()));
       if (closed || !stays) {
@@ -271,8 +339,9 @@ final class Link implements Connection.Listener {
   @Override
   public boolean isPending(long requestId) {
     return requestId == probeRequestId
-        || requestId == silenceProbeRequestId
-        || attempts.findCall(requestId) != null;
+        || (requestId == silenceProbeRequestId && hasPendingSilenceProbe())
+        || attempts.findCall(requestId) != null
+        || hedgedUploads.containsKey(requestId);
   }
 
   @Override
@@ -298,16 +367,30 @@ final class Link implements Connection.Listener {
   }
 
   @Override
-  public void onLogPageBytes() {
+  public void onLogPageBytes(long requestId) {
     gateway.partialResponseNanos = System.nanoTime();
-    onResponseBytes();
+    onResponseBytes(requestId);
   }
 
   @Override
-  public void onResponseBytes() {
+  public void onResponseBytes(long requestId) {
+    if (closed) {
+      return;
+    }
+    awaitsResponse = true;
+    receivingResponse = true;
+    onSocketBytes();
+    Call call = attempts.findCall(requestId);
+    if (call != null && call.cancelled) {
+      dispatcher.completeCall(call, Responses.createUnreachable("the call is cancelled"));
+    } else if (call != null) {
+      call.lastProgressNanos = getTimeNanos();
+    }
+  }
+
+  @Override
+  public void onSocketBytes() {
     if (!closed) {
-      awaitsResponse = true;
-      receivingResponse = true;
       silenceNanos = 0;
       waitStartNanos = dispatcher.getRecentTimeNanos();
       gateway.health.recordResponse(waitStartNanos);
@@ -341,6 +424,11 @@ final class Link implements Connection.Listener {
     if (call != null) {
       gateway.recordAttemptResponse(call, response);
       dispatcher.finishAttempt(call, removeClockToken(response));
+      return;
+    }
+    Call hedgedCall = hedgedUploads.remove(requestId);
+    if (hedgedCall != null && !RetryPolicy.isRetryable(response)) {
+      dispatcher.completeCall(hedgedCall, removeClockToken(response));
     }
   }
 

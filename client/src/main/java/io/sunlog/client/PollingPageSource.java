@@ -95,6 +95,9 @@ final class PollingPageSource implements PageSource {
 
   @Override
   public void close() {
+    if (pendingResult != null) {
+      pendingResult.cancel(false);
+    }
     pendingResult = null;
   }
 }

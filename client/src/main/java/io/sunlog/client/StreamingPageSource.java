@@ -45,7 +45,12 @@ final class StreamingPageSource implements PageSource {
       Q request) {
     channel =
         Sockets.createGrpcChannel(
-            endpoint.host(), endpoint.port(), credentials, loop, Runnable::run);
+            endpoint.host(),
+            endpoint.port(),
+            credentials,
+            loop,
+            Runnable::run,
+            () -> lastBytesNanos = System.nanoTime());
     ClientCall<Q, Response> typedCall =
         channel.newCall(method, Sockets.observeInboundBytes(this::recordBytes));
     call = typedCall;

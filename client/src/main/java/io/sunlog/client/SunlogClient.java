@@ -202,12 +202,16 @@ public final class SunlogClient implements AutoCloseable {
     return closed.get();
   }
 
-  /** Makes one attempt at {@code endpoint}, whatever its health. */
+  /**
+   * Makes one attempt at {@code endpoint}, whatever its health. Cancelling the future abandons an
+   * incomplete response.
+   */
   <T> CompletableFuture<Result<T>> executeAt(
       Endpoint endpoint, Request request, Function<Response, T> valueReader) {
     CompletableFuture<Result<T>> future = new CompletableFuture<>();
     Call call = new Call(request, Session.createCallback(future, valueReader));
     call.pinnedGateway = getGateway(endpoint);
+    var unused = future.whenComplete((result, failure) -> call.cancelled = future.isCancelled());
     dispatcher.submitCall(call);
     return future;
   }

@@ -77,6 +77,23 @@ class CallLifecycleTest {
   }
 
   @Test
+  void resendOfAnUnpreparedChangeCountsItsDelayFromTheFirstSubmission() {
+    long startNanos = dispatcher.getTimeNanos();
+    Result.Unknown<Response> unsent = executeUnsentRequest(createMove());
+    unsent = executeUnsentRequest(unsent.request());
+    long elapsedMillis = (dispatcher.getTimeNanos() - startNanos) / 1_000_000;
+    ticketDelayMillis = 1;
+
+    assertThat(awaitResult(session.resendWrite(unsent))).isInstanceOf(Result.Ok.class);
+
+    assertThat(receivedRequests)
+        .filteredOn(request -> !request.getMoveLeader().getTicket().isEmpty())
+        .map(request -> request.getMoveLeader().getTicketDelayMs())
+        .singleElement()
+        .satisfies(delay -> assertThat(delay).isBetween(elapsedMillis, elapsedMillis + 10));
+  }
+
+  @Test
   void ticketThatArrivesLateIsReplaced() {
     runFor(1000);
     ticketDelayMillis = 400;
@@ -162,6 +179,33 @@ class CallLifecycleTest {
   }
 
   @Test
+  void silentFirstConnectionIsReplacedWhileTheSecondResponds() {
+    runFor(1000);
+    awaitResult(session.acquireClientId());
+    silentConnectionNumber = 0;
+    var unused = session.executeRequest(createOrder("ada"));
+
+    runOrders(createSession(dispatcher, 1), 10_000);
+
+    var result = session.executeRequest(createOrder("ada"));
+    runFor(10);
+    assertThat(result).isCompletedWithValueMatching(Result.Ok.class::isInstance);
+  }
+
+  @Test
+  void lostProbeIsRepeatedWhileOtherRequestsAreAnswered() {
+    runFor(1000);
+    unansweredRequests = Request::hasGetStatus;
+    runOrders(session, 1000);
+    unansweredRequests = request -> false;
+    receivedRequests.clear();
+
+    runOrders(session, 7000);
+
+    assertThat(receivedRequests).anyMatch(Request::hasGetStatus);
+  }
+
+  @Test
   void secondConnectionThatAnswersProbesIsKept() {
     runFor(1000);
     unansweredRequests = Request::hasCreateOrder;
@@ -170,6 +214,13 @@ class CallLifecycleTest {
 
     assertThat(connectionCount).isEqualTo(2);
     assertThat(listOrderIdentities()).hasSize(1);
+  }
+
+  private void runOrders(Session orderSession, long durationMillis) {
+    for (long elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 100) {
+      var unused = orderSession.executeRequest(createOrder("ada"));
+      runFor(100);
+    }
   }
 
   private Result.Unknown<Response> executeUnsentRequest(Request request) {

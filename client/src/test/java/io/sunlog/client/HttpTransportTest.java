@@ -308,6 +308,46 @@ class HttpTransportTest extends ClientFixture {
   }
 
   @Test
+  void arrivingResponseOutlastsTheAttemptTimeoutWhileProbesAreAnswered() throws Exception {
+    var result = client.getAsyncInventory().getSeat("e", 1);
+    HttpExchange slowResponse = exchanges.take().http();
+    slowResponse.sendResponseHeaders(200, 0);
+
+    for (int count = 0; count < 10; count++) {
+      slowResponse.getResponseBody().write(' ');
+      slowResponse.getResponseBody().flush();
+      Thread.sleep(1000);
+    }
+    slowResponse.getResponseBody().write("{\"outcome\":\"ok\",\"index\":7}".getBytes(UTF_8));
+    slowResponse.close();
+    waitUntil(() -> result.isDone() || !exchanges.isEmpty());
+
+    assertThat(exchanges).isEmpty();
+    assertThat(result.get().getIndex()).isEqualTo(7);
+  }
+
+  @Test
+  void closedPageSourceStopsTheDownloadOfItsPage() throws Exception {
+    HttpExchange slowPage;
+    var request = ReadLogRequest.newBuilder().setFrom(5).build();
+    try (PageSource source = client.openPageSource(client.getEndpoints().get(0), request)) {
+      assertThat(source.pollResponse(0)).isNull();
+      slowPage = exchanges.take().http();
+      slowPage.sendResponseHeaders(200, 1 << 20);
+    }
+
+    assertThatThrownBy(
+            () -> {
+              for (int count = 0; count < 400; count++) {
+                slowPage.getResponseBody().write(' ');
+                slowPage.getResponseBody().flush();
+                Thread.sleep(50);
+              }
+            })
+        .isInstanceOf(IOException.class);
+  }
+
+  @Test
   void changeFeedReportsAReplicaThatAnswersOnlyProbes() throws Exception {
     var options = new ClientOptions(List.of(startServer())).setTransport(Transport.HTTP);
     SunlogClient feedClient = connectClient(options.setTimeout(Duration.ofSeconds(1)));

@@ -18,6 +18,7 @@ import java.util.concurrent.Executors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Three healthy replicas behind links of 1 MB/s, on which probes wait behind a large message. */
@@ -27,6 +28,7 @@ class LargeMessageTest extends ClientFixture {
   private final ExecutorService executor = Executors.newCachedThreadPool();
   private final List<ServerSocket> listeners = new ArrayList<>();
   private int bytesPerMillisecond = BYTES_PER_MILLISECOND;
+  private int segmentBytes = 16 * BYTES_PER_MILLISECOND;
 
   @ParameterizedTest
   @EnumSource(names = {"STREAM", "GRPC"})
@@ -129,6 +131,81 @@ class LargeMessageTest extends ClientFixture {
   }
 
   @Test
+  void smallRequestsLeaveAConnectionThatFallsSilentDuringAnUpload() {
+    SimulatedClient client = startUploadOnFailingConnection();
+
+    client.onlyRequest = null;
+    client.runLoad(10, 1);
+    client.runLoad(7_000, 0);
+
+    assertThat(client.completions)
+        .extracting(SimulatedClient.Completion::response)
+        .hasSize(10)
+        .containsOnly(FakeReplica.OK);
+  }
+
+  @Test
+  void uploadOnAConnectionThatFallsSilentSucceedsWithinItsTimeout() {
+    SimulatedClient client = startUploadOnFailingConnection();
+
+    client.runLoad(15_000, 0);
+
+    assertUploadSucceeded(client);
+    client.runLoad(7_000, 0);
+    assertThat(client.leader.openConnectionCount).isEqualTo(1);
+  }
+
+  @Test
+  void firstAttemptOfAHedgedUploadCompletesIt() {
+    SimulatedClient client = createUploadingClient(20_000);
+    client.far.uploadNanosPerByte = 20_000;
+
+    client.runLoad(1, 1);
+    client.runLoad(15_000, 0);
+
+    assertUploadSucceeded(client);
+    assertThat(client.countAttempts()).isEqualTo(2);
+  }
+
+  @Test
+  void lostProbeBeforeAnUploadExpires() {
+    SimulatedClient client = createUploadingClient(0);
+    client.leader.silenceConnections();
+    client.runLoad(1, 1);
+
+    client.runLoad(5_000, 0);
+
+    assertUploadSucceeded(client);
+    assertThat(client.leader.countPendingDiscardedRequests())
+        .as("only the liveness probe is pending")
+        .isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"30000, 32000", "30000, 128000", "100, 10000000"})
+  void requestBelowTheLargeSizeOutlastsTheLivenessTimeout(int sizeBytes, long nanosPerByte) {
+    SimulatedClient client = createUploadingClient(nanosPerByte);
+    client.far.uploadNanosPerByte = nanosPerByte;
+    Request.Builder request = Request.newBuilder();
+    request.getAppendRecordBuilder().setData(ByteString.copyFrom(new byte[sizeBytes]));
+    client.onlyRequest = request.build();
+
+    client.runLoad(1, 1);
+    client.runLoad(15_000, 0);
+
+    assertUploadSucceeded(client);
+    assertThat(client.countAttempts()).isLessThanOrEqualTo(5);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"STREAM", "GRPC"})
+  void responseArrivesIfEachFrameOutlastsTheLivenessTimeout(Transport transport) throws Exception {
+    bytesPerMillisecond = 20;
+    segmentBytes = 1400;
+    assertResponseArrives(transport, 100_000);
+  }
+
+  @Test
   void feedPageOutlastsTheStallTimeout() throws Exception {
     Response.Builder page = FakeReplica.OK.toBuilder().setMessage("x".repeat(2_500_000));
     page.getLogPageBuilder().setNextIndex(2).addEntriesBuilder().setIndex(1);
@@ -156,6 +233,17 @@ class LargeMessageTest extends ClientFixture {
     client.onlyRequest = request.build();
     client.leader.uploadNanosPerByte = uploadNanosPerByte;
     client.neighbor.uploadNanosPerByte = uploadNanosPerByte;
+    return client;
+  }
+
+  /** Only the leader is reachable, and its connection falls silent during the upload. */
+  private static SimulatedClient startUploadOnFailingConnection() {
+    SimulatedClient client = createUploadingClient(0);
+    client.neighbor.killProcess();
+    client.far.killProcess();
+    client.runLoad(1_000, 0);
+    client.leader.silencesAtNextRecord = true;
+    client.runLoad(1, 1);
     return client;
   }
 
@@ -214,7 +302,7 @@ class LargeMessageTest extends ClientFixture {
   }
 
   private void copyBytes(Socket source, Socket target) {
-    byte[] buffer = new byte[16 * BYTES_PER_MILLISECOND];
+    byte[] buffer = new byte[segmentBytes];
     try (source;
         target) {
       target.setTcpNoDelay(true);

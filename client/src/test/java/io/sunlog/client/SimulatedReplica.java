@@ -11,6 +11,7 @@ import io.sunlog.client.transport.Connection;
 import io.sunlog.client.transport.Responses;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -37,6 +38,9 @@ final class SimulatedReplica {
   /** The upload time of a byte. Later requests on the same connection wait for it. */
   long uploadNanosPerByte;
 
+  /** Whether the open connections fall silent during the next AppendRecord request. */
+  boolean silencesAtNextRecord;
+
   int openConnectionCount;
 
   /** How long the connection has taken no input. */
@@ -50,6 +54,7 @@ final class SimulatedReplica {
   private final String role;
   private final long roundTripMillis;
   private final List<Runnable> heldResponses = new ArrayList<>();
+  private final List<BooleanSupplier> discardedRequests = new ArrayList<>();
   private int usedCreditCount;
   private long readEndNanos;
   private int connectionGeneration;
@@ -81,6 +86,11 @@ final class SimulatedReplica {
     connectionGeneration++;
   }
 
+  /** Returns how many requests that silent connections discarded are still awaited. */
+  long countPendingDiscardedRequests() {
+    return discardedRequests.stream().filter(BooleanSupplier::getAsBoolean).count();
+  }
+
   Connection openConnection(Connection.Listener listener) {
     openConnectionCount++;
     return new Connection() {
@@ -89,7 +99,12 @@ final class SimulatedReplica {
 
       @Override
       public void sendRequest(long requestId, Request request) {
+        if (silencesAtNextRecord && request.hasAppendRecord()) {
+          silencesAtNextRecord = false;
+          silenceConnections();
+        }
         if (generation != connectionGeneration) {
+          discardedRequests.add(() -> listener.isPending(requestId));
           return;
         }
         long delayMillis = roundTripMillis + extraDelayMillis.getAsLong();

@@ -27,6 +27,9 @@ public interface Connection {
 
   /** The events of one connection. */
   interface Listener {
+    /** The request id of bytes that belong to a batch which is not decoded yet. */
+    long UNKNOWN_REQUEST_ID = 0;
+
     /** Returns whether the response to {@code requestId} is still awaited. */
     boolean isPending(long requestId);
 
@@ -54,14 +57,18 @@ public interface Connection {
       onResponse(requestId, response);
     }
 
+    /** Reports that the socket has read payload, which may be less than a decodable frame. */
+    default void onSocketBytes() {}
+
     /**
-     * Reports that bytes of a response have arrived. A response that arrives whole needs no call.
+     * Reports that bytes of the response to {@code requestId}, which may be {@link
+     * #UNKNOWN_REQUEST_ID}, have arrived. A response that arrives whole needs no call.
      */
-    default void onResponseBytes() {}
+    default void onResponseBytes(long requestId) {}
 
     /** Like {@link #onResponseBytes}, for bytes that are known to answer a ReadLog request. */
-    default void onLogPageBytes() {
-      onResponseBytes();
+    default void onLogPageBytes(long requestId) {
+      onResponseBytes(requestId);
     }
 
     /** Reports where a request was encoded. That part of {@code array} never changes. */

@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
  * are busy, except that a status request may open one more, so that probes measure liveness.
  */
 public final class HttpConnectionPool implements Connection {
-  /** The request of a busy socket, and when it was sent or bytes of its response last arrived. */
-  private record Exchange(long requestId, long lastActivityNanos) {}
+  /** The request of a busy socket, and when it was sent. */
+  private record Exchange(long requestId, long startNanos) {}
 
   private static final int CONNECT_TIMEOUT_MILLIS = 5_000;
   private static final int MIN_CONCURRENT_HANDSHAKES = 8;
@@ -118,7 +118,10 @@ public final class HttpConnectionPool implements Connection {
     socket.sendRequest(listener.addClockFields(request));
   }
 
-  /** Closes the silent sockets whose responses are no longer awaited. Each probe triggers it. */
+  /**
+   * Closes the sockets whose responses are no longer awaited: a silent one would occupy the pool,
+   * and a downloading one would slow the retry. Each probe triggers it.
+   */
   private void closeAbandonedSockets() {
     long nowNanos = listener.getTimeNanos();
     if (nowNanos - lastSilenceScanNanos < SILENCE_SCAN_INTERVAL_NANOS) {
@@ -129,7 +132,7 @@ public final class HttpConnectionPool implements Connection {
       var entry = iterator.next();
       HttpSocket socket = entry.getKey();
       Exchange exchange = entry.getValue();
-      if (nowNanos - exchange.lastActivityNanos() >= SILENCE_TIMEOUT_NANOS
+      if (nowNanos - exchange.startNanos() >= SILENCE_TIMEOUT_NANOS
           && !listener.isPending(exchange.requestId())) {
         iterator.remove();
         busySocketCount--;
@@ -223,11 +226,10 @@ public final class HttpConnectionPool implements Connection {
   private void forwardResponseBytes(HttpSocket socket, Request request) {
     runOnLoop(
         () -> {
-          exchanges.replace(socket, new Exchange(request.getRequestId(), listener.getTimeNanos()));
           if (request.hasReadLog()) {
-            listener.onLogPageBytes();
+            listener.onLogPageBytes(request.getRequestId());
           } else {
-            listener.onResponseBytes();
+            listener.onResponseBytes(request.getRequestId());
           }
         });
   }

@@ -8,6 +8,7 @@ import io.grpc.Status;
 import io.grpc.netty.NettyChannelBuilder;
 import io.netty.channel.EventLoop;
 import io.netty.channel.IoEventLoop;
+import io.netty.channel.ReflectiveChannelFactory;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
@@ -29,22 +30,30 @@ public final class Sockets {
 
   /**
    * Creates a channel whose I/O runs on {@code ioLoop} and whose events run on {@code executor}.
+   * {@code payloadListener} runs on {@code ioLoop}; see {@link PayloadObserver}.
    */
   public static ManagedChannel createGrpcChannel(
       String host,
       int port,
       @Nullable Credentials credentials,
       EventLoop ioLoop,
-      Executor executor) {
+      Executor executor,
+      Runnable payloadListener) {
     NettyChannelBuilder builder = NettyChannelBuilder.forAddress(host, port);
     if (credentials == null) {
       builder.usePlaintext();
     } else {
       builder.sslContext(credentials.getGrpcContext()).intercept(new TokenInterceptor(credentials));
     }
+    var socketFactory = new ReflectiveChannelFactory<SocketChannel>(getChannelType(ioLoop));
     return builder
         .eventLoopGroup(ioLoop)
-        .channelType(getChannelType(ioLoop))
+        .channelFactory(
+            () -> {
+              SocketChannel socket = socketFactory.newChannel();
+              socket.pipeline().addFirst(new PayloadObserver(payloadListener));
+              return socket;
+            })
         .executor(executor)
         .disableRetry()
         .disableServiceConfigLookUp()

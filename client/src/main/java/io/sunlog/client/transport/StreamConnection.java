@@ -36,10 +36,13 @@ public final class StreamConnection implements Connection {
       String host, int port, @Nullable Credentials credentials, EventLoop loop, Listener listener) {
     this.listener = listener;
     unsentRequests = new UnsentRequests(listener);
-    channel = Sockets.createGrpcChannel(host, port, credentials, loop, loop);
+    channel =
+        Sockets.createGrpcChannel(host, port, credentials, loop, loop, listener::onSocketBytes);
     call =
         channel.newCall(
-            BatchEncoder.EXECUTE_METHOD, Sockets.observeInboundBytes(listener::onResponseBytes));
+            BatchEncoder.EXECUTE_METHOD,
+            Sockets.observeInboundBytes(
+                () -> listener.onResponseBytes(Listener.UNKNOWN_REQUEST_ID)));
     call.start(new StreamListener(), new Metadata());
     call.request(PREFETCHED_BATCH_COUNT);
   }

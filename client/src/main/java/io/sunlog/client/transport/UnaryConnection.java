@@ -45,7 +45,15 @@ public final class UnaryConnection implements Connection {
     this.listener = listener;
     this.loop = loop;
     unsentRequests = new UnsentRequests(listener);
-    channel = Sockets.createGrpcChannel(host, port, credentials, ioLoop, loop);
+    channel =
+        Sockets.createGrpcChannel(host, port, credentials, ioLoop, loop, this::reportSocketBytes);
+  }
+
+  /** Runs on the I/O thread. */
+  private void reportSocketBytes() {
+    if (!loop.isShuttingDown()) {
+      loop.execute(listener::onSocketBytes);
+    }
   }
 
   @SuppressWarnings("unchecked") // The method takes the field's message type and returns Response.
@@ -121,7 +129,7 @@ public final class UnaryConnection implements Connection {
         loop.execute(
             () -> {
               if (response == null) {
-                listener.onResponseBytes();
+                listener.onResponseBytes(requestId);
               }
             });
       }
