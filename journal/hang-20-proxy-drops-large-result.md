@@ -31,7 +31,19 @@ An independent tester of the clients (a model) then showed that 8 answers of 5 M
 
 The transfers now share one window, and each has at least one chunk in flight. `ResultChunksTest.concurrentTransfersOnASlowLinkAllComplete` failed without that, and `proxied_large_answers_never_arrive.py` passes: all 8 arrived in 7.8 s. By calculation, a chunk waits behind at most 23 others, which fits the timeout from 12 Mbit/s.
 
-An independent tester of the clients' fixes (a model) confirmed the limit: three concurrent answers starve at 3 Mbit/s, and passed from 6 Mbit/s. `ResultChunksTest.concurrentTransfersOnAVerySlowLinkAllComplete` is expected to fail. A fix needs both ends to count another transfer's chunks as progress, and the gateway not to resend a batch whose first chunk is queued. It has not been tried.
+An independent tester of the clients' fixes (a model) confirmed the limit: three concurrent answers starve at 3 Mbit/s, and passed from 6 Mbit/s. Three rules fixed that:
+
+| Rule | Without it |
+|---|---|
+| At both ends, a transfer is not idle while other chunks cross its link, up to the 40 that can be queued before its own | It expires in the queue. Without the bound, an abandoned one would keep its slot |
+| A proxy ignores a resent batch whose result it is sending | The copies take all 8 slots, and a copy's `overloaded` ends the request |
+| The gateway acknowledges unused chunks too, with transfer id 0 | The chunks of requests that have timed out look like a silent link |
+
+A request whose first chunk is queued for 5 s still times out, and its retry succeeds once the queue is shorter. Deferring that timeout was rejected by reasoning, as the gateway cannot tell such a request from a lost one.
+Cost: after the loss of a first chunk, the resend waits until the proxy's transfer has expired.
+
+`ResultChunksTest.concurrentTransfersOnAVerySlowLinkAllComplete` was an expected failure, and passes. The planted bug is `queued-result-transfer-expires`. With `MBIT_S=3 QUERY_COUNT=3`, the script's answers arrived in 40.2 s; their bytes take 40 s.
+`LargeResultTest.concurrentProxiedResultsArriveOnAVerySlowLink` runs three writes through whole replicas. Its first version also ran eight, passed with three seeds, and failed without each of the rules. That case was removed, as it exhausted a heap of 1.2 GB.
 
 ## A race in the test's set-up
 

@@ -49,6 +49,7 @@ public final class Gateway {
   private final GatewayIntake intake;
   private final CommandProposer proposer;
   private final ResultChunkSender chunkSender;
+  private final ChunkTimers chunkTimers;
   private final CreditController creditController;
   private final WriteByteLimit writeByteLimit;
   private final ReplicaContext.Stopwatch sinceScan;
@@ -84,6 +85,7 @@ public final class Gateway {
     deliveries = new Mailbox<>(intake.maxResultBytes);
     proposer = new CommandProposer(intake, local.terms(), proposals, reads);
     chunkSender = new ResultChunkSender(context);
+    chunkTimers = new ChunkTimers(context);
     creditController = new CreditController(context, intake.credits);
     writeByteLimit = new WriteByteLimit(context, intake.credits);
     sinceScan = context.startStopwatch();
@@ -119,18 +121,11 @@ public final class Gateway {
           batch.getResults().deliverResults(ProxyReplies.readResults(reply));
         }
       }
-      case Message.ProxyResultChunk chunk -> {
-        PendingBatch batch = batchesById.get(chunk.batchId());
-        if (batch != null && chunk.requesterBootId() == context.getBootId()) {
-          if (batch.resultAssembler == null) {
-            batch.resultAssembler = new ResultAssembler(context, batch.getResults());
-          }
-          batch.resultAssembler.addChunk(origin, chunk);
-        }
-      }
+      case Message.ProxyResultChunk chunk -> receiveChunk(origin, chunk);
       case Message.ProxyChunkAcknowledgement acknowledgement ->
           chunkSender.sendNextChunk(origin, acknowledgement.transferId());
-      case Message.ProxyBatchMessage _ when proxyOrigins.contains(origin) -> {}
+      case Message.ProxyBatchMessage _
+          when proxyOrigins.contains(origin) || chunkSender.hasTransfer(origin) -> {}
       // The peer's own entry may already be applied here, so this replica needs another.
       case Message.ProxyCommands proxied ->
           admitProxiedBatch(
@@ -239,6 +234,23 @@ public final class Gateway {
   /** Gives {@code outcome} to every unanswered request, as the replica has stopped. */
   public void abortBatches(Outcome outcome) {
     batchesById.values().forEach(batch -> batch.getResults().completeRemaining(outcome));
+  }
+
+  /** An unused chunk is acknowledged too, as it shows the proxy that the link's queue advances. */
+  private void receiveChunk(ProxyOrigin origin, Message.ProxyResultChunk chunk) {
+    chunkTimers.recordChunk(origin.sender());
+    long transferId = ResultChunkSender.NO_TRANSFER;
+    PendingBatch batch = batchesById.get(chunk.batchId());
+    if (batch != null && chunk.requesterBootId() == context.getBootId()) {
+      if (batch.resultAssembler == null) {
+        batch.resultAssembler = new ResultAssembler(chunkTimers, batch.getResults());
+      }
+      if (batch.resultAssembler.addChunk(origin, chunk)) {
+        transferId = chunk.transferId();
+      }
+    }
+    context.sendMessage(
+        origin.sender(), new Message.ProxyChunkAcknowledgement(chunk.batchId(), transferId));
   }
 
   private void admitProxiedBatch(ProxyOrigin origin, PendingBatch batch, long inheritedAgeNanos) {

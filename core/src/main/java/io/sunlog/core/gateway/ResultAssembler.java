@@ -1,6 +1,5 @@
 package io.sunlog.core.gateway;
 
-import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.PendingResults;
@@ -17,24 +16,25 @@ final class ResultAssembler {
     final ProxyOrigin source;
     final long id;
     final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    final ReplicaContext.Stopwatch sinceChunk = context.startStopwatch();
+    ChunkTimers.Timer idleTimer;
 
     Transfer(ProxyOrigin source, long id) {
       this.source = source;
       this.id = id;
+      idleTimer = timers.startTimer(source.sender());
     }
 
     boolean isActive() {
-      return !sinceChunk.hasElapsed(ResultChunkSender.IDLE_TIMEOUT_NANOS);
+      return !idleTimer.hasExpired();
     }
   }
 
-  private final ReplicaContext context;
+  private final ChunkTimers timers;
   private final PendingResults results;
   private final Map<Integer, Transfer> transfersByPosition = new HashMap<>();
 
-  ResultAssembler(ReplicaContext context, PendingResults results) {
-    this.context = context;
+  ResultAssembler(ChunkTimers timers, PendingResults results) {
+    this.timers = timers;
     this.results = results;
   }
 
@@ -43,7 +43,8 @@ final class ResultAssembler {
     return transfersByPosition.values().stream().anyMatch(Transfer::isActive);
   }
 
-  void addChunk(ProxyOrigin source, Message.ProxyResultChunk chunk) {
+  /** Returns whether the next chunk of this transfer is needed. */
+  boolean addChunk(ProxyOrigin source, Message.ProxyResultChunk chunk) {
     int position = chunk.result().position();
     Transfer transfer = transfersByPosition.get(position);
     if (chunk.offset() == 0
@@ -57,20 +58,19 @@ final class ResultAssembler {
         || !transfer.source.equals(source)
         || transfer.id != chunk.transferId()
         || transfer.bytes.size() != chunk.offset()) {
-      return;
+      return false;
     }
     Outcome outcome = chunk.result().outcome();
     transfer.bytes.writeBytes(ProxyReplies.getResultBytes(outcome));
-    transfer.sinceChunk.restart();
+    transfer.idleTimer = timers.startTimer(source.sender());
     if (transfer.bytes.size() < chunk.totalBytes()) {
-      context.sendMessage(
-          source.sender(), new Message.ProxyChunkAcknowledgement(chunk.batchId(), transfer.id));
-      return;
+      return true;
     }
     transfersByPosition.remove(position);
     ResultBatch completed = new ResultBatch(1);
     completed.addOutcome(
         position, ProxyReplies.replaceResultBytes(outcome, transfer.bytes.toByteArray()));
     results.deliverResults(completed);
+    return false;
   }
 }

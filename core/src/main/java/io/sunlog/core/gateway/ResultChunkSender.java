@@ -21,25 +21,40 @@ final class ResultChunkSender {
   private static final int WINDOW_CHUNK_COUNT = 16;
   private static final int MAX_TRANSFER_COUNT = 8;
 
+  /** The window, a chunk of each transfer beyond it, and the ends of transfers that were sent. */
+  static final int MAX_QUEUED_CHUNK_COUNT = 2 * WINDOW_CHUNK_COUNT + MAX_TRANSFER_COUNT;
+
+  /** The {@code transferId} of an acknowledgement that requests no further chunk. */
+  static final long NO_TRANSFER = 0;
+
   private record Transfer(ProxyOrigin origin, long id) {}
 
-  private final class Progress {
+  private static final class Progress {
     final ProxyResults.Result result;
-    final ReplicaContext.Stopwatch sinceChunk = context.startStopwatch();
+    ChunkTimers.Timer idleTimer;
     int sentBytes;
     int unacknowledgedCount;
 
-    Progress(ProxyResults.Result result) {
+    Progress(ProxyResults.Result result, ChunkTimers.Timer idleTimer) {
+      this.idleTimer = idleTimer;
       this.result = result;
     }
   }
 
   private final ReplicaContext context;
   private final Map<Transfer, Progress> transfers = new HashMap<>();
+  private final ChunkTimers timers;
   private long lastTransferId;
 
   ResultChunkSender(ReplicaContext context) {
     this.context = context;
+    timers = new ChunkTimers(context);
+  }
+
+  /** Returns whether a result of the batch {@code origin} is being sent. */
+  boolean hasTransfer(ProxyOrigin origin) {
+    return !transfers.isEmpty()
+        && transfers.keySet().stream().anyMatch(transfer -> transfer.origin().equals(origin));
   }
 
   void startTransfer(ProxyOrigin origin, ProxyResults.Result result) {
@@ -50,18 +65,19 @@ final class ResultChunkSender {
       return;
     }
     Transfer transfer = new Transfer(origin, ++lastTransferId);
-    Progress progress = new Progress(result);
+    Progress progress = new Progress(result, timers.startTimer(origin.sender()));
     transfers.put(transfer, progress);
     fillWindow(transfer, progress);
   }
 
-  /** Handles the acknowledgement of one chunk. It does nothing if the transfer has ended. */
+  /** Handles the acknowledgement of one chunk. It sends nothing if the transfer has ended. */
   void sendNextChunk(ProxyOrigin origin, long transferId) {
+    timers.recordChunk(origin.sender());
     Transfer transfer = new Transfer(origin, transferId);
     Progress progress = transfers.get(transfer);
     if (progress != null) {
       progress.unacknowledgedCount = Math.max(0, progress.unacknowledgedCount - 1);
-      progress.sinceChunk.restart();
+      progress.idleTimer = timers.startTimer(origin.sender());
       fillWindow(transfer, progress);
     }
   }
@@ -99,6 +115,6 @@ final class ResultChunkSender {
   }
 
   void removeIdleTransfers() {
-    transfers.values().removeIf(progress -> progress.sinceChunk.hasElapsed(IDLE_TIMEOUT_NANOS));
+    transfers.values().removeIf(progress -> progress.idleTimer.hasExpired());
   }
 }

@@ -21,7 +21,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ResultChunksTest implements Effects, ResultSink {
   private static final ProxyOrigin PEER = new ProxyOrigin(1, 7, 3);
@@ -41,8 +40,9 @@ class ResultChunksTest implements Effects, ResultSink {
   private final List<Message> messages = new ArrayList<>();
   private final List<ResultBatch> delivered = new ArrayList<>();
   private final ResultChunkSender sender = new ResultChunkSender(context);
+  private final ChunkTimers timers = new ChunkTimers(context);
   private final ResultAssembler assembler =
-      new ResultAssembler(context, new PendingResults(1, this));
+      new ResultAssembler(timers, new PendingResults(1, this));
 
   @Test
   void chunksOfTwoAttemptsAreNeverMixed() {
@@ -92,9 +92,24 @@ class ResultChunksTest implements Effects, ResultSink {
 
   /** The link has 3 Mbit/s. */
   @Test
-  @ExpectedToFail(value = "HANG-20", withExceptions = AssertionError.class)
   void concurrentTransfersOnAVerySlowLinkAllComplete() {
     assertConcurrentTransfersComplete(6);
+  }
+
+  @Test
+  void gatewayWaitsOnlyForTheChunksThatMayBeQueuedBeforeItsOwn() {
+    assembler.addChunk(PEER, sendChunks(1).getFirst());
+    advanceByIdleTimeout();
+    timers.recordChunk(PEER.sender() + 1);
+    assertThat(assembler.isReceiving()).isFalse();
+
+    for (int count = 0; count < ResultChunkSender.MAX_QUEUED_CHUNK_COUNT; count++) {
+      timers.recordChunk(PEER.sender());
+      assertThat(assembler.isReceiving()).isTrue();
+    }
+
+    timers.recordChunk(PEER.sender());
+    assertThat(assembler.isReceiving()).isFalse();
   }
 
   private void assertConcurrentTransfersComplete(int chunksPerIdleTimeout) {

@@ -31,7 +31,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Reads through a peer, of a feed record whose result exceeds the transport's frame limit. */
+/** Feed reads and writes through a peer, with a result that exceeds the transport's frame limit. */
 class LargeResultTest extends Scenario {
   private static final int FRAME_LIMIT_BYTES = 4 << 20;
   private static final int SNAPSHOT_INTERVAL_BYTES = 4 << 10;
@@ -167,6 +167,38 @@ class LargeResultTest extends Scenario {
     network.limitDownlink(LONDON_1, SLOW_BYTES_PER_SECOND);
 
     assertConcurrentReadsSucceed(largeIndexes);
+  }
+
+  /** The link has 3 Mbit/s, so each result takes 11.2 s. */
+  @Test
+  void concurrentProxiedResultsArriveOnAVerySlowLink() {
+    int writeCount = 3;
+    builder.setStateMachines(_ -> new LargeResultFactory()).setEncodesMessages(true);
+    builder.setFeedRetentionBytes(1 << 30);
+    useShortLinks();
+    startCluster();
+    network.cutLink(TOKYO_1, LONDON_1);
+    pollUntil("london-1 to proxy", () -> cluster.getStatus(LONDON_1).proxy() >= 0);
+    network.limitDownlink(LONDON_1, 375_000);
+
+    for (int count = 0; count < writeCount; count++) {
+      resendUntilOk(session.assignSequence(largeRequest));
+      cluster.runFor(ofMillis(20));
+    }
+    cluster.runFor(ofSeconds(15L * writeCount));
+
+    assertThat(loadCalls.stream().filter(Call::isOk).count()).isEqualTo(writeCount);
+  }
+
+  private void resendUntilOk(Request write) {
+    Call call = cluster.submitRequest(LONDON_1, write);
+    loadCalls.add(call);
+    call.setCallback(
+        () -> {
+          if (!call.isOk()) {
+            cluster.scheduleAction(ofMillis(500), () -> resendUntilOk(write));
+          }
+        });
   }
 
   private void assertConcurrentReadsSucceed(List<Long> indexes) {
