@@ -23,3 +23,9 @@ A scan of the busy sockets, at most every 100 ms. If all of a pool's sockets fal
 
 `HttpConnectionPoolTest.replacesOnlyTheSilentSocketOfAnAbandonedRequest` failed on the old code.
 `silent_busy_sockets_fill_http_pool.py` passes: with a pool of 8, 315 writes were refused in the first 10 s, and none in the next 50 s.
+
+## The probe before an upload
+
+An independent tester of the clients (a model) found that the probe before a large request stayed pending indefinitely. Its silent socket was never closed, which blocked a pool of one.
+That probe now expires after 4 s. `LargeMessageTest.lostProbeBeforeAnUploadExpires` failed on the old code, and the script is `silent_upload_probe_keeps_http_socket.py`.
+The liveness probe had the same mistake: see HANG-76. Since HANG-74, the 5 s count from the request.
