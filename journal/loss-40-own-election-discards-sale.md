@@ -8,9 +8,11 @@
 
 **Fix.** With `f + 1` votes in the fast ballot of the term after its last entry, a replica knows that no other has led that term. Its log shows that it has not either. The term then counts as not begun.
 
-**What remains.** The votes are in memory only, so a restart of the candidate forgets them. They do not count if another survivor leads the recovery, or in an ordinary election. Those cases could be narrowed further, which was not attempted.
-If the candidate's disk is lost too, it may have won, and LOSS-26's argument applies.
+The first fix counted only a replica's own votes in a fast ballot. Fast votes reach every replica, so any survivor now counts them, if the candidate's process still runs: had it won, it would refuse the shorter log. A candidate also counts its votes in an ordinary election.
+
+**What remains.** A restart of the candidate ends the evidence (`saleIsKeptAfterARestartOfTheFailedCandidate`, expected to fail). Storing the votes was rejected by reasoning: a leader can commit on three followers before its own fsync, so after a crash its disk does not show whether it had won.
+Only the candidate sees the votes of an ordinary election, and a term that it skipped has none. If the candidate's disk is lost too, LOSS-26's argument applies.
 
 **Cost.** None.
 
-**Test.** `UncommittedTailTest.saleThatOneOfSixSurvivorsHoldsIsKeptAfterAFailedFastElection` failed before the fix. Its first version lost all three disks at once, so no election began. The planted bug is `recovery-ignores-own-votes`.
+**Test.** `UncommittedTailTest.saleThatOneOfSixSurvivorsHoldsIsKeptAfterAFailedFastElection` failed before the fix. Its first version lost all three disks at once, so no election began. The tests of another survivor and of an ordinary election failed before the second fix. The planted bug is `recovery-ignores-own-votes`.

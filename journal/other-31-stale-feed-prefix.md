@@ -22,5 +22,6 @@ The script required exit code 0 of the returning replica's backup, which is LOSS
 
 **With most peers down.** Three replicas can commit and delete entries alone, so the retention of three peers now suffices, as does that of most peers.
 If one of those three is also unreachable or replaced, a read starts at the old records, and then gets `log_compacted`: the heartbeats are then those of a lost record beside two small limits.
+`ExpiredGapTest.readStartsAfterTheGapThatOnlyOnePeerReportsAsDeleted` is expected to fail.
 
 **Tests.** `ExpiredGapTest` and `FeedTest.restartKeepsThePrefixThatTheSizeLimitDeletedExpired` fail without the fix, as did `returning_replica_serves_expired_prefix.py` in both modes.

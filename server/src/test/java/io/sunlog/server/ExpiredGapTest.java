@@ -23,6 +23,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replica returns after the retention of its peers has passed the end of its feed. */
 @Timeout(240)
@@ -31,30 +32,9 @@ class ExpiredGapTest {
 
   @Test
   void readWithoutFromStartsAfterTheGap(@TempDir Path directory) throws Exception {
-    List<ServerConfiguration> configurations =
-        TestConfigurations.createCluster(directory, 3).stream()
-            .map(ExpiredGapTest::limitRetention)
-            .toList();
+    List<ServerConfiguration> configurations = createConfigurations(directory);
     try (MonitoredCluster cluster = new MonitoredCluster(configurations)) {
-      cluster.startCluster();
-      cluster.moveLeader(0);
-      cluster.sendTraffic(RETURNING_REPLICA);
-      cluster.stopReplica(RETURNING_REPLICA);
-      // The log is kept for at most 4 snapshots.
-      for (int snapshotCount = 0; snapshotCount < 8; snapshotCount++) {
-        long snapshotIndex = getSnapshotIndex(cluster);
-        while (getSnapshotIndex(cluster) == snapshotIndex) {
-          cluster.sendWrite(0, "/v1/log", "'data':'" + "A".repeat(32 << 10) + "'");
-        }
-      }
-      cluster.startReplica(RETURNING_REPLICA);
-
-      waitUntil(
-          () -> {
-            JsonNode page = cluster.getJson(RETURNING_REPLICA, "/v1/log");
-            assertThat(page.path("truncated_before").asLong()).isGreaterThan(1);
-            assertThat(page.path("next_index").asLong()).isGreaterThan(page.path("index").asLong());
-          });
+      restartReplicaAfterExpiry(cluster);
       assertThat(
               cluster
                   .sendGet(RETURNING_REPLICA, "/v1/log?event=" + MonitoredCluster.EVENT_ID)
@@ -70,6 +50,53 @@ class ExpiredGapTest {
       assertThat(indexes).as("the backup's indexes").startsWith(1L, 2L);
       assertThat(backup.getFirstFeedIndex()).as("the index after the gap").isGreaterThan(1);
     }
+  }
+
+  @Test
+  @ExpectedToFail(value = "OTHER-31", withExceptions = AssertionError.class)
+  void readStartsAfterTheGapThatOnlyOnePeerReportsAsDeleted(@TempDir Path directory)
+      throws Exception {
+    List<ServerConfiguration> configurations = createConfigurations(directory);
+    try (MonitoredCluster cluster = new MonitoredCluster(configurations)) {
+      restartReplicaAfterExpiry(cluster);
+
+      cluster.stopReplica(1);
+      Files.move(configurations.get(1).node().dataDirectory(), directory.resolve("lost"));
+      cluster.startReplica(1);
+      waitUntil(() -> assertThat(cluster.sendGet(1, "/readyz").statusCode()).isEqualTo(200));
+
+      assertThat(cluster.getJson(RETURNING_REPLICA, "/v1/log").path("truncated_before").asLong())
+          .as("truncated_before after the disk replacement")
+          .isGreaterThan(1);
+    }
+  }
+
+  private static List<ServerConfiguration> createConfigurations(Path directory) throws Exception {
+    return TestConfigurations.createCluster(directory, 3).stream()
+        .map(ExpiredGapTest::limitRetention)
+        .toList();
+  }
+
+  private static void restartReplicaAfterExpiry(MonitoredCluster cluster) throws Exception {
+    cluster.startCluster();
+    cluster.moveLeader(0);
+    cluster.sendTraffic(RETURNING_REPLICA);
+    cluster.stopReplica(RETURNING_REPLICA);
+    // The log is kept for at most 4 snapshots.
+    for (int snapshotCount = 0; snapshotCount < 8; snapshotCount++) {
+      long snapshotIndex = getSnapshotIndex(cluster);
+      while (getSnapshotIndex(cluster) == snapshotIndex) {
+        cluster.sendWrite(0, "/v1/log", "'data':'" + "A".repeat(32 << 10) + "'");
+      }
+    }
+    cluster.startReplica(RETURNING_REPLICA);
+
+    waitUntil(
+        () -> {
+          JsonNode page = cluster.getJson(RETURNING_REPLICA, "/v1/log");
+          assertThat(page.path("truncated_before").asLong()).isGreaterThan(1);
+          assertThat(page.path("next_index").asLong()).isGreaterThan(page.path("index").asLong());
+        });
   }
 
   private static BackupFile downloadBackup(ServerConfiguration server, Path file) throws Exception {

@@ -368,6 +368,15 @@ public final class Candidate {
 
   private void recordGrant(Ballot ballot, int replica) {
     ballot.grants |= ReplicaSets.of(replica);
+    if (!ballot.request.preVote() && ballot.request.bootIds().isEmpty()) {
+      takeover
+          .getPlanner()
+          .recordVotes(
+              ballot.request.term(),
+              context.getSelf(),
+              context.getBootId(),
+              ReplicaSets.countMembers(ballot.grants));
+    }
     completeIfGranted(ballot);
   }
 

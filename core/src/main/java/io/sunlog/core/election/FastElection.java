@@ -155,14 +155,19 @@ public final class FastElection {
   }
 
   private void countVote(int replica, FastBallot counted) {
-    if (counted.candidate() != context.getSelf()
-        || !counted.equals(ballot)
-        || !isUndecided(counted)) {
+    if (!counted.equals(ballot) || !isUndecided(counted)) {
       return;
     }
     voters |= ReplicaSets.of(replica);
-    takeover.getPlanner().recordOwnVotes(counted.term(), ReplicaSets.countMembers(voters));
-    if (ReplicaSets.contains(voters, context.getSelf())
+    takeover
+        .getPlanner()
+        .recordVotes(
+            counted.term(),
+            counted.candidate(),
+            counted.bootIds().get(counted.candidate()),
+            ReplicaSets.countMembers(voters));
+    if (counted.candidate() == context.getSelf()
+        && ReplicaSets.contains(voters, context.getSelf())
         && ReplicaSets.countMembers(voters) >= context.getMembership().getFastElectionQuorum()
         && candidate.mayCountOwnVote(counted.lastPosition())) {
       // Its own vote is counted once, so it cannot win the term again after stepping down.

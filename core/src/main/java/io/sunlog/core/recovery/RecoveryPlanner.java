@@ -15,6 +15,8 @@ import io.sunlog.core.support.Timeouts;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 
 /**
@@ -60,6 +62,10 @@ public final class RecoveryPlanner {
   /** A larger lead shows a leader's wrong clock, as protocol 2 causes at most two years at once. */
   private static final long MAX_INDEX_LEAD_MILLIS = 10 * 365 * 86_400_000L;
 
+  private static final int MAX_SOLE_CANDIDATE_COUNT = 8;
+
+  private record CandidateStart(int replica, long bootId) {}
+
   private final ReplicaContext context;
   private final LocalState local;
   private final ReplicatedLog log;
@@ -72,8 +78,8 @@ public final class RecoveryPlanner {
   private long plannedStartIndex;
   private long termBeforePlans;
 
-  /** The last term in which this start's votes have left no other replica an election quorum. */
-  private long ownCandidacyTerm;
+  /** For recent terms, the candidate whose votes have left no other an election quorum. */
+  private final NavigableMap<Long, CandidateStart> soleCandidatesByTerm = new TreeMap<>();
 
   RecoveryPlanner(ReplicaContext context, LocalState local, Supplier<AppliedState> appliedState) {
     this.appliedState = appliedState;
@@ -91,10 +97,16 @@ public final class RecoveryPlanner {
     highestMarkedPosition = position;
   }
 
-  /** Takes the number of durable votes for this replica in {@code term}. */
-  public void recordOwnVotes(long term, int voteCount) {
+  /**
+   * Takes the number of durable votes in {@code term} for the start {@code bootId} of {@code
+   * candidate}.
+   */
+  public void recordVotes(long term, int candidate, long bootId, int voteCount) {
     if (voteCount > context.getMembership().getToleratedFailures()) {
-      ownCandidacyTerm = term;
+      soleCandidatesByTerm.put(term, new CandidateStart(candidate, bootId));
+      if (soleCandidatesByTerm.size() > MAX_SOLE_CANDIDATE_COUNT) {
+        soleCandidatesByTerm.pollFirstEntry();
+      }
     }
   }
 
@@ -209,11 +221,27 @@ public final class RecoveryPlanner {
     int reliableCount =
         (metadata.isFlagged() || metadata.isCopied() ? 0 : 1)
             + peers.countPeers(peers::hasReliableDisk);
-    long logTerm = log.getLastPosition().term();
-    // The log would have an entry of ownCandidacyTerm if this replica had won it.
-    return metadata.getLastOrdinaryTerm()
-            <= (ownCandidacyTerm == logTerm + 1 ? ownCandidacyTerm : logTerm)
+    long lastExcludedTerm = log.getLastPosition().term();
+    while (hasSoleCandidateSurvived(lastExcludedTerm + 1)) {
+      lastExcludedTerm++;
+    }
+    return metadata.getLastOrdinaryTerm() <= lastExcludedTerm
         && reliableCount > context.getMembership().getToleratedFailures();
+  }
+
+  /**
+   * If that process had won {@code term}, its log would have an entry of it, and it would not vote
+   * for this log in a recovery. A restart can lose that entry before its fsync.
+   */
+  private boolean hasSoleCandidateSurvived(long term) {
+    CandidateStart candidate = soleCandidatesByTerm.get(term);
+    if (candidate == null) {
+      return false;
+    }
+    return candidate.replica() == context.getSelf()
+        ? candidate.bootId() == context.getBootId()
+        : candidate.bootId() == peers.getBootId(candidate.replica())
+            && peers.hasReliableDisk(candidate.replica());
   }
 
   /**

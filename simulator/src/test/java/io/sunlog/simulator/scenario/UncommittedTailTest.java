@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The evidence on which a recovery keeps or discards entries that only one survivor holds. */
 class UncommittedTailTest extends Scenario {
@@ -35,18 +36,69 @@ class UncommittedTailTest extends Scenario {
 
   @Test
   void saleThatOneOfSixSurvivorsHoldsIsKeptAfterAFailedFastElection() {
+    loseDisksDuringFastElection(SEOUL, VIRGINIA_1);
+
+    assertRecoveryKeepsTheSale(TOKYO_2);
+  }
+
+  @Test
+  void saleIsKeptAfterTheFailedFastElectionOfAnotherSurvivor() {
+    loseDisksDuringFastElection(VIRGINIA_1, VIRGINIA_2);
+    // Of equal logs, that of a replica which has just stalled ranks last.
+    getReplica(TOKYO_2).pauseProcess();
+    cluster.runFor(ofSeconds(1));
+    getReplica(TOKYO_2).resumeProcess();
+    cluster.runFor(ofSeconds(1));
+
+    assertRecoveryKeepsTheSale(SEOUL);
+  }
+
+  @Test
+  void saleIsKeptAfterAFailedOrdinaryElection() {
     startCluster();
     replicateOnlyTo(TOKYO_2, SEOUL);
     sellSeatWithoutAnnouncingTheCommit();
-    network.dropMessages(hasType(Message.FastVote.class).and(Messages.isFrom(SEOUL, VIRGINIA_1)));
+    applyToReplicas(SimulatedReplica::killProcess, getAllReplicas());
+    network.dropMessages(hasType(Message.LogTailChunk.class));
+    applyToReplicas(SimulatedReplica::startProcess, getReplicasExcept(TOKYO_1));
+    assertThat(cluster.awaitEvent(ProtocolEvent.ELECTION_STARTED).replica()).isEqualTo(TOKYO_2);
+    applyToReplicas(SimulatedReplica::wipeDisk, TOKYO_1, SEOUL, VIRGINIA_1);
+    applyToReplicas(SimulatedReplica::startProcess, TOKYO_1, SEOUL, VIRGINIA_1);
+    cluster.runFor(ofSeconds(5));
+    network.releaseAllRules();
+    network.dropMessages(hasType(Message.LogTailChunk.class));
+
+    assertRecoveryKeepsTheSale(TOKYO_2);
+  }
+
+  @Test
+  @ExpectedToFail(value = "LOSS-40", withExceptions = AssertionError.class)
+  void saleIsKeptAfterARestartOfTheFailedCandidate() {
+    loseDisksDuringFastElection(SEOUL, VIRGINIA_1);
+    getReplica(TOKYO_2).restartProcess();
+    cluster.runFor(ofSeconds(5));
+
+    assertRecoveryKeepsTheSale(TOKYO_2);
+  }
+
+  private void loseDisksDuringFastElection(int firstVoter, int secondVoter) {
+    startCluster();
+    replicateOnlyTo(TOKYO_2, SEOUL);
+    sellSeatWithoutAnnouncingTheCommit();
+    network.dropMessages(
+        hasType(Message.FastVote.class).and(Messages.isFrom(firstVoter, secondVoter)));
     getReplica(TOKYO_1).killProcess();
     cluster.awaitCondition(
         "a vote of tokyo-2", () -> getReporters(ProtocolEvent.FAST_VOTE_CAST).contains(TOKYO_2));
-    replaceDisks(TOKYO_1, SEOUL, VIRGINIA_1);
+    replaceDisks(TOKYO_1, firstVoter, secondVoter);
     assertThat(cluster.getStatus(TOKYO_2).term()).isEqualTo(2);
+  }
 
+  private void assertRecoveryKeepsTheSale(int expectedWinner) {
+    assertThat(requestRecovery(false)).contains("A recovery keeps that log");
     awaitOk(cluster.submitRequest(LONDON_1, new Recover(true)));
 
+    assertThat(getReporters(ProtocolEvent.RECOVERY_STARTED)).containsExactly(expectedWinner);
     assertThat(readSeat(TOKYO_1, SEAT)).isEqualTo(SEAT_STATE_SOLD);
   }
 
