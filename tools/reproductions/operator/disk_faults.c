@@ -50,9 +50,10 @@ __attribute__((constructor)) static void map_control_file(void) {
   int fd = open("/proc/self/cmdline", O_RDONLY);
   ssize_t length = read(fd, arguments, sizeof arguments - 1);
   close(fd);
-  char *option = length > 0 ? memmem(arguments, length, "serve\0--config", 15) : NULL;
+  char *option = length > 0 ? memmem(arguments, length, "--config", 9) : NULL;
   if (!directory || !option) return;
-  char *replica = strrchr(option + 15, '/') + 1, path[1024];
+  if (!memmem(arguments, length, "serve\0--config", 15) && !memmem(arguments, length, "\0backup", 8)) return;
+  char *replica = strrchr(option + 9, '/') + 1, path[1024];
   *strrchr(replica, '.') = 0;
   snprintf(data_marker, sizeof data_marker, "/data/%s", replica);
   snprintf(path, sizeof path, "%s/%s", directory, replica);
@@ -163,7 +164,9 @@ ssize_t pread64(int fd, void *buffer, size_t length, off_t offset) {
   struct stat status;
   if (control && control->action == FAIL_SECTOR && resolve_data_path(fd, path) && matches_rule(READ, path) &&
       fstat(fd, &status) == 0 && status.st_ino == control->sector_inode &&
-      offset < control->sector_offset + SECTOR_BYTES && offset + (off_t)length > control->sector_offset) {
+      // A negative sector_offset makes the whole file unreadable.
+      (control->sector_offset < 0 ||
+       (offset < control->sector_offset + SECTOR_BYTES && offset + (off_t)length > control->sector_offset))) {
     if (offset >= control->sector_offset) return errno = EIO, -1;
     length = control->sector_offset - offset;
   }

@@ -22,7 +22,9 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,6 +43,11 @@ class BackupFeedTest {
     Payload noOp = new Payload.NoOp(0);
     var payloads = new TreeMap<>(Map.of(1L, ANNOUNCEMENT, 3L, noOp, 100L, new Payload.Recovery(3)));
     file = directory.resolve("backup");
+    backupOption = "--backup=" + file;
+    writeFile(payloads);
+  }
+
+  private void writeFile(NavigableMap<Long, Payload> payloads) throws IOException {
     try (OutputStream output = Files.newOutputStream(file)) {
       Backup backup =
           new Backup(
@@ -52,7 +59,17 @@ class BackupFeedTest {
           1);
       writer.finishFile();
     }
-    backupOption = "--backup=" + file;
+  }
+
+  @Test
+  void gapAtTheEndFailsAfterTheEarlierEntries() throws IOException {
+    writeFile(new TreeMap<>(Map.of(1L, ANNOUNCEMENT)));
+
+    Execution log = Execution.executeCommand("log", backupOption);
+    assertThat(log.output()).startsWith("1 ").hasLineCount(1);
+    assertThat(log.error()).contains("lacks the indexes 2 to 100");
+    assertThat(log.exitCode()).isOne();
+    assertThat(Execution.executeCommand("log", backupOption, "--limit=1").exitCode()).isZero();
   }
 
   @Test
@@ -86,7 +103,10 @@ class BackupFeedTest {
         .contains("entries_lost");
   }
 
-  private static FeedPage createPage(Map.Entry<Long, Payload> payload) {
+  private static FeedPage createPage(Map.@Nullable Entry<Long, Payload> payload) {
+    if (payload == null) {
+      return new FeedPage(101, 100, List.of());
+    }
     LogEntry entry = LogEntry.create(payload.getKey(), 1, 0, payload.getValue(), null);
     var record = new AppliedEntry(entry, AppliedEntry.Disposition.PROTOCOL, new byte[0]);
     return new FeedPage(payload.getKey(), 100, List.of(record));

@@ -128,7 +128,7 @@ public final class BackupCommand implements Callable<Integer> {
     }
   }
 
-  private static @Nullable LogEntry readFirstEntry(BackupFile backup) throws IOException {
+  static @Nullable LogEntry readFirstEntry(BackupFile backup) throws IOException {
     List<LogEntry> entries = new ArrayList<>();
     backup.readFeed(
         1,

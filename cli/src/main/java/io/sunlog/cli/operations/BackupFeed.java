@@ -2,6 +2,7 @@ package io.sunlog.cli.operations;
 
 import io.sunlog.api.v1.LogEntry;
 import io.sunlog.client.SunlogException;
+import io.sunlog.core.execution.StateImage;
 import io.sunlog.core.log.AppliedEntry;
 import io.sunlog.core.log.IndexSet;
 import io.sunlog.core.quorum.Membership;
@@ -19,6 +20,7 @@ final class BackupFeed {
   private final String eventId;
   private final LongConsumer truncationListener;
   private long nextIndex;
+  private boolean stoppedByVisitor;
 
   /** {@code fromIndex} and {@code eventId} are as in a {@code ReadLogRequest}. */
   BackupFeed(long fromIndex, String eventId, LongConsumer truncationListener) {
@@ -32,17 +34,33 @@ final class BackupFeed {
   void readEntries(Path file, Predicate<LogEntry> visitor) throws IOException {
     BackupFile backup = BackupFile.verifyFile(file);
     Membership membership = backup.findMembership();
-    if (membership == null || backup.getFirstFeedIndex() > backup.getBackup().image().index()) {
+    if (membership == null || BackupCommand.readFirstEntry(backup) == null) {
       throw new IOException(file + " has a state, but no change feed");
     }
     FeedTranslator translator = new FeedTranslator(backup.getBackup().clusterId(), membership);
+    StateImage image = backup.getBackup().image();
     backup.readFeed(
         fromIndex,
         record -> {
-          advancePosition(record, backup.getBackup().image().lostIndexes());
-          return (!eventId.isEmpty() && !FeedTranslator.isOnEvent(record, eventId))
-              || visitor.test(translator.translateEntry(record));
+          advancePosition(record, image.lostIndexes());
+          stoppedByVisitor =
+              (eventId.isEmpty() || FeedTranslator.isOnEvent(record, eventId))
+                  && !visitor.test(translator.translateEntry(record));
+          return !stoppedByVisitor;
         });
+    if (!stoppedByVisitor && nextIndex <= image.index()) {
+      throw createGapError(image.index() + 1, image.lostIndexes());
+    }
+  }
+
+  /** Returns the error for the gap from {@link #nextIndex} to before {@code endIndex}. */
+  private SunlogException createGapError(long endIndex, IndexSet lostIndexes) {
+    return new SunlogException(
+        Responses.createInvalid(
+                Responses.LOG_COMPACTED,
+                "the backup lacks the indexes " + nextIndex + " to " + (endIndex - 1))
+            .setLogPage(FeedTranslator.createGapPage(nextIndex, endIndex, lostIndexes))
+            .build());
   }
 
   private void advancePosition(AppliedEntry record, IndexSet lostIndexes) {
@@ -56,12 +74,7 @@ final class BackupFeed {
     }
     if (previousIndex >= nextIndex) {
       if (fromIndex > 0 || nextIndex > 1 || !eventId.isEmpty()) {
-        throw new SunlogException(
-            Responses.createInvalid(
-                    Responses.LOG_COMPACTED,
-                    "the backup lacks the indexes " + nextIndex + " to " + (index - 1))
-                .setLogPage(FeedTranslator.createGapPage(nextIndex, index, lostIndexes))
-                .build());
+        throw createGapError(index, lostIndexes);
       }
       truncationListener.accept(index);
     }

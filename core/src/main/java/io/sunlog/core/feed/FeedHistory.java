@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** Tracks the coverage of this replica's change feed, and dispatches the work on its gaps. */
 public final class FeedHistory {
   private static final long ATTACH_RETRY_NANOS = 1000 * Timeouts.MILLISECOND;
+  private static final long FETCH_PROGRESS_TIMEOUT_NANOS = 5000 * Timeouts.MILLISECOND;
   private static final long ABSENT_RETRY_NANOS = 60_000 * Timeouts.MILLISECOND;
 
   private final ReplicaContext context;
@@ -36,6 +37,7 @@ public final class FeedHistory {
   private final ReplicaContext.Stopwatch sinceAbsenceCheck;
   private final ReplicaContext.Stopwatch sinceFailedAttach;
   private final ReplicaContext.Stopwatch sinceAbsentRetry;
+  private final ReplicaContext.Stopwatch sinceFetchProgress;
   private final long initialUnanimousVoteTerm;
 
   /** The indexes up to a rejoin of an earlier start, whose fetch this start continues. */
@@ -56,6 +58,9 @@ public final class FeedHistory {
 
   /** The index of the last {@link DiskRequest.LowerRetainedIndex}. */
   private long requestedRetainedIndex = Long.MAX_VALUE;
+
+  /** The gaps at the last {@link #advanceTime}. */
+  private IndexSet previousGaps = IndexSet.EMPTY;
 
   private long installedIndex;
   private boolean savingAbsentIndexes;
@@ -88,6 +93,7 @@ public final class FeedHistory {
     pins = new FeedPins(context, local.peers());
     sinceFailedAttach = context.createStopwatch();
     sinceAbsentRetry = context.startStopwatch();
+    sinceFetchProgress = context.startStopwatch();
     sinceAbsenceCheck = context.createStopwatch();
   }
 
@@ -192,6 +198,10 @@ public final class FeedHistory {
   public void advanceTime() {
     IndexSet missing = coverage.getMissing();
     reportGaps(missing);
+    if (!missing.equals(previousGaps) || (hasGaps && !isInSync.getAsBoolean())) {
+      previousGaps = missing;
+      sinceFetchProgress.restart();
+    }
     if (sinceAbsentRetry.restartIfElapsed(ABSENT_RETRY_NANOS)) {
       retryAbsentIndexes();
     }
@@ -221,10 +231,13 @@ public final class FeedHistory {
   private IndexSet findLastCopies(long lastIndex) {
     return detachedIndexes.isEmpty()
         ? IndexSet.EMPTY
-        : detachedIndexes
-            .intersectWith(IndexSet.ofRange(coverage.retainedIndex(), lastIndex))
-            .withoutIndexes(coverage.stored())
-            .withoutIndexes(peerFeeds.getReachableIndexes());
+        : findDetachedGaps(lastIndex).withoutIndexes(peerFeeds.getReachableIndexes());
+  }
+
+  private IndexSet findDetachedGaps(long lastIndex) {
+    return detachedIndexes
+        .intersectWith(IndexSet.ofRange(coverage.retainedIndex(), lastIndex))
+        .withoutIndexes(coverage.stored());
   }
 
   /**
@@ -232,7 +245,11 @@ public final class FeedHistory {
    * sync knows the present one.
    */
   private void attachLastCopies() {
-    IndexSet indexes = findLastCopies(coverage.lastIndex());
+    // A peer also reports the indexes of a detached file that it turns out to be unable to read.
+    IndexSet indexes =
+        hasGaps && sinceFetchProgress.hasElapsed(FETCH_PROGRESS_TIMEOUT_NANOS)
+            ? findDetachedGaps(coverage.lastIndex())
+            : findLastCopies(coverage.lastIndex());
     if (attachingIndexes.isEmpty()
         && sinceFailedAttach.hasElapsed(ATTACH_RETRY_NANOS)
         && !indexes.isEmpty()

@@ -107,9 +107,15 @@ public record ReplicaStatus(
           && !heartbeat.diskStalled();
     }
 
-    /** Returns whether it is a connected voter whose change feed has no gap. */
+    /**
+     * Returns whether it is a connected voter with a working disk and no gap in its change feed.
+     */
     public boolean hasCompleteFeed() {
-      return connected && voter && heartbeat != null && heartbeat.feed().isComplete();
+      return connected
+          && voter
+          && heartbeat != null
+          && !heartbeat.diskStalled()
+          && heartbeat.feed().isComplete();
     }
 
     private PeerStatus createDisconnectedStatus() {

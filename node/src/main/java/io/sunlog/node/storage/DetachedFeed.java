@@ -28,7 +28,7 @@ final class DetachedFeed {
   private static final Pattern NAME_PATTERN =
       Pattern.compile("detached-feed-([1-9][0-9]{0,17})-([1-9][0-9]{0,17})(-[0-9]+)?");
 
-  /** After this many attempts, the unreadable blocks of a partly readable file count as lost. */
+  /** After this many attempts, the unreadable blocks of a file count as lost. */
   private static final int MAX_FAILED_ATTEMPTS = 30;
 
   /**
@@ -41,8 +41,8 @@ final class DetachedFeed {
     COMPLETE,
     /** No later record shows yet that every recovery has kept all the records. */
     UNPROVEN,
-    PARTLY_READABLE,
-    FAILED
+    READ_FAILED,
+    COPY_FAILED
   }
 
   /** {@code untried} are the {@code indexes} for which no attempt to attach has completed. */
@@ -169,7 +169,7 @@ final class DetachedFeed {
     if (result == AttachResult.COMPLETE) {
       // The errors of the other files may have ended too.
       exhaustedSegments.clear();
-    } else if (result == AttachResult.PARTLY_READABLE
+    } else if (result == AttachResult.READ_FAILED
         && segment.failedAttempts() >= MAX_FAILED_ATTEMPTS) {
       exhaustedSegments.add(name);
     }
@@ -201,11 +201,11 @@ final class DetachedFeed {
                   && !attachKeptRecords(salvage, part, gap, feed);
         }
       }
-      if (salvage.hasCopyFailed() || (file.hasReadFailed() && parts.isEmpty())) {
-        return AttachResult.FAILED;
+      if (salvage.hasCopyFailed()) {
+        return AttachResult.COPY_FAILED;
       }
       if (file.hasReadFailed()) {
-        return AttachResult.PARTLY_READABLE;
+        return AttachResult.READ_FAILED;
       }
       return unproven ? AttachResult.UNPROVEN : AttachResult.COMPLETE;
     } catch (NoSuchFileException | FileKind.VersionException _) {

@@ -3,10 +3,11 @@ package io.sunlog.node.storage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
+import java.nio.file.NoSuchFileException;
 
 /**
  * A file of the change feed. An unreadable block reads as zeros, so its records are corrupt, and
- * are fetched from a peer.
+ * are fetched from a peer. If the file cannot be opened, all its blocks are unreadable.
  */
 final class FeedFile implements FileSystem.File {
   private static final int BLOCK_BYTES = 4096;
@@ -15,7 +16,24 @@ final class FeedFile implements FileSystem.File {
   private boolean readFailed;
 
   FeedFile(FileSystem fileSystem, String name) throws IOException {
-    file = fileSystem.openFile(name);
+    file = openFile(fileSystem, name);
+    readFailed = file instanceof UnopenableFile;
+  }
+
+  private static FileSystem.File openFile(FileSystem fileSystem, String name) throws IOException {
+    try {
+      return fileSystem.openFile(name);
+    } catch (NoSuchFileException e) {
+      throw e;
+    } catch (IOException _) {
+      // This throws if the error is not specific to the file, such as a lack of descriptors.
+      var _ = fileSystem.listFiles();
+    }
+    try {
+      return fileSystem.openFile(name);
+    } catch (IOException e) {
+      return new UnopenableFile(fileSystem.readFileSize(name), e);
+    }
   }
 
   boolean hasReadFailed() {
@@ -73,5 +91,35 @@ final class FeedFile implements FileSystem.File {
   @Override
   public void close() throws IOException {
     file.close();
+  }
+
+  private record UnopenableFile(long sizeBytes, IOException openError) implements FileSystem.File {
+    @Override
+    public long getSize() {
+      return sizeBytes;
+    }
+
+    @Override
+    public void read(ByteBuffer target, long position) throws IOException {
+      throw openError;
+    }
+
+    @Override
+    public void write(ByteBuffer source, long position) throws IOException {
+      throw openError;
+    }
+
+    @Override
+    public void truncate(long newSizeBytes) throws IOException {
+      throw openError;
+    }
+
+    @Override
+    public void sync() throws IOException {
+      throw openError;
+    }
+
+    @Override
+    public void close() {}
   }
 }

@@ -66,6 +66,13 @@ public interface FileSystem {
   /** Opens a file, or throws {@link java.nio.file.NoSuchFileException}. */
   File openFile(String name) throws IOException;
 
+  /** Returns the size of a file, if possible also of one that cannot be opened. */
+  default long readFileSize(String name) throws IOException {
+    try (File file = openFile(name)) {
+      return file.getSize();
+    }
+  }
+
   /** Returns the id of a file, or throws {@link java.nio.file.NoSuchFileException}. */
   FileId getFileId(String name) throws IOException;
 

@@ -170,6 +170,11 @@ public final class LocalFileSystem implements FileSystem {
   }
 
   @Override
+  public long readFileSize(String name) throws IOException {
+    return Files.size(directory.resolve(name));
+  }
+
+  @Override
   public void renameFile(String source, String target) throws IOException {
     Files.move(
         directory.resolve(source), directory.resolve(target), StandardCopyOption.ATOMIC_MOVE);

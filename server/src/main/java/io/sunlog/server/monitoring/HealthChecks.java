@@ -7,6 +7,7 @@ import io.sunlog.core.quorum.Membership;
 import io.sunlog.node.SunlogNode;
 import io.sunlog.node.loop.ProtocolClock;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -41,8 +42,13 @@ public final class HealthChecks {
   /** Returns why the replica of {@code status} is not ready at {@code nowNanos}, or null. */
   public static @Nullable Failure checkReadiness(ReplicaStatus status, long nowNanos) {
     Failure stall = checkProgress(status, nowNanos, READINESS_TIMEOUT);
-    if (stall != null || status.ready()) {
+    if (stall != null) {
       return stall;
+    }
+    if (status.ready()) {
+      return hasIsolatedDiskStall(status)
+          ? new Failure("disk_stalled", "the replica's disk completes no writes")
+          : null;
     }
     if (status.drainPhase() != Drain.Phase.NONE) {
       return new Failure("draining", "the replica is about to stop");
@@ -70,6 +76,18 @@ public final class HealthChecks {
         "lagging",
         "the replica is not in sync with its leader; its applied index is "
             + status.appliedIndex());
+  }
+
+  /**
+   * Returns whether this replica's disk has stalled while the leader and a majority are available.
+   * In a wider stall it stays ready, because too few other gateways would remain.
+   */
+  private static boolean hasIsolatedDiskStall(ReplicaStatus status) {
+    List<ReplicaStatus.PeerStatus> peers = status.peers();
+    return ReplicaState.classifyReplica(status, status.self()) == ReplicaState.DISK_STALLED
+        && status.leader() != Membership.NO_REPLICA
+        && peers.get(status.leader()).isAvailable()
+        && peers.stream().filter(ReplicaStatus.PeerStatus::isAvailable).count() > peers.size() / 2;
   }
 
   /** Returns whether {@code status} is too old at {@code nowNanos} to describe the replica. */

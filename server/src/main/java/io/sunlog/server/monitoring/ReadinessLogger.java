@@ -10,7 +10,7 @@ import org.slf4j.event.Level;
 /** Logs each sampled change of a replica's readiness or leader. One thread calls it. */
 public final class ReadinessLogger {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReadinessLogger.class);
-  private static final Set<String> WARNING_REASONS = Set.of("no_leader", "stalled");
+  private static final Set<String> WARNING_REASONS = Set.of("no_leader", "stalled", "disk_stalled");
 
   private final Membership membership;
   private String loggedState = "";

@@ -7,9 +7,14 @@ import io.sunlog.core.disk.DiskRequest;
 import io.sunlog.core.log.IndexSet;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.message.Message;
+import io.sunlog.node.storage.FileSystem;
+import io.sunlog.node.storage.ForwardingFileSystem;
 import io.sunlog.node.storage.StorageOptions;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.AccessDeniedException;
+import java.util.HashSet;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -124,6 +129,51 @@ class FeedReadErrorTest {
     assertThat(gaps.ranges()).hasSize(4).allMatch(gap -> gap.last() - gap.first() < 3);
     restartStorage();
     assertThat(endErrorsAndFindGaps()).isEqualTo(gaps);
+  }
+
+  @Test
+  void fullyUnreadableSegmentCountsAsLostUntilItsErrorsEnd() throws IOException {
+    disk.setUnreadableRange(SEGMENT, 0, 1 << 20);
+    fixture.storage.readFeed(1, 1, 1);
+    for (int attempt = 0; attempt < 30; attempt++) {
+      assertThat(attachSegment()).isEqualTo(ALL_INDEXES);
+    }
+
+    assertThat(attachSegment()).isEqualTo(IndexSet.EMPTY);
+    assertThat(endErrorsAndFindGaps()).isEqualTo(IndexSet.EMPTY);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"read", "start", "damaged start"})
+  void unopenableSegmentBecomesAGapAndKeepsItsRecords(String operation) throws IOException {
+    Set<FileSystem.FileId> deniedFiles = new HashSet<>();
+    FileSystem fileSystem =
+        new ForwardingFileSystem(disk) {
+          @Override
+          public File openFile(String name) throws IOException {
+            if (deniedFiles.contains(getFileId(name))) {
+              throw new AccessDeniedException(name);
+            }
+            return super.openFile(name);
+          }
+        };
+    disk.killProcess();
+    fixture = new StorageFixture(fileSystem, OPTIONS);
+    deniedFiles.add(disk.getFileId(SEGMENT));
+    if (operation.equals("damaged start")) {
+      disk.flipBit("snapshot-0000000000000000500", 9, 0);
+    }
+    if (!operation.equals("read")) {
+      disk.killProcess();
+      fixture = new StorageFixture(fileSystem, OPTIONS);
+      fixture.execute(new DiskRequest.SkipFeed(500));
+    }
+    fixture.storage.readFeed(1, 1, 1);
+    attachSegment();
+
+    assertThat(fixture.storage.getFeedCoverage().getMissing()).isEqualTo(ALL_INDEXES);
+    deniedFiles.clear();
+    assertThat(endErrorsAndFindGaps()).isEqualTo(IndexSet.EMPTY);
   }
 
   private void restartStorage() throws IOException {

@@ -15,6 +15,7 @@ import io.sunlog.core.message.Message;
 import io.sunlog.core.message.Message.FeedChunk;
 import io.sunlog.core.message.Message.FeedExtentRequest;
 import io.sunlog.core.message.Message.FeedReadReply;
+import io.sunlog.core.message.Message.FeedRequest;
 import io.sunlog.core.request.Request.Recover;
 import io.sunlog.core.support.Limits;
 import io.sunlog.node.storage.FeedReadResult;
@@ -274,6 +275,35 @@ class FeedHistoryTest extends Scenario {
       assertThat(cluster.getStatus(LONDON_1).ready()).isFalse();
     }
     awaitServing();
+    healAndCheckHistory();
+  }
+
+  @Test
+  void unreadableDetachedSegmentOfAPeerDoesNotHideAnIntactOne() throws IOException {
+    startClusterWithSale();
+    for (int replica : getAllReplicas()) {
+      getReplica(replica)
+          .getFileSystem()
+          .setUnreadableRange("feed-0000000000000000001", 0, 1 << 20);
+    }
+    // SEOUL detaches its segment last, so only it reports the indexes as about to be attached.
+    Rule requests = network.dropMessages(hasType(FeedRequest.class));
+    for (int replica : getAllReplicas()) {
+      if (replica != SEOUL) {
+        readSale(replica);
+      }
+    }
+    cluster.runFor(ofSeconds(1));
+    readSale(SEOUL);
+    cluster.runFor(ofSeconds(1));
+    requests.releaseMessages();
+    MemoryFileSystem disk = getReplica(LONDON_1).getFileSystem();
+    for (String name : disk.listFiles()) {
+      disk.setUnreadableRange(name, 0, 0);
+    }
+    cluster.runFor(ofSeconds(8));
+
+    assertSaleIsReadable(LONDON_1);
     healAndCheckHistory();
   }
 
