@@ -1,0 +1,15 @@
+# CRASH-26: a feed segment that could not be opened prevented every start
+
+**Found by.** An independent tester of the operator's tools (a model).
+
+**Symptom.** With mode 000 on an old segment, feed reads were `unknown`, the status counted a complete copy, and each restart failed.
+
+**Cause.** `FeedFile` handled errors of `read`, but not of `open`.
+
+**Fix.** All blocks of such a file count as unreadable, so it is detached and fetched again. An error that also affects the directory, such as a lack of descriptors, is still thrown.
+
+**Attempts and alternatives.** One attempt. Taking the file as empty was rejected by reasoning: a damaged start bounds a file's indexes by its size, and would have deleted it.
+
+**Cost and limits.** The replica still stops if the file cannot be renamed either. It also stops if it cannot open a segment for an fsync, but the next start succeeds. If `stat` fails too, reads and starts fail as before.
+
+**Tests.** `FeedReadErrorTest.unopenableSegmentBecomesAGapAndKeepsItsRecords` failed before the fix. The script is `unopenable_feed_segment_stops_replica.py`.
