@@ -6,6 +6,9 @@ const RELEASE_SEQUENCE = 3;
 const FAILED = 'failed: ';
 const MISSING = 'missing: ';
 
+/** A cart that no rerun can complete. */
+export class InvalidCartError extends Error {}
+
 /**
  * Holds seats, charges a card and purchases the hold. After a crash or an exception, run it again
  * with the same cart: the buyer ends with one order and one charge, or with neither. After a
@@ -18,6 +21,7 @@ const MISSING = 'missing: ';
  */
 export async function completeCheckout({ client, store, payments, cart, reportStep }) {
   const { eventId, buyer } = cart;
+  requireSameEventAndBuyer();
   // A saved result does not skip buySeats, because the cluster may have lost its order since.
   const result = await buySeats();
   const purchased = !result.startsWith(FAILED) && !result.startsWith(MISSING);
@@ -29,6 +33,16 @@ export async function completeCheckout({ client, store, payments, cart, reportSt
     store.saveIfAbsent(getResultKey(savedResults.length), result);
   }
   return result;
+
+  /** Under another event or buyer, a rerun would miss its order and refund the charge. */
+  function requireSameEventAndBuyer() {
+    const key = `${cart.id}.cart`;
+    const actual = `event '${eventId}' and buyer '${buyer}'`;
+    // Only a run that precedes every write may define them.
+    const started = store.findValue(`${cart.id}.client`) !== undefined;
+    const expected = started ? (store.findValue(key) ?? actual) : store.saveIfAbsent(key, actual);
+    if (expected !== actual) throw new InvalidCartError(`checkout ${cart.id} has ${expected}, not ${actual}`);
+  }
 
   /** The sale does not depend on the feed: after a failed read, the next run tries again. */
   async function savePurchaseLogTime(orderId) {

@@ -1,6 +1,6 @@
 import path from 'node:path';
 import readline from 'node:readline';
-import { completeCheckout } from './checkout.js';
+import { completeCheckout, InvalidCartError } from './checkout.js';
 import { Client } from './client.js';
 import { PaymentProvider } from './payment-provider.js';
 import { Store } from './store.js';
@@ -24,6 +24,9 @@ const client = new Client(endpoints.split(','), {
   tokenFile: process.env.SUNLOG_TOKEN_FILE,
 });
 try {
+  // Node.js replaces undecodable bytes of an argument with U+FFFD, which would name another buyer.
+  const undecoded = values.find((value) => value.includes('\uFFFD'));
+  if (undecoded) throw new InvalidCartError(`'${undecoded}' is not in the character encoding UTF-8`);
   const result = await completeCheckout({
     client,
     store: new Store(path.join(directory, 'checkouts')),
@@ -36,8 +39,10 @@ try {
   });
   console.log(`done ${result}`);
 } catch (error) {
-  console.error(`the checkout is incomplete; run it again: ${error.message}`);
-  process.exitCode = 1;
+  const invalid = error instanceof InvalidCartError;
+  const summary = invalid ? 'invalid argument' : 'the checkout is incomplete; run it again';
+  console.error(`${summary}: ${error.message}`);
+  process.exitCode = invalid ? 2 : 1;
 } finally {
   client.close();
   input?.close();

@@ -49,6 +49,7 @@ public final class ArenaSale {
   }
 
   public static void main(String[] arguments) throws Exception {
+    CheckoutMain.requireDecodedArguments(arguments);
     if (arguments.length != 3 || Files.exists(Path.of(arguments[1]))) {
       System.err.println("usage: ArenaSale ENDPOINTS NEW_DIRECTORY NEW_EVENT");
       System.exit(2);

@@ -58,6 +58,7 @@ record Checkout(
    * longer exists, and whose charge stays because nothing shows that the cluster lost it.
    */
   String completeCheckout() throws IOException {
+    requireSameEventAndBuyer();
     // A saved result does not skip buySeats, because the cluster may have lost its order since.
     String result = buySeats();
     boolean purchased = !result.startsWith(FAILED) && !result.startsWith(MISSING);
@@ -71,6 +72,21 @@ record Checkout(
       store.saveIfAbsent(getResultKey(savedResults.size()), result);
     }
     return result;
+  }
+
+  /** Under another event or buyer, a rerun would miss its order and refund the charge. */
+  private void requireSameEventAndBuyer() throws IOException {
+    String key = cart.id() + ".cart";
+    String actual = "event '" + cart.eventId() + "' and buyer '" + cart.buyer() + "'";
+    // Only a run that precedes every write may define them.
+    String expected =
+        store.findValue(cart.id() + ".client").isPresent()
+            ? store.findValue(key).orElse(actual)
+            : store.saveIfAbsent(key, actual);
+    if (!expected.equals(actual)) {
+      throw new IllegalArgumentException(
+          "invalid argument: checkout " + cart.id() + " has " + expected + ", not " + actual);
+    }
   }
 
   /** The sale does not depend on the feed: after a failed read, the next run tries again. */

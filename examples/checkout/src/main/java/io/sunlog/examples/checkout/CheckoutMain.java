@@ -21,6 +21,8 @@ public final class CheckoutMain {
       --step waits for Enter after each step.\
       """;
 
+  private static final int REPLACEMENT_CHARACTER = 0xFFFD;
+
   private CheckoutMain() {}
 
   public static void main(String[] arguments) throws IOException {
@@ -31,6 +33,19 @@ public final class CheckoutMain {
       System.err.println(USAGE);
       System.exit(2);
     }
+    try {
+      requireDecodedArguments(arguments);
+      runCheckout(arguments, stepping);
+    } catch (SunlogException failure) {
+      System.err.println("the checkout is incomplete; run it again: " + failure.getMessage());
+      System.exit(1);
+    } catch (IllegalArgumentException failure) {
+      System.err.println(failure.getMessage());
+      System.exit(2);
+    }
+  }
+
+  private static void runCheckout(String[] arguments, boolean stepping) throws IOException {
     var store = new Store(Path.of(arguments[1], "checkouts"));
     var payments = new PaymentProvider(new Store(Path.of(arguments[1], "payments")));
     var cart =
@@ -52,9 +67,16 @@ public final class CheckoutMain {
     try (SunlogClient client = SunlogClient.connect(createOptions(arguments[0]))) {
       Checkout checkout = new Checkout(client, store, payments, cart, stepListener);
       System.out.println("done " + checkout.completeCheckout());
-    } catch (SunlogException failure) {
-      System.err.println("the checkout is incomplete; run it again: " + failure.getMessage());
-      System.exit(1);
+    }
+  }
+
+  /** Java replaces undecodable bytes of an argument with U+FFFD, which would name another buyer. */
+  static void requireDecodedArguments(String[] arguments) {
+    for (String argument : arguments) {
+      if (argument.indexOf(REPLACEMENT_CHARACTER) >= 0) {
+        throw new IllegalArgumentException(
+            "invalid argument: '" + argument + "' is not in the locale's character encoding");
+      }
     }
   }
 

@@ -59,6 +59,7 @@ abstract class CheckoutContract {
 
   private String card = "visa";
   private String silentEndpoints = "";
+  private String buyer = BUYER;
 
   abstract List<String> getCommand();
 
@@ -100,6 +101,32 @@ abstract class CheckoutContract {
     inventory
         .createEvent(CreateEventRequest.newBuilder().setEventId(id).addSections(section).build())
         .getValueOrThrow();
+  }
+
+  @Test
+  void rejectsAnUndecodableBuyer() throws Exception {
+    // Only a shell can pass a byte that is invalid in this JVM's own encoding.
+    String script = "LC_ALL=C exec \"$@\" \"$(printf 'Jos\\351')\" 2 visa";
+    List<String> command = new ArrayList<>(List.of("sh", "-c", script, "sh"));
+    command.addAll(getCommand());
+    command.addAll(List.of(endpoint, directory.toString(), id, id));
+    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+
+    assertThat(process.getInputStream()).asString(UTF_8).contains("character encoding");
+    assertThat(process.waitFor()).isEqualTo(2);
+    assertSeatCounts(0, 0);
+  }
+
+  /** A locale with another encoding decodes the same bytes as another buyer. */
+  @Test
+  void rejectsARerunWithAnotherBuyer() throws Exception {
+    String orderId = killAfterStep("purchase");
+
+    buyer = "other";
+    assertThat(killAfterStep("invalid argument:")).contains("buyer 'ada'", "buyer 'other'");
+
+    buyer = BUYER;
+    assertThat(killAfterStep("done")).isEqualTo(orderId);
   }
 
   @Test
@@ -536,7 +563,7 @@ abstract class CheckoutContract {
     List<String> command = new ArrayList<>(getCommand());
     command.addAll(
         List.of(
-            silentEndpoints + endpoint, directory.toString(), id, id, BUYER, "2", card, "--step"));
+            silentEndpoints + endpoint, directory.toString(), id, id, buyer, "2", card, "--step"));
     Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
     List<String> lines = new ArrayList<>();
     try {

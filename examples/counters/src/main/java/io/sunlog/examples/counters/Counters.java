@@ -73,6 +73,10 @@ public final class Counters implements StateMachine {
     try (SunlogNode node = SunlogNode.start(builder.buildConfiguration(), new Factory())) {
       NodeSession session = new NodeSession(node, Duration.ofMinutes(1));
       for (String line = IO.readln(); line != null; line = IO.readln()) {
+        if (line.indexOf(0xFFFD) >= 0) { // It replaces undecodable bytes, which would merge names.
+          IO.println("expected: text in the locale's character encoding");
+          continue;
+        }
         String[] words = line.split(" ", 2);
         byte[] result =
             switch (words.length == 2 ? words[0] : "") {

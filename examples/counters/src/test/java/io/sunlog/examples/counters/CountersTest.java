@@ -53,6 +53,15 @@ class CountersTest {
   }
 
   @Test
+  void rejectsAnUndecodableName() throws IOException {
+    Process replica = startReplica(0, findFreePorts().subList(0, 1));
+    replica.getOutputStream().write("increment Jos".getBytes(UTF_8));
+    replica.getOutputStream().write(0xFF);
+
+    assertThat(executeLine(replica, "")).contains("character encoding");
+  }
+
+  @Test
   void restoresTheStateAtTheTimeOfTheCapture() throws IOException {
     byte[] name = "東京".getBytes(UTF_8);
     StateMachine counters = new Counters();
