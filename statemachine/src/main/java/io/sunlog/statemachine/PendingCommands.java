@@ -26,7 +26,8 @@ public interface PendingCommands {
    *
    * <p>A verdict rests on the applied state, so the caller tests again once the returned command
    * has been removed. A wrong {@link #NO_CONFLICT} causes a stale read; a needless conflict only
-   * delays one. A call must take bounded time, whatever the size of the set.
+   * delays one. A call must take bounded time, whatever the size of the set. An exception counts as
+   * a conflict with all of those commands, and must leave the set intact.
    *
    * @param query a query whose scope is not {@link StateMachine#GLOBAL_SCOPE}
    */

@@ -88,7 +88,10 @@ public interface StateMachine {
    */
   default void enableVersion(int version) {}
 
-  /** Answers {@code query} from the applied state, without changing it. */
+  /**
+   * Answers {@code query} from the applied state, without changing it. An exception or a null
+   * result fails only this request.
+   */
   byte[] executeQuery(byte[] query);
 
   /**

@@ -10,6 +10,7 @@ import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.statemachine.PendingCommands;
 import io.sunlog.statemachine.StateMachine;
 import java.util.BitSet;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,9 @@ public final class QueryTask {
 
   /** Results are delivered at this size, so that a full sink stops a batch of large ones. */
   private static final int MAX_UNDELIVERED_BYTES = 1 << 20;
+
+  /** Bounds a refusal, whose size no queue accounts for. */
+  private static final int MAX_FAILURE_LENGTH = 512;
 
   /** Fewer queries of one scope in a batch do not show that its lock is contended. */
   private static final int MIN_DOMINANT_QUERY_COUNT = 8;
@@ -179,6 +183,7 @@ public final class QueryTask {
     long conflictId;
     long index;
     byte[] result = NO_RESULT;
+    Throwable failure = null;
     // The verdict, the result and its index must all come from the same state.
     stripe.acquireLock();
     try {
@@ -186,7 +191,15 @@ public final class QueryTask {
           stripe.lastIndex != ScopeLocks.INCOMPLETE, "a query's scope has a failed command");
       conflictId = findConflict(query, scope, stripe);
       if (conflictId == NO_CONFLICT && query != null) {
-        result = state.getStateMachine().executeQuery(query).clone();
+        try {
+          result =
+              Objects.requireNonNull(
+                      state.getStateMachine().executeQuery(query), "the result is null")
+                  .clone();
+        } catch (Throwable e) {
+          // A query changes nothing, so the state is intact. Each proxy would fail in the same way.
+          failure = e;
+        }
       }
       index = Math.max(startIndex, stripe.lastIndex);
     } finally {
@@ -195,7 +208,9 @@ public final class QueryTask {
     if (test != null) {
       test.recordVerdict(position, batch.getCount(), conflictId);
     }
-    if (conflictId == NO_CONFLICT) {
+    if (failure != null) {
+      refuseQuery(position, failure);
+    } else if (conflictId == NO_CONFLICT) {
       results.addOutcome(
           position, new Outcome.Answered(index, permit.strategy(), permit.logTimeMillis(), result));
       resultBytes += result.length;
@@ -205,6 +220,18 @@ public final class QueryTask {
       results = new ResultBatch(0);
       resultBytes = 0;
     }
+  }
+
+  /**
+   * Delivers the refusal separately, because the outcomes of a {@link ResultBatch} have one type.
+   */
+  private void refuseQuery(int position, Throwable failure) {
+    String message = "executeQuery failed: " + failure;
+    ResultBatch refusal = new ResultBatch(1);
+    refusal.addOutcome(
+        position,
+        new Outcome.Refused(message.substring(0, Math.min(message.length(), MAX_FAILURE_LENGTH))));
+    batch.getResults().deliverResults(refusal);
   }
 
   private long findConflict(byte @Nullable [] query, long scope, ScopeLocks.Stripe stripe) {
@@ -219,6 +246,10 @@ public final class QueryTask {
       return globalConflictId;
     }
     PendingCommands commands = commandsByStripe[stripe.number];
-    return commands == null ? NO_CONFLICT : commands.findConflict(query, test.getThroughId());
+    try {
+      return commands == null ? NO_CONFLICT : commands.findConflict(query, test.getThroughId());
+    } catch (Throwable _) {
+      return test.getThroughId(); // Without a verdict, the query waits for every pending command.
+    }
   }
 }

@@ -65,7 +65,13 @@ final class NeighborReads {
     }
     QueryBatch.Builder builder = new QueryBatch.Builder();
     for (byte[] query : message.queries()) {
-      builder.addQuery(query, applier.getQueryScope(query));
+      long scope;
+      try {
+        scope = applier.getQueryScope(query);
+      } catch (Throwable _) {
+        return; // The gateway's code accepts the query, and its round answers the same reads.
+      }
+      builder.addQuery(query, scope);
     }
     QueryBatch batch =
         builder.buildBatch(
