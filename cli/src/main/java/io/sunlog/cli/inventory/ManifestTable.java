@@ -7,7 +7,6 @@ import com.fasterxml.jackson.dataformat.csv.CsvParser;
 import com.fasterxml.jackson.dataformat.csv.CsvSchema;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
-import com.google.common.collect.Iterables;
 import io.sunlog.cli.inventory.ManifestLine.Column;
 import java.io.CharConversionException;
 import java.io.IOException;
@@ -15,7 +14,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.text.Normalizer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -32,7 +33,12 @@ record ManifestTable(List<ManifestLine> lines, List<String> ignoredHeadings) {
   private static final List<Character> SEPARATORS = List.of(',', ';', '\t');
   private static final Set<Column> SEAT_COLUMNS =
       Set.of(Column.SEAT, Column.FIRST_SEAT, Column.SEATS);
-  private static final Pattern SEAT_VALUE = Pattern.compile("\\s*\\p{L}?\\p{Nd}+\\p{L}?\\s*");
+  private static final Pattern DECIMAL_COUNT = Pattern.compile("\\s*\\p{Nd}+[.,]00?\\s*");
+  private static final Pattern SEAT_VALUE =
+      Pattern.compile("\\s*(\\p{L}{1,2}-?)?\\p{Nd}+\\p{L}?\\s*|" + DECIMAL_COUNT.pattern());
+
+  /** Concatenated files have one at the start of each part. */
+  private static final CharMatcher BYTE_ORDER_MARK = CharMatcher.is('\uFEFF');
 
   private static final int MAX_HEADER_LINE_NUMBER = 50;
 
@@ -79,22 +85,49 @@ record ManifestTable(List<ManifestLine> lines, List<String> ignoredHeadings) {
     }
     List<ManifestLine> lines = new ArrayList<>();
     for (List<String> cells = reader.readRecord(); !cells.isEmpty(); cells = reader.readRecord()) {
+      if (reader.isRepeatedHeader(cells)) {
+        if (!findColumnsByIndex(cells).equals(reader.columnsByIndex)) {
+          throw reader.createError(
+              "this header has other columns than the first, or another order; use one layout");
+        }
+        continue;
+      }
       if (cells.size() > header.size()) {
         throw reader.createError(
             "it has %d cells, but the header has %d; quote a value that contains the separator"
                 .formatted(cells.size(), header.size()));
       }
-      if (!cells.equals(header)) {
-        ManifestLine line =
-            new ManifestLine(reader.file, reader.lineNumber, selectCells(cells, columnIndexes));
-        SumLines.checkNames(line, header, cells);
-        lines.add(line);
-      }
+      ManifestLine line =
+          new ManifestLine(reader.file, reader.lineNumber, selectCells(cells, columnIndexes));
+      SumLines.checkNames(line, header, cells);
+      lines.add(line);
     }
     if (lines.isEmpty()) {
       throw new IOException(reader.file + " has no seats below its header line");
     }
     return new ManifestTable(lines, ignoredHeadings);
+  }
+
+  private static Map<Integer, Column> findColumnsByIndex(List<String> cells) {
+    Map<Integer, Column> columns = new HashMap<>();
+    for (int index = 0; index < cells.size(); index++) {
+      Optional<Column> column = Column.findByHeading(cells.get(index));
+      if (column.isPresent()) {
+        columns.put(index, column.get());
+      }
+    }
+    return columns;
+  }
+
+  private static boolean hasRequiredColumns(Map<Integer, Column> columns) {
+    return columns.containsValue(Column.SECTION)
+        && SEAT_COLUMNS.stream().anyMatch(columns::containsValue);
+  }
+
+  private static String normalizeCell(String cell) {
+    String text =
+        CharMatcher.whitespace().trimAndCollapseFrom(BYTE_ORDER_MARK.trimLeadingFrom(cell), ' ');
+    return Normalizer.normalize(text, Normalizer.Form.NFC);
   }
 
   private static Map<Column, String> selectCells(
@@ -114,9 +147,7 @@ record ManifestTable(List<ManifestLine> lines, List<String> ignoredHeadings) {
 
     private boolean headerFound;
     private int headerCellCount;
-
-    /** The index of the first column that states a line's seats. */
-    private int seatColumnIndex;
+    private Map<Integer, Column> columnsByIndex = Map.of();
 
     RecordReader(Path file, CsvParser parser) {
       this.file = file;
@@ -128,13 +159,9 @@ record ManifestTable(List<ManifestLine> lines, List<String> ignoredHeadings) {
         for (List<String> cells = parseRecord();
             !cells.isEmpty() && lineNumber <= MAX_HEADER_LINE_NUMBER;
             cells = parseRecord()) {
-          List<Column> columns =
-              cells.stream().map(Column::findByHeading).flatMap(Optional::stream).toList();
-          seatColumnIndex =
-              Iterables.indexOf(
-                  cells,
-                  cell -> Column.findByHeading(cell).filter(SEAT_COLUMNS::contains).isPresent());
-          if (columns.contains(Column.SECTION) && seatColumnIndex >= 0) {
+          Map<Integer, Column> columns = findColumnsByIndex(cells);
+          if (hasRequiredColumns(columns)) {
+            columnsByIndex = columns;
             headerFound = true;
             headerCellCount = cells.size();
             return Optional.of(cells);
@@ -144,6 +171,17 @@ record ManifestTable(List<ManifestLine> lines, List<String> ignoredHeadings) {
         // A quoted cell is followed by another separator than the parser's.
       }
       return Optional.empty();
+    }
+
+    /** Headings in ignored columns alone, or beside a seat's number, are values of a data line. */
+    boolean isRepeatedHeader(List<String> cells) {
+      if (hasSeatValue(cells)) {
+        return false;
+      }
+      Map<Integer, Column> columns = findColumnsByIndex(cells);
+      return hasRequiredColumns(columns)
+          && (columns.size() >= columnsByIndex.size()
+              || !Collections.disjoint(columns.keySet(), columnsByIndex.keySet()));
     }
 
     /** Returns the next record up to its last cell with a value, or no cells at the end. */
@@ -160,15 +198,17 @@ record ManifestTable(List<ManifestLine> lines, List<String> ignoredHeadings) {
     }
 
     /** Two ditto marks in one column quote the lines between them. */
-    private void requireNoRecordInCell(String cell, int columnIndex) throws IOException {
+    private void requireNoRecordInCell(String cell, List<String> precedingCells)
+        throws IOException {
+      int columnIndex = precedingCells.size();
       CharMatcher separator = CharMatcher.is(parser.getSchema().getColumnSeparator());
       String[] lines = cell.split("\\R", -1);
       // After a mark, its line ends or goes on with the next cell. A real note starts with text.
       if (headerFound
+          && lines.length > 1
           && (lines[0].isBlank()
               || separator.matches(CharMatcher.is(' ').trimLeadingFrom(lines[0]).charAt(0))
-              || hasSeatValue(lines, columnIndex))
-          && lines.length > 1
+              || hasRecord(lines, precedingCells))
           && separator.matchesAnyOf(cell)
           && separator.countIn(lines[lines.length - 1]) >= columnIndex) {
         throw createError(
@@ -177,23 +217,41 @@ record ManifestTable(List<ManifestLine> lines, List<String> ignoredHeadings) {
       }
     }
 
-    /** Returns whether the {@code lines} of a cell, read as records, have a number of seats. */
-    private boolean hasSeatValue(String[] lines, int columnIndex) {
+    /**
+     * Returns whether one of the {@code lines} of a cell, read as a record, has a seat value or the
+     * section of {@code precedingCells}.
+     */
+    private boolean hasRecord(String[] lines, List<String> precedingCells) {
       Splitter splitter = Splitter.on(parser.getSchema().getColumnSeparator());
+      List<String> section = selectValues(precedingCells, Set.of(Column.SECTION));
       for (int lineIndex = 0; lineIndex < lines.length; lineIndex++) {
-        int index = lineIndex == 0 ? seatColumnIndex - columnIndex : seatColumnIndex;
+        List<String> parts = splitter.splitToList(lines[lineIndex]);
         // A sentence has a space after every separator, but a quoted cell of a record has none.
-        boolean sentence =
-            splitter.splitToStream(lines[lineIndex]).skip(1).allMatch(part -> part.startsWith(" "));
-        if (index >= 0
-            && !sentence
-            && SEAT_VALUE
-                .matcher(Iterables.get(splitter.split(lines[lineIndex]), index, ""))
-                .matches()) {
+        if (parts.stream().skip(1).allMatch(part -> part.startsWith(" "))) {
+          continue;
+        }
+        List<String> cells =
+            new ArrayList<>(Collections.nCopies(lineIndex == 0 ? precedingCells.size() : 0, ""));
+        cells.addAll(parts);
+        boolean priceList = cells.stream().allMatch(DECIMAL_COUNT.asMatchPredicate());
+        boolean sameSection =
+            !section.isEmpty() && section.equals(selectValues(cells, Set.of(Column.SECTION)));
+        if (sameSection || (!priceList && hasSeatValue(cells))) {
           return true;
         }
       }
       return false;
+    }
+
+    private boolean hasSeatValue(List<String> cells) {
+      return selectValues(cells, SEAT_COLUMNS).stream().anyMatch(SEAT_VALUE.asMatchPredicate());
+    }
+
+    private List<String> selectValues(List<String> cells, Set<Column> columns) {
+      return columnsByIndex.entrySet().stream()
+          .filter(entry -> entry.getKey() < cells.size() && columns.contains(entry.getValue()))
+          .map(entry -> normalizeCell(cells.get(entry.getKey())))
+          .toList();
     }
 
     /** Any two ditto marks quote a text that starts and ends with a cell boundary. */
@@ -218,10 +276,9 @@ record ManifestTable(List<ManifestLine> lines, List<String> ignoredHeadings) {
       while (cells.isEmpty() && parser.nextToken() == JsonToken.START_ARRAY) {
         lineNumber = parser.currentLocation().getLineNr();
         while (parser.nextToken() != JsonToken.END_ARRAY) {
-          requireNoRecordInCell(parser.getText(), cells.size());
+          requireNoRecordInCell(parser.getText(), cells);
           requireNoDittoMarks(parser.getText(), cells.size());
-          String text = CharMatcher.whitespace().trimAndCollapseFrom(parser.getText(), ' ');
-          cells.add(Normalizer.normalize(text, Normalizer.Form.NFC));
+          cells.add(normalizeCell(parser.getText()));
         }
         while (!cells.isEmpty() && cells.getLast().isEmpty()) {
           cells.removeLast();

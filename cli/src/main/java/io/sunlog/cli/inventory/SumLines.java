@@ -19,6 +19,11 @@ record SumLines(List<ManifestLine> lines, int[] seatCounts) {
           "(?iu)(total(s|e|es|t)?|totaal|summe|(?<!\\p{L})(sum|suma|summa|somme))(?!\\p{L})"
               + "|gesamt|ergebnis|[合小総總总集] ?[計计]|(?<!\\p{L})[計计](?!\\p{L})|汇总|합계|소계|요약");
 
+  /** These words mean a sum only beside the name, and with the seat count, of another section. */
+  private static final Pattern ALL_WORD =
+      Pattern.compile(
+          "(?iu)\\P{L}*(all( rows| seats)?|overall|combined|alle|tous|todos|tutti|全体)\\P{L}*");
+
   /** A longer cell of an ignored column is a note. */
   private static final int MAX_CAPTION_WORDS = 3;
 
@@ -48,7 +53,7 @@ record SumLines(List<ManifestLine> lines, int[] seatCounts) {
 
   /** Rejects subtotals, and warns of a line without a row that has as many seats as all others. */
   void checkValues(Consumer<String> warnings) throws IOException {
-    checkSubtotals();
+    checkSubtotals(warnings);
     long totalCount = Arrays.stream(seatCounts).asLongStream().sum();
     for (int index = 0; index < lines.size(); index++) {
       ManifestLine line = lines.get(index);
@@ -63,25 +68,47 @@ record SumLines(List<ManifestLine> lines, int[] seatCounts) {
     }
   }
 
-  /** In any language, a subtotal repeats the name and the seat count of the rows above it. */
-  private void checkSubtotals() throws IOException {
-    String section = "";
-    long rowSeatCount = 0;
-    for (int index = 0; index < lines.size(); index++) {
+  /** In any language, a subtotal repeats the name and the seat count of the section above it. */
+  private void checkSubtotals(Consumer<String> warnings) throws IOException {
+    long sectionSeatCount = seatCounts[0];
+    for (int index = 1; index < lines.size(); index++) {
+      ManifestLine previous = lines.get(index - 1);
       ManifestLine line = lines.get(index);
-      String name = line.getText(Column.SECTION);
-      if (line.hasValue(Column.ROW)) {
-        rowSeatCount = (name.equals(section) ? rowSeatCount : 0) + seatCounts[index];
-        section = name;
-        continue;
-      }
-      if (seatCounts[index] == rowSeatCount
-          && name.contains(section)
+      if (seatCounts[index] == sectionSeatCount
+          && !line.hasValue(Column.ROW)
           && !line.getFlag(Column.NOT_A_SUM)) {
-        throw line.createError(
-            Column.SECTION, "is a sum of '%s' by its seat count; %s".formatted(section, ADVICE));
+        checkSubtotalName(line, previous, warnings);
       }
-      rowSeatCount = 0;
+      boolean sameSection = line.getText(Column.SECTION).equals(previous.getText(Column.SECTION));
+      sectionSeatCount = (sameSection ? sectionSeatCount : 0) + seatCounts[index];
     }
+  }
+
+  /**
+   * Real sections of equal size, such as Lawn and Lawn East, share a name too, and get a warning.
+   */
+  private static void checkSubtotalName(
+      ManifestLine line, ManifestLine previous, Consumer<String> warnings) throws IOException {
+    String name = line.getText(Column.SECTION);
+    String section = previous.getText(Column.SECTION);
+    String caption =
+        name.replaceFirst(
+            "(?iu)(?<![\\p{LC}\\p{N}])" + Pattern.quote(section) + "(?![\\p{LC}\\p{N}])", "");
+    boolean repeatsName = !caption.equals(name);
+    boolean repeatsNameInUpperCase = repeatsName && (isUpperCase(name) || isUpperCase(section));
+    if ((previous.hasValue(Column.ROW) && (name.contains(section) || repeatsNameInUpperCase))
+        || (repeatsName && ALL_WORD.matcher(caption).matches())) {
+      throw line.createError(
+          Column.SECTION, "is a sum of '%s' by its seat count; %s".formatted(section, ADVICE));
+    }
+    if (repeatsName) {
+      warnings.accept(
+          line.describeProblem(
+              Column.SECTION, "is loaded, but may be a sum of '%s'".formatted(section)));
+    }
+  }
+
+  private static boolean isUpperCase(String name) {
+    return name.codePoints().noneMatch(Character::isLowerCase);
   }
 }

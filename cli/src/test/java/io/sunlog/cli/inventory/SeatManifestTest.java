@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** In the tables, a slash ends a line. */
@@ -172,6 +173,56 @@ class SeatManifestTest {
     assertThat(warnings).singleElement().asString().contains("line 4", "'House'", "may be a sum");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "\uFEFFSection,Row,Seat\n",
+        "\uFEFF\"Section\",\"Row\",\"Seat\"\n",
+        "SECTION,ROW,SEAT\n",
+        "Section name,Row,Seat No.,Notes\n",
+        "\uFEFF"
+      })
+  void readsConcatenatedFiles(String secondHeader) throws IOException {
+    String firstFile = "Section,Row,Seat\nS,1,1\n";
+
+    assertThat(parseManifest(firstFile + secondHeader + "S,1,2", UTF_8))
+        .isEqualTo(parseManifest(firstFile + "S,1,2", UTF_8));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "seats/Lawn,,500/Lawn East,,500",
+        "seats/LAWN,,500/LAWN 2,,500",
+        "seats/Floor,,50/Floor all ages,,50",
+        "seats/A,1,20/Standing,,20",
+        "seats/Stalls,A,20/Rear stalls,,20",
+        "seat/Section,Row,1/Seats,A,WC",
+        "seat,type,parent/S,A,WC,seat,section/T,A,1,seat,section",
+        "seats,notes/S,A,5,\"prices/10.00,20.00,30.00,40.00\"/T,A,5"
+      })
+  void acceptsLinesThatResembleSumsHeadersOrRecords(String lines) throws IOException {
+    SeatMap map = parseManifest("section,row," + lines.replace('/', '\n'), UTF_8);
+
+    assertThat(map.getSectionsCount()).isEqualTo(2);
+  }
+
+  @Test
+  void warnsOfGeneralAdmissionThatRepeatsANameAndACount() throws IOException {
+    parseManifest("section,seats\nLawn,500\nLawn East,500\nZone 1,5\nZone 10,5", UTF_8);
+
+    assertThat(warnings).singleElement().asString().contains("line 3", "may be a sum of 'Lawn'");
+  }
+
+  /** The lines have the same form as those of the real sections Lawn and Lawn East. */
+  @Test
+  @ExpectedToFail(value = "WRONG-59", withExceptions = AssertionError.class)
+  void rejectsASubtotalOfGeneralAdmissionWithoutAKnownWord() {
+    assertThatIOException()
+        .isThrownBy(() -> parseManifest("section,seats\nParter,100\nParter razem,100", UTF_8))
+        .withMessageContaining("line 3: section 'Parter razem' is a sum");
+  }
+
   /** "Arena" is the venue's total here. Another venue's standing area gives the same file. */
   @Test
   @ExpectedToFail(value = "WRONG-9", withExceptions = AssertionError.class)
@@ -189,6 +240,14 @@ class SeatManifestTest {
       quoteCharacter = '`',
       textBlock =
           """
+          seat/S,1,1/Section,Seat,Row/T,7,1 | line 3: this header has other columns
+          seat/S,1,1/Section,Row,Seats/T,1,7 | line 3: this header has other columns
+          first seat,last seat,seats,notes/S,A,,,10,"side view/T,B,,,10,/U,C,,,10,width 18" | line 2: a quoted cell contains another line of cells
+          seats,notes/S,A,10.0,"side view/T,B,10.0,/U,C,10.0,width 18" | line 2: a quoted cell contains another line of cells
+          seat,notes/S,A,AA1,"side view/T,A,AA-2,width 18" | line 2: a quoted cell contains another line of cells
+          seat,notes/S,A,left,"side view/S,A,right,width 18" | line 2: a quoted cell contains another line of cells
+          seats/Floor,,100/Floor (all),,100/Circle,A,5 | line 3: section 'Floor (all)' is a sum
+          seats/Parter,A,20/PARTER RAZEM,,20/Balkon,A,5 | line 3: section 'PARTER RAZEM' is a sum
           price/S,A,1 | has no header line
           seat | has no seats
           seat,Seat No./S,A,1,1 | line 1: the columns 'seat' and 'Seat No.' have the same meaning
