@@ -144,6 +144,7 @@ public final class Replica {
             ? loader.createEmptyState(options.membership())
             : loader.takeState(snapshot);
     local = LocalState.recover(context, recovered, state.getPrefix());
+    local.dropUncomparedEntries(state.getIndex());
     terms = local.terms();
     takenCommitIndex = local.log().getCommitIndex();
     recovery = new Recovery(context, local, recovered);
@@ -203,7 +204,7 @@ public final class Replica {
             leaderRole.getProposals(),
             reads,
             new GatewayIntake(context, loadMeter, scopeMeter));
-    offerGate = new SnapshotOfferGate(context, local, applier::getAppliedIndex);
+    offerGate = new SnapshotOfferGate(context, local, revertDetector, applier::getAppliedIndex);
     feedHistory =
         new FeedHistory(
             context,
@@ -691,6 +692,7 @@ public final class Replica {
     AppliedState state = snapshotReceiver.completeInstall(event);
     if (state != null) {
       applier.installState(state);
+      local.dropUncomparedEntries(state.getIndex());
       feedHistory.skipThrough(event.snapshot().position().index());
       snapshotter.completeInstall(event.snapshot());
       gateway.handleSnapshotInstall();

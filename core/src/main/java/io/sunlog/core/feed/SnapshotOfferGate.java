@@ -4,6 +4,7 @@ import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.host.LocalState;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.message.Message;
+import io.sunlog.core.recovery.RevertDetector;
 import io.sunlog.core.state.ReplicatedLog;
 import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.support.Timeouts;
@@ -22,6 +23,7 @@ public final class SnapshotOfferGate {
 
   private final ReplicaContext context;
   private final LocalState local;
+  private final RevertDetector revertDetector;
   private final LongSupplier appliedIndex;
 
   /** For each peer, a committed position from its last heartbeat reply. */
@@ -35,10 +37,15 @@ public final class SnapshotOfferGate {
 
   private final ReplicaContext.Stopwatch sinceRequest;
 
-  public SnapshotOfferGate(ReplicaContext context, LocalState local, LongSupplier appliedIndex) {
+  public SnapshotOfferGate(
+      ReplicaContext context,
+      LocalState local,
+      RevertDetector revertDetector,
+      LongSupplier appliedIndex) {
     this.context = context;
     sinceRequest = context.createStopwatch();
     this.local = local;
+    this.revertDetector = revertDetector;
     this.appliedIndex = appliedIndex;
     termEnds = new LogPosition[local.metadata().getReplicaCount()];
     Arrays.fill(termEnds, LogPosition.ORIGIN);
@@ -70,8 +77,10 @@ public final class SnapshotOfferGate {
         && local.disk().getFeed().isWrittenThrough(commitIndex)) {
       Runnable handler = pendingHandler;
       pendingHandler = null;
-      local.log().prepareForSnapshot(pendingSnapshot);
-      handler.run();
+      if (revertDetector.admitSnapshot(pendingSnapshot)) {
+        local.log().prepareForSnapshot(pendingSnapshot);
+        handler.run();
+      }
     }
   }
 
@@ -119,7 +128,11 @@ public final class SnapshotOfferGate {
     }
   }
 
+  /** A position proves nothing about an entry that a reverted leader may have written again. */
   private void commitCommonPrefix(LogPosition committed) {
-    local.log().commitThrough(local.log().findProvenIndex(committed));
+    ReplicatedLog log = local.log();
+    if (!revertDetector.mayHaveForkedIn(committed.term())) {
+      log.commitThrough(log.findProvenIndex(committed));
+    }
   }
 }

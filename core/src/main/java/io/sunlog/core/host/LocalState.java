@@ -75,6 +75,18 @@ public record LocalState(
         new ElectionHistory(context, log, disk, terms, peers));
   }
 
+  /**
+   * Keeps the entries through {@link Metadata#getUncomparedIndex} from being sent to peers, if the
+   * snapshot at {@code snapshotIndex} replaces them. Storage deletes only whole segments.
+   */
+  public void dropUncomparedEntries(long snapshotIndex) {
+    long index =
+        Math.min(metadata.getUncomparedIndex(), Math.min(snapshotIndex, disk.getDurableIndex()));
+    if (index > log.getBase().index()) {
+      log.compactThrough(index);
+    }
+  }
+
   /** The metadata's commit index can be a second older than {@code committed}. */
   private static void commitRecordedPosition(ReplicatedLog log, LogPosition committed) {
     long index = log.findProvenIndex(committed);

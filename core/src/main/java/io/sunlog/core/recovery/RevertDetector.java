@@ -270,6 +270,28 @@ public final class RevertDetector implements LogListener {
     return local.metadata().hasOwnTail() && !connectedSinceTakeover;
   }
 
+  /** A reverted leader commits nothing, so its forked entries are in the log's last term. */
+  public boolean mayHaveForkedIn(long term) {
+    return mayHaveForkedLog() && term == log.getLastPosition().term();
+  }
+
+  /**
+   * Call this before the transfer of the snapshot at {@code position}, whose install keeps a log
+   * that has that position. Returns false, and starts the stop, if the position exposes a fork.
+   */
+  public boolean admitSnapshot(LogPosition position) {
+    long index = position.index();
+    if (!mayHaveForkedLog() || index <= log.getCommitIndex() || !log.contains(position)) {
+      return true;
+    }
+    if (log.findEntryStart(index + 1) <= index) {
+      recovery.stopAsReverted("a peer's snapshot ends inside this replica's entry " + index);
+      return false;
+    }
+    local.metadata().setUncomparedIndex(index);
+    return true;
+  }
+
   private void recordTakeover(int leader) {
     local.metadata().setOwnTail(leader == context.getSelf());
     connectedSinceTakeover = true;

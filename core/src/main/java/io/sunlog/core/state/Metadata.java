@@ -52,6 +52,7 @@ public final class Metadata {
   private LogPosition rejoin = LogPosition.ORIGIN;
   private @Nullable DiskMark startMark;
   private long wallClockOffsetMillis;
+  private long uncomparedIndex;
   private boolean changed;
   private boolean peerMarksChanged;
 
@@ -110,6 +111,9 @@ public final class Metadata {
     lastOrdinaryTerm = input.hasRemaining() ? input.getLong() : term;
     if (input.hasRemaining()) {
       wallClockOffsetMillis = input.getLong();
+    }
+    if (input.hasRemaining()) {
+      uncomparedIndex = input.getLong();
     }
   }
 
@@ -182,6 +186,19 @@ public final class Metadata {
   public void setOwnTail(boolean ownTail) {
     changed |= this.ownTail != ownTail;
     this.ownTail = ownTail;
+  }
+
+  /**
+   * Returns the index through which a snapshot may have committed this replica's own entries
+   * without a comparison of their content, or 0.
+   */
+  public long getUncomparedIndex() {
+    return uncomparedIndex;
+  }
+
+  public void setUncomparedIndex(long index) {
+    changed |= index > uncomparedIndex;
+    uncomparedIndex = Math.max(uncomparedIndex, index);
   }
 
   /** Returns an index up to which the durable log was committed when this was last saved. */
@@ -341,7 +358,7 @@ public final class Metadata {
     changed = false;
     peerMarksChanged = false;
     ByteBuffer output =
-        ByteBuffer.allocate(MARK_BYTES * (peerMarks.length + termBoundaries.size() + 5));
+        ByteBuffer.allocate(MARK_BYTES * (peerMarks.length + termBoundaries.size() + 6));
     output.put(FORMAT_VERSION).put((byte) peerMarks.length);
     output.putLong(term).putLong(generation).putLong(unanimousVoteTerm).putLong(commitIndex);
     output.put((byte) (flagged ? 1 : 0)).putLong(rejoin.term()).putLong(rejoin.index());
@@ -356,7 +373,7 @@ public final class Metadata {
     output.putLong(requiredPosition.term()).putLong(requiredPosition.index());
     output.put((byte) termBoundaries.size());
     termBoundaries.forEach(boundary -> output.putLong(boundary.term()).putLong(boundary.index()));
-    boolean hasOffset = wallClockOffsetMillis != 0;
+    boolean hasOffset = wallClockOffsetMillis != 0 || uncomparedIndex != 0;
     if (clusterFormed || ownTail || lastOrdinaryTerm != term || hasOffset) {
       output.put((byte) (clusterFormed ? 1 : 0)).put((byte) (ownTail ? 1 : 0));
     }
@@ -365,6 +382,9 @@ public final class Metadata {
     }
     if (hasOffset) {
       output.putLong(wallClockOffsetMillis);
+    }
+    if (uncomparedIndex != 0) {
+      output.putLong(uncomparedIndex);
     }
     return Arrays.copyOf(output.array(), output.position());
   }

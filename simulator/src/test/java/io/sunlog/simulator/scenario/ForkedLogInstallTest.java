@@ -1,0 +1,97 @@
+package io.sunlog.simulator.scenario;
+
+import static io.sunlog.api.v1.SeatState.SEAT_STATE_SOLD;
+import static io.sunlog.core.context.ProtocolEvent.SNAPSHOT_INSTALLED;
+import static io.sunlog.simulator.scenario.Messages.hasType;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import io.sunlog.core.message.Message;
+import io.sunlog.core.support.Limits;
+import io.sunlog.simulator.cluster.InventoryRequests;
+import io.sunlog.simulator.cluster.SimulatedReplica;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A reverted leader has another entry at the position of a sale, and is offered a snapshot. */
+class ForkedLogInstallTest extends LivenessScenario {
+  @Test
+  void endOfItsTermDoesNotCommitTheForkedEntry() {
+    SimulatedReplica snapshot = sellSeatAfterMachineSnapshot();
+    network.isolateReplicas(TOKYO_1);
+    assertWritesResume(LONDON_1);
+    writeUntilLogIsCompacted(LONDON_1);
+
+    forkLogAndInstallSnapshot(snapshot);
+
+    assertThat(readSeat(TOKYO_1, SEAT)).isEqualTo(SEAT_STATE_SOLD);
+    healAndCheckHistory();
+  }
+
+  /** The forked log has the snapshot's position, so the install keeps it. */
+  @ParameterizedTest(name = "restarts after the install: {0}")
+  @ValueSource(booleans = {false, true})
+  void forkedEntriesBeforeTheSnapshotAreNotServed(boolean restarts) {
+    SimulatedReplica snapshot = sellSeatAfterMachineSnapshot();
+    writeUntilLogIsCompacted(TOKYO_1);
+    network.isolateReplicas(TOKYO_1);
+    assertWritesResume(LONDON_1);
+    forkLogAndInstallSnapshot(snapshot);
+    if (restarts) {
+      getReplica(TOKYO_1).restartProcess();
+      cluster.runFor(ofSeconds(6));
+    }
+
+    getReplica(TOKYO_2).startProcess();
+
+    assertThatCode(() -> cluster.runFor(ofSeconds(5))).doesNotThrowAnyException();
+    assertThat(readSeat(TOKYO_2, SEAT)).isEqualTo(SEAT_STATE_SOLD);
+    healAndCheckHistory();
+  }
+
+  /** Returns the snapshot of the leader's machine. Its neighbor misses the sale. */
+  private SimulatedReplica sellSeatAfterMachineSnapshot() {
+    builder.setLimits(new Limits.Builder().setSnapshotIntervalBytes(16 << 10).build());
+    // Equal seeds give equal runs, so a first cluster that stops early holds the snapshot.
+    startCluster();
+    SimulatedReplica snapshot = awaitIdleLeader();
+    startCluster();
+    awaitIdleLeader();
+    getReplica(TOKYO_2).killProcess();
+    sellSeat(TOKYO_1, SEAT);
+    return snapshot;
+  }
+
+  private void writeUntilLogIsCompacted(int gateway) {
+    for (int snapshotCount = 0; snapshotCount < 4; snapshotCount++) {
+      awaitOk(submitWrite(gateway, InventoryRequests.appendRecord(60_000)));
+      cluster.runFor(ofSeconds(1));
+    }
+  }
+
+  private void forkLogAndInstallSnapshot(SimulatedReplica snapshot) {
+    cluster.acceptForkAfterRevert();
+    long lastLostIndex = cluster.getStatus(TOKYO_1).lastIndex();
+    awaitIdleLeader().revertMachine(snapshot, true);
+    for (long index = cluster.getStatus(TOKYO_1).lastIndex(); index < lastLostIndex; index++) {
+      submitOrder(TOKYO_1, SEAT + 1);
+      cluster.runFor(ofMillis(20));
+    }
+    // No check arrives, as if each peer had evicted the sale's entry.
+    network.dropMessages(hasType(Message.ContinuityCheck.class));
+    getReplica(TOKYO_1).restartProcess();
+    assertThat(cluster.getStatus(TOKYO_1).lastIndex()).isEqualTo(lastLostIndex);
+    network.healAllLinks();
+
+    assertThatCode(() -> cluster.runFor(ofSeconds(8))).doesNotThrowAnyException();
+    assertThat(getReporters(SNAPSHOT_INSTALLED)).contains(TOKYO_1);
+  }
+
+  private SimulatedReplica awaitIdleLeader() {
+    cluster.awaitCondition("an idle disk", getReplica(TOKYO_1)::isDiskIdle);
+    return getReplica(TOKYO_1);
+  }
+}
