@@ -47,6 +47,8 @@ def run_test():
         send_command(1)
         time.sleep(25)
         log_step("mixed:", send_command(1))
+        if not send_command(1).startswith("3"):
+            return "the gap remains while its peers run the previous release"
         for index in (0, 2):
             start_replica(index, NEW)
             send_command(index)

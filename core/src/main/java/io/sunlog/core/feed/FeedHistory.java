@@ -86,9 +86,9 @@ public final class FeedHistory {
     this.isInSync = isInSync;
     this.lostIndexes = lostIndexes;
     peerFeeds = new PeerFeeds(context, local);
-    fetcher = new FeedFetcher(context, peerFeeds);
     sender = new FeedSender(context, local.peers());
     remoteReads = new RemoteFeedReads(context, local.peers(), peerFeeds);
+    fetcher = new FeedFetcher(context, peerFeeds, local.peers(), remoteReads);
     termEndFetcher = new TermEndFetcher(context, local);
     pins = new FeedPins(context, local.peers());
     sinceFailedAttach = context.createStopwatch();
