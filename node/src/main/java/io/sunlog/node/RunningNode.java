@@ -127,6 +127,9 @@ final class RunningNode implements SunlogNode {
         Storage.open(
             LocalFileSystem.open(configuration.dataDirectory()),
             RuntimeDirectory.openDefault(),
+            configuration.listenAddress().getPort() == 0
+                ? null
+                : configuration.listenAddress().toString(),
             new StorageIdentity(configuration.clusterId(), configuration.getReplicaId()),
             StorageOptions.DEFAULT.withFeedRetention(
                 feedSizeLimit.computeConfiguredLimit(), configuration.feedRetention().age()),

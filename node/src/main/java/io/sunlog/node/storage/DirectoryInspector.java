@@ -81,7 +81,8 @@ public final class DirectoryInspector implements Closeable {
         DirectoryRecovery.scanLog(
             fileSystem, findFingerprint(identity), snapshot, !damage.isEmpty());
     if (identity != null) {
-      ExternalMark mark = new ExternalMark(fileSystem, identity, RuntimeDirectory.openDefault());
+      ExternalMark mark =
+          new ExternalMark(fileSystem, identity, RuntimeDirectory.openDefault(), null);
       if (!mark.belongsToOtherDirectory()) {
         mark.verifyLog(log);
       }

@@ -60,9 +60,7 @@ final class DirectoryRecovery {
     int version = identityValid ? records.readIdentityVersion() : 0;
     // A damaged, new or restored directory does not vote on its own state anyway.
     String replacementEvidence =
-        findings.isEmpty() && log.getMetadata() != null
-            ? externalMark.findReplacementEvidence()
-            : null;
+        findings.isEmpty() && log.getMetadata() != null ? externalMark.findCopyEvidence() : null;
     CopyDetector copyDetector =
         new CopyDetector(
             fileSystem,
@@ -126,10 +124,10 @@ final class DirectoryRecovery {
           records.raiseIdentityVersion();
         }
       }
-      externalMark.startRecording(writer);
       if (replacementEvidence == null) {
         externalMark.recordAsLatest();
       }
+      externalMark.startRecording(writer);
       RecoveredState state =
           new RecoveredState(
               damage,

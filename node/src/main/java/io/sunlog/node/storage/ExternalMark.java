@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -17,15 +18,20 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the end of the synced log in a {@link RuntimeDirectory}, where a rollback of the data
- * volume does not change it. A missing mark proves nothing, so no failure here stops the replica.
+ * volume does not change it. A missing mark proves nothing, so no failure there stops the replica.
  *
  * <p>The file is named after the {@link FileId} of the data directory's {@code identity}. A volume
  * snapshot keeps that id, and a new directory with the same path and owner has another. The file
  * holds one record with the end of the log, its last position and the metadata, and from {@link
  * #RECORD_BYTES} on the data directory's path.
+ *
+ * <p>A failed write makes the mark outdated. That is recorded twice, because the runtime directory
+ * can refuse it and a rollback can undo it: the mark loses its path, which needs no space, and the
+ * data directory gets the file {@link #OUTDATED_FILE_NAME}.
  */
 final class ExternalMark implements Closeable {
   static final String NAME_PREFIX = "mark-";
+  static final String OUTDATED_FILE_NAME = "outdated-mark";
 
   /** Has room for the largest metadata. */
   static final int RECORD_BYTES = 4096;
@@ -40,50 +46,36 @@ final class ExternalMark implements Closeable {
   private final FileSystem dataDirectory;
   private final StorageIdentity identity;
   private final @Nullable FileSystem runtimeDirectory;
-  private final @Nullable LatestMarkFile latestMark;
+  private final List<LatestMarkFile> latestMarks;
   private final ByteBuffer record = ByteBuffer.allocate(RECORD_BYTES);
   private FileSystem.@Nullable File file;
   private @Nullable LogWriter writer;
   private @Nullable LogPosition earlierPosition;
   private boolean lastWriteFailed;
+  private String markName = "";
+  private boolean hasOutdatedFile;
+  private boolean pathWritten;
 
-  /** With a null {@code runtimeDirectory}, no mark is kept. */
+  /** Until this is true, a write must not erase the result of {@link #findCopyEvidence}. */
+  private boolean recordedAsLatest;
+
+  /**
+   * With a null {@code runtimeDirectory}, no mark is kept. {@code peerAddress} is null unless a
+   * replica runs on the directory.
+   */
   ExternalMark(
-      FileSystem dataDirectory, StorageIdentity identity, @Nullable FileSystem runtimeDirectory) {
+      FileSystem dataDirectory,
+      StorageIdentity identity,
+      @Nullable FileSystem runtimeDirectory,
+      @Nullable String peerAddress) {
     this.dataDirectory = dataDirectory;
     this.identity = identity;
     this.runtimeDirectory = runtimeDirectory;
-    latestMark =
+    latestMarks =
         runtimeDirectory == null
-            ? null
-            : new LatestMarkFile(runtimeDirectory, identity, dataDirectory.getPath(""));
-  }
-
-  /** See {@link RuntimeDirectory#findHighestPosition}. */
-  LogPosition findHighestPosition() {
-    return RuntimeDirectory.findHighestPosition(runtimeDirectory, dataDirectory);
-  }
-
-  /**
-   * Returns the last position in the mark {@code name}, or the origin unless it has {@code
-   * dataPath}.
-   */
-  static LogPosition readPosition(FileSystem runtimeDirectory, String name, String dataPath) {
-    byte[] path = dataPath.getBytes(UTF_8);
-    try (FileSystem.File mark = runtimeDirectory.openFile(name)) {
-      if (Records.readRange(mark, RECORD_BYTES, path.length + 1).equals(ByteBuffer.wrap(path))) {
-        ByteBuffer body = Records.readRecord(Records.readRange(mark, 0, RECORD_BYTES));
-        if (body != null && body.remaining() >= FIELD_BYTES) {
-          body.position(body.position() + 2 * Long.BYTES);
-          return new LogPosition(body.getLong(), body.getLong());
-        }
-      }
-    } catch (NoSuchFileException e) {
-      // Another replica's start has deleted the mark.
-    } catch (IOException e) {
-      logFailure(e);
-    }
-    return LogPosition.ORIGIN;
+            ? List.of()
+            : LatestMarkFile.listFiles(
+                runtimeDirectory, identity, dataDirectory.getPath(""), peerAddress);
   }
 
   /**
@@ -116,18 +108,75 @@ final class ExternalMark implements Closeable {
     return null;
   }
 
-  /**
-   * Returns the evidence that the replica has since run with another identity file, whose writes
-   * this mark omits, or null. The identity file must exist.
-   */
-  @Nullable String findReplacementEvidence() throws IOException {
-    return latestMark == null ? null : latestMark.compareMarkName(computeName());
+  /** See {@link RuntimeDirectory#findHighestPosition}. */
+  LogPosition findHighestPosition() {
+    return RuntimeDirectory.findHighestPosition(runtimeDirectory, dataDirectory);
   }
 
-  /** Ends the report of {@link #findReplacementEvidence}. */
+  /**
+   * Returns the last position in the mark {@code name}, or the origin unless it has {@code
+   * dataPath}.
+   */
+  static LogPosition readPosition(FileSystem runtimeDirectory, String name, String dataPath) {
+    byte[] path = dataPath.getBytes(UTF_8);
+    try (FileSystem.File mark = runtimeDirectory.openFile(name)) {
+      if (Records.readRange(mark, RECORD_BYTES, path.length + 1).equals(ByteBuffer.wrap(path))) {
+        ByteBuffer body = Records.readRecord(Records.readRange(mark, 0, RECORD_BYTES));
+        if (body != null && body.remaining() >= FIELD_BYTES) {
+          body.position(body.position() + 2 * Long.BYTES);
+          return new LogPosition(body.getLong(), body.getLong());
+        }
+      }
+    } catch (NoSuchFileException e) {
+      // Another replica's start has deleted the mark.
+    } catch (IOException e) {
+      logFailure(e);
+    }
+    return LogPosition.ORIGIN;
+  }
+
+  /**
+   * Returns the evidence that the mark may omit acknowledged writes, or null. The identity file
+   * must exist.
+   */
+  @Nullable String findCopyEvidence() throws IOException {
+    if (dataDirectory.listFiles().contains(OUTDATED_FILE_NAME)) {
+      return dataDirectory.getPath(OUTDATED_FILE_NAME)
+          + " says that a write to the runtime directory has failed";
+    }
+    if (runtimeDirectory == null) {
+      return null;
+    }
+    String name = computeName();
+    for (LatestMarkFile latestMark : latestMarks) {
+      String evidence = latestMark.compareMarkName(name);
+      if (evidence != null) {
+        return evidence;
+      }
+    }
+    try (FileSystem.File existing = runtimeDirectory.openFile(name)) {
+      ByteBuffer content = Records.readRange(existing, 0, RECORD_BYTES);
+      if (existing.getSize() <= RECORD_BYTES || Records.readRecord(content.duplicate()) == null) {
+        return runtimeDirectory.getPath(name) + " is incomplete, so it cannot exclude a rollback";
+      }
+      // A mark that refuses this write may have refused its truncation too.
+      existing.write(content, 0);
+      return null;
+    } catch (NoSuchFileException e) {
+      return null;
+    } catch (IOException e) {
+      return runtimeDirectory.getPath(name) + " is unusable, so it cannot exclude a rollback: " + e;
+    }
+  }
+
+  /** Ends the report of {@link #findCopyEvidence}, unless writes of the mark fail. */
   void recordAsLatest() throws IOException {
-    if (latestMark != null) {
+    for (LatestMarkFile latestMark : latestMarks) {
       latestMark.writeMarkName(computeName());
+    }
+    recordedAsLatest = true;
+    if (writer != null) {
+      recordTail(writer.getTail());
     }
   }
 
@@ -157,7 +206,7 @@ final class ExternalMark implements Closeable {
     if (earlierPosition == null) {
       return false;
     }
-    openMark();
+    selectMark();
     writeRecord(RETIRED_TAIL, earlierPosition, null);
     close();
     return true;
@@ -165,26 +214,16 @@ final class ExternalMark implements Closeable {
 
   /** The first record has no metadata, as that does not yet show what this start has found. */
   void startRecording(LogWriter logWriter) throws IOException {
-    openMark();
+    selectMark();
     writeRecord(logWriter.getTail(), logWriter.getLastPosition(), null);
     writer = logWriter;
   }
 
-  /** Opens or creates the mark of the present identity file. */
-  private void openMark() throws IOException {
-    if (runtimeDirectory == null) {
-      return;
-    }
-    String name = computeName();
-    try {
-      file = openOrCreateFile(runtimeDirectory, name);
-      byte[] path = dataDirectory.getPath("").getBytes(UTF_8);
-      file.write(ByteBuffer.wrap(path), RECORD_BYTES);
-      file.truncate((long) RECORD_BYTES + path.length);
-      runtimeDirectory.syncDirectory();
-    } catch (IOException e) {
-      logFailure(e);
-      close();
+  /** Directs later writes to the mark of the present identity file. */
+  private void selectMark() throws IOException {
+    if (runtimeDirectory != null) {
+      markName = computeName();
+      hasOutdatedFile = dataDirectory.listFiles().contains(OUTDATED_FILE_NAME);
     }
   }
 
@@ -192,16 +231,21 @@ final class ExternalMark implements Closeable {
    * Call this after the fsync of {@code tail}, and before anything reports that as durable. Its own
    * fsync serves a runtime directory on a disk.
    */
-  void recordTail(LogWriter.Tail tail) {
+  void recordTail(LogWriter.Tail tail) throws IOException {
     if (writer != null) {
       writeRecord(tail, writer.getLastPosition(), writer.getMetadata());
     }
   }
 
-  /** After an error the earlier record is still a lower bound, and the next call tries again. */
+  /**
+   * After an error the earlier record is still a lower bound, and the next call tries again.
+   *
+   * @throws IOException only for an error of the data directory
+   */
   private void writeRecord(
-      LogWriter.Tail tail, LogPosition lastPosition, byte @Nullable [] metadata) {
-    if (file == null) {
+      LogWriter.Tail tail, LogPosition lastPosition, byte @Nullable [] metadata)
+      throws IOException {
+    if (runtimeDirectory == null) {
       return;
     }
     int start = Records.beginRecord(record.clear());
@@ -212,14 +256,56 @@ final class ExternalMark implements Closeable {
     }
     Records.endRecord(record, start);
     try {
-      file.write(record.flip(), 0);
-      file.sync();
-      lastWriteFailed = false;
+      writeMarkFile(runtimeDirectory, record.flip());
     } catch (IOException e) {
-      if (!lastWriteFailed) {
-        logFailure(e);
+      recordFailedWrite(e);
+      return;
+    }
+    lastWriteFailed = false;
+    if (recordedAsLatest && hasOutdatedFile) {
+      dataDirectory.deleteFile(OUTDATED_FILE_NAME);
+      dataDirectory.syncDirectory();
+      hasOutdatedFile = false;
+    }
+  }
+
+  private void writeMarkFile(FileSystem directory, ByteBuffer content) throws IOException {
+    if (file == null) {
+      file = openOrCreateFile(directory, markName);
+    }
+    file.write(content, 0);
+    boolean writesPath = recordedAsLatest && !pathWritten;
+    if (writesPath) {
+      byte[] path = dataDirectory.getPath("").getBytes(UTF_8);
+      file.write(ByteBuffer.wrap(path), RECORD_BYTES);
+      file.truncate((long) RECORD_BYTES + path.length);
+    }
+    file.sync();
+    if (writesPath) {
+      directory.syncDirectory();
+      pathWritten = true;
+    }
+  }
+
+  private void recordFailedWrite(IOException failure) throws IOException {
+    pathWritten = false;
+    FileSystem.File outdatedMark = file;
+    if (outdatedMark != null) {
+      try {
+        outdatedMark.truncate(Math.min(outdatedMark.getSize(), RECORD_BYTES));
+        outdatedMark.sync();
+      } catch (IOException e) {
+        failure.addSuppressed(e);
       }
-      lastWriteFailed = true;
+    }
+    if (!lastWriteFailed) {
+      logFailure(failure);
+    }
+    lastWriteFailed = true;
+    if (!hasOutdatedFile) {
+      dataDirectory.createFile(OUTDATED_FILE_NAME).close();
+      dataDirectory.syncDirectory();
+      hasOutdatedFile = true;
     }
   }
 

@@ -5,25 +5,48 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Names the {@link ExternalMark} that a replica last used for one data path. The file has a mark's
+ * Names the {@link ExternalMark} that a replica last used for one data path or peer address. The
+ * ids alone are no key, as two clusters on one machine can have equal ones. The file has a mark's
  * layout, with that name as its record. An I/O error is logged, and does not stop the replica.
  */
 final class LatestMarkFile {
   static final String NAME_PREFIX = "latest-mark-";
+  static final String ADDRESS_NAME_PREFIX = "latest-address-mark-";
 
   private final FileSystem runtimeDirectory;
   private final String dataPath;
   private final String name;
 
-  LatestMarkFile(FileSystem runtimeDirectory, StorageIdentity identity, String dataPath) {
+  private LatestMarkFile(FileSystem runtimeDirectory, String name, String dataPath) {
     this.runtimeDirectory = runtimeDirectory;
+    this.name = name;
     this.dataPath = dataPath;
-    String key = String.join("\0", identity.clusterId(), identity.replicaId(), dataPath);
-    name = NAME_PREFIX + UUID.nameUUIDFromBytes(key.getBytes(UTF_8));
+  }
+
+  /** Returns the file of {@code dataPath}, and that of {@code peerAddress} unless it is null. */
+  static List<LatestMarkFile> listFiles(
+      FileSystem runtimeDirectory,
+      StorageIdentity identity,
+      String dataPath,
+      @Nullable String peerAddress) {
+    String pathName = computeName(NAME_PREFIX, identity, dataPath);
+    List<String> names =
+        peerAddress == null
+            ? List.of(pathName)
+            : List.of(pathName, computeName(ADDRESS_NAME_PREFIX, identity, peerAddress));
+    return names.stream()
+        .map(name -> new LatestMarkFile(runtimeDirectory, name, dataPath))
+        .toList();
+  }
+
+  private static String computeName(String prefix, StorageIdentity identity, String location) {
+    String key = String.join("\0", identity.clusterId(), identity.replicaId(), location);
+    return prefix + UUID.nameUUIDFromBytes(key.getBytes(UTF_8));
   }
 
   /** Returns the evidence that a mark other than {@code markName} was used last, or null. */
@@ -31,8 +54,8 @@ final class LatestMarkFile {
     try (FileSystem.File file = runtimeDirectory.openFile(name)) {
       ByteBuffer body = Records.readRecord(Records.readRange(file, 0, ExternalMark.RECORD_BYTES));
       if (body != null && !body.equals(UTF_8.encode(markName))) {
-        return "%s says that this replica last ran with another identity file in %s"
-            .formatted(runtimeDirectory.getPath(name), dataPath);
+        return runtimeDirectory.getPath(name)
+            + " says that this replica last ran with another identity file";
       }
     } catch (NoSuchFileException e) {
       // The machine has restarted, or the replica has not run on it.

@@ -81,16 +81,17 @@ public final class Storage implements Closeable {
       StorageOptions options,
       SnapshotReader snapshotReader)
       throws IOException {
-    return open(fileSystem, null, identity, options, snapshotReader);
+    return open(fileSystem, null, null, identity, options, snapshotReader);
   }
 
   /**
    * Also keeps the directory's {@link ExternalMark} in {@code runtimeDirectory}, unless that is
-   * null.
+   * null. {@code peerAddress} identifies the replica on this machine if its data path changes.
    */
   public static Storage open(
       FileSystem fileSystem,
       @Nullable FileSystem runtimeDirectory,
+      @Nullable String peerAddress,
       StorageIdentity identity,
       StorageOptions options,
       SnapshotReader snapshotReader)
@@ -99,7 +100,8 @@ public final class Storage implements Closeable {
     try {
       DirectoryRecords records = new DirectoryRecords(fileSystem, identity);
       SnapshotStore snapshots = new SnapshotStore(fileSystem);
-      ExternalMark externalMark = new ExternalMark(fileSystem, identity, runtimeDirectory);
+      ExternalMark externalMark =
+          new ExternalMark(fileSystem, identity, runtimeDirectory, peerAddress);
       DirectoryRecovery.Result recovered =
           new DirectoryRecovery(fileSystem, records, snapshots)
               .recoverDirectory(options, snapshotReader, externalMark);

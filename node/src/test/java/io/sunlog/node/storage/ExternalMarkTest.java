@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ExternalMarkTest {
   @TempDir Path root;
@@ -71,6 +73,27 @@ class ExternalMarkTest {
     assertThat(listMarks()).hasSize(RuntimeDirectory.RETAINED_MARK_COUNT + 1).contains(mark);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {LatestMarkFile.NAME_PREFIX, LatestMarkFile.ADDRESS_NAME_PREFIX})
+  void deletesOnlyOldLatestMarkFilesOfAbsentDirectories(String prefix) throws IOException {
+    Path usedFile = listFiles(prefix).getFirst();
+    Files.setLastModifiedTime(usedFile, FileTime.fromMillis(1000));
+    for (int number = 0; number < RuntimeDirectory.RETAINED_MARK_COUNT + 10; number++) {
+      LatestMarkFile.listFiles(
+              LocalFileSystem.open(runtimeDirectory),
+              new StorageIdentity("local", "tokyo-1"),
+              root.resolve("absent-" + number).toString(),
+              "127.0.0.1:" + number)
+          .forEach(file -> file.writeMarkName("mark-0"));
+    }
+
+    RuntimeDirectory.openUnder(root);
+
+    assertThat(listFiles(prefix))
+        .hasSize(RuntimeDirectory.RETAINED_MARK_COUNT + 1)
+        .contains(usedFile);
+  }
+
   @Test
   void refusesDirectoryThatOtherUsersCanWrite() throws IOException {
     Files.setPosixFilePermissions(runtimeDirectory, PosixFilePermissions.fromString("rwxrwxrwx"));
@@ -94,6 +117,7 @@ class ExternalMarkTest {
         Storage.open(
             LocalFileSystem.open(dataDirectory),
             RuntimeDirectory.openUnder(root),
+            "127.0.0.1:7000",
             new StorageIdentity("local", "tokyo-1"),
             StorageOptions.DEFAULT,
             _ -> {})) {
@@ -108,10 +132,12 @@ class ExternalMarkTest {
   }
 
   private List<Path> listMarks() throws IOException {
+    return listFiles(ExternalMark.NAME_PREFIX);
+  }
+
+  private List<Path> listFiles(String prefix) throws IOException {
     try (Stream<Path> paths = Files.list(runtimeDirectory)) {
-      return paths
-          .filter(path -> path.toFile().getName().startsWith(ExternalMark.NAME_PREFIX))
-          .toList();
+      return paths.filter(path -> path.toFile().getName().startsWith(prefix)).toList();
     }
   }
 }

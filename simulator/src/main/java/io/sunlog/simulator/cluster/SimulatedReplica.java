@@ -173,6 +173,7 @@ public final class SimulatedReplica {
           Storage.open(
               fileSystem,
               runtimeDirectory,
+              "simulated:" + index,
               new StorageIdentity(Environment.CLUSTER_ID, environment.membership.getId(index)),
               new StorageOptions(
                   options.segmentBytes,
@@ -363,7 +364,7 @@ public final class SimulatedReplica {
     Objects.requireNonNull(process).revertMemory(Objects.requireNonNull(snapshot.process));
     fileSystem = snapshot.fileSystem;
     runtimeDirectory = snapshot.runtimeDirectory;
-    diskMonitor.observeRevert();
+    diskMonitor.observeRevert(snapshot.diskMonitor);
     if (revertsClocks) {
       long stepNanos = snapshot.clock.getNanos() - clock.getNanos();
       clock.stepClocks(stepNanos, stepNanos);

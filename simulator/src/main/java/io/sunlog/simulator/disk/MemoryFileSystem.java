@@ -59,8 +59,10 @@ public final class MemoryFileSystem implements FileSystem {
   private final List<DirectoryChange> unsyncedChanges = new ArrayList<>();
   private final Set<String> corruptedNames = new TreeSet<>();
   private Predicate<String> isUnreadable = _ -> false;
+  private String directoryPath = "memory:/";
   private long processNumber;
   private boolean locked;
+  private boolean writesFailing;
   private boolean crashed;
   private long operationsUntilCrash = NEVER;
   private long syncsUntilFailure = NEVER;
@@ -146,6 +148,11 @@ public final class MemoryFileSystem implements FileSystem {
     capacityBytes = sizeBytes;
   }
 
+  /** Fails every write to a file without an effect, and no other operation. */
+  public void setWritesFailing(boolean writesFailing) {
+    this.writesFailing = writesFailing;
+  }
+
   public long getUsedBytes() {
     return files.values().stream().mapToLong(MemoryFile::getSize).sum();
   }
@@ -193,9 +200,14 @@ public final class MemoryFileSystem implements FileSystem {
     return corruptedNames.stream().map(this::getPath).anyMatch(message::contains);
   }
 
+  /** Changes the path, as mounting the volume elsewhere does. */
+  public void setDirectoryPath(String directoryPath) {
+    this.directoryPath = directoryPath;
+  }
+
   @Override
   public String getPath(String name) {
-    return "memory:/" + name;
+    return directoryPath + name;
   }
 
   @Override
@@ -330,6 +342,9 @@ public final class MemoryFileSystem implements FileSystem {
     @Override
     public void write(ByteBuffer source, long position) throws IOException {
       checkOpen();
+      if (writesFailing) {
+        throw new IOException("Input/output error");
+      }
       beginOperation();
       int length = crashed ? random.nextInt(source.remaining() + 1) : source.remaining();
       if (capacityBytes != NEVER) {

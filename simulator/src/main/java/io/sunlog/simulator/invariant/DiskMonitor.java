@@ -44,7 +44,10 @@ public final class DiskMonitor {
   private Alteration lastAlteration = Alteration.WIPE;
   private boolean copied;
 
-  /** Whether the machine was reverted since its last rejoin, so that its log may have forked. */
+  /** Whether the directory has been flagged since a wipe, which keeps the original mark. */
+  private boolean wiped;
+
+  /** Whether a revert has lost entries since the last rejoin, so that the log may have forked. */
   private boolean reverted;
 
   private @Nullable Metadata durableMetadata;
@@ -77,10 +80,10 @@ public final class DiskMonitor {
     altered = true;
   }
 
-  /** Records a revert with the memory. A forked log can reach its former position again. */
-  public void observeRevert() {
+  /** Records a revert to {@code snapshot}. A forked log can reach its former position again. */
+  public void observeRevert(DiskMonitor snapshot) {
     observeAlteration(Alteration.BLOCK_LEVEL_ROLLBACK);
-    reverted = true;
+    reverted |= getDurablePosition().isAfter(snapshot.getDurablePosition());
   }
 
   public void observeMarkLoss() {
@@ -94,13 +97,15 @@ public final class DiskMonitor {
     byte[] stored = recovered.metadata();
     Metadata metadata = stored == null ? null : Metadata.decodeMetadata(stored);
     copied = recovered.copyEvidence() != null || (metadata != null && metadata.isCopied());
-    if (durableMetadata == null || !durableMetadata.isCopied()) {
+    wiped &= durableMetadata == null || durableMetadata.isFlagged();
+    if (!wiped && (durableMetadata == null || !durableMetadata.isCopied())) {
       originalState =
           durableMetadata == null || durableMetadata.isFlagged()
               ? null
               : new DurableState(getDurablePosition(), durableMetadata.getTerm());
     }
     repairTarget = altered && !copied && recovered.lostState() != null ? originalState : null;
+    wiped = altered ? lastAlteration == Alteration.WIPE : wiped;
     durableMetadata = recovered.damage() == null ? metadata : null;
     DiskLoss loss = null;
     if (altered) {
@@ -192,6 +197,7 @@ public final class DiskMonitor {
 
   void observeRejoin() {
     reverted = false;
+    wiped = false;
     markIntact();
   }
 

@@ -52,8 +52,8 @@ public final class LogMonitor {
   private boolean recoveryLossAccepted;
   private boolean forkAccepted;
 
-  /** The term in which a machine was reverted with its memory, or a negative number. */
-  private long revertedTerm = -1;
+  /** The positions that a reverted machine has lost, and may write again. */
+  private final Set<LogPosition> revertedPositions = new HashSet<>();
 
   /** {@code clocks} will have one element for each replica. */
   public LogMonitor(
@@ -172,14 +172,36 @@ public final class LogMonitor {
     return node;
   }
 
-  /** Lets a reverted leader write a position again. No replica may apply that entry. */
+  /**
+   * Lets a reverted leader write a position again. No peer may store that entry, and no replica may
+   * apply it.
+   */
   public void acceptForkAfterRevert() {
     forkAccepted = true;
   }
 
-  void observeRevert(long term) {
+  /** {@code restored} is the last position of the reverted log. */
+  void observeRevert(LogPosition restored) {
     if (forkAccepted) {
-      revertedTerm = term;
+      nodes.keySet().stream()
+          .filter(position -> position.term() == restored.term() && position.isAfter(restored))
+          .forEach(revertedPositions::add);
+    }
+  }
+
+  /**
+   * Checks that {@code entries}, which a replica without a revert stores, include no forked one.
+   */
+  void requireOriginalEntries(List<LogEntry> entries) {
+    if (revertedPositions.isEmpty()) {
+      return;
+    }
+    for (LogEntry entry : entries) {
+      for (LogEntry part : entry.expandCommands()) {
+        if (!part.equals(getNode(part.getPosition()).entry)) {
+          throw new InvariantViolation(Kind.LOG_MISMATCH, "a peer stores the forked entry " + part);
+        }
+      }
     }
   }
 
@@ -202,7 +224,8 @@ public final class LogMonitor {
       parent =
           observeIndexes(
               parent, entry.equals(first.entry()) ? first.indexes() : entry.expandCommands());
-      if (!entry.equals(first.entry()) && entry.getTerm() != revertedTerm) {
+      if (!entry.equals(first.entry())
+          && !revertedPositions.contains(new LogPosition(entry.getTerm(), entry.getFirstIndex()))) {
         throw new InvariantViolation(
             Kind.LOG_MISMATCH, "entry %s differs from entry %s".formatted(entry, first.entry()));
       }
@@ -228,7 +251,8 @@ public final class LogMonitor {
       EntryNode node = nodes.get(entry.getPosition());
       if (node == null) {
         node = addNode(parent, entry);
-      } else if ((!Objects.equals(entry, node.entry) && entry.getTerm() != revertedTerm)
+      } else if ((!Objects.equals(entry, node.entry)
+              && !revertedPositions.contains(entry.getPosition()))
           || !node.getParent().position.equals(parent.position)) {
         throw new InvariantViolation(
             Kind.LOG_MISMATCH,

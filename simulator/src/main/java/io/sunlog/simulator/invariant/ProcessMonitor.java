@@ -48,6 +48,7 @@ public final class ProcessMonitor {
   private EntryNode durable;
 
   private QuorumConfiguration quorumsBeforeFlush;
+  private boolean reverted;
   private long takeoverIndex;
   private long conflictingReadCount;
 
@@ -89,7 +90,8 @@ public final class ProcessMonitor {
     last = logs.getNode(snapshot.last.position);
     durable = last;
     promotion.observeRevert(snapshot.promotion);
-    logs.observeRevert(last.position.term());
+    logs.observeRevert(last.position);
+    reverted = true;
   }
 
   public void observeFlushStart() {
@@ -291,6 +293,9 @@ public final class ProcessMonitor {
       logs.getGrants().observeInstalledSnapshot(self, resetTo);
     }
     last = logs.observeEntries(last.findAncestor(write.truncateFrom() - 1), write.entries());
+    if (!reverted) {
+      logs.requireOriginalEntries(write.entries());
+    }
     pendingWrites.addLast(new PendingWrite(write.sequence(), last, write.metadata()));
     for (LogEntry entry : write.entries()) {
       if (!entry.hasCommands()) {

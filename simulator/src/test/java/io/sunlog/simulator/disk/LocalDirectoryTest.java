@@ -128,6 +128,7 @@ class LocalDirectoryTest {
         Storage.open(
             LocalFileSystem.open(directory),
             runtimeDirectory,
+            null,
             StorageFixture.IDENTITY,
             StorageFixture.createOptions(4096),
             _ -> {})) {

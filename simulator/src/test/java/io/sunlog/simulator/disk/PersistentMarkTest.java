@@ -114,6 +114,54 @@ class PersistentMarkTest {
     assertThat(openStorage(volume, runtimeDirectory).getRecoveredState().copyEvidence()).isNull();
   }
 
+  @Test
+  void outdatedMarkIsEvidenceUntilTheMetadataRecordsIt() throws IOException {
+    MemoryFileSystem volume = new MemoryFileSystem(1);
+    writeLog(openStorage(volume, new MemoryFileSystem(1)), 1, StorageFixture.createEntries(1, 2));
+    MemoryFileSystem backup = volume.copy();
+    MemoryFileSystem runtimeDirectory = new MemoryFileSystem(1);
+    runtimeDirectory.setCapacity(0);
+    writeLog(openStorage(volume.copy(), runtimeDirectory), 2, StorageFixture.createEntries(3, 4));
+    runtimeDirectory.setCapacity(Long.MAX_VALUE);
+    openStorage(backup, runtimeDirectory).close();
+
+    try (Storage storage = openStorage(backup, runtimeDirectory)) {
+      assertThat(storage.getRecoveredState().copyEvidence()).contains("is incomplete");
+      writeLog(storage, 2, List.of());
+    }
+
+    assertThat(openStorage(backup, runtimeDirectory).getRecoveredState().copyEvidence()).isNull();
+  }
+
+  @Test
+  void markThatRefusesWritesAtTheStartIsEvidence() throws IOException {
+    MemoryFileSystem volume = new MemoryFileSystem(1);
+    MemoryFileSystem runtimeDirectory = new MemoryFileSystem(1);
+    writeLog(openStorage(volume, runtimeDirectory), 1, List.of());
+
+    runtimeDirectory.setWritesFailing(true);
+
+    assertThat(openStorage(volume.copy(), runtimeDirectory).getRecoveredState().copyEvidence())
+        .contains("is unusable");
+  }
+
+  @Test
+  void successfulWriteOfTheMarkEndsTheEvidenceOfAFailedOne() throws IOException {
+    MemoryFileSystem volume = new MemoryFileSystem(1);
+    MemoryFileSystem runtimeDirectory = new MemoryFileSystem(1);
+    Storage storage = openStorage(volume, runtimeDirectory);
+    runtimeDirectory.scheduleSyncFailure(0);
+    writeLog(storage, 1, List.of());
+    assertThat(
+            openStorage(volume.copy(), new MemoryFileSystem(1)).getRecoveredState().copyEvidence())
+        .contains("outdated-mark");
+
+    writeLog(storage, 2, List.of());
+
+    assertThat(openStorage(volume.copy(), runtimeDirectory).getRecoveredState().copyEvidence())
+        .isNull();
+  }
+
   /** Writes two entries to {@code volume}, and returns a copy that continued with metadata only. */
   private static MemoryFileSystem createAbandonedVolume(MemoryFileSystem volume)
       throws IOException {
@@ -134,6 +182,7 @@ class PersistentMarkTest {
     return Storage.open(
         volume,
         runtimeDirectory,
+        null,
         StorageFixture.IDENTITY,
         StorageFixture.createOptions(4096),
         _ -> {});

@@ -6,12 +6,26 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sunlog.core.disk.DiskRequest;
+import io.sunlog.core.support.Limits;
+import io.sunlog.simulator.cluster.SimulatedReplica;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 /** A follower learns from a new leader that an entry of the old one is committed. */
 class CommitBeforeDurableTermTest extends Scenario {
   @Test
   void oldLeaderKeepsRunningIfTheFollowerIsKilledBeforeItsTermIsDurable() {
+    assertOldLeaderKeepsRunning(replica -> replica.slowDisk(ofSeconds(20)));
+  }
+
+  @Test
+  void followerSavesNoSnapshotBeforeItsTermIsDurable() {
+    builder.setLimits(new Limits.Builder().setSnapshotIntervalBytes(1).build());
+    assertOldLeaderKeepsRunning(replica -> replica.hangDiskQueue(DiskRequest.Queue.LOG));
+  }
+
+  private void assertOldLeaderKeepsRunning(Consumer<SimulatedReplica> delayLogWrites) {
     startCluster();
     long oldTerm = cluster.getStatus(TOKYO_1).term();
     long index = cluster.getStatus(TOKYO_1).lastIndex() + 1;
@@ -19,7 +33,7 @@ class CommitBeforeDurableTermTest extends Scenario {
     submitOrder(TOKYO_1, SEAT);
     cluster.runFor(ofMillis(300));
     network.isolateReplicas(TOKYO_1);
-    getReplica(LONDON_2).slowDisk(ofSeconds(20));
+    delayLogWrites.accept(getReplica(LONDON_2));
     network.dropMessages(isTo(LONDON_2).and(carriesEntry(entry -> entry.getTerm() > oldTerm)));
     pollUntil("london-2 to commit", () -> cluster.getStatus(LONDON_2).commitIndex() == index);
     cluster.runFor(ofMillis(50));

@@ -12,6 +12,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import io.sunlog.core.context.ProtocolEvent;
 import io.sunlog.core.message.Lane;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.support.Limits;
@@ -25,6 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A machine is reverted with its memory, which breaks its connections, and acts at once. */
 class RevertedMachineTest extends GrantScenario {
@@ -112,6 +114,60 @@ class RevertedMachineTest extends GrantScenario {
 
     assertThatCode(() -> cluster.runFor(ofSeconds(5))).doesNotThrowAnyException();
     assertStopsAndRejoins(leader);
+  }
+
+  /** The six running peers have never had the sale's entry, so they have no digest of it. */
+  @Test
+  @ExpectedToFail(value = "LOSS-38", withExceptions = AssertionError.class)
+  void restartedLeaderSellsNoSeatTwiceIfItsPeersInstalledSnapshotsOfTheSale() {
+    builder.setLimits(new Limits.Builder().setSnapshotIntervalBytes(1).build());
+    useShortLinks();
+    Runnable startScript =
+        () -> {
+          startCluster();
+          cluster.acceptForkAfterRevert();
+          network.dropMessages(
+              isTo(TOKYO_1)
+                  .or(isTo(TOKYO_2))
+                  .or(isTo(SEOUL))
+                  .negate()
+                  .and(
+                      envelope ->
+                          envelope.message().getLane() == Lane.BULK
+                              || carriesEntry(_ -> true).test(envelope)));
+          startRecordLoad(TOKYO_1, ofMillis(50), 20_000);
+          cluster.runFor(ofSeconds(5));
+          stopLoad();
+          cluster.runFor(ofSeconds(3));
+        };
+    startScript.run();
+    SimulatedReplica snapshot = awaitIdleDisk(TOKYO_1);
+    startScript.run();
+    SimulatedReplica leader = awaitIdleDisk(TOKYO_1);
+    long saleIndex = sellSeat(TOKYO_1, SEAT).getResponse().getIndex();
+    cluster.runFor(ofSeconds(3));
+    network.releaseAllRules();
+    cluster.runFor(ofSeconds(10));
+    for (int peer : getReplicasExcept(TOKYO_1, TOKYO_2, SEOUL)) {
+      if (!getReporters(ProtocolEvent.SNAPSHOT_INSTALLED).contains(peer)
+          || cluster.getStatus(peer).lastIndex() != saleIndex) {
+        throw new IllegalStateException(
+            "replica " + peer + " has installed no snapshot at index " + saleIndex);
+      }
+    }
+    awaitIdleDisk(TOKYO_1).revertMachine(snapshot, false);
+    network.isolateReplicas(TOKYO_1);
+    submitOrder(TOKYO_1, SEAT);
+    cluster.runFor(ofMillis(10));
+    submitOrder(TOKYO_1, OTHER_SEAT);
+    cluster.runFor(ofMillis(40));
+    leader.expectFailure();
+
+    applyToReplicas(SimulatedReplica::killProcess, TOKYO_2, SEOUL);
+    leader.restartProcess();
+    network.healAllLinks();
+
+    assertThatCode(() -> cluster.runFor(ofSeconds(10))).doesNotThrowAnyException();
   }
 
   @ParameterizedTest(name = "reverted {0} ms after the sale")

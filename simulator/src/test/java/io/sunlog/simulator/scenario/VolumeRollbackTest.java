@@ -178,17 +178,16 @@ class VolumeRollbackTest extends CrashedHoldersScenario {
   /** The snapshot passes the mark of its own identity file. */
   @Test
   void saleSurvivesASnapshotFromBeforeAWipe() {
-    assertSaleSurvivesEarlierDirectory(false);
+    assertSaleSurvivesEarlierDirectory(false, false);
   }
 
   /** The snapshot's identity file has no mark. */
   @Test
   void saleSurvivesASnapshotFromBeforeARebootAndAWipe() {
-    assertSaleSurvivesEarlierDirectory(true);
+    assertSaleSurvivesEarlierDirectory(true, false);
   }
 
   @Test
-  @ExpectedToFail(value = "LOSS-35", withExceptions = AssertionError.class)
   void saleSurvivesARollbackWhileWritesOfTheMarkFail() {
     startCluster();
     MemoryFileSystem runtimeDirectory = getReplica(SEOUL).getRuntimeDirectory();
@@ -205,7 +204,61 @@ class VolumeRollbackTest extends CrashedHoldersScenario {
     assertThatCode(this::assertClusterWaitsForHolder).doesNotThrowAnyException();
   }
 
-  private void assertSaleSurvivesEarlierDirectory(boolean reboots) {
+  @Test
+  void saleSurvivesASnapshotFromBeforeTheFirstFailedWriteOfTheMark() {
+    startCluster();
+    getReplica(SEOUL).getRuntimeDirectory().setWritesFailing(true);
+    sellSeatAndKillHolders();
+    getReplica(SEOUL).getRuntimeDirectory().setWritesFailing(false);
+
+    getReplica(SEOUL).rollBackVolume(backup);
+    getReplica(SEOUL).startProcess();
+
+    assertThatCode(this::assertClusterWaitsForHolder).doesNotThrowAnyException();
+  }
+
+  @Test
+  @ExpectedToFail(value = "LOSS-35", withExceptions = AssertionError.class)
+  void saleSurvivesIfTheRuntimeDirectoryAcceptsNoChangeBetweenSnapshotAndRollback() {
+    startCluster();
+    MemoryFileSystem unchangedMarks = getReplica(SEOUL).getRuntimeDirectory().copy();
+    getReplica(SEOUL).getRuntimeDirectory().scheduleCrash(0);
+    sellSeatAndKillHolders();
+    getReplica(SEOUL).setRuntimeDirectory(unchangedMarks);
+
+    getReplica(SEOUL).rollBackVolume(backup);
+    getReplica(SEOUL).startProcess();
+
+    assertThatCode(this::assertClusterWaitsForHolder).doesNotThrowAnyException();
+  }
+
+  @Test
+  void writesResumeAfterRestartsWhileWritesOfAllMarksFail() {
+    startCluster();
+    applyToReplicas(
+        replica -> replica.getRuntimeDirectory().setWritesFailing(true), getAllReplicas());
+    sellSeat(TOKYO_1, SEAT);
+
+    for (int restart = 0; restart < 2; restart++) {
+      applyToReplicas(SimulatedReplica::restartProcess, getAllReplicas());
+      assertWritesResume(getAllReplicas());
+    }
+    cluster.runFor(ofSeconds(2));
+    applyToReplicas(SimulatedReplica::killProcess, TOKYO_1, TOKYO_2);
+    assertWritesResume(getReplicasExcept(TOKYO_1, TOKYO_2));
+  }
+
+  @Test
+  void saleSurvivesASnapshotFromBeforeAWipeUnderAnotherPath() {
+    assertSaleSurvivesEarlierDirectory(false, true);
+  }
+
+  @Test
+  void saleSurvivesASnapshotFromBeforeARebootAndAWipeUnderAnotherPath() {
+    assertSaleSurvivesEarlierDirectory(true, true);
+  }
+
+  private void assertSaleSurvivesEarlierDirectory(boolean reboots, boolean changesPath) {
     startCluster();
     SimulatedReplica seoul = getReplica(SEOUL);
     seoul.killProcess();
@@ -223,6 +276,9 @@ class VolumeRollbackTest extends CrashedHoldersScenario {
     sellSeatAndKillHolders();
 
     seoul.rollBackVolume(earlierDirectory);
+    if (changesPath) {
+      seoul.getFileSystem().setDirectoryPath("memory:/snapshot/");
+    }
     seoul.startProcess();
 
     assertThatCode(this::assertClusterWaitsForHolder).doesNotThrowAnyException();
