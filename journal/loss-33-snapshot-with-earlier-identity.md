@@ -15,7 +15,9 @@ The upgrade from e15b2a44 keeps `identity`, so it is no such case. A repair and 
 The name changes only once the durable metadata records the copy. A new or restored directory has no metadata, and is not affected.
 
 Counting it as damage was rejected by reasoning: an operator who moves all original directories back after a trial would need `sunlog recover`.
-The path is part of the file's name, because two clusters on one machine can have equal ids. So a snapshot with an earlier `identity` still passes under another path.
+The path is part of the file's name, because two clusters on one machine can have equal ids. A snapshot therefore first passed under another path.
+A second file is now named after the listen address (planted bug `earlier-identity-passes-under-other-path`). The snapshot still passes if both change.
+Two clusters with equal ids that alternate on the same ports now count as copies.
 
 ## Cost
 

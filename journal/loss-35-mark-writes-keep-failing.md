@@ -1,4 +1,4 @@
-# LOSS-35: a rollback passes a mark whose writes keep failing (open)
+# LOSS-35: a rollback passes a mark whose writes keep failing (partly fixed)
 
 The manual admitted it without a test. A developer (a model) reproduced it in the simulator.
 seoul-1's runtime directory returns errors, and the replica keeps acknowledging. Its volume returns to a snapshot from after the first error, while the other two holders of a sale are dead. The sale was lost.
@@ -7,18 +7,25 @@ seoul-1's runtime directory returns errors, and the replica keeps acknowledging.
 
 The snapshot has reached the outdated mark. As in [LOSS-12](loss-12-rollback-without-evidence.md#what-no-fix-can-cover), nothing distinguishes the start from one after a plain crash.
 
-## Why it is open
+## Fix
 
-These were rejected by reasoning; none was built.
+Before the acknowledgement, a failed write truncates the mark, which needs no space, and creates `outdated-mark` on the data volume.
+A start that finds either, or cannot write its mark, counts as a copy. Each record had first been rejected by reasoning, as it is insufficient alone.
 
-| Option | Objection |
-|---|---|
-| Acknowledging nothing without a written mark | It ends the loss. But a full or unusable runtime directory on seven machines then stops the writes of a healthy cluster, and on three its elections |
-| Recording the error in the runtime directory | That write can fail too |
-| Recording the error on the data volume | The snapshot can precede that record, and a plain crash would then count as a rollback |
+## Cost
+
+While the writes fail, a restarted replica needs a leader or all peers. So does one that is killed while it creates its mark.
+A truncated mark has no data path, so `RuntimeDirectory.findHighestPosition` omits it.
+
+## What is open
+
+If the runtime directory accepts no change from the snapshot until the rollback, and then works again, both directories equal those after a plain crash.
+Acknowledging nothing would end that loss, but such a fault on seven machines would stop a healthy cluster's writes. It was not built.
+A replica that cannot open the runtime directory at its start still runs without any record. That was not attempted.
 
 `min_replication_quorum: 4` tolerates one such rollback, as it does for LOSS-12.
 
 ## Test
 
-`VolumeRollbackTest.saleSurvivesARollbackWhileWritesOfTheMarkFail` is expected to fail. No run on real processes was made.
+`VolumeRollbackTest.saleSurvivesARollbackWhileWritesOfTheMarkFail` failed before the fix. `saleSurvivesIfTheRuntimeDirectoryAcceptsNoChangeBetweenSnapshotAndRollback` is expected to fail.
+Planted bugs: `outdated-mark-keeps-path`, `outdated-mark-file-not-created`. No run on real processes was made.

@@ -25,5 +25,5 @@ The clock now counts only the sum of a peer's intervals, without the local time 
 region1-1 is wiped at index 146 of term 3, and runs as a flagged learner without a rejoin. Its volume then returns to a state from before the wipe, whose mark outside the volume still names that index and term.
 The replica is flagged, fetches the log through index 276 of term 5, and repairs the rollback at 15.8 s. Three reliable peers of four report no better position, and no peer knows a later mark than the restored one.
 
-`DiskMonitor` drops the original directory's state at a start that follows a flagged one, so it has no repair target and accepts no repair. The monitor is unchanged, and the seed still fails.
-Seed 40033337 fails after the same sequence of a wipe and a rollback; it was not traced further.
+`DiskMonitor` dropped the original directory's state at a start that followed a flagged one, so it accepted no repair. It now keeps that state from a wipe until the rejoin.
+Seed 40033337 has the same sequence: a wipe at 10.6 s, no rejoin, and a rollback at 12.1 s.
