@@ -198,7 +198,7 @@ public final class LogMonitor {
     }
     for (LogEntry entry : entries) {
       for (LogEntry part : entry.expandCommands()) {
-        if (!part.equals(getNode(part.getPosition()).entry)) {
+        if (!Objects.equals(part, getNode(part.getPosition()).entry)) {
           throw new InvariantViolation(Kind.LOG_MISMATCH, "a peer stores the forked entry " + part);
         }
       }
