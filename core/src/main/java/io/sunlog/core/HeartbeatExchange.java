@@ -52,7 +52,7 @@ record HeartbeatExchange(
   }
 
   void handleHeartbeat(int sender, long senderBootId, Message.Heartbeat heartbeat) {
-    if (!recovery.admitGeneration(heartbeat.generation())
+    if (!recovery.admitHeartbeat(sender, heartbeat)
         || !revertDetector.admitHeartbeat(sender, heartbeat)) {
       return;
     }

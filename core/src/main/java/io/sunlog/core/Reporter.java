@@ -85,7 +85,8 @@ record Reporter(
             loadMeter.getFailedCount(),
             local.elections().getLeaderLoss(),
             local.elections().getElectionsToReport()),
-        feedHistory.getReportedCoverage());
+        feedHistory.getReportedCoverage(),
+        local.metadata().getFormationId());
   }
 
   ReplicaStatus createStatus(int pendingRequestCount) {

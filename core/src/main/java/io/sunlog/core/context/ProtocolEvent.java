@@ -45,5 +45,7 @@ public enum ProtocolEvent {
   FEED_COMPLETED,
   SNAPSHOT_SAVED,
   SNAPSHOT_TRANSFER_STARTED,
-  SNAPSHOT_INSTALLED
+  SNAPSHOT_INSTALLED,
+  /** A peer's data directory has another log under the same cluster id, so it is ignored. */
+  OTHER_FORMATION_DETECTED
 }

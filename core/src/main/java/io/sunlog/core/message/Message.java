@@ -61,6 +61,7 @@ public sealed interface Message {
    *     io.sunlog.core.tuning.Observation#UNREACHABLE}
    * @param jitterMillis for each replica, by how much its slowest reply of the last 2 s exceeded
    *     that round trip
+   * @param formationId see {@link io.sunlog.core.state.Metadata#getFormationId}
    */
   record Heartbeat(
       long generation,
@@ -82,10 +83,36 @@ public sealed interface Message {
       int syncMicros,
       GatewayLoad load,
       MonitoringReport monitoring,
-      FeedCoverage feed)
+      FeedCoverage feed,
+      long formationId)
       implements Message {
     public Candidacy getCandidacy(int sender) {
       return new Candidacy(sender, lastPosition, leaderDistanceMillis);
+    }
+
+    public Heartbeat withFormation(long newFormationId, long newGeneration) {
+      return new Heartbeat(
+          newGeneration,
+          term,
+          sentNanos,
+          voterState,
+          mark,
+          lastPosition,
+          hasClientEntries,
+          diskStalled,
+          electable,
+          serving,
+          slow,
+          leaderDistanceMillis,
+          bestPeer,
+          election,
+          roundTripMicros,
+          jitterMillis,
+          syncMicros,
+          load,
+          monitoring,
+          feed,
+          newFormationId);
     }
   }
 

@@ -39,6 +39,7 @@ public final class Recovery implements LogListener {
   private final HolderBackoff holderBackoff;
   private final WithholdingTimeout withholdingTimeout;
   private final Formation formation;
+  private final FormationGuard formationGuard;
   private final OwnEntries ownEntries;
   private final ReplicaContext.Stopwatch sinceStart;
   private final ReplicaContext.Stopwatch sinceMetadataSave;
@@ -64,6 +65,7 @@ public final class Recovery implements LogListener {
     holderBackoff = new HolderBackoff(context, local);
     withholdingTimeout = new WithholdingTimeout(context, local);
     formation = new Formation(context, local, recovered);
+    formationGuard = new FormationGuard(context, local);
     ownEntries = new OwnEntries(context, local.log());
     sinceStart = context.startStopwatch();
     sinceMetadataSave = context.startStopwatch();
@@ -93,6 +95,10 @@ public final class Recovery implements LogListener {
 
   public Formation getFormation() {
     return formation;
+  }
+
+  public FormationGuard getFormationGuard() {
+    return formationGuard;
   }
 
   public OwnEntries getOwnEntries() {
@@ -184,11 +190,17 @@ public final class Recovery implements LogListener {
   }
 
   /**
-   * Adopts a peer's later generation, and returns false if the peer's is earlier.
+   * Adopts a peer's later generation, and returns false if the peer's is earlier or may belong to
+   * another formation.
    *
-   * @throws IllegalStateException if this disk holds data from before a recovery that replaced it
+   * @throws IllegalStateException if this disk holds data from before a recovery that replaced it,
+   *     or of another formation than the cluster's
    */
-  public boolean admitGeneration(long generation) {
+  public boolean admitHeartbeat(int sender, Message.Heartbeat heartbeat) {
+    if (!formationGuard.admitHeartbeat(sender, heartbeat)) {
+      return false;
+    }
+    long generation = heartbeat.generation();
     if (generation > metadata.getGeneration()) {
       if (predatesRecovery(generation)) {
         throw new IllegalStateException(
@@ -196,6 +208,7 @@ public final class Recovery implements LogListener {
                 + generation
                 + "; move the directory away and start the replica on an empty one");
       }
+      metadata.setFormationId(heartbeat.formationId());
       local.terms().enterGeneration(generation);
       if (local.log().getLastPosition().term() >= generation) {
         // A client id with a lower index would be expired from its issue.

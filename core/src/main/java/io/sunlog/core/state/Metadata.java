@@ -53,6 +53,7 @@ public final class Metadata {
   private @Nullable DiskMark startMark;
   private long wallClockOffsetMillis;
   private long uncomparedIndex;
+  private long formationId;
   private boolean changed;
   private boolean peerMarksChanged;
 
@@ -115,6 +116,9 @@ public final class Metadata {
     if (input.hasRemaining()) {
       uncomparedIndex = input.getLong();
     }
+    if (input.hasRemaining()) {
+      formationId = input.getLong();
+    }
   }
 
   /** Returns the saved cluster time minus the wall clock's time, or 0. */
@@ -155,6 +159,19 @@ public final class Metadata {
 
   public void setGeneration(long generation) {
     this.generation = generation;
+    changed = true;
+  }
+
+  /**
+   * Returns the random id of the log's first election by all replicas, or 0 if a replica of an
+   * earlier protocol took part. It is valid once the generation is positive.
+   */
+  public long getFormationId() {
+    return formationId;
+  }
+
+  public void setFormationId(long formationId) {
+    this.formationId = formationId;
     changed = true;
   }
 
@@ -373,7 +390,7 @@ public final class Metadata {
     output.putLong(requiredPosition.term()).putLong(requiredPosition.index());
     output.put((byte) termBoundaries.size());
     termBoundaries.forEach(boundary -> output.putLong(boundary.term()).putLong(boundary.index()));
-    boolean hasOffset = wallClockOffsetMillis != 0 || uncomparedIndex != 0;
+    boolean hasOffset = wallClockOffsetMillis != 0 || uncomparedIndex != 0 || formationId != 0;
     if (clusterFormed || ownTail || lastOrdinaryTerm != term || hasOffset) {
       output.put((byte) (clusterFormed ? 1 : 0)).put((byte) (ownTail ? 1 : 0));
     }
@@ -383,8 +400,8 @@ public final class Metadata {
     if (hasOffset) {
       output.putLong(wallClockOffsetMillis);
     }
-    if (uncomparedIndex != 0) {
-      output.putLong(uncomparedIndex);
+    if (uncomparedIndex != 0 || formationId != 0) {
+      output.putLong(uncomparedIndex).putLong(formationId);
     }
     return Arrays.copyOf(output.array(), output.position());
   }

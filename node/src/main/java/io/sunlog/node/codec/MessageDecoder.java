@@ -41,7 +41,9 @@ final class MessageDecoder {
   Message readMessage() {
     int tag = reader.readByte("message tag");
     return switch (tag) {
-      case MessageTags.HEARTBEAT -> readHeartbeat();
+      case MessageTags.HEARTBEAT -> readHeartbeat(0);
+      case MessageTags.HEARTBEAT_WITH_FORMATION_ID ->
+          readHeartbeat(reader.readFixedLong("formationId"));
       case MessageTags.HEARTBEAT_REPLY, MessageTags.HEARTBEAT_REPLY_WITH_BOUND ->
           new Message.HeartbeatReply(
               reader.readFixedLong("requesterBootId"),
@@ -178,7 +180,7 @@ final class MessageDecoder {
         checkRange("maxBytes", reader.readNonNegativeLong("maxBytes"), 1, Integer.MAX_VALUE);
   }
 
-  private Message readHeartbeat() {
+  private Message readHeartbeat(long formationId) {
     long generation = reader.readNonNegativeLong("generation");
     long term = readTerm();
     long sentNanos = reader.readFixedLong("sentNanos");
@@ -208,7 +210,8 @@ final class MessageDecoder {
         reader.readSignedInt("syncMicros"),
         readLoad(sentNanos),
         MonitoringCodec.readReport(reader, lastPosition.index(), replicaCount),
-        FeedCodec.readCoverage(reader));
+        FeedCodec.readCoverage(reader),
+        formationId);
   }
 
   private long readLeaseDuration(String field) {

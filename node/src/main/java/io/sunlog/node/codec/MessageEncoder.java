@@ -170,7 +170,12 @@ final class MessageEncoder {
   }
 
   private void writeHeartbeat(Message.Heartbeat heartbeat) {
-    writer.writeByte(MessageTags.HEARTBEAT);
+    if (heartbeat.formationId() == 0) {
+      writer.writeByte(MessageTags.HEARTBEAT);
+    } else {
+      writer.writeByte(MessageTags.HEARTBEAT_WITH_FORMATION_ID);
+      writer.writeFixedLong(heartbeat.formationId());
+    }
     writer.writeVarLong(heartbeat.generation());
     writer.writeVarLong(heartbeat.term());
     writer.writeFixedLong(heartbeat.sentNanos());

@@ -43,7 +43,9 @@ public final class BackgroundLogger implements AutoCloseable {
   /** Logs {@code detail}, with {@code event} as a field. */
   public void logEvent(ProtocolEvent event, String detail) {
     Level level =
-        event == ProtocolEvent.DISK_FLAGGED || event == ProtocolEvent.DISK_COPY_DETECTED
+        event == ProtocolEvent.DISK_FLAGGED
+                || event == ProtocolEvent.DISK_COPY_DETECTED
+                || event == ProtocolEvent.OTHER_FORMATION_DETECTED
             ? Level.WARN
             : Level.INFO;
     queueLine(createLine(level).addKeyValue("event", event.name()), detail);

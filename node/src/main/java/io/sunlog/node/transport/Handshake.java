@@ -42,7 +42,8 @@ record Handshake(
     Lane lane,
     long streamNumber,
     long bootId,
-    @Nullable InetSocketAddress formerAddress) {
+    @Nullable InetSocketAddress formerAddress,
+    int maxProtocol) {
   /** "SUNL" in ASCII. */
   private static final int MAGIC = 0x53554E4C;
 
@@ -73,7 +74,8 @@ record Handshake(
         lane,
         streamNumber,
         bootId,
-        null);
+        null,
+        Versions.PROTOCOL);
   }
 
   /** Returns this replica's handshake, which {@link #addressTo} completes. */
@@ -140,7 +142,8 @@ record Handshake(
             reader.readEnum("lane", LANES),
             reader.readVarLong("streamNumber"),
             reader.readFixedLong("bootId"),
-            maxVersion >= 3 ? readAddress(reader) : null);
+            maxVersion >= 3 ? readAddress(reader) : null,
+            maxVersion);
     if (maxVersion <= Versions.PROTOCOL) {
       reader.requireEnd();
     }
@@ -185,15 +188,13 @@ record Handshake(
         newLane,
         newStreamNumber,
         bootId,
-        newFormerAddress);
+        newFormerAddress,
+        maxProtocol);
   }
 
   ByteBuf encode() {
     ByteBuf output =
-        Unpooled.buffer()
-            .writeInt(MAGIC)
-            .writeShort(Versions.PROTOCOL)
-            .writeShort(Versions.MIN_PROTOCOL);
+        Unpooled.buffer().writeInt(MAGIC).writeShort(maxProtocol).writeShort(Versions.MIN_PROTOCOL);
     int headerIndex = Frames.beginFrame(output);
     WireWriter writer = new WireWriter(output);
     writer.writeString(clusterId);

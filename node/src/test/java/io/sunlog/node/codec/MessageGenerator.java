@@ -46,17 +46,17 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Generates valid messages of every type from a seed. */
-final class MessageGenerator {
+public final class MessageGenerator {
   private final Random random;
   private final int replicaCount;
 
-  MessageGenerator(long seed, int replicaCount) {
+  public MessageGenerator(long seed, int replicaCount) {
     this.random = new Random(seed);
     this.replicaCount = replicaCount;
   }
 
   /** Returns a message of each type, and a proxy message for each request and outcome type. */
-  List<Message> generateMessages() {
+  public List<Message> generateMessages() {
     Stream<Message> proxyRequests =
         generateRequests().stream().map(request -> new Message.ProxyRequest(nextCount(), request));
     Stream<Message> proxyReplies =
@@ -300,7 +300,8 @@ final class MessageGenerator {
             nextCount(),
             nextCount()),
         nextMonitoringReport(),
-        new FeedCoverage(1L + nextSmallCount(), nextSmallCount(), nextIndexSet(), nextIndexSet()));
+        new FeedCoverage(1L + nextSmallCount(), nextSmallCount(), nextIndexSet(), nextIndexSet()),
+        random.nextBoolean() ? 0 : random.nextLong());
   }
 
   private MonitoringReport nextMonitoringReport() {

@@ -78,6 +78,7 @@ class TrafficTotalsTest {
         load,
         new MonitoringReport(
             0, 0, true, new long[] {readCount, 0, 0, 0}, readCount / 10, null, List.of()),
-        FeedCoverage.EMPTY);
+        FeedCoverage.EMPTY,
+        0);
   }
 }

@@ -273,6 +273,37 @@ class MixedProtocolTest extends LivenessScenario {
         .isCloseTo((openingNanos - cluster.getNowNanos()) / 1e9, within(0.15));
   }
 
+  @Test
+  void clusterThatFormsBesideProtocol2SendsHeartbeatsOfProtocol2() {
+    startProtocol2Cluster();
+
+    assertThat(readFormationId()).isZero();
+  }
+
+  /** The monitors follow one log, so this compares what would make a replica stop. */
+  @Test
+  @ExpectedToFail(value = "WRONG-55", withExceptions = AssertionError.class)
+  void twoFormationsOfProtocol2AreDistinguishedAfterTheUpgrade() {
+    long firstId = formAndUpgradeCluster(SEED);
+
+    assertThat(formAndUpgradeCluster(SEED + 1)).isNotEqualTo(firstId);
+  }
+
+  private long formAndUpgradeCluster(long seed) {
+    upgraded = false;
+    builder.setSeed(seed);
+    startProtocol2Cluster();
+    upgraded = true;
+    cluster.runFor(ofSeconds(3));
+    return readFormationId();
+  }
+
+  private long readFormationId() {
+    List<Envelope> heartbeats = recordMessages(Messages.hasType(Message.Heartbeat.class));
+    cluster.runFor(ofSeconds(1));
+    return ((Message.Heartbeat) heartbeats.getLast().message()).formationId();
+  }
+
   @Override
   void startProcesses() {
     super.startProcesses();

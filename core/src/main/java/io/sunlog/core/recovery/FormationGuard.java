@@ -1,0 +1,146 @@
+package io.sunlog.core.recovery;
+
+import io.sunlog.core.context.ProtocolEvent;
+import io.sunlog.core.context.ReplicaContext;
+import io.sunlog.core.host.LocalState;
+import io.sunlog.core.message.Message;
+import io.sunlog.core.peer.PeerTable;
+import io.sunlog.core.state.Metadata;
+import io.sunlog.core.support.Timeouts;
+import java.util.List;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Separates logs that have formed independently under one cluster id. They use the same terms and
+ * indexes, so only {@link Metadata#getFormationId} distinguishes them.
+ */
+public final class FormationGuard {
+  /** How long a report counts, and how long an empty disk waits for a conflicting one. */
+  private static final long REPORT_TIMEOUT_NANOS = 1000 * Timeouts.MILLISECOND;
+
+  /** A series of one peer's heartbeats with the same formation. */
+  private record Report(
+      boolean hasFormation,
+      long formationId,
+      ReplicaContext.Stopwatch sinceFirstHeartbeat,
+      ReplicaContext.Stopwatch sinceLastHeartbeat) {}
+
+  private final ReplicaContext context;
+  private final LocalState local;
+  private final Metadata metadata;
+  private final @Nullable Report[] reports;
+
+  FormationGuard(ReplicaContext context, LocalState local) {
+    this.context = context;
+    this.local = local;
+    metadata = local.metadata();
+    reports = new Report[context.getReplicaCount()];
+  }
+
+  /**
+   * Derives the id from the random {@code bootIds} of the election by all replicas that this
+   * replica has won, unless an earlier one has fixed it. Call it before entering the generation.
+   */
+  public void assignFormationId(List<Long> bootIds) {
+    PeerTable peers = local.peers();
+    if (metadata.getGeneration() == 0
+        && peers.countPeers(peer -> !peers.supportsProtocol(peer, 3)) == 0) {
+      long hash = 0;
+      for (long bootId : bootIds) {
+        hash = 31 * hash + bootId;
+      }
+      metadata.setFormationId(hash | 1);
+    }
+  }
+
+  /**
+   * Returns false if {@code heartbeat} may be from another formation than this disk's.
+   *
+   * @throws IllegalStateException if the cluster has another formation than this disk
+   */
+  boolean admitHeartbeat(int sender, Message.Heartbeat heartbeat) {
+    Report previous = reports[sender];
+    boolean hasFormation = heartbeat.generation() > 0;
+    Report report =
+        previous != null
+                && previous.hasFormation() == hasFormation
+                && previous.formationId() == heartbeat.formationId()
+            ? previous
+            : new Report(
+                hasFormation,
+                heartbeat.formationId(),
+                context.startStopwatch(),
+                context.createStopwatch());
+    reports[sender] = report;
+    report.sinceLastHeartbeat().restart();
+    if (!hasFormation
+        || (metadata.getGeneration() > 0 && heartbeat.formationId() == metadata.getFormationId())
+        || hasVotedInLaterGeneration(heartbeat.generation())) {
+      return true;
+    }
+    boolean isClustersFormation =
+        heartbeat.serving()
+            || countReports(id -> id == heartbeat.formationId()) > context.getReplicaCount() / 2;
+    if (mayJoinGeneration(heartbeat.generation())) {
+      return isClustersFormation || isUndisputed(report);
+    }
+    if (isClustersFormation && !local.terms().hasRecentLeaderMessage()) {
+      throw new IllegalStateException(
+          describeConflict(sender, heartbeat)
+              + ". This directory keeps its data. To join the peers, move it away and start the"
+              + " replica on an empty one. To return to this directory's log, stop all replicas,"
+              + " and start them on their directories of its formation");
+    }
+    if (!report.equals(previous)) {
+      context.reportEvent(
+          ProtocolEvent.OTHER_FORMATION_DETECTED, describeConflict(sender, heartbeat));
+    }
+    return false;
+  }
+
+  /** The winner of a repeated first election may have missed the id of the interrupted one. */
+  private boolean hasVotedInLaterGeneration(long generation) {
+    long laterTermCount = metadata.getUnanimousVoteTerm() - generation;
+    return generation > metadata.getGeneration()
+        && laterTermCount >= 0
+        && laterTermCount < Metadata.MIN_RECOVERY_TERM_STEP
+        && !Formation.hasOwnClientEntries(local.log());
+  }
+
+  /** Returns whether this disk has no formation, or only an earlier, interrupted one. */
+  private boolean mayJoinGeneration(long generation) {
+    return metadata.getGeneration() == 0
+        || (generation > metadata.getGeneration()
+            && generation > local.log().getLastPosition().term()
+            && metadata.getLastCommittedTerm() == 0
+            && !Formation.hasOwnClientEntries(local.log()));
+  }
+
+  /** Before a recovery, a single survivor may have the only report of the cluster's formation. */
+  private boolean isUndisputed(Report report) {
+    return countReports(id -> id != report.formationId()) == 0
+        && (report.sinceFirstHeartbeat().hasElapsed(REPORT_TIMEOUT_NANOS)
+            || local.peers().countPeers(peer -> reports[peer] == null) == 0);
+  }
+
+  private int countReports(LongPredicate matchesFormationId) {
+    return local
+        .peers()
+        .countPeers(
+            peer -> {
+              Report report = reports[peer];
+              return report != null
+                  && report.hasFormation()
+                  && matchesFormationId.test(report.formationId())
+                  && !report.sinceLastHeartbeat().hasElapsed(REPORT_TIMEOUT_NANOS);
+            });
+  }
+
+  private String describeConflict(int sender, Message.Heartbeat heartbeat) {
+    return ("this data directory belongs to another formation (%x) than that of %s (%x): two logs"
+            + " were started on empty or restored directories under one cluster_id")
+        .formatted(
+            metadata.getFormationId(), context.getReplicaId(sender), heartbeat.formationId());
+  }
+}

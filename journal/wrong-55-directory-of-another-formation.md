@@ -1,0 +1,29 @@
+# WRONG-55: a directory of another formation rejoined
+
+**Found by.** An independent tester of the operator's tools (a model).
+
+**Symptom.** All replicas started on empty directories, and formed a second log under the same `cluster_id`. One original directory was put back. It rejoined, the status said `healthy`, and it sold a seat of the second log again.
+
+**Cause.** Both logs began in term 1 and generation 1, and logs were compared only by term and index. Two restores under one `cluster_id` had the same cause. A directory that had been through a recovery would have fenced the whole second cluster.
+
+**Fix.** The winner of the first election hashes the random boot ids of all replicas into a formation id. It is stored with the generation, is in every heartbeat, and outlasts recoveries. A log that an earlier release formed has id 0, which differs from every other.
+`FormationGuard` ignores a heartbeat with another id, and with it every message of that process. A replica stops only if it has no leader, and the other formation serves requests or has a majority. An empty disk adopts an id on the same evidence, or if no peer reports another.
+
+**Alternatives.** These were rejected by reasoning:
+
+- A first term from the wall clock: a clock can repeat, and an order cannot say which of two logs the operator means.
+- A log entry: the peers must compare ids before they accept each other's terms, marks and generations.
+- Giving existing clusters an id at the upgrade: a directory without one could then be their own old copy, or another log.
+
+**Wrong guesses.** The first design would have left e15b2a44 running on an empty directory, unable to decode the heartbeats, although it must stop as too old. The transport now sends it the cluster version (`Protocol2Peers`).
+The first simulator tests used the disks of two runs, but the monitors follow one log.
+
+**Cost.** 8 bytes in the metadata, and in each heartbeat before its delta encoding. Without a leader or a majority, an empty disk waits up to 1 s for a conflicting id.
+
+**What remains.** Each has a test that is expected to fail:
+
+- Two logs that both formed with a replica of an earlier release both have id 0.
+- A directory that has also lost every log segment has lost the id with its metadata, and its snapshot counts as the cluster's. If that is ahead in the same term, the leader stops as reverted. A copy of the id in another file would close that, and was not attempted.
+
+**Tests.** `SecondFormationTest.directoryOfTheFirstFormationStopsAndKeepsItsData` failed before the fix. `OtherFormationTest` covers the rules, with the planted bugs `formation-id-ignored`, `other-formation-stops-cluster` and `empty-disk-joins-first-formation`.
+The scripts are `directory_of_earlier_formation_diverges.py` and `check_second_formations.py`.

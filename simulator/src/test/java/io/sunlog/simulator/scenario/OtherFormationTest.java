@@ -1,0 +1,96 @@
+package io.sunlog.simulator.scenario;
+
+import static io.sunlog.core.context.ProtocolEvent.OTHER_FORMATION_DETECTED;
+import static io.sunlog.simulator.scenario.Messages.isFrom;
+import static io.sunlog.simulator.scenario.Messages.isTo;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sunlog.core.message.Message;
+import io.sunlog.core.support.ReplicaSets;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+
+/**
+ * The rules for peers of another formation. The monitors follow one log, so heartbeats are
+ * rewritten to claim it. {@code SecondFormationTest} uses the directories of two real logs.
+ */
+class OtherFormationTest extends Scenario {
+  private static final long OTHER_FORMATION_ID = 55;
+
+  @Test
+  void replicaStopsAmongPeersOfAnotherFormation() {
+    assertReplicaStopsAmongPeersOf(OTHER_FORMATION_ID);
+  }
+
+  @Test
+  void replicaStopsAmongPeersThatAnEarlierReleaseFormed() {
+    assertReplicaStopsAmongPeersOf(0);
+  }
+
+  @Test
+  void recoveredDirectoryOfAnotherFormationDoesNotFenceTheCluster() {
+    startCluster();
+    network.dropMessages(isTo(LONDON_1));
+
+    rewriteFormation(OTHER_FORMATION_ID, 60_000, LONDON_1);
+    cluster.runFor(ofSeconds(3));
+    getReplica(TOKYO_1).killProcess();
+
+    assertWritesResume(getReplicasExcept(TOKYO_1, LONDON_1));
+  }
+
+  @Test
+  void majorityOfAnotherFormationDoesNotStopReplicasThatHaveALeader() {
+    startCluster();
+    int[] majority = getReplicasExcept(TOKYO_1, TOKYO_2, SEOUL, FRANKFURT_1);
+    network.dropMessages(isTo(majority));
+
+    rewriteFormation(OTHER_FORMATION_ID, 1, majority);
+    cluster.runFor(ofSeconds(3));
+
+    assertThat(getReporters(OTHER_FORMATION_DETECTED)).filteredOn(id -> id == SEOUL).hasSize(5);
+    assertWritesResume(getReplicasExcept(majority));
+  }
+
+  @Test
+  void emptyDiskDoesNotJoinTheFormationOfItsFirstHeartbeat() {
+    startCluster();
+    getReplica(LONDON_2).wipeDisk();
+    network.dropMessages(isTo(LONDON_2).and(isFrom(getReplicasExcept(LONDON_1))));
+    network.dropMessages(isTo(LONDON_1));
+    rewriteFormation(OTHER_FORMATION_ID, 1, LONDON_1);
+    cluster.runFor(ofSeconds(3));
+
+    getReplica(LONDON_2).startProcess();
+    cluster.runFor(ofMillis(500));
+    network.releaseAllRules();
+    rewriteFormation(OTHER_FORMATION_ID, 1, LONDON_1);
+    cluster.runFor(ofSeconds(5));
+
+    assertThat(cluster.getStatus(LONDON_2).ready()).isTrue();
+  }
+
+  private void assertReplicaStopsAmongPeersOf(long formationId) {
+    startCluster();
+    getReplica(LONDON_1).killProcess();
+    cluster.runFor(ofSeconds(1));
+    rewriteFormation(formationId, 1, getReplicasExcept(LONDON_1));
+
+    getReplica(LONDON_1).expectFailure();
+    getReplica(LONDON_1).startProcess();
+    cluster.runFor(ofMillis(300));
+
+    assertThat(getReplica(LONDON_1).getStopReason()).contains("another formation");
+  }
+
+  private void rewriteFormation(long formationId, long generation, int... senders) {
+    network.rewriteMessagesFrom(
+        Arrays.stream(senders).map(ReplicaSets::of).sum(),
+        message ->
+            message instanceof Message.Heartbeat heartbeat
+                ? heartbeat.withFormation(formationId, generation)
+                : message);
+  }
+}
