@@ -23,6 +23,9 @@ final class DirectoryRecords {
   /** Returns the owner that the existing identity file names, or null if the file is corrupt. */
   static @Nullable StorageIdentity readIdentity(FileSystem fileSystem) throws IOException {
     String stored = readText(fileSystem, FileKind.IDENTITY);
+    if (stored == null) {
+      stored = readTornIdentity(fileSystem);
+    }
     int separator = stored == null ? -1 : stored.indexOf(SEPARATOR);
     return stored == null || separator < 0
         ? null
@@ -35,9 +38,15 @@ final class DirectoryRecords {
     return Records.computeChecksum(ByteBuffer.wrap(bytes), 0, bytes.length);
   }
 
-  /** Returns whether the existing identity file is intact, and throws if it names another owner. */
+  /**
+   * Returns whether the existing identity file is intact, and throws if it names another owner. It
+   * completes a torn {@link #raiseIdentityVersion}.
+   */
   boolean verifyIdentity() throws IOException {
     StorageIdentity stored = readIdentity(fileSystem);
+    if (identity.equals(stored) && readText(fileSystem, FileKind.IDENTITY) == null) {
+      raiseIdentityVersion();
+    }
     if (stored == null || stored.equals(identity)) {
       return stored != null;
     }
@@ -64,11 +73,13 @@ final class DirectoryRecords {
 
   void writeIdentity() throws IOException {
     writeText(FileKind.IDENTITY, encodeIdentity());
+    identityVersionRaised = false;
   }
 
   /**
    * Makes the previous release refuse the directory by its format version. The file is changed in
-   * place, because marks belong to its id. Only its first 16 bytes change, which is atomic.
+   * place, because marks belong to its id. A torn write leaves the ids readable: see {@link
+   * #readTornIdentity}.
    */
   void raiseIdentityVersion() throws IOException {
     if (identityVersionRaised) {
@@ -82,6 +93,30 @@ final class DirectoryRecords {
       file.sync();
     }
     identityVersionRaised = true;
+  }
+
+  /**
+   * Returns the text of the identity file if each of its bytes is that of the text's record before
+   * or after {@link #raiseIdentityVersion}, and otherwise null. Of all checksums, 16 are accepted.
+   */
+  private static @Nullable String readTornIdentity(FileSystem fileSystem) throws IOException {
+    ByteBuffer stored;
+    try (FileSystem.File file = fileSystem.openFile(FileKind.IDENTITY.getName())) {
+      stored = Records.readRange(file, 0, FileKind.MAX_HEADER_BYTES);
+    }
+    if (stored.limit() < FileKind.HEADER_BYTES) {
+      return null;
+    }
+    stored.position(FileKind.HEADER_BYTES);
+    byte[] text = Records.readBytes(stored, stored.remaining());
+    ByteBuffer original = FileKind.IDENTITY.encodeHeader(text);
+    ByteBuffer raised = FileKind.IDENTITY.encodeVersionedHeader(FileKind.FORMAT_VERSION, text);
+    for (int offset = 0; offset < stored.limit(); offset++) {
+      if (stored.get(offset) != original.get(offset) && stored.get(offset) != raised.get(offset)) {
+        return null;
+      }
+    }
+    return new String(text, UTF_8);
   }
 
   /** Returns the description in the existing damage file. */

@@ -34,7 +34,7 @@ enum FileKind {
   static final String TEMPORARY_SUFFIX = ".tmp";
 
   private static final int NUMBER_DIGITS = 19;
-  private static final int MAX_HEADER_BYTES = 16 << 10;
+  static final int MAX_HEADER_BYTES = 16 << 10;
 
   private final String prefix;
   private final int magic;

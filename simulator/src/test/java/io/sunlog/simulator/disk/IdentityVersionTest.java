@@ -1,0 +1,91 @@
+package io.sunlog.simulator.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sunlog.core.log.LogEntry;
+import io.sunlog.core.log.Payload.OperatorAction;
+import io.sunlog.core.log.Ticket;
+import io.sunlog.node.storage.StorageOptions;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The first entry of protocol 3 raises the format version of {@code identity} in place. */
+class IdentityVersionTest {
+  private static final StorageOptions OPTIONS = StorageFixture.createOptions(4096);
+  private static final String FILE_NAME = "identity";
+  private static final int HEADER_BYTES = 16;
+  private static final LogEntry ANNOUNCEMENT =
+      LogEntry.create(
+          2,
+          1,
+          0,
+          new OperatorAction(OperatorAction.Kind.ANNOUNCE_SALE, 0, new Ticket(1, 2, 3), 5000L));
+
+  private final MemoryFileSystem original = new MemoryFileSystem(1);
+
+  @Test
+  void tornWriteIsCompletedWithoutDamageOrANewFileId() throws IOException {
+    byte[] raisedIdentity = createDirectoryAndRaiseCopy();
+    for (int writtenBytes = 8; writtenBytes <= HEADER_BYTES; writtenBytes++) {
+      MemoryFileSystem disk = copyWithPrefix(raisedIdentity, writtenBytes);
+
+      assertThat(recoverDamage(disk)).isNull();
+
+      disk.losePower();
+      assertThat(readIdentity(disk)).isEqualTo(raisedIdentity);
+      assertThat(disk.getFileId(FILE_NAME)).isEqualTo(original.getFileId(FILE_NAME));
+    }
+  }
+
+  @Test
+  void writeThatIsTornWithinTheChecksumIsNoDamage() throws IOException {
+    byte[] raisedIdentity = createDirectoryAndRaiseCopy();
+    for (int writtenBytes = 0; writtenBytes < 8; writtenBytes++) {
+      assertThat(recoverDamage(copyWithPrefix(raisedIdentity, writtenBytes))).isNull();
+    }
+  }
+
+  @Test
+  void bitFlipInTheIdsOfATornFileIsDamage() throws IOException {
+    byte[] raisedIdentity = createDirectoryAndRaiseCopy();
+    for (int bit = HEADER_BYTES * Byte.SIZE; bit < raisedIdentity.length * Byte.SIZE; bit++) {
+      MemoryFileSystem disk = copyWithPrefix(raisedIdentity, 6);
+      disk.flipBit(FILE_NAME, bit / Byte.SIZE, bit % Byte.SIZE);
+
+      assertThat(recoverDamage(disk)).contains("identity is corrupt");
+    }
+  }
+
+  /** Fills {@link #original}, and returns the identity file of a copy with an announcement. */
+  private byte[] createDirectoryAndRaiseCopy() throws IOException {
+    try (StorageFixture fixture = new StorageFixture(original, OPTIONS)) {
+      fixture.writeLog(new byte[] {1}, StorageFixture.createEntries(1, 1));
+    }
+    MemoryFileSystem copy = original.copy();
+    try (StorageFixture fixture = new StorageFixture(copy, OPTIONS)) {
+      fixture.writeLog(new byte[] {2}, List.of(ANNOUNCEMENT));
+    }
+    assertThat(readIdentity(copy)).isNotEqualTo(readIdentity(original));
+    return readIdentity(copy);
+  }
+
+  private MemoryFileSystem copyWithPrefix(byte[] identity, int length) throws IOException {
+    MemoryFileSystem disk = original.copy();
+    disk.openFile(FILE_NAME).write(ByteBuffer.wrap(identity, 0, length), 0);
+    return disk.copy();
+  }
+
+  private static String recoverDamage(MemoryFileSystem disk) throws IOException {
+    try (StorageFixture fixture = new StorageFixture(disk, OPTIONS)) {
+      return fixture.recovered.damage();
+    }
+  }
+
+  private static byte[] readIdentity(MemoryFileSystem disk) throws IOException {
+    ByteBuffer content = ByteBuffer.allocate(disk.getFileSize(FILE_NAME));
+    disk.openFile(FILE_NAME).read(content, 0);
+    return content.array();
+  }
+}
