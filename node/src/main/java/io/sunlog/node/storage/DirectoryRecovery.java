@@ -117,15 +117,15 @@ final class DirectoryRecovery {
     LogWriter writer = log.repairLog(options.logSegmentBytes());
     try {
       copyDetector.recordFiles(writer.getTail());
-      boolean markRetired = log.getDamage() != null && externalMark.retireMark();
-      if (markRetired || version < FileKind.IDENTITY.getWrittenVersion()) {
+      if (version < FileKind.IDENTITY.getWrittenVersion()) {
         records.writeIdentity();
-        if (version > FileKind.IDENTITY.getWrittenVersion()) {
-          records.raiseIdentityVersion();
-        }
+      }
+      externalMark.preserveUnreachedMarks(records);
+      if (version > records.readIdentityVersion()) {
+        records.raiseIdentityVersion();
       }
       if (replacementEvidence == null) {
-        externalMark.recordAsLatest();
+        externalMark.acknowledgeEvidence();
       }
       externalMark.startRecording(writer);
       RecoveredState state =

@@ -25,6 +25,10 @@ import org.slf4j.LoggerFactory;
  * holds one record with the end of the log, its last position and the metadata, and from {@link
  * #RECORD_BYTES} on the data directory's path.
  *
+ * <p>A start writes to an existing mark only if its undamaged log has reached that mark. Otherwise
+ * it takes a new identity file. It changes what another directory's start finds only in {@link
+ * #recordPromise}.
+ *
  * <p>A failed write makes the mark outdated. That is recorded twice, because the runtime directory
  * can refuse it and a rollback can undo it: the mark loses its path, which needs no space, and the
  * data directory gets the file {@link #OUTDATED_FILE_NAME}.
@@ -38,10 +42,15 @@ final class ExternalMark implements Closeable {
 
   private static final int FIELD_BYTES = 4 * Long.BYTES;
 
-  /** The tail in a mark that {@link #retireMark} has ended. */
+  /** The tail in a mark that {@link #recordPromise} has retired, which no log reaches. */
   private static final LogWriter.Tail RETIRED_TAIL = new LogWriter.Tail(Long.MAX_VALUE, 0);
 
+  private static final String INCOMPLETE_SUFFIX = " is incomplete, so it cannot exclude a rollback";
+  private static final String UNUSABLE_SUFFIX = " is unusable, so it cannot exclude a rollback: ";
+
   private static final Logger LOGGER = LoggerFactory.getLogger("io.sunlog.node");
+
+  private record EarlierMark(String name, LogPosition lastPosition, boolean reached) {}
 
   private final FileSystem dataDirectory;
   private final StorageIdentity identity;
@@ -50,14 +59,15 @@ final class ExternalMark implements Closeable {
   private final ByteBuffer record = ByteBuffer.allocate(RECORD_BYTES);
   private FileSystem.@Nullable File file;
   private @Nullable LogWriter writer;
-  private @Nullable LogPosition earlierPosition;
+  private @Nullable EarlierMark earlierMark;
+  private @Nullable String unreadableMarkEvidence;
   private boolean lastWriteFailed;
   private String markName = "";
   private boolean hasOutdatedFile;
   private boolean pathWritten;
 
   /** Until this is true, a write must not erase the result of {@link #findCopyEvidence}. */
-  private boolean recordedAsLatest;
+  private boolean evidenceAcknowledged;
 
   /**
    * With a null {@code runtimeDirectory}, no mark is kept. {@code peerAddress} is null unless a
@@ -82,28 +92,42 @@ final class ExternalMark implements Closeable {
    * Reports damage to {@code log} if it has not reached the mark, and then returns the lost state
    * if the mark has it. The identity file must exist.
    */
-  @Nullable LostState verifyLog(LogRecovery log) {
-    if (runtimeDirectory == null || log.getMetadata() == null) {
+  @Nullable LostState verifyLog(LogRecovery log) throws IOException {
+    if (runtimeDirectory == null) {
       return null;
     }
-    try (FileSystem.File existing = runtimeDirectory.openFile(computeName())) {
-      ByteBuffer body = Records.readRecord(Records.readRange(existing, 0, RECORD_BYTES));
-      if (body != null && body.remaining() >= FIELD_BYTES) {
-        LogWriter.Tail tail = new LogWriter.Tail(body.getLong(), body.getLong());
-        LogPosition lastPosition = new LogPosition(body.getLong(), body.getLong());
-        earlierPosition = lastPosition;
-        String path = runtimeDirectory.getPath(computeName());
-        if (tail.equals(RETIRED_TAIL)) {
-          log.reportRollback(path, "a later start has repaired it");
-        } else if (!(log.requireTail(tail, path) && log.requirePosition(lastPosition, path))
-            && body.hasRemaining()) {
-          return new LostState(Records.readBytes(body, body.remaining()), lastPosition);
-        }
-      }
+    String name = computeName();
+    String path = runtimeDirectory.getPath(name);
+    ByteBuffer body;
+    try (FileSystem.File existing = runtimeDirectory.openFile(name)) {
+      body = Records.readRecord(Records.readRange(existing, 0, RECORD_BYTES));
     } catch (NoSuchFileException e) {
       // The machine has restarted, or the directory has not run on it.
+      return null;
     } catch (IOException e) {
       logFailure(e);
+      unreadableMarkEvidence = path + UNUSABLE_SUFFIX + e;
+      return null;
+    }
+    if (body == null || body.remaining() < FIELD_BYTES) {
+      unreadableMarkEvidence = path + INCOMPLETE_SUFFIX;
+      return null;
+    }
+    LogWriter.Tail tail = new LogWriter.Tail(body.getLong(), body.getLong());
+    LogPosition lastPosition = new LogPosition(body.getLong(), body.getLong());
+    boolean reached =
+        log.getDamage() == null && log.hasReachedTail(tail) && log.hasReachedPosition(lastPosition);
+    earlierMark = new EarlierMark(name, lastPosition, reached);
+    if (log.getMetadata() == null) {
+      // The directory is flagged anyway, and a new or restored one may form a cluster.
+      return null;
+    }
+    if (tail.equals(RETIRED_TAIL)) {
+      log.reportRollback(path, "a later start has repaired it");
+    } else if (!(log.requireTail(tail, path) && log.requirePosition(lastPosition, path))
+        && body.hasRemaining()
+        && findReplacementEvidence(name) == null) {
+      return new LostState(Records.readBytes(body, body.remaining()), lastPosition);
     }
     return null;
   }
@@ -140,24 +164,37 @@ final class ExternalMark implements Closeable {
    * must exist.
    */
   @Nullable String findCopyEvidence() throws IOException {
-    if (dataDirectory.listFiles().contains(OUTDATED_FILE_NAME)) {
+    String evidence = findRuntimeEvidence();
+    if (evidence == null && dataDirectory.listFiles().contains(OUTDATED_FILE_NAME)) {
       return dataDirectory.getPath(OUTDATED_FILE_NAME)
           + " says that a write to the runtime directory has failed";
     }
-    if (runtimeDirectory == null) {
-      return null;
-    }
-    String name = computeName();
+    return evidence;
+  }
+
+  private @Nullable String findReplacementEvidence(String name) {
     for (LatestMarkFile latestMark : latestMarks) {
       String evidence = latestMark.compareMarkName(name);
       if (evidence != null) {
         return evidence;
       }
     }
+    return null;
+  }
+
+  private @Nullable String findRuntimeEvidence() throws IOException {
+    if (runtimeDirectory == null || unreadableMarkEvidence != null) {
+      return unreadableMarkEvidence;
+    }
+    String name = computeName();
+    String evidence = findReplacementEvidence(name);
+    if (evidence != null) {
+      return evidence;
+    }
     try (FileSystem.File existing = runtimeDirectory.openFile(name)) {
       ByteBuffer content = Records.readRange(existing, 0, RECORD_BYTES);
       if (existing.getSize() <= RECORD_BYTES || Records.readRecord(content.duplicate()) == null) {
-        return runtimeDirectory.getPath(name) + " is incomplete, so it cannot exclude a rollback";
+        return runtimeDirectory.getPath(name) + INCOMPLETE_SUFFIX;
       }
       // A mark that refuses this write may have refused its truncation too.
       existing.write(content, 0);
@@ -165,16 +202,13 @@ final class ExternalMark implements Closeable {
     } catch (NoSuchFileException e) {
       return null;
     } catch (IOException e) {
-      return runtimeDirectory.getPath(name) + " is unusable, so it cannot exclude a rollback: " + e;
+      return runtimeDirectory.getPath(name) + UNUSABLE_SUFFIX + e;
     }
   }
 
   /** Ends the report of {@link #findCopyEvidence}, unless writes of the mark fail. */
-  void recordAsLatest() throws IOException {
-    for (LatestMarkFile latestMark : latestMarks) {
-      latestMark.writeMarkName(computeName());
-    }
-    recordedAsLatest = true;
+  void acknowledgeEvidence() throws IOException {
+    evidenceAcknowledged = true;
     if (writer != null) {
       recordTail(writer.getTail());
     }
@@ -198,18 +232,64 @@ final class ExternalMark implements Closeable {
   }
 
   /**
-   * Puts the mark beyond every state that the directory has had, and returns whether there is one.
-   * The caller must then write a new identity file, which starts a new mark. So the repair of a log
-   * does not erase the evidence against another volume snapshot.
+   * Replaces the identity file until {@link #startRecording} overwrites no mark that the log has
+   * not reached. Without birth times, a new file can have the id, and so the mark, of a deleted
+   * one.
    */
-  boolean retireMark() throws IOException {
-    if (earlierPosition == null) {
+  void preserveUnreachedMarks(DirectoryRecords records) throws IOException {
+    if (unreadableMarkEvidence != null) {
+      // The next start would not find the unreadable mark of the replaced file.
+      selectMark();
+      createOutdatedFile();
+      replaceIdentity(records);
+    } else if (hasUnreachedMark()) {
+      replaceIdentity(records);
+    }
+  }
+
+  private void replaceIdentity(DirectoryRecords records) throws IOException {
+    String replacedName = computeName();
+    // An open file keeps its inode, so a name repeats only if the file system has constant ids.
+    try (FileSystem.File _ = dataDirectory.openFile(FileKind.IDENTITY.getName())) {
+      records.writeIdentity();
+      if (!computeName().equals(replacedName) && hasUnreachedMark()) {
+        replaceIdentity(records);
+      }
+    }
+  }
+
+  private boolean hasUnreachedMark() throws IOException {
+    if (runtimeDirectory == null) {
       return false;
     }
-    selectMark();
-    writeRecord(RETIRED_TAIL, earlierPosition, null);
-    close();
-    return true;
+    String name = computeName();
+    if (earlierMark != null && earlierMark.name().equals(name)) {
+      return !earlierMark.reached();
+    }
+    try {
+      return runtimeDirectory.listFiles().contains(name);
+    } catch (IOException e) {
+      logFailure(e);
+      return false;
+    }
+  }
+
+  /**
+   * Makes every directory with another identity file a copy, and those with the file that this
+   * start has replaced damaged. Call this before the replica can vote, or acknowledge as a voter.
+   */
+  void recordPromise() {
+    latestMarks.forEach(latestMark -> latestMark.writeMarkName(markName));
+    EarlierMark replaced = earlierMark;
+    if (runtimeDirectory == null || replaced == null || replaced.name().equals(markName)) {
+      return;
+    }
+    try (FileSystem.File replacedFile = runtimeDirectory.openFile(replaced.name())) {
+      replacedFile.write(encodeRecord(RETIRED_TAIL, replaced.lastPosition(), null), 0);
+      replacedFile.sync();
+    } catch (IOException e) {
+      logFailure(e);
+    }
   }
 
   /** The first record has no metadata, as that does not yet show what this start has found. */
@@ -248,6 +328,22 @@ final class ExternalMark implements Closeable {
     if (runtimeDirectory == null) {
       return;
     }
+    try {
+      writeMarkFile(runtimeDirectory, encodeRecord(tail, lastPosition, metadata));
+    } catch (IOException e) {
+      recordFailedWrite(e);
+      return;
+    }
+    lastWriteFailed = false;
+    if (evidenceAcknowledged && hasOutdatedFile) {
+      dataDirectory.deleteFile(OUTDATED_FILE_NAME);
+      dataDirectory.syncDirectory();
+      hasOutdatedFile = false;
+    }
+  }
+
+  private ByteBuffer encodeRecord(
+      LogWriter.Tail tail, LogPosition lastPosition, byte @Nullable [] metadata) {
     int start = Records.beginRecord(record.clear());
     record.putLong(tail.segment()).putLong(tail.offset());
     record.putLong(lastPosition.term()).putLong(lastPosition.index());
@@ -255,18 +351,7 @@ final class ExternalMark implements Closeable {
       record.put(metadata);
     }
     Records.endRecord(record, start);
-    try {
-      writeMarkFile(runtimeDirectory, record.flip());
-    } catch (IOException e) {
-      recordFailedWrite(e);
-      return;
-    }
-    lastWriteFailed = false;
-    if (recordedAsLatest && hasOutdatedFile) {
-      dataDirectory.deleteFile(OUTDATED_FILE_NAME);
-      dataDirectory.syncDirectory();
-      hasOutdatedFile = false;
-    }
+    return record.flip();
   }
 
   private void writeMarkFile(FileSystem directory, ByteBuffer content) throws IOException {
@@ -274,7 +359,7 @@ final class ExternalMark implements Closeable {
       file = openOrCreateFile(directory, markName);
     }
     file.write(content, 0);
-    boolean writesPath = recordedAsLatest && !pathWritten;
+    boolean writesPath = evidenceAcknowledged && !pathWritten;
     if (writesPath) {
       byte[] path = dataDirectory.getPath("").getBytes(UTF_8);
       file.write(ByteBuffer.wrap(path), RECORD_BYTES);
@@ -302,6 +387,10 @@ final class ExternalMark implements Closeable {
       logFailure(failure);
     }
     lastWriteFailed = true;
+    createOutdatedFile();
+  }
+
+  private void createOutdatedFile() throws IOException {
     if (!hasOutdatedFile) {
       dataDirectory.createFile(OUTDATED_FILE_NAME).close();
       dataDirectory.syncDirectory();

@@ -126,10 +126,7 @@ final class LogRecovery {
    * and returns whether it does.
    */
   boolean requireTail(LogWriter.Tail tail, String source) {
-    boolean reached =
-        tailSegment == 0
-            || tail.segment() < tailSegment
-            || (tail.segment() == tailSegment && tail.offset() <= tailOffset);
+    boolean reached = tailSegment == 0 || hasReachedTail(tail);
     if (!reached) {
       reportRollback(
           source,
@@ -143,13 +140,22 @@ final class LogRecovery {
    * abandoned can have more bytes and fewer entries.
    */
   boolean requirePosition(LogPosition position, String source) {
-    boolean reached = tailSegment == 0 || !position.isAfter(highestPosition);
+    boolean reached = tailSegment == 0 || hasReachedPosition(position);
     if (!reached) {
       reportRollback(
           source,
           "it had reached index %d of term %d".formatted(position.index(), position.term()));
     }
     return reached;
+  }
+
+  boolean hasReachedTail(LogWriter.Tail tail) {
+    return tail.segment() < tailSegment
+        || (tail.segment() == tailSegment && tail.offset() <= tailOffset);
+  }
+
+  boolean hasReachedPosition(LogPosition position) {
+    return !position.isAfter(highestPosition);
   }
 
   void reportRollback(String source, String evidence) {

@@ -30,6 +30,7 @@ public final class Storage implements Closeable {
   private final DirectoryRecords directoryRecords;
   private final CopyDetector copyDetector;
   private final ExternalMark externalMark;
+  private final PromiseDetector promiseDetector;
   private final CommitPositionFile commitPositionFile;
   private final SnapshotStore snapshots;
   private final LogWriter logWriter;
@@ -41,6 +42,7 @@ public final class Storage implements Closeable {
   private @Nullable RecoveredState recoveredState;
   private boolean hasDamageFile;
   private @Nullable LogPosition deferredReset;
+  private boolean promiseRecorded;
   private @Nullable FeedSizeLimit feedSizeLimit;
   private volatile @Nullable Exception failure;
 
@@ -53,6 +55,7 @@ public final class Storage implements Closeable {
       DirectoryRecovery.Result recovered,
       StorageOptions options) {
     this.externalMark = externalMark;
+    this.promiseDetector = new PromiseDetector(recovered.state().metadata());
     this.fileSystem = fileSystem;
     this.commitPositionFile = new CommitPositionFile(fileSystem);
     this.lock = lock;
@@ -306,12 +309,16 @@ public final class Storage implements Closeable {
     }
     logWriter.writeBatch(writes);
     externalMark.recordTail(logWriter.getTail());
+    if (!promiseRecorded && writes.stream().anyMatch(promiseDetector::permitsPromise)) {
+      externalMark.recordPromise();
+      promiseRecorded = true;
+    }
     if ((!hasDamageFile && copyDetector.getEvidence() == null)
         || writes.stream().allMatch(write -> write.metadata() == null)) {
       return;
     }
     copyDetector.acknowledgeCopy(logWriter.getTail());
-    externalMark.recordAsLatest();
+    externalMark.acknowledgeEvidence();
     if (hasDamageFile) {
       directoryRecords.deleteDamage();
       hasDamageFile = false;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sunlog.core.disk.DiskRequest;
 import io.sunlog.core.disk.RecoveredState;
 import io.sunlog.core.log.LogEntry;
+import io.sunlog.node.storage.FileSystem;
 import io.sunlog.node.storage.Storage;
 import java.io.IOException;
 import java.util.List;
@@ -177,7 +178,7 @@ class PersistentMarkTest {
     return abandonedVolume;
   }
 
-  private static Storage openStorage(MemoryFileSystem volume, MemoryFileSystem runtimeDirectory)
+  static Storage openStorage(FileSystem volume, MemoryFileSystem runtimeDirectory)
       throws IOException {
     return Storage.open(
         volume,
@@ -188,8 +189,7 @@ class PersistentMarkTest {
         _ -> {});
   }
 
-  private static void writeLog(Storage storage, int sequence, List<LogEntry> entries)
-      throws IOException {
+  static void writeLog(Storage storage, int sequence, List<LogEntry> entries) throws IOException {
     byte[] metadata = {(byte) sequence};
     DiskRequest write =
         new DiskRequest.Write(sequence, metadata, null, DiskRequest.Write.NO_TRUNCATION, entries);

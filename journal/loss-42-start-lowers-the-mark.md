@@ -1,0 +1,27 @@
+# LOSS-42: a start without log segments lowers the mark
+
+An independent tester of the core (a model) found it on real processes. A sale commits on three replicas, which die. One of them starts without its log segments, and is flagged.
+Its volume then returns to a snapshot from before the sale, without a reboot. It voted, and the seat was sold again.
+
+## Cause
+
+Every start wrote the end of its log to the mark, unless a special case had replaced `identity`. That case needed metadata, a readable mark and damage in the log.
+So a snapshot from before the first metadata lowered the mark too. So did a corrupt or unreadable mark, and a new `identity` with a reused inode on a file system without birth times.
+
+## Fix
+
+The default is reversed. A start writes to an existing mark only if it has read that mark, and its undamaged log has reached it.
+Otherwise `ExternalMark.preserveUnreachedMarks` replaces `identity` until the file has no mark. A crash between any two steps leaves the earlier mark unchanged.
+For an unreadable mark, the start first creates `outdated-mark`, so that the directory still counts as a copy after a crash.
+
+Reporting damage for a log without metadata was rejected by reasoning: it is flagged anyway, and a restored directory must be able to form a cluster.
+
+## Cost
+
+Such a start writes a new `identity`, and leaves one more mark in the runtime directory. A start still deletes the marks of replaced directories beyond the 256 newest.
+
+## Tests
+
+`MarkPreservationTest` crashes a start at each operation of the data volume, in ten states of the directory and the mark.
+It and `IntermediateStartTest.saleSurvivesARollbackAfterAStartWithoutLogSegments` failed before the fix.
+Planted bug: `external-mark-lowered`. Script: `rollback/missing_log_erases_mark.py`.

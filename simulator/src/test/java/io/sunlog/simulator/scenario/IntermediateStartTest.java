@@ -1,0 +1,82 @@
+package io.sunlog.simulator.scenario;
+
+import static io.sunlog.core.context.ProtocolEvent.DISK_COPY_DETECTED;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sunlog.simulator.cluster.SimulatedReplica;
+import io.sunlog.simulator.disk.MemoryFileSystem;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** While Tokyo is down, seoul-1 starts on another directory before its volume returns. */
+class IntermediateStartTest extends CrashedHoldersScenario {
+  enum OtherDirectory {
+    EMPTY,
+    FILE_COPY,
+    VOLUME_SNAPSHOT
+  }
+
+  @Test
+  void saleSurvivesARollbackAfterAStartWithoutLogSegments() throws IOException {
+    startCluster();
+    sellSeatAndKillHolders();
+    SimulatedReplica seoul = getReplica(SEOUL);
+    MemoryFileSystem damagedVolume = seoul.copyDisk();
+    for (String name : damagedVolume.listFiles()) {
+      if (name.startsWith("log-")) {
+        damagedVolume.deleteFile(name);
+      }
+    }
+    seoul.rollBackVolume(damagedVolume);
+    seoul.startProcess();
+    cluster.runFor(ofSeconds(1));
+
+    seoul.rollBackVolume(backup);
+    seoul.startProcess();
+    cluster.runFor(ofSeconds(10));
+
+    assertNoReadIsAnswered(SEOUL, LONDON_1);
+    assertSaleSurvives();
+  }
+
+  @ParameterizedTest(name = "{0}, after a reboot: {1}")
+  @CsvSource({
+    "EMPTY,false",
+    "EMPTY,true",
+    "FILE_COPY,false",
+    "FILE_COPY,true",
+    "VOLUME_SNAPSHOT,false"
+  })
+  void intactVolumeVotesAfterStartsThatNeverVoted(OtherDirectory directory, boolean reboots) {
+    startCluster();
+    backup = getReplica(SEOUL).copyDisk();
+    sellSeat(TOKYO_1, SEAT);
+    cluster.runFor(ofSeconds(2));
+    applyToReplicas(SimulatedReplica::killProcess, TOKYO_1, TOKYO_2, SEOUL);
+    SimulatedReplica seoul = getReplica(SEOUL);
+    if (reboots) {
+      seoul.losePower();
+    }
+    MemoryFileSystem intactVolume = seoul.copyDisk();
+    switch (directory) {
+      case EMPTY -> seoul.wipeDisk();
+      case FILE_COPY -> seoul.restoreFiles(intactVolume);
+      case VOLUME_SNAPSHOT -> seoul.rollBackVolume(backup);
+    }
+    for (int startCount = 0; startCount < 2; startCount++) {
+      seoul.startProcess();
+      cluster.runFor(ofSeconds(2));
+      seoul.killProcess();
+    }
+    int earlierReportCount = getReporters(DISK_COPY_DETECTED).size();
+
+    seoul.rollBackVolume(intactVolume);
+    seoul.startProcess();
+
+    assertWritesResume(getReplicasExcept(TOKYO_1, TOKYO_2));
+    assertThat(getReporters(DISK_COPY_DETECTED)).hasSize(earlierReportCount);
+  }
+}
