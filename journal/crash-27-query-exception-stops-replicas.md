@@ -20,6 +20,8 @@ Two other calls had the same mistake. An exception of `findConflict` now counts 
 
 All cases of `QueryFailureTest` failed before the fix. The script is `query_exception_stops_replicas.py`.
 
+`ReadExecutorTest.exceptionOfDelegatedQueryStopsTheReplica` required the bug, and failed with the fix. Two tests replace it: a delegated query fails alone, and an exception of its sink still stops the replica.
+
 ## Cost
 
 The exception reaches only the caller, without its stack trace. A replica that still runs e15b2a44 stops if it executes such a query, also as a proxy.

@@ -115,7 +115,28 @@ class ReadExecutorTest {
   }
 
   @Test
-  void exceptionOfDelegatedQueryStopsTheReplica() {
+  void exceptionOfDelegatedQueryFailsOnlyThatQuery() {
+    List<String> refusals = new ArrayList<>();
+    fixture.refusalHandler = refusal -> refusals.add(refusal.message());
+    int unknownScope = ScopedCounters.MAX_SCOPE + 1;
+    fixture.reads.executeAtIndex(
+        fixture.createReads(delegatedTasks::add, 1, unknownScope, 2), 0, ReadStrategy.LEASE);
+    runUntilIdle();
+
+    delegatedTasks.getFirst().run();
+    fixture.flushReplica();
+
+    assertThat(refusals).singleElement().asString().contains("ArrayIndexOutOfBoundsException");
+    assertThat(fixture.answers).containsExactly(new Answer(1, 0, 0, 0), new Answer(2, 0, 0, 0));
+  }
+
+  @Test
+  void exceptionOfDelegatedQuerysSinkStopsTheReplica() {
+    var failure = new IllegalStateException("the sink fails");
+    fixture.refusalHandler =
+        _ -> {
+          throw failure;
+        };
     int unknownScope = ScopedCounters.MAX_SCOPE + 1;
     fixture.reads.executeAtIndex(
         fixture.createReads(delegatedTasks::add, unknownScope), 0, ReadStrategy.LEASE);
@@ -123,7 +144,7 @@ class ReadExecutorTest {
 
     delegatedTasks.getFirst().run();
 
-    assertThatThrownBy(fixture::flushReplica).isInstanceOf(ArrayIndexOutOfBoundsException.class);
+    assertThatThrownBy(fixture::flushReplica).isSameAs(failure);
   }
 
   private void submitQuorumRead(int scope) {

@@ -27,6 +27,10 @@ final class ReadFixture {
   final Applier applier;
   final ReadExecutor reads;
   final Queue<Answer> answers = new ConcurrentLinkedQueue<>();
+  Consumer<Outcome.Refused> refusalHandler =
+      refusal -> {
+        throw new IllegalStateException(refusal.message());
+      };
 
   ReadFixture(ScopedCounters stateMachine, BatchExecutor executor) {
     ApplierFixture fixture = ApplierFixture.createFixture(stateMachine, executor);
@@ -54,6 +58,10 @@ final class ReadFixture {
           @Override
           public void acceptResults(ResultBatch results) {
             for (int offset = 0; offset < results.getCount(); offset++) {
+              if (results.getOutcome(offset) instanceof Outcome.Refused refusal) {
+                refusalHandler.accept(refusal);
+                continue;
+              }
               Outcome.Answered answer = (Outcome.Answered) results.getOutcome(offset);
               int scope = scopes[results.getPosition(offset)];
               long count = ScopedCounters.decodeCount(answer.result());
