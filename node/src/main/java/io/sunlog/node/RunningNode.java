@@ -42,6 +42,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
@@ -61,6 +62,10 @@ final class RunningNode implements SunlogNode {
   private final List<LongConsumer> feedListeners = new CopyOnWriteArrayList<>();
   private final CompletableFuture<Void> listening = new CompletableFuture<>();
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
+
+  /** Follows {@link #termination}. It is replaced if a caller completes it, as by a timeout. */
+  private final AtomicReference<CompletableFuture<Void>> publishedTermination =
+      new AtomicReference<>(new CompletableFuture<>());
 
   /** Keeps storage open while the feed is being read, and guards {@code storageClosed}. */
   private final ReadWriteLock storageLock = new ReentrantReadWriteLock();
@@ -283,7 +288,10 @@ final class RunningNode implements SunlogNode {
 
   @Override
   public CompletableFuture<Void> getTerminationFuture() {
-    return termination;
+    CompletableFuture<Void> published =
+        publishedTermination.updateAndGet(
+            future -> future.isDone() ? new CompletableFuture<>() : future);
+    return termination.isDone() ? termination : published;
   }
 
   @Override
@@ -330,9 +338,11 @@ final class RunningNode implements SunlogNode {
     logger.close();
     if (failure == null) {
       termination.complete(null);
+      publishedTermination.get().complete(null);
     } else {
       listening.completeExceptionally(failure);
       termination.completeExceptionally(failure);
+      publishedTermination.get().completeExceptionally(failure);
     }
   }
 
@@ -365,7 +375,7 @@ final class RunningNode implements SunlogNode {
       for (LongConsumer listener : feedListeners) {
         try {
           listener.accept(lastIndex);
-        } catch (RuntimeException e) {
+        } catch (Throwable e) {
           removeFeedListener(listener);
           logger.logFailure("removed a feed listener that failed", e);
         }

@@ -59,6 +59,41 @@ final class StoppedNodeTest {
     }
   }
 
+  @Test
+  void cancelledTerminationFutureDoesNotMarkTheNodeAsStopped() throws IOException {
+    try (InProcessCluster cluster = new InProcessCluster(directory, 1, Limits.DEFAULT)) {
+      cluster.startAllNodes();
+      SunlogNode node = cluster.getNode(0);
+
+      node.getTerminationFuture().cancel(false);
+
+      CompletableFuture<Void> termination = node.getTerminationFuture();
+      assertThat(termination).isNotDone();
+      node.close();
+      assertThat(termination).isCompleted();
+    }
+  }
+
+  @Test
+  void errorOfAFeedListenerDoesNotStopTheNode() throws IOException {
+    try (InProcessCluster cluster = new InProcessCluster(directory, 1, Limits.DEFAULT)) {
+      cluster.startAllNodes();
+      SunlogNode node = cluster.getNode(0);
+      CompletableFuture<Long> notification = new CompletableFuture<>();
+      node.addFeedListener(
+          _ -> {
+            node.addFeedListener(notification::complete);
+            throw new NoClassDefFoundError("no exporter");
+          });
+
+      while (!notification.isDone() && !node.getTerminationFuture().isDone()) {
+        cluster.addToCounter(0, 1);
+      }
+
+      assertThat(node.getTerminationFuture()).isNotDone();
+    }
+  }
+
   private static void assertStopped(SunlogNode node) {
     assertThat(node.isReady()).isFalse();
     assertThat(node.isLeader()).isFalse();
