@@ -64,7 +64,7 @@ public final class DirectoryInspector implements Closeable {
   private final Report report;
   private final long idleLogTimeMillis;
 
-  private DirectoryInspector(FileSystem fileSystem, Closeable lock) throws IOException {
+  private DirectoryInspector(ReadErrorRecorder fileSystem, Closeable lock) throws IOException {
     this.fileSystem = fileSystem;
     this.lock = lock;
     names = fileSystem.listFiles();
@@ -106,14 +106,20 @@ public final class DirectoryInspector implements Closeable {
     if (metadata == null && names.contains(RESTORE_MARKER_FILE)) {
       damage.add(fileSystem.getPath("") + " holds an interrupted restore");
     }
+    int otherDamageCount = damage.size();
     IndexRange feed = verifyFeed(snapshot.index());
     inspectDetachedFeed(snapshot.index(), metadata);
+    // No entry precedes a restored snapshot, which has term 0.
+    if (damage.size() == otherDamageCount && snapshot.term() > 0) {
+      verifyFeedCoverage(snapshot.index());
+    }
     LogIndex index = log.getPrefixIndex();
     logReader = new LogReader(fileSystem, index);
     entriesAfterSnapshot = log.getIndex().containsPosition(snapshot) ? log.getEntries() : List.of();
     LogPosition lastPosition =
         entriesAfterSnapshot.isEmpty() ? snapshot : log.getIndex().getLastPosition();
     idleLogTimeMillis = CommitPositionFile.readLogTimeMillis(fileSystem, lastPosition);
+    damage.addAll(0, fileSystem.finishRecording());
     report =
         new Report(
             identity,
@@ -135,10 +141,14 @@ public final class DirectoryInspector implements Closeable {
    * @throws IOException also if the directory is in use, or has another format version
    */
   public static DirectoryInspector open(Path directory) throws IOException {
-    FileSystem fileSystem = LocalFileSystem.openForReading(directory);
+    return open(LocalFileSystem.openForReading(directory));
+  }
+
+  /** Like {@link #open(Path)}, for the directory of {@code fileSystem}. */
+  public static DirectoryInspector open(FileSystem fileSystem) throws IOException {
     Closeable lock = fileSystem.lockDirectory();
     try {
-      return new DirectoryInspector(fileSystem, lock);
+      return new DirectoryInspector(new ReadErrorRecorder(fileSystem), lock);
     } catch (IOException | RuntimeException e) {
       lock.close();
       throw e;
@@ -266,12 +276,7 @@ public final class DirectoryInspector implements Closeable {
   private void inspectDetachedFeed(long snapshotIndex, @Nullable Metadata metadata)
       throws IOException {
     IndexSet absent = AbsentIndexFile.readIndexes(fileSystem);
-    IndexSet stored = IndexSet.EMPTY;
-    for (Map.Entry<Long, FeedSegment> entry : feedSegmentsByLastIndex.entrySet()) {
-      stored =
-          stored.withIndexes(
-              IndexSet.ofRange(entry.getValue().header.firstIndex(), entry.getKey()));
-    }
+    IndexSet stored = collectStoredIndexes();
     for (String name : names) {
       IndexSet.Range indexes = DetachedFeed.parseIndexes(name);
       if (indexes == null) {
@@ -302,6 +307,57 @@ public final class DirectoryInspector implements Closeable {
           }
         }
       }
+    }
+  }
+
+  private IndexSet collectStoredIndexes() {
+    IndexSet stored = IndexSet.EMPTY;
+    for (Map.Entry<Long, FeedSegment> entry : feedSegmentsByLastIndex.entrySet()) {
+      stored =
+          stored.withIndexes(
+              IndexSet.ofRange(entry.getValue().header.firstIndex(), entry.getKey()));
+    }
+    return stored;
+  }
+
+  /** Reports the indexes through {@code snapshotIndex} that a start would fetch from a peer. */
+  private void verifyFeedCoverage(long snapshotIndex) throws IOException {
+    IndexSet gaps =
+        IndexSet.ofRange(findRetainedIndex(snapshotIndex), snapshotIndex)
+            .withoutIndexes(collectStoredIndexes())
+            .withoutIndexes(AbsentIndexFile.readIndexes(fileSystem));
+    for (IndexSet.Range gap : gaps.ranges()) {
+      // A recovery entry follows the indexes that it skips.
+      for (AppliedEntry next : readFeed(gap.last() + 1, gap.last() + 1)) {
+        long previousIndex = next.entry().getPreviousIndex();
+        gaps = gaps.withoutIndexes(IndexSet.ofRange(previousIndex + 1, gap.last()));
+      }
+    }
+    if (!gaps.isEmpty()) {
+      damage.add(
+          "the change feed in %s lacks the indexes %s: a segment is missing, truncated or not yet fetched"
+              .formatted(fileSystem.getPath(""), gaps));
+    }
+  }
+
+  /** Version 1 did not record what its retention had deleted. */
+  private long findRetainedIndex(long snapshotIndex) throws IOException {
+    List<FeedSegment> segments = List.copyOf(feedSegmentsByLastIndex.values());
+    if (hasVersion1Identity() || FeedRecovery.lacksDeletedPrefix(fileSystem, segments)) {
+      return FileKind.FEED.findNumbers(names).stream().findFirst().orElse(snapshotIndex + 1);
+    }
+    return RetainedIndexFile.readIndex(fileSystem);
+  }
+
+  private boolean hasVersion1Identity() throws IOException {
+    String name = FileKind.IDENTITY.getName();
+    if (!names.contains(name)) {
+      return false;
+    }
+    String path = fileSystem.getPath(name);
+    try (FileSystem.File file = fileSystem.openFile(name)) {
+      FileKind.Header header = FileKind.IDENTITY.readVersionedHeader(file, path);
+      return header != null && header.version() == FileKind.MIN_FORMAT_VERSION;
     }
   }
 

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.file.NoSuchFileException;
+import java.util.function.LongConsumer;
 
 /**
  * A file of the change feed. An unreadable block reads as zeros, so its records are corrupt, and
@@ -13,10 +14,17 @@ final class FeedFile implements FileSystem.File {
   private static final int BLOCK_BYTES = 4096;
 
   private final FileSystem.File file;
+  private final LongConsumer errorListener;
   private boolean readFailed;
 
   FeedFile(FileSystem fileSystem, String name) throws IOException {
-    file = openFile(fileSystem, name);
+    this(openFile(fileSystem, name), _ -> {});
+  }
+
+  /** {@code errorListener} receives the offset of each unreadable block. */
+  FeedFile(FileSystem.File file, LongConsumer errorListener) {
+    this.file = file;
+    this.errorListener = errorListener;
     readFailed = file instanceof UnopenableFile;
   }
 
@@ -51,7 +59,10 @@ final class FeedFile implements FileSystem.File {
     for (long offset = position; offset < endOffset; ) {
       int length = (int) Math.min(BLOCK_BYTES - offset % BLOCK_BYTES, endOffset - offset);
       ByteBuffer block = ByteBuffer.allocate(length);
-      readFailed |= !tryRead(block, offset);
+      if (!tryRead(block, offset)) {
+        readFailed = true;
+        errorListener.accept(offset);
+      }
       target.put(block.clear());
       offset += length;
     }
