@@ -17,6 +17,7 @@
 
 **Wrong guesses.** The first design would have left e15b2a44 running on an empty directory, unable to decode the heartbeats, although it must stop as too old. The transport now sends it the cluster version (`Protocol2Peers`).
 The first simulator tests used the disks of two runs, but the monitors follow one log.
+Seed 887 of the rollback profile failed, because `PromotionMonitor` assumed that a replica adopts its first generation at once, and so missed a peer's reply.
 
 **Cost.** 8 bytes in the metadata, and in each heartbeat before its delta encoding. Without a leader or a majority, an empty disk waits up to 1 s for a conflicting id.
 

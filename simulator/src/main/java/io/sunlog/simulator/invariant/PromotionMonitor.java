@@ -63,7 +63,8 @@ final class PromotionMonitor {
     switch (message) {
       // A replica ignores the heartbeats of an earlier generation.
       case Message.Heartbeat heartbeat when heartbeat.generation() >= generation -> {
-        generation = heartbeat.generation();
+        // A replica may defer its first generation, so only its own heartbeat shows that.
+        generation = generation == 0 ? 0 : heartbeat.generation();
         peerBootIds[sender] = senderBootId;
       }
       case Message.HeartbeatReply reply when isHandled(sender, senderBootId, reply) ->
@@ -89,6 +90,7 @@ final class PromotionMonitor {
   }
 
   void observeSentHeartbeat(Message.Heartbeat heartbeat) {
+    generation = Math.max(generation, heartbeat.generation());
     if (voter
         && heartbeat.voterState() == VoterState.VOTER
         && reportedMark.isAfter(heartbeat.mark())) {
