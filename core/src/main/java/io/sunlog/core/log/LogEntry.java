@@ -277,7 +277,18 @@ public final class LogEntry {
 
   /** Returns whether the previous release cannot decode this entry. */
   public boolean requiresProtocol3() {
-    return getKind() >= FIRST_KIND_OF_PROTOCOL_3;
+    return getKind() >= FIRST_KIND_OF_PROTOCOL_3 || hasUncertainTicket();
+  }
+
+  /** The uncertainty is a field of protocol 3 that also occurs in two kinds of protocol 2. */
+  private boolean hasUncertainTicket() {
+    Ticket ticket =
+        switch (getKind()) {
+          case PayloadCodec.POLICY_CHANGE -> ((Payload.PolicyChange) decodePayload()).ticket();
+          case PayloadCodec.OPERATOR_ACTION -> ((Payload.OperatorAction) decodePayload()).ticket();
+          default -> null;
+        };
+    return ticket != null && ticket.uncertaintyMillis() > 0;
   }
 
   /** Returns this entry without the fields of protocol 3, which the change feed does not show. */
@@ -288,10 +299,14 @@ public final class LogEntry {
     Payload converted =
         switch (decodePayload()) {
           case Payload.OperatorAction action ->
-              new Payload.OperatorAction(action.kind(), action.replica(), action.ticket());
+              new Payload.OperatorAction(
+                  action.kind(), action.replica(), action.ticket().withUncertainty(0));
           case Payload.PolicyChange change ->
               new Payload.PolicyChange(
-                  change.setting(), change.value(), change.configuredValue(), change.ticket());
+                  change.setting(),
+                  change.value(),
+                  change.configuredValue(),
+                  change.ticket() == null ? null : change.ticket().withUncertainty(0));
           case Payload other -> other;
         };
     return create(getIndex(), getTerm(), getLogTimeMillis(), converted)

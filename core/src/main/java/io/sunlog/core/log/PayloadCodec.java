@@ -18,13 +18,13 @@ final class PayloadCodec {
   private static final byte HANDOFF = 5;
   private static final byte REJOIN = 6;
   private static final byte REJOIN_ALL = 7;
-  private static final byte POLICY_CHANGE = 8;
+  static final byte POLICY_CHANGE = 8;
   private static final byte GRANT_SCOPES = 9;
   private static final byte REVOKE_GRANT = 10;
   private static final byte ACTIVATE_GRANT = 11;
   private static final byte MEMORY_BUDGET = 20;
   private static final byte CLUSTER_VERSION = 21;
-  private static final byte OPERATOR_ACTION = 12;
+  static final byte OPERATOR_ACTION = 12;
   private static final byte ANNOUNCEMENT = 25;
   private static final byte POLICY_CHANGE_DURING_EDIT = 26;
   private static final byte POLICY_CHANGE_WITH_UNREAD_FILES = 27;
