@@ -165,7 +165,8 @@ export async function completeCheckout({ client, store, payments, cart, reportSt
     while (from <= lastIndex) {
       const response = await client.callMethod('ReadLog', { from, event: eventId });
       for (const { write } of response.logPage.entries) {
-        if (write?.result.orderResult && write.request.purchaseHold?.paymentReference === cart.id) {
+        const purchase = write?.request?.purchaseHold ?? write?.request?.createOrder;
+        if (write?.result.orderResult && purchase?.paymentReference === cart.id) {
           return write.result.orderResult.orderId;
         }
       }

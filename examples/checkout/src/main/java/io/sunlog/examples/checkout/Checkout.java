@@ -259,8 +259,11 @@ record Checkout(
       if (!Set.of("log_compacted", "entries_lost").contains(result.getReason())) {
         for (LogEntry entry : result.getValueOrThrow().getEntriesList()) {
           WriteEntry write = entry.getWrite();
-          if (write.getResult().hasOrderResult()
-              && write.getRequest().getPurchaseHold().getPaymentReference().equals(cart.id())) {
+          String paymentReference =
+              write.getRequest().hasCreateOrder()
+                  ? write.getRequest().getCreateOrder().getPaymentReference()
+                  : write.getRequest().getPurchaseHold().getPaymentReference();
+          if (write.getResult().hasOrderResult() && paymentReference.equals(cart.id())) {
             return Optional.of(write.getResult().getOrderResult().getOrderId());
           }
         }

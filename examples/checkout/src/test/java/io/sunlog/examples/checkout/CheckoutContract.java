@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sunlog.api.WriteIdentity;
 import io.sunlog.api.v1.CreateEventRequest;
+import io.sunlog.api.v1.CreateOrderRequest;
 import io.sunlog.api.v1.EventSummary;
 import io.sunlog.api.v1.PurchaseHoldRequest;
 import io.sunlog.api.v1.Section;
@@ -451,6 +452,24 @@ abstract class CheckoutContract {
     assertThat(killAfterStep("done")).isEqualTo(orderId);
     restoreBackup(takeBackup());
     assertThat(killAfterStep("done")).isEqualTo("missing: " + orderId);
+    assertThat(getPaymentFile("refund")).doesNotExist();
+  }
+
+  @Test
+  void doesNotRefundARemovedReplacementThatWasOrderedWithoutAHold() throws Exception {
+    Backup withoutHold = takeBackup();
+    assertPaidOrder(killAfterStep("done"));
+    restoreBackup(withoutHold);
+    var order =
+        CreateOrderRequest.newBuilder()
+            .setEventId(id)
+            .setBuyer(BUYER)
+            .setCount(2)
+            .setPaymentReference(id);
+    String orderId = inventory.createOrder(order.build()).getValueOrThrow().getOrderId();
+    inventory.forceDeleteEvent(id).getValueOrThrow();
+
+    assertThat(killAfterStep("done")).isEqualTo(orderId);
     assertThat(getPaymentFile("refund")).doesNotExist();
   }
 
