@@ -45,7 +45,8 @@ public final class Restorer {
     FileSystem fileSystem = LocalFileSystem.open(configuration.dataDirectory());
     // The clock may be behind that of an earlier restore or recovery.
     LogPosition marked =
-        RuntimeDirectory.findHighestPosition(RuntimeDirectory.openDefault(), fileSystem);
+        RuntimeDirectory.findHighestPosition(
+            RuntimeDirectory.openForOfflineCommand(fileSystem), fileSystem);
     long startIndex = Math.max(clockIndex, marked.index() + MARKED_INDEX_MARGIN);
     if (RestoreMarker.isRestoreInterrupted(configuration.dataDirectory())) {
       try (var _ = fileSystem.lockDirectory()) {

@@ -82,7 +82,8 @@ public final class DirectoryInspector implements Closeable {
             fileSystem, findFingerprint(identity), snapshot, !damage.isEmpty());
     if (identity != null) {
       ExternalMark mark =
-          new ExternalMark(fileSystem, identity, RuntimeDirectory.openDefault(), null);
+          new ExternalMark(
+              fileSystem, identity, RuntimeDirectory.openForOfflineCommand(fileSystem), null);
       if (!mark.belongsToOtherDirectory()) {
         mark.verifyLog(log);
       }

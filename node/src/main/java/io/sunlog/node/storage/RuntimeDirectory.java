@@ -30,6 +30,9 @@ public final class RuntimeDirectory {
   /** The newest marks stay even without their data directories, whose volumes may be unmounted. */
   static final int RETAINED_MARK_COUNT = 256;
 
+  /** The value of {@link #VARIABLE_NAME} in the systemd unit, which an operator's shell lacks. */
+  static final Path UNIT_PARENT = Path.of("/run/sunlog");
+
   private static final Path SHARED_MEMORY = Path.of("/dev/shm");
   private static final Set<PosixFilePermission> MODE = PosixFilePermissions.fromString("rwx------");
 
@@ -51,6 +54,33 @@ public final class RuntimeDirectory {
     } catch (IOException e) {
       ExternalMark.logFailure(e);
       return null;
+    }
+  }
+
+  /**
+   * Opens, for an offline command, the directory with the highest mark of {@code dataDirectory}:
+   * that of {@link #openDefault}, or the systemd unit's unless {@link #VARIABLE_NAME} is set.
+   */
+  public static @Nullable FileSystem openForOfflineCommand(FileSystem dataDirectory) {
+    return System.getenv().getOrDefault(VARIABLE_NAME, "").isEmpty()
+        ? selectDirectory(openDefault(), UNIT_PARENT, dataDirectory)
+        : openDefault();
+  }
+
+  static @Nullable FileSystem selectDirectory(
+      @Nullable FileSystem defaultDirectory, Path unitParent, FileSystem dataDirectory) {
+    if (!Files.isWritable(unitParent)) {
+      return defaultDirectory;
+    }
+    try {
+      FileSystem unitDirectory = openUnder(unitParent);
+      return findHighestPosition(unitDirectory, dataDirectory).index()
+              > findHighestPosition(defaultDirectory, dataDirectory).index()
+          ? unitDirectory
+          : defaultDirectory;
+    } catch (IOException e) {
+      ExternalMark.logFailure(e);
+      return defaultDirectory;
     }
   }
 

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.sunlog.core.disk.DiskRequest;
+import io.sunlog.core.log.LogEntry;
+import io.sunlog.core.log.Payload;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,6 +30,44 @@ class ExternalMarkTest {
     dataDirectory = root.resolve("data");
     runtimeDirectory = Path.of(RuntimeDirectory.openUnder(root).getPath(""));
     assertThat(startAndWrite(1)).isNull();
+  }
+
+  @Test
+  void offlineCommandSelectsTheRuntimeDirectoryThatHasTheMark() throws IOException {
+    FileSystem data = LocalFileSystem.open(dataDirectory);
+    FileSystem marked = RuntimeDirectory.openUnder(root);
+    try (Storage storage =
+        Storage.open(
+            data,
+            marked,
+            "127.0.0.1:7000",
+            new StorageIdentity("local", "tokyo-1"),
+            StorageOptions.DEFAULT,
+            _ -> {})) {
+      List<LogEntry> entries = List.of(LogEntry.create(1, 1, 0, new Payload.NoOp(0)));
+      DiskRequest write =
+          new DiskRequest.Write(1, new byte[] {1}, null, DiskRequest.Write.NO_TRUNCATION, entries);
+      storage.execute(DiskRequest.Queue.LOG, List.of(write), _ -> {});
+    }
+    Path emptyParent = Files.createDirectory(root.resolve("empty"));
+
+    assertThat(
+            RuntimeDirectory.findHighestPosition(
+                    RuntimeDirectory.selectDirectory(
+                        RuntimeDirectory.openUnder(emptyParent), root, data),
+                    data)
+                .index())
+        .isEqualTo(1);
+    assertThat(RuntimeDirectory.selectDirectory(marked, emptyParent, data)).isSameAs(marked);
+    assertThat(RuntimeDirectory.selectDirectory(marked, root.resolve("absent"), data))
+        .isSameAs(marked);
+  }
+
+  @Test
+  void systemdUnitSetsTheDirectoryThatOfflineCommandsRead() throws IOException {
+    assertThat(Files.readAllLines(Path.of("../deploy/systemd/sunlog.service")))
+        .contains(
+            "Environment=" + RuntimeDirectory.VARIABLE_NAME + "=" + RuntimeDirectory.UNIT_PARENT);
   }
 
   @Test
