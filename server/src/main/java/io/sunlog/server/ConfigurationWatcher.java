@@ -38,7 +38,7 @@ final class ConfigurationWatcher implements AutoCloseable {
   private static final long REFRESH_TIMEOUT_MILLIS = 500;
   private static final Duration EXPIRY_WARNING_PERIOD = Duration.ofDays(30);
 
-  private interface Reloader {
+  interface Reloader {
     /** Returns whether anything changed. */
     boolean reloadFiles() throws IOException;
   }
@@ -51,6 +51,7 @@ final class ConfigurationWatcher implements AutoCloseable {
   private List<InetSocketAddress> peerAddresses;
   private CompletableFuture<@Nullable Void> queuedRefresh = CompletableFuture.completedFuture(null);
   private volatile Map<String, String> httpAddresses = Map.of();
+  private volatile @Nullable Watch settingsWatch;
 
   ConfigurationWatcher(ServerConfiguration configuration, SunlogNode node) {
     this.configuration = configuration;
@@ -59,8 +60,11 @@ final class ConfigurationWatcher implements AutoCloseable {
     Path file = configuration.file();
     if (file != null) {
       watchFiles("the peers' addresses", List.of(file), () -> reloadPeerAddresses(file));
-      watchFiles(
-          "the settings for the next start", List.of(file), () -> reportSettings(file, () -> {}));
+      settingsWatch =
+          watchFiles(
+              "the settings for the next start",
+              List.of(file),
+              () -> reportSettings(file, () -> {}));
     }
     TokenStore tokens = configuration.tokens();
     if (tokens != null) {
@@ -116,9 +120,10 @@ final class ConfigurationWatcher implements AutoCloseable {
     executor.shutdown();
   }
 
-  private void watchFiles(String description, List<Path> files, Reloader reloader) {
-    executor.scheduleWithFixedDelay(
-        new Watch(description, files, reloader), 0, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+  private Watch watchFiles(String description, List<Path> files, Reloader reloader) {
+    Watch watch = new Watch(description, files, reloader);
+    executor.scheduleWithFixedDelay(watch, 0, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    return watch;
   }
 
   private boolean reloadPeerAddresses(Path file) throws IOException {
@@ -138,6 +143,10 @@ final class ConfigurationWatcher implements AutoCloseable {
     TuningPolicy policy = Settings.parse(values, membership.members()).policy();
     // Read after the content, so that a concurrent edit cannot get an earlier time.
     long modifiedMillis = readModifiedMillis(file.toAbsolutePath());
+    Watch watch = settingsWatch;
+    if (watch != null) {
+      modifiedMillis = Math.max(modifiedMillis, watch.computeLastUnchangedMillis());
+    }
     node.submit(
         Request.ReportSettings.create(policy).withModifiedMillis(modifiedMillis),
         _ -> onRecorded.run());
@@ -145,11 +154,34 @@ final class ConfigurationWatcher implements AutoCloseable {
   }
 
   /**
-   * Returns the latest status change time of {@code file} and of the symbolic links that lead to
-   * it. The modification time would not do, as {@code mv} and {@code cp -p} preserve it.
+   * Returns the latest status change time of {@code file} and of the symbolic links and renamed
+   * directories that lead to it. The modification time would not do, as {@code mv} and {@code cp
+   * -p} preserve it.
    */
   static long readModifiedMillis(Path file) throws IOException {
-    return Math.max(readChangeMillis(file.toRealPath()), readLinkChangeMillis(file));
+    Path realFile = file.toRealPath();
+    return Math.max(
+        Math.max(readChangeMillis(realFile), readRenameMillis(realFile)),
+        readLinkChangeMillis(file));
+  }
+
+  /**
+   * Renaming a directory sets only its status change time, whereas a change of its entries sets the
+   * modification time too. No rename has crossed a mount point.
+   */
+  private static long readRenameMillis(Path file) throws IOException {
+    Object device = Files.getAttribute(file, "unix:dev");
+    long latestMillis = 0;
+    for (Path path = file.getParent(); path != null; path = path.getParent()) {
+      Map<String, Object> attributes =
+          Files.readAttributes(path, "unix:dev,ctime,lastModifiedTime");
+      if (device.equals(attributes.get("dev"))
+          && attributes.get("ctime") instanceof FileTime changeTime
+          && !changeTime.equals(attributes.get("lastModifiedTime"))) {
+        latestMillis = Math.max(latestMillis, changeTime.toMillis());
+      }
+    }
+    return latestMillis;
   }
 
   private static long readLinkChangeMillis(Path file) throws IOException {
@@ -176,13 +208,14 @@ final class ConfigurationWatcher implements AutoCloseable {
   }
 
   /** Reloads files once two polls have read the same new content, so a copy has finished. */
-  private static final class Watch implements Runnable {
+  static final class Watch implements Runnable {
     private final String description;
     private final List<Path> files;
     private final Reloader reloader;
     private List<ByteBuffer> polledContents = List.of();
     private List<ByteBuffer> appliedContents = List.of();
     private String reportedFailure = "";
+    private @Nullable Long lastUnchangedNanos;
 
     Watch(String description, List<Path> files, Reloader reloader) {
       this.description = description;
@@ -190,8 +223,18 @@ final class ConfigurationWatcher implements AutoCloseable {
       this.reloader = reloader;
     }
 
+    /** Returns the wall time of the last poll that read the applied contents, or 0. */
+    long computeLastUnchangedMillis() {
+      if (lastUnchangedNanos == null) {
+        return 0;
+      }
+      long ageMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - lastUnchangedNanos);
+      return System.currentTimeMillis() - ageMillis;
+    }
+
     @Override
     public void run() {
+      long startNanos = System.nanoTime();
       try {
         List<ByteBuffer> contents = new ArrayList<>();
         for (Path file : files) {
@@ -199,7 +242,9 @@ final class ConfigurationWatcher implements AutoCloseable {
         }
         boolean stable = contents.equals(polledContents);
         polledContents = contents;
-        if (stable && !contents.equals(appliedContents)) {
+        if (contents.equals(appliedContents)) {
+          lastUnchangedNanos = startNanos;
+        } else if (stable) {
           if (reloader.reloadFiles()) {
             LOGGER.info("Reloaded {}", description);
           }

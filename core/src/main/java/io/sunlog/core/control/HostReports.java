@@ -50,6 +50,10 @@ public final class HostReports {
   private final Map<TuningPolicy.Setting, Long> editTimesNanos =
       new EnumMap<>(TuningPolicy.Setting.class);
 
+  /** For each setting, a boot time by which the file had the value that this start has read. */
+  private final Map<TuningPolicy.Setting, Long> initialEditTimesNanos =
+      new EnumMap<>(TuningPolicy.Setting.class);
+
   /** For each peer, the start to which the present report has been sent, or 0. */
   private final long[] informedBootIds;
 
@@ -73,6 +77,9 @@ public final class HostReports {
     informedBootIds = new long[context.getReplicaCount()];
     sinceReport = context.startStopwatch();
     sinceClockUpdate = context.startStopwatch();
+    for (TuningPolicy.Setting setting : TuningPolicy.Setting.values()) {
+      initialEditTimesNanos.put(setting, context.getNowNanos());
+    }
   }
 
   public void recordHeartbeat(int sender, long bootId, Message.Heartbeat heartbeat) {
@@ -121,6 +128,10 @@ public final class HostReports {
       Arrays.fill(informedBootIds, 0);
       sendReports();
     }
+    if (reloadedSettings[context.getSelf()] == null) {
+      editTimesNanos.forEach(
+          (setting, editNanos) -> initialEditTimesNanos.merge(setting, editNanos, Math::min));
+    }
   }
 
   /** An unchanged value keeps its time, as the modification then concerned another setting. */
@@ -141,7 +152,17 @@ public final class HostReports {
 
   /** Returns {@link Message.SettingsReply#agesMillis} for this replica's file. */
   Map<TuningPolicy.Setting, Long> computeSettingAgesMillis() {
-    Map<TuningPolicy.Setting, Long> agesMillis = new EnumMap<>(editTimesNanos);
+    return computeAgesMillis(editTimesNanos);
+  }
+
+  /** Returns {@link Message.SettingsReply#initialAgesMillis} for this replica. */
+  Map<TuningPolicy.Setting, Long> computeInitialAgesMillis() {
+    return computeAgesMillis(initialEditTimesNanos);
+  }
+
+  private Map<TuningPolicy.Setting, Long> computeAgesMillis(
+      Map<TuningPolicy.Setting, Long> timesNanos) {
+    Map<TuningPolicy.Setting, Long> agesMillis = new EnumMap<>(timesNanos);
     agesMillis.replaceAll(
         (_, editNanos) -> Math.max(0, context.getNowNanos() - editNanos) / Timeouts.MILLISECOND);
     return agesMillis;
@@ -260,6 +281,22 @@ public final class HostReports {
       }
     }
     return listConfiguredValues(setting).contains(value);
+  }
+
+  /**
+   * Returns the set of replicas whose files are known to have {@code value}, at the start or now.
+   */
+  public int findConfiguredReplicas(TuningPolicy.Setting setting, int value) {
+    int replicas = ReplicaSets.EMPTY;
+    for (int replica = 0; replica < configuredPolicies.length; replica++) {
+      TuningPolicy configured = configuredPolicies[replica];
+      ReloadedSettings reloaded = reloadedSettings[replica];
+      if ((configured != null && configured.getValue(setting) == value)
+          || (reloaded != null && Objects.equals(reloaded.report().values().get(setting), value))) {
+        replicas |= ReplicaSets.of(replica);
+      }
+    }
+    return replicas;
   }
 
   /** Returns whether every replica has reported its file since this replica's start. */

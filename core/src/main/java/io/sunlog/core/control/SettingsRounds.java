@@ -3,9 +3,11 @@ package io.sunlog.core.control;
 import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.peer.PeerTable;
+import io.sunlog.core.request.Request;
 import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.support.Timeouts;
 import io.sunlog.core.tuning.TuningPolicy;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +22,7 @@ public final class SettingsRounds {
 
   public record Round(long number, long startNanos) {}
 
-  /** A file has had {@code value} since the ticket time {@code editMillis}, or longer. */
+  /** A file got {@code value} at the ticket time {@code editMillis}, or earlier. */
   public record DatedValue(int value, long editMillis) {}
 
   /** The {@code reply} to the query of one replica, which it sent at about {@code sentNanos}. */
@@ -72,21 +74,27 @@ public final class SettingsRounds {
   }
 
   /**
-   * Returns {@code setting} from a reading of the file of {@code replica} after the ticket time
-   * {@code minTimeMillis}. Without such a reading, it queries that replica and returns null.
+   * Returns the values of {@code setting} at the start of {@code replica}, and in a reading of its
+   * file after the ticket time {@code minTimeMillis}. Without such a reading, it queries that
+   * replica and returns no value.
    */
-  public @Nullable DatedValue pollValue(
+  public List<DatedValue> pollValues(
       int replica, TuningPolicy.Setting setting, long minTimeMillis) {
     FileReading reading = readings[replica];
     if (reading != null && convertToTicketTime(reading.query().startNanos()) >= minTimeMillis) {
       Integer value = reading.reply().settings().values().get(setting);
       Long ageMillis = reading.reply().agesMillis().get(setting);
-      if (value != null && ageMillis != null) {
-        return new DatedValue(value, convertToTicketTime(reading.sentNanos()) - ageMillis);
+      Integer initialValue = reading.reply().initialSettings().values().get(setting);
+      Long initialAgeMillis = reading.reply().initialAgesMillis().get(setting);
+      if (value != null && ageMillis != null && initialValue != null && initialAgeMillis != null) {
+        long sentMillis = convertToTicketTime(reading.sentNanos());
+        return List.of(
+            new DatedValue(initialValue, sentMillis - initialAgeMillis),
+            new DatedValue(value, sentMillis - ageMillis));
       }
     }
     queryReplica(replica);
-    return null;
+    return List.of();
   }
 
   /** Repeats a query that has timed out, because a delayed reply dates an edit too late. */
@@ -120,7 +128,12 @@ public final class SettingsRounds {
 
   private Message.SettingsReply createReply(long leaderBootId, long round) {
     return new Message.SettingsReply(
-        leaderBootId, round, hosts.getOwnSettings(), hosts.computeSettingAgesMillis());
+        leaderBootId,
+        round,
+        hosts.getOwnSettings(),
+        hosts.computeSettingAgesMillis(),
+        Request.ReportSettings.create(context.getConfiguredPolicy()),
+        hosts.computeInitialAgesMillis());
   }
 
   private void recordReading(int replica, Message.SettingsReply reply) {

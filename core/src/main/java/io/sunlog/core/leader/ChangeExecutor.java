@@ -147,12 +147,19 @@ final class ChangeExecutor {
     int remainingReplicas = replicas;
     Set<Integer> values = new LinkedHashSet<>(change.listConfiguredValues());
     for (int replica = 0; replica < context.getReplicaCount(); replica++) {
-      if (ReplicaSets.contains(replicas, replica)
-          && settingsRounds.pollValue(replica, change.setting(), timeMillis)
-              instanceof SettingsRounds.DatedValue(int value, long editMillis)) {
+      if (!ReplicaSets.contains(replicas, replica)) {
+        continue;
+      }
+      for (SettingsRounds.DatedValue dated :
+          settingsRounds.pollValues(replica, change.setting(), timeMillis)) {
         remainingReplicas &= ~ReplicaSets.of(replica);
-        if (editMillis <= timeMillis) {
-          values.add(value);
+        long editMillis = dated.editMillis();
+        // A file that was read without this value has got it later, whatever any timestamp shows.
+        boolean observedLater =
+            (tuner.getHosts().findConfiguredReplicas(change.setting(), dated.value()) & ~replicas)
+                != ReplicaSets.EMPTY;
+        if (editMillis <= timeMillis && !observedLater) {
+          values.add(dated.value());
         }
       }
     }

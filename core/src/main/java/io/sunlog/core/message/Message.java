@@ -330,12 +330,16 @@ public sealed interface Message {
    *
    * @param agesMillis for each setting, a lower bound on the time for which the file has had its
    *     value; empty if the sender has read no file
+   * @param initialSettings the settings with which the sender has started
+   * @param initialAgesMillis for each of those, a lower bound on the time since the file got it
    */
   record SettingsReply(
       long leaderBootId,
       long round,
       Request.ReportSettings settings,
-      Map<TuningPolicy.Setting, Long> agesMillis)
+      Map<TuningPolicy.Setting, Long> agesMillis,
+      Request.ReportSettings initialSettings,
+      Map<TuningPolicy.Setting, Long> initialAgesMillis)
       implements Message {}
 
   /** Carries a gateway's demand to the leader's controller. */

@@ -106,6 +106,8 @@ final class MessageDecoder {
               reader.readFixedLong("leaderBootId"),
               reader.readVarLong("round"),
               new Request.ReportSettings(RequestCodec.readSettings(reader)),
+              RequestCodec.readSettingAges(reader),
+              new Request.ReportSettings(RequestCodec.readSettings(reader)),
               RequestCodec.readSettingAges(reader));
       case MessageTags.CONTROLLER_STATE ->
           new Message.ControllerState(readTerm(), reader.readBytes("state"));

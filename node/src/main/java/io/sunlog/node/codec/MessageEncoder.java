@@ -105,6 +105,8 @@ final class MessageEncoder {
         writer.writeVarLong(reply.round());
         RequestCodec.writeSettings(reply.settings().values(), writer);
         RequestCodec.writeSettingAges(reply.agesMillis(), writer);
+        RequestCodec.writeSettings(reply.initialSettings().values(), writer);
+        RequestCodec.writeSettingAges(reply.initialAgesMillis(), writer);
       }
       case Message.ControllerState state -> {
         writer.writeByte(MessageTags.CONTROLLER_STATE);

@@ -143,7 +143,10 @@ public final class MessageGenerator {
             random.nextLong(),
             nextCount(),
             Request.ReportSettings.create(TuningPolicy.AUTOMATIC),
-            Map.of(TuningPolicy.Setting.PINNED_LEADERS, nextCount())),
+            Map.of(TuningPolicy.Setting.PINNED_LEADERS, nextCount()),
+            Request.ReportSettings.create(
+                TuningPolicy.AUTOMATIC.withValue(TuningPolicy.Setting.PINNED_LEADERS, 1)),
+            Map.of(TuningPolicy.Setting.EXCLUDED_LEADERS, nextCount())),
         new Message.ControllerState(nextCount(), nextBytes()),
         new Message.Propose(Stream.generate(this::nextProposal).limit(random.nextInt(4)).toList()),
         new Message.DemandReport(

@@ -1,0 +1,86 @@
+package io.sunlog.simulator.scenario;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sunlog.core.request.Request.ChangePolicy;
+import io.sunlog.core.tuning.TuningPolicy;
+import io.sunlog.core.tuning.TuningPolicy.Setting;
+import org.junit.jupiter.api.Test;
+
+/** Pins whose settings round london-1 misses. */
+class UnreadSettingsTest extends Scenario {
+  private static final Setting QUORUM = Setting.PINNED_REPLICATION_QUORUM;
+
+  @Test
+  void pinHoldsOnRunningValueAlthoughTheFileWasReverted() {
+    startCluster();
+    network.isolateReplicas(LONDON_1);
+    restartWithTemporaryEdit();
+
+    pinQuorum();
+    healLinks();
+
+    assertThat(getPinnedQuorum(LONDON_1)).isEqualTo(7);
+  }
+
+  @Test
+  void laterRunningValueReplacesPinAlthoughTheFileWasReverted() {
+    startCluster();
+    network.isolateReplicas(LONDON_1);
+    pinQuorum();
+
+    restartWithTemporaryEdit();
+    healLinks();
+
+    assertThat(getPinnedQuorum(LONDON_1)).isEqualTo(4);
+  }
+
+  @Test
+  void editThatRunningReplicasReadAfterPinWinsAlthoughAStoppedReplicasFileIsOlder() {
+    startCluster();
+    getReplica(LONDON_1).killProcess();
+    editFile(LONDON_1, 4);
+    cluster.runFor(ofSeconds(1));
+    pinQuorum();
+
+    for (int replica : getReplicasExcept(LONDON_1)) {
+      editFile(replica, 4);
+      getReplica(replica).reloadSettings();
+    }
+    getReplica(LONDON_1).startProcess();
+    cluster.runFor(ofSeconds(4));
+    getReplica(SEOUL).restartProcess();
+    cluster.runFor(ofSeconds(4));
+
+    assertThat(getPinnedQuorum(SEOUL)).isEqualTo(4);
+    assertThat(getPinnedQuorum(LONDON_1)).isEqualTo(4);
+  }
+
+  private void restartWithTemporaryEdit() {
+    editFile(LONDON_1, 4);
+    getReplica(LONDON_1).restartProcess();
+    cluster.runFor(ofSeconds(1));
+    editFile(LONDON_1, TuningPolicy.UNPINNED);
+    cluster.runFor(ofSeconds(1));
+  }
+
+  private void pinQuorum() {
+    awaitOk(cluster.submitRequest(TOKYO_1, new ChangePolicy(QUORUM, 7)));
+  }
+
+  private void healLinks() {
+    network.healAllLinks();
+    cluster.awaitReady();
+    cluster.runFor(ofSeconds(4));
+  }
+
+  private void editFile(int replica, int quorum) {
+    getReplica(replica)
+        .setConfiguredPolicy(TuningPolicy.AUTOMATIC_WITH_LEASES.withValue(QUORUM, quorum));
+  }
+
+  private int getPinnedQuorum(int replica) {
+    return cluster.getStatus(replica).policy().pinnedReplicationQuorum();
+  }
+}
