@@ -305,12 +305,16 @@ public final class FeedHistory {
     if (coverage.retainedIndex() == 1) {
       return;
     }
-    for (IndexSet.Range range :
-        peerFeeds.getReachableIndexes().withIndexes(lostIndexes.get()).ranges()) {
+    IndexSet reachable = peerFeeds.getReachableIndexes();
+    for (IndexSet.Range range : reachable.withIndexes(lostIndexes.get()).ranges()) {
       if (range.first() < Math.min(coverage.retainedIndex(), requestedRetainedIndex)
-          && range.last() >= coverage.retainedIndex() - 1) {
+          && range.last() >= coverage.retainedIndex() - 1
+          && !reachable
+              .intersectWith(IndexSet.ofRange(range.first(), coverage.retainedIndex() - 1))
+              .isEmpty()) {
         requestedRetainedIndex = range.first();
-        context.submitDiskRequest(new DiskRequest.LowerRetainedIndex(range.first()));
+        context.submitDiskRequest(
+            new DiskRequest.LowerRetainedIndex(range.first(), lostIndexes.get()));
       }
     }
   }

@@ -463,11 +463,15 @@ final class Feed implements Closeable {
   }
 
   /** See {@link io.sunlog.core.disk.DiskRequest.LowerRetainedIndex}. */
-  synchronized void lowerRetainedIndex(long index) {
+  synchronized void lowerRetainedIndex(long index, IndexSet lostIndexes) {
     if (retainedIndexRestored
         && !isFull(computeSizeBytes())
         && segments.values().stream().limit(1).noneMatch(this::haveEarlierRecordsExpired)) {
-      absentIndexes = absentIndexes.withoutIndexes(IndexSet.ofRange(index, retainedIndex - 1));
+      IndexSet addedIndexes = IndexSet.ofRange(index, retainedIndex - 1);
+      absentIndexes =
+          absentIndexes
+              .withoutIndexes(addedIndexes)
+              .withIndexes(addedIndexes.intersectWith(lostIndexes));
       retainedIndex = Math.min(retainedIndex, index);
       publishCoverage();
     }

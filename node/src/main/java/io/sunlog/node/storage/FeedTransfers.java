@@ -61,8 +61,8 @@ final class FeedTransfers implements Closeable {
         detached.attachSegment(attach, feed);
         yield new DiskEvent.FeedAttached(detached.getUntriedIndexes());
       }
-      case DiskRequest.LowerRetainedIndex(long index) -> {
-        feed.lowerRetainedIndex(index);
+      case DiskRequest.LowerRetainedIndex(long index, IndexSet lostIndexes) -> {
+        feed.lowerRetainedIndex(index, lostIndexes);
         yield new DiskEvent.RetainedIndexUpdated();
       }
       case DiskRequest.SaveAbsentIndexes(IndexSet indexes) -> {

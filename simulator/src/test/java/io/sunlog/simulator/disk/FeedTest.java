@@ -221,7 +221,7 @@ class FeedTest {
       StorageFixture fixture = assertPrefixIsExpiredAfterRestart(limitBytes);
       IndexSet deleted = IndexSet.ofRange(700, fixture.storage.getFeedFirstIndex() - 1);
 
-      fixture.execute(new DiskRequest.LowerRetainedIndex(700));
+      fixture.execute(new DiskRequest.LowerRetainedIndex(700, IndexSet.EMPTY));
 
       assertThat(fixture.storage.getFeedCoverage().getMissing())
           .isEqualTo(limitBytes > 8000 ? deleted : IndexSet.EMPTY);

@@ -95,6 +95,30 @@ class RestoredClusterTest extends Scenario {
   }
 
   @Test
+  void largerRetentionDoesNotMakeTheLostIndexesAGap() {
+    cluster.awaitReady();
+    createEvent();
+    builder.setLimits(SmallLimits.LIMITS).setFeedRetentionBytes(16 << 10);
+    getReplica(SEOUL).restartProcess();
+    startRecordLoad(TOKYO_1, Duration.ofMillis(20), 1024);
+    cluster.runFor(ofSeconds(4));
+    stopLoad();
+    cluster.runFor(ofSeconds(2));
+    long firstIndex = RESTORED_POSITION.index() + 1;
+    assertThat(getReplica(SEOUL).getFeedCoverage().retainedIndex()).isGreaterThan(firstIndex);
+
+    builder.setFeedRetentionBytes(1 << 20);
+    getReplica(SEOUL).restartProcess();
+    for (int step = 0; step < 10_000; step++) {
+      cluster.runFor(Duration.ofMillis(1));
+      assertThat(getReplica(SEOUL).getFeedCoverage().getMissing().containsIndex(firstIndex - 1))
+          .isFalse();
+    }
+
+    assertThat(getReplica(SEOUL).getFeedCoverage().stored().containsIndex(firstIndex)).isTrue();
+  }
+
+  @Test
   void logTimeOmitsTheWaitForPeersAndTheirTransfers() {
     assertLogTimeOmitsTransfersTo(getReplicasExcept(TOKYO_2));
   }
