@@ -176,6 +176,13 @@ public final class PeerTable {
     return hasRecentReply(peer) && !isExcluded(peer);
   }
 
+  /**
+   * Returns whether {@code peer} has answered no heartbeat that was sent within {@code ageNanos}.
+   */
+  public boolean isLastAnsweredHeartbeatOlderThan(int peer, long ageNanos) {
+    return peers[peer].sinceReply.hasElapsed(ageNanos - getLastRoundTripMicros(peer) * 1000L);
+  }
+
   private boolean hasRecentReply(int peer) {
     return !peers[peer].sinceReply.hasElapsed(Timeouts.CONTACT_TIMEOUT_NANOS);
   }

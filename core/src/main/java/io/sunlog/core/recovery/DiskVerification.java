@@ -18,7 +18,7 @@ final class DiskVerification {
   static final long ALL_PEERS_TIMEOUT_NANOS = 1000 * Timeouts.MILLISECOND;
 
   /** How long after its start a replica waits for the holders of the entries that it may lack. */
-  private static final long HOLDER_TIMEOUT_NANOS = 4000 * Timeouts.MILLISECOND;
+  static final long HOLDER_TIMEOUT_NANOS = 4000 * Timeouts.MILLISECOND;
 
   /** The time without a reply after which a peer with the required position counts as failed. */
   private static final long HOLDER_SILENCE_TIMEOUT_NANOS = 2000 * Timeouts.MILLISECOND;

@@ -12,6 +12,10 @@ import io.sunlog.core.support.Timeouts;
  * with entries for this replica seems failed to them, and they would elect a shorter log.
  */
 final class TransferReporter {
+  /** An older heartbeat can precede the start of a peer whose wait for holders is about to end. */
+  private static final long MAX_HEARTBEAT_AGE_NANOS =
+      DiskVerification.HOLDER_TIMEOUT_NANOS - 1000 * Timeouts.MILLISECOND;
+
   private final ReplicaContext context;
   private final PeerTable peers;
   private final LocalState local;
@@ -53,7 +57,8 @@ final class TransferReporter {
     Message.Heartbeat heartbeat = peers.getLastHeartbeat(peer);
     return heartbeat == null
         || heartbeat.lastPosition().isAfter(local.log().getLastPosition())
-        || peer == local.terms().getLeader();
+        || peer == local.terms().getLeader()
+        || peers.isLastAnsweredHeartbeatOlderThan(peer, MAX_HEARTBEAT_AGE_NANOS);
   }
 
   private boolean hasDelayedReplies(int peer) {

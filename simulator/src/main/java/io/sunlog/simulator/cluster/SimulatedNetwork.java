@@ -353,6 +353,11 @@ public final class SimulatedNetwork {
     }
   }
 
+  /** Tells {@code recipient} that a part of a data message from {@code sender} has arrived. */
+  public void reportPartialDataMessage(int sender, int recipient) {
+    reportPartialMessage(new FairQueue.Flow(sender, recipient, Lane.DATA));
+  }
+
   private void reportPartialMessage(FairQueue.Flow flow) {
     long nowNanos = environment.scheduler.getNowNanos();
     if (flow.lane() != Lane.CONTROL

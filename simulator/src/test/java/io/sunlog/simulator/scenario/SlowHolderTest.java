@@ -155,6 +155,47 @@ class SlowHolderTest extends CrashedHoldersScenario {
     assertWritesResume(getReplicasExcept(VIRGINIA_1, VIRGINIA_2));
   }
 
+  /** Its clients' writes fill the holder's queue before a heartbeat has reported the sale. */
+  @Test
+  void saleSurvivesIfTheHoldersHeartbeatsAreQueuedBehindItsUploads() {
+    startCluster();
+    MemoryFileSystem earlierDisk = getReplica(SEOUL).copyDisk();
+    network.isolateReplicas(TOKYO_1, TOKYO_2, SEOUL);
+    network.cutLink(TOKYO_2, SEOUL);
+    sellSeat(TOKYO_1, SEAT);
+    applyToReplicas(SimulatedReplica::killProcess, TOKYO_1, SEOUL);
+    getReplica(SEOUL).rollBackDisk(earlierDisk);
+
+    assertThatCode(this::restartSeoulDuringUpload).doesNotThrowAnyException();
+
+    network.releaseAllRules();
+    assertSaleSurvives();
+  }
+
+  /** To the seven connected replicas, this equals the previous test. */
+  @Test
+  @ExpectedToFail(value = "HANG-49", withExceptions = AssertionError.class)
+  void restartedVoterDoesNotWaitForAGatewayWhoseHeartbeatsAreQueued() {
+    startCluster();
+    applyToReplicas(SimulatedReplica::losePower, TOKYO_1, SEOUL);
+
+    restartSeoulDuringUpload();
+
+    assertThat(getReplica(LONDON_1).getStatus().ready()).isTrue();
+  }
+
+  /** For 10 s, only parts of one message from tokyo-2 arrive, at london-1. */
+  private void restartSeoulDuringUpload() {
+    network.holdMessages(isFrom(TOKYO_2));
+    cluster.runFor(ofMillis(500));
+    network.healAllLinks();
+    getReplica(SEOUL).startProcess();
+    for (int partCount = 0; partCount < 200; partCount++) {
+      network.reportPartialDataMessage(TOKYO_2, LONDON_1);
+      cluster.runFor(ofMillis(50));
+    }
+  }
+
   /** At 1 Mbit/s one batch takes 2.4 s, so only partial messages show that the holder runs. */
   @Test
   void saleSurvivesIfTheHoldersSharedQueueIsVerySlow() {
