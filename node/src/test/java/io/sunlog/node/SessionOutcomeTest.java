@@ -3,10 +3,12 @@ package io.sunlog.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import io.sunlog.core.log.AppliedEntry.Disposition;
 import io.sunlog.core.log.ClientId;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
+import io.sunlog.core.session.SessionTable;
 import io.sunlog.core.support.Limits;
 import java.lang.ref.WeakReference;
 import java.lang.reflect.Proxy;
@@ -20,6 +22,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An {@link AsyncNodeSession} on a node whose outcomes the test delivers. */
 class SessionOutcomeTest {
@@ -114,6 +117,28 @@ class SessionOutcomeTest {
     assertThat(results)
         .allSatisfy(result -> assertThat(result).succeedsWithin(Duration.ofMinutes(1)));
     assertThat(sequences).isSorted().startsWith(1L, 1L, 1L).endsWith(1L, 2L);
+  }
+
+  @Test
+  @ExpectedToFail(value = "HANG-62", withExceptions = AssertionError.class)
+  void commandThatIsDelayedAfterItsAdmissionDoesNotExpire() {
+    SessionTable table = new SessionTable(Limits.DEFAULT);
+    table.setMemoryBudget(8 << 20);
+    var delayed = session.submitCommand(COMMAND);
+    for (int count = 0; count < 200; count++) {
+      var _ = session.submitCommand(COMMAND);
+    }
+
+    // The first attempt is applied last.
+    for (int index = 1; index <= attempts.size(); index++) {
+      Attempt attempt = attempts.get(index % attempts.size());
+      var execution = table.applyCommand(index, attempt.command(), () -> new byte[50_000]);
+      attempt
+          .callback()
+          .accept(execution.disposition() == Disposition.SESSION_EXPIRED ? EXPIRED : WRITTEN);
+    }
+
+    assertThat(delayed).isCompleted();
   }
 
   @Test

@@ -75,6 +75,11 @@ public final class SimulatedReplica {
     editNanos = environment.scheduler.getNowNanos();
   }
 
+  /** Changes the configuration file's apparent age, as a {@code step} of the wall clock does. */
+  public void stepConfigurationClock(Duration step) {
+    editNanos -= step.toNanos();
+  }
+
   /** Makes the running process read its configuration file, as a server's poll does. */
   public void reloadSettings() {
     getRunningProcess().refreshSettings(() -> {});

@@ -13,10 +13,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two changes that are over 250 ms apart keep their order, although one has a slow path. */
 class DelayedChangeTest extends Scenario {
@@ -154,6 +156,23 @@ class DelayedChangeTest extends Scenario {
       assertThat(later.outcome).isNotEqualTo(new Outcome.Unknown(Outcome.Reason.SUPERSEDED));
       assertThat(quorum).isEqualTo(LATER_QUORUM);
     }
+  }
+
+  @Test
+  @ExpectedToFail(value = "WRONG-29", withExceptions = AssertionError.class)
+  void plainPinOverALongRoundTripIsAcknowledged() {
+    startCluster();
+    for (int peer : getReplicasExcept(SEOUL)) {
+      network.delayOneWay(SEOUL, peer, ofMillis(800));
+      network.delayOneWay(peer, SEOUL, ofMillis(800));
+    }
+    cluster.runFor(ofSeconds(6));
+
+    Call pin =
+        cluster.submitRequest(
+            SEOUL, new Request.ChangePolicy(Setting.PINNED_REPLICATION_QUORUM, 4));
+
+    assertThat(awaitOutcome(pin)).isInstanceOf(Outcome.Completed.class);
   }
 
   @ParameterizedTest

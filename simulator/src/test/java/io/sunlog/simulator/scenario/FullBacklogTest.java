@@ -1,6 +1,7 @@
 package io.sunlog.simulator.scenario;
 
 import static io.sunlog.core.context.ProtocolEvent.ELECTION_STARTED;
+import static io.sunlog.core.context.ProtocolEvent.ELECTION_WON;
 import static io.sunlog.core.context.ProtocolEvent.HANDOFF_COMPLETED;
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static io.sunlog.simulator.scenario.Messages.isTo;
@@ -15,9 +16,13 @@ import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.Envelope;
 import io.sunlog.simulator.cluster.InventoryRequests;
 import io.sunlog.simulator.cluster.SimulatedReplica;
+import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The leader changes while the pending writes reach {@link Limits#maxBacklogBytes}. */
 class FullBacklogTest extends LivenessScenario {
@@ -42,6 +47,42 @@ class FullBacklogTest extends LivenessScenario {
 
     assertThat(awaitOk(write).getLatency()).isLessThan(ofSeconds(1));
     healAndCheckHistory();
+  }
+
+  /** As in the campaign's check, each gateway has one such write in flight. */
+  @Test
+  @ExpectedToFail(value = "HANG-64", withExceptions = AssertionError.class)
+  void singleWriteSucceedsWithinTenSecondsAlthoughTheLoadExceedsASmallBacklog() {
+    builder.setLimits(new Limits.Builder().setMaxBatchBytes(256).setMaxBacklogBytes(4096).build());
+    startCluster();
+    applyToReplicas(SimulatedReplica::killProcess, TOKYO_1, TOKYO_2);
+    getReplica(SEOUL).restartProcess();
+    Set<Integer> waitingGateways = new TreeSet<>();
+    for (int gateway : getReplicasExcept(TOKYO_1, TOKYO_2)) {
+      startRecordLoad(gateway, ofMillis(5), 200);
+      waitingGateways.add(gateway);
+    }
+    long deadlineNanos = cluster.getNowNanos() + MAX_WRITE_GAP.toNanos();
+    cluster.awaitEvent(ELECTION_WON);
+
+    for (int gateway : getReplicasExcept(TOKYO_1, TOKYO_2)) {
+      writeUntilSuccess(gateway, () -> waitingGateways.remove(gateway));
+    }
+    cluster.runFor(Duration.ofNanos(deadlineNanos - cluster.getNowNanos()));
+
+    assertThat(waitingGateways).isEmpty();
+  }
+
+  private void writeUntilSuccess(int gateway, Runnable callback) {
+    Call write = submitWrite(gateway, InventoryRequests.appendRecord(1));
+    write.setCallback(
+        () -> {
+          if (write.isOk()) {
+            callback.run();
+          } else {
+            cluster.scheduleAction(ofMillis(100), () -> writeUntilSuccess(gateway, callback));
+          }
+        });
   }
 
   @Test

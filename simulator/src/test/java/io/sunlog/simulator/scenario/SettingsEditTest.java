@@ -211,6 +211,21 @@ class SettingsEditTest extends Scenario {
   }
 
   @Test
+  @ExpectedToFail(value = "WRONG-29", withExceptions = AssertionError.class)
+  void editOfStoppedReplicasFileAfterPinReplacesItAlthoughItsWallClockIsSetForward() {
+    startCluster();
+    getReplica(LONDON_1).killProcess();
+    awaitOk(cluster.submitRequest(TOKYO_1, new ChangePolicy(QUORUM, 7)));
+    cluster.runFor(ofSeconds(5));
+
+    editFile(LONDON_1, QUORUM, 4);
+    getReplica(LONDON_1).stepConfigurationClock(ofSeconds(10));
+    restartReplicas(LONDON_1);
+
+    assertThat(getPinnedQuorum(LONDON_1)).isEqualTo(4);
+  }
+
+  @Test
   void pinHoldsOnEditOfStoppedReplicasFileAfterSnapshotsAndRestartOfAll() {
     builder.setLimits(SmallLimits.LIMITS).synchronizeWallClocks();
     startCluster();
