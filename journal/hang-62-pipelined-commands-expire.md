@@ -23,3 +23,6 @@ The bound is per session, so reading the code suggested that several sessions st
 **Cost.** A refusal pauses the session for its backoff, 10 ms at first and up to 1 s. A command that a fault delays after its admission can still be overtaken.
 
 **Test.** `SessionOutcomeTest.noSequenceOvertakesOneThatTheGatewayRefused` and `several_sessions_expire_under_budget.py` failed before, and pass.
+
+**What remains.** `SessionOutcomeTest.commandThatIsDelayedAfterItsAdmissionDoesNotExpire` is expected to fail. The caller gets an unknown outcome, so no answer is wrong.
+A fix needs the replicated table to remember which sequences below an evicted result never ran, which changes its eviction rule and its snapshot. It was not tried.

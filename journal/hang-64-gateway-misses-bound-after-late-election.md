@@ -23,11 +23,14 @@
 
 **What remains.** With that schedule, seed 40014366 still fails the check. Its load exceeds the 50 entries a second that 4 KB allow under its controller's quorum changes, so some writes must time out, and the check has only one in flight at each gateway.
 Every running gateway had acknowledged a write 6.8 s after the faults. The check is unchanged, so a rare seed can fail in this way.
+`FullBacklogTest.singleWriteSucceedsWithinTenSecondsAlthoughTheLoadExceedsASmallBacklog` is expected to fail.
 
-**Tests.** Both tests of `FullBacklogTest` fail without the fix. They replace `CampaignTest.writesResumeAtEveryGatewayAfterALateElection`, whose seeds depended on the schedule.
+**Tests.** The other two tests of `FullBacklogTest` fail without the fix. They replace `CampaignTest.writesResumeAtEveryGatewayAfterALateElection`, whose seeds depended on the schedule.
 
 **Later seeds, at 955c32ea.**
 
-- Seed 1242 of the rollback profile failed the check while other writes succeeded at its gateway. The leader dropped the check's write, and answers to other resent batches then postponed its resend by 2.3 s. The resend timer was not changed.
+- Seed 1242 of the rollback profile failed the check while other writes succeeded at its gateway. The leader dropped the check's write, and answers to other resent batches then postponed its resend by 2.3 s.
+  Only an answer to a first attempt counted as overtaking. Batches are resent in the order of their ids, so an answer to a higher id now counts too. The cost is at most a needless copy.
+  With the rule enabled after the faults, the seed takes 9.7 s instead of 11.0 s. `ResendTimerTest.answerToALaterResentBatchDoesNotRestartTheTimer` failed before. Seed 40014366 was not rerun.
 - In seed 1064, restarted voters needed the log of a holder whose round trip grew to 11 s, as in HANG-35. They waited 1 s after a nearer peer's complete response before they asked it.
   They now ask at once (`SlowHolderTest.restartedVoterAsksTheNextHolderOnceItHasTheWholeLogOfTheNearest`), and the election ends 1.9 s earlier.

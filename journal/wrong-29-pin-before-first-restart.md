@@ -37,6 +37,9 @@ Take two runs in which a replica is stopped throughout. In one, its file gets th
 The file's content and timestamps, the disks and all messages are equal. The pin must hold in the first, and the edit must win in the second.
 `pinHoldsOnEditOfStoppedReplicasFileThatIsWrittenAgain` is the first run, and `editOfStoppedReplicasFileRightAfterPinReplacesIt` the second.
 A clock that is set has a twin too: an edit at 12:05 on a clock that is 10 minutes behind, and then corrected, leaves the same file as an edit at 11:55.
+`editOfStoppedReplicasFileAfterPinReplacesItAlthoughItsWallClockIsSetForward` is expected to fail. The fix stays, because the lost pin needed no clock fault.
+
+The round is a third round trip for a plain `SetPolicy`, which therefore times out at 1.6 s each. At 1.4 s it takes 4.6 s. `DelayedChangeTest.plainPinOverALongRoundTripIsAcknowledged` is expected to fail.
 
 ## Two defects found by reading
 
