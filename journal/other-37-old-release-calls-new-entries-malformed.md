@@ -14,3 +14,8 @@ A backup stores those entries without their new fields, which the feed does not 
 **Cost.** One more fsync before the first such entry after each start.
 
 **Tests.** `AnnouncementDurabilityTest.directoryWithAnAnnouncementHasAFileOfFormat3` failed before the fix. `BackupFeedTest.announcementIsStoredInTheFormThatThePreviousReleaseReads` covers the backup. The script is `upgrade/old_release_reports_malformed_data.py`.
+
+## A ticket's uncertainty
+
+An independent tester of the recovery and settings fixes (a model) found both messages again. A fix of WRONG-7 had added the ticket's uncertainty to entry kinds 8 and 12, and `requiresProtocol3` tested only the kind.
+It now tests that field too, and a backup omits it. `UncertainTicketTest` failed before, and `uncertain_ticket_is_malformed_for_old_release.py` passes.

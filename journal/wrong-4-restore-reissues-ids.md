@@ -46,3 +46,9 @@ After a restore or recovery under a clock in the future, later ones at that path
 `MixedProtocolTest.repeatedRecoveryIssuesNoIndexAheadOfTheClock` and `RecoveryPlannerTest` cover protocol 2.
 `RestorerTest.restoreStartsAfterTheLogThatItReplacesAlthoughTheClockIsBehind`, `RecoveryGenerationTest.markOrdersTwoRecoveriesAlthoughTheClockWasSetBack` and `upgrade/slow_clock_reissues_ids.py` cover the marks.
 `RestorerTest.restoreUnderClockThatWasSetBackReissuesNoId` is expected to fail.
+
+## The marks of the systemd unit
+
+An independent tester of the recovery and settings fixes (a model) found that `sunlog restore` from a shell read `/dev/shm`, while the unit keeps the marks in `/run/sunlog`. The new log started below the lost ids.
+Without `SUNLOG_RUNTIME_DIRECTORY`, the restore now reads both, and uses the one with the higher mark for the data path. The offline inspection of a data directory had the same mistake, and does the same. Another directory must be named in the variable.
+`ExternalMarkTest.offlineCommandSelectsTheRuntimeDirectoryThatHasTheMark` covers the selection. `restore_misses_marks_of_unit.py` passes; it now uses the unit's real path, in a mount namespace, instead of a temporary one.

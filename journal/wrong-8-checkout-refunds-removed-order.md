@@ -78,3 +78,8 @@ A checkout could separate the histories in advance, with a second order in a led
 A needs a refund and B none, but only the removed entries differ. The checkout refunds, as promised for a lost order, so the buyer has neither an order nor a charge. `doesNotRefundARemovedReplacementThatHasLeftTheFeed` is expected to fail.
 
 `sunlog log --backup` omitted `lost_after`, and now shares the replica's code for it. `BackupFeedTest.lostIndexIsReportedWithLostAfter` covers that.
+
+## A replacement without a hold
+
+An independent tester of the recovery and settings fixes (a model) ordered the lost seats again with `CreateOrder` and the same payment, and deleted the event. The rerun refunded it, because the search of the feed matched only `PurchaseHold`.
+Both checkouts now match both requests. `doesNotRefundARemovedReplacementThatWasOrderedWithoutAHold` failed before in both languages, and `checkout_refunds_direct_replacement.py` passes.

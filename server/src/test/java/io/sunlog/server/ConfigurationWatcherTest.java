@@ -9,6 +9,7 @@ import java.nio.file.attribute.FileTime;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ConfigurationWatcherTest {
   @Test
@@ -45,6 +46,21 @@ class ConfigurationWatcherTest {
     assertThat(ConfigurationWatcher.readModifiedMillis(file)).isEqualTo(writeMillis);
 
     Path renamed = Files.move(staged, directory.resolve("config"));
+
+    assertThat(ConfigurationWatcher.readModifiedMillis(renamed.resolve("a")))
+        .isGreaterThan(writeMillis);
+  }
+
+  @Test
+  @ExpectedToFail(value = "WRONG-62", withExceptions = AssertionError.class)
+  void renamedParentDirectoryThatThenGetsAFileIsAnEdit(@TempDir Path directory) throws IOException {
+    Path staged = Files.createDirectory(directory.resolve("config.new"));
+    long writeMillis =
+        ConfigurationWatcher.readModifiedMillis(Files.writeString(staged.resolve("a"), "a"));
+    waitUntilFileTimeExceeds(directory, writeMillis);
+
+    Path renamed = Files.move(staged, directory.resolve("config"));
+    Files.writeString(renamed.resolve("b"), "b");
 
     assertThat(ConfigurationWatcher.readModifiedMillis(renamed.resolve("a")))
         .isGreaterThan(writeMillis);
