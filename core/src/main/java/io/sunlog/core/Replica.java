@@ -151,7 +151,7 @@ public final class Replica {
     peerMarks = new PeerMarks(local, recovery.getOwnEntries());
     local.log().addListener(recovery.getOwnEntries());
     revertDetector =
-        new RevertDetector(context, local, recovery, peerMarks, recovered.snapshotEntry());
+        new RevertDetector(context, local, recovery, peerMarks);
     local.log().addListener(revertDetector);
     commitGuard = new CommitGuard(context, local, recovery);
     local.log().addListener(recovery);
@@ -159,7 +159,7 @@ public final class Replica {
         new Applier(context, local, state, scopeMachine, batchExecutor, new ApplierListener());
     snapshotter = new Snapshotter(context, local, applier, snapshot);
     snapshotSender = new SnapshotSender(context);
-    snapshotReceiver = new SnapshotReceiver(context, local.log(), loader);
+    snapshotReceiver = new SnapshotReceiver(context, local, loader);
     follower = new Follower(context, local, recovery, revertDetector, applier);
     logChunkSender = new LogChunkSender(context, local, snapshotter, snapshotSender);
     catchUp = new CatchUp(context, local, follower, snapshotReceiver);
@@ -614,7 +614,7 @@ public final class Replica {
         if (enterTerm(offer.term()) && commitGuard.admitsSnapshot(sender, offer.term())) {
           offerGate.deferOffer(
               offer.snapshot().position(),
-              () -> catchUp.handleSnapshotOffer(sender, offer.snapshot()));
+              () -> catchUp.handleSnapshotOffer(sender, offer));
         }
       }
       case Message.CatchUpRequest request -> {

@@ -148,11 +148,11 @@ public final class CatchUp {
     }
   }
 
-  public void handleSnapshotOffer(int sender, SnapshotDescriptor snapshot) {
+  public void handleSnapshotOffer(int sender, Message.SnapshotOffer offer) {
     if (sender == source && logReceiver != null) {
       // The pacer's base response time was that of other requests.
       startTransfer();
-      snapshotReceiver.startTransfer(source, snapshot, pacer);
+      snapshotReceiver.startTransfer(source, offer, pacer);
     }
   }
 

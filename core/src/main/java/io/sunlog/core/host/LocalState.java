@@ -1,5 +1,8 @@
 package io.sunlog.core.host;
 
+import io.sunlog.core.log.LogEntry;
+import org.jspecify.annotations.Nullable;
+import io.sunlog.core.message.PeerEvidence.EntryDigest;
 import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.disk.RecoveredState;
 import io.sunlog.core.log.LogPosition;
@@ -86,6 +89,19 @@ public record LocalState(
       log.compactThrough(index);
     }
   }
+
+  /**
+   * Returns the digest at {@code index} if that entry is cached, precedes the cache, or ends an installed snapshot. Otherwise returns null.
+   */
+public @Nullable EntryDigest findEntryDigest(long index) {
+ if (index < log.getBase().index()) { return null; }
+ LogPosition position = log.getPosition(index);
+ EntryDigest snapshotDigest = metadata.findSnapshotDigest(position);
+ if (snapshotDigest != null) { return snapshotDigest; }
+ if (index >= log.getFirstCachedIndex()) { return EntryDigest.computeDigest(position, log.getEntry(index)); }
+ LogEntry entry = log.getLastEvictedEntry();
+ return entry != null && entry.getPosition().equals(position) && index > metadata.getUncomparedIndex() ? EntryDigest.computeDigest(position, entry) : null;
+}
 
   /** The metadata's commit index can be a second older than {@code committed}. */
   private static void commitRecordedPosition(ReplicatedLog log, LogPosition committed) {

@@ -92,9 +92,6 @@ public final class RevertDetector implements LogListener {
   private final LeaderContinuity continuity;
   private final Peer[] peers;
 
-  /** Of the last entry of the snapshot that this start has loaded. The cache starts after it. */
-  private final @Nullable EntryDigest snapshotDigest;
-
   private long checkNumber;
 
   /**
@@ -107,17 +104,12 @@ public final class RevertDetector implements LogListener {
       ReplicaContext context,
       LocalState local,
       Recovery recovery,
-      PeerMarks peerMarks,
-      @Nullable LogEntry snapshotEntry) {
+      PeerMarks peerMarks) {
     this.context = context;
     this.local = local;
     this.recovery = recovery;
     this.peerMarks = peerMarks;
     log = local.log();
-    snapshotDigest =
-        snapshotEntry == null
-            ? null
-            : new EntryDigest(snapshotEntry.getPosition(), computeDigest(snapshotEntry));
     continuity = new LeaderContinuity(context, local.terms());
     peers = new Peer[context.getReplicaCount()];
     Arrays.setAll(peers, _ -> new Peer(context.createStopwatch()));
@@ -317,17 +309,12 @@ public final class RevertDetector implements LogListener {
     LogEntry sentEntry = peers[peer].lastSentEntry;
     if (sentEntry != null && sentEntry.getTerm() >= local.metadata().getGeneration()) {
       digests.add(
-          new EntryDigest(
-              new LogPosition(sentEntry.getTerm(), sentEntry.getFirstIndex()),
-              computeDigest(sentEntry)));
+EntryDigest.computeDigest(new LogPosition(sentEntry.getTerm(), sentEntry.getFirstIndex()), sentEntry));
     }
     Message.Heartbeat heartbeat = local.peers().getLastHeartbeat(peer);
     long index = heartbeat == null ? 0 : log.findLastPossibleMatch(heartbeat.lastPosition());
-    if (index >= log.getFirstCachedIndex() && index >= log.getBase().index()) {
-      digests.add(new EntryDigest(log.getPosition(index), computeDigest(log.getEntry(index))));
-    } else if (snapshotDigest != null && snapshotDigest.position().index() == index) {
-      digests.add(snapshotDigest);
-    }
+EntryDigest sharedDigest = local.findEntryDigest(index);
+if (sharedDigest != null) { digests.add(sharedDigest); }
     long bootId = local.peers().getBootId(peer);
     PeerStart start = findPresentStart(peer);
     return new PeerEvidence(
@@ -352,19 +339,11 @@ public final class RevertDetector implements LogListener {
       return false;
     }
     if (log.contains(position)) {
-      return computeDigest(log.getEntry(position.index())) != entry.digest();
+      return !EntryDigest.computeDigest(position, log.getEntry(position.index())).equals(entry);
     }
     // A leader has every entry of its term.
     return position.term() == local.terms().getTerm()
         && local.terms().getLeader() == context.getSelf();
   }
 
-  private static long computeDigest(LogEntry entry) {
-    try {
-      return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(entry.getEncoded()))
-          .getLong();
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("this Java runtime has no SHA-256", e);
-    }
-  }
 }

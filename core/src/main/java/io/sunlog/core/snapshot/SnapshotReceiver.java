@@ -1,5 +1,7 @@
 package io.sunlog.core.snapshot;
 
+import io.sunlog.core.host.LocalState;
+import io.sunlog.core.message.PeerEvidence.EntryDigest;
 import io.sunlog.core.context.ProtocolEvent;
 import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.disk.DiskEvent;
@@ -24,37 +26,40 @@ public final class SnapshotReceiver {
   private static final class Transfer {
     final int source;
     final SnapshotDescriptor snapshot;
+    final @Nullable Long lastEntryDigest;
     final TransferPacer pacer;
     long receivedBytes;
     long requestedBytes;
 
-    Transfer(int source, SnapshotDescriptor snapshot, TransferPacer pacer) {
+    Transfer(int source, Message.SnapshotOffer offer, TransferPacer pacer) {
       this.source = source;
-      this.snapshot = snapshot;
+      snapshot = offer.snapshot();
+lastEntryDigest = offer.lastEntryDigest();
       this.pacer = pacer;
     }
   }
 
   private final ReplicaContext context;
-  private final ReplicatedLog log;
+  private final LocalState local;
   private final StateLoader loader;
   private @Nullable Transfer transfer;
   private boolean installing;
   private long unwrittenBytes;
 
-  public SnapshotReceiver(ReplicaContext context, ReplicatedLog log, StateLoader loader) {
+  public SnapshotReceiver(ReplicaContext context, LocalState local, StateLoader loader) {
     this.context = context;
-    this.log = log;
+    this.local = local;
     this.loader = loader;
   }
 
-  /** Does nothing if the log is already committed through {@code snapshot}. */
-  public void startTransfer(int source, SnapshotDescriptor snapshot, TransferPacer pacer) {
+  /** Does nothing if the log is already committed through the snapshot of {@code offer}. */
+  public void startTransfer(int source, Message.SnapshotOffer offer, TransferPacer pacer) {
+SnapshotDescriptor snapshot = offer.snapshot();
     if (isUseful(snapshot)) {
       context.reportEvent(
           ProtocolEvent.SNAPSHOT_TRANSFER_STARTED,
           "index " + snapshot.position().index() + " from " + context.getReplicaId(source));
-      transfer = new Transfer(source, snapshot, pacer);
+      transfer = new Transfer(source, offer, pacer);
     }
   }
 
@@ -88,12 +93,20 @@ public final class SnapshotReceiver {
     unwrittenBytes += sizeBytes;
     context.submitDiskRequest(new DiskRequest.WriteSnapshotChunk(chunk.offset(), chunk.data()));
     if (transfer.receivedBytes >= transfer.snapshot.sizeBytes()) {
-      context.submitDiskRequest(new DiskRequest.InstallSnapshot(transfer.snapshot, loader));
+      startInstall(transfer.snapshot, transfer.lastEntryDigest);
       installing = true;
       transfer = null;
     }
     return sizeBytes;
   }
+
+  /** A restart must not recover {@code snapshot} without {@code lastEntryDigest}. */
+private void startInstall(SnapshotDescriptor snapshot, @Nullable Long lastEntryDigest) {
+ DiskRequest install = new DiskRequest.InstallSnapshot(snapshot, loader);
+ if (lastEntryDigest == null) { context.submitDiskRequest(install); return; }
+ local.metadata().addSnapshotDigest(new EntryDigest(snapshot.position(), lastEntryDigest), local.log().getCommitIndex());
+ local.disk().runWhenDurable(() -> context.submitDiskRequest(install));
+}
 
   public void completeChunkWrite(int sizeBytes) {
     unwrittenBytes -= sizeBytes;
@@ -142,6 +155,6 @@ public final class SnapshotReceiver {
   }
 
   private boolean isUseful(SnapshotDescriptor snapshot) {
-    return snapshot.position().index() > log.getCommitIndex();
+    return snapshot.position().index() > local.log().getCommitIndex();
   }
 }

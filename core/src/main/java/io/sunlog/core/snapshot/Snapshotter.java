@@ -1,5 +1,6 @@
 package io.sunlog.core.snapshot;
 
+import io.sunlog.core.message.PeerEvidence.EntryDigest;
 import io.sunlog.core.apply.Applier;
 import io.sunlog.core.context.ProtocolEvent;
 import io.sunlog.core.context.ReplicaContext;
@@ -30,7 +31,7 @@ public final class Snapshotter {
   private static final long MAX_REPLAY_NANOS = 2000 * Timeouts.MILLISECOND;
 
   /** A snapshot, and {@link Applier#getAppliedBytes} when it was captured or installed. */
-  private record Checkpoint(SnapshotDescriptor snapshot, long appliedBytes) {
+  private record Checkpoint(SnapshotDescriptor snapshot, long appliedBytes, @Nullable EntryDigest lastEntryDigest) {
     long getIndex() {
       return snapshot.position().index();
     }
@@ -45,6 +46,7 @@ public final class Snapshotter {
   private final List<Checkpoint> checkpoints = new ArrayList<>();
 
   private DiskRequest.@Nullable SaveSnapshot captured;
+  private @Nullable EntryDigest capturedDigest;
   private long capturedAppliedBytes;
   private long capturedExecutionNanos;
   private boolean saving;
@@ -61,7 +63,7 @@ public final class Snapshotter {
     this.applier = applier;
     sinceSnapshot = context.createStopwatch();
     if (recovered != null) {
-      addCheckpoint(new Checkpoint(recovered, applier.getAppliedBytes()));
+      addCheckpoint(createLoadedCheckpoint(recovered));
     }
     scheduleNextSnapshot();
   }
@@ -69,6 +71,12 @@ public final class Snapshotter {
   public @Nullable SnapshotDescriptor getLatestSnapshot() {
     return checkpoints.isEmpty() ? null : checkpoints.getLast().snapshot();
   }
+
+  /** Returns the digest of the latest snapshot's last entry, or null if it is unknown. */
+public @Nullable Long getLastEntryDigest() {
+ EntryDigest entry = checkpoints.isEmpty() ? null : checkpoints.getLast().lastEntryDigest();
+ return entry == null ? null : entry.digest();
+}
 
   /** Makes a snapshot of the present applied state due. */
   public void requestSnapshot() {
@@ -96,6 +104,7 @@ public final class Snapshotter {
           snapshot -> {
             captured =
                 new DiskRequest.SaveSnapshot(applier.getState().getPrefix().position(), snapshot);
+capturedDigest = local.findEntryDigest(applier.getAppliedIndex());
             capturedAppliedBytes = applier.getAppliedBytes();
             capturedExecutionNanos = applier.getCosts().getTotalNanos();
           });
@@ -121,7 +130,7 @@ public final class Snapshotter {
         ProtocolEvent.SNAPSHOT_SAVED,
         "index %d, %d bytes, %d changed"
             .formatted(snapshot.position().index(), snapshot.sizeBytes(), saved.changedBytes()));
-    addCheckpoint(new Checkpoint(snapshot, capturedAppliedBytes));
+    addCheckpoint(new Checkpoint(snapshot, capturedAppliedBytes, capturedDigest));
     scheduleNextSnapshot();
 
     Checkpoint latest = checkpoints.getLast();
@@ -145,7 +154,7 @@ public final class Snapshotter {
 
   /** Records a snapshot that came from a peer. */
   public void completeInstall(SnapshotDescriptor snapshot) {
-    addCheckpoint(new Checkpoint(snapshot, applier.getAppliedBytes()));
+    addCheckpoint(createLoadedCheckpoint(snapshot));
     scheduleNextSnapshot();
     checkpoints.subList(0, checkpoints.size() - 1).clear();
     context.submitDiskRequest(
@@ -172,6 +181,10 @@ public final class Snapshotter {
     }
     return slot;
   }
+
+private Checkpoint createLoadedCheckpoint(SnapshotDescriptor snapshot) {
+return new Checkpoint(snapshot, applier.getAppliedBytes(), local.findEntryDigest(snapshot.position().index()));
+}
 
   private void addCheckpoint(Checkpoint checkpoint) {
     if (checkpoints.isEmpty() || checkpoint.getIndex() > checkpoints.getLast().getIndex()) {

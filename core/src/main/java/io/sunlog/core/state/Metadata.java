@@ -1,5 +1,6 @@
 package io.sunlog.core.state;
 
+import io.sunlog.core.message.PeerEvidence.EntryDigest;
 import static io.sunlog.core.support.Invariants.checkInvariant;
 
 import io.sunlog.core.log.LogPosition;
@@ -38,6 +39,9 @@ public final class Metadata {
    * ascending. These outlast a compaction.
    */
   private final List<LogPosition> termBoundaries = new ArrayList<>();
+
+  /** Of the last entries of the installed snapshot, and of one whose install has started. */
+  private final List<EntryDigest> snapshotDigests = new ArrayList<>();
 
   private long term;
   private long lastOrdinaryTerm;
@@ -118,6 +122,9 @@ public final class Metadata {
     }
     if (input.hasRemaining()) {
       formationId = input.getLong();
+    }
+    for (int remaining = input.hasRemaining() ? input.get() : 0; remaining > 0; remaining--) {
+      snapshotDigests.add(new EntryDigest(new LogPosition(input.getLong(), input.getLong()), input.getLong()));
     }
   }
 
@@ -217,6 +224,18 @@ public final class Metadata {
     changed |= index > uncomparedIndex;
     uncomparedIndex = Math.max(uncomparedIndex, index);
   }
+
+public @Nullable EntryDigest findSnapshotDigest(LogPosition position) {
+ return snapshotDigests.stream().filter(digest -> digest.position().equals(position)).findFirst().orElse(null);
+}
+
+/** The install can fail, so the last digest through {@code committedIndex} is retained too. */
+public void addSnapshotDigest(EntryDigest digest, long committedIndex) {
+ snapshotDigests.removeIf(earlier -> earlier.position().index() > committedIndex);
+ if (snapshotDigests.size() > 1) { snapshotDigests.removeFirst(); }
+ snapshotDigests.add(digest);
+ changed = true;
+}
 
   /** Returns an index up to which the durable log was committed when this was last saved. */
   public long getCommitIndex() {
@@ -375,7 +394,7 @@ public final class Metadata {
     changed = false;
     peerMarksChanged = false;
     ByteBuffer output =
-        ByteBuffer.allocate(MARK_BYTES * (peerMarks.length + termBoundaries.size() + 6));
+        ByteBuffer.allocate(MARK_BYTES * (peerMarks.length + termBoundaries.size() + snapshotDigests.size() + 6));
     output.put(FORMAT_VERSION).put((byte) peerMarks.length);
     output.putLong(term).putLong(generation).putLong(unanimousVoteTerm).putLong(commitIndex);
     output.put((byte) (flagged ? 1 : 0)).putLong(rejoin.term()).putLong(rejoin.index());
@@ -390,7 +409,8 @@ public final class Metadata {
     output.putLong(requiredPosition.term()).putLong(requiredPosition.index());
     output.put((byte) termBoundaries.size());
     termBoundaries.forEach(boundary -> output.putLong(boundary.term()).putLong(boundary.index()));
-    boolean hasOffset = wallClockOffsetMillis != 0 || uncomparedIndex != 0 || formationId != 0;
+boolean hasFormationId = uncomparedIndex != 0 || formationId != 0 || !snapshotDigests.isEmpty();
+boolean hasOffset = wallClockOffsetMillis != 0 || hasFormationId;
     if (clusterFormed || ownTail || lastOrdinaryTerm != term || hasOffset) {
       output.put((byte) (clusterFormed ? 1 : 0)).put((byte) (ownTail ? 1 : 0));
     }
@@ -400,9 +420,14 @@ public final class Metadata {
     if (hasOffset) {
       output.putLong(wallClockOffsetMillis);
     }
-    if (uncomparedIndex != 0 || formationId != 0) {
+    if (hasFormationId) {
       output.putLong(uncomparedIndex).putLong(formationId);
     }
+if (!snapshotDigests.isEmpty()) {
+output.put((byte) snapshotDigests.size());
+for (EntryDigest entry : snapshotDigests) { output.putLong(entry.position().term()).putLong(entry.position().index());
+output.putLong(entry.digest()); }
+}
     return Arrays.copyOf(output.array(), output.position());
   }
 

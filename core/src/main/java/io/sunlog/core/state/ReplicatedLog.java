@@ -53,6 +53,7 @@ public final class ReplicatedLog {
   private final List<ConfigurationEntry> configurations = new ArrayList<>();
 
   private EntryCache cache;
+  private @Nullable LogEntry lastEvictedEntry;
   private GrantTable grants;
   private LogPosition base;
   private long commitIndex;
@@ -84,6 +85,7 @@ public final class ReplicatedLog {
     this.context = context;
     restartAfter(prefix);
     base = recovered.logBase();
+lastEvictedEntry = recovered.snapshotEntry();
     for (LogPosition start : recovered.termStarts()) {
       if (start.index() <= prefix.position().index()) {
         termStarts.add(start);
@@ -167,6 +169,9 @@ public final class ReplicatedLog {
   public long getFirstCachedIndex() {
     return cache.getFirstIndex();
   }
+
+  /** Returns the last entry that {@link #evictThrough} removed, or else {@link RecoveredState#snapshotEntry}. */
+public @Nullable LogEntry getLastEvictedEntry() { return lastEvictedEntry; }
 
   /** Returns the cached entry that contains {@code index}. */
   public LogEntry getEntry(long index) {
@@ -367,6 +372,7 @@ public final class ReplicatedLog {
   public void evictThrough(long index) {
     long maxBytes = getBytesAfter(index) + context.getLimits().logCacheBytes();
     while (getBytesAfter(cache.getFirstIndex() - 1) > maxBytes) {
+lastEvictedEntry = cache.getEntry(cache.getFirstIndex());
       cache.removeFirst();
     }
   }

@@ -125,11 +125,7 @@ final class MessageEncoder {
         writer.writeVarLong(reply.requestId());
         OutcomeCodec.writeOutcome(reply.outcome(), writer);
       }
-      case Message.SnapshotOffer offer -> {
-        writer.writeByte(MessageTags.SNAPSHOT_OFFER);
-        writer.writeVarLong(offer.term());
-        writeSnapshot(offer.snapshot());
-      }
+case Message.SnapshotOffer offer -> writeSnapshotOffer(offer);
       case Message.SnapshotChunkRequest request -> {
         writer.writeByte(MessageTags.SNAPSHOT_CHUNK_REQUEST);
         writeSnapshot(request.snapshot());
@@ -316,6 +312,14 @@ final class MessageEncoder {
     writeMark(accepted.mark());
     accepted.bootIds().forEach(writer::writeFixedLong);
   }
+
+private void writeSnapshotOffer(Message.SnapshotOffer offer) {
+Long digest = offer.lastEntryDigest();
+writer.writeByte(digest == null ? MessageTags.SNAPSHOT_OFFER : MessageTags.SNAPSHOT_OFFER_WITH_DIGEST);
+writer.writeVarLong(offer.term());
+writeSnapshot(offer.snapshot());
+if (digest != null) { writer.writeFixedLong(digest); }
+}
 
   private void writeContinuityCheck(Message.ContinuityCheck check) {
     PeerEvidence evidence = check.evidence();

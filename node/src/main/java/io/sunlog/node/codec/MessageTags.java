@@ -38,6 +38,7 @@ final class MessageTags {
   static final int LOG_TAIL_REQUEST = 92;
   static final int LOG_TAIL_CHUNK = 93;
   static final int TRANSFER_REPORT = 96;
+  static final int SNAPSHOT_OFFER_WITH_DIGEST = 98;
   static final int HOST_REPORT = 110;
   static final int HEARTBEAT_REPLY_WITH_BOUND = 111;
   static final int SETTINGS_QUERY = 112;

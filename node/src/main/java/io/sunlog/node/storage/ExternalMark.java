@@ -55,6 +55,7 @@ final class ExternalMark implements Closeable {
   private final FileSystem dataDirectory;
   private final StorageIdentity identity;
   private final @Nullable FileSystem runtimeDirectory;
+  private final boolean replicaRunning;
   private final List<LatestMarkFile> latestMarks;
   private final ByteBuffer record = ByteBuffer.allocate(RECORD_BYTES);
   private FileSystem.@Nullable File file;
@@ -70,7 +71,7 @@ final class ExternalMark implements Closeable {
   private boolean evidenceAcknowledged;
 
   /**
-   * With a null {@code runtimeDirectory}, no mark is kept. {@code peerAddress} is null unless a
+   * With a null {@code runtimeDirectory}, no mark is kept, which for a replica equals a failed write. {@code peerAddress} is null unless a
    * replica runs on the directory.
    */
   ExternalMark(
@@ -81,6 +82,7 @@ final class ExternalMark implements Closeable {
     this.dataDirectory = dataDirectory;
     this.identity = identity;
     this.runtimeDirectory = runtimeDirectory;
+    replicaRunning = peerAddress != null;
     latestMarks =
         runtimeDirectory == null
             ? List.of()
@@ -183,6 +185,9 @@ final class ExternalMark implements Closeable {
   }
 
   private @Nullable String findRuntimeEvidence() throws IOException {
+    if (isRunningWithoutMark()) {
+      return "the runtime directory" + UNUSABLE_SUFFIX + "it cannot be opened";
+    }
     if (runtimeDirectory == null || unreadableMarkEvidence != null) {
       return unreadableMarkEvidence;
     }
@@ -296,15 +301,22 @@ final class ExternalMark implements Closeable {
   void startRecording(LogWriter logWriter) throws IOException {
     selectMark();
     writeRecord(logWriter.getTail(), logWriter.getLastPosition(), null);
+    if (isRunningWithoutMark()) {
+      createOutdatedFile();
+    }
     writer = logWriter;
+  }
+
+  private boolean isRunningWithoutMark() {
+    return runtimeDirectory == null && replicaRunning;
   }
 
   /** Directs later writes to the mark of the present identity file. */
   private void selectMark() throws IOException {
     if (runtimeDirectory != null) {
       markName = computeName();
-      hasOutdatedFile = dataDirectory.listFiles().contains(OUTDATED_FILE_NAME);
     }
+    hasOutdatedFile = dataDirectory.listFiles().contains(OUTDATED_FILE_NAME);
   }
 
   /**

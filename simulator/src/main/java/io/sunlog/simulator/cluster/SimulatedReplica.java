@@ -38,6 +38,8 @@ public final class SimulatedReplica {
   private final Set<DiskRequest.Queue> hungQueues = EnumSet.noneOf(DiskRequest.Queue.class);
   private MemoryFileSystem fileSystem;
   private MemoryFileSystem runtimeDirectory = new MemoryFileSystem(0);
+private boolean runtimeDirectoryUsable = true;
+private String hostName = "simulated";
   private @Nullable ReplicaProcess process;
   private @Nullable String stopReason;
   private @Nullable TuningPolicy configuredPolicy;
@@ -177,8 +179,7 @@ public final class SimulatedReplica {
       Storage storage =
           Storage.open(
               fileSystem,
-              runtimeDirectory,
-              "simulated:" + index,
+runtimeDirectoryUsable ? runtimeDirectory : null, hostName + ":" + index,
               new StorageIdentity(Environment.CLUSTER_ID, environment.membership.getId(index)),
               new StorageOptions(
                   options.segmentBytes,
@@ -332,6 +333,12 @@ public final class SimulatedReplica {
   public void setRuntimeDirectory(MemoryFileSystem runtimeDirectory) {
     this.runtimeDirectory = runtimeDirectory;
   }
+
+/** Sets whether later starts can open the runtime directory. */
+public void setRuntimeDirectoryUsable(boolean usable) { runtimeDirectoryUsable = usable; }
+
+/** Changes the listen address that later starts pass to their storage. */
+public void setHostName(String hostName) { this.hostName = hostName; }
 
   private void clearRuntimeDirectory() {
     runtimeDirectory = new MemoryFileSystem(0);

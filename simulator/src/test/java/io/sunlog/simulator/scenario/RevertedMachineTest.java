@@ -116,10 +116,22 @@ class RevertedMachineTest extends GrantScenario {
     assertStopsAndRejoins(leader);
   }
 
-  /** The six running peers have never had the sale's entry, so they have no digest of it. */
   @Test
-  @ExpectedToFail(value = "LOSS-38", withExceptions = AssertionError.class)
-  void restartedLeaderSellsNoSeatTwiceIfItsPeersInstalledSnapshotsOfTheSale() {
+  void restartedLeaderSellsNoSeatTwiceIfItsPeersEvictedTheSale() {
+    builder.setLimits(new Limits.Builder().setLogCacheBytes(1).build());
+    SimulatedReplica leader = forkLeadersLog();
+
+    applyToReplicas(SimulatedReplica::restartProcess, getAllReplicas());
+    network.healAllLinks();
+
+    assertThatCode(() -> cluster.runFor(ofSeconds(5))).doesNotThrowAnyException();
+    assertStopsAndRejoins(leader);
+  }
+
+  /** The six running peers have never had the sale's entry. */
+  @ParameterizedTest(name = "the peers restart: {0}")
+  @ValueSource(booleans = {false, true})
+  void restartedLeaderSellsNoSeatTwiceIfItsPeersInstalledSnapshotsOfTheSale(boolean peersRestart) {
     builder.setLimits(new Limits.Builder().setSnapshotIntervalBytes(1).build());
     useShortLinks();
     Runnable startScript =
@@ -165,9 +177,11 @@ class RevertedMachineTest extends GrantScenario {
 
     applyToReplicas(SimulatedReplica::killProcess, TOKYO_2, SEOUL);
     leader.restartProcess();
+if (peersRestart) { applyToReplicas(SimulatedReplica::restartProcess, getReplicasExcept(TOKYO_1, TOKYO_2, SEOUL)); }
     network.healAllLinks();
 
     assertThatCode(() -> cluster.runFor(ofSeconds(10))).doesNotThrowAnyException();
+assertStopsAndRejoins(leader);
   }
 
   @ParameterizedTest(name = "reverted {0} ms after the sale")

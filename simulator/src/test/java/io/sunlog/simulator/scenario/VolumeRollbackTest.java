@@ -1,5 +1,6 @@
 package io.sunlog.simulator.scenario;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static io.sunlog.core.context.ProtocolEvent.DISK_FLAGGED;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
@@ -232,6 +233,31 @@ class VolumeRollbackTest extends CrashedHoldersScenario {
     assertThatCode(this::assertClusterWaitsForHolder).doesNotThrowAnyException();
   }
 
+  @ParameterizedTest(name = "it opens after the rollback: {0}")
+  @ValueSource(booleans = {false, true})
+  void saleSurvivesIfTheRuntimeDirectoryCannotBeOpened(boolean opensAfterRollback) {
+    startCluster();
+    getReplica(SEOUL).setRuntimeDirectoryUsable(false);
+    getReplica(SEOUL).restartProcess();
+    cluster.runFor(ofSeconds(3));
+    sellSeatAndKillHolders();
+
+    getReplica(SEOUL).rollBackVolume(backup);
+    getReplica(SEOUL).setRuntimeDirectoryUsable(opensAfterRollback);
+    getReplica(SEOUL).startProcess();
+
+    assertThatCode(this::assertClusterWaitsForHolder).doesNotThrowAnyException();
+  }
+
+  @Test
+  void writesResumeAfterRestartsWithoutRuntimeDirectories() {
+    startCluster();
+    sellSeat(TOKYO_1, SEAT);
+    applyToReplicas(replica -> replica.setRuntimeDirectoryUsable(false), getAllReplicas());
+
+    assertWritesResumeAfterRestarts();
+  }
+
   @Test
   void writesResumeAfterRestartsWhileWritesOfAllMarksFail() {
     startCluster();
@@ -239,6 +265,10 @@ class VolumeRollbackTest extends CrashedHoldersScenario {
         replica -> replica.getRuntimeDirectory().setWritesFailing(true), getAllReplicas());
     sellSeat(TOKYO_1, SEAT);
 
+assertWritesResumeAfterRestarts();
+}
+
+private void assertWritesResumeAfterRestarts() {
     for (int restart = 0; restart < 2; restart++) {
       applyToReplicas(SimulatedReplica::restartProcess, getAllReplicas());
       assertWritesResume(getAllReplicas());
@@ -258,7 +288,24 @@ class VolumeRollbackTest extends CrashedHoldersScenario {
     assertSaleSurvivesEarlierDirectory(true, true);
   }
 
+  @Test
+  @ExpectedToFail(value = "LOSS-33", withExceptions = AssertionError.class)
+  void saleSurvivesASnapshotFromBeforeAWipeUnderAnotherPathAndAddress() {
+    sellSeatAndRestoreEarlierDirectory(false, true);
+    getReplica(SEOUL).setHostName("other");
+    getReplica(SEOUL).startProcess();
+
+    assertThatCode(this::assertClusterWaitsForHolder).doesNotThrowAnyException();
+  }
+
   private void assertSaleSurvivesEarlierDirectory(boolean reboots, boolean changesPath) {
+    sellSeatAndRestoreEarlierDirectory(reboots, changesPath);
+    getReplica(SEOUL).startProcess();
+
+    assertThatCode(this::assertClusterWaitsForHolder).doesNotThrowAnyException();
+  }
+
+  private void sellSeatAndRestoreEarlierDirectory(boolean reboots, boolean changesPath) {
     startCluster();
     SimulatedReplica seoul = getReplica(SEOUL);
     seoul.killProcess();
@@ -279,9 +326,6 @@ class VolumeRollbackTest extends CrashedHoldersScenario {
     if (changesPath) {
       seoul.getFileSystem().setDirectoryPath("memory:/snapshot/");
     }
-    seoul.startProcess();
-
-    assertThatCode(this::assertClusterWaitsForHolder).doesNotThrowAnyException();
   }
 
   /** The mark is from before the sale, as if the replica had since run without it. */
