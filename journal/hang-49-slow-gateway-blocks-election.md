@@ -17,7 +17,7 @@ The test's second case failed for that reason, and `slow_gateway_blocks_election
 
 ## Cost
 
-None is known. A slow gateway that does have a longer log is [HANG-35](hang-35-restarted-voter-waits-for-slow-holder.md).
+The fix caused [LOSS-39](loss-39-stale-heartbeat-excludes-holder.md), whose fix restores the wait for a gateway with replies that are over 3 s late. A slow gateway that does have a longer log is [HANG-35](hang-35-restarted-voter-waits-for-slow-holder.md).
 
 ## Tests
 

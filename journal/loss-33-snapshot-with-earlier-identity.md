@@ -16,7 +16,7 @@ The name changes only once the durable metadata records the copy. A new or resto
 
 Counting it as damage was rejected by reasoning: an operator who moves all original directories back after a trial would need `sunlog recover`.
 The path is part of the file's name, because two clusters on one machine can have equal ids. A snapshot therefore first passed under another path.
-A second file is now named after the listen address (planted bug `earlier-identity-passes-under-other-path`). The snapshot still passes if both change.
+A second file is now named after the listen address (planted bug `earlier-identity-passes-under-other-path`). The snapshot still passes if both change: `VolumeRollbackTest.saleSurvivesASnapshotFromBeforeAWipeUnderAnotherPathAndAddress` is expected to fail. No fix of that was attempted; a third file could be named after the formation id.
 Two clusters with equal ids that alternate on the same ports now count as copies.
 
 ## Cost

@@ -11,17 +11,18 @@ The snapshot has reached the outdated mark. As in [LOSS-12](loss-12-rollback-wit
 
 Before the acknowledgement, a failed write truncates the mark, which needs no space, and creates `outdated-mark` on the data volume.
 A start that finds either, or cannot write its mark, counts as a copy. Each record had first been rejected by reasoning, as it is insufficient alone.
+A start that cannot open the runtime directory first left no record. It now counts as a copy and creates `outdated-mark` too (`saleSurvivesIfTheRuntimeDirectoryCannotBeOpened`, planted bug `run-without-mark-not-recorded`).
 
 ## Cost
 
-While the writes fail, a restarted replica needs a leader or all peers. So does one that is killed while it creates its mark.
+While the writes fail or the directory cannot be opened, a restarted replica needs a leader or all peers. So does one that is killed while it creates its mark.
 A truncated mark has no data path, so `RuntimeDirectory.findHighestPosition` omits it.
 
 ## What is open
 
 If the runtime directory accepts no change from the snapshot until the rollback, and then works again, both directories equal those after a plain crash.
 Acknowledging nothing would end that loss, but such a fault on seven machines would stop a healthy cluster's writes. It was not built.
-A replica that cannot open the runtime directory at its start still runs without any record. That was not attempted.
+That includes a directory that cannot be opened only between the snapshot and the rollback.
 
 `min_replication_quorum: 4` tolerates one such rollback, as it does for LOSS-12.
 

@@ -1,8 +1,13 @@
-# LOSS-38: a peer that installed its snapshot cannot expose a forked log (open)
+# LOSS-38: a peer that installed its snapshot could not expose a forked log
 
 A developer (a model) reproduced this remainder of [WRONG-41](wrong-41-forked-log-passes-restart-check.md) in the simulator. It has not run on real processes.
-Six replicas install a snapshot that ends with a sale. The leader is reverted with its memory, writes two other orders, and restarts while the other two holders are dead. Its own order is then applied at the sale's position.
+Six replicas install a snapshot that ends with a sale. The leader is reverted with its memory, writes two other orders, and restarts while the other two holders are dead. Its own order was then applied at the sale's position.
 
-- **Cause:** `RevertDetector` has a digest only of a cached entry, or of the last entry of the snapshot that its start loaded. A check without a digest passes.
-- **Attempts:** none. A fix could send the last entry's digest with a snapshot, and store it.
-- **Test:** `RevertedMachineTest.restartedLeaderSellsNoSeatTwiceIfItsPeersInstalledSnapshotsOfTheSale` is expected to fail, with `LOST_COMMITTED_ENTRY`.
+- **Cause:** `RevertDetector` had a digest only of a cached entry, or of the last entry of the snapshot that its start loaded. A check without a digest passes. A last entry that exceeds the cache had the same effect.
+- **Fix:** under protocol 3, a snapshot's offer carries the digest of its last entry. The receiver stores it in its metadata before the install, and includes it in its own offers. The log also retains its last evicted entry.
+  Earlier entries need no digest: a peer with later ones refuses its vote, and a catch-up compares the bytes.
+- **Attempts:** withholding the vote was rejected by reasoning. An intact former leader with the longest log would need a snapshot transfer before any election.
+- **Cost:** one message tag, up to 49 bytes of metadata that e15b2a44 ignores, one fsync before an install, one SHA-256 for each snapshot, and one entry in memory.
+- **Limit:** a snapshot that was transferred under protocol 2 has no digest.
+- **Tests:** `RevertedMachineTest.restartedLeaderSellsNoSeatTwiceIfItsPeersInstalledSnapshotsOfTheSale` and `restartedLeaderSellsNoSeatTwiceIfItsPeersEvictedTheSale`.
+  The planted bugs are `snapshot-offer-without-digest`, `snapshot-digest-not-stored` and `evicted-entry-not-compared`.

@@ -9,6 +9,6 @@ Without a leader, the restarted replica has the longest log, wins the election, 
 - **Fix:** the replica does not answer a check that contradicts its own entries. Storage returns the entry at the snapshot's position, and the peer keeps its digest.
 - **Attempts:** the first two versions of the first test passed without the fix, as the peers elected a leader. The test now stops two of them. Keeping every restarted leader from campaigning below a peer's commit index was rejected by reasoning, as it affects each restart of all replicas.
 - **Cost:** one SHA-256 of one entry at each start. No format or message changes.
-- **Open as [LOSS-38](loss-38-installed-snapshot-has-no-digest.md):** a peer that has installed a snapshot at that position has no such entry. The comparison then depends on another peer.
+- **Fixed later as [LOSS-38](loss-38-installed-snapshot-has-no-digest.md):** a peer that has installed a snapshot at that position has no such entry. The comparison then depended on another peer.
 - **Tests:** `RevertedMachineTest.restartedLeaderThatIsCheckedBeforeAnyHeartbeatSellsNoSeatTwice` and `restartedLeaderSellsNoSeatTwiceIfItsPeersRestartFromSnapshotsOfTheSale`. Both failed with `LOST_COMMITTED_ENTRY` before the fix.
   The planted bugs are `contradicting-check-answered` and `snapshot-entry-not-compared`.

@@ -150,8 +150,7 @@ public final class Replica {
     recovery = new Recovery(context, local, recovered);
     peerMarks = new PeerMarks(local, recovery.getOwnEntries());
     local.log().addListener(recovery.getOwnEntries());
-    revertDetector =
-        new RevertDetector(context, local, recovery, peerMarks);
+    revertDetector = new RevertDetector(context, local, recovery, peerMarks);
     local.log().addListener(revertDetector);
     commitGuard = new CommitGuard(context, local, recovery);
     local.log().addListener(recovery);
@@ -613,8 +612,7 @@ public final class Replica {
       case Message.SnapshotOffer offer -> {
         if (enterTerm(offer.term()) && commitGuard.admitsSnapshot(sender, offer.term())) {
           offerGate.deferOffer(
-              offer.snapshot().position(),
-              () -> catchUp.handleSnapshotOffer(sender, offer));
+              offer.snapshot().position(), () -> catchUp.handleSnapshotOffer(sender, offer));
         }
       }
       case Message.CatchUpRequest request -> {

@@ -60,7 +60,12 @@ public final class LogChunkSender {
         && (fromIndex <= local.log().getBase().index()
             || (request.initial() && snapshotter.isSmallerThanLogAfter(fromIndex - 1)))) {
       snapshotSender.retainSnapshot(peer, snapshot);
-      context.sendMessage(peer, new Message.SnapshotOffer(local.terms().getTerm(), snapshot, context.isProtocolEnabled(3) ? snapshotter.getLastEntryDigest() : null));
+      context.sendMessage(
+          peer,
+          new Message.SnapshotOffer(
+              local.terms().getTerm(),
+              snapshot,
+              context.isProtocolEnabled(3) ? snapshotter.getLastEntryDigest() : null));
     } else if (fromIndex > throughIndex) {
       sendChunk(peer, fromIndex, List.of());
     } else if (requester.pendingReads.size() < TransferPacer.MAX_PENDING_REQUESTS

@@ -1,13 +1,12 @@
 package io.sunlog.core.host;
 
-import io.sunlog.core.log.LogEntry;
-import org.jspecify.annotations.Nullable;
-import io.sunlog.core.message.PeerEvidence.EntryDigest;
 import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.disk.RecoveredState;
+import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.LogPrefix;
 import io.sunlog.core.log.Payload;
+import io.sunlog.core.message.PeerEvidence.EntryDigest;
 import io.sunlog.core.peer.PeerTable;
 import io.sunlog.core.peer.SlowReplicas;
 import io.sunlog.core.state.DiskWriter;
@@ -15,6 +14,7 @@ import io.sunlog.core.state.LogListener;
 import io.sunlog.core.state.Metadata;
 import io.sunlog.core.state.ReplicatedLog;
 import io.sunlog.core.state.TermState;
+import org.jspecify.annotations.Nullable;
 
 /** The state that most parts of one replica read. */
 public record LocalState(
@@ -91,17 +91,28 @@ public record LocalState(
   }
 
   /**
-   * Returns the digest at {@code index} if that entry is cached, precedes the cache, or ends an installed snapshot. Otherwise returns null.
+   * Returns the digest at {@code index} if that entry is cached, precedes the cache, or ends an
+   * installed snapshot. Otherwise returns null.
    */
-public @Nullable EntryDigest findEntryDigest(long index) {
- if (index < log.getBase().index()) { return null; }
- LogPosition position = log.getPosition(index);
- EntryDigest snapshotDigest = metadata.findSnapshotDigest(position);
- if (snapshotDigest != null) { return snapshotDigest; }
- if (index >= log.getFirstCachedIndex()) { return EntryDigest.computeDigest(position, log.getEntry(index)); }
- LogEntry entry = log.getLastEvictedEntry();
- return entry != null && entry.getPosition().equals(position) && index > metadata.getUncomparedIndex() ? EntryDigest.computeDigest(position, entry) : null;
-}
+  public @Nullable EntryDigest findEntryDigest(long index) {
+    if (index < log.getBase().index()) {
+      return null;
+    }
+    LogPosition position = log.getPosition(index);
+    EntryDigest snapshotDigest = metadata.findSnapshotDigest(position);
+    if (snapshotDigest != null) {
+      return snapshotDigest;
+    }
+    if (index >= log.getFirstCachedIndex()) {
+      return EntryDigest.computeDigest(position, log.getEntry(index));
+    }
+    LogEntry entry = log.getLastEvictedEntry();
+    return entry != null
+            && entry.getPosition().equals(position)
+            && index > metadata.getUncomparedIndex()
+        ? EntryDigest.computeDigest(position, entry)
+        : null;
+  }
 
   /** The metadata's commit index can be a second older than {@code committed}. */
   private static void commitRecordedPosition(ReplicatedLog log, LogPosition committed) {

@@ -476,8 +476,12 @@ public sealed interface Message {
   record LogChunk(long term, long fromIndex, List<LogEntry> entries, long availableIndex)
       implements Message {}
 
-  /** Answers a {@link LogChunkRequest} for entries that {@code snapshot} replaces. A {@code lastEntryDigest} needs protocol 3. */
-  record SnapshotOffer(long term, SnapshotDescriptor snapshot, @Nullable Long lastEntryDigest) implements Message {}
+  /**
+   * Answers a {@link LogChunkRequest} for entries that {@code snapshot} replaces. A {@code
+   * lastEntryDigest} needs protocol 3.
+   */
+  record SnapshotOffer(long term, SnapshotDescriptor snapshot, @Nullable Long lastEntryDigest)
+      implements Message {}
 
   record SnapshotChunkRequest(SnapshotDescriptor snapshot, long offset, int maxBytes)
       implements Message {}

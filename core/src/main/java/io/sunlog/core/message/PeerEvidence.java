@@ -1,10 +1,10 @@
 package io.sunlog.core.message;
 
-import java.security.NoSuchAlgorithmException;
-import java.security.MessageDigest;
-import java.nio.ByteBuffer;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.List;
 
 /**
@@ -21,13 +21,13 @@ public record PeerEvidence(
     long bootId, DiskMark mark, List<Long> answeredSentNanos, List<EntryDigest> entries) {
   /** The first 64 bits of the SHA-256 of the entry that contains {@code position}. */
   public record EntryDigest(LogPosition position, long digest) {
- public static EntryDigest computeDigest(LogPosition position, LogEntry entry) {
-    try {
-      byte[] hash = MessageDigest.getInstance("SHA-256").digest(entry.getEncoded());
-      return new EntryDigest(position, ByteBuffer.wrap(hash).getLong());
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("this Java runtime has no SHA-256", e);
+    public static EntryDigest computeDigest(LogPosition position, LogEntry entry) {
+      try {
+        byte[] hash = MessageDigest.getInstance("SHA-256").digest(entry.getEncoded());
+        return new EntryDigest(position, ByteBuffer.wrap(hash).getLong());
+      } catch (NoSuchAlgorithmException e) {
+        throw new IllegalStateException("this Java runtime has no SHA-256", e);
+      }
     }
- }
-}
+  }
 }

@@ -12,9 +12,6 @@ import io.sunlog.core.message.PeerEvidence.EntryDigest;
 import io.sunlog.core.state.LogListener;
 import io.sunlog.core.state.ReplicatedLog;
 import io.sunlog.core.support.Timeouts;
-import java.nio.ByteBuffer;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
@@ -101,10 +98,7 @@ public final class RevertDetector implements LogListener {
   private boolean connectedSinceTakeover;
 
   public RevertDetector(
-      ReplicaContext context,
-      LocalState local,
-      Recovery recovery,
-      PeerMarks peerMarks) {
+      ReplicaContext context, LocalState local, Recovery recovery, PeerMarks peerMarks) {
     this.context = context;
     this.local = local;
     this.recovery = recovery;
@@ -309,12 +303,15 @@ public final class RevertDetector implements LogListener {
     LogEntry sentEntry = peers[peer].lastSentEntry;
     if (sentEntry != null && sentEntry.getTerm() >= local.metadata().getGeneration()) {
       digests.add(
-EntryDigest.computeDigest(new LogPosition(sentEntry.getTerm(), sentEntry.getFirstIndex()), sentEntry));
+          EntryDigest.computeDigest(
+              new LogPosition(sentEntry.getTerm(), sentEntry.getFirstIndex()), sentEntry));
     }
     Message.Heartbeat heartbeat = local.peers().getLastHeartbeat(peer);
     long index = heartbeat == null ? 0 : log.findLastPossibleMatch(heartbeat.lastPosition());
-EntryDigest sharedDigest = local.findEntryDigest(index);
-if (sharedDigest != null) { digests.add(sharedDigest); }
+    EntryDigest sharedDigest = local.findEntryDigest(index);
+    if (sharedDigest != null) {
+      digests.add(sharedDigest);
+    }
     long bootId = local.peers().getBootId(peer);
     PeerStart start = findPresentStart(peer);
     return new PeerEvidence(
@@ -345,5 +342,4 @@ if (sharedDigest != null) { digests.add(sharedDigest); }
     return position.term() == local.terms().getTerm()
         && local.terms().getLeader() == context.getSelf();
   }
-
 }

@@ -1,17 +1,16 @@
 package io.sunlog.core.snapshot;
 
-import io.sunlog.core.host.LocalState;
-import io.sunlog.core.message.PeerEvidence.EntryDigest;
 import io.sunlog.core.context.ProtocolEvent;
 import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.disk.DiskEvent;
 import io.sunlog.core.disk.DiskRequest;
 import io.sunlog.core.execution.AppliedState;
 import io.sunlog.core.execution.StateLoader;
+import io.sunlog.core.host.LocalState;
 import io.sunlog.core.log.SnapshotDescriptor;
 import io.sunlog.core.message.Message;
+import io.sunlog.core.message.PeerEvidence.EntryDigest;
 import io.sunlog.core.state.DiskWriter;
-import io.sunlog.core.state.ReplicatedLog;
 import io.sunlog.core.transfer.TransferPacer;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +33,7 @@ public final class SnapshotReceiver {
     Transfer(int source, Message.SnapshotOffer offer, TransferPacer pacer) {
       this.source = source;
       snapshot = offer.snapshot();
-lastEntryDigest = offer.lastEntryDigest();
+      lastEntryDigest = offer.lastEntryDigest();
       this.pacer = pacer;
     }
   }
@@ -54,7 +53,7 @@ lastEntryDigest = offer.lastEntryDigest();
 
   /** Does nothing if the log is already committed through the snapshot of {@code offer}. */
   public void startTransfer(int source, Message.SnapshotOffer offer, TransferPacer pacer) {
-SnapshotDescriptor snapshot = offer.snapshot();
+    SnapshotDescriptor snapshot = offer.snapshot();
     if (isUseful(snapshot)) {
       context.reportEvent(
           ProtocolEvent.SNAPSHOT_TRANSFER_STARTED,
@@ -101,12 +100,18 @@ SnapshotDescriptor snapshot = offer.snapshot();
   }
 
   /** A restart must not recover {@code snapshot} without {@code lastEntryDigest}. */
-private void startInstall(SnapshotDescriptor snapshot, @Nullable Long lastEntryDigest) {
- DiskRequest install = new DiskRequest.InstallSnapshot(snapshot, loader);
- if (lastEntryDigest == null) { context.submitDiskRequest(install); return; }
- local.metadata().addSnapshotDigest(new EntryDigest(snapshot.position(), lastEntryDigest), local.log().getCommitIndex());
- local.disk().runWhenDurable(() -> context.submitDiskRequest(install));
-}
+  private void startInstall(SnapshotDescriptor snapshot, @Nullable Long lastEntryDigest) {
+    DiskRequest install = new DiskRequest.InstallSnapshot(snapshot, loader);
+    if (lastEntryDigest == null) {
+      context.submitDiskRequest(install);
+      return;
+    }
+    local
+        .metadata()
+        .addSnapshotDigest(
+            new EntryDigest(snapshot.position(), lastEntryDigest), local.log().getCommitIndex());
+    local.disk().runWhenDurable(() -> context.submitDiskRequest(install));
+  }
 
   public void completeChunkWrite(int sizeBytes) {
     unwrittenBytes -= sizeBytes;

@@ -1,6 +1,5 @@
 package io.sunlog.core.snapshot;
 
-import io.sunlog.core.message.PeerEvidence.EntryDigest;
 import io.sunlog.core.apply.Applier;
 import io.sunlog.core.context.ProtocolEvent;
 import io.sunlog.core.context.ReplicaContext;
@@ -8,6 +7,7 @@ import io.sunlog.core.disk.DiskEvent;
 import io.sunlog.core.disk.DiskRequest;
 import io.sunlog.core.host.LocalState;
 import io.sunlog.core.log.SnapshotDescriptor;
+import io.sunlog.core.message.PeerEvidence.EntryDigest;
 import io.sunlog.core.support.Limits;
 import io.sunlog.core.support.Timeouts;
 import java.util.ArrayList;
@@ -31,7 +31,8 @@ public final class Snapshotter {
   private static final long MAX_REPLAY_NANOS = 2000 * Timeouts.MILLISECOND;
 
   /** A snapshot, and {@link Applier#getAppliedBytes} when it was captured or installed. */
-  private record Checkpoint(SnapshotDescriptor snapshot, long appliedBytes, @Nullable EntryDigest lastEntryDigest) {
+  private record Checkpoint(
+      SnapshotDescriptor snapshot, long appliedBytes, @Nullable EntryDigest lastEntryDigest) {
     long getIndex() {
       return snapshot.position().index();
     }
@@ -73,10 +74,10 @@ public final class Snapshotter {
   }
 
   /** Returns the digest of the latest snapshot's last entry, or null if it is unknown. */
-public @Nullable Long getLastEntryDigest() {
- EntryDigest entry = checkpoints.isEmpty() ? null : checkpoints.getLast().lastEntryDigest();
- return entry == null ? null : entry.digest();
-}
+  public @Nullable Long getLastEntryDigest() {
+    EntryDigest entry = checkpoints.isEmpty() ? null : checkpoints.getLast().lastEntryDigest();
+    return entry == null ? null : entry.digest();
+  }
 
   /** Makes a snapshot of the present applied state due. */
   public void requestSnapshot() {
@@ -104,7 +105,7 @@ public @Nullable Long getLastEntryDigest() {
           snapshot -> {
             captured =
                 new DiskRequest.SaveSnapshot(applier.getState().getPrefix().position(), snapshot);
-capturedDigest = local.findEntryDigest(applier.getAppliedIndex());
+            capturedDigest = local.findEntryDigest(applier.getAppliedIndex());
             capturedAppliedBytes = applier.getAppliedBytes();
             capturedExecutionNanos = applier.getCosts().getTotalNanos();
           });
@@ -182,9 +183,10 @@ capturedDigest = local.findEntryDigest(applier.getAppliedIndex());
     return slot;
   }
 
-private Checkpoint createLoadedCheckpoint(SnapshotDescriptor snapshot) {
-return new Checkpoint(snapshot, applier.getAppliedBytes(), local.findEntryDigest(snapshot.position().index()));
-}
+  private Checkpoint createLoadedCheckpoint(SnapshotDescriptor snapshot) {
+    return new Checkpoint(
+        snapshot, applier.getAppliedBytes(), local.findEntryDigest(snapshot.position().index()));
+  }
 
   private void addCheckpoint(Checkpoint checkpoint) {
     if (checkpoints.isEmpty() || checkpoint.getIndex() > checkpoints.getLast().getIndex()) {

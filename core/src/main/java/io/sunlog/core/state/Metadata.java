@@ -1,10 +1,10 @@
 package io.sunlog.core.state;
 
-import io.sunlog.core.message.PeerEvidence.EntryDigest;
 import static io.sunlog.core.support.Invariants.checkInvariant;
 
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.message.DiskMark;
+import io.sunlog.core.message.PeerEvidence.EntryDigest;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -124,7 +124,8 @@ public final class Metadata {
       formationId = input.getLong();
     }
     for (int remaining = input.hasRemaining() ? input.get() : 0; remaining > 0; remaining--) {
-      snapshotDigests.add(new EntryDigest(new LogPosition(input.getLong(), input.getLong()), input.getLong()));
+      snapshotDigests.add(
+          new EntryDigest(new LogPosition(input.getLong(), input.getLong()), input.getLong()));
     }
   }
 
@@ -225,17 +226,22 @@ public final class Metadata {
     uncomparedIndex = Math.max(uncomparedIndex, index);
   }
 
-public @Nullable EntryDigest findSnapshotDigest(LogPosition position) {
- return snapshotDigests.stream().filter(digest -> digest.position().equals(position)).findFirst().orElse(null);
-}
+  public @Nullable EntryDigest findSnapshotDigest(LogPosition position) {
+    return snapshotDigests.stream()
+        .filter(digest -> digest.position().equals(position))
+        .findFirst()
+        .orElse(null);
+  }
 
-/** The install can fail, so the last digest through {@code committedIndex} is retained too. */
-public void addSnapshotDigest(EntryDigest digest, long committedIndex) {
- snapshotDigests.removeIf(earlier -> earlier.position().index() > committedIndex);
- if (snapshotDigests.size() > 1) { snapshotDigests.removeFirst(); }
- snapshotDigests.add(digest);
- changed = true;
-}
+  /** The install can fail, so the last digest through {@code committedIndex} is retained too. */
+  public void addSnapshotDigest(EntryDigest digest, long committedIndex) {
+    snapshotDigests.removeIf(earlier -> earlier.position().index() > committedIndex);
+    if (snapshotDigests.size() > 1) {
+      snapshotDigests.removeFirst();
+    }
+    snapshotDigests.add(digest);
+    changed = true;
+  }
 
   /** Returns an index up to which the durable log was committed when this was last saved. */
   public long getCommitIndex() {
@@ -394,7 +400,8 @@ public void addSnapshotDigest(EntryDigest digest, long committedIndex) {
     changed = false;
     peerMarksChanged = false;
     ByteBuffer output =
-        ByteBuffer.allocate(MARK_BYTES * (peerMarks.length + termBoundaries.size() + snapshotDigests.size() + 6));
+        ByteBuffer.allocate(
+            MARK_BYTES * (peerMarks.length + termBoundaries.size() + snapshotDigests.size() + 6));
     output.put(FORMAT_VERSION).put((byte) peerMarks.length);
     output.putLong(term).putLong(generation).putLong(unanimousVoteTerm).putLong(commitIndex);
     output.put((byte) (flagged ? 1 : 0)).putLong(rejoin.term()).putLong(rejoin.index());
@@ -409,8 +416,8 @@ public void addSnapshotDigest(EntryDigest digest, long committedIndex) {
     output.putLong(requiredPosition.term()).putLong(requiredPosition.index());
     output.put((byte) termBoundaries.size());
     termBoundaries.forEach(boundary -> output.putLong(boundary.term()).putLong(boundary.index()));
-boolean hasFormationId = uncomparedIndex != 0 || formationId != 0 || !snapshotDigests.isEmpty();
-boolean hasOffset = wallClockOffsetMillis != 0 || hasFormationId;
+    boolean hasFormationId = uncomparedIndex != 0 || formationId != 0 || !snapshotDigests.isEmpty();
+    boolean hasOffset = wallClockOffsetMillis != 0 || hasFormationId;
     if (clusterFormed || ownTail || lastOrdinaryTerm != term || hasOffset) {
       output.put((byte) (clusterFormed ? 1 : 0)).put((byte) (ownTail ? 1 : 0));
     }
@@ -423,11 +430,13 @@ boolean hasOffset = wallClockOffsetMillis != 0 || hasFormationId;
     if (hasFormationId) {
       output.putLong(uncomparedIndex).putLong(formationId);
     }
-if (!snapshotDigests.isEmpty()) {
-output.put((byte) snapshotDigests.size());
-for (EntryDigest entry : snapshotDigests) { output.putLong(entry.position().term()).putLong(entry.position().index());
-output.putLong(entry.digest()); }
-}
+    if (!snapshotDigests.isEmpty()) {
+      output.put((byte) snapshotDigests.size());
+      for (EntryDigest entry : snapshotDigests) {
+        output.putLong(entry.position().term()).putLong(entry.position().index());
+        output.putLong(entry.digest());
+      }
+    }
     return Arrays.copyOf(output.array(), output.position());
   }
 

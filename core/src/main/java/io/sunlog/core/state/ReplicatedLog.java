@@ -85,7 +85,7 @@ public final class ReplicatedLog {
     this.context = context;
     restartAfter(prefix);
     base = recovered.logBase();
-lastEvictedEntry = recovered.snapshotEntry();
+    lastEvictedEntry = recovered.snapshotEntry();
     for (LogPosition start : recovered.termStarts()) {
       if (start.index() <= prefix.position().index()) {
         termStarts.add(start);
@@ -170,8 +170,13 @@ lastEvictedEntry = recovered.snapshotEntry();
     return cache.getFirstIndex();
   }
 
-  /** Returns the last entry that {@link #evictThrough} removed, or else {@link RecoveredState#snapshotEntry}. */
-public @Nullable LogEntry getLastEvictedEntry() { return lastEvictedEntry; }
+  /**
+   * Returns the last entry that {@link #evictThrough} removed, or else {@link
+   * RecoveredState#snapshotEntry}.
+   */
+  public @Nullable LogEntry getLastEvictedEntry() {
+    return lastEvictedEntry;
+  }
 
   /** Returns the cached entry that contains {@code index}. */
   public LogEntry getEntry(long index) {
@@ -372,7 +377,7 @@ public @Nullable LogEntry getLastEvictedEntry() { return lastEvictedEntry; }
   public void evictThrough(long index) {
     long maxBytes = getBytesAfter(index) + context.getLimits().logCacheBytes();
     while (getBytesAfter(cache.getFirstIndex() - 1) > maxBytes) {
-lastEvictedEntry = cache.getEntry(cache.getFirstIndex());
+      lastEvictedEntry = cache.getEntry(cache.getFirstIndex());
       cache.removeFirst();
     }
   }

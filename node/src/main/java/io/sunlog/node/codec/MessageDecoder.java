@@ -143,8 +143,11 @@ final class MessageDecoder {
               reader.readFixedLong("requesterBootId"),
               reader.readVarLong("requestId"),
               OutcomeCodec.readOutcome(reader));
-      case MessageTags.SNAPSHOT_OFFER -> new Message.SnapshotOffer(readTerm(), readSnapshot(), null);
-case MessageTags.SNAPSHOT_OFFER_WITH_DIGEST -> new Message.SnapshotOffer(readTerm(), readSnapshot(), reader.readFixedLong("lastEntryDigest"));
+      case MessageTags.SNAPSHOT_OFFER ->
+          new Message.SnapshotOffer(readTerm(), readSnapshot(), null);
+      case MessageTags.SNAPSHOT_OFFER_WITH_DIGEST ->
+          new Message.SnapshotOffer(
+              readTerm(), readSnapshot(), reader.readFixedLong("lastEntryDigest"));
       case MessageTags.SNAPSHOT_CHUNK_REQUEST ->
           new Message.SnapshotChunkRequest(
               readSnapshot(), reader.readNonNegativeLong("offset"), readMaxBytes());

@@ -125,7 +125,7 @@ final class MessageEncoder {
         writer.writeVarLong(reply.requestId());
         OutcomeCodec.writeOutcome(reply.outcome(), writer);
       }
-case Message.SnapshotOffer offer -> writeSnapshotOffer(offer);
+      case Message.SnapshotOffer offer -> writeSnapshotOffer(offer);
       case Message.SnapshotChunkRequest request -> {
         writer.writeByte(MessageTags.SNAPSHOT_CHUNK_REQUEST);
         writeSnapshot(request.snapshot());
@@ -313,13 +313,16 @@ case Message.SnapshotOffer offer -> writeSnapshotOffer(offer);
     accepted.bootIds().forEach(writer::writeFixedLong);
   }
 
-private void writeSnapshotOffer(Message.SnapshotOffer offer) {
-Long digest = offer.lastEntryDigest();
-writer.writeByte(digest == null ? MessageTags.SNAPSHOT_OFFER : MessageTags.SNAPSHOT_OFFER_WITH_DIGEST);
-writer.writeVarLong(offer.term());
-writeSnapshot(offer.snapshot());
-if (digest != null) { writer.writeFixedLong(digest); }
-}
+  private void writeSnapshotOffer(Message.SnapshotOffer offer) {
+    Long digest = offer.lastEntryDigest();
+    writer.writeByte(
+        digest == null ? MessageTags.SNAPSHOT_OFFER : MessageTags.SNAPSHOT_OFFER_WITH_DIGEST);
+    writer.writeVarLong(offer.term());
+    writeSnapshot(offer.snapshot());
+    if (digest != null) {
+      writer.writeFixedLong(digest);
+    }
+  }
 
   private void writeContinuityCheck(Message.ContinuityCheck check) {
     PeerEvidence evidence = check.evidence();

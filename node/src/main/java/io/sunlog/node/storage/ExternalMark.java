@@ -71,8 +71,8 @@ final class ExternalMark implements Closeable {
   private boolean evidenceAcknowledged;
 
   /**
-   * With a null {@code runtimeDirectory}, no mark is kept, which for a replica equals a failed write. {@code peerAddress} is null unless a
-   * replica runs on the directory.
+   * With a null {@code runtimeDirectory}, no mark is kept, which for a replica equals a failed
+   * write. {@code peerAddress} is null unless a replica runs on the directory.
    */
   ExternalMark(
       FileSystem dataDirectory,

@@ -201,7 +201,8 @@ public final class MessageGenerator {
             nextPosition(),
             1 + nextReplica(),
             random.nextBoolean()),
-        new Message.SnapshotOffer(nextCount(), nextSnapshot(), random.nextBoolean() ? random.nextLong() : null),
+        new Message.SnapshotOffer(
+            nextCount(), nextSnapshot(), random.nextBoolean() ? random.nextLong() : null),
         new Message.SnapshotChunkRequest(nextSnapshot(), nextCount(), random.nextInt(1, 1 << 20)),
         new Message.CatchUpRequest(nextCount(), random.nextBoolean()),
         new Message.CatchUpReply(nextCount(), nextCount()),

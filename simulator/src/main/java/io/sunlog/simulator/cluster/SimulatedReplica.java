@@ -38,8 +38,8 @@ public final class SimulatedReplica {
   private final Set<DiskRequest.Queue> hungQueues = EnumSet.noneOf(DiskRequest.Queue.class);
   private MemoryFileSystem fileSystem;
   private MemoryFileSystem runtimeDirectory = new MemoryFileSystem(0);
-private boolean runtimeDirectoryUsable = true;
-private String hostName = "simulated";
+  private boolean runtimeDirectoryUsable = true;
+  private String hostName = "simulated";
   private @Nullable ReplicaProcess process;
   private @Nullable String stopReason;
   private @Nullable TuningPolicy configuredPolicy;
@@ -179,7 +179,8 @@ private String hostName = "simulated";
       Storage storage =
           Storage.open(
               fileSystem,
-runtimeDirectoryUsable ? runtimeDirectory : null, hostName + ":" + index,
+              runtimeDirectoryUsable ? runtimeDirectory : null,
+              hostName + ":" + index,
               new StorageIdentity(Environment.CLUSTER_ID, environment.membership.getId(index)),
               new StorageOptions(
                   options.segmentBytes,
@@ -334,11 +335,15 @@ runtimeDirectoryUsable ? runtimeDirectory : null, hostName + ":" + index,
     this.runtimeDirectory = runtimeDirectory;
   }
 
-/** Sets whether later starts can open the runtime directory. */
-public void setRuntimeDirectoryUsable(boolean usable) { runtimeDirectoryUsable = usable; }
+  /** Sets whether later starts can open the runtime directory. */
+  public void setRuntimeDirectoryUsable(boolean usable) {
+    runtimeDirectoryUsable = usable;
+  }
 
-/** Changes the listen address that later starts pass to their storage. */
-public void setHostName(String hostName) { this.hostName = hostName; }
+  /** Changes the listen address that later starts pass to their storage. */
+  public void setHostName(String hostName) {
+    this.hostName = hostName;
+  }
 
   private void clearRuntimeDirectory() {
     runtimeDirectory = new MemoryFileSystem(0);

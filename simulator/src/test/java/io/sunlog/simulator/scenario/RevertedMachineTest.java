@@ -26,7 +26,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A machine is reverted with its memory, which breaks its connections, and acts at once. */
 class RevertedMachineTest extends GrantScenario {
@@ -177,11 +176,13 @@ class RevertedMachineTest extends GrantScenario {
 
     applyToReplicas(SimulatedReplica::killProcess, TOKYO_2, SEOUL);
     leader.restartProcess();
-if (peersRestart) { applyToReplicas(SimulatedReplica::restartProcess, getReplicasExcept(TOKYO_1, TOKYO_2, SEOUL)); }
+    if (peersRestart) {
+      applyToReplicas(SimulatedReplica::restartProcess, getReplicasExcept(TOKYO_1, TOKYO_2, SEOUL));
+    }
     network.healAllLinks();
 
     assertThatCode(() -> cluster.runFor(ofSeconds(10))).doesNotThrowAnyException();
-assertStopsAndRejoins(leader);
+    assertStopsAndRejoins(leader);
   }
 
   @ParameterizedTest(name = "reverted {0} ms after the sale")

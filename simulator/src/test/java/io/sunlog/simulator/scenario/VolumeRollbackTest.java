@@ -1,6 +1,5 @@
 package io.sunlog.simulator.scenario;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static io.sunlog.core.context.ProtocolEvent.DISK_FLAGGED;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
@@ -12,6 +11,7 @@ import io.sunlog.simulator.disk.MemoryFileSystem;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two holders of a sale are dead, and the volume of the third is rolled back. */
@@ -265,10 +265,10 @@ class VolumeRollbackTest extends CrashedHoldersScenario {
         replica -> replica.getRuntimeDirectory().setWritesFailing(true), getAllReplicas());
     sellSeat(TOKYO_1, SEAT);
 
-assertWritesResumeAfterRestarts();
-}
+    assertWritesResumeAfterRestarts();
+  }
 
-private void assertWritesResumeAfterRestarts() {
+  private void assertWritesResumeAfterRestarts() {
     for (int restart = 0; restart < 2; restart++) {
       applyToReplicas(SimulatedReplica::restartProcess, getAllReplicas());
       assertWritesResume(getAllReplicas());
