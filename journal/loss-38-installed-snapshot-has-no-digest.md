@@ -7,6 +7,7 @@ Six replicas install a snapshot that ends with a sale. The leader is reverted wi
 - **Fix:** under protocol 3, a snapshot's offer carries the digest of its last entry. The receiver stores it in its metadata before the install, and includes it in its own offers. The log also retains its last evicted entry.
   Earlier entries need no digest: a peer with later ones refuses its vote, and a catch-up compares the bytes.
 - **Attempts:** withholding the vote was rejected by reasoning. An intact former leader with the longest log would need a snapshot transfer before any election.
+  The first version crashed a recovery's leader, whose snapshot is at an index after its log. It had landed for some minutes when 57 of 500 campaign seeds showed that.
 - **Cost:** one message tag, up to 49 bytes of metadata that e15b2a44 ignores, one fsync before an install, one SHA-256 for each snapshot, and one entry in memory.
 - **Limit:** a snapshot that was transferred under protocol 2 has no digest.
 - **Tests:** `RevertedMachineTest.restartedLeaderSellsNoSeatTwiceIfItsPeersInstalledSnapshotsOfTheSale` and `restartedLeaderSellsNoSeatTwiceIfItsPeersEvictedTheSale`.

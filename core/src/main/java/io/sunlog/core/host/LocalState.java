@@ -95,7 +95,8 @@ public record LocalState(
    * installed snapshot. Otherwise returns null.
    */
   public @Nullable EntryDigest findEntryDigest(long index) {
-    if (index < log.getBase().index()) {
+    // A recovery captures its snapshot at an index after the log's last entry.
+    if (index < log.getBase().index() || index > log.getLastIndex()) {
       return null;
     }
     LogPosition position = log.getPosition(index);
