@@ -118,6 +118,9 @@ public final class Gateway {
       case Message.ProxyResults reply -> {
         PendingBatch batch = batchesById.get(reply.batchId());
         if (batch != null && reply.requesterBootId() == context.getBootId()) {
+          if (ProxyReplies.reportsTimeout(reply)) {
+            router.recordTimeout(sender);
+          }
           batch.getResults().deliverResults(ProxyReplies.readResults(reply));
         }
       }

@@ -62,4 +62,12 @@ final class ProxyReplies {
     message.results().forEach(result -> results.addOutcome(result.position(), result.outcome()));
     return results;
   }
+
+  /** A batch of writes has one deadline at its gateway and its proxy, so either may detect it. */
+  static boolean reportsTimeout(Message.ProxyResults message) {
+    return !message.results().isEmpty()
+        && message.results().getFirst().outcome() instanceof Outcome.Unknown unknown
+        && (unknown.reason() == Outcome.Reason.TIMEOUT
+            || unknown.reason() == Outcome.Reason.NO_LEADER);
+  }
 }

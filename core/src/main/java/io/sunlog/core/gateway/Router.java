@@ -147,9 +147,15 @@ public final class Router {
 
   /**
    * Avoids a proxy that has failed a request, as its heartbeats do not show a queue on its links.
+   * The first proxy also gets requests that have already waited. Later ones are kept for a whole
+   * timeout, as each change makes duplicate entries during an overload.
    */
   void recordTimeout(int executor) {
-    if (executor == proxy && sinceProxyChange.hasElapsed(Timeouts.REQUEST_TIMEOUT_NANOS)) {
+    long minProxyDurationNanos =
+        failedProxy == Membership.NO_REPLICA
+            ? Timeouts.REQUEST_TIMEOUT_NANOS / 2
+            : Timeouts.REQUEST_TIMEOUT_NANOS;
+    if (executor == proxy && sinceProxyChange.hasElapsed(minProxyDurationNanos)) {
       failedProxy = executor;
     }
   }

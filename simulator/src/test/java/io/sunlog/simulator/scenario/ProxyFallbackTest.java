@@ -4,11 +4,14 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sunlog.core.message.Message;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
 import io.sunlog.core.tuning.TuningPolicy.Setting;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A follower that withholds its vote must be usable as a proxy. */
 class ProxyFallbackTest extends LivenessScenario {
@@ -48,6 +51,38 @@ class ProxyFallbackTest extends LivenessScenario {
 
     assertThat(measureLongestWriteGap(ofSeconds(25), VIRGINIA_2)).isLessThan(MAX_WRITE_GAP);
     assertThat(cluster.getStatus(VIRGINIA_2).proxy()).isNotEqualTo(VIRGINIA_1);
+  }
+
+  /** The seed decides whether the gateway or the proxy detects each timeout first. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1, 2, 3, 4, 5})
+  void gatewayLeavesAProxyThatReportsTimeouts(long seed) {
+    builder.setSeed(seed);
+    startWithProxyThatCannotPropose();
+    pollUntil("virginia-2 to proxy", () -> cluster.getStatus(VIRGINIA_2).proxy() == VIRGINIA_1);
+    cluster.runFor(ofSeconds(1));
+
+    assertOnlyTheFirstWriteTimesOut();
+  }
+
+  @Test
+  void timeoutOfAWriteFromBeforeTheChoiceOfTheProxyCounts() {
+    startWithProxyThatCannotPropose();
+
+    assertOnlyTheFirstWriteTimesOut();
+  }
+
+  private void startWithProxyThatCannotPropose() {
+    startCluster();
+    network.dropMessages(
+        envelope ->
+            envelope.sender() == VIRGINIA_1 && envelope.message() instanceof Message.Propose);
+    network.cutLink(TOKYO_1, VIRGINIA_2);
+  }
+
+  private void assertOnlyTheFirstWriteTimesOut() {
+    assertThat(awaitOutcome(submitOrder(VIRGINIA_2, SEAT))).isInstanceOf(Outcome.Unknown.class);
+    assertThat(awaitOutcome(submitOrder(VIRGINIA_2, SEAT + 1))).isInstanceOf(Outcome.Written.class);
   }
 
   @Test
