@@ -15,8 +15,8 @@ NINE_IDS = ["tokyo-1", "tokyo-2", "seoul-1", "frankfurt-1", "frankfurt-2", "lond
 
 
 def prepare_released_program(directory):
-    """Returns the launcher of cffc894: that of RELEASED_CHECKOUT, or of a clone in directory."""
-    released = os.environ.get("RELEASED_CHECKOUT") or os.path.join(directory, "released")
+    """Returns the launcher of cffc894: that of CFFC894_CHECKOUT, or of a clone in directory."""
+    released = os.environ.get("CFFC894_CHECKOUT") or os.path.join(directory, "released")
     if not os.path.exists(released):
         subprocess.run(["git", "clone", "-q", ".", released], check=True)
         subprocess.run(["git", "-C", released, "checkout", "-q", "cffc894"], check=True)

@@ -110,7 +110,7 @@ class Cluster:
 
     def run_cli(self, *arguments):
         return subprocess.run(["./sunlog", *map(str, arguments)], env=self.environment,
-                              capture_output=True, text=True, timeout=600)
+                              capture_output=True, text=True, timeout=600, start_new_session=True)
 
     def inject_link_fault(self, *arguments):
         result = self.run_cli("cluster", "fault", "--dir", self.directory, *arguments)
@@ -151,7 +151,8 @@ class Cluster:
         for replica in replicas:
             with open(self.directory / "logs" / f"{replica}.log", "ab") as output:
                 self.children[replica] = subprocess.Popen(
-                    self.commands[replica], env=self.environment, stdin=subprocess.DEVNULL, stdout=output, stderr=output)
+                    self.commands[replica], env=self.environment, stdin=subprocess.DEVNULL, stdout=output, stderr=output,
+                    start_new_session=True)  # As in `cluster up`: Linux divides CPU time between process sessions.
             self.pids[replica] = self.children[replica].pid
 
     def wipe_replicas(self, *replicas):

@@ -2,7 +2,7 @@
 """After an upgrade from cffc894 with a truncated feed and one replica down, backups and feed reads fail.
 
 --control: all replicas start. --nine uses nine replicas instead of three.
-RELEASED_CHECKOUT may name a checkout of cffc894. --converted: the build in OLD_CHECKOUT, e15b2a44, runs in between.
+CFFC894_CHECKOUT may name a checkout of cffc894. --converted: the build in RELEASED_CHECKOUT, e15b2a44, runs in between.
 """
 
 import base64
@@ -35,7 +35,7 @@ def upgrade_cluster(directory, cleanup):
     cluster.copy_files()
     started_ids = cluster.ids if IS_CONTROL else cluster.ids[:-1]
     if "--converted" in sys.argv:
-        cluster.program = os.path.join(os.environ["OLD_CHECKOUT"], "sunlog")
+        cluster.program = os.path.join(os.environ["RELEASED_CHECKOUT"], "sunlog")
         for replica_id in started_ids:
             cluster.start_replica(replica_id)
         cluster.wait_until_ready(started_ids, 180)

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """During a rolling upgrade, 7 connected replicas elect no leader while a former leader of the old release reaches one.
 
-OLD_CHECKOUT is a built checkout of e15b2a44. virginia-2 is down. While london-2 restarts on the new release, the leader
+RELEASED_CHECKOUT is a built checkout of e15b2a44. virginia-2 is down. While london-2 restarts on the new release, the leader
 loses all links but that to london-2, and appends one order. --control: london-2 restarts on the old release.
 """
 from rollback import *
@@ -12,7 +12,7 @@ UPGRADED, DEAD = "london-2", "virginia-2"
 def run_test():
     subprocess.run(["./sunlog", "--help"], check=True, capture_output=True)
     new_build = max(Path(".sunlog-builds").resolve().glob("*-cli"), key=os.path.getmtime)
-    os.chdir(os.environ["OLD_CHECKOUT"])
+    os.chdir(os.environ["RELEASED_CHECKOUT"])
     with Cluster(["controller=false"]) as cluster:
         client = prepare_event(cluster)
         probe = Client(cluster, "frankfurt-1")

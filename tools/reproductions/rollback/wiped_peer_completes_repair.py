@@ -19,8 +19,7 @@ def run_test():
         time.sleep(2)
         if not IS_CONTROL:
             cluster.set_disk_fault(REVERTED_HOLDER, FAIL_EIO, WRITE, "mark-")
-        require_condition(cluster.find_leader() == LEADER, "the leader has changed")
-        cluster.inject_link_fault("isolate", *HOLDERS)
+        isolate_holders(cluster)
         order = sell_seat(client)
         cluster.kill_replicas(*HOLDERS)
         cluster.set_disk_fault(REVERTED_HOLDER, NONE)

@@ -20,7 +20,7 @@ class MixedCluster(Cluster):
     def run_cli(self, *arguments, build=None):
         build = build or self.initial_build
         return subprocess.run([CHECKOUTS[build] / "sunlog", *map(str, arguments)], env=self.get_environment(),
-                              capture_output=True, text=True, timeout=600)
+                              capture_output=True, text=True, timeout=600, start_new_session=True)
 
     def get_environment(self):
         return {**self.environment, "SUNLOG_RUNTIME_DIRECTORY": str(self.root)}
@@ -37,7 +37,8 @@ class MixedCluster(Cluster):
                 self.children[replica] = subprocess.Popen(
                     [CHECKOUTS[self.builds[replica]] / "sunlog", "serve", "--config", self.get_configuration_path(replica)],
                     env={**self.get_environment(), "SUNLOG_JAVA_OPTIONS": java_options}, cwd=self.directory,
-                    stdin=subprocess.DEVNULL, stdout=output, stderr=output)
+                    stdin=subprocess.DEVNULL, stdout=output, stderr=output,
+                    start_new_session=True)  # As in `cluster up`: Linux divides CPU time between process sessions.
             self.pids[replica] = self.children[replica].pid
 
     def replace_build(self, build, *replicas, signal_number=signal.SIGTERM):
