@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three healthy replicas behind links of 1 MB/s, on which probes wait behind a large message. */
 class LargeMessageTest extends ClientFixture {
@@ -153,6 +154,16 @@ class LargeMessageTest extends ClientFixture {
     assertUploadSucceeded(client);
     client.runLoad(7_000, 0);
     assertThat(client.leader.openConnectionCount).isEqualTo(1);
+  }
+
+  @Test
+  @ExpectedToFail(value = "HANG-73", withExceptions = AssertionError.class)
+  void uploadOnAConnectionThatFallsSilentSucceedsWithinTenSeconds() {
+    SimulatedClient client = startUploadOnFailingConnection();
+
+    client.runLoad(10_000, 0);
+
+    assertUploadSucceeded(client);
   }
 
   @Test
