@@ -27,4 +27,5 @@ A lost upload is retried only after 12 s of the default 15 s, and times out if i
 ## Tests
 
 `LargeMessageTest.smallRequestsLeaveAConnectionThatFallsSilentDuringAnUpload` and `uploadOnAConnectionThatFallsSilentSucceedsWithinItsTimeout` failed on the old code.
+`uploadOnAConnectionThatFallsSilentSucceedsWithinTenSeconds` shows the wait of 12 s, and is expected to fail.
 `firstAttemptOfAHedgedUploadCompletesIt` checks that the hedge does not discard a slow upload. The script is `upload_keeps_silent_connection.py`.
