@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
  * <p>The file is named after the {@link FileId} of the data directory's {@code identity}. A volume
  * snapshot keeps that id, and a new directory with the same path and owner has another. The file
  * holds one record with the end of the log, its last position and the metadata, and from {@link
- * #RECORD_BYTES} on the data directory's path.
+ * #RECORD_BYTES} on the data directory's path. The path's digest precedes it.
  *
  * <p>A start writes to an existing mark only if its undamaged log has reached that mark. Otherwise
  * it takes a new identity file. It changes what another directory's start finds only in {@link
@@ -40,12 +40,17 @@ final class ExternalMark implements Closeable {
   /** Has room for the largest metadata. */
   static final int RECORD_BYTES = 4096;
 
+  private static final int PATH_DIGEST_BYTES = 2 * Long.BYTES;
+
+  /** The truncation of an outdated mark keeps the digest. */
+  private static final int PATH_DIGEST_OFFSET = RECORD_BYTES - PATH_DIGEST_BYTES;
+
   private static final int FIELD_BYTES = 4 * Long.BYTES;
 
   /** The tail in a mark that {@link #recordPromise} has retired, which no log reaches. */
   private static final LogWriter.Tail RETIRED_TAIL = new LogWriter.Tail(Long.MAX_VALUE, 0);
 
-  private static final String INCOMPLETE_SUFFIX = " is incomplete, so it cannot exclude a rollback";
+  static final String INCOMPLETE_SUFFIX = " is incomplete, so it cannot exclude a rollback";
   private static final String UNUSABLE_SUFFIX = " is unusable, so it cannot exclude a rollback: ";
 
   private static final Logger LOGGER = LoggerFactory.getLogger("io.sunlog.node");
@@ -57,7 +62,7 @@ final class ExternalMark implements Closeable {
   private final @Nullable FileSystem runtimeDirectory;
   private final boolean replicaRunning;
   private final List<LatestMarkFile> latestMarks;
-  private final ByteBuffer record = ByteBuffer.allocate(RECORD_BYTES);
+  private final ByteBuffer record = ByteBuffer.allocate(PATH_DIGEST_OFFSET);
   private FileSystem.@Nullable File file;
   private @Nullable LogWriter writer;
   private @Nullable EarlierMark earlierMark;
@@ -144,9 +149,9 @@ final class ExternalMark implements Closeable {
    * dataPath}.
    */
   static LogPosition readPosition(FileSystem runtimeDirectory, String name, String dataPath) {
-    byte[] path = dataPath.getBytes(UTF_8);
     try (FileSystem.File mark = runtimeDirectory.openFile(name)) {
-      if (Records.readRange(mark, RECORD_BYTES, path.length + 1).equals(ByteBuffer.wrap(path))) {
+      if (Records.readRange(mark, PATH_DIGEST_OFFSET, PATH_DIGEST_BYTES)
+          .equals(computePathDigest(dataPath))) {
         ByteBuffer body = Records.readRecord(Records.readRange(mark, 0, RECORD_BYTES));
         if (body != null && body.remaining() >= FIELD_BYTES) {
           body.position(body.position() + 2 * Long.BYTES);
@@ -324,6 +329,7 @@ final class ExternalMark implements Closeable {
    * fsync serves a runtime directory on a disk.
    */
   void recordTail(LogWriter.Tail tail) throws IOException {
+    latestMarks.forEach(LatestMarkFile::retryFailedWrite);
     if (writer != null) {
       writeRecord(tail, writer.getLastPosition(), writer.getMetadata());
     }
@@ -374,6 +380,7 @@ final class ExternalMark implements Closeable {
     boolean writesPath = evidenceAcknowledged && !pathWritten;
     if (writesPath) {
       byte[] path = dataDirectory.getPath("").getBytes(UTF_8);
+      file.write(computePathDigest(dataDirectory.getPath("")), PATH_DIGEST_OFFSET);
       file.write(ByteBuffer.wrap(path), RECORD_BYTES);
       file.truncate((long) RECORD_BYTES + path.length);
     }
@@ -433,6 +440,14 @@ final class ExternalMark implements Closeable {
             + " {} to a private directory on another file system: {}",
         RuntimeDirectory.VARIABLE_NAME,
         cause.toString());
+  }
+
+  private static ByteBuffer computePathDigest(String dataPath) {
+    UUID digest = UUID.nameUUIDFromBytes(dataPath.getBytes(UTF_8));
+    return ByteBuffer.allocate(PATH_DIGEST_BYTES)
+        .putLong(digest.getMostSignificantBits())
+        .putLong(digest.getLeastSignificantBits())
+        .flip();
   }
 
   /** Without a birth time, only the path distinguishes equal inodes of two volumes. */

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Names the {@link ExternalMark} that a replica last used for one data path or peer address. The
  * ids alone are no key, as two clusters on one machine can have equal ones. The file has a mark's
  * layout, with that name as its record. An I/O error is logged, and does not stop the replica.
+ * After a failed write the file loses its path, as a mark does, and then matches no directory.
  */
 final class LatestMarkFile {
   static final String NAME_PREFIX = "latest-mark-";
@@ -21,6 +22,7 @@ final class LatestMarkFile {
   private final FileSystem runtimeDirectory;
   private final String dataPath;
   private final String name;
+  private @Nullable String unwrittenMarkName;
 
   private LatestMarkFile(FileSystem runtimeDirectory, String name, String dataPath) {
     this.runtimeDirectory = runtimeDirectory;
@@ -57,6 +59,9 @@ final class LatestMarkFile {
         return runtimeDirectory.getPath(name)
             + " says that this replica last ran with another identity file";
       }
+      if (file.getSize() <= ExternalMark.RECORD_BYTES) {
+        return runtimeDirectory.getPath(name) + ExternalMark.INCOMPLETE_SUFFIX;
+      }
     } catch (NoSuchFileException e) {
       // The machine has restarted, or the replica has not run on it.
     } catch (IOException e) {
@@ -75,8 +80,29 @@ final class LatestMarkFile {
       file.write(content.flip(), 0);
       file.sync();
       runtimeDirectory.syncDirectory();
+      unwrittenMarkName = null;
     } catch (IOException e) {
-      ExternalMark.logFailure(e);
+      truncatePath(e);
+      if (unwrittenMarkName == null) {
+        ExternalMark.logFailure(e);
+      }
+      unwrittenMarkName = markName;
+    }
+  }
+
+  /** Repeats the last {@link #writeMarkName} if it has failed. */
+  void retryFailedWrite() {
+    if (unwrittenMarkName != null) {
+      writeMarkName(unwrittenMarkName);
+    }
+  }
+
+  private void truncatePath(IOException writeFailure) {
+    try (FileSystem.File file = runtimeDirectory.openFile(name)) {
+      file.truncate(Math.min(file.getSize(), ExternalMark.RECORD_BYTES));
+      file.sync();
+    } catch (IOException e) {
+      writeFailure.addSuppressed(e);
     }
   }
 }

@@ -1,6 +1,7 @@
 package io.sunlog.simulator.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.sunlog.core.disk.DiskEvent;
 import io.sunlog.core.disk.DiskRequest;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The repair of a feed segment costs no intact record, whichever of its reads fails. */
 class FeedReadErrorTest {
@@ -174,6 +176,35 @@ class FeedReadErrorTest {
     assertThat(fixture.storage.getFeedCoverage().getMissing()).isEqualTo(ALL_INDEXES);
     deniedFiles.clear();
     assertThat(endErrorsAndFindGaps()).isEqualTo(IndexSet.EMPTY);
+  }
+
+  @Test
+  @ExpectedToFail(value = "CRASH-26", withExceptions = AssertionError.class)
+  void unopenableSegmentWithAnUnreadableSizeDoesNotPreventTheStart() throws IOException {
+    FileSystem.FileId segmentId = disk.getFileId(SEGMENT);
+    FileSystem fileSystem =
+        new ForwardingFileSystem(disk) {
+          @Override
+          public File openFile(String name) throws IOException {
+            checkInode(name);
+            return super.openFile(name);
+          }
+
+          @Override
+          public long readFileSize(String name) throws IOException {
+            checkInode(name);
+            return super.readFileSize(name);
+          }
+
+          private void checkInode(String name) throws IOException {
+            if (getFileId(name).equals(segmentId)) {
+              throw new IOException("Input/output error");
+            }
+          }
+        };
+    disk.killProcess();
+
+    assertThatCode(() -> new StorageFixture(fileSystem, OPTIONS)).doesNotThrowAnyException();
   }
 
   private void restartStorage() throws IOException {

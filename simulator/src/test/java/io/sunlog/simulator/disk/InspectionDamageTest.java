@@ -11,6 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The inspection of a stopped replica reports damage that fails no checksum. */
 class InspectionDamageTest {
@@ -35,6 +36,18 @@ class InspectionDamageTest {
         .singleElement()
         .asString()
         .containsPattern("lacks the indexes \\D*" + Long.parseLong(name.substring(5)) + "\\b");
+  }
+
+  @Test
+  @ExpectedToFail(value = "LOSS-43", withExceptions = AssertionError.class)
+  void deletedFirstFeedSegmentOfFormat1IsDamage() throws IOException {
+    writeFeed(OPTIONS);
+    FormatVersions.setVersion1(disk, "identity");
+    disk.deleteFile("absent-indexes");
+    disk.deleteFile("retained-index");
+    disk.deleteFile("feed-0000000000000000001");
+
+    assertThat(findDamage()).singleElement().asString().contains("lacks the indexes");
   }
 
   @Test

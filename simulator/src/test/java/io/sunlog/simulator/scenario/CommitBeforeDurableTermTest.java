@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.core.disk.DiskRequest;
 import io.sunlog.core.support.Limits;
+import io.sunlog.simulator.cluster.InventoryRequests;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -25,6 +26,40 @@ class CommitBeforeDurableTermTest extends Scenario {
     assertOldLeaderKeepsRunning(replica -> replica.hangDiskQueue(DiskRequest.Queue.LOG));
   }
 
+  @Test
+  void followerFetchesNoSnapshotOfTheOldTermBeforeItsTermIsDurable() {
+    builder.setLimits(new Limits.Builder().setSnapshotIntervalBytes(16 << 10).build());
+    startCluster();
+    long oldTerm = cluster.getStatus(TOKYO_1).term();
+    network.isolateReplicas(LONDON_2);
+    long lastIndex = cluster.getStatus(TOKYO_1).lastIndex();
+    for (int snapshotCount = 0; snapshotCount < 4; snapshotCount++) {
+      awaitOk(submitWrite(TOKYO_1, InventoryRequests.appendRecord(60_000)));
+      cluster.runFor(ofSeconds(1));
+    }
+    network.isolateReplicas(TOKYO_1);
+    pollUntil("a new term", () -> cluster.getStatus(LONDON_1).term() > oldTerm);
+    cluster.runFor(ofSeconds(2));
+    getReplica(LONDON_2).hangDiskQueue(DiskRequest.Queue.LOG);
+    network.healAllLinks();
+    cluster.runFor(ofSeconds(5));
+    assertThat(cluster.getStatus(LONDON_2).term()).isGreaterThan(oldTerm);
+
+    restartIsolatedFollower();
+
+    assertThat(cluster.getStatus(LONDON_2).term()).isEqualTo(oldTerm);
+    assertThat(cluster.getStatus(LONDON_2).commitIndex()).isLessThanOrEqualTo(lastIndex);
+    healAndCheckHistory();
+  }
+
+  private void restartIsolatedFollower() {
+    network.isolateReplicas(LONDON_2);
+    getReplica(LONDON_2).killProcess();
+    cluster.runFor(ofSeconds(1));
+    getReplica(LONDON_2).repairDiskSpeed();
+    getReplica(LONDON_2).startProcess();
+  }
+
   private void assertOldLeaderKeepsRunning(Consumer<SimulatedReplica> delayLogWrites) {
     startCluster();
     long oldTerm = cluster.getStatus(TOKYO_1).term();
@@ -38,11 +73,7 @@ class CommitBeforeDurableTermTest extends Scenario {
     pollUntil("london-2 to commit", () -> cluster.getStatus(LONDON_2).commitIndex() == index);
     cluster.runFor(ofMillis(50));
 
-    network.isolateReplicas(LONDON_2);
-    getReplica(LONDON_2).killProcess();
-    cluster.runFor(ofSeconds(1));
-    getReplica(LONDON_2).repairDiskSpeed();
-    getReplica(LONDON_2).startProcess();
+    restartIsolatedFollower();
     network.releaseAllRules();
     network.healLink(TOKYO_1, LONDON_2);
     cluster.runFor(ofSeconds(2));

@@ -52,6 +52,32 @@ class ForkedLogInstallTest extends LivenessScenario {
     healAndCheckHistory();
   }
 
+  @Test
+  void snapshotThatEndsInsideAForkedEntryStopsTheReplica() {
+    SimulatedReplica snapshot = sellSeatAfterMachineSnapshot();
+    writeUntilLogIsCompacted(TOKYO_1);
+    network.isolateReplicas(TOKYO_1);
+    assertWritesResume(LONDON_1);
+    cluster.acceptForkAfterRevert();
+    long lastLostIndex = cluster.getStatus(TOKYO_1).lastIndex();
+    awaitIdleLeader().revertMachine(snapshot, true);
+    // Simultaneous orders form one entry, which ends after lastLostIndex.
+    for (long index = cluster.getStatus(TOKYO_1).lastIndex(); index <= lastLostIndex; index++) {
+      submitOrder(TOKYO_1, SEAT + 1);
+    }
+    cluster.runFor(ofMillis(20));
+    network.dropMessages(hasType(Message.ContinuityCheck.class));
+    getReplica(TOKYO_1).restartProcess();
+    getReplica(TOKYO_1).expectFailure();
+    network.healAllLinks();
+
+    assertThatCode(() -> cluster.runFor(ofSeconds(8))).doesNotThrowAnyException();
+
+    assertThat(getReplica(TOKYO_1).getStopReason()).contains("snapshot ends inside");
+    assertThat(getReporters(SNAPSHOT_INSTALLED)).doesNotContain(TOKYO_1);
+    healAndCheckHistory();
+  }
+
   /** Returns the snapshot of the leader's machine. Its neighbor misses the sale. */
   private SimulatedReplica sellSeatAfterMachineSnapshot() {
     builder.setLimits(new Limits.Builder().setSnapshotIntervalBytes(16 << 10).build());
