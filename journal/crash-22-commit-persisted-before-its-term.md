@@ -19,4 +19,5 @@ Ignoring a restarted peer's commit index was rejected on paper, as it exposes re
 For one fsync after a change of term, a kill loses the knowledge of such commits. That matters only to a recovery from at most `f` disks (LOSS-26).
 
 ## Test
-`CommitBeforeDurableTermTest` failed before the fix. The two snapshot paths have no test of their own, and there is no script for real processes.
+`CommitBeforeDurableTermTest` failed before the fix. Its `followerSavesNoSnapshotBeforeItsTermIsDurable` and `followerFetchesNoSnapshotOfTheOldTermBeforeItsTermIsDurable` were added later for the two snapshot paths. The second asserts what the follower recovers, not that the old leader keeps running.
+Planted bugs: `commit-persisted-before-term`, `snapshot-fetched-before-term`. There is no script for real processes.

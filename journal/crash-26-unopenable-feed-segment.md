@@ -10,6 +10,6 @@
 
 **Attempts and alternatives.** One attempt. Taking the file as empty was rejected by reasoning: a damaged start bounds a file's indexes by its size, and would have deleted it.
 
-**Cost and limits.** The replica still stops if the file cannot be renamed either. It also stops if it cannot open a segment for an fsync, but the next start succeeds. If `stat` fails too, reads and starts fail as before.
+**Cost and limits.** The replica still stops if the file cannot be renamed either. That breaks no promise, because a failed write is documented to stop it. It also stops if it cannot open a segment for an fsync, but the next start succeeds. If `stat` fails too, reads and starts fail as before. That stays open, and no fix was attempted: a start needs the size to bound the indexes. `FeedReadErrorTest.unopenableSegmentWithAnUnreadableSizeDoesNotPreventTheStart` is expected to fail.
 
 **Tests.** `FeedReadErrorTest.unopenableSegmentBecomesAGapAndKeepsItsRecords` failed before the fix. The script is `unopenable_feed_segment_stops_replica.py`.

@@ -16,7 +16,8 @@ A start that cannot open the runtime directory first left no record. It now coun
 ## Cost
 
 While the writes fail or the directory cannot be opened, a restarted replica needs a leader or all peers. So does one that is killed while it creates its mark.
-A truncated mark has no data path, so `RuntimeDirectory.findHighestPosition` omits it.
+A truncated mark has no data path, so `RuntimeDirectory.findHighestPosition` first omitted it. By the code, a restore or recovery under a clock that was set back could then reissue ids, and an offline command could miss the systemd unit's mark.
+The mark now keeps the path's digest before the truncated part. `MarkFailureTest.truncatedMarkCountsForTheHighestPositionOfItsPathOnly` failed before that.
 
 ## What is open
 

@@ -20,6 +20,13 @@ Reporting damage for a log without metadata was rejected by reasoning: it is fla
 
 Such a start writes a new `identity`, and leaves one more mark in the runtime directory. A start still deletes the marks of replaced directories beyond the 256 newest.
 
+## Remainders
+
+A developer (a model) reproduced these on simulated disks, in `MarkFailureTest`. Neither has a script for real processes.
+
+- A failed write of `latest-mark-*` at a rejoin was never repeated, so a snapshot from before the wipe passed until the next start. It is now repeated after each fsync. Meanwhile the file is truncated, and a start counts as a copy, as it does after a kill during the file's creation. Both tests failed before this fix, the first attempt. Planted bug: `latest-mark-not-retried`.
+- Open: if all files have one id, a new `identity` has the same mark, and the start lowers it. No fix was attempted, and the test is expected to fail. Its first version derived the ids from the names, and the rollback was detected.
+
 ## Tests
 
 `MarkPreservationTest` crashes a start at each operation of the data volume, in ten states of the directory and the mark.

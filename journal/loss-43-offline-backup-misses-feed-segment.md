@@ -10,6 +10,6 @@
 
 **Attempts and alternatives.** One attempt.
 
-**Cost and limits.** A gap that a replica has not yet fetched also gives exit code 1. So does a kill between the deletion of an expired segment and the record of it. Format 1 has no such record, so a deleted first segment counts as expired there.
+**Cost and limits.** A gap that a replica has not yet fetched also gives exit code 1. So does a kill between the deletion of an expired segment and the record of it. Format 1 has no such record, so a deleted first segment counts as expired there. That stays open: retention leaves the same files, so the directory cannot show the difference. `InspectionDamageTest.deletedFirstFeedSegmentOfFormat1IsDamage` is expected to fail.
 
 **Tests.** `InspectionDamageTest.emptiedOrDeletedFeedSegmentIsDamage` fails without the fix. The script is `offline_backup_damage.py`.

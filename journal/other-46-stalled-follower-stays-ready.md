@@ -10,6 +10,6 @@
 
 **Attempts and alternatives.** One attempt. An unconditional check was rejected: a stall of shared storage would remove every gateway.
 
-**Cost and limits.** At the start or end of a wide stall, a follower can be not ready until its peers' next heartbeats. A backup is one attempt, so one that starts before the stall is detected (1.5 s after a write) still fails. The embedded `isReady` is unchanged.
+**Cost and limits.** At the start or end of a wide stall, a follower can be not ready until its peers' next heartbeats. A backup is one attempt, so one that starts before the stall is detected (1.5 s after a write) still fails. That breaks no promise: the command exits with 1 and publishes no file, as when its source crashes, and a later one chooses a ready replica. The embedded `isReady` is unchanged.
 
 **Tests.** `StalledDiskReadinessTest.stalledFollowerIsNotReadyAndIsNoCompleteFeedCopy` failed before the fix. The script is `stalled_follower_fails_backups.py`.

@@ -6,7 +6,7 @@ An independent tester of the core (a model) found it on real processes, with `cl
 
 **Cause.** Before an install, `SnapshotOfferGate` commits the entries that the snapshot or a term's end proves, by term and index. [WRONG-14](wrong-14-reverted-machine.md)'s rule for a former leader's own entries covered only appends. The peers had evicted the entries, so they sent no digest.
 
-**Fix.** The gate commits nothing in the last term of a log that may be forked. The same mistake was in the install, which keeps a log that has the snapshot's position: the replica then served the forked entries to a peer that caught up. It now records that index in its metadata, and starts its log there, also after a restart. A snapshot that ends inside one of its entries proves the fork, and stops it; that branch has no test.
+**Fix.** The gate commits nothing in the last term of a log that may be forked. The same mistake was in the install, which keeps a log that has the snapshot's position: the replica then served the forked entries to a peer that caught up. It now records that index in its metadata, and starts its log there, also after a restart. A snapshot that ends inside one of its entries proves the fork, and stops it (`snapshotThatEndsInsideAForkedEntryStopsTheReplica`, planted bug `snapshot-splits-own-entry`).
 
 **Attempts.** Truncating the tail was rejected by reasoning, as the entries after the snapshot can be one of a sale's three copies. Compacting the log does not suffice, because storage deletes only whole segments. The second version of the tests reached no offer, since the peers had not compacted their logs.
 
