@@ -26,3 +26,4 @@ During an overload, a gateway can make its first change of proxy 2.5 s sooner.
 
 `ProxyFallbackTest.gatewayLeavesAProxyThatReportsTimeouts` (5 of 6 seeds) and `timeoutOfAWriteFromBeforeTheChoiceOfTheProxyCounts` failed before the fix.
 The planted bug is `proxy-timeout-is-ignored`.
+The script then passed with a gap of 5.6 s. A run before it failed in its set-up, since the restarted proxy counted as slow on busy cores.

@@ -98,7 +98,7 @@ class Cluster:
         self.inject_fault("kill", replica_id)
         with open(os.path.join(self.directory, "logs", replica_id + ".log"), "a") as log:
             self.processes[replica_id] = subprocess.Popen(
-                ["./sunlog", "serve", "--config", path], stdout=log, stderr=log,
+                ["./sunlog", "serve", "--config", path], stdout=log, stderr=log, start_new_session=True,
                 env={**os.environ, "SUNLOG_JAVA_OPTIONS": "-Xmx1g -XX:TieredStopAtLevel=1"})
         self.wait_until(lambda: self.get_status(replica_id).get("ready"), f"{replica_id} is ready", 90)
 
