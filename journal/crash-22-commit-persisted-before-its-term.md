@@ -19,5 +19,5 @@ Ignoring a restarted peer's commit index was rejected on paper, as it exposes re
 For one fsync after a change of term, a kill loses the knowledge of such commits. That matters only to a recovery from at most `f` disks (LOSS-26).
 
 ## Test
-`CommitBeforeDurableTermTest` failed before the fix. Its `followerSavesNoSnapshotBeforeItsTermIsDurable` and `followerFetchesNoSnapshotOfTheOldTermBeforeItsTermIsDurable` were added later for the two snapshot paths. The second asserts what the follower recovers, not that the old leader keeps running.
+`CommitBeforeDurableTermTest` failed before the fix. Its `followerSavesNoSnapshotBeforeItsTermIsDurable` and `followerFetchesNoSnapshotOfTheOldTermBeforeItsTermIsDurable` were added later for the two snapshot paths. The second asserts what the follower requests and recovers, not that the old leader keeps running. Its first version ignored the requests, and passed without the rule, because an install with a digest also waits for the log.
 Planted bugs: `commit-persisted-before-term`, `snapshot-fetched-before-term`. There is no script for real processes.

@@ -1,5 +1,6 @@
 package io.sunlog.simulator.scenario;
 
+import static io.sunlog.core.context.ProtocolEvent.SNAPSHOT_TRANSFER_STARTED;
 import static io.sunlog.simulator.scenario.Messages.carriesEntry;
 import static io.sunlog.simulator.scenario.Messages.isTo;
 import static java.time.Duration.ofMillis;
@@ -7,9 +8,12 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.core.disk.DiskRequest;
+import io.sunlog.core.message.Message;
 import io.sunlog.core.support.Limits;
 import io.sunlog.simulator.cluster.InventoryRequests;
 import io.sunlog.simulator.cluster.SimulatedReplica;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
@@ -41,9 +45,21 @@ class CommitBeforeDurableTermTest extends Scenario {
     pollUntil("a new term", () -> cluster.getStatus(LONDON_1).term() > oldTerm);
     cluster.runFor(ofSeconds(2));
     getReplica(LONDON_2).hangDiskQueue(DiskRequest.Queue.LOG);
+    List<Message> chunkRequests = new ArrayList<>();
+    network.dropMessages(
+        envelope -> {
+          if (envelope.sender() == LONDON_2
+              && envelope.message() instanceof Message.SnapshotChunkRequest) {
+            chunkRequests.add(envelope.message());
+          }
+          return false;
+        });
     network.healAllLinks();
     cluster.runFor(ofSeconds(5));
     assertThat(cluster.getStatus(LONDON_2).term()).isGreaterThan(oldTerm);
+    assertThat(getReporters(SNAPSHOT_TRANSFER_STARTED)).contains(LONDON_2);
+    // The install waits for the log only if the offer has a digest.
+    assertThat(chunkRequests).isEmpty();
 
     restartIsolatedFollower();
 
