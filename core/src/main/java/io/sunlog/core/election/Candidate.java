@@ -445,7 +445,7 @@ public final class Candidate {
     if (request.bootIds().isEmpty()) {
       startLeadership.accept(new Payload.NoOp(context.getSelf()));
     } else {
-      recovery.getFormationGuard().assignFormationId(request.bootIds());
+      recovery.getFormationGuard().assignFormationId(request.bootIds(), request.recovery());
       terms.enterGeneration(request.term());
       Payload firstEntry = new Payload.RejoinAll(context.getSelf(), request.bootIds());
       if (request.recovery()) {

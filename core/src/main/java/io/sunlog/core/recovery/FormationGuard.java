@@ -8,7 +8,7 @@ import io.sunlog.core.peer.PeerTable;
 import io.sunlog.core.state.Metadata;
 import io.sunlog.core.support.Timeouts;
 import java.util.List;
-import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,9 +19,13 @@ public final class FormationGuard {
   /** How long a report counts, and how long an empty disk waits for a conflicting one. */
   private static final long REPORT_TIMEOUT_NANOS = 1000 * Timeouts.MILLISECOND;
 
+  /** Follows a recovery whose survivors had all lost the id. Every derived id is odd. */
+  private static final long UNKNOWN_FORMATION_ID = 2;
+
   /** A series of one peer's heartbeats with the same formation. */
   private record Report(
       boolean hasFormation,
+      boolean hasEntries,
       long formationId,
       ReplicaContext.Stopwatch sinceFirstHeartbeat,
       ReplicaContext.Stopwatch sinceLastHeartbeat) {}
@@ -40,9 +44,10 @@ public final class FormationGuard {
 
   /**
    * Derives the id from the random {@code bootIds} of the election by all replicas that this
-   * replica has won, unless an earlier one has fixed it. Call it before entering the generation.
+   * replica has won, unless an earlier one has fixed it. Call it before entering the generation. A
+   * recovery continues an existing log, so it derives none.
    */
-  public void assignFormationId(List<Long> bootIds) {
+  public void assignFormationId(List<Long> bootIds, boolean isRecovery) {
     PeerTable peers = local.peers();
     if (metadata.getGeneration() == 0
         && peers.countPeers(peer -> !peers.supportsProtocol(peer, 3)) == 0) {
@@ -50,7 +55,7 @@ public final class FormationGuard {
       for (long bootId : bootIds) {
         hash = 31 * hash + bootId;
       }
-      metadata.setFormationId(hash | 1);
+      metadata.setFormationId(isRecovery ? UNKNOWN_FORMATION_ID : hash | 1);
     }
   }
 
@@ -62,13 +67,16 @@ public final class FormationGuard {
   boolean admitHeartbeat(int sender, Message.Heartbeat heartbeat) {
     Report previous = reports[sender];
     boolean hasFormation = heartbeat.generation() > 0;
+    boolean hasEntries = heartbeat.lastPosition().term() > 0;
     Report report =
         previous != null
                 && previous.hasFormation() == hasFormation
+                && previous.hasEntries() == hasEntries
                 && previous.formationId() == heartbeat.formationId()
             ? previous
             : new Report(
                 hasFormation,
+                hasEntries,
                 heartbeat.formationId(),
                 context.startStopwatch(),
                 context.createStopwatch());
@@ -76,14 +84,22 @@ public final class FormationGuard {
     report.sinceLastHeartbeat().restart();
     if (!hasFormation
         || (metadata.getGeneration() > 0 && heartbeat.formationId() == metadata.getFormationId())
+        || heartbeat.formationId() == UNKNOWN_FORMATION_ID
+        || metadata.getFormationId() == UNKNOWN_FORMATION_ID
         || hasVotedInLaterGeneration(heartbeat.generation())) {
       return true;
     }
     boolean isClustersFormation =
         heartbeat.serving()
-            || countReports(id -> id == heartbeat.formationId()) > context.getReplicaCount() / 2;
+            || countHolders(heartbeat.formationId()) > context.getReplicaCount() / 2;
     if (mayJoinGeneration(heartbeat.generation())) {
       return isClustersFormation || isUndisputed(report);
+    }
+    if (hasOnlyCopiedId()
+        && heartbeat.generation() == metadata.getGeneration()
+        && (isClustersFormation || (hasEntries && countHolders(metadata.getFormationId()) == 0))) {
+      metadata.setFormationId(heartbeat.formationId());
+      return true;
     }
     if (isClustersFormation && !local.terms().hasRecentLeaderMessage()) {
       throw new IllegalStateException(
@@ -119,12 +135,23 @@ public final class FormationGuard {
 
   /** Before a recovery, a single survivor may have the only report of the cluster's formation. */
   private boolean isUndisputed(Report report) {
-    return countReports(id -> id != report.formationId()) == 0
+    return countReports(other -> other.formationId() != report.formationId()) == 0
         && (report.sinceFirstHeartbeat().hasElapsed(REPORT_TIMEOUT_NANOS)
             || local.peers().countPeers(peer -> reports[peer] == null) == 0);
   }
 
-  private int countReports(LongPredicate matchesFormationId) {
+  private boolean hasOnlyCopiedId() {
+    return local.log().getLastIndex() == 0
+        && metadata.getLastCommittedTerm() == 0
+        && metadata.getUnanimousVoteTerm() == 0;
+  }
+
+  /** A peer without entries may have copied the id from one stale directory. */
+  private int countHolders(long formationId) {
+    return countReports(report -> report.hasEntries() && report.formationId() == formationId);
+  }
+
+  private int countReports(Predicate<Report> condition) {
     return local
         .peers()
         .countPeers(
@@ -132,7 +159,7 @@ public final class FormationGuard {
               Report report = reports[peer];
               return report != null
                   && report.hasFormation()
-                  && matchesFormationId.test(report.formationId())
+                  && condition.test(report)
                   && !report.sinceLastHeartbeat().hasElapsed(REPORT_TIMEOUT_NANOS);
             });
   }

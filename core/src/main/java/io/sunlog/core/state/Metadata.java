@@ -179,6 +179,7 @@ public final class Metadata {
   }
 
   public void setFormationId(long formationId) {
+    changed |= this.formationId != formationId;
     this.formationId = formationId;
     changed = true;
   }

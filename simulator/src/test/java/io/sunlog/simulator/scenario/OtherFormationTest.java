@@ -6,11 +6,19 @@ import static io.sunlog.simulator.scenario.Messages.isTo;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.sunlog.core.message.Message;
+import io.sunlog.core.request.Request.Recover;
+import io.sunlog.core.support.Limits;
 import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.simulator.cluster.SimulatedReplica;
+import io.sunlog.simulator.disk.MemoryFileSystem;
+import java.io.IOException;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The rules for peers of another formation. The monitors follow one log, so heartbeats are
@@ -54,22 +62,82 @@ class OtherFormationTest extends Scenario {
     assertWritesResume(getReplicasExcept(majority));
   }
 
-  @Test
-  void emptyDiskDoesNotJoinTheFormationOfItsFirstHeartbeat() {
+  @ParameterizedTest(name = "generation {0}")
+  @ValueSource(longs = {1, 60_000})
+  void emptyDiskDoesNotJoinTheFormationOfItsFirstHeartbeat(long generation) {
     startCluster();
     getReplica(LONDON_2).wipeDisk();
     network.dropMessages(isTo(LONDON_2).and(isFrom(getReplicasExcept(LONDON_1))));
     network.dropMessages(isTo(LONDON_1));
-    rewriteFormation(OTHER_FORMATION_ID, 1, LONDON_1);
+    rewriteFormation(OTHER_FORMATION_ID, generation, LONDON_1);
     cluster.runFor(ofSeconds(3));
 
     getReplica(LONDON_2).startProcess();
     cluster.runFor(ofMillis(500));
     network.releaseAllRules();
-    rewriteFormation(OTHER_FORMATION_ID, 1, LONDON_1);
+    rewriteFormation(OTHER_FORMATION_ID, generation, LONDON_1);
     cluster.runFor(ofSeconds(5));
 
     assertThat(cluster.getStatus(LONDON_2).ready()).isTrue();
+  }
+
+  @Test
+  void emptyDiskLeavesTheFormationOfAStaleDirectoryThatStartedFirst() {
+    startCluster();
+    getReplica(LONDON_2).wipeDisk();
+    network.isolateReplicas(LONDON_1, LONDON_2);
+    network.dropMessages(isTo(LONDON_1));
+    rewriteFormation(OTHER_FORMATION_ID, 1, LONDON_1);
+    cluster.runFor(ofSeconds(3));
+    getReplica(LONDON_2).startProcess();
+    cluster.runFor(ofSeconds(3));
+
+    network.healAllLinks();
+
+    assertThatCode(() -> cluster.runFor(ofSeconds(5))).doesNotThrowAnyException();
+    assertThat(cluster.getStatus(LONDON_2).ready()).isTrue();
+  }
+
+  @Test
+  void emptyDisksDoNotGiveAStaleDirectoryAMajority() {
+    startCluster();
+    int[] empty = {TOKYO_1, TOKYO_2, SEOUL, LONDON_2};
+    applyToReplicas(SimulatedReplica::wipeDisk, empty);
+    network.dropMessages(isTo(LONDON_1));
+    cluster.runFor(ofSeconds(3));
+    rewriteFormation(OTHER_FORMATION_ID, 1, TOKYO_1, TOKYO_2, SEOUL, LONDON_1, LONDON_2);
+
+    applyToReplicas(SimulatedReplica::startProcess, empty);
+
+    assertThatCode(() -> cluster.runFor(ofSeconds(5))).doesNotThrowAnyException();
+    assertThat(getReplica(VIRGINIA_1).isRunning()).isTrue();
+  }
+
+  @Test
+  void recoveryBySurvivorWithoutMetadataFencesEarlierDirectories() throws IOException {
+    builder.setLimits(new Limits.Builder().setSnapshotIntervalBytes(1).build());
+    startCluster();
+    sellSeat(TOKYO_1, SEAT);
+    cluster.runFor(ofSeconds(2));
+    applyToReplicas(SimulatedReplica::killProcess, getAllReplicas());
+    MemoryFileSystem earlierDirectory = getReplica(TOKYO_1).copyDisk();
+    cluster.acceptRecoveryLoss();
+    applyToReplicas(SimulatedReplica::wipeDisk, getReplicasExcept(LONDON_1));
+    RestoredClusterTest.deleteLog(getReplica(LONDON_1));
+    cluster.runFor(ofSeconds(1));
+    applyToReplicas(SimulatedReplica::startProcess, getAllReplicas());
+    cluster.runFor(ofSeconds(5));
+    awaitOk(cluster.submitRequest(LONDON_1, new Recover(true)));
+    cluster.awaitReady();
+    applyToReplicas(SimulatedReplica::killProcess, getReplicasExcept(LONDON_1));
+    cluster.runFor(ofSeconds(4));
+
+    getReplica(TOKYO_1).rollBackDisk(earlierDirectory);
+    getReplica(TOKYO_1).expectFailure();
+    getReplica(TOKYO_1).startProcess();
+    cluster.runFor(ofSeconds(3));
+
+    assertThat(getReplica(TOKYO_1).getStopReason()).contains("fenced");
   }
 
   private void assertReplicaStopsAmongPeersOf(long formationId) {

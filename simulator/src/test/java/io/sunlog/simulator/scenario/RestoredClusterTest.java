@@ -233,7 +233,7 @@ class RestoredClusterTest extends Scenario {
         .state();
   }
 
-  private static void deleteLog(SimulatedReplica replica) throws IOException {
+  static void deleteLog(SimulatedReplica replica) throws IOException {
     replica.killProcess();
     // This only tells the monitors that the files change.
     replica.corruptDisk(_ -> {});
