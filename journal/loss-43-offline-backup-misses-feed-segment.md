@@ -10,6 +10,13 @@
 
 **Attempts and alternatives.** One attempt.
 
-**Cost and limits.** A gap that a replica has not yet fetched also gives exit code 1. So does a kill between the deletion of an expired segment and the record of it. Format 1 has no such record, so a deleted first segment counts as expired there. That stays open: retention leaves the same files, so the directory cannot show the difference. `InspectionDamageTest.deletedFirstFeedSegmentOfFormat1IsDamage` is expected to fail.
+**Cost and limits.** A gap that a replica has not yet fetched also gives exit code 1. Format 1 has no record of the retention, so a deleted first segment counts as expired there. That stays open: retention leaves the same files, so the directory cannot show the difference. `InspectionDamageTest.deletedFirstFeedSegmentOfFormat1IsDamage` is expected to fail.
 
 **Tests.** `InspectionDamageTest.emptiedOrDeletedFeedSegmentIsDamage` fails without the fix. The script is `offline_backup_damage.py`.
+
+## Follow-up
+
+An independent tester of the feed and client fixes (a model) found two faults. Each fix took one attempt, and each test in `FeedMaintenanceFaultTest` failed before it.
+
+- The backup exited with 0 without the intact records of a detached file, because 30 failed reads had made their indexes absent. The inspection now reads such a file too, reports its readable records as pending, and backs them up. Records from before a recovery are reported, but not backed up. A detached file with a lasting read error now gives exit code 1 until it expires. The test is `inspectionReadsDetachedRecordsThatCountAsAbsent`, and the script is `offline_backup_omits_readable_detached_records.py`.
+- A kill between the deletion of an expired segment and the write of `retained-index` was reported as damage, a regression of the first fix. The index is now saved first. If that write fails, the segment is still deleted, and the replica stops. The test is `killDuringRetentionIsNoDamage`, and the script is `kill_during_retention_reports_damage.py`.

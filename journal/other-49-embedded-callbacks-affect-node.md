@@ -20,4 +20,10 @@ The node publishes a second future, and replaces it once a caller has completed 
 
 ## Cost
 
-None. Callers that already hold the published future still share its timeout.
+None.
+
+## Follow-up
+
+An independent tester of the feed and client fixes (a model) showed that one caller's `orTimeout` still failed the future that an earlier caller held. `TerminationFuture` replaces the second future: it ignores `cancel`, `complete` and `completeExceptionally`, and a timeout applies to a copy. So a program must use the future that `orTimeout` returns. `completeAsync` and the `obtrude` methods are not intercepted.
+
+`TerminationFutureTest` failed before this fix. The script is `termination_future_is_shared.py`.

@@ -42,7 +42,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
@@ -61,11 +60,7 @@ final class RunningNode implements SunlogNode {
   private final List<InetSocketAddress> peerAddresses;
   private final List<LongConsumer> feedListeners = new CopyOnWriteArrayList<>();
   private final CompletableFuture<Void> listening = new CompletableFuture<>();
-  private final CompletableFuture<Void> termination = new CompletableFuture<>();
-
-  /** Follows {@link #termination}. It is replaced if a caller completes it, as by a timeout. */
-  private final AtomicReference<CompletableFuture<Void>> publishedTermination =
-      new AtomicReference<>(new CompletableFuture<>());
+  private final TerminationFuture termination = new TerminationFuture();
 
   /** Keeps storage open while the feed is being read, and guards {@code storageClosed}. */
   private final ReadWriteLock storageLock = new ReentrantReadWriteLock();
@@ -288,10 +283,7 @@ final class RunningNode implements SunlogNode {
 
   @Override
   public CompletableFuture<Void> getTerminationFuture() {
-    CompletableFuture<Void> published =
-        publishedTermination.updateAndGet(
-            future -> future.isDone() ? new CompletableFuture<>() : future);
-    return termination.isDone() ? termination : published;
+    return termination;
   }
 
   @Override
@@ -336,14 +328,10 @@ final class RunningNode implements SunlogNode {
       logger.logFailure("the replica has stopped: " + failure.getMessage(), failure);
     }
     logger.close();
-    if (failure == null) {
-      termination.complete(null);
-      publishedTermination.get().complete(null);
-    } else {
+    if (failure != null) {
       listening.completeExceptionally(failure);
-      termination.completeExceptionally(failure);
-      publishedTermination.get().completeExceptionally(failure);
     }
+    termination.publishResult(failure);
   }
 
   private void releaseResources() {

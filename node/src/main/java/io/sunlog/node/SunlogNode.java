@@ -164,7 +164,9 @@ public interface SunlogNode extends AutoCloseable {
 
   /**
    * Returns a future that completes when the replica has stopped and released its files and ports:
-   * normally after {@link #close}, and exceptionally with the cause after a failure.
+   * normally after {@link #close}, and exceptionally with the cause after a failure. It ignores
+   * {@code cancel} and {@code complete}, and {@code orTimeout} and {@code completeOnTimeout} return
+   * a copy.
    */
   @StableApi
   CompletableFuture<Void> getTerminationFuture();

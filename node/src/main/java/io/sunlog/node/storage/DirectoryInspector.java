@@ -272,7 +272,8 @@ public final class DirectoryInspector implements Closeable {
 
   /**
    * Reports the detached segments whose repair is pending, and adds their runs of the present
-   * generation to the feed, unless it has a part of them.
+   * generation to the feed, unless it has a part of them. An absent index is pending if its record
+   * has become readable again.
    */
   private void inspectDetachedFeed(long snapshotIndex, @Nullable Metadata metadata)
       throws IOException {
@@ -285,18 +286,16 @@ public final class DirectoryInspector implements Closeable {
       }
       IndexSet gaps =
           IndexSet.ofRange(indexes.first(), Math.min(indexes.last(), snapshotIndex))
-              .withoutIndexes(stored)
-              .withoutIndexes(absent);
+              .withoutIndexes(stored);
       if (gaps.isEmpty()) {
         continue;
       }
-      damage.add(
-          "damage has detached %s, and the feed still lacks the indexes %s"
-              .formatted(fileSystem.getPath(name), gaps));
+      IndexSet pending = gaps.withoutIndexes(absent);
       try (FeedFile file = new FeedFile(fileSystem, name)) {
         for (FeedSegment part :
             new FeedSalvage(fileSystem, file, name).findIntactParts(indexes.first())) {
           IndexSet partIndexes = IndexSet.ofRange(part.header.firstIndex(), part.lastIndex);
+          pending = pending.withIndexes(removeSkippedIndexes(gaps.intersectWith(partIndexes)));
           FeedSegment.Cursor cursor = part.openCursor(file, part.header.firstIndex());
           if (metadata != null
               && !partIndexes.isEmpty()
@@ -307,6 +306,11 @@ public final class DirectoryInspector implements Closeable {
             stored = stored.withIndexes(partIndexes);
           }
         }
+      }
+      if (!pending.isEmpty()) {
+        damage.add(
+            "damage has detached %s, and the feed still lacks the indexes %s"
+                .formatted(fileSystem.getPath(name), pending));
       }
     }
   }
@@ -324,21 +328,32 @@ public final class DirectoryInspector implements Closeable {
   /** Reports the indexes through {@code snapshotIndex} that a start would fetch from a peer. */
   private void verifyFeedCoverage(long snapshotIndex) throws IOException {
     IndexSet gaps =
-        IndexSet.ofRange(findRetainedIndex(snapshotIndex), snapshotIndex)
-            .withoutIndexes(collectStoredIndexes())
-            .withoutIndexes(AbsentIndexFile.readIndexes(fileSystem));
-    for (IndexSet.Range gap : gaps.ranges()) {
-      // A recovery entry follows the indexes that it skips.
-      for (AppliedEntry next : readFeed(gap.last() + 1, gap.last() + 1)) {
-        long previousIndex = next.entry().getPreviousIndex();
-        gaps = gaps.withoutIndexes(IndexSet.ofRange(previousIndex + 1, gap.last()));
-      }
-    }
+        removeSkippedIndexes(
+            IndexSet.ofRange(findRetainedIndex(snapshotIndex), snapshotIndex)
+                .withoutIndexes(collectStoredIndexes())
+                .withoutIndexes(AbsentIndexFile.readIndexes(fileSystem)));
     if (!gaps.isEmpty()) {
       damage.add(
           "the change feed in %s lacks the indexes %s: a segment is missing, truncated or not yet fetched"
               .formatted(fileSystem.getPath(""), gaps));
     }
+  }
+
+  /** Returns {@code gaps} without the indexes that a recovery entry after a gap skips. */
+  private IndexSet removeSkippedIndexes(IndexSet gaps) throws IOException {
+    IndexSet remaining = gaps;
+    for (IndexSet.Range gap : gaps.ranges()) {
+      Map.Entry<Long, FeedSegment> segment = feedSegmentsByLastIndex.higherEntry(gap.last());
+      if (segment == null) {
+        break;
+      }
+      long nextIndex = Math.max(gap.last() + 1, segment.getValue().header.firstIndex());
+      for (AppliedEntry next : readFeed(nextIndex, nextIndex)) {
+        long previousIndex = next.entry().getPreviousIndex();
+        remaining = remaining.withoutIndexes(IndexSet.ofRange(previousIndex + 1, gap.last()));
+      }
+    }
+    return remaining;
   }
 
   /** Version 1 did not record what its retention had deleted. */

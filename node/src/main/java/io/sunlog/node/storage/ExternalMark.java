@@ -374,7 +374,7 @@ final class ExternalMark implements Closeable {
 
   private void writeMarkFile(FileSystem directory, ByteBuffer content) throws IOException {
     if (file == null) {
-      file = openOrCreateFile(directory, markName);
+      file = openOrCreateFile(directory, markName, encodeFile(content));
     }
     file.write(content, 0);
     boolean writesPath = evidenceAcknowledged && !pathWritten;
@@ -389,6 +389,21 @@ final class ExternalMark implements Closeable {
       directory.syncDirectory();
       pathWritten = true;
     }
+  }
+
+  /** Returns the whole content of a new mark with {@code encodedRecord}. */
+  private ByteBuffer encodeFile(ByteBuffer encodedRecord) {
+    if (!evidenceAcknowledged) {
+      return encodedRecord;
+    }
+    String dataPath = dataDirectory.getPath("");
+    byte[] path = dataPath.getBytes(UTF_8);
+    return ByteBuffer.allocate(RECORD_BYTES + path.length)
+        .put(encodedRecord.duplicate())
+        .position(PATH_DIGEST_OFFSET)
+        .put(computePathDigest(dataPath))
+        .put(path)
+        .flip();
   }
 
   private void recordFailedWrite(IOException failure) throws IOException {
@@ -426,11 +441,26 @@ final class ExternalMark implements Closeable {
     }
   }
 
-  static FileSystem.File openOrCreateFile(FileSystem directory, String name) throws IOException {
+  /**
+   * A missing file appears atomically with {@code initialContent}, because an incomplete file is
+   * the evidence of a failed write. If that fails, the file is created empty.
+   */
+  static FileSystem.File openOrCreateFile(
+      FileSystem directory, String name, ByteBuffer initialContent) throws IOException {
     try {
       return directory.openFile(name);
     } catch (NoSuchFileException e) {
-      return directory.createFile(name);
+      try (TemporaryFile newFile = new TemporaryFile(directory, name)) {
+        newFile.appendBytes(initialContent.duplicate());
+        newFile.publishAs(name);
+      } catch (IOException _) {
+        // The caller's write repeats the attempt, and reports a lasting error.
+        directory.deleteFile(name + FileKind.TEMPORARY_SUFFIX);
+        if (!directory.listFiles().contains(name)) {
+          return directory.createFile(name);
+        }
+      }
+      return directory.openFile(name);
     }
   }
 

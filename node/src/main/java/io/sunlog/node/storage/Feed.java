@@ -372,14 +372,21 @@ final class Feed implements Closeable {
     }
   }
 
-  /** Syncs each segment that has at least {@code minUnsyncedBytes} to write. */
+  /**
+   * Syncs each segment that has at least {@code minUnsyncedBytes} to write. One that cannot be
+   * opened becomes a gap.
+   */
   void syncSegments(long minUnsyncedBytes) throws IOException {
     for (FeedSegment segment : copySegments()) {
       long sizeBytes = segment.sizeBytes;
       if (sizeBytes - segment.syncedBytes >= minUnsyncedBytes) {
-        try (FileSystem.File file = fileSystem.openFile(segment.name)) {
-          file.sync();
-          segment.syncedBytes = sizeBytes;
+        try (FeedFile file = new FeedFile(fileSystem, segment.name)) {
+          if (file.hasReadFailed()) {
+            repairSegment(segment, segment.openCursor(file, segment.header.firstIndex()), true);
+          } else {
+            file.sync();
+            segment.syncedBytes = sizeBytes;
+          }
         } catch (NoSuchFileException _) {
           discardSegmentIfMissing(segment);
         }
@@ -552,7 +559,13 @@ final class Feed implements Closeable {
     }
     synchronized (fileNameLock) {
       if (!hasSegmentAt(segment.header.firstIndex())) {
-        fileSystem.deleteFile(segment.name);
+        try {
+          // An inspection takes a missing segment at or after the saved index as damage.
+          saveRetainedIndex();
+        } finally {
+          // A full disk must not prevent the deletion.
+          fileSystem.deleteFile(segment.name);
+        }
       }
     }
     return true;

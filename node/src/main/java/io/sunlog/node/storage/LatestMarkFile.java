@@ -75,9 +75,9 @@ final class LatestMarkFile {
     ByteBuffer content = ByteBuffer.allocate(ExternalMark.RECORD_BYTES + path.length);
     int start = Records.beginRecord(content);
     Records.endRecord(content.put(markName.getBytes(UTF_8)), start);
-    content.position(ExternalMark.RECORD_BYTES).put(path);
-    try (FileSystem.File file = ExternalMark.openOrCreateFile(runtimeDirectory, name)) {
-      file.write(content.flip(), 0);
+    content.position(ExternalMark.RECORD_BYTES).put(path).flip();
+    try (FileSystem.File file = ExternalMark.openOrCreateFile(runtimeDirectory, name, content)) {
+      file.write(content, 0);
       file.sync();
       runtimeDirectory.syncDirectory();
       unwrittenMarkName = null;

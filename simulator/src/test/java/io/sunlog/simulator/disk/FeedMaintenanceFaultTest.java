@@ -1,0 +1,122 @@
+package io.sunlog.simulator.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sunlog.core.disk.DiskRequest;
+import io.sunlog.core.log.IndexSet;
+import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.state.Metadata;
+import io.sunlog.node.storage.DirectoryInspector;
+import io.sunlog.node.storage.FileSystem;
+import io.sunlog.node.storage.ForwardingFileSystem;
+import io.sunlog.node.storage.StorageOptions;
+import java.io.IOException;
+import java.lang.reflect.Method;
+import java.nio.file.AccessDeniedException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.platform.commons.support.ReflectionSupport;
+
+/** Faults during the retention, the fsync and the repair of feed segments. */
+class FeedMaintenanceFaultTest {
+  private static final StorageOptions OPTIONS = StorageFixture.createOptions(100_000);
+  private static final String SEGMENT = "feed-0000000000000000001";
+  private static final IndexSet ALL_INDEXES = IndexSet.ofRange(1, 500);
+
+  private final MemoryFileSystem disk = new MemoryFileSystem(1);
+
+  @Test
+  void inspectionReadsDetachedRecordsThatCountAsAbsent() throws IOException {
+    detachSegmentAsAbsent();
+    disk.setUnreadableFiles(_ -> false);
+
+    try (DirectoryInspector inspector = DirectoryInspector.open(disk)) {
+      assertThat(inspector.readFeed(1, 500)).hasSize(500);
+      assertThat(inspector.getReport().damage()).singleElement().asString().contains("detached");
+    }
+  }
+
+  @Test
+  void absentRecordsThatTheDetachedFileLacksAreNoDamage() throws IOException {
+    detachSegmentAsAbsent();
+    disk.setUnreadableFiles(_ -> false);
+    disk.openFile("detached-feed-1-500").truncate(10);
+
+    assertNoDamage();
+  }
+
+  @Test
+  void killDuringRetentionIsNoDamage() throws IOException {
+    boolean killed = true;
+    for (int operationCount = 0; killed; operationCount++) {
+      disk.wipe();
+      StorageFixture fixture = writeFeed(OPTIONS.withFeedRetention(8000, Duration.ofDays(1)));
+      disk.scheduleCrash(operationCount);
+      try {
+        fixture.storage.runMaintenance();
+        killed = false;
+      } catch (IOException e) {
+        assertThat(e).hasStackTraceContaining("CrashException");
+      }
+      disk.killProcess();
+
+      assertNoDamage();
+    }
+    assertThat(disk.listFiles()).doesNotContain(SEGMENT);
+  }
+
+  @Test
+  void segmentThatCannotBeOpenedForAnFsyncBecomesAGap() throws IOException {
+    Set<FileSystem.FileId> deniedFiles = new HashSet<>();
+    FileSystem fileSystem =
+        new ForwardingFileSystem(disk) {
+          @Override
+          public File openFile(String name) throws IOException {
+            if (deniedFiles.contains(getFileId(name))) {
+              throw new AccessDeniedException(name);
+            }
+            return super.openFile(name);
+          }
+        };
+    StorageFixture fixture = new StorageFixture(fileSystem, OPTIONS);
+    fixture.appendFeed(1, 500);
+    deniedFiles.add(disk.getFileId(SEGMENT));
+
+    fixture.saveSnapshot(new LogPosition(1, 500));
+    fixture.appendFeed(501, 510);
+
+    assertThat(fixture.storage.getFeedCoverage().getMissing()).isEqualTo(ALL_INDEXES);
+    deniedFiles.clear();
+    fixture.execute(new DiskRequest.AttachFeed(ALL_INDEXES, 1, IndexSet.EMPTY));
+    assertThat(fixture.storage.getFeedCoverage().stored()).isEqualTo(IndexSet.ofRange(1, 510));
+    fixture.checkFeed();
+  }
+
+  private void detachSegmentAsAbsent() throws IOException {
+    StorageFixture fixture = writeFeed(OPTIONS);
+    Metadata metadata = new Metadata(null, 3);
+    metadata.raiseTerm(1);
+    Method takeChanges = ReflectionSupport.findMethod(Metadata.class, "takeChanges").orElseThrow();
+    fixture.writeLog((byte[]) ReflectionSupport.invokeMethod(takeChanges, metadata), List.of());
+    disk.setUnreadableFiles(name -> name.contains("feed-"));
+    fixture.storage.readFeed(1, 1, 1);
+    fixture.execute(new DiskRequest.SaveAbsentIndexes(ALL_INDEXES));
+    disk.killProcess();
+  }
+
+  private StorageFixture writeFeed(StorageOptions options) throws IOException {
+    StorageFixture fixture = new StorageFixture(disk, options);
+    fixture.appendFeed(1, 500);
+    fixture.saveSnapshot(new LogPosition(1, 500));
+    return fixture;
+  }
+
+  private void assertNoDamage() throws IOException {
+    try (DirectoryInspector inspector = DirectoryInspector.open(disk)) {
+      assertThat(inspector.getReport().damage()).isEmpty();
+    }
+  }
+}
