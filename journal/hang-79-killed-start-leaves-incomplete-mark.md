@@ -12,4 +12,4 @@
 
 **Cost and limits.** Two more fsyncs and a rename for each new file, usually on tmpfs. A kill can leave a temporary file, which the next creation replaces.
 
-**Tests.** `MarkCreationTest` crashes at each operation of the runtime directory, and failed before the fix. The script is `killed_start_leaves_incomplete_mark.py`. The tester's version killed the process at the second write; it now does so at the first, which lies within the creation both before and after the fix.
+**Tests.** `MarkCreationTest` crashes at each operation of each file's creation, and failed before the fix. Its first version also crashed in the later update of the mark, and failed there: the model tears a write within one page, which a kill does not. The script is `killed_start_leaves_incomplete_mark.py`. The tester's version killed the process at the second write; it now does so at the first, which lies within the creation both before and after the fix.

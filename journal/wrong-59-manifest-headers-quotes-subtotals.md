@@ -29,3 +29,7 @@ After general admission, a line with the same count is an error only if it adds 
 ## Cost
 
 A real `STALLS STANDING` with exactly the seats of `Stalls` needs the column `not a sum`. A note of several lines that imitates a record is refused.
+
+## Follow-up
+
+An independent tester of the feed and client fixes (a model) showed that a repeated header with one unknown required heading, such as `Section,Row,Number`, loaded as a seat. A line without a seat value is now a header if two cells name their own columns. It is an error, because `Number` could be a seat or a count. One known heading does not suffice, so the rule misses such a header in a file of two columns. Two cases of `namesTheLineAndTheCause` failed before this fix.

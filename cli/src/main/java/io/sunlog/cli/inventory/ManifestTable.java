@@ -179,6 +179,10 @@ record ManifestTable(List<ManifestLine> lines, List<String> ignoredHeadings) {
         return false;
       }
       Map<Integer, Column> columns = findColumnsByIndex(cells);
+      // Two headings in their own columns suffice, as another one may be unknown.
+      if (columns.entrySet().stream().filter(columnsByIndex.entrySet()::contains).count() >= 2) {
+        return true;
+      }
       return hasRequiredColumns(columns)
           && (columns.size() >= columnsByIndex.size()
               || !Collections.disjoint(columns.keySet(), columnsByIndex.keySet()));

@@ -214,6 +214,23 @@ class SeatManifestTest {
     assertThat(warnings).singleElement().asString().contains("line 3", "may be a sum of 'Lawn'");
   }
 
+  @Test
+  @ExpectedToFail(value = "OTHER-53", withExceptions = IOException.class)
+  void acceptsANoteWhoseSecondLineListsCodes() throws IOException {
+    String manifest = "section,row,seats,notes\nS,A,10,\"Use gates\nNW1,NW2,NW3,NW4\"\nT,B,10,";
+
+    assertThat(parseManifest(manifest, UTF_8).getSectionsCount()).isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedToFail(value = "OTHER-53", withExceptions = IOException.class)
+  void readsConcatenatedFilesWhoseFirstHeadingContainsTheSeparator() throws IOException {
+    String header = "\uFEFF\"Notes, internal\",Section,Row,Seat\n";
+    String manifest = header + ",S,1,1\n" + header + ",T,1,1\n";
+
+    assertThat(parseManifest(manifest, UTF_8).getSectionsCount()).isEqualTo(2);
+  }
+
   /** The lines have the same form as those of the real sections Lawn and Lawn East. */
   @Test
   @ExpectedToFail(value = "WRONG-59", withExceptions = AssertionError.class)
@@ -241,6 +258,8 @@ class SeatManifestTest {
       textBlock =
           """
           seat/S,1,1/Section,Seat,Row/T,7,1 | line 3: this header has other columns
+          seat/S,1,1/Section,Row,Number/T,1,7 | line 3: this header has other columns
+          seat/S,1,1/Block,Row,Seat/T,1,7 | line 3: this header has other columns
           seat/S,1,1/Section,Row,Seats/T,1,7 | line 3: this header has other columns
           first seat,last seat,seats,notes/S,A,,,10,"side view/T,B,,,10,/U,C,,,10,width 18" | line 2: a quoted cell contains another line of cells
           seats,notes/S,A,10.0,"side view/T,B,10.0,/U,C,10.0,width 18" | line 2: a quoted cell contains another line of cells

@@ -9,13 +9,15 @@ import io.sunlog.node.storage.Storage;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The first start after a reboot creates the files of the runtime directory. */
 class MarkCreationTest {
-  @ParameterizedTest(name = "power loss: {0}")
-  @ValueSource(booleans = {false, true})
-  void crashAtAnyOperationDoesNotMakeTheDirectoryACopy(boolean losesPower) throws IOException {
+  /** The update of an existing mark is excluded: the model tears that write, but a kill cannot. */
+  @ParameterizedTest(name = "files {0}*, power loss: {1}")
+  @CsvSource({"mark-, false", "mark-, true", "latest-, false", "latest-, true"})
+  void crashDuringCreationDoesNotMakeTheDirectoryACopy(String namePrefix, boolean losesPower)
+      throws IOException {
     boolean crashed = true;
     for (int operationCount = 0; crashed; operationCount++) {
       MemoryFileSystem volume = new MemoryFileSystem(1);
@@ -23,9 +25,9 @@ class MarkCreationTest {
           openStorage(volume, new MemoryFileSystem(1)), 1, StorageFixture.createEntries(1, 2));
       volume.killProcess();
       MemoryFileSystem runtimeDirectory = new MemoryFileSystem(operationCount);
-      runtimeDirectory.scheduleCrash(operationCount);
+      FileSystem crashingDirectory = scheduleCrash(runtimeDirectory, namePrefix, operationCount);
 
-      crashed = runUntilCrash(volume, runtimeDirectory);
+      crashed = runUntilCrash(volume, crashingDirectory, namePrefix.equals("latest-"));
       volume.killProcess();
       if (losesPower) {
         runtimeDirectory.losePower();
@@ -39,8 +41,26 @@ class MarkCreationTest {
     }
   }
 
+  /** Counts the operations from the creation of the first file with {@code namePrefix}. */
+  private static FileSystem scheduleCrash(
+      MemoryFileSystem directory, String namePrefix, int operationCount) {
+    return new ForwardingFileSystem(directory) {
+      private boolean scheduled;
+
+      @Override
+      public File createFile(String name) throws IOException {
+        if (!scheduled && name.startsWith(namePrefix)) {
+          scheduled = true;
+          directory.scheduleCrash(operationCount);
+        }
+        return super.createFile(name);
+      }
+    };
+  }
+
   /** Returns whether the crash of {@code runtimeDirectory} has happened. */
-  private static boolean runUntilCrash(FileSystem volume, FileSystem runtimeDirectory) {
+  private static boolean runUntilCrash(
+      FileSystem volume, FileSystem runtimeDirectory, boolean writesLog) {
     FileSystem coupledVolume =
         new ForwardingFileSystem(volume) {
           @Override
@@ -51,7 +71,10 @@ class MarkCreationTest {
           }
         };
     try {
-      PersistentMarkTest.writeLog(openStorage(coupledVolume, runtimeDirectory), 2, List.of());
+      Storage storage = openStorage(coupledVolume, runtimeDirectory);
+      if (writesLog) {
+        PersistentMarkTest.writeLog(storage, 2, List.of());
+      }
       var _ = runtimeDirectory.listFiles();
       return false;
     } catch (IOException e) {
