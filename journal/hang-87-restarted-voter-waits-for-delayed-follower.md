@@ -1,0 +1,16 @@
+# HANG-87: a restarted voter waits for a delayed follower's uncommitted entries (open)
+
+**Found by.** A developer's campaign (a model): seed 50006653 of the simulator at ec9c69fd, with 5 replicas. It was not shown on real processes.
+
+**Symptom.** All replicas run, and the delay of the links of the leader and one follower grows to 4.2 s each way. The other three elect no leader within 10 s.
+
+**Cause.** One of the three has just restarted. Only the two delayed replicas have the entries after index 593, which are not committed.
+The leader omits them from its report (HANG-35), but the follower cannot know that they are uncommitted, and reports them.
+The restarted voter may have lost them in a rollback, so it votes for no shorter log while that follower replies. It requests the entries once it has excluded the leader, and a round trip then takes 8.4 s.
+
+**Relation to HANG-35.** The rule is the same, but no replica is down, and one small entry suffices. The argument that HANG-35 has no fix does not apply: the writer of the entries runs, and knows that it has not committed them.
+
+**Fix.** None was attempted, for lack of time. The writer's report could override a follower's for the entries of the writer's term. That relaxes the rule that prevents LOSS-3, and needs an argument for handoffs and for a reverted writer.
+
+**Tests.** `DelayedHolderTest.restartedVoterDoesNotWaitForAnUncommittedEntryOfADelayedFollower` is expected to fail. Its two controls pass: one has no restart, and in the other only the leader has the entry.
+The three tests have the same results at 2d13e73f, so the later changes of elections and catch-up did not cause it.
