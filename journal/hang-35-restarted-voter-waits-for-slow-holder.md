@@ -23,3 +23,12 @@ So no rule resumes writes within 10 s in the first run and keeps the sale in the
 
 A mark outside the volume could tell the runs apart only if the machine kept running, and only as far as it can be trusted (above). The open test's machine reboots.
 The wait is that of one copy of the tail, and it ends 2 s after an operator stops the slow replica.
+
+## A long round trip (reported as HANG-85)
+
+Seed 50006653 of a developer's campaign at ec9c69fd is the open case with latency in place of bandwidth. Of five replicas, only the leader and one follower have the entries after 593, and their links are delayed by 4.2 s in each direction.
+One of the other three has restarted, and withholds its vote. Its first request for the tail arrives at 32.3 s, so no response can arrive before the check's deadline at 35.8 s.
+
+`SlowHolderTest.restartedVoterDoesNotWaitForAFollowerWithALongRoundTrip` is expected to fail, and `runningVotersDoNotWaitForAFollowerWithALongRoundTrip` is its control without the restart.
+With 6 s in each direction the test passed, because a request was already in flight, so it delays only the holder's messages, by 12 s.
+An earlier request would shorten this seed's wait, but not that test's. It was not tried.

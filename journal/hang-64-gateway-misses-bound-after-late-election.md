@@ -34,3 +34,6 @@ Every running gateway had acknowledged a write 6.8 s after the faults. The check
   With the rule enabled after the faults, the seed takes 9.7 s instead of 11.0 s. `ResendTimerTest.answerToALaterResentBatchDoesNotRestartTheTimer` failed before. Seed 40014366 was not rerun.
 - In seed 1064, restarted voters needed the log of a holder whose round trip grew to 11 s, as in HANG-35. They waited 1 s after a nearer peer's complete response before they asked it.
   They now ask at once (`SlowHolderTest.restartedVoterAsksTheNextHolderOnceItHasTheWholeLogOfTheNearest`), and the election ends 1.9 s earlier.
+
+**Seed 50004899, at ec9c69fd (reported as HANG-84).** A developer's campaign found it, and its trace matches what remains. The election waits for two restarted voters, and ends 5.8 s after the faults.
+The gateways then resend the collected writes, of which the leader appends about 120 a second. Other writes succeed at the gateway, but the check's one write times out. The seed passes without load. Nothing was changed.

@@ -315,23 +315,25 @@ public final class SimulatedCluster {
     environment.logs.discardCommitsAfter(index);
   }
 
-  /** A result can reach its client before the protocol thread adds its entry to the feed. */
+  /**
+   * A result can reach its client before the protocol thread adds its entry to the feed. That
+   * includes the results that are delivered during this wait.
+   */
   private void waitForAnsweredEntries() {
-    long answeredIndex =
-        history.stream()
-            .map(RecordedCall::call)
-            .filter(call -> call.isDone() && !isLostInRecovery(call))
-            .mapToLong(call -> call.getResponse().getIndex())
-            .max()
-            .orElse(0);
     for (int waitedMillis = 0;
-        waitedMillis < MAX_FEED_DELAY_MILLIS
-            && answeredIndex > 0
-            && (getAppliedEntries().isEmpty()
-                || getAppliedEntries().getLast().entry().getIndex() < answeredIndex);
+        waitedMillis < MAX_FEED_DELAY_MILLIS && hasAnswerBeyondFeed();
         waitedMillis++) {
       runFor(Duration.ofMillis(1));
     }
+  }
+
+  private boolean hasAnswerBeyondFeed() {
+    List<AppliedEntry> records = getAppliedEntries();
+    long feedIndex = records.isEmpty() ? 0 : records.getLast().entry().getIndex();
+    return history.stream()
+        .map(RecordedCall::call)
+        .filter(call -> call.isDone() && !isLostInRecovery(call))
+        .anyMatch(call -> call.getResponse().getIndex() > feedIndex);
   }
 
   /** Checks all recorded calls against the applied entries, and throws at a violation. */

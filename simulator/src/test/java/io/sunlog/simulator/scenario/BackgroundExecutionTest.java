@@ -87,6 +87,24 @@ class BackgroundExecutionTest extends Scenario {
     assertThat(statuses).map(ReplicaStatus::ready).containsOnly(true);
   }
 
+  /** WRONG-64: further results are delivered while checkHistory waits for the feed. */
+  @Test
+  void historyCheckWaitsForEntriesAnsweredDuringItsWait() {
+    useShortLinks();
+    builder.setDiskLatency(ofMillis(1));
+    builder.setMaxBatchDuration(ofMillis(2));
+    startCluster();
+    for (int round = 0; round < 100; round++) {
+      List<Call> writes = new ArrayList<>();
+      do {
+        writes.add(submitWrite(TOKYO_1, InventoryRequests.appendRecord(8)));
+      } while (!cluster.runUntil(writes.getFirst()::isDone, ofMillis(1).dividedBy(2)));
+
+      assertThat(cluster.checkHistory().isLinearizable()).isTrue();
+      writes.forEach(write -> assertThat(cluster.awaitCall(write).isOk()).isTrue());
+    }
+  }
+
   /** Sells a seat every 5 ms, and reads the seats whose sales are in flight. */
   private void startSale() {
     useShortLinks();

@@ -268,6 +268,54 @@ class SlowHolderTest extends CrashedHoldersScenario {
     assertWritesResume(getReplicasExcept(TOKYO_1, TOKYO_2));
   }
 
+  /** As the previous test, with a short tail and a round trip that grows to 12 s. */
+  @Test
+  @ExpectedToFail(value = "HANG-35", withExceptions = AssertionError.class)
+  void restartedVoterDoesNotWaitForAFollowerWithALongRoundTrip() {
+    killLeaderAfterAppendToOneFollower();
+    getReplica(SEOUL).losePower();
+    getReplica(SEOUL).startProcess();
+
+    assertWritesResumeAfterHolderDelayGrows();
+  }
+
+  @Test
+  void runningVotersDoNotWaitForAFollowerWithALongRoundTrip() {
+    killLeaderAfterAppendToOneFollower();
+    getReplica(SEOUL).resumeProcess();
+
+    assertWritesResumeAfterHolderDelayGrows();
+  }
+
+  /** Leaves seoul-1 paused, so that the other six replicas have elected no leader. */
+  private void killLeaderAfterAppendToOneFollower() {
+    startCluster();
+    network.isolateReplicas(TOKYO_1, TOKYO_2);
+    submitOrder(TOKYO_1, SEAT);
+    cluster.runFor(ofMillis(50));
+    getReplica(TOKYO_1).losePower();
+    getReplica(SEOUL).pauseProcess();
+    cluster.runFor(ofSeconds(3));
+    network.healAllLinks();
+  }
+
+  /** The holder's tail cannot be replicated until the delay has reached its final value. */
+  private void assertWritesResumeAfterHolderDelayGrows() {
+    Rule tailRequests = network.dropMessages(hasType(Message.LogTailRequest.class));
+    Rule voteRequests =
+        network.dropMessages(isFrom(TOKYO_2).and(hasType(Message.VoteRequest.class)));
+    for (int delayMillis = 100; delayMillis <= 12_000; delayMillis += 100) {
+      for (int peer : getReplicasExcept(TOKYO_2)) {
+        network.delayOneWay(TOKYO_2, peer, ofMillis(delayMillis));
+      }
+      cluster.runFor(ofMillis(100));
+    }
+    tailRequests.releaseMessages();
+    voteRequests.releaseMessages();
+
+    assertWritesResume(getReplicasExcept(TOKYO_1, TOKYO_2));
+  }
+
   @ParameterizedTest(name = "it arrives after the new start's heartbeat: {0}")
   @ValueSource(booleans = {false, true})
   void leaderCountsNoAcknowledgementOfAnEarlierStart(boolean arrivesLate) {
