@@ -4,6 +4,7 @@ import io.sunlog.core.disk.RecoveredState;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.message.DiskMark;
 import io.sunlog.core.state.Metadata;
+import io.sunlog.node.storage.FileSystem.FileId;
 import io.sunlog.simulator.invariant.InvariantViolation.Kind;
 import java.util.Map;
 import java.util.Objects;
@@ -19,7 +20,8 @@ public final class DiskMonitor {
     BEHIND
   }
 
-  private record DurableState(LogPosition lastPosition, long term) {}
+  private record DurableState(
+      LogPosition lastPosition, long term, @Nullable FileId identityFileId) {}
 
   /** A fault that changes the files. */
   public enum Alteration {
@@ -51,6 +53,11 @@ public final class DiskMonitor {
   private boolean reverted;
 
   private @Nullable Metadata durableMetadata;
+
+  /** The id of the identity file at the latest start. A wipe or a copy changes it. */
+  private @Nullable FileId identityFileId;
+
+  private @Nullable FileId previousIdentityFileId;
 
   /** The original directory's last state, unless it was flagged. A copy leaves its mark intact. */
   private @Nullable DurableState originalState;
@@ -92,6 +99,11 @@ public final class DiskMonitor {
     }
   }
 
+  /** Records the id of a starting process's identity file. Call it before {@link #observeStart}. */
+  public void observeIdentityFile(FileId fileId) {
+    identityFileId = fileId;
+  }
+
   /** Returns what the disk has lost since the last start, or null if it was not altered. */
   @Nullable DiskLoss observeStart(RecoveredState recovered, EntryNode log, long nowNanos) {
     byte[] stored = recovered.metadata();
@@ -102,9 +114,19 @@ public final class DiskMonitor {
       originalState =
           durableMetadata == null || durableMetadata.isFlagged()
               ? null
-              : new DurableState(getDurablePosition(), durableMetadata.getTerm());
+              : new DurableState(
+                  getDurablePosition(), durableMetadata.getTerm(), previousIdentityFileId);
     }
-    repairTarget = altered && !copied && recovered.lostState() != null ? originalState : null;
+    previousIdentityFileId = identityFileId;
+    // After a wipe, originalState applies only if the fault has restored the pre-wipe directory.
+    boolean originalDirectory =
+        !wiped
+            || (originalState != null
+                && Objects.equals(originalState.identityFileId(), identityFileId));
+    repairTarget =
+        altered && !copied && originalDirectory && recovered.lostState() != null
+            ? originalState
+            : null;
     wiped = altered ? lastAlteration == Alteration.WIPE : wiped;
     durableMetadata = recovered.damage() == null ? metadata : null;
     DiskLoss loss = null;

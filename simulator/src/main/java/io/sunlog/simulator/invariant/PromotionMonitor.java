@@ -63,7 +63,7 @@ final class PromotionMonitor {
     switch (message) {
       // A replica ignores the heartbeats of an earlier generation.
       case Message.Heartbeat heartbeat when heartbeat.generation() >= generation -> {
-        // A replica may defer its first generation, so only its own heartbeat shows that.
+        // A replica may defer its first generation, so only its own write or heartbeat shows that.
         generation = generation == 0 ? 0 : heartbeat.generation();
         peerBootIds[sender] = senderBootId;
       }
@@ -111,8 +111,13 @@ final class PromotionMonitor {
   }
 
   void observeWrite(DiskRequest.Write write) {
-    if (!promotionStarted && write.metadata() != null) {
-      observeLearnerMetadata(new Metadata(write.metadata(), membership.getReplicaCount()));
+    if (write.metadata() == null) {
+      return;
+    }
+    Metadata metadata = new Metadata(write.metadata(), membership.getReplicaCount());
+    generation = Math.max(generation, metadata.getGeneration());
+    if (!promotionStarted) {
+      observeLearnerMetadata(metadata);
     }
   }
 
