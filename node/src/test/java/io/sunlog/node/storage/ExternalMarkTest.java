@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ExternalMarkTest {
   @TempDir Path root;
@@ -102,15 +104,24 @@ class ExternalMarkTest {
   void deletesOnlyOldMarksOfAbsentDirectories() throws IOException {
     Path mark = listMarks().getFirst();
     Files.setLastModifiedTime(mark, FileTime.fromMillis(1000));
-    for (int number = 0; number < 2 * RuntimeDirectory.RETAINED_MARK_COUNT; number++) {
-      Files.writeString(
-          runtimeDirectory.resolve(ExternalMark.NAME_PREFIX + number),
-          "x".repeat(ExternalMark.RECORD_BYTES) + root.resolve("absent-" + number));
-    }
+    createMarksOfAbsentDirectories();
 
     RuntimeDirectory.openUnder(root);
 
     assertThat(listMarks()).hasSize(RuntimeDirectory.RETAINED_MARK_COUNT + 1).contains(mark);
+  }
+
+  @Test
+  @ExpectedToFail(value = "LOSS-35", withExceptions = AssertionError.class)
+  void oldTruncatedMarkExposesARollbackAfterTheCleanup() throws IOException {
+    loseLastWrite();
+    Path mark = listMarks().getFirst();
+    // A failed write truncates the mark to this length.
+    Files.write(mark, Arrays.copyOf(Files.readAllBytes(mark), ExternalMark.RECORD_BYTES));
+    Files.setLastModifiedTime(mark, FileTime.fromMillis(1000));
+    createMarksOfAbsentDirectories();
+
+    assertThat(startAndWrite(0)).isNotNull();
   }
 
   @ParameterizedTest
@@ -141,6 +152,14 @@ class ExternalMarkTest {
     assertThatIOException()
         .isThrownBy(() -> RuntimeDirectory.openUnder(root))
         .withMessageContaining("mode 0700");
+  }
+
+  private void createMarksOfAbsentDirectories() throws IOException {
+    for (int number = 0; number < 2 * RuntimeDirectory.RETAINED_MARK_COUNT; number++) {
+      Files.writeString(
+          runtimeDirectory.resolve(ExternalMark.NAME_PREFIX + number),
+          "x".repeat(ExternalMark.RECORD_BYTES) + root.resolve("absent-" + number));
+    }
   }
 
   private void loseLastWrite() throws IOException {

@@ -174,6 +174,19 @@ class LogTimeTest extends Scenario {
     assertHoldEndsOnTime();
   }
 
+  /** Without jitter, the seat is free about 300 ms after the deadline. */
+  @Test
+  @ExpectedToFail(value = "OTHER-56", withExceptions = AssertionError.class)
+  void jitterOnOneFollowersLinkDoesNotDelayExpiry() {
+    for (int second = 0; second < TTL_SECONDS; second++) {
+      network.delayOneWay(GATEWAY, LEADER, ofMillis(second % 2 == 0 ? 0 : 65));
+      cluster.runFor(ofSeconds(1));
+    }
+    cluster.runFor(ofMillis(500));
+
+    assertThat(readSeat(LEADER, SEAT)).isEqualTo(SEAT_STATE_FREE);
+  }
+
   /** The wall clocks gain as much as the monotonic ones. */
   private void accelerateClocks(int gainPercent, int... replicas) {
     Duration step = ofMillis(2L * gainPercent);

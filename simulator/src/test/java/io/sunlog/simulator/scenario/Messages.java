@@ -1,14 +1,16 @@
 package io.sunlog.simulator.scenario;
 
 import io.sunlog.core.log.LogEntry;
+import io.sunlog.core.log.Payload.ClusterVersion;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.message.Message.Append;
+import io.sunlog.core.message.VersionReport;
 import io.sunlog.simulator.cluster.Envelope;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 
-/** Predicates for the simulated network's rules. */
+/** Predicates and rewriters for the simulated network's rules. */
 final class Messages {
   private Messages() {}
 
@@ -40,6 +42,32 @@ final class Messages {
             entries.stream().flatMap(entry -> entry.expandCommands().stream()).anyMatch(condition);
     return hasType(Append.class, append -> hasMatch.test(append.entries()))
         .or(hasType(Message.LogChunk.class, chunk -> hasMatch.test(chunk.entries())));
+  }
+
+  /** Rewrites a heartbeat reply to that of a replica that supports only protocol 2. */
+  static Message reportProtocol2(Message message) {
+    if (!(message instanceof Message.HeartbeatReply reply)) {
+      return message;
+    }
+    VersionReport versions = reply.versions();
+    return new Message.HeartbeatReply(
+        reply.requesterBootId(),
+        reply.sentNanos(),
+        reply.logTimeMillis(),
+        reply.heapBytes(),
+        new VersionReport(
+            versions.software(),
+            versions.minProtocol(),
+            versions.dataDirectoryFormat(),
+            versions.backupFormat(),
+            new ClusterVersion(2, versions.supported().stateMachine()),
+            versions.enabled()),
+        reply.disk(),
+        reply.term(),
+        reply.withholdingNanos(),
+        reply.leaseNanos(),
+        reply.renewedGrants(),
+        0);
   }
 
   static Predicate<Envelope> announcesCommitOf(long index) {

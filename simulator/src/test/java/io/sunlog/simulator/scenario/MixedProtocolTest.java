@@ -11,9 +11,7 @@ import io.sunlog.controller.Explanation;
 import io.sunlog.core.context.ProtocolEvent;
 import io.sunlog.core.log.CommandBatch;
 import io.sunlog.core.log.LogEntry;
-import io.sunlog.core.log.Payload.ClusterVersion;
 import io.sunlog.core.message.Message;
-import io.sunlog.core.message.VersionReport;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
 import io.sunlog.core.support.ReplicaSets;
@@ -316,28 +314,7 @@ class MixedProtocolTest extends LivenessScenario {
   }
 
   private Message rewriteVersionReport(Message message) {
-    if (upgraded || !(message instanceof Message.HeartbeatReply reply)) {
-      return message;
-    }
-    VersionReport versions = reply.versions();
-    return new Message.HeartbeatReply(
-        reply.requesterBootId(),
-        reply.sentNanos(),
-        reply.logTimeMillis(),
-        reply.heapBytes(),
-        new VersionReport(
-            versions.software(),
-            versions.minProtocol(),
-            versions.dataDirectoryFormat(),
-            versions.backupFormat(),
-            new ClusterVersion(2, versions.supported().stateMachine()),
-            versions.enabled()),
-        reply.disk(),
-        reply.term(),
-        reply.withholdingNanos(),
-        reply.leaseNanos(),
-        reply.renewedGrants(),
-        0);
+    return upgraded ? message : Messages.reportProtocol2(message);
   }
 
   private long getClockMicros() {
