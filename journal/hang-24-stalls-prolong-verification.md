@@ -50,3 +50,16 @@ Stalls of 2.2 s after each 8 ms prevented an election for over 30 s. The candida
 
 The voter receives the leader's last message in its first running period, stops its promises in the second, and then waits 3 s. With stalls of 2.8 s, writes resume after 12 s.
 `voterThatStallsForNearlyThreeSecondsDoesNotDelayTheElection` is expected to fail.
+
+An independent tester of the election and clock fixes (a model) measured shorter stalls on real processes, with the leader and one follower paused. They widen this bug and HANG-26.
+
+| Stalled voters | Stall | Running period | Election |
+|---|---|---|---|
+| 0 | | | 2.1 and 2.8 s |
+| 1 | 1 s | 8 ms | 10.4 s |
+| 1 | 1.5 s | 8 ms | None in 20 s, in three runs. On the busy machine, the voter logged stalls of 2.8 s |
+| 2 | 2.2 s | 50 ms | 11.8, 11.8 and 9.3 s |
+| 4 | 0.6 and 2.2 s | 150 ms | 19.4, 7.1, 7.1 and 7.4 s |
+| 5 | 2 s | 200 ms | 10.4 s |
+
+The cause is not established. The tester suspects that `Candidate` adds twice the longest stall for each rank, while stalled peers keep their ranks.

@@ -25,6 +25,10 @@ If the runtime directory accepts no change from the snapshot until the rollback,
 Acknowledging nothing would end that loss, but such a fault on seven machines would stop a healthy cluster's writes. It was not built.
 That includes a directory that cannot be opened only between the snapshot and the rollback.
 
+A model found another case by reading. Beyond the newest 256 marks, `RuntimeDirectory.deleteObsoleteMarks` deletes those whose path has no identity file.
+A truncated mark has no path, so it is deleted although its data directory exists, and the next start misses a rollback. No fix was attempted.
+`ExternalMarkTest.oldTruncatedMarkExposesARollbackAfterTheCleanup` is expected to fail. It truncates the mark itself, and passes without the newer marks.
+
 `min_replication_quorum: 4` tolerates one such rollback, as it does for LOSS-12.
 
 ## Test

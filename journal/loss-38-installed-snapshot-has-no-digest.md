@@ -1,4 +1,4 @@
-# LOSS-38: a peer that installed its snapshot could not expose a forked log
+# LOSS-38: a peer that installed its snapshot could not expose a forked log (partly fixed)
 
 A developer (a model) reproduced this remainder of [WRONG-41](wrong-41-forked-log-passes-restart-check.md) in the simulator. It has not run on real processes.
 Six replicas install a snapshot that ends with a sale. The leader is reverted with its memory, writes two other orders, and restarts while the other two holders are dead. Its own order was then applied at the sale's position.
@@ -9,6 +9,8 @@ Six replicas install a snapshot that ends with a sale. The leader is reverted wi
 - **Attempts:** withholding the vote was rejected by reasoning. An intact former leader with the longest log would need a snapshot transfer before any election.
   The first version crashed a recovery's leader, whose snapshot is at an index after its log. It had landed for some minutes when 57 of 500 campaign seeds showed that.
 - **Cost:** one message tag, up to 49 bytes of metadata that e15b2a44 ignores, one fsync before an install, one SHA-256 for each snapshot, and one entry in memory.
-- **Limit:** a snapshot that was transferred under protocol 2 has no digest.
+- **Open:** a snapshot that was transferred under protocol 2 has no digest. No fix was attempted.
+  `restartedLeaderSellsNoSeatTwiceIfItsPeersInstalledSnapshotsUnderProtocol2` is expected to fail: one replica reports protocol 2, the six peers restart too, and the forked entry is applied.
+  The test's first version did not restart them, and lost nothing: a peer won the election, and the former leader installed a snapshot.
 - **Tests:** `RevertedMachineTest.restartedLeaderSellsNoSeatTwiceIfItsPeersInstalledSnapshotsOfTheSale` and `restartedLeaderSellsNoSeatTwiceIfItsPeersEvictedTheSale`.
   The planted bugs are `snapshot-offer-without-digest`, `snapshot-digest-not-stored` and `evicted-entry-not-compared`.
