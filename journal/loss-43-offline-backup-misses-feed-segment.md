@@ -20,3 +20,5 @@ An independent tester of the feed and client fixes (a model) found two faults. E
 
 - The backup exited with 0 without the intact records of a detached file, because 30 failed reads had made their indexes absent. The inspection now reads such a file too, reports its readable records as pending, and backs them up. Records from before a recovery are reported, but not backed up. A detached file with a lasting read error now gives exit code 1 until it expires. The test is `inspectionReadsDetachedRecordsThatCountAsAbsent`, and the script is `offline_backup_omits_readable_detached_records.py`.
 - A kill between the deletion of an expired segment and the write of `retained-index` was reported as damage, a regression of the first fix. The index is now saved first. If that write fails, the segment is still deleted, and the replica stops. The test is `killDuringRetentionIsNoDamage`, and the script is `kill_during_retention_reports_damage.py`.
+
+An independent tester of the settings and backup fixes (a model) showed that the inspection skips an intact detached segment once a part of it has been refetched, so the backup's feed starts after that gap and omits all earlier records too. That stays open, and `FeedMaintenanceFaultTest.inspectionReadsAPartlyRefetchedDetachedSegment` is expected to fail.

@@ -33,3 +33,5 @@ A real `STALLS STANDING` with exactly the seats of `Stalls` needs the column `no
 ## Follow-up
 
 An independent tester of the feed and client fixes (a model) showed that a repeated header with one unknown required heading, such as `Section,Row,Number`, loaded as a seat. A line without a seat value is now a header if two cells name their own columns. It is an error, because `Number` could be a seat or a count. One known heading does not suffice, so the rule misses such a header in a file of two columns. Two cases of `namesTheLineAndTheCause` failed before this fix.
+
+An independent tester of the settings and backup fixes (a model) showed that a repeated header with fewer than two known headings in their own columns, such as `Section,Row No,Seat Num`, still loads as a seat without a warning. That stays open, and `rejectsARepeatedHeaderWithOneKnownHeading` is expected to fail; in a file of two columns the missed header is refused, because its count is no number.

@@ -19,3 +19,5 @@ The `ctime` of every parent directory was rejected by reasoning: any new file be
 **Limit.** A new entry in the renamed directory overwrites both timestamps, and so hides the rename: `renamedParentDirectoryThatThenGetsAFileIsAnEdit` is expected to fail. If no running replica has the value when the stopped one returns, the pin is still extended.
 
 **Test.** `UnreadSettingsTest.editThatRunningReplicasReadAfterPinWinsAlthoughAStoppedReplicasFileIsOlder` failed before, and its planted bug is `file-time-overrides-observed-edit`. `ConfigurationWatcherTest` covers the rename and the poll. `staged_edit_extends_pin.py` passes.
+
+**Open.** An independent tester of the settings and backup fixes (a model) showed that the cost above is a wrong answer: a stopped replica whose file was edited before a pin ignores that pin after a `chmod` of any directory above the file. `readRenameMillis`, which this fix added, takes the `chmod` for a rename, so `ConfigurationWatcherTest.chmodOfAParentDirectoryIsNoEdit` is expected to fail.

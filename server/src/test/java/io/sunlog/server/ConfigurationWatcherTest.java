@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -64,6 +65,19 @@ class ConfigurationWatcherTest {
 
     assertThat(ConfigurationWatcher.readModifiedMillis(renamed.resolve("a")))
         .isGreaterThan(writeMillis);
+  }
+
+  @Test
+  @ExpectedToFail(value = "WRONG-62", withExceptions = AssertionError.class)
+  void chmodOfAParentDirectoryIsNoEdit(@TempDir Path directory) throws IOException {
+    Path parent = Files.createDirectory(directory.resolve("config"));
+    Path file = Files.writeString(parent.resolve("a"), "a");
+    long writeMillis = ConfigurationWatcher.readModifiedMillis(file);
+    waitUntilFileTimeExceeds(directory, writeMillis);
+
+    Files.setPosixFilePermissions(parent, PosixFilePermissions.fromString("rwx------"));
+
+    assertThat(ConfigurationWatcher.readModifiedMillis(file)).isEqualTo(writeMillis);
   }
 
   @Test

@@ -240,6 +240,23 @@ class SeatManifestTest {
         .withMessageContaining("line 3: section 'Parter razem' is a sum");
   }
 
+  @Test
+  @ExpectedToFail(value = "WRONG-59", withExceptions = AssertionError.class)
+  void rejectsARepeatedHeaderWithOneKnownHeading() {
+    String manifest = "Section,Row,Seat\nS,1,1\nSection,Row No,Seat Num\nT,1,7";
+
+    assertThatIOException()
+        .isThrownBy(() -> parseManifest(manifest, UTF_8))
+        .withMessageContaining("line 3: this header has other columns");
+  }
+
+  @Test
+  void rejectsARepeatedHeaderOfTwoColumnsWithAnUnknownHeading() {
+    assertThatIOException()
+        .isThrownBy(() -> parseManifest("Section,Seats\nS,1\nSection,Number\nT,7", UTF_8))
+        .withMessageContaining("line 3: seats 'Number' must be a whole number");
+  }
+
   /** "Arena" is the venue's total here. Another venue's standing area gives the same file. */
   @Test
   @ExpectedToFail(value = "WRONG-9", withExceptions = AssertionError.class)

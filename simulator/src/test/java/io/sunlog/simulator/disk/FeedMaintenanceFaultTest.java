@@ -3,6 +3,7 @@ package io.sunlog.simulator.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.core.disk.DiskRequest;
+import io.sunlog.core.log.AppliedEntry;
 import io.sunlog.core.log.IndexSet;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.state.Metadata;
@@ -14,11 +15,13 @@ import java.io.IOException;
 import java.lang.reflect.Method;
 import java.nio.file.AccessDeniedException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.platform.commons.support.ReflectionSupport;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Faults during the retention, the fsync and the repair of feed segments. */
 class FeedMaintenanceFaultTest {
@@ -36,6 +39,24 @@ class FeedMaintenanceFaultTest {
     try (DirectoryInspector inspector = DirectoryInspector.open(disk)) {
       assertThat(inspector.readFeed(1, 500)).hasSize(500);
       assertThat(inspector.getReport().damage()).singleElement().asString().contains("detached");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "LOSS-43", withExceptions = AssertionError.class)
+  void inspectionReadsAPartlyRefetchedDetachedSegment() throws IOException {
+    StorageFixture fixture = detachSegment();
+    disk.setUnreadableFiles(name -> name.contains("detached-"));
+    fixture.execute(new DiskRequest.ImportFeedRecords(List.of(StorageFixture.createRecord(500))));
+    disk.killProcess();
+    disk.setUnreadableFiles(_ -> false);
+
+    try (DirectoryInspector inspector = DirectoryInspector.open(disk)) {
+      List<AppliedEntry> records = new ArrayList<>();
+      for (long index = 1; index <= 500; index++) {
+        records.addAll(inspector.readFeed(index, index));
+      }
+      assertThat(records).hasSize(500);
     }
   }
 
@@ -96,6 +117,11 @@ class FeedMaintenanceFaultTest {
   }
 
   private void detachSegmentAsAbsent() throws IOException {
+    detachSegment().execute(new DiskRequest.SaveAbsentIndexes(ALL_INDEXES));
+    disk.killProcess();
+  }
+
+  private StorageFixture detachSegment() throws IOException {
     StorageFixture fixture = writeFeed(OPTIONS);
     Metadata metadata = new Metadata(null, 3);
     metadata.raiseTerm(1);
@@ -103,8 +129,7 @@ class FeedMaintenanceFaultTest {
     fixture.writeLog((byte[]) ReflectionSupport.invokeMethod(takeChanges, metadata), List.of());
     disk.setUnreadableFiles(name -> name.contains("feed-"));
     fixture.storage.readFeed(1, 1, 1);
-    fixture.execute(new DiskRequest.SaveAbsentIndexes(ALL_INDEXES));
-    disk.killProcess();
+    return fixture;
   }
 
   private StorageFixture writeFeed(StorageOptions options) throws IOException {
