@@ -11,3 +11,6 @@ Such a recovery now takes an id that means "unknown" and matches every other, so
 
 **Tests.** `OtherFormationTest.recoveryBySurvivorWithoutMetadataFencesEarlierDirectories`, with the planted bug `recovery-derives-formation-id`. `emptyDiskLeavesTheFormationOfAStaleDirectoryThatStartedFirst` and `emptyDisksDoNotGiveAStaleDirectoryAMajority` failed before the fix.
 The scripts are `recovery_changes_formation_id.py` and `empty_disk_adopts_stale_formation.py`.
+Both pass on real processes.
+
+**What remains.** An independent tester of this fix (a model) showed both costs on real processes, and each has a test that is expected to fail. One directory with the unknown id fences a running cluster of another log. Exempting replicas that have a leader was rejected by reasoning: they may be the recovered log's earlier volumes, which would then keep selling.

@@ -19,6 +19,7 @@ import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The rules for peers of another formation. The monitors follow one log, so heartbeats are
@@ -26,6 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class OtherFormationTest extends Scenario {
   private static final long OTHER_FORMATION_ID = 55;
+  private static final long UNKNOWN_FORMATION_ID = 2;
 
   @Test
   void replicaStopsAmongPeersOfAnotherFormation() {
@@ -54,10 +56,12 @@ class OtherFormationTest extends Scenario {
     startCluster();
     int[] majority = getReplicasExcept(TOKYO_1, TOKYO_2, SEOUL, FRANKFURT_1);
     network.dropMessages(isTo(majority));
+    applyToReplicas(SimulatedReplica::expectFailure, getReplicasExcept(majority));
 
     rewriteFormation(OTHER_FORMATION_ID, 1, majority);
     cluster.runFor(ofSeconds(3));
 
+    assertAllReplicasRun();
     assertThat(getReporters(OTHER_FORMATION_DETECTED)).filteredOn(id -> id == SEOUL).hasSize(5);
     assertWritesResume(getReplicasExcept(majority));
   }
@@ -73,29 +77,25 @@ class OtherFormationTest extends Scenario {
     cluster.runFor(ofSeconds(3));
 
     getReplica(LONDON_2).startProcess();
+    getReplica(LONDON_2).expectFailure();
     cluster.runFor(ofMillis(500));
     network.releaseAllRules();
     rewriteFormation(OTHER_FORMATION_ID, generation, LONDON_1);
     cluster.runFor(ofSeconds(5));
 
+    assertAllReplicasRun();
     assertThat(cluster.getStatus(LONDON_2).ready()).isTrue();
   }
 
   @Test
   void emptyDiskLeavesTheFormationOfAStaleDirectoryThatStartedFirst() {
-    startCluster();
-    getReplica(LONDON_2).wipeDisk();
-    network.isolateReplicas(LONDON_1, LONDON_2);
-    network.dropMessages(isTo(LONDON_1));
-    rewriteFormation(OTHER_FORMATION_ID, 1, LONDON_1);
-    cluster.runFor(ofSeconds(3));
-    getReplica(LONDON_2).startProcess();
-    cluster.runFor(ofSeconds(3));
+    assertEmptyDiskLeavesStaleFormation(1);
+  }
 
-    network.healAllLinks();
-
-    assertThatCode(() -> cluster.runFor(ofSeconds(5))).doesNotThrowAnyException();
-    assertThat(cluster.getStatus(LONDON_2).ready()).isTrue();
+  @Test
+  @ExpectedToFail(value = "WRONG-56", withExceptions = AssertionError.class)
+  void emptyDiskLeavesAStaleFormationOfALaterGeneration() {
+    assertEmptyDiskLeavesStaleFormation(60_000);
   }
 
   @Test
@@ -109,8 +109,22 @@ class OtherFormationTest extends Scenario {
 
     applyToReplicas(SimulatedReplica::startProcess, empty);
 
-    assertThatCode(() -> cluster.runFor(ofSeconds(5))).doesNotThrowAnyException();
-    assertThat(getReplica(VIRGINIA_1).isRunning()).isTrue();
+    applyToReplicas(SimulatedReplica::expectFailure, getAllReplicas());
+    cluster.runFor(ofSeconds(5));
+    assertAllReplicasRun();
+  }
+
+  @Test
+  @ExpectedToFail(value = "WRONG-56", withExceptions = AssertionError.class)
+  void directoryThatWasRecoveredWithoutItsIdDoesNotFenceAnotherFormation() {
+    startCluster();
+    network.dropMessages(isTo(LONDON_1));
+    applyToReplicas(SimulatedReplica::expectFailure, getAllReplicas());
+
+    rewriteFormation(UNKNOWN_FORMATION_ID, 60_000, LONDON_1);
+    cluster.runFor(ofSeconds(3));
+
+    assertAllReplicasRun();
   }
 
   @Test
@@ -138,6 +152,26 @@ class OtherFormationTest extends Scenario {
     cluster.runFor(ofSeconds(3));
 
     assertThat(getReplica(TOKYO_1).getStopReason()).contains("fenced");
+  }
+
+  private void assertEmptyDiskLeavesStaleFormation(long generation) {
+    startCluster();
+    getReplica(LONDON_2).wipeDisk();
+    network.isolateReplicas(LONDON_1, LONDON_2);
+    network.dropMessages(isTo(LONDON_1));
+    rewriteFormation(OTHER_FORMATION_ID, generation, LONDON_1);
+    cluster.runFor(ofSeconds(3));
+    getReplica(LONDON_2).startProcess();
+    cluster.runFor(ofSeconds(3));
+
+    network.healAllLinks();
+
+    assertThatCode(() -> cluster.runFor(ofSeconds(5))).doesNotThrowAnyException();
+    assertThat(cluster.getStatus(LONDON_2).ready()).isTrue();
+  }
+
+  private void assertAllReplicasRun() {
+    assertThat(cluster.getReplicas()).allMatch(SimulatedReplica::isRunning);
   }
 
   private void assertReplicaStopsAmongPeersOf(long formationId) {
