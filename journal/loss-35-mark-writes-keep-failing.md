@@ -11,11 +11,22 @@ The snapshot has reached the outdated mark. As in [LOSS-12](loss-12-rollback-wit
 
 Before the acknowledgement, a failed write truncates the mark, which needs no space, and creates `outdated-mark` on the data volume.
 A start that finds either, or cannot write its mark, counts as a copy. Each record had first been rejected by reasoning, as it is insufficient alone.
-A start that cannot open the runtime directory first left no record. It now counts as a copy and creates `outdated-mark` too (`saleSurvivesIfTheRuntimeDirectoryCannotBeOpened`, planted bug `run-without-mark-not-recorded`).
+
+## A reverted attempt
+
+With 9956ef3b, a start that could not open the runtime directory also counted as a copy and created `outdated-mark`.
+An independent tester of the mark fixes (a model) showed two regressions on nine real processes, each in 2 of 2 runs. e15b2a44 has neither.
+
+- All replicas crashed just after a sale, three disks were lost, and the six survivors started without a runtime directory. The five that lacked the entry stayed copies.
+  The recovery counted fewer than `f + 1` reliable disks and discarded the acknowledged sale, and the seat was sold again.
+- With two replicas down, one such restart left seven intact replicas without a leader. Creating the directory and restarting did not end the outage.
+
+Neither needs a rollback, so they were worse than the bug. That rule was reverted, and its planted bug `run-without-mark-not-recorded` removed.
+`VolumeRollbackTest.sevenReplicasResumeWritesAfterARestartWithoutARuntimeDirectory` failed before the revert.
 
 ## Cost
 
-While the writes fail or the directory cannot be opened, a restarted replica needs a leader or all peers. So does one that is killed while it creates its mark.
+While the writes fail, a restarted replica needs a leader or all peers. So does one that is killed while it creates its mark.
 A truncated mark has no data path, so `RuntimeDirectory.findHighestPosition` first omitted it. By the code, a restore or recovery under a clock that was set back could then reissue ids, and an offline command could miss the systemd unit's mark.
 The mark now keeps the path's digest before the truncated part. `MarkFailureTest.truncatedMarkCountsForTheHighestPositionOfItsPathOnly` failed before that.
 
@@ -23,7 +34,7 @@ The mark now keeps the path's digest before the truncated part. `MarkFailureTest
 
 If the runtime directory accepts no change from the snapshot until the rollback, and then works again, both directories equal those after a plain crash.
 Acknowledging nothing would end that loss, but such a fault on seven machines would stop a healthy cluster's writes. It was not built.
-That includes a directory that cannot be opened only between the snapshot and the rollback.
+A run whose start cannot open the runtime directory leaves no record either. `VolumeRollbackTest.saleSurvivesIfTheRuntimeDirectoryCannotBeOpened` and `VolumeRollbackTest.saleSurvivesIfTheRuntimeDirectoryOpensOnlyAfterTheRollback` are expected to fail.
 
 A model found another case by reading. Beyond the newest 256 marks, `RuntimeDirectory.deleteObsoleteMarks` deletes those whose path has no identity file.
 A truncated mark has no path, so it is deleted although its data directory exists, and the next start misses a rollback. No fix was attempted.

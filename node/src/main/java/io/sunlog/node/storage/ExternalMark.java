@@ -60,7 +60,6 @@ final class ExternalMark implements Closeable {
   private final FileSystem dataDirectory;
   private final StorageIdentity identity;
   private final @Nullable FileSystem runtimeDirectory;
-  private final boolean replicaRunning;
   private final List<LatestMarkFile> latestMarks;
   private final ByteBuffer record = ByteBuffer.allocate(PATH_DIGEST_OFFSET);
   private FileSystem.@Nullable File file;
@@ -76,8 +75,8 @@ final class ExternalMark implements Closeable {
   private boolean evidenceAcknowledged;
 
   /**
-   * With a null {@code runtimeDirectory}, no mark is kept, which for a replica equals a failed
-   * write. {@code peerAddress} is null unless a replica runs on the directory.
+   * With a null {@code runtimeDirectory}, no mark is kept. {@code peerAddress} is null unless a
+   * replica runs on the directory.
    */
   ExternalMark(
       FileSystem dataDirectory,
@@ -87,7 +86,6 @@ final class ExternalMark implements Closeable {
     this.dataDirectory = dataDirectory;
     this.identity = identity;
     this.runtimeDirectory = runtimeDirectory;
-    replicaRunning = peerAddress != null;
     latestMarks =
         runtimeDirectory == null
             ? List.of()
@@ -190,9 +188,6 @@ final class ExternalMark implements Closeable {
   }
 
   private @Nullable String findRuntimeEvidence() throws IOException {
-    if (isRunningWithoutMark()) {
-      return "the runtime directory" + UNUSABLE_SUFFIX + "it cannot be opened";
-    }
     if (runtimeDirectory == null || unreadableMarkEvidence != null) {
       return unreadableMarkEvidence;
     }
@@ -306,22 +301,15 @@ final class ExternalMark implements Closeable {
   void startRecording(LogWriter logWriter) throws IOException {
     selectMark();
     writeRecord(logWriter.getTail(), logWriter.getLastPosition(), null);
-    if (isRunningWithoutMark()) {
-      createOutdatedFile();
-    }
     writer = logWriter;
-  }
-
-  private boolean isRunningWithoutMark() {
-    return runtimeDirectory == null && replicaRunning;
   }
 
   /** Directs later writes to the mark of the present identity file. */
   private void selectMark() throws IOException {
     if (runtimeDirectory != null) {
       markName = computeName();
+      hasOutdatedFile = dataDirectory.listFiles().contains(OUTDATED_FILE_NAME);
     }
-    hasOutdatedFile = dataDirectory.listFiles().contains(OUTDATED_FILE_NAME);
   }
 
   /**

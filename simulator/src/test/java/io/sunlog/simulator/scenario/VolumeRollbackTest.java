@@ -11,7 +11,6 @@ import io.sunlog.simulator.disk.MemoryFileSystem;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two holders of a sale are dead, and the volume of the third is rolled back. */
@@ -233,9 +232,19 @@ class VolumeRollbackTest extends CrashedHoldersScenario {
     assertThatCode(this::assertClusterWaitsForHolder).doesNotThrowAnyException();
   }
 
-  @ParameterizedTest(name = "it opens after the rollback: {0}")
-  @ValueSource(booleans = {false, true})
-  void saleSurvivesIfTheRuntimeDirectoryCannotBeOpened(boolean opensAfterRollback) {
+  @Test
+  @ExpectedToFail(value = "LOSS-35", withExceptions = AssertionError.class)
+  void saleSurvivesIfTheRuntimeDirectoryCannotBeOpened() {
+    assertSaleSurvivesRunWithoutMark(false);
+  }
+
+  @Test
+  @ExpectedToFail(value = "LOSS-35", withExceptions = AssertionError.class)
+  void saleSurvivesIfTheRuntimeDirectoryOpensOnlyAfterTheRollback() {
+    assertSaleSurvivesRunWithoutMark(true);
+  }
+
+  private void assertSaleSurvivesRunWithoutMark(boolean opensAfterRollback) {
     startCluster();
     getReplica(SEOUL).setRuntimeDirectoryUsable(false);
     getReplica(SEOUL).restartProcess();
@@ -247,6 +256,19 @@ class VolumeRollbackTest extends CrashedHoldersScenario {
     getReplica(SEOUL).startProcess();
 
     assertThatCode(this::assertClusterWaitsForHolder).doesNotThrowAnyException();
+  }
+
+  @Test
+  void sevenReplicasResumeWritesAfterARestartWithoutARuntimeDirectory() {
+    startCluster();
+    sellSeat(TOKYO_1, SEAT);
+    cluster.runFor(ofSeconds(2));
+    applyToReplicas(SimulatedReplica::killProcess, TOKYO_2, SEOUL);
+
+    getReplica(TOKYO_1).setRuntimeDirectoryUsable(false);
+    getReplica(TOKYO_1).restartProcess();
+
+    assertWritesResume(getReplicasExcept(TOKYO_2, SEOUL));
   }
 
   @Test
