@@ -83,3 +83,9 @@ A needs a refund and B none, but only the removed entries differ. The checkout r
 
 An independent tester of the recovery and settings fixes (a model) ordered the lost seats again with `CreateOrder` and the same payment, and deleted the event. The rerun refunded it, because the search of the feed matched only `PurchaseHold`.
 Both checkouts now match both requests. `doesNotRefundARemovedReplacementThatWasOrderedWithoutAHold` failed before in both languages, and `checkout_refunds_direct_replacement.py` passes.
+
+## Another buyer's order as a replacement
+
+An independent tester of the settings and checkout fixes (a model) lost an order in a restore, and let another buyer order with a `payment_reference` equal to the checkout's id. The rerun returned that order and kept the charge, so its buyer had neither seats nor a refund.
+The search of the feed compared only the reference, which is free-form, whereas the search of the orders also filters by buyer. Matching `CreateOrder` had widened the mistake.
+Both checkouts now compare the buyer too, at no cost. `refundsALostOrderWhosePaymentReferenceAnotherBuyerUsed` covers both requests, and failed before in both languages. `checkout_accepts_other_buyers_order.py` passes.

@@ -156,8 +156,8 @@ export async function completeCheckout({ client, store, payments, cart, reportSt
   }
 
   /**
-   * Searches the feed after `lostOrderId` for another session's purchase with this payment. The
-   * feed has it even if the shop has removed its order.
+   * Searches the feed after `lostOrderId` for another session's purchase with this buyer and
+   * payment. The feed has it even if the shop has removed its order.
    */
   async function findReplacementId(lostOrderId) {
     let from = parseIndex(lostOrderId);
@@ -166,7 +166,7 @@ export async function completeCheckout({ client, store, payments, cart, reportSt
       const response = await client.callMethod('ReadLog', { from, event: eventId });
       for (const { write } of response.logPage.entries) {
         const purchase = write?.request?.purchaseHold ?? write?.request?.createOrder;
-        if (write?.result.orderResult && purchase?.paymentReference === cart.id) {
+        if (write?.result.orderResult && purchase?.buyer === buyer && purchase.paymentReference === cart.id) {
           return write.result.orderResult.orderId;
         }
       }

@@ -247,8 +247,8 @@ record Checkout(
   }
 
   /**
-   * Searches the feed after {@code lostOrderId} for another session's purchase with this payment.
-   * The feed has it even if the shop has removed its order.
+   * Searches the feed after {@code lostOrderId} for another session's purchase with this buyer and
+   * payment. The feed has it even if the shop has removed its order.
    */
   private Optional<String> findReplacementId(String lostOrderId) {
     var request =
@@ -263,7 +263,13 @@ record Checkout(
               write.getRequest().hasCreateOrder()
                   ? write.getRequest().getCreateOrder().getPaymentReference()
                   : write.getRequest().getPurchaseHold().getPaymentReference();
-          if (write.getResult().hasOrderResult() && paymentReference.equals(cart.id())) {
+          String buyer =
+              write.getRequest().hasCreateOrder()
+                  ? write.getRequest().getCreateOrder().getBuyer()
+                  : write.getRequest().getPurchaseHold().getBuyer();
+          if (write.getResult().hasOrderResult()
+              && buyer.equals(cart.buyer())
+              && paymentReference.equals(cart.id())) {
             return Optional.of(write.getResult().getOrderResult().getOrderId());
           }
         }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sunlog.api.WriteIdentity;
 import io.sunlog.api.v1.CreateEventRequest;
+import io.sunlog.api.v1.CreateHoldRequest;
 import io.sunlog.api.v1.CreateOrderRequest;
 import io.sunlog.api.v1.EventSummary;
 import io.sunlog.api.v1.PurchaseHoldRequest;
@@ -471,6 +472,28 @@ abstract class CheckoutContract {
 
     assertThat(killAfterStep("done")).isEqualTo(orderId);
     assertThat(getPaymentFile("refund")).doesNotExist();
+  }
+
+  @Test
+  void refundsALostOrderWhosePaymentReferenceAnotherBuyerUsed() throws Exception {
+    Backup withoutHold = takeBackup();
+    assertPaidOrder(killAfterStep("done"));
+    restoreBackup(withoutHold);
+    String otherBuyer = "other-" + BUYER;
+    var order = CreateOrderRequest.newBuilder().setEventId(id).setBuyer(otherBuyer).setCount(1);
+    inventory.createOrder(order.setPaymentReference(id).build()).getValueOrThrow();
+    var hold = CreateHoldRequest.newBuilder().setEventId(id).setBuyer(otherBuyer).setCount(1);
+    var purchase =
+        PurchaseHoldRequest.newBuilder()
+            .setEventId(id)
+            .setBuyer(otherBuyer)
+            .setHoldId(inventory.createHold(hold.build()).getValueOrThrow().getHoldId())
+            .setPaymentReference(id);
+    inventory.purchaseHold(purchase.build()).getValueOrThrow();
+
+    assertThat(killAfterStep("done")).isEqualTo("failed: invalid_client_id");
+    assertSeatCounts(0, 2);
+    assertThat(getPaymentFile("refund")).exists();
   }
 
   @Test
