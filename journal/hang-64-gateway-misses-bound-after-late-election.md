@@ -37,3 +37,5 @@ Every running gateway had acknowledged a write 6.8 s after the faults. The check
 
 **Seed 50004899, at ec9c69fd (reported as HANG-84).** A developer's campaign found it, and its trace matches what remains. The election waits for two restarted voters, and ends 5.8 s after the faults.
 The gateways then resend the collected writes, of which the leader appends about 120 a second. Other writes succeed at the gateway, but the check's one write times out. The seed passes without load. Nothing was changed.
+
+**Untraced.** At 9717fbbf, seeds 52003046, 52006420 and 52015807 of 16,000, and rollback seed 53002050 of 8,000, fail the same check. Their causes may differ.
