@@ -46,6 +46,12 @@ class CampaignTest {
   }
 
   @Test
+  void writesResumeAtEveryGatewayAfterALateElection() {
+    assertThat(Simulation.runSeed(40_004_988).violation()).isNull();
+    assertThat(Simulation.runSeed(40_014_366).violation()).isNull();
+  }
+
+  @Test
   void replaysSeedExactly() {
     for (long seed = 1; seed <= 8; seed++) {
       List<String> firstTrace = new ArrayList<>();
