@@ -7,11 +7,10 @@ import io.sunlog.client.ClientOptions;
 import io.sunlog.client.SunlogClient;
 import io.sunlog.client.Transport;
 import io.sunlog.client.security.Credentials;
+import io.sunlog.node.transport.LoopbackAddresses;
 import io.sunlog.server.ServerConfiguration;
 import io.sunlog.server.SunlogServer;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -20,7 +19,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
 /** The files of {@code sunlog init} for replicas a-1, a-2, ... on loopback, and their servers. */
@@ -44,22 +42,9 @@ final class TestDeployment implements AutoCloseable {
     Files.writeString(directory.resolve("topology.yaml"), "regions: {a: " + replicaCount + "}");
   }
 
-  /** Selects three free consecutive ports below the ephemeral range. */
-  void assignNewPorts(int replica) {
-    InetAddress host = InetAddress.getLoopbackAddress();
-    while (true) {
-      int port = 3 * ThreadLocalRandom.current().nextInt(3_400, 10_000);
-      try (var _ = new ServerSocket(port, 1, host);
-          var _ = new ServerSocket(port + 1, 1, host);
-          var _ = new ServerSocket(port + 2, 1, host)) {
-        if (IntStream.of(ports).noneMatch(other -> other == port)) {
-          ports[replica] = port;
-          return;
-        }
-      } catch (IOException _) {
-        // One of the ports is in use.
-      }
-    }
+  /** Selects three free consecutive ports. */
+  void assignNewPorts(int replica) throws IOException {
+    ports[replica] = LoopbackAddresses.findUnusedAddresses(3).getFirst().getPort();
   }
 
   String formatDocument() {

@@ -28,11 +28,10 @@ import io.sunlog.client.Result;
 import io.sunlog.client.SeatDirectory;
 import io.sunlog.client.SunlogClient;
 import io.sunlog.client.Transport;
+import io.sunlog.node.transport.LoopbackAddresses;
 import io.sunlog.server.ServerConfiguration;
 import io.sunlog.server.SunlogServer;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -58,14 +57,10 @@ class ClientTransportsTest {
 
   @BeforeEach
   void startServer(@TempDir Path directory) throws IOException {
-    int peerPort;
-    try (var peer = reservePort();
-        var grpc = reservePort();
-        var http = reservePort()) {
-      peerPort = peer.getLocalPort();
-      grpcPort = grpc.getLocalPort();
-      httpPort = http.getLocalPort();
-    }
+    var addresses = LoopbackAddresses.findUnusedAddresses(3);
+    int peerPort = addresses.get(0).getPort();
+    grpcPort = addresses.get(1).getPort();
+    httpPort = addresses.get(2).getPort();
     String configuration =
         """
         cluster_id: test
@@ -78,10 +73,6 @@ class ClientTransportsTest {
             .formatted(directory.resolve("data"), peerPort, grpcPort, httpPort);
     Path file = Files.writeString(directory.resolve("replica.yaml"), configuration);
     server = SunlogServer.start(ServerConfiguration.load(file));
-  }
-
-  private static ServerSocket reservePort() throws IOException {
-    return new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
   }
 
   @AfterEach
