@@ -24,6 +24,6 @@ None.
 
 ## Follow-up
 
-An independent tester of the feed and client fixes (a model) showed that one caller's `orTimeout` still failed the future that an earlier caller held. `TerminationFuture` replaces the second future: it ignores `cancel`, `complete` and `completeExceptionally`, and a timeout applies to a copy. So a program must use the future that `orTimeout` returns. `completeAsync` and the `obtrude` methods are not intercepted.
+An independent tester of the feed and client fixes (a model) showed that one caller's `orTimeout` still failed the future that an earlier caller held. `TerminationFuture` replaces the second future: it ignores `cancel`, `complete` and `completeExceptionally`, and a timeout applies to a copy. So a program must use the future that `orTimeout` returns. That fix missed `completeAsync`, which now applies to a copy too, and the `obtrude` methods, which are now ignored.
 
 `TerminationFutureTest` failed before this fix. The script is `termination_future_is_shared.py`.

@@ -3,16 +3,18 @@ package io.sunlog.node;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The future that all callers of {@link SunlogNode#getTerminationFuture} share, as a copy for each
  * call would leak in a program that polls. It ignores a caller's completion or cancellation, and a
- * timeout applies to a copy.
+ * timeout or an asynchronous completion applies to a copy.
  */
 final class TerminationFuture extends CompletableFuture<Void> {
-  /** The copies whose timeouts are pending. */
+  /** The incomplete copies. */
   private final Set<CompletableFuture<Void>> copies = ConcurrentHashMap.newKeySet();
 
   /** Completes this future, exceptionally unless {@code failure} is null. */
@@ -38,6 +40,18 @@ final class TerminationFuture extends CompletableFuture<Void> {
   @Override
   public boolean cancel(boolean mayInterruptIfRunning) {
     return false;
+  }
+
+  @Override
+  public void obtrudeValue(@Nullable Void value) {}
+
+  @Override
+  public void obtrudeException(Throwable failure) {}
+
+  @Override
+  public CompletableFuture<Void> completeAsync(
+      Supplier<? extends Void> supplier, Executor executor) {
+    return createCopy().completeAsync(supplier, executor);
   }
 
   @Override

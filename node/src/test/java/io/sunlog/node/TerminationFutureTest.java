@@ -30,6 +30,9 @@ class TerminationFutureTest {
       node.getTerminationFuture().cancel(false);
       node.getTerminationFuture().complete(null);
       node.getTerminationFuture().completeExceptionally(new IllegalStateException());
+      node.getTerminationFuture().completeAsync(() -> null).join();
+      node.getTerminationFuture().obtrudeValue(null);
+      node.getTerminationFuture().obtrudeException(new IllegalStateException());
 
       assertThat(earlierFuture).isNotDone();
       assertThat(timedFuture).isNotDone();
