@@ -26,3 +26,14 @@ If a flagged replica restarts before it rejoins, its earlier mark is not retired
 `IntermediateStartTest.intactVolumeVotesAfterStartsThatNeverVoted` failed before the fix. `PromiseDetectorTest` covers each kind of metadata.
 Planted bugs: `every-start-is-a-promise` and `promise-not-recorded`.
 Scripts: `rollback/unmounted_volume_blocks_election.py` and `upgrade/remounted_volumes_count_as_copies.py`.
+
+## A kill before `recordPromise`
+
+A kill after the promotion's fsync and before `recordPromise` was suspected to leave a voter whose mark is not the latest. It does not:
+
+- The killed start has promised nothing, because the write was never reported as durable.
+- Every start is a learner, and writes a promotion of its own. A unanimous vote needs a term after the start's. `PromiseDetector` recognizes both.
+- The mark that the killed start replaced is never retired. A directory that has reached it still counts as a copy, as under Cost.
+
+The next start finds another latest mark, and so counts as a copy: it needs all peers or a leader.
+`IntermediateStartTest.saleSurvivesTheFirstVolumeAfterAKillBetweenARejoinAndItsLatestMark` builds that state by restoring the runtime directory from before the rejoin. It passed without a change.

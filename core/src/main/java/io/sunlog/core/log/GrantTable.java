@@ -34,7 +34,12 @@ public final class GrantTable {
 
   /** Starts from copies of {@code grants}, which are open after an entry of {@code term}. */
   public GrantTable(long term, List<Grant> grants) {
-    this.term = term;
+    replaceGrants(term, grants);
+  }
+
+  /** Continues from copies of {@code grants}, which are open after an entry of {@code lastTerm}. */
+  public void replaceGrants(long lastTerm, List<Grant> grants) {
+    discardGrants(lastTerm, false);
     grants.forEach(grant -> addGrant(grant.copy()));
   }
 

@@ -345,7 +345,7 @@ public final class ReplicatedLog {
   /** Commits the entries of an installed snapshot, and discards the log if it lacks the last. */
   public void acceptSnapshot(LogPrefix prefix) {
     if (contains(prefix.position())) {
-      commitThrough(prefix.position().index());
+      commitPrefix(prefix);
       return;
     }
     checkInvariant(
@@ -411,6 +411,23 @@ public final class ReplicatedLog {
             + " to "
             + getLastIndex()
             + (entriesSaved ? "; a discarded-N file keeps the clients' writes among them" : ""));
+  }
+
+  /**
+   * A reverted leader's entries can differ from those of {@code prefix} at equal positions, so the
+   * quorums and grants of {@code prefix} replace theirs. A forked entry after {@code prefix} causes
+   * a truncation or a restart, either of which discards the forked grants.
+   */
+  private void commitPrefix(LogPrefix prefix) {
+    long index = prefix.position().index();
+    if (index <= commitIndex) {
+      return;
+    }
+    commitThrough(index);
+    configurations.set(0, new ConfigurationEntry(index, prefix.quorums()));
+    if (index == getLastIndex()) {
+      grants.replaceGrants(prefix.position().term(), prefix.grants());
+    }
   }
 
   private void restartAfter(LogPrefix prefix) {

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.sunlog.core.message.Message;
+import io.sunlog.core.quorum.QuorumConfiguration;
 import io.sunlog.core.support.Limits;
 import io.sunlog.simulator.cluster.InventoryRequests;
 import io.sunlog.simulator.cluster.SimulatedReplica;
@@ -49,6 +50,23 @@ class ForkedLogInstallTest extends LivenessScenario {
 
     assertThatCode(() -> cluster.runFor(ofSeconds(5))).doesNotThrowAnyException();
     assertThat(readSeat(TOKYO_2, SEAT)).isEqualTo(SEAT_STATE_SOLD);
+    healAndCheckHistory();
+  }
+
+  @Test
+  void snapshotReplacesTheQuorumsOfTheForkedLog() {
+    SimulatedReplica snapshot = sellSeatAfterMachineSnapshot();
+    changeReplicationQuorum(5);
+    writeUntilLogIsCompacted(TOKYO_1);
+    network.isolateReplicas(TOKYO_1);
+    assertWritesResume(LONDON_1);
+
+    forkLogAndInstallSnapshot(snapshot);
+
+    assertThat(cluster.getStatus(TOKYO_1).quorums())
+        .isEqualTo(cluster.getStatus(LONDON_1).quorums())
+        .isEqualTo(new QuorumConfiguration(5, 5));
+    moveLeader(TOKYO_1);
     healAndCheckHistory();
   }
 
@@ -102,7 +120,9 @@ class ForkedLogInstallTest extends LivenessScenario {
     cluster.acceptForkAfterRevert();
     long lastLostIndex = cluster.getStatus(TOKYO_1).lastIndex();
     awaitIdleLeader().revertMachine(snapshot, true);
-    for (long index = cluster.getStatus(TOKYO_1).lastIndex(); index < lastLostIndex; index++) {
+    for (long index = cluster.getStatus(TOKYO_1).lastIndex();
+        index < lastLostIndex;
+        index = Math.max(index + 1, cluster.getStatus(TOKYO_1).lastIndex())) {
       submitOrder(TOKYO_1, SEAT + 1);
       cluster.runFor(ofMillis(20));
     }

@@ -1,6 +1,7 @@
 package io.sunlog.simulator.scenario;
 
 import static io.sunlog.core.context.ProtocolEvent.DISK_COPY_DETECTED;
+import static io.sunlog.core.context.ProtocolEvent.REJOINED;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -38,6 +39,33 @@ class IntermediateStartTest extends CrashedHoldersScenario {
     seoul.startProcess();
     cluster.runFor(ofSeconds(10));
 
+    assertNoReadIsAnswered(SEOUL, LONDON_1);
+    assertSaleSurvives();
+  }
+
+  /** The promotion is durable, but the runtime directory still names the first volume's mark. */
+  @Test
+  void saleSurvivesTheFirstVolumeAfterAKillBetweenARejoinAndItsLatestMark() {
+    startCluster();
+    SimulatedReplica seoul = getReplica(SEOUL);
+    seoul.killProcess();
+    MemoryFileSystem firstVolume = seoul.copyDisk();
+    seoul.wipeDisk();
+    seoul.startProcess();
+    MemoryFileSystem marksBeforeRejoin = seoul.getRuntimeDirectory().copy();
+    assertThat(cluster.awaitEvent(REJOINED).replica()).isEqualTo(SEOUL);
+    seoul.killProcess();
+    seoul.setRuntimeDirectory(marksBeforeRejoin);
+    seoul.startProcess();
+    cluster.runFor(ofSeconds(5));
+    assertThat(getReporters(DISK_COPY_DETECTED)).containsExactly(SEOUL);
+    sellSeatAndKillHolders();
+
+    seoul.rollBackVolume(firstVolume);
+    seoul.startProcess();
+    cluster.runFor(ofSeconds(10));
+
+    assertThat(getReporters(DISK_COPY_DETECTED)).containsExactly(SEOUL, SEOUL);
     assertNoReadIsAnswered(SEOUL, LONDON_1);
     assertSaleSurvives();
   }
