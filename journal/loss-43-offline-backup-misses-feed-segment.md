@@ -18,7 +18,18 @@
 
 An independent tester of the feed and client fixes (a model) found two faults. Each fix took one attempt, and each test in `FeedMaintenanceFaultTest` failed before it.
 
-- The backup exited with 0 without the intact records of a detached file, because 30 failed reads had made their indexes absent. The inspection now reads such a file too, reports its readable records as pending, and backs them up. Records from before a recovery are reported, but not backed up. A detached file with a lasting read error now gives exit code 1 until it expires. The test is `inspectionReadsDetachedRecordsThatCountAsAbsent`, and the script is `offline_backup_omits_readable_detached_records.py`.
+- The backup exited with 0 without the intact records of a detached file, because 30 failed reads had made their indexes absent. The inspection now reads such a file too, reports its readable records as pending, and backs them up. A detached file with a lasting read error now gives exit code 1 until it expires. The test is `inspectionReadsDetachedRecordsThatCountAsAbsent`, and the script is `offline_backup_omits_readable_detached_records.py`.
 - A kill between the deletion of an expired segment and the write of `retained-index` was reported as damage, a regression of the first fix. The index is now saved first. If that write fails, the segment is still deleted, and the replica stops. The test is `killDuringRetentionIsNoDamage`, and the script is `kill_during_retention_reports_damage.py`.
 
-An independent tester of the settings and backup fixes (a model) showed that the inspection skips an intact detached segment once a part of it has been refetched, so the backup's feed starts after that gap and omits all earlier records too. That stays open, and `FeedMaintenanceFaultTest.inspectionReadsAPartlyRefetchedDetachedSegment` is expected to fail.
+An independent tester of the settings and backup fixes (a model) showed that the inspection skips an intact detached segment once a part of it has been refetched, so the backup's feed starts after that gap and omits all earlier records too. Detached records from before a recovery were omitted too, and only reported.
+
+The inspection now fills each gap from the detached files, newest first. It shares the rule for recoveries with a running replica (`DetachedFeed.attachGap`), and takes the lost indexes from the snapshot's state.
+A developer (a model) found the same mistake for a segment that lies within another, as a copy in two passes leaves it: the outer segment's earlier records were omitted.
+One attempt fixed all three. The backup still exits with 1 while the directory's repair is pending.
+These tests failed before it: `FeedMaintenanceFaultTest.inspectionReadsAPartlyRefetchedDetachedSegment`, `InspectionDamageTest.segmentWithinAnotherHidesNoRecords`, and three of the four `DetachedRecoveryTest.inspection*`. The fourth checks that unproven records stay omitted.
+
+## Why format 1 has no fix
+
+cffc894's retention deletes the oldest segment's file and writes nothing else. Its limits are not stored in the directory, and can change at each start.
+So an expiry and an accidental deletion of that file leave the same bytes, and an inspection must give both the same result.
+Reporting both as damage would fail the offline backup of every intact directory of cffc894 whose feed has ever expired.

@@ -81,6 +81,7 @@ public final class OfflineBackup {
     LogReplay replay = firstReplay == null ? startReplay() : firstReplay;
     firstReplay = null;
     StateImage image = replay.computeFinalState().advanceLogTime(directory.getIdleLogTimeMillis());
+    directory.attachDetachedFeed(image.lostIndexes());
     return BackupWriter.startFile(new Backup(clusterId, Instant.now(), image), output);
   }
 

@@ -49,6 +49,23 @@ final class DetachedFeed {
   private record Segment(
       String name, IndexSet.Range indexes, IndexSet untried, int failedAttempts) {}
 
+  /** An entry or a snapshot of {@code term}, whose history includes {@code previousIndex}. */
+  record Successor(long previousIndex, long term) {
+    Successor(LogEntry entry) {
+      this(entry.getPreviousIndex(), entry.getTerm());
+    }
+  }
+
+  interface SuccessorReader {
+    /** Returns the nearest successor of {@code index} that is stored, or null. */
+    @Nullable Successor readSuccessor(long index) throws IOException;
+  }
+
+  interface RangeAttacher {
+    /** Returns false if {@code range} is unreadable, or ends in a term before {@code minTerm}. */
+    boolean attachRange(IndexSet.Range range, long minTerm) throws IOException;
+  }
+
   private final FileSystem fileSystem;
   private final ConcurrentNavigableMap<String, Segment> segments = new ConcurrentSkipListMap<>();
 
@@ -195,10 +212,9 @@ final class DetachedFeed {
                 .intersectWith(IndexSet.ofRange(part.header.firstIndex(), part.lastIndex))
                 .withoutIndexes(feed.getCoverage().stored());
         for (IndexSet.Range gap : gaps.ranges().reversed()) {
+          RangeAttacher attacher = (range, term) -> attachRecords(salvage, part, range, term, feed);
           unproven |=
-              !attachRecords(salvage, part, gap, minTerm, feed)
-                  && !attachBeforeLostIndexes(salvage, part, gap, lostIndexes, feed)
-                  && !attachKeptRecords(salvage, part, gap, feed);
+              !attachGap(gap, minTerm, lostIndexes, attacher, index -> readSuccessor(index, feed));
         }
       }
       if (salvage.hasCopyFailed()) {
@@ -227,22 +243,33 @@ final class DetachedFeed {
   }
 
   /**
+   * Attaches the records in {@code gap} that no recovery has discarded, and returns whether that is
+   * decided for all of them. See {@link DiskRequest.AttachFeed}.
+   */
+  static boolean attachGap(
+      IndexSet.Range gap,
+      long minTerm,
+      IndexSet lostIndexes,
+      RangeAttacher attacher,
+      SuccessorReader reader)
+      throws IOException {
+    return attacher.attachRange(gap, minTerm)
+        || attachBeforeLostIndexes(gap, lostIndexes, attacher)
+        || attachKeptRecords(gap, attacher, reader);
+  }
+
+  /**
    * Attaches records that shortly precede a range of {@code lostIndexes}, whose recovery entry may
    * be corrupt. Returns whether such a range has decided on all of {@code gap}.
    */
-  private boolean attachBeforeLostIndexes(
-      FeedSalvage salvage, FeedSegment part, IndexSet.Range gap, IndexSet lostIndexes, Feed feed)
-      throws IOException {
+  private static boolean attachBeforeLostIndexes(
+      IndexSet.Range gap, IndexSet lostIndexes, RangeAttacher attacher) throws IOException {
     for (IndexSet.Range lost : lostIndexes.ranges()) {
       long keptIndex = lost.first() - 1;
       if (lost.last() >= gap.last() && keptIndex - gap.last() <= MAX_CONTINUOUS_DISTANCE) {
         return keptIndex < gap.first()
-            || attachRecords(
-                salvage,
-                part,
-                new IndexSet.Range(gap.first(), Math.min(gap.last(), keptIndex)),
-                0,
-                feed);
+            || attacher.attachRange(
+                new IndexSet.Range(gap.first(), Math.min(gap.last(), keptIndex)), 0);
       }
     }
     return false;
@@ -253,34 +280,33 @@ final class DetachedFeed {
    * has their term, or no recovery lies between them and its predecessor. Returns whether that
    * entry has decided on all of {@code gap}.
    */
-  private boolean attachKeptRecords(
-      FeedSalvage salvage, FeedSegment part, IndexSet.Range gap, Feed feed) throws IOException {
-    LogEntry next = readNextEntry(gap.last(), feed);
+  private static boolean attachKeptRecords(
+      IndexSet.Range gap, RangeAttacher attacher, SuccessorReader reader) throws IOException {
+    Successor next = reader.readSuccessor(gap.last());
     if (next == null) {
       return false;
     }
-    long lastIndex = Math.min(gap.last(), next.getPreviousIndex());
-    long minTerm =
-        next.getPreviousIndex() - lastIndex <= MAX_CONTINUOUS_DISTANCE ? 0 : next.getTerm();
+    long lastIndex = Math.min(gap.last(), next.previousIndex());
+    long minTerm = next.previousIndex() - lastIndex <= MAX_CONTINUOUS_DISTANCE ? 0 : next.term();
     return lastIndex < gap.first()
-        || attachRecords(salvage, part, new IndexSet.Range(gap.first(), lastIndex), minTerm, feed);
+        || attacher.attachRange(new IndexSet.Range(gap.first(), lastIndex), minTerm);
   }
 
   /** Returns the first entry after {@code index} that {@code feed} stores, or null. */
-  private static @Nullable LogEntry readNextEntry(long index, Feed feed) throws IOException {
+  private static @Nullable Successor readSuccessor(long index, Feed feed) throws IOException {
     IndexSet later = feed.getCoverage().stored().withoutIndexes(IndexSet.ofRange(1, index));
     List<AppliedEntry> records =
         later.isEmpty()
             ? List.of()
             : feed.readRecords(later.ranges().getFirst().first(), 1, 1).records();
-    return records.isEmpty() ? null : records.getFirst().entry();
+    return records.isEmpty() ? null : new Successor(records.getFirst().entry());
   }
 
   /** Returns the indexes between {@code segment} and the next stored entry that may yet arrive. */
   private static IndexSet findLaterGaps(Segment segment, Feed feed) throws IOException {
     FeedCoverage coverage = feed.getCoverage();
-    LogEntry next = readNextEntry(segment.indexes().last(), feed);
-    long lastIndex = next == null ? coverage.lastIndex() + 1 : next.getPreviousIndex();
+    Successor next = readSuccessor(segment.indexes().last(), feed);
+    long lastIndex = next == null ? coverage.lastIndex() + 1 : next.previousIndex();
     return IndexSet.ofRange(segment.indexes().last() + 1, lastIndex)
         .withoutIndexes(coverage.absent());
   }

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -54,15 +55,24 @@ public final class DirectoryInspector implements Closeable {
       IndexRange feed,
       List<String> damage) {}
 
+  /** The records of {@code segment} from {@code firstIndex} on. */
+  private record FeedRange(long firstIndex, FeedSegment segment) {}
+
   private final FileSystem fileSystem;
   private final Closeable lock;
   private final List<String> names;
   private final List<String> damage = new ArrayList<>();
-  private final NavigableMap<Long, FeedSegment> feedSegmentsByLastIndex = new TreeMap<>();
+  private final NavigableMap<Long, FeedRange> feedRangesByLastIndex = new TreeMap<>();
+  private final LogPosition snapshotPosition;
   private final List<LogEntry> entriesAfterSnapshot;
   private final LogReader logReader;
   private final Report report;
   private final long idleLogTimeMillis;
+
+  /** No recovery has discarded a record of this term or a later one. */
+  private final long generation;
+
+  private IndexSet storedIndexes = IndexSet.EMPTY;
 
   private DirectoryInspector(ReadErrorRecorder fileSystem, Closeable lock) throws IOException {
     this.fileSystem = fileSystem;
@@ -109,7 +119,9 @@ public final class DirectoryInspector implements Closeable {
     }
     int otherDamageCount = damage.size();
     IndexRange feed = verifyFeed(snapshot.index());
-    inspectDetachedFeed(snapshot.index(), metadata);
+    snapshotPosition = snapshot;
+    generation = metadata == null ? Long.MAX_VALUE : metadata.getGeneration();
+    damage.addAll(inspectDetachedFeed(IndexSet.EMPTY));
     // No entry precedes a restored snapshot, which has term 0.
     if (damage.size() == otherDamageCount && snapshot.term() > 0) {
       verifyFeedCoverage(snapshot.index());
@@ -199,18 +211,19 @@ public final class DirectoryInspector implements Closeable {
    * {@code fromIndex} to {@code throughIndex}. It returns none if none is.
    */
   public List<AppliedEntry> readFeed(long fromIndex, long throughIndex) throws IOException {
-    Map.Entry<Long, FeedSegment> next = feedSegmentsByLastIndex.ceilingEntry(fromIndex);
+    Map.Entry<Long, FeedRange> next = feedRangesByLastIndex.ceilingEntry(fromIndex);
     if (next == null) {
       return List.of();
     }
-    FeedSegment segment = next.getValue();
-    long index = Math.max(fromIndex, segment.header.firstIndex());
+    FeedSegment segment = next.getValue().segment();
+    long index = Math.max(fromIndex, next.getValue().firstIndex());
+    long lastIndex = Math.min(throughIndex, next.getKey());
     List<AppliedEntry> page = new ArrayList<>();
     try (FeedFile file = new FeedFile(fileSystem, segment.name)) {
       FeedSegment.Cursor cursor = segment.openCursor(file, index);
       long endOffset = cursor.getOffset() + PAGE_BYTES;
-      while (index <= Math.min(throughIndex, next.getKey()) && cursor.getOffset() < endOffset) {
-        if (!page.addAll(cursor.readEntries(index, throughIndex))) {
+      while (index <= lastIndex && cursor.getOffset() < endOffset) {
+        if (!page.addAll(cursor.readEntries(index, lastIndex))) {
           throw new IOException(
               fileSystem.getPath(segment.name) + " has a malformed record at index " + index);
         }
@@ -218,6 +231,17 @@ public final class DirectoryInspector implements Closeable {
       }
     }
     return page;
+  }
+
+  /**
+   * Extends {@link #readFeed} by the detached records that recoveries kept according to {@code
+   * lostIndexes}, which are those of the newest snapshot's state.
+   */
+  public void attachDetachedFeed(IndexSet lostIndexes) throws IOException {
+    if (!lostIndexes.isEmpty()) {
+      // The report already has this damage.
+      var _ = inspectDetachedFeed(lostIndexes);
+    }
   }
 
   @Override
@@ -271,58 +295,94 @@ public final class DirectoryInspector implements Closeable {
   }
 
   /**
-   * Reports the detached segments whose repair is pending, and adds their runs of the present
-   * generation to the feed, unless it has a part of them. An absent index is pending if its record
-   * has become readable again.
+   * Fills the feed's gaps with the detached records that no recovery has discarded, and describes
+   * each detached segment whose repair is pending.
    */
-  private void inspectDetachedFeed(long snapshotIndex, @Nullable Metadata metadata)
-      throws IOException {
-    IndexSet absent = AbsentIndexFile.readIndexes(fileSystem);
-    IndexSet stored = collectStoredIndexes();
+  private List<String> inspectDetachedFeed(IndexSet lostIndexes) throws IOException {
+    List<Map.Entry<String, IndexSet.Range>> segments = new ArrayList<>();
     for (String name : names) {
       IndexSet.Range indexes = DetachedFeed.parseIndexes(name);
-      if (indexes == null) {
-        continue;
-      }
-      IndexSet gaps =
-          IndexSet.ofRange(indexes.first(), Math.min(indexes.last(), snapshotIndex))
-              .withoutIndexes(stored);
-      if (gaps.isEmpty()) {
-        continue;
-      }
-      IndexSet pending = gaps.withoutIndexes(absent);
-      try (FeedFile file = new FeedFile(fileSystem, name)) {
-        for (FeedSegment part :
-            new FeedSalvage(fileSystem, file, name).findIntactParts(indexes.first())) {
-          IndexSet partIndexes = IndexSet.ofRange(part.header.firstIndex(), part.lastIndex);
-          pending = pending.withIndexes(removeSkippedIndexes(gaps.intersectWith(partIndexes)));
-          FeedSegment.Cursor cursor = part.openCursor(file, part.header.firstIndex());
-          if (metadata != null
-              && !partIndexes.isEmpty()
-              && partIndexes.intersectWith(stored).isEmpty()
-              && cursor.verifyThrough(part.lastIndex) == part.lastIndex
-              && cursor.getLastTerm() >= metadata.getGeneration()) {
-            feedSegmentsByLastIndex.put(part.lastIndex, part);
-            stored = stored.withIndexes(partIndexes);
-          }
-        }
-      }
-      if (!pending.isEmpty()) {
-        damage.add(
-            "damage has detached %s, and the feed still lacks the indexes %s"
-                .formatted(fileSystem.getPath(name), pending));
+      if (indexes != null) {
+        segments.add(Map.entry(name, indexes));
       }
     }
+    // The records of a later segment prove those of an earlier one.
+    segments.sort(Comparator.comparingLong(segment -> -segment.getValue().last()));
+    List<String> findings = new ArrayList<>();
+    for (Map.Entry<String, IndexSet.Range> segment : segments) {
+      IndexSet pending = attachSegment(segment.getKey(), segment.getValue(), lostIndexes);
+      if (!pending.isEmpty()) {
+        findings.add(
+            "damage has detached %s, and the feed still lacks the indexes %s"
+                .formatted(fileSystem.getPath(segment.getKey()), pending));
+      }
+    }
+    return findings.reversed();
   }
 
-  private IndexSet collectStoredIndexes() {
-    IndexSet stored = IndexSet.EMPTY;
-    for (Map.Entry<Long, FeedSegment> entry : feedSegmentsByLastIndex.entrySet()) {
-      stored =
-          stored.withIndexes(
-              IndexSet.ofRange(entry.getValue().header.firstIndex(), entry.getKey()));
+  /**
+   * Returns the {@code indexes} of the detached file {@code name} whose repair is pending. An
+   * absent index is pending if its record has become readable again.
+   */
+  private IndexSet attachSegment(String name, IndexSet.Range indexes, IndexSet lostIndexes)
+      throws IOException {
+    IndexSet gaps =
+        IndexSet.ofRange(indexes.first(), Math.min(indexes.last(), snapshotPosition.index()))
+            .withoutIndexes(storedIndexes);
+    if (gaps.isEmpty()) {
+      return gaps;
     }
-    return stored;
+    IndexSet pending = gaps.withoutIndexes(AbsentIndexFile.readIndexes(fileSystem));
+    try (FeedFile file = new FeedFile(fileSystem, name)) {
+      for (FeedSegment part :
+          new FeedSalvage(fileSystem, file, name).findIntactParts(indexes.first()).reversed()) {
+        IndexSet partGaps =
+            gaps.intersectWith(IndexSet.ofRange(part.header.firstIndex(), part.lastIndex));
+        pending = pending.withIndexes(removeSkippedIndexes(partGaps));
+        for (IndexSet.Range gap : partGaps.ranges().reversed()) {
+          DetachedFeed.attachGap(
+              gap,
+              generation,
+              lostIndexes,
+              (range, minTerm) -> attachRange(file, part, range, minTerm),
+              this::readSuccessor);
+        }
+        part.clearOffsets();
+      }
+    }
+    return pending;
+  }
+
+  private boolean attachRange(FeedFile file, FeedSegment part, IndexSet.Range range, long minTerm)
+      throws IOException {
+    List<AppliedEntry> lastEntries =
+        part.openCursor(file, range.last()).readEntries(range.last(), range.last());
+    if (lastEntries.isEmpty() || lastEntries.getFirst().entry().getTerm() < minTerm) {
+      return false;
+    }
+    addFeedRange(part, range.first(), range.last());
+    return true;
+  }
+
+  /** The snapshot succeeds {@code index} if the feed has no entry between them. */
+  private DetachedFeed.@Nullable Successor readSuccessor(long index) throws IOException {
+    LogEntry next = readNextEntry(index);
+    if (next != null && next.getIndex() <= snapshotPosition.index()) {
+      return new DetachedFeed.Successor(next);
+    }
+    // No entry precedes a restored snapshot, which has term 0.
+    return snapshotPosition.term() == 0
+        ? null
+        : new DetachedFeed.Successor(snapshotPosition.index(), snapshotPosition.term());
+  }
+
+  /** Adds the records of {@code segment} in the given range that the feed does not have yet. */
+  private void addFeedRange(FeedSegment segment, long firstIndex, long lastIndex) {
+    IndexSet addedIndexes = IndexSet.ofRange(firstIndex, lastIndex).withoutIndexes(storedIndexes);
+    for (IndexSet.Range range : addedIndexes.ranges()) {
+      feedRangesByLastIndex.put(range.last(), new FeedRange(range.first(), segment));
+    }
+    storedIndexes = storedIndexes.withIndexes(addedIndexes);
   }
 
   /** Reports the indexes through {@code snapshotIndex} that a start would fetch from a peer. */
@@ -330,7 +390,7 @@ public final class DirectoryInspector implements Closeable {
     IndexSet gaps =
         removeSkippedIndexes(
             IndexSet.ofRange(findRetainedIndex(snapshotIndex), snapshotIndex)
-                .withoutIndexes(collectStoredIndexes())
+                .withoutIndexes(storedIndexes)
                 .withoutIndexes(AbsentIndexFile.readIndexes(fileSystem)));
     if (!gaps.isEmpty()) {
       damage.add(
@@ -343,22 +403,29 @@ public final class DirectoryInspector implements Closeable {
   private IndexSet removeSkippedIndexes(IndexSet gaps) throws IOException {
     IndexSet remaining = gaps;
     for (IndexSet.Range gap : gaps.ranges()) {
-      Map.Entry<Long, FeedSegment> segment = feedSegmentsByLastIndex.higherEntry(gap.last());
-      if (segment == null) {
-        break;
-      }
-      long nextIndex = Math.max(gap.last() + 1, segment.getValue().header.firstIndex());
-      for (AppliedEntry next : readFeed(nextIndex, nextIndex)) {
-        long previousIndex = next.entry().getPreviousIndex();
-        remaining = remaining.withoutIndexes(IndexSet.ofRange(previousIndex + 1, gap.last()));
+      LogEntry next = readNextEntry(gap.last());
+      if (next != null) {
+        remaining =
+            remaining.withoutIndexes(IndexSet.ofRange(next.getPreviousIndex() + 1, gap.last()));
       }
     }
     return remaining;
   }
 
+  /** Returns the feed's first entry after {@code index}, or null. */
+  private @Nullable LogEntry readNextEntry(long index) throws IOException {
+    Map.Entry<Long, FeedRange> next = feedRangesByLastIndex.higherEntry(index);
+    if (next == null) {
+      return null;
+    }
+    long nextIndex = Math.max(index + 1, next.getValue().firstIndex());
+    return readFeed(nextIndex, nextIndex).getFirst().entry();
+  }
+
   /** Version 1 did not record what its retention had deleted. */
   private long findRetainedIndex(long snapshotIndex) throws IOException {
-    List<FeedSegment> segments = List.copyOf(feedSegmentsByLastIndex.values());
+    List<FeedSegment> segments =
+        feedRangesByLastIndex.values().stream().map(FeedRange::segment).toList();
     if (hasVersion1Identity() || FeedRecovery.lacksDeletedPrefix(fileSystem, segments)) {
       return FileKind.FEED.findNumbers(names).stream().findFirst().orElse(snapshotIndex + 1);
     }
@@ -381,6 +448,7 @@ public final class DirectoryInspector implements Closeable {
   private IndexRange verifyFeed(long snapshotIndex) throws IOException {
     IndexRange range = new IndexRange(1, 0);
     NavigableSet<Long> firstIndexes = new TreeSet<>(FileKind.FEED.findNumbers(names));
+    List<FeedSegment> runs = new ArrayList<>();
     for (long firstIndex : firstIndexes) {
       String name = FileKind.FEED.getName(firstIndex);
       long nextIndex = firstIndex;
@@ -394,23 +462,19 @@ public final class DirectoryInspector implements Closeable {
           nextIndex = cursor.verifyThrough(Long.MAX_VALUE) + 1;
           validBytes = cursor.getOffset();
           segment.clearOffsets();
-          if (nextIndex > firstIndex) {
-            feedSegmentsByLastIndex.put(nextIndex - 1, segment);
-          }
+          addFeedRange(segment, firstIndex, nextIndex - 1);
         }
         boolean fetchedAgain = nextIndex > firstIndex && firstIndexes.contains(nextIndex);
         if (validBytes < file.getSize() && nextIndex <= snapshotIndex && !fetchedAgain) {
           damage.add(fileSystem.getPath(name) + " is corrupt at offset " + validBytes);
-          for (FeedSegment run :
-              FeedRunScanner.findRuns(file, name, validBytes, nextIndex).listRuns()) {
-            feedSegmentsByLastIndex.put(run.lastIndex, run);
-          }
+          runs.addAll(FeedRunScanner.findRuns(file, name, validBytes, nextIndex).listRuns());
         }
       }
       range =
           new IndexRange(
               firstIndex == range.last() + 1 ? range.first() : firstIndex, nextIndex - 1);
     }
+    runs.forEach(run -> addFeedRange(run, run.header.firstIndex(), run.lastIndex));
     return range;
   }
 }

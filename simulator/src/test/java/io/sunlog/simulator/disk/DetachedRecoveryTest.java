@@ -10,6 +10,7 @@ import io.sunlog.core.log.IndexSet;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.Payload;
+import io.sunlog.node.storage.DirectoryInspector;
 import io.sunlog.node.storage.StorageOptions;
 import java.io.IOException;
 import java.util.List;
@@ -26,12 +27,12 @@ class DetachedRecoveryTest {
   private static final long GENERATION = 5000;
   private static final long RANGE_START = 1_000_500;
 
+  private final MemoryFileSystem disk = new MemoryFileSystem(1);
   private StorageFixture fixture;
   private IndexSet lostIndexes = IndexSet.EMPTY;
 
   @BeforeEach
   void detachFeed() throws IOException {
-    MemoryFileSystem disk = new MemoryFileSystem(1);
     fixture = new StorageFixture(disk, OPTIONS);
     fixture.appendFeed(1, 500);
     fixture.saveSnapshot(new LogPosition(1, 500));
@@ -108,6 +109,45 @@ class DetachedRecoveryTest {
 
     assertThat(attachSegments()).isEqualTo(IndexSet.EMPTY);
     assertThat(getAttachedIndexes()).isEqualTo(DETACHED_INDEXES);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 300, 500, 900})
+  void inspectionReadsTheRecordsThatTheRecoveryEntryKept(int keptIndex) throws IOException {
+    appendEntry(fixture, createRecoveryEntry(RANGE_START, keptIndex));
+
+    assertThat(inspectFeed(new LogPosition(GENERATION, RANGE_START)))
+        .isEqualTo(IndexSet.ofRange(1, Math.min(keptIndex, 500)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 300, 500, 900})
+  void inspectionUsesTheStateIfTheRecoveryEntryHasNoCopy(int keptIndex) throws IOException {
+    loseRecoveryEntry();
+    lostIndexes = IndexSet.ofRange(keptIndex + 1L, RANGE_START - 1);
+
+    assertThat(inspectFeed(new LogPosition(GENERATION, RANGE_START + 1)))
+        .isEqualTo(IndexSet.ofRange(1, Math.min(keptIndex, 500)));
+  }
+
+  @Test
+  void inspectionReadsTheRecordsOfASnapshotFromBeforeTheRecovery() throws IOException {
+    assertThat(inspectFeed(new LogPosition(1, 300))).isEqualTo(IndexSet.ofRange(1, 300));
+  }
+
+  @Test
+  void inspectionOmitsRecordsThatARecoveryMayHaveDiscarded() throws IOException {
+    assertThat(inspectFeed(new LogPosition(GENERATION, RANGE_START))).isEqualTo(IndexSet.EMPTY);
+  }
+
+  private IndexSet inspectFeed(LogPosition snapshot) throws IOException {
+    fixture.writeMetadata(GENERATION);
+    fixture.saveSnapshot(snapshot);
+    disk.killProcess();
+    try (DirectoryInspector inspector = DirectoryInspector.open(disk)) {
+      inspector.attachDetachedFeed(lostIndexes);
+      return StorageFixture.readInspectedIndexes(inspector, 500);
+    }
   }
 
   private void loseRecoveryEntry() throws IOException {

@@ -6,13 +6,11 @@ import io.sunlog.core.disk.DiskRequest;
 import io.sunlog.core.log.AppliedEntry;
 import io.sunlog.core.log.IndexSet;
 import io.sunlog.core.log.LogPosition;
-import io.sunlog.core.state.Metadata;
 import io.sunlog.node.storage.DirectoryInspector;
 import io.sunlog.node.storage.FileSystem;
 import io.sunlog.node.storage.ForwardingFileSystem;
 import io.sunlog.node.storage.StorageOptions;
 import java.io.IOException;
-import java.lang.reflect.Method;
 import java.nio.file.AccessDeniedException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,8 +18,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junit.platform.commons.support.ReflectionSupport;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Faults during the retention, the fsync and the repair of feed segments. */
 class FeedMaintenanceFaultTest {
@@ -43,7 +39,6 @@ class FeedMaintenanceFaultTest {
   }
 
   @Test
-  @ExpectedToFail(value = "LOSS-43", withExceptions = AssertionError.class)
   void inspectionReadsAPartlyRefetchedDetachedSegment() throws IOException {
     StorageFixture fixture = detachSegment();
     disk.setUnreadableFiles(name -> name.contains("detached-"));
@@ -123,10 +118,7 @@ class FeedMaintenanceFaultTest {
 
   private StorageFixture detachSegment() throws IOException {
     StorageFixture fixture = writeFeed(OPTIONS);
-    Metadata metadata = new Metadata(null, 3);
-    metadata.raiseTerm(1);
-    Method takeChanges = ReflectionSupport.findMethod(Metadata.class, "takeChanges").orElseThrow();
-    fixture.writeLog((byte[]) ReflectionSupport.invokeMethod(takeChanges, metadata), List.of());
+    fixture.writeMetadata(0);
     disk.setUnreadableFiles(name -> name.contains("feed-"));
     fixture.storage.readFeed(1, 1, 1);
     return fixture;

@@ -2,10 +2,12 @@ package io.sunlog.simulator.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sunlog.core.log.IndexSet;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.node.storage.DirectoryInspector;
 import io.sunlog.node.storage.StorageOptions;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -48,6 +50,24 @@ class InspectionDamageTest {
     disk.deleteFile("feed-0000000000000000001");
 
     assertThat(findDamage()).singleElement().asString().contains("lacks the indexes");
+  }
+
+  /** A copy of the directory in two passes can leave such a segment. */
+  @Test
+  void segmentWithinAnotherHidesNoRecords() throws IOException {
+    writeFeed(StorageFixture.createOptions(100_000));
+    MemoryFileSystem earlierDisk = new MemoryFileSystem(2);
+    new StorageFixture(earlierDisk, OPTIONS).appendFeed(100, 110);
+    String name = "feed-0000000000000000100";
+    ByteBuffer content = ByteBuffer.allocate(earlierDisk.getFileSize(name));
+    earlierDisk.openFile(name).read(content, 0);
+    disk.createFile(name).write(content.flip(), 0);
+
+    try (DirectoryInspector inspector = DirectoryInspector.open(disk)) {
+      assertThat(inspector.getReport().damage()).isEmpty();
+      assertThat(StorageFixture.readInspectedIndexes(inspector, 200))
+          .isEqualTo(IndexSet.ofRange(1, 200));
+    }
   }
 
   @Test

@@ -15,6 +15,8 @@ import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.log.SnapshotDescriptor;
 import io.sunlog.core.message.Message;
+import io.sunlog.core.state.Metadata;
+import io.sunlog.node.storage.DirectoryInspector;
 import io.sunlog.node.storage.FeedReadResult;
 import io.sunlog.node.storage.FileSystem;
 import io.sunlog.node.storage.Storage;
@@ -25,6 +27,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.lang.reflect.Method;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
@@ -37,6 +40,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
+import org.junit.platform.commons.support.ReflectionSupport;
 
 /** An open {@link Storage}, with shorthands for requests whose content follows from positions. */
 final class StorageFixture implements AutoCloseable {
@@ -156,6 +160,15 @@ final class StorageFixture implements AutoCloseable {
     assertThat(execute(write)).isEqualTo(new DiskEvent.Written(sequence));
   }
 
+  /** Writes metadata that an inspection can decode. */
+  void writeMetadata(long generation) throws IOException {
+    Metadata metadata = new Metadata(null, 3);
+    metadata.raiseTerm(generation + 1);
+    metadata.setGeneration(generation);
+    Method takeChanges = ReflectionSupport.findMethod(Metadata.class, "takeChanges").orElseThrow();
+    writeLog((byte[]) ReflectionSupport.invokeMethod(takeChanges, metadata), List.of());
+  }
+
   List<LogEntry> readEntries(long fromIndex, long throughIndex, int maxBytes) throws IOException {
     DiskEvent event = execute(new DiskRequest.ReadEntries(0, fromIndex, throughIndex, maxBytes));
     return ((DiskEvent.EntriesRead) event).entries();
@@ -193,6 +206,22 @@ final class StorageFixture implements AutoCloseable {
       assertThat(range.first() + checkFeedPage(page, range.first(), logTimeStep) - 1)
           .isEqualTo(range.last());
     }
+  }
+
+  /**
+   * Checks the records that a backup reads through {@code lastIndex}, and returns their indexes.
+   */
+  static IndexSet readInspectedIndexes(DirectoryInspector inspector, long lastIndex)
+      throws IOException {
+    IndexSet indexes = IndexSet.EMPTY;
+    List<AppliedEntry> page = inspector.readFeed(1, lastIndex);
+    while (!page.isEmpty()) {
+      long firstIndex = page.getFirst().entry().getIndex();
+      checkFeedPage(new FeedReadResult.Records(page, firstIndex, lastIndex), firstIndex);
+      indexes = indexes.withIndexes(IndexSet.ofRange(firstIndex, firstIndex + page.size() - 1));
+      page = inspector.readFeed(firstIndex + page.size(), lastIndex);
+    }
+    return indexes;
   }
 
   /** Fetches the last extent of the last gap from {@code source}. */
