@@ -40,11 +40,18 @@ public final class LogClock {
   /** For each peer, the part of the lead that is not attributed to the clocks' rates. */
   private final long[] baselineLeadNanosByPeer;
 
+  /**
+   * For each peer, the drift that its jitter can explain. It delays expiry, but is not discarded.
+   */
+  private final long[] pendingDriftNanosByPeer;
+
+  private final JitterEstimator[] jitterByPeer;
   private final long[] heardNanos;
   private final long[] sortBuffer;
   private final boolean[] heardInWindow;
   private long nanos;
   private long confirmedNanos;
+  private long pendingDriftNanos;
   private long leadNanos;
   private long windowStartNanos;
   private long minWindowLeadNanos;
@@ -57,6 +64,9 @@ public final class LogClock {
     leadNanosByPeer = new long[replicaCount];
     minWindowLeadNanosByPeer = new long[replicaCount];
     baselineLeadNanosByPeer = new long[replicaCount];
+    pendingDriftNanosByPeer = new long[replicaCount];
+    jitterByPeer = new JitterEstimator[replicaCount];
+    Arrays.setAll(jitterByPeer, _ -> new JitterEstimator());
     heardNanos = new long[replicaCount];
     sortBuffer = new long[replicaCount];
     heardInWindow = new boolean[replicaCount];
@@ -67,9 +77,9 @@ public final class LogClock {
     return nanos;
   }
 
-  /** Returns the latest reading that half of the heard peers confirm, if there are peers. */
+  /** Returns the latest reading that half of the heard peers confirm, less the pending drift. */
   public long getConfirmedNanos() {
-    return bootIds.length == 1 ? nanos : confirmedNanos;
+    return bootIds.length == 1 ? nanos : confirmedNanos - pendingDriftNanos;
   }
 
   /** While {@code paused}, {@link #addStep} has no effect. */
@@ -98,6 +108,7 @@ public final class LogClock {
     sentNanos[peer] = peerNanos;
     heardNanos[peer] = nanos;
     leadNanosByPeer[peer] = nanos - confirmedNanosByPeer[peer];
+    jitterByPeer[peer].recordLead(leadNanosByPeer[peer]);
     minWindowLeadNanosByPeer[peer] =
         Math.min(minWindowLeadNanosByPeer[peer], leadNanosByPeer[peer]);
     int heardCount = sortValuesOfHeardPeers(confirmedNanosByPeer);
@@ -111,21 +122,42 @@ public final class LogClock {
     heardInWindow[peer] = true;
   }
 
-  /** Discards the lead at the last heartbeat, without waiting for the end of the window. */
+  /**
+   * Discards the lead at the last heartbeat, without waiting for the end of the window, or else the
+   * highest jitter, which estimates the previous leader's pending drift.
+   */
   public void discardLead() {
-    finishWindow(leadNanos);
+    long jitterNanos =
+        Arrays.stream(jitterByPeer).mapToLong(JitterEstimator::getJitterNanos).max().orElse(0);
+    finishWindow(Math.max(leadNanos, jitterNanos));
   }
 
-  /** Returns the highest lead over one peer that has lasted for the window and grown gradually. */
+  /**
+   * Returns the highest lead over one peer that has lasted for the window and grown gradually, less
+   * that peer's pending drift, which it updates.
+   */
   private long measureHighestDrift() {
     long highestNanos = 0;
+    pendingDriftNanos = 0;
     for (int peer = 0; peer < bootIds.length; peer++) {
+      long jitterNanos = jitterByPeer[peer].getJitterNanos();
+      jitterByPeer[peer].finishWindow();
       long driftNanos = minWindowLeadNanosByPeer[peer] - baselineLeadNanosByPeer[peer];
-      if (driftNanos < 0 || driftNanos > LEAD_TOLERANCE_NANOS + MAX_DRIFT_PER_WINDOW_NANOS) {
+      long previousDriftNanos = LEAD_TOLERANCE_NANOS + pendingDriftNanosByPeer[peer];
+      boolean isStep = driftNanos > previousDriftNanos + MAX_DRIFT_PER_WINDOW_NANOS + jitterNanos;
+      if (driftNanos < 0 || isStep) {
         baselineLeadNanosByPeer[peer] = Math.max(0, minWindowLeadNanosByPeer[peer]);
-      } else if (heardInWindow[peer]) {
-        highestNanos = Math.max(highestNanos, driftNanos);
       }
+      long pendingNanos = 0;
+      if (isStep || !heardInWindow[peer]) {
+        // No later heartbeat can show that the pending drift was a delay.
+        highestNanos = Math.max(highestNanos, previousDriftNanos);
+      } else {
+        pendingNanos = Math.clamp(driftNanos - LEAD_TOLERANCE_NANOS, 0, jitterNanos);
+        highestNanos = Math.max(highestNanos, driftNanos - pendingNanos);
+      }
+      pendingDriftNanosByPeer[peer] = pendingNanos;
+      pendingDriftNanos = Math.max(pendingDriftNanos, pendingNanos);
     }
     return highestNanos;
   }
@@ -151,6 +183,7 @@ public final class LogClock {
     for (int peer = 0; peer < bootIds.length; peer++) {
       heardNanos[peer] -= excessNanos;
       leadNanosByPeer[peer] -= excessNanos;
+      jitterByPeer[peer].subtractLead(excessNanos);
       minWindowLeadNanosByPeer[peer] = leadNanosByPeer[peer];
       if (heardInWindow[peer]) {
         heardInWindow[peer] = false;

@@ -20,6 +20,9 @@ public final class SettingsRounds {
   /** A replica that has not replied by then has usually reported its edit after a poll. */
   private static final long ROUND_TIMEOUT_NANOS = 1500 * Timeouts.MILLISECOND;
 
+  /** The time beyond the round trip in which a distant replica must answer a query. */
+  private static final long QUERY_MARGIN_NANOS = 500 * Timeouts.MILLISECOND;
+
   public record Round(long number, long startNanos) {}
 
   /** A file got {@code value} at the ticket time {@code editMillis}, or earlier. */
@@ -58,11 +61,17 @@ public final class SettingsRounds {
     return new Round(number, context.getNowNanos());
   }
 
-  /** Returns whether all connected replicas have answered {@code round}, or it has timed out. */
-  public boolean isFinished(Round round) {
+  /**
+   * Returns whether all connected replicas have answered {@code round}, or it has timed out. A
+   * replica that is too distant to answer in time can only report an edit after a poll, so its
+   * timeout counts from the change's submission, which was {@code ticketAgeMillis} ago.
+   */
+  public boolean isFinished(Round round, long ticketAgeMillis) {
+    boolean awaitsPolls = ticketAgeMillis < ROUND_TIMEOUT_NANOS / Timeouts.MILLISECOND;
     return hasTimedOut(round)
         || IntStream.range(0, answeredRounds.length)
             .filter(this::isReachable)
+            .filter(replica -> awaitsPolls || getRoundTripNanos(replica) < ROUND_TIMEOUT_NANOS)
             .allMatch(replica -> answeredRounds[replica] >= round.number());
   }
 
@@ -100,7 +109,7 @@ public final class SettingsRounds {
   /** Repeats a query that has timed out, because a delayed reply dates an edit too late. */
   private void queryReplica(int replica) {
     Round pending = queries[replica];
-    if (!isReachable(replica) || (pending != null && !hasTimedOut(pending))) {
+    if (!isReachable(replica) || (pending != null && !hasQueryTimedOut(pending, replica))) {
       return;
     }
     long number = ++lastRound;
@@ -138,7 +147,7 @@ public final class SettingsRounds {
 
   private void recordReading(int replica, Message.SettingsReply reply) {
     Round query = queries[replica];
-    if (query != null && query.number() == reply.round() && !hasTimedOut(query)) {
+    if (query != null && query.number() == reply.round() && !hasQueryTimedOut(query, replica)) {
       queries[replica] = null;
       long sentNanos = context.getNowNanos() - hosts.estimateTransitNanos(ReplicaSets.of(replica));
       readings[replica] = new FileReading(query, reply, sentNanos);
@@ -151,6 +160,15 @@ public final class SettingsRounds {
 
   private boolean hasTimedOut(Round round) {
     return context.getNowNanos() - round.startNanos() >= ROUND_TIMEOUT_NANOS;
+  }
+
+  private boolean hasQueryTimedOut(Round query, int replica) {
+    return context.getNowNanos() - query.startNanos()
+        >= Math.max(ROUND_TIMEOUT_NANOS, getRoundTripNanos(replica) + QUERY_MARGIN_NANOS);
+  }
+
+  private long getRoundTripNanos(int replica) {
+    return peers.getLongestRoundTripNanos(ReplicaSets.of(replica));
   }
 
   private boolean isReachable(int replica) {

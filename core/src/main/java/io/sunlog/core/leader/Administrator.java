@@ -188,7 +188,11 @@ public final class Administrator {
   }
 
   private boolean hasUnfinishedRound(QueuedChange queued) {
-    return queued.settingsRound != null && !settingsRounds.isFinished(queued.settingsRound);
+    if (queued.settingsRound == null || queued.ticket == null) {
+      return false;
+    }
+    long ageMillis = executor.computeAgeMillis(queued.ticket);
+    return !settingsRounds.isFinished(queued.settingsRound, ageMillis);
   }
 
   /**

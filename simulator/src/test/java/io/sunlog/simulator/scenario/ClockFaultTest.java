@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Clock faults under the default policy: no read strategy is pinned. */
 class ClockFaultTest extends GrantScenario {
@@ -84,6 +85,34 @@ class ClockFaultTest extends GrantScenario {
     cluster.runFor(ofMillis(29_900));
     assertThat(readSeat(TOKYO_1, SEAT)).isEqualTo(SEAT_STATE_HELD);
     cluster.runFor(ofSeconds(1));
+    assertThat(readSeat(TOKYO_1, SEAT)).isEqualTo(SEAT_STATE_FREE);
+  }
+
+  @Test
+  void fastClocksOfAllButOneReplicaDoNotShortenHold() {
+    startCluster();
+    awaitOk(submitWrite(TOKYO_1, InventoryRequests.createHold(EVENT_ID, "ann", SEAT, 30)));
+    Duration step = ofMillis(1);
+    repeatAction(
+        ofMillis(20),
+        () -> applyToReplicas(replica -> replica.stepClocks(step, step), getReplicasExcept(SEOUL)));
+
+    cluster.runFor(ofMillis(29_900));
+
+    assertThat(readSeat(TOKYO_1, SEAT)).isEqualTo(SEAT_STATE_HELD);
+  }
+
+  /** The clocks' relative rates are those of the test above. */
+  @Test
+  @ExpectedToFail(value = "OTHER-57", withExceptions = AssertionError.class)
+  void slowClocksOfOneReplicaDoNotDelayExpiry() {
+    startCluster();
+    awaitOk(submitWrite(TOKYO_1, InventoryRequests.createHold(EVENT_ID, "ann", SEAT, 30)));
+    Duration step = ofMillis(-1);
+    repeatAction(ofMillis(21), () -> getReplica(SEOUL).stepClocks(step, step));
+
+    cluster.runFor(ofMillis(30_500));
+
     assertThat(readSeat(TOKYO_1, SEAT)).isEqualTo(SEAT_STATE_FREE);
   }
 

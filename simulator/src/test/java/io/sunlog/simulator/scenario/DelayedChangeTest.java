@@ -158,13 +158,39 @@ class DelayedChangeTest extends Scenario {
     }
   }
 
+  /** The replicas receive the same requests at the same times as in the next test. */
   @Test
-  @ExpectedToFail(value = "WRONG-29", withExceptions = AssertionError.class)
-  void plainPinOverALongRoundTripIsAcknowledged() {
+  @ExpectedToFail(value = "OTHER-58", withExceptions = AssertionError.class)
+  void laterChangeRunsAlthoughItsTicketIsDelayed() {
+    startCluster();
+    new Caller(TOKYO_1, new Delays(0, 0, 0, 0), Method.PLAIN, 0).pinQuorum(4);
+    cluster.runFor(ofMillis(400));
+
+    new Caller(TOKYO_1, new Delays(0, 800, 0, 0), Method.ONE_PREPARE, 0).pinQuorum(3);
+    cluster.runFor(ofSeconds(5));
+
+    assertThat(cluster.getStatus(TOKYO_1).policy().pinnedReplicationQuorum()).isEqualTo(3);
+  }
+
+  @Test
+  void earlierChangeWhoseTwoStepsAreDelayedDoesNotRun() {
+    startCluster();
+    new Caller(TOKYO_1, new Delays(800, 0, 0, 0), Method.ONE_PREPARE, 0).pinQuorum(3);
+    cluster.runFor(ofMillis(400));
+
+    new Caller(TOKYO_1, new Delays(0, 0, 0, 0), Method.PLAIN, 0).pinQuorum(4);
+    cluster.runFor(ofSeconds(5));
+
+    assertThat(cluster.getStatus(TOKYO_1).policy().pinnedReplicationQuorum()).isEqualTo(4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {700, 720, 730, 740, 750, 800, 950})
+  void plainPinOverALongRoundTripIsAcknowledged(int delayMillis) {
     startCluster();
     for (int peer : getReplicasExcept(SEOUL)) {
-      network.delayOneWay(SEOUL, peer, ofMillis(800));
-      network.delayOneWay(peer, SEOUL, ofMillis(800));
+      network.delayOneWay(SEOUL, peer, ofMillis(delayMillis));
+      network.delayOneWay(peer, SEOUL, ofMillis(delayMillis));
     }
     cluster.runFor(ofSeconds(6));
 

@@ -13,6 +13,7 @@ import io.sunlog.simulator.cluster.InventoryRequests;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import io.sunlog.simulator.cluster.SimulatedTopology;
 import java.time.Duration;
+import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -176,7 +177,6 @@ class LogTimeTest extends Scenario {
 
   /** Without jitter, the seat is free about 300 ms after the deadline. */
   @Test
-  @ExpectedToFail(value = "OTHER-56", withExceptions = AssertionError.class)
   void jitterOnOneFollowersLinkDoesNotDelayExpiry() {
     for (int second = 0; second < TTL_SECONDS; second++) {
       network.delayOneWay(GATEWAY, LEADER, ofMillis(second % 2 == 0 ? 0 : 65));
@@ -185,6 +185,58 @@ class LogTimeTest extends Scenario {
     cluster.runFor(ofMillis(500));
 
     assertThat(readSeat(LEADER, SEAT)).isEqualTo(SEAT_STATE_FREE);
+  }
+
+  /** Without jitter, a read shows the free seat about 700 ms after the deadline. */
+  @ParameterizedTest
+  @ValueSource(ints = {65, 100, 200})
+  void randomJitterDelaysExpiryByABoundedTime(int maxDelayMillis) {
+    startJitter(maxDelayMillis);
+    awaitOk(submitWrite(LEADER, InventoryRequests.createHold(EVENT_ID, "bob", SEAT + 1, 300)));
+
+    cluster.runFor(ofMillis(299_900));
+    assertThat(readSeat(LEADER, SEAT + 1)).isEqualTo(SEAT_STATE_HELD);
+    cluster.runFor(ofMillis(900).plusMillis(maxDelayMillis));
+    assertThat(readSeat(LEADER, SEAT + 1)).isEqualTo(SEAT_STATE_FREE);
+  }
+
+  @ParameterizedTest(name = "failover: {0}")
+  @ValueSource(booleans = {false, true})
+  void onePeersCorrectClockKeepsHoldDespiteJitter(boolean failsOver) {
+    startJitter(65);
+    cluster.runFor(ofSeconds(5));
+    accelerateClocks(8, LEADER, SUCCESSOR);
+    startRecordLoad(GATEWAY, ofMillis(50), 8);
+    cluster.runFor(ofSeconds(20));
+    if (failsOver) {
+      getReplica(LEADER).killProcess();
+      awaitElection();
+    }
+    assertHeldUntil(holdNanos + ofSeconds(TTL_SECONDS).toNanos());
+  }
+
+  @Test
+  @ExpectedToFail(value = "WRONG-65", withExceptions = AssertionError.class)
+  void onePeersCorrectClockKeepsHoldDespiteStallsOfItsLink() {
+    accelerateClocks(8, LEADER, SUCCESSOR);
+    for (int second = 0; second < TTL_SECONDS - 1; second++) {
+      network.delayOneWay(GATEWAY, LEADER, ofMillis(second % 2 == 0 ? 0 : 700));
+      cluster.runFor(ofSeconds(1));
+    }
+    assertHeldUntil(holdNanos + ofSeconds(TTL_SECONDS).toNanos());
+  }
+
+  /** Gives each of the gateway's links a new random delay every 300 ms. */
+  private void startJitter(int maxDelayMillis) {
+    Random random = new Random(1);
+    repeatAction(
+        ofMillis(300),
+        () -> {
+          for (int peer : new int[] {LEADER, SUCCESSOR}) {
+            network.delayOneWay(GATEWAY, peer, ofMillis(random.nextInt(maxDelayMillis + 1)));
+            network.delayOneWay(peer, GATEWAY, ofMillis(random.nextInt(maxDelayMillis + 1)));
+          }
+        });
   }
 
   /** The wall clocks gain as much as the monotonic ones. */

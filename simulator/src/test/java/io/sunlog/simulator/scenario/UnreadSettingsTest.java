@@ -1,5 +1,6 @@
 package io.sunlog.simulator.scenario;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,6 +8,8 @@ import io.sunlog.core.request.Request.ChangePolicy;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.core.tuning.TuningPolicy.Setting;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Pins whose settings round london-1 misses. */
 class UnreadSettingsTest extends Scenario {
@@ -55,6 +58,30 @@ class UnreadSettingsTest extends Scenario {
 
     assertThat(getPinnedQuorum(SEOUL)).isEqualTo(4);
     assertThat(getPinnedQuorum(LONDON_1)).isEqualTo(4);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 7", "false, 4"})
+  void stoppedReplicasEditIsDatedOverALongRoundTrip(boolean editsFirst, int expectedQuorum) {
+    startCluster();
+    getReplica(LONDON_1).killProcess();
+    if (!editsFirst) {
+      pinQuorum();
+    }
+    editFile(LONDON_1, 4);
+    cluster.runFor(ofSeconds(1));
+    if (editsFirst) {
+      pinQuorum();
+    }
+
+    for (int peer : getReplicasExcept(LONDON_1)) {
+      network.delayOneWay(LONDON_1, peer, ofMillis(800));
+      network.delayOneWay(peer, LONDON_1, ofMillis(800));
+    }
+    getReplica(LONDON_1).startProcess();
+    cluster.runFor(ofSeconds(20));
+
+    assertThat(getPinnedQuorum(LONDON_1)).isEqualTo(expectedQuorum);
   }
 
   private void restartWithTemporaryEdit() {
