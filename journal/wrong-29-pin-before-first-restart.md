@@ -39,7 +39,16 @@ The file's content and timestamps, the disks and all messages are equal. The pin
 A clock that is set has a twin too: an edit at 12:05 on a clock that is 10 minutes behind, and then corrected, leaves the same file as an edit at 11:55.
 `editOfStoppedReplicasFileAfterPinReplacesItAlthoughItsWallClockIsSetForward` is expected to fail. The fix stays, because the lost pin needed no clock fault.
 
-The round is a third round trip for a plain `SetPolicy`, which therefore times out at 1.6 s each. At 1.4 s it takes 4.6 s. `DelayedChangeTest.plainPinOverALongRoundTripIsAcknowledged` is expected to fail.
+## A long round trip
+
+A plain `SetPolicy` timed out at a round trip of 1.6 s: besides its two steps, it waited 1.5 s for a reply that could not arrive in that time.
+For such a replica the wait now counts from the ticket's time. The pin takes 3.8 s, and 4.4 s at a round trip of 1.9 s. From 2 s on it times out, as it does at e15b2a44, and so does `ExplainPlan` in both versions.
+
+The later query of such a replica had the same timeout, so no reply ever counted, and a pin was never extended to its earlier edit. That timeout now exceeds the round trip by 500 ms.
+An edit is dated too late by the part of the reply's transit above 250 ms.
+
+`DelayedChangeTest.plainPinOverALongRoundTripIsAcknowledged` and `UnreadSettingsTest.stoppedReplicasEditIsDatedOverALongRoundTrip` failed before.
+The planted bugs are `settings-round-awaits-distant-replica` and `distant-settings-reply-ignored`. Neither case was tried on real processes.
 
 ## Two defects found by reading
 
