@@ -10,8 +10,10 @@
 
 **Attempts and alternatives.** One attempt. Taking the file as empty was rejected by reasoning: a damaged start bounds a file's indexes by its size, and would have deleted it.
 
-**Cost and limits.** The replica still stops if the file cannot be renamed either. That breaks no promise, because a failed write is documented to stop it. If `stat` fails too, reads and starts fail as before. That stays open, and no fix was attempted: a start needs the size to bound the indexes. `FeedReadErrorTest.unopenableSegmentWithAnUnreadableSizeDoesNotPreventTheStart` is expected to fail.
+**Cost and limits.** The replica still stops if the file cannot be renamed either. That breaks no promise, because a failed write is documented to stop it.
 
 **Tests.** `FeedReadErrorTest.unopenableSegmentBecomesAGapAndKeepsItsRecords` failed before the fix. The script is `unopenable_feed_segment_stops_replica.py`.
 
-**Follow-up.** An independent tester of the feed and client fixes (a model) showed that an unopenable newest segment still stopped the replica, because `Feed.syncSegments` opened it directly. It now becomes a gap, as in a read. A failed fsync still stops the replica. The detached file is not synced, so after a power loss its records need a peer. `FeedMaintenanceFaultTest.segmentThatCannotBeOpenedForAnFsyncBecomesAGap` failed before the fix. The script is `unopenable_active_segment_stops_replica.py`.
+**Follow-up.** An independent tester of the feed and client fixes (a model) showed that an unopenable newest segment still stopped the replica, because `Feed.syncSegments` opened it directly. It now becomes a gap, as in a read. A failed fsync still stops the replica. That fix caused [LOSS-44](loss-44-detached-segment-not-synced.md). `FeedMaintenanceFaultTest.segmentThatCannotBeOpenedForAnFsyncBecomesAGap` failed before the fix. The script is `unopenable_active_segment_stops_replica.py`.
+
+**If `stat` fails too.** Reads and starts still failed, because a start needs the size to bound the indexes. `FeedFile` now assumes a size that bounds the indexes of any segment, which took one attempt. `FeedReadErrorTest.unopenableSegmentWithAnUnreadableSizeDoesNotPreventTheStart` and the script `offline_backup_omits_records_before_recovery.py` failed before that.

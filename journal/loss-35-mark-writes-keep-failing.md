@@ -23,6 +23,15 @@ An independent tester of the mark fixes (a model) showed two regressions on nine
 
 Neither needs a rollback, so they were worse than the bug. That rule was reverted, and its planted bug `run-without-mark-not-recorded` removed.
 `VolumeRollbackTest.sevenReplicasResumeWritesAfterARestartWithoutARuntimeDirectory` failed before the revert.
+`RecoveryTailTest.sixSurvivorsWithoutRuntimeDirectoriesKeepTheSaleThatOneHolds` fails if the rule is applied again.
+The scripts are `recovery_without_runtime_directory_loses_sale.py` and `restart_without_runtime_directory_stops_writes.py`.
+
+## The cleanup
+
+A model found another case by reading. Beyond the newest 256 marks, `RuntimeDirectory.deleteObsoleteMarks` deleted those whose path has no identity file.
+A truncated mark has no path, so it was deleted although its data directory existed, and the next start missed a rollback. The same held for the files that name the latest mark.
+Files without a path now stay, which took one attempt. Each takes up to 4 KiB until a replica completes it, or the directory is emptied.
+`ExternalMarkTest.oldTruncatedMarkExposesARollbackAfterTheCleanup` failed before that.
 
 ## Cost
 
@@ -36,9 +45,10 @@ If the runtime directory accepts no change from the snapshot until the rollback,
 Acknowledging nothing would end that loss, but such a fault on seven machines would stop a healthy cluster's writes. It was not built.
 A run whose start cannot open the runtime directory leaves no record either. `VolumeRollbackTest.saleSurvivesIfTheRuntimeDirectoryCannotBeOpened` and `VolumeRollbackTest.saleSurvivesIfTheRuntimeDirectoryOpensOnlyAfterTheRollback` are expected to fail.
 
-A model found another case by reading. Beyond the newest 256 marks, `RuntimeDirectory.deleteObsoleteMarks` deletes those whose path has no identity file.
-A truncated mark has no path, so it is deleted although its data directory exists, and the next start misses a rollback. No fix was attempted.
-`ExternalMarkTest.oldTruncatedMarkExposesARollbackAfterTheCleanup` is expected to fail. It truncates the mark itself, and passes without the newer marks.
+In both cases the replica can write nothing that the rollback does not undo, and the peers that know its last acknowledgement are unreachable.
+Its start therefore has the same inputs as one after a crash at the time of the snapshot, where the seven replicas must elect a leader. No rule at the start separates the two.
+What remains is to distrust both starts, which is the reverted attempt, or to acknowledge nothing without a mark. That stops clusters that e15b2a44 serves, such as containers without a writable runtime directory.
+A second runtime directory only moves the case to the failure of both.
 
 `min_replication_quorum: 4` tolerates one such rollback, as it does for LOSS-12.
 

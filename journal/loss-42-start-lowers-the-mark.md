@@ -25,10 +25,10 @@ Such a start writes a new `identity`, and leaves one more mark in the runtime di
 A developer (a model) reproduced these on simulated disks, in `MarkFailureTest`. Neither has a script for real processes.
 
 - A failed write of `latest-mark-*` at a rejoin was never repeated, so a snapshot from before the wipe passed until the next start. It is now repeated after each fsync. Meanwhile the file is truncated, and a start counts as a copy, as it does after a kill during the file's creation. Both tests failed before this fix, the first attempt. Planted bug: `latest-mark-not-retried`.
-- Open: if all files have one id, a new `identity` has the same mark, and the start lowers it. No fix was attempted, and the test is expected to fail. Its first version derived the ids from the names, and the rollback was detected.
+- If all files have one id, a new `identity` had the same mark, and the start lowered it. Such a start now raises the number of the empty file `mark-number-N`, which is part of the mark's name, until that name is unused. That took one attempt. Other file systems never get the file. e15b2a44 ignores it, and compares its log with the earlier mark. Planted bug: `equal-file-ids-share-mark`. `startOnAWipedVolumeDoesNotHideARollbackIfFileIdsAreConstant` failed before the fix. Its first version derived the ids from the names, and the rollback was detected.
 
 ## Tests
 
-`MarkPreservationTest` crashes a start at each operation of the data volume, in ten states of the directory and the mark.
+`MarkPreservationTest` crashes a start at each operation of the data volume, in eleven states of the directory and the mark.
 It and `IntermediateStartTest.saleSurvivesARollbackAfterAStartWithoutLogSegments` failed before the fix.
 Planted bug: `external-mark-lowered`. Script: `rollback/missing_log_erases_mark.py`.

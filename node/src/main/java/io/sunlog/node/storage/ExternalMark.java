@@ -23,7 +23,8 @@ import org.slf4j.LoggerFactory;
  * <p>The file is named after the {@link FileId} of the data directory's {@code identity}. A volume
  * snapshot keeps that id, and a new directory with the same path and owner has another. The file
  * holds one record with the end of the log, its last position and the metadata, and from {@link
- * #RECORD_BYTES} on the data directory's path. The path's digest precedes it.
+ * #RECORD_BYTES} on the data directory's path. The path's digest precedes it, and before that is a
+ * copy of the record without the metadata.
  *
  * <p>A start writes to an existing mark only if its undamaged log has reached that mark. Otherwise
  * it takes a new identity file. It changes what another directory's start finds only in {@link
@@ -46,6 +47,10 @@ final class ExternalMark implements Closeable {
   private static final int PATH_DIGEST_OFFSET = RECORD_BYTES - PATH_DIGEST_BYTES;
 
   private static final int FIELD_BYTES = 4 * Long.BYTES;
+
+  /** The copy lies within one sector, so it is valid if a power loss has torn the record. */
+  private static final int FIELD_COPY_OFFSET =
+      PATH_DIGEST_OFFSET - Records.HEADER_BYTES - FIELD_BYTES;
 
   /** The tail in a mark that {@link #recordPromise} has retired, which no log reaches. */
   private static final LogWriter.Tail RETIRED_TAIL = new LogWriter.Tail(Long.MAX_VALUE, 0);
@@ -105,7 +110,7 @@ final class ExternalMark implements Closeable {
     String path = runtimeDirectory.getPath(name);
     ByteBuffer body;
     try (FileSystem.File existing = runtimeDirectory.openFile(name)) {
-      body = Records.readRecord(Records.readRange(existing, 0, RECORD_BYTES));
+      body = decodeRecord(Records.readRange(existing, 0, RECORD_BYTES));
     } catch (NoSuchFileException e) {
       // The machine has restarted, or the directory has not run on it.
       return null;
@@ -150,7 +155,7 @@ final class ExternalMark implements Closeable {
     try (FileSystem.File mark = runtimeDirectory.openFile(name)) {
       if (Records.readRange(mark, PATH_DIGEST_OFFSET, PATH_DIGEST_BYTES)
           .equals(computePathDigest(dataPath))) {
-        ByteBuffer body = Records.readRecord(Records.readRange(mark, 0, RECORD_BYTES));
+        ByteBuffer body = decodeRecord(Records.readRange(mark, 0, RECORD_BYTES));
         if (body != null && body.remaining() >= FIELD_BYTES) {
           body.position(body.position() + 2 * Long.BYTES);
           return new LogPosition(body.getLong(), body.getLong());
@@ -198,7 +203,7 @@ final class ExternalMark implements Closeable {
     }
     try (FileSystem.File existing = runtimeDirectory.openFile(name)) {
       ByteBuffer content = Records.readRange(existing, 0, RECORD_BYTES);
-      if (existing.getSize() <= RECORD_BYTES || Records.readRecord(content.duplicate()) == null) {
+      if (existing.getSize() <= RECORD_BYTES || decodeRecord(content) == null) {
         return runtimeDirectory.getPath(name) + INCOMPLETE_SUFFIX;
       }
       // A mark that refuses this write may have refused its truncation too.
@@ -257,7 +262,11 @@ final class ExternalMark implements Closeable {
     // An open file keeps its inode, so a name repeats only if the file system has constant ids.
     try (FileSystem.File _ = dataDirectory.openFile(FileKind.IDENTITY.getName())) {
       records.writeIdentity();
-      if (!computeName().equals(replacedName) && hasUnreachedMark()) {
+      if (computeName().equals(replacedName)) {
+        do {
+          MarkNumberFile.incrementNumber(dataDirectory);
+        } while (hasUnreachedMark());
+      } else if (hasUnreachedMark()) {
         replaceIdentity(records);
       }
     }
@@ -350,14 +359,30 @@ final class ExternalMark implements Closeable {
 
   private ByteBuffer encodeRecord(
       LogWriter.Tail tail, LogPosition lastPosition, byte @Nullable [] metadata) {
-    int start = Records.beginRecord(record.clear());
+    record.clear();
+    putRecord(tail, lastPosition, metadata);
+    record.position(FIELD_COPY_OFFSET);
+    putRecord(tail, lastPosition, null);
+    return record.flip();
+  }
+
+  private void putRecord(
+      LogWriter.Tail tail, LogPosition lastPosition, byte @Nullable [] metadata) {
+    int start = Records.beginRecord(record);
     record.putLong(tail.segment()).putLong(tail.offset());
     record.putLong(lastPosition.term()).putLong(lastPosition.index());
-    if (metadata != null && metadata.length <= record.remaining()) {
+    if (metadata != null && metadata.length <= FIELD_COPY_OFFSET - record.position()) {
       record.put(metadata);
     }
     Records.endRecord(record, start);
-    return record.flip();
+  }
+
+  /** Returns the body of the record in a mark's {@code content}, else that of its copy, or null. */
+  private static @Nullable ByteBuffer decodeRecord(ByteBuffer content) {
+    ByteBuffer body = Records.readRecord(content.duplicate());
+    return body != null || content.limit() < FIELD_COPY_OFFSET
+        ? body
+        : Records.readRecord(content.duplicate().position(FIELD_COPY_OFFSET));
   }
 
   private void writeMarkFile(FileSystem directory, ByteBuffer content) throws IOException {
@@ -480,6 +505,10 @@ final class ExternalMark implements Closeable {
             id.birthTimeNanos() == FileId.UNKNOWN_BIRTH_TIME
                 ? dataDirectory.getPath("")
                 : Long.toString(id.birthTimeNanos()));
+    long markNumber = MarkNumberFile.readNumber(dataDirectory);
+    if (markNumber > 0) {
+      key += "\0" + markNumber;
+    }
     return NAME_PREFIX + UUID.nameUUIDFromBytes(key.getBytes(UTF_8));
   }
 }

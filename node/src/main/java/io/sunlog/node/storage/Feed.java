@@ -46,6 +46,7 @@ final class Feed implements Closeable {
   private final SequencedSet<FeedSegment> indexedSegments = new LinkedHashSet<>();
 
   private final Queue<FeedSegment> obsoleteSegments = new ConcurrentLinkedQueue<>();
+  private final UnsyncedFeedFiles unsyncedFiles = new UnsyncedFeedFiles();
 
   /** Orders the deletion of a corrupt segment and the insertion of one with the same name. */
   private final Object fileNameLock = new Object();
@@ -74,7 +75,7 @@ final class Feed implements Closeable {
   private volatile long lastIndex;
   private volatile FeedCoverage coverage = FeedCoverage.EMPTY;
 
-  // These fields belong to the appending thread.
+  // These fields are guarded by repairLock.
   private final WriteBuffer buffer = new WriteBuffer();
   private @Nullable FeedSegment activeSegment;
   private FileSystem.@Nullable File activeFile;
@@ -203,13 +204,21 @@ final class Feed implements Closeable {
             : new FeedSegment.Header(
                 index, nowMillis, previous.header.firstIndex(), previous.sizeBytes, 0, 0);
     FeedSegment segment = new FeedSegment(header, header.getSizeBytes());
-    close();
+    retireActiveSegment();
     activeSegment = segment;
     activeFile = fileSystem.createFile(segment.name);
     activeFile.write(header.encode(), 0);
     addSegment(segment);
     applyRetention();
     return segment;
+  }
+
+  private void retireActiveSegment() {
+    if (activeSegment != null && activeFile != null) {
+      unsyncedFiles.addFile(activeSegment, activeFile);
+    }
+    activeSegment = null;
+    activeFile = null;
   }
 
   private synchronized boolean isContinuedBy(FeedSegment segment, long index) {
@@ -288,6 +297,10 @@ final class Feed implements Closeable {
         if (!isRetained(segment) || invalidIndex > segment.lastIndex) {
           return;
         }
+        if (segment.equals(activeSegment)) {
+          retireActiveSegment();
+        }
+        unsyncedFiles.recordRepair(segment);
         IndexSet.Range indexes = new IndexSet.Range(segment.header.firstIndex(), segment.lastIndex);
         String detachedName = detached.findUnusedName(indexes);
         try (FeedFile file = new FeedFile(fileSystem, segment.name)) {
@@ -392,6 +405,8 @@ final class Feed implements Closeable {
         }
       }
     }
+    unsyncedFiles.syncRepairedFiles();
+    unsyncedFiles.closeUnusedFiles(this::isRetained);
   }
 
   private synchronized List<FeedSegment> copySegments() {
@@ -557,6 +572,8 @@ final class Feed implements Closeable {
     if (segment == null) {
       return false;
     }
+    // The deletion of an open file frees no space.
+    unsyncedFiles.closeUnusedFiles(this::isRetained);
     synchronized (fileNameLock) {
       if (!hasSegmentAt(segment.header.firstIndex())) {
         try {
@@ -587,8 +604,7 @@ final class Feed implements Closeable {
 
   @Override
   public void close() throws IOException {
-    if (activeFile != null) {
-      activeFile.close();
-    }
+    retireActiveSegment();
+    unsyncedFiles.close();
   }
 }

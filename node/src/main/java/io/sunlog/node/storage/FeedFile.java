@@ -13,6 +13,13 @@ import java.util.function.LongConsumer;
 final class FeedFile implements FileSystem.File {
   private static final int BLOCK_BYTES = 4096;
 
+  /**
+   * Replaces an unreadable size, by which a start bounds a segment's index count. Each index before
+   * the last record takes at least one byte of the segment size.
+   */
+  private static final long ASSUMED_SIZE_BYTES =
+      (long) StorageOptions.DEFAULT.feedSegmentBytes() + Short.MAX_VALUE;
+
   private final FileSystem.File file;
   private final LongConsumer errorListener;
   private boolean readFailed;
@@ -40,7 +47,17 @@ final class FeedFile implements FileSystem.File {
     try {
       return fileSystem.openFile(name);
     } catch (IOException e) {
-      return new UnopenableFile(fileSystem.readFileSize(name), e);
+      return new UnopenableFile(readSizeBound(fileSystem, name), e);
+    }
+  }
+
+  private static long readSizeBound(FileSystem fileSystem, String name) throws NoSuchFileException {
+    try {
+      return fileSystem.readFileSize(name);
+    } catch (NoSuchFileException e) {
+      throw e;
+    } catch (IOException _) {
+      return ASSUMED_SIZE_BYTES;
     }
   }
 

@@ -152,6 +152,10 @@ public final class RuntimeDirectory {
     for (int rank = 0; rank < marks.size(); rank++) {
       Path path = marks.get(rank).path();
       String dataPath = readDataPath(path);
+      if (dataPath.isEmpty() && !path.toString().endsWith(FileKind.TEMPORARY_SUFFIX)) {
+        // A file without a path is the evidence of a failed write, and its directory may exist.
+        continue;
+      }
       boolean replaced = !dataPaths.add(dataPath);
       if (rank >= RETAINED_MARK_COUNT && (replaced || !hasIdentityFile(dataPath))) {
         Files.deleteIfExists(path);

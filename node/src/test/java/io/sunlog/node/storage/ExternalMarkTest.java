@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ExternalMarkTest {
   @TempDir Path root;
@@ -112,7 +111,6 @@ class ExternalMarkTest {
   }
 
   @Test
-  @ExpectedToFail(value = "LOSS-35", withExceptions = AssertionError.class)
   void oldTruncatedMarkExposesARollbackAfterTheCleanup() throws IOException {
     loseLastWrite();
     Path mark = listMarks().getFirst();

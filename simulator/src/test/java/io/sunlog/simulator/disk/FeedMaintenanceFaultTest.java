@@ -1,6 +1,7 @@
 package io.sunlog.simulator.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.sunlog.core.disk.DiskRequest;
 import io.sunlog.core.log.AppliedEntry;
@@ -18,6 +19,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Faults during the retention, the fsync and the repair of feed segments. */
 class FeedMaintenanceFaultTest {
@@ -26,6 +30,7 @@ class FeedMaintenanceFaultTest {
   private static final IndexSet ALL_INDEXES = IndexSet.ofRange(1, 500);
 
   private final MemoryFileSystem disk = new MemoryFileSystem(1);
+  private final Set<FileSystem.FileId> deniedFiles = new HashSet<>();
 
   @Test
   void inspectionReadsDetachedRecordsThatCountAsAbsent() throws IOException {
@@ -86,18 +91,7 @@ class FeedMaintenanceFaultTest {
 
   @Test
   void segmentThatCannotBeOpenedForAnFsyncBecomesAGap() throws IOException {
-    Set<FileSystem.FileId> deniedFiles = new HashSet<>();
-    FileSystem fileSystem =
-        new ForwardingFileSystem(disk) {
-          @Override
-          public File openFile(String name) throws IOException {
-            if (deniedFiles.contains(getFileId(name))) {
-              throw new AccessDeniedException(name);
-            }
-            return super.openFile(name);
-          }
-        };
-    StorageFixture fixture = new StorageFixture(fileSystem, OPTIONS);
+    StorageFixture fixture = new StorageFixture(wrapWithDeniedFiles(), OPTIONS);
     fixture.appendFeed(1, 500);
     deniedFiles.add(disk.getFileId(SEGMENT));
 
@@ -109,6 +103,61 @@ class FeedMaintenanceFaultTest {
     fixture.execute(new DiskRequest.AttachFeed(ALL_INDEXES, 1, IndexSet.EMPTY));
     assertThat(fixture.storage.getFeedCoverage().stored()).isEqualTo(IndexSet.ofRange(1, 510));
     fixture.checkFeed();
+  }
+
+  @ParameterizedTest(name = "segmentBytes: {0}, a read detaches it: {1}")
+  @CsvSource({"100000, false", "100000, true", "4096, false", "4096, true"})
+  void snapshotMakesAnUnopenableSegmentDurable(int segmentBytes, boolean reads) throws IOException {
+    // Each power loss keeps another random subset of the unsynced blocks.
+    for (int iteration = 0; iteration < 10; iteration++) {
+      disk.wipe();
+      StorageOptions options = StorageFixture.createOptions(segmentBytes);
+      StorageFixture fixture = new StorageFixture(wrapWithDeniedFiles(), options);
+      fixture.appendFeed(1, 500);
+      deniedFiles.add(disk.getFileId(SEGMENT));
+      fixture.storage.runMaintenance();
+      if (reads) {
+        fixture.storage.readFeed(1, 1, 1);
+      }
+      fixture.saveSnapshot(new LogPosition(1, 500));
+
+      disk.losePower();
+      fixture = new StorageFixture(disk, options);
+      fixture.execute(new DiskRequest.AttachFeed(ALL_INDEXES, 1, IndexSet.EMPTY));
+
+      assertThat(fixture.storage.getFeedCoverage().stored()).isEqualTo(ALL_INDEXES);
+      fixture.checkFeed();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "CRASH-28", withExceptions = AssertionError.class)
+  void retentionFreesAFullDiskWithoutStoppingTheReplica() throws IOException {
+    StorageFixture fixture =
+        new StorageFixture(disk, OPTIONS.withFeedRetention(8000, Duration.ofDays(1)));
+    fixture.storage.runMaintenance();
+    fixture.appendFeed(1, 500);
+    fixture.saveSnapshot(new LogPosition(1, 500));
+    disk.setCapacity(disk.getUsedBytes());
+
+    assertThatCode(fixture.storage::runMaintenance).doesNotThrowAnyException();
+
+    assertThat(disk.listFiles()).doesNotContain(SEGMENT);
+    disk.killProcess();
+    assertNoDamage();
+  }
+
+  /** Returns {@link #disk}, on which the {@link #deniedFiles} cannot be opened. */
+  private FileSystem wrapWithDeniedFiles() {
+    return new ForwardingFileSystem(disk) {
+      @Override
+      public File openFile(String name) throws IOException {
+        if (deniedFiles.contains(getFileId(name))) {
+          throw new AccessDeniedException(name);
+        }
+        return super.openFile(name);
+      }
+    };
   }
 
   private void detachSegmentAsAbsent() throws IOException {

@@ -20,7 +20,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The repair of a feed segment costs no intact record, whichever of its reads fails. */
 class FeedReadErrorTest {
@@ -178,9 +177,10 @@ class FeedReadErrorTest {
     assertThat(endErrorsAndFindGaps()).isEqualTo(IndexSet.EMPTY);
   }
 
-  @Test
-  @ExpectedToFail(value = "CRASH-26", withExceptions = AssertionError.class)
-  void unopenableSegmentWithAnUnreadableSizeDoesNotPreventTheStart() throws IOException {
+  @ParameterizedTest(name = "the snapshot is corrupt: {0}")
+  @ValueSource(booleans = {false, true})
+  void unopenableSegmentWithAnUnreadableSizeDoesNotPreventTheStart(boolean corruptsSnapshot)
+      throws IOException {
     FileSystem.FileId segmentId = disk.getFileId(SEGMENT);
     FileSystem fileSystem =
         new ForwardingFileSystem(disk) {
@@ -203,8 +203,16 @@ class FeedReadErrorTest {
           }
         };
     disk.killProcess();
+    if (corruptsSnapshot) {
+      disk.flipBit("snapshot-0000000000000000500", 9, 0);
+    }
 
-    assertThatCode(() -> new StorageFixture(fileSystem, OPTIONS)).doesNotThrowAnyException();
+    assertThatCode(() -> fixture = new StorageFixture(fileSystem, OPTIONS))
+        .doesNotThrowAnyException();
+
+    fixture.saveSnapshot(new LogPosition(1, 500));
+    restartStorage();
+    assertThat(endErrorsAndFindGaps()).isEqualTo(IndexSet.EMPTY);
   }
 
   private void restartStorage() throws IOException {

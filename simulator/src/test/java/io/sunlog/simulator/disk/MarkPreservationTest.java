@@ -29,6 +29,7 @@ class MarkPreservationTest {
     OLDER_SNAPSHOT,
     OLDER_SNAPSHOT_WITH_CORRUPT_IDENTITY,
     OLDER_SNAPSHOT_WITH_CORRUPT_MARK,
+    OLDER_SNAPSHOT_WITH_CORRUPT_RECORD,
     OLDER_SNAPSHOT_WITH_UNREADABLE_MARK,
     DELETED_IDENTITY,
     WIPE
@@ -143,7 +144,12 @@ class MarkPreservationTest {
         }
       }
       case OLDER_SNAPSHOT_WITH_CORRUPT_IDENTITY -> faultyVolume.flipBit(IDENTITY_NAME, 17, 0);
-      case OLDER_SNAPSHOT_WITH_CORRUPT_MARK -> runtimeDirectory.flipBit(markName, 17, 0);
+      case OLDER_SNAPSHOT_WITH_CORRUPT_MARK -> {
+        // The record and its copy.
+        runtimeDirectory.flipBit(markName, 17, 0);
+        runtimeDirectory.flipBit(markName, 4057, 0);
+      }
+      case OLDER_SNAPSHOT_WITH_CORRUPT_RECORD -> runtimeDirectory.flipBit(markName, 17, 0);
       case OLDER_SNAPSHOT_WITH_UNREADABLE_MARK ->
           runtimeDirectory.setUnreadableFiles(markName::equals);
       case DELETED_IDENTITY -> faultyVolume.deleteFile(IDENTITY_NAME);

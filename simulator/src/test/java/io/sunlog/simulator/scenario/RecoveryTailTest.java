@@ -82,6 +82,24 @@ class RecoveryTailTest extends Scenario {
   }
 
   @Test
+  void sixSurvivorsWithoutRuntimeDirectoriesKeepTheSaleThatOneHolds() {
+    startCluster();
+    cluster.runFor(ofSeconds(2));
+    network.isolateReplicas(TOKYO_1, TOKYO_2, SEOUL);
+    sellSeat(TOKYO_1, SEAT);
+    applyToReplicas(SimulatedReplica::losePower, getAllReplicas());
+    applyToReplicas(replica -> replica.setRuntimeDirectoryUsable(false), getAllReplicas());
+    replaceDisks(TOKYO_1, TOKYO_2, VIRGINIA_2);
+    applyToReplicas(
+        SimulatedReplica::startProcess, getReplicasExcept(TOKYO_1, TOKYO_2, VIRGINIA_2));
+    cluster.runFor(ofSeconds(10));
+
+    awaitOk(cluster.submitRequest(SEOUL, new Recover(true)));
+
+    assertThat(readSeat(SEOUL, SEAT)).isEqualTo(SEAT_STATE_SOLD);
+  }
+
+  @Test
   void tailIsKeptAfterTheWinnersOwnFailedElection() {
     sellSeatWithoutAnnouncingTheCommitTo(getAllReplicas());
     replaceDisks(TOKYO_1, TOKYO_2, SEOUL);

@@ -1,0 +1,1 @@
+../rollback/link_proxy.py
