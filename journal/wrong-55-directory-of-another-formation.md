@@ -19,12 +19,16 @@
 The first simulator tests used the disks of two runs, but the monitors follow one log.
 Seed 887 of the rollback profile failed, because `PromotionMonitor` assumed that a replica adopts its first generation at once, and so missed a peer's reply.
 
-**Cost.** 8 bytes in the metadata, and in each heartbeat before its delta encoding. Without a leader or a majority, an empty disk waits up to 1 s for a conflicting id.
+**A directory without log segments** had lost the id with its metadata, so its snapshot counted as the cluster's. If that was ahead in the same term, the leader stopped as reverted.
+Storage now copies the id to the file `formation-id` once the metadata records a commit, and a start without a generation uses that copy. Before a commit, a disk can still change its id.
+The snapshot was rejected as the place by reasoning: a directory may have none, and e15b2a44 must read it.
+
+**Cost.** 8 bytes in the metadata, and in each heartbeat before its delta encoding. Without a leader or a majority, an empty disk waits up to 1 s for a conflicting id. The copy costs two fsyncs once, and storage decodes each metadata write.
 
 **What remains.** Each has a test that is expected to fail:
 
 - Two logs that both formed with a replica of an earlier release both have id 0.
-- A directory that has also lost every log segment has lost the id with its metadata, and its snapshot counts as the cluster's. If that is ahead in the same term, the leader stops as reverted. A copy of the id in another file would close that, and was not attempted.
+- A directory that has lost `formation-id` as well as every log segment behaves as before the copy. So does one that lost its segments before this release ran on it. A further copy would only move that limit, and refusing every directory without an id would stop the cluster's own damaged ones, which must rejoin.
 
-**Tests.** `SecondFormationTest.directoryOfTheFirstFormationStopsAndKeepsItsData` failed before the fix. `OtherFormationTest` covers the rules, with the planted bugs `formation-id-ignored`, `other-formation-stops-cluster` and `empty-disk-joins-first-formation`.
+**Tests.** `SecondFormationTest.directoryOfTheFirstFormationStopsAndKeepsItsData` and `directoryOfTheFirstFormationStopsAlthoughItsLogIsLost` failed before their fixes. `OtherFormationTest` covers the rules, with the planted bugs `formation-id-ignored`, `other-formation-stops-cluster` and `empty-disk-joins-first-formation`.
 The scripts are `directory_of_earlier_formation_diverges.py` and `check_second_formations.py`.

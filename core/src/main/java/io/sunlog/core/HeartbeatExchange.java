@@ -60,10 +60,13 @@ record HeartbeatExchange(
     boolean newStart = local.peers().getBootId(sender) != senderBootId;
     peerMarks.recordHeartbeat(sender, senderBootId, heartbeat);
     if (peerMarks.acceptsMessage(sender, heartbeat)) {
-      if (heartbeat.election().fastTerm()) {
-        terms.observeFastTerm(heartbeat.term());
+      if (!recovery.getFormationGuard().defersTerm(heartbeat)) {
+        if (heartbeat.election().fastTerm()) {
+          terms.observeFastTerm(heartbeat.term());
+        }
+        // A sender that defers its term reports one below its generation.
+        terms.observeTerm(Math.max(heartbeat.term(), heartbeat.generation()));
       }
-      terms.observeTerm(heartbeat.term());
       suspicion.recordHeartbeat(sender);
       local.peers().recordHeartbeat(sender, senderBootId, heartbeat);
       recovery.recordHeartbeat(sender);

@@ -54,8 +54,17 @@ final class SecondFormationTest {
   }
 
   @Test
-  @ExpectedToFail(value = "WRONG-55", withExceptions = AssertionError.class)
   void directoryOfTheFirstFormationStopsAlthoughItsLogIsLost() throws IOException {
+    assertDamagedDirectoryStops("log-*");
+  }
+
+  @Test
+  @ExpectedToFail(value = "WRONG-55", withExceptions = AssertionError.class)
+  void directoryStopsAlthoughBothCopiesOfItsIdAreLost() throws IOException {
+    assertDamagedDirectoryStops("{log-*,formation-id}");
+  }
+
+  private void assertDamagedDirectoryStops(String lostFilesGlob) throws IOException {
     try (InProcessCluster cluster =
         new InProcessCluster(directory, REPLICA_COUNT, InProcessCluster.BACKGROUND_LIMITS)) {
       cluster.startAllNodes();
@@ -73,10 +82,10 @@ final class SecondFormationTest {
       int follower = (cluster.waitForLeader() + 1) % REPLICA_COUNT;
       cluster.stopNode(follower);
       swapDirectories(follower);
-      try (var segments =
-          Files.newDirectoryStream(directory.resolve("replica-" + follower), "log-*")) {
-        for (Path segment : segments) {
-          Files.delete(segment);
+      try (var lostFiles =
+          Files.newDirectoryStream(directory.resolve("replica-" + follower), lostFilesGlob)) {
+        for (Path lostFile : lostFiles) {
+          Files.delete(lostFile);
         }
       }
 

@@ -33,6 +33,8 @@ import org.jspecify.annotations.Nullable;
  * @param highestMarkedPosition the position with the highest index in this machine's marks of the
  *     data directory's path, or the origin. It may belong to a replaced directory or another
  *     cluster.
+ * @param formationId the copy outside the log of the formation id under which this directory has
+ *     committed entries, or null
  */
 public record RecoveredState(
     @Nullable String damage,
@@ -47,7 +49,8 @@ public record RecoveredState(
     List<LogEntry> entries,
     LogPosition commitPosition,
     IndexSet detachedFeed,
-    LogPosition highestMarkedPosition) {
+    LogPosition highestMarkedPosition,
+    @Nullable Long formationId) {
   public static final RecoveredState EMPTY =
       new RecoveredState(
           null,
@@ -62,5 +65,6 @@ public record RecoveredState(
           List.of(),
           LogPosition.ORIGIN,
           IndexSet.EMPTY,
-          LogPosition.ORIGIN);
+          LogPosition.ORIGIN,
+          null);
 }

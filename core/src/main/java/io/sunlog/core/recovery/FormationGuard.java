@@ -7,7 +7,9 @@ import io.sunlog.core.message.Message;
 import io.sunlog.core.peer.PeerTable;
 import io.sunlog.core.state.Metadata;
 import io.sunlog.core.support.Timeouts;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -35,11 +37,18 @@ public final class FormationGuard {
   private final Metadata metadata;
   private final @Nullable Report[] reports;
 
-  FormationGuard(ReplicaContext context, LocalState local) {
+  /** The id under which this disk had committed entries before this start, or null. */
+  private final @Nullable Long committedId;
+
+  FormationGuard(ReplicaContext context, LocalState local, @Nullable Long recoveredId) {
     this.context = context;
     this.local = local;
     metadata = local.metadata();
     reports = new Report[context.getReplicaCount()];
+    committedId = recoveredId == null || recoveredId == UNKNOWN_FORMATION_ID ? null : recoveredId;
+    if (committedId != null && metadata.getGeneration() == 0) {
+      metadata.setFormationId(committedId);
+    }
   }
 
   /**
@@ -55,8 +64,43 @@ public final class FormationGuard {
       for (long bootId : bootIds) {
         hash = 31 * hash + bootId;
       }
-      metadata.setFormationId(isRecovery ? UNKNOWN_FORMATION_ID : hash | 1);
+      metadata.setFormationId(isRecovery ? findSurvivingId() : hash | 1);
     }
+  }
+
+  /** A winner with entries cannot tell whether they belong to the log of a peer's id. */
+  private long findSurvivingId() {
+    if (committedId != null) {
+      return committedId;
+    }
+    List<Long> peerIds =
+        Arrays.stream(reports)
+            .filter(Objects::nonNull)
+            .map(Report::formationId)
+            .filter(formationId -> formationId != 0)
+            .distinct()
+            .toList();
+    return peerIds.size() == 1 && !local.log().hasClientEntries()
+        ? peerIds.getFirst()
+        : UNKNOWN_FORMATION_ID;
+  }
+
+  /**
+   * Returns whether this empty disk must ignore the term of the admitted {@code heartbeat}. It may
+   * still change its formation, and would then raise the other log's term by a recovery's step.
+   */
+  public boolean defersTerm(Message.Heartbeat heartbeat) {
+    return hasOnlyCopiedId()
+        && metadata.getGeneration() - metadata.getTerm() >= Metadata.MIN_RECOVERY_TERM_STEP
+        && !heartbeat.serving()
+        && local.peers().countPeers(peer -> !hasReportedOwnId(peer)) > 0;
+  }
+
+  private boolean hasReportedOwnId(int peer) {
+    Report report = reports[peer];
+    return report != null
+        && report.hasFormation()
+        && report.formationId() == metadata.getFormationId();
   }
 
   /**
@@ -83,7 +127,8 @@ public final class FormationGuard {
     reports[sender] = report;
     report.sinceLastHeartbeat().restart();
     if (!hasFormation
-        || (metadata.getGeneration() > 0 && heartbeat.formationId() == metadata.getFormationId())
+        || ((metadata.getGeneration() > 0 || hasCommittedId())
+            && heartbeat.formationId() == metadata.getFormationId())
         || heartbeat.formationId() == UNKNOWN_FORMATION_ID
         || metadata.getFormationId() == UNKNOWN_FORMATION_ID
         || hasVotedInLaterGeneration(heartbeat.generation())) {
@@ -96,9 +141,15 @@ public final class FormationGuard {
       return isClustersFormation || isUndisputed(report);
     }
     if (hasOnlyCopiedId()
-        && heartbeat.generation() == metadata.getGeneration()
+        && (heartbeat.generation() == metadata.getGeneration()
+            || metadata.getTerm() - heartbeat.term() < Metadata.MIN_RECOVERY_TERM_STEP)
         && (isClustersFormation || (hasEntries && countHolders(metadata.getFormationId()) == 0))) {
       metadata.setFormationId(heartbeat.formationId());
+      if (heartbeat.generation() < metadata.getGeneration()) {
+        // A mark of the later generation would flag its replica after every rejoin.
+        metadata.clearPeerMarks();
+        local.terms().enterGeneration(heartbeat.generation());
+      }
       return true;
     }
     if (isClustersFormation && !local.terms().hasRecentLeaderMessage()) {
@@ -126,6 +177,9 @@ public final class FormationGuard {
 
   /** Returns whether this disk has no formation, or only an earlier, interrupted one. */
   private boolean mayJoinGeneration(long generation) {
+    if (hasCommittedId()) {
+      return false;
+    }
     return metadata.getGeneration() == 0
         || (generation > metadata.getGeneration()
             && generation > local.log().getLastPosition().term()
@@ -140,8 +194,13 @@ public final class FormationGuard {
             || local.peers().countPeers(peer -> reports[peer] == null) == 0);
   }
 
+  private boolean hasCommittedId() {
+    return committedId != null && committedId == metadata.getFormationId();
+  }
+
   private boolean hasOnlyCopiedId() {
     return local.log().getLastIndex() == 0
+        && !hasCommittedId()
         && metadata.getLastCommittedTerm() == 0
         && metadata.getUnanimousVoteTerm() == 0;
   }

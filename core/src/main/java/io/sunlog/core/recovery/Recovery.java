@@ -65,7 +65,7 @@ public final class Recovery implements LogListener {
     holderBackoff = new HolderBackoff(context, local);
     withholdingTimeout = new WithholdingTimeout(context, local);
     formation = new Formation(context, local, recovered);
-    formationGuard = new FormationGuard(context, local);
+    formationGuard = new FormationGuard(context, local, recovered.formationId());
     ownEntries = new OwnEntries(context, local.log());
     sinceStart = context.startStopwatch();
     sinceMetadataSave = context.startStopwatch();

@@ -172,7 +172,7 @@ public final class Metadata {
 
   /**
    * Returns the random id of the log's first election by all replicas, or 0 if a replica of an
-   * earlier protocol took part. It is valid once the generation is positive.
+   * earlier protocol took part. In generation 0, the value 0 can also mean that the id is unknown.
    */
   public long getFormationId() {
     return formationId;
@@ -383,6 +383,12 @@ public final class Metadata {
       peerMarks[peer] = mark;
       peerMarksChanged = true;
     }
+  }
+
+  /** Call this only when a flagged disk leaves the log to which the marks refer. */
+  public void clearPeerMarks() {
+    Arrays.fill(peerMarks, DiskMark.NONE);
+    changed = true;
   }
 
   public void savePeerMarks() {

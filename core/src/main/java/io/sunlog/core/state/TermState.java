@@ -241,7 +241,7 @@ public final class TermState {
     return highestKnownCommitIndex;
   }
 
-  /** Enters a later generation, whose log may end before {@link #highestKnownCommitIndex}. */
+  /** Enters another generation, whose log may end before {@link #highestKnownCommitIndex}. */
   public void enterGeneration(long generation) {
     metadata.setGeneration(generation);
     highestKnownCommitIndex = 0;

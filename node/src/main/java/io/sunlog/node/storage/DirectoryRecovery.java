@@ -87,6 +87,9 @@ final class DirectoryRecovery {
     if (log.getMetadata() == null) {
       // A new log may belong to a cluster that uses the same terms again.
       CommitPositionFile.deleteFile(fileSystem);
+      if (damage == null && names.contains(FileKind.FORMATION_ID.getName())) {
+        fileSystem.deleteFile(FileKind.FORMATION_ID.getName());
+      }
     }
     LogIndex index = log.getIndex();
     boolean lacksSnapshot = log.lacksSnapshot();
@@ -142,7 +145,8 @@ final class DirectoryRecovery {
               log.getEntries(),
               CommitPositionFile.readPosition(fileSystem),
               detachedFeed.getUntriedIndexes(),
-              highestMarkedPosition);
+              highestMarkedPosition,
+              FormationIdFile.readId(fileSystem));
       return new Result(
           state,
           copyDetector,

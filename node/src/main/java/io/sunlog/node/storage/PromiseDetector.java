@@ -32,7 +32,7 @@ final class PromiseDetector {
         || metadata.getUnanimousVoteTerm() != initialUnanimousVoteTerm;
   }
 
-  private static @Nullable Metadata tryDecodeMetadata(byte[] encodedMetadata) {
+  static @Nullable Metadata tryDecodeMetadata(byte[] encodedMetadata) {
     try {
       return Metadata.decodeMetadata(encodedMetadata);
     } catch (IllegalStateException | NegativeArraySizeException e) {

@@ -32,6 +32,7 @@ public final class Storage implements Closeable {
   private final ExternalMark externalMark;
   private final PromiseDetector promiseDetector;
   private final CommitPositionFile commitPositionFile;
+  private final FormationIdFile formationIdFile;
   private final SnapshotStore snapshots;
   private final LogWriter logWriter;
   private final LogReader logReader;
@@ -58,6 +59,7 @@ public final class Storage implements Closeable {
     this.promiseDetector = new PromiseDetector(recovered.state().metadata());
     this.fileSystem = fileSystem;
     this.commitPositionFile = new CommitPositionFile(fileSystem);
+    this.formationIdFile = new FormationIdFile(fileSystem, recovered.state().formationId());
     this.lock = lock;
     this.directoryRecords = directoryRecords;
     this.snapshots = snapshots;
@@ -312,6 +314,9 @@ public final class Storage implements Closeable {
     if (!promiseRecorded && writes.stream().anyMatch(promiseDetector::permitsPromise)) {
       externalMark.recordPromise();
       promiseRecorded = true;
+    }
+    for (DiskRequest.Write write : writes) {
+      formationIdFile.recordMetadata(write.metadata());
     }
     if ((!hasDamageFile && copyDetector.getEvidence() == null)
         || writes.stream().allMatch(write -> write.metadata() == null)) {

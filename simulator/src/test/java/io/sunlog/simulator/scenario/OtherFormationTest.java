@@ -1,6 +1,7 @@
 package io.sunlog.simulator.scenario;
 
 import static io.sunlog.core.context.ProtocolEvent.OTHER_FORMATION_DETECTED;
+import static io.sunlog.simulator.scenario.Messages.hasType;
 import static io.sunlog.simulator.scenario.Messages.isFrom;
 import static io.sunlog.simulator.scenario.Messages.isTo;
 import static java.time.Duration.ofMillis;
@@ -12,10 +13,12 @@ import io.sunlog.core.message.Message;
 import io.sunlog.core.request.Request.Recover;
 import io.sunlog.core.support.Limits;
 import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.simulator.cluster.Envelope;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import io.sunlog.simulator.disk.MemoryFileSystem;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -93,7 +96,6 @@ class OtherFormationTest extends Scenario {
   }
 
   @Test
-  @ExpectedToFail(value = "WRONG-56", withExceptions = AssertionError.class)
   void emptyDiskLeavesAStaleFormationOfALaterGeneration() {
     assertEmptyDiskLeavesStaleFormation(60_000);
   }
@@ -127,22 +129,41 @@ class OtherFormationTest extends Scenario {
     assertAllReplicasRun();
   }
 
+  @ParameterizedTest(name = "the survivor loses its log and {0}*")
+  @ValueSource(strings = {"log-", "snapshot-"})
+  void recoveryBySurvivorWithoutMetadataKeepsTheFormationId(String lostPrefix) throws IOException {
+    startClusterWithSnapshots();
+    long formationId = readFormationId();
+
+    recoverWithoutLogSegments(lostPrefix);
+
+    assertThat(readFormationId()).isEqualTo(formationId);
+  }
+
   @Test
-  void recoveryBySurvivorWithoutMetadataFencesEarlierDirectories() throws IOException {
-    builder.setLimits(new Limits.Builder().setSnapshotIntervalBytes(1).build());
-    startCluster();
-    sellSeat(TOKYO_1, SEAT);
-    cluster.runFor(ofSeconds(2));
-    applyToReplicas(SimulatedReplica::killProcess, getAllReplicas());
-    MemoryFileSystem earlierDirectory = getReplica(TOKYO_1).copyDisk();
-    cluster.acceptRecoveryLoss();
-    applyToReplicas(SimulatedReplica::wipeDisk, getReplicasExcept(LONDON_1));
-    RestoredClusterTest.deleteLog(getReplica(LONDON_1));
-    cluster.runFor(ofSeconds(1));
-    applyToReplicas(SimulatedReplica::startProcess, getAllReplicas());
+  void emptyDiskEntersTheTermOfARecoveryOnlyOnceItsFormationServes() throws IOException {
+    startClusterWithSnapshots();
+    recoverWithoutLogSegments("log-");
+    getReplica(LONDON_2).wipeDisk();
+    network.isolateReplicas(LONDON_1, LONDON_2);
     cluster.runFor(ofSeconds(5));
-    awaitOk(cluster.submitRequest(LONDON_1, new Recover(true)));
-    cluster.awaitReady();
+
+    getReplica(LONDON_2).startProcess();
+    cluster.runFor(ofSeconds(5));
+    assertThat(cluster.getStatus(LONDON_2).term()).isZero();
+
+    network.healAllLinks();
+    cluster.runFor(ofSeconds(10));
+    assertThat(cluster.getStatus(LONDON_2).ready()).isTrue();
+  }
+
+  @ParameterizedTest(name = "the survivor loses its log and {0}*")
+  @ValueSource(strings = {"log-", "formation-id"})
+  void recoveryBySurvivorWithoutMetadataFencesEarlierDirectories(String lostPrefix)
+      throws IOException {
+    startClusterWithSnapshots();
+    MemoryFileSystem earlierDirectory = getReplica(TOKYO_1).copyDisk();
+    recoverWithoutLogSegments(lostPrefix);
     applyToReplicas(SimulatedReplica::killProcess, getReplicasExcept(LONDON_1));
     cluster.runFor(ofSeconds(4));
 
@@ -152,6 +173,39 @@ class OtherFormationTest extends Scenario {
     cluster.runFor(ofSeconds(3));
 
     assertThat(getReplica(TOKYO_1).getStopReason()).contains("fenced");
+  }
+
+  private void startClusterWithSnapshots() {
+    builder.setLimits(new Limits.Builder().setSnapshotIntervalBytes(1).build());
+    startCluster();
+    sellSeat(TOKYO_1, SEAT);
+    cluster.runFor(ofSeconds(2));
+  }
+
+  /** Only london-1 survives, without its log and the files that start with {@code lostPrefix}. */
+  private void recoverWithoutLogSegments(String lostPrefix) throws IOException {
+    applyToReplicas(SimulatedReplica::killProcess, getAllReplicas());
+    cluster.acceptRecoveryLoss();
+    applyToReplicas(SimulatedReplica::wipeDisk, getReplicasExcept(LONDON_1));
+    RestoredClusterTest.deleteLog(getReplica(LONDON_1));
+    MemoryFileSystem directory = getReplica(LONDON_1).getFileSystem();
+    for (String name : directory.listFiles()) {
+      if (name.startsWith(lostPrefix)) {
+        directory.deleteFile(name);
+      }
+    }
+    cluster.runFor(ofSeconds(1));
+    applyToReplicas(SimulatedReplica::startProcess, getAllReplicas());
+    cluster.runFor(ofSeconds(5));
+    awaitOk(cluster.submitRequest(LONDON_1, new Recover(true)));
+    cluster.awaitReady();
+  }
+
+  private long readFormationId() {
+    List<Envelope> heartbeats =
+        recordMessages(isFrom(LONDON_1).and(hasType(Message.Heartbeat.class)));
+    pollUntil("a heartbeat", () -> !heartbeats.isEmpty());
+    return ((Message.Heartbeat) heartbeats.getLast().message()).formationId();
   }
 
   private void assertEmptyDiskLeavesStaleFormation(long generation) {
