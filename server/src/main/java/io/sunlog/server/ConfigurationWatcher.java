@@ -48,6 +48,7 @@ final class ConfigurationWatcher implements AutoCloseable {
           Thread.ofPlatform().name("sunlog-configuration").daemon().factory());
   private final ServerConfiguration configuration;
   private final SunlogNode node;
+  private final DirectoryRenames renames;
   private List<InetSocketAddress> peerAddresses;
   private CompletableFuture<@Nullable Void> queuedRefresh = CompletableFuture.completedFuture(null);
   private volatile Map<String, String> httpAddresses = Map.of();
@@ -56,6 +57,7 @@ final class ConfigurationWatcher implements AutoCloseable {
   ConfigurationWatcher(ServerConfiguration configuration, SunlogNode node) {
     this.configuration = configuration;
     this.node = node;
+    renames = new DirectoryRenames(configuration.node().dataDirectory());
     peerAddresses = configuration.node().peerAddresses();
     Path file = configuration.file();
     if (file != null) {
@@ -116,8 +118,11 @@ final class ConfigurationWatcher implements AutoCloseable {
   }
 
   @Override
-  public synchronized void close() {
-    executor.shutdown();
+  public void close() {
+    synchronized (this) {
+      executor.shutdown();
+    }
+    renames.stopSaving();
   }
 
   private Watch watchFiles(String description, List<Path> files, Reloader reloader) {
@@ -142,7 +147,7 @@ final class ConfigurationWatcher implements AutoCloseable {
     Map<String, String> values = ServerConfiguration.readSettings(YamlValue.read(file), membership);
     TuningPolicy policy = Settings.parse(values, membership.members()).policy();
     // Read after the content, so that a concurrent edit cannot get an earlier time.
-    long modifiedMillis = readModifiedMillis(file.toAbsolutePath());
+    long modifiedMillis = readModifiedMillis(file.toAbsolutePath(), renames);
     Watch watch = settingsWatch;
     if (watch != null) {
       modifiedMillis = Math.max(modifiedMillis, watch.computeLastUnchangedMillis());
@@ -158,30 +163,11 @@ final class ConfigurationWatcher implements AutoCloseable {
    * directories that lead to it. The modification time would not do, as {@code mv} and {@code cp
    * -p} preserve it.
    */
-  static long readModifiedMillis(Path file) throws IOException {
+  static long readModifiedMillis(Path file, DirectoryRenames renames) throws IOException {
     Path realFile = file.toRealPath();
     return Math.max(
-        Math.max(readChangeMillis(realFile), readRenameMillis(realFile)),
+        Math.max(readChangeMillis(realFile), renames.readRenameMillis(realFile)),
         readLinkChangeMillis(file));
-  }
-
-  /**
-   * Renaming a directory sets only its status change time, whereas a change of its entries sets the
-   * modification time too. No rename has crossed a mount point.
-   */
-  private static long readRenameMillis(Path file) throws IOException {
-    Object device = Files.getAttribute(file, "unix:dev");
-    long latestMillis = 0;
-    for (Path path = file.getParent(); path != null; path = path.getParent()) {
-      Map<String, Object> attributes =
-          Files.readAttributes(path, "unix:dev,ctime,lastModifiedTime");
-      if (device.equals(attributes.get("dev"))
-          && attributes.get("ctime") instanceof FileTime changeTime
-          && !changeTime.equals(attributes.get("lastModifiedTime"))) {
-        latestMillis = Math.max(latestMillis, changeTime.toMillis());
-      }
-    }
-    return latestMillis;
   }
 
   private static long readLinkChangeMillis(Path file) throws IOException {

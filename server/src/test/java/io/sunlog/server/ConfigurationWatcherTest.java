@@ -13,6 +13,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ConfigurationWatcherTest {
+  @TempDir private Path dataDirectory;
+
   @Test
   void preservedModificationTimeDoesNotDateAnEdit(@TempDir Path directory) throws IOException {
     Path file = Files.writeString(directory.resolve("sunlog.yaml"), "a");
@@ -20,7 +22,7 @@ class ConfigurationWatcherTest {
 
     Files.setLastModifiedTime(file, FileTime.fromMillis(1000));
 
-    assertThat(ConfigurationWatcher.readModifiedMillis(file)).isGreaterThanOrEqualTo(writeMillis);
+    assertThat(readModifiedMillis(file)).isGreaterThanOrEqualTo(writeMillis);
   }
 
   @Test
@@ -28,12 +30,12 @@ class ConfigurationWatcherTest {
     Path file = Files.createSymbolicLink(directory.resolve("sunlog.yaml"), Path.of("current/a"));
     Path target =
         Files.writeString(Files.createDirectory(directory.resolve("v1")).resolve("a"), "a");
-    long targetMillis = ConfigurationWatcher.readModifiedMillis(target);
+    long targetMillis = readModifiedMillis(target);
     waitUntilFileTimeExceeds(directory, targetMillis);
 
     Files.createSymbolicLink(directory.resolve("current"), Path.of("v1"));
 
-    assertThat(ConfigurationWatcher.readModifiedMillis(file)).isGreaterThan(targetMillis);
+    assertThat(readModifiedMillis(file)).isGreaterThan(targetMillis);
   }
 
   @Test
@@ -41,43 +43,111 @@ class ConfigurationWatcherTest {
       throws IOException {
     Path staged = Files.createDirectory(directory.resolve("config.new"));
     Path file = Files.writeString(staged.resolve("a"), "a");
-    long writeMillis = ConfigurationWatcher.readModifiedMillis(file);
+    long writeMillis = readModifiedMillis(file);
     waitUntilFileTimeExceeds(directory, writeMillis);
     Files.writeString(staged.resolve("b"), "b");
-    assertThat(ConfigurationWatcher.readModifiedMillis(file)).isEqualTo(writeMillis);
+    assertThat(readModifiedMillis(file)).isEqualTo(writeMillis);
 
     Path renamed = Files.move(staged, directory.resolve("config"));
 
-    assertThat(ConfigurationWatcher.readModifiedMillis(renamed.resolve("a")))
-        .isGreaterThan(writeMillis);
+    assertThat(readModifiedMillis(renamed.resolve("a"))).isGreaterThan(writeMillis);
+  }
+
+  @Test
+  void renamedParentDirectoryThatThenGetsAFileIsAnEdit(@TempDir Path directory) throws IOException {
+    readAndRemoveConfiguration(directory);
+    assertRenameBeforeNewFileIsAnEdit(directory);
   }
 
   @Test
   @ExpectedToFail(value = "WRONG-62", withExceptions = AssertionError.class)
-  void renamedParentDirectoryThatThenGetsAFileIsAnEdit(@TempDir Path directory) throws IOException {
+  void renameToAnUnrecordedPathThatThenGetsAFileIsAnEdit(@TempDir Path directory)
+      throws IOException {
+    assertRenameBeforeNewFileIsAnEdit(directory);
+  }
+
+  @Test
+  void newFileDoesNotDateAnEarlierRename(@TempDir Path directory) throws IOException {
+    assertNewFilesDoNotDateRename(directory, "config/b");
+  }
+
+  /** A rename just before the two new files would leave the same inodes and timestamps. */
+  @Test
+  @ExpectedToFail(value = "WRONG-62", withExceptions = AssertionError.class)
+  void newFilesInADirectoryAndItsParentDoNotDateAnEarlierRename(@TempDir Path directory)
+      throws IOException {
+    assertNewFilesDoNotDateRename(directory, "b", "config/b");
+  }
+
+  @Test
+  void directoryThatIsRenamedAwayAndBackIsAnEdit(@TempDir Path directory) throws IOException {
+    long writeMillis = readAndRemoveConfiguration(directory);
+    waitUntilFileTimeExceeds(directory, writeMillis);
+
+    Path renamed = Files.move(directory.resolve("config.old"), directory.resolve("config"));
+
+    assertThat(readModifiedMillis(renamed.resolve("a"))).isGreaterThan(writeMillis);
+  }
+
+  @Test
+  void corruptDirectoryRecordsAreIgnored(@TempDir Path directory) throws IOException {
+    Path file = Files.writeString(directory.resolve("a"), "a");
+    long writeMillis = readModifiedMillis(file);
+
+    Files.writeString(dataDirectory.resolve(DirectoryRenames.FILE_NAME), directory + "=1 x\n\\u1");
+
+    assertThat(readModifiedMillis(file)).isEqualTo(writeMillis);
+  }
+
+  private long readAndRemoveConfiguration(Path directory) throws IOException {
+    Path original = Files.createDirectory(directory.resolve("config"));
+    long writeMillis = readModifiedMillis(Files.writeString(original.resolve("a"), "old"));
+    Files.move(original, directory.resolve("config.old"));
+    return writeMillis;
+  }
+
+  private void assertNewFilesDoNotDateRename(Path directory, String... names) throws IOException {
+    readAndRemoveConfiguration(directory);
+    Path staged = Files.createDirectory(directory.resolve("config.new"));
+    Files.writeString(staged.resolve("a"), "a");
+    Path renamed = Files.move(staged, directory.resolve("config"));
+    long renameMillis = Files.getLastModifiedTime(directory).toMillis();
+    waitUntilFileTimeExceeds(dataDirectory, renameMillis);
+
+    for (String name : names) {
+      Files.writeString(directory.resolve(name), "b");
+    }
+
+    assertThat(readModifiedMillis(renamed.resolve("a"))).isEqualTo(renameMillis);
+  }
+
+  private void assertRenameBeforeNewFileIsAnEdit(Path directory) throws IOException {
     Path staged = Files.createDirectory(directory.resolve("config.new"));
     long writeMillis =
-        ConfigurationWatcher.readModifiedMillis(Files.writeString(staged.resolve("a"), "a"));
+        Files.getLastModifiedTime(Files.writeString(staged.resolve("a"), "a")).toMillis();
     waitUntilFileTimeExceeds(directory, writeMillis);
 
     Path renamed = Files.move(staged, directory.resolve("config"));
     Files.writeString(renamed.resolve("b"), "b");
 
-    assertThat(ConfigurationWatcher.readModifiedMillis(renamed.resolve("a")))
-        .isGreaterThan(writeMillis);
+    long editMillis = readModifiedMillis(renamed.resolve("a"));
+    assertThat(editMillis).isGreaterThan(writeMillis);
+    assertThat(readModifiedMillis(renamed.resolve("a"))).isEqualTo(editMillis);
   }
 
   @Test
-  @ExpectedToFail(value = "WRONG-62", withExceptions = AssertionError.class)
   void chmodOfAParentDirectoryIsNoEdit(@TempDir Path directory) throws IOException {
     Path parent = Files.createDirectory(directory.resolve("config"));
     Path file = Files.writeString(parent.resolve("a"), "a");
-    long writeMillis = ConfigurationWatcher.readModifiedMillis(file);
+    long writeMillis = readModifiedMillis(file);
     waitUntilFileTimeExceeds(directory, writeMillis);
+    waitUntilFileTimeExceeds(
+        directory,
+        Files.getLastModifiedTime(directory).toMillis() + DirectoryRenames.RENAME_TOLERANCE_MILLIS);
 
     Files.setPosixFilePermissions(parent, PosixFilePermissions.fromString("rwx------"));
 
-    assertThat(ConfigurationWatcher.readModifiedMillis(file)).isEqualTo(writeMillis);
+    assertThat(readModifiedMillis(file)).isEqualTo(writeMillis);
   }
 
   @Test
@@ -94,6 +164,11 @@ class ConfigurationWatcherTest {
     watch.run();
 
     assertThat(watch.computeLastUnchangedMillis()).isGreaterThan(appliedMillis);
+  }
+
+  /** Reads the time as a new process does. */
+  private long readModifiedMillis(Path file) throws IOException {
+    return ConfigurationWatcher.readModifiedMillis(file, new DirectoryRenames(dataDirectory));
   }
 
   private static void waitUntilFileTimeExceeds(Path directory, long timeMillis) throws IOException {
