@@ -14,10 +14,25 @@
 
 The `ctime` of every parent directory was rejected by reasoning: any new file beside the configuration would end a pin.
 
-**Cost.** A `chmod` or `chown` of a parent directory counts as a write of a stopped replica's file. If a stopped replica got a value before the pin and running ones get it afterwards, before it returns, the edit wins on all.
-
-**Limit.** A new entry in the renamed directory overwrites both timestamps, and so hides the rename: `renamedParentDirectoryThatThenGetsAFileIsAnEdit` is expected to fail. If no running replica has the value when the stopped one returns, the pin is still extended.
+**Cost.** If a stopped replica got a value before the pin and running ones get it afterwards, before it returns, the edit wins on all.
 
 **Test.** `UnreadSettingsTest.editThatRunningReplicasReadAfterPinWinsAlthoughAStoppedReplicasFileIsOlder` failed before, and its planted bug is `file-time-overrides-observed-edit`. `ConfigurationWatcherTest` covers the rename and the poll. `staged_edit_extends_pin.py` passes.
 
-**Open.** An independent tester of the settings and backup fixes (a model) showed that the cost above is a wrong answer: a stopped replica whose file was edited before a pin ignores that pin after a `chmod` of any directory above the file. `readRenameMillis`, which this fix added, takes the `chmod` for a rename, so `ConfigurationWatcherTest.chmodOfAParentDirectoryIsNoEdit` is expected to fail.
+## A `chmod`, and a renamed directory that gets a file
+
+An independent tester of the settings and backup fixes (a model) showed that a stopped replica whose file was edited before a pin ignored that pin after a `chmod` of any directory above the file.
+A `chmod` leaves a directory the same timestamps as a rename. And a new entry in a renamed directory overwrote both, which hid the rename.
+
+**Fix.** `DirectoryRenames` stores the inode of each directory above the file. The same inode means no rename, unless its parent was modified within 10 ms of its status change, as by a rename away and back.
+Another inode is dated by the earlier of its `ctime` and its parent's. Using only the parent's time was rejected by reasoning, since directories such as `/etc` change often.
+
+**Cost.** The file `configuration-directories` in the data directory, which is written at the first start and after a rename.
+
+**Test.** `chmodOfAParentDirectoryIsNoEdit` and `renamedParentDirectoryThatThenGetsAFileIsAnEdit` were expected failures. The first now waits those 10 ms. The second now reads the path once before, as an earlier run does, and its former set-up is `renameToAnUnrecordedPathThatThenGetsAFileIsAnEdit`.
+`directory_chmod_cancels_pin.py`, also with `--ancestor`, and `staged_edit_extends_pin.py` pass.
+
+**What has no fix.** Each case leaves the same inodes and timestamps as a run that needs the opposite answer.
+
+- Without a stored inode, a directory that was renamed and then got a file equals one that was always there, beside a new entry in its parent. Likewise a `chmod` beside such an entry equals a rename.
+- A directory that was replaced before a pin, and whose parent and then itself get entries after it, equals one that was replaced after the pin. The pin used to win in both, and now the edit does, as its run needs one event fewer.
+  `newFilesInADirectoryAndItsParentDoNotDateAnEarlierRename` is expected to fail.
