@@ -12,4 +12,4 @@ The control ended 0.23 s late after 120 s, and e15b2a44 with jitter 0.09 s late 
 - **Cost:** under jitter a hold ends later by about that jitter, whatever its `ttl_s`, and by up to as much again for each election. A decrease of over 500 ms counts as an outage, and that peer has the former rule for 30 to 60 s.
 - **Test:** `LogTimeTest.jitterOnOneFollowersLinkDoesNotDelayExpiry`, `randomJitterDelaysExpiryByABoundedTime` and `onePeersCorrectClockKeepsHoldDespiteJitter` failed before. The planted bug is `jitter-counts-as-drift`.
   A hold of 300 s is seen to end 0.66 s late without jitter, 0.78 s with 100 ms and 0.89 s with 400 ms. The second test's first bound was a guess below the first figure, and was raised by 200 ms.
-- **Script:** `liveness/jitter_slows_log_time.py`. Before the fix, a hold of 120 s ended 1.21 s late, and 0.33 s late with `--control`.
+- **Script:** `liveness/jitter_slows_log_time.py`. Before the fix, a hold of 120 s ended 1.21 s late, and 0.33 s late with `--control`. It now passes, with 0.38 s.
