@@ -22,10 +22,13 @@ For a clock that is behind, the marks in the runtime directory are further evide
 A restore into that path, and a recovery that its replica leads, start at least a million after the highest. A retired mark now keeps its position for this.
 Only marks of the same path count, so an unrelated cluster's clock displaces nothing.
 
+The other replicas' marks count in a recovery too, without a new message. A voter whose marks have reached the requested range enters a term after them instead of voting.
+The election fails, and its repetition starts after that term. Beside protocol 2 a term does not show its range, so only the winner's marks count.
+
 ## Attempts and what remains
 
 Without such a mark, after a reboot, on another machine or at another path, a wrong clock remains open. The peers' wall clocks were rejected by reasoning: a restore has no peers,
-and in a recovery one fast clock would cause [WRONG-42](wrong-42-slow-leader-clock-moves-recovery.md) again. The marks of the other replicas' machines are not consulted; that would need a message.
+and in a recovery one fast clock would cause [WRONG-42](wrong-42-slow-leader-clock-moves-recovery.md) again.
 
 No fix is possible once no machine has a mark. Two restores of one file, on machines that share no state and read the same time, have equal inputs. Only a random start could separate them.
 It would have to spread over years of indexes, so a later restore could start below an earlier one even with correct clocks, and old indexes would no longer be `log_compacted`.
@@ -38,6 +41,7 @@ Ids that include the `cluster_id` would separate two restores, but not two recov
 
 A clock that is behind by about the time since the last recovery tolerates a million lost entries, where it tolerated 60 million.
 After a restore or recovery under a clock in the future, later ones at that path start ahead of the clock too, until a reboot. Each start reads all marks.
+Such a mark on any replica's machine moves a recovery, and costs it one more election: 1.7 s in one run.
 
 ## Tests
 
@@ -45,6 +49,7 @@ After a restore or recovery under a clock in the future, later ones at that path
 `tools/reproductions/recovery/restore_after_recovery_passes_its_ids.py` replaces it: it shows the bug on e15b2a44, and passes now.
 `MixedProtocolTest.repeatedRecoveryIssuesNoIndexAheadOfTheClock` and `RecoveryPlannerTest` cover protocol 2.
 `RestorerTest.restoreStartsAfterTheLogThatItReplacesAlthoughTheClockIsBehind`, `RecoveryGenerationTest.markOrdersTwoRecoveriesAlthoughTheClockWasSetBack` and `upgrade/slow_clock_reissues_ids.py` cover the marks.
+`peersMarkOrdersTwoRecoveriesAlthoughTheWinnerRebooted` failed before the peers' marks counted. Its planted bug is `recovery-ignores-peers-marks`, and the script passes with `--winner-reboot`.
 `RestorerTest.restoreUnderClockThatWasSetBackReissuesNoId` is expected to fail.
 
 ## The marks of the systemd unit

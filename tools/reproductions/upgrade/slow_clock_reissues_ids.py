@@ -2,6 +2,7 @@
 """U5, U7: a recovery from an old copy, under a wall clock that is behind an earlier recovery's, starts before the lost ids.
 
 --restore: a restore follows instead. --reboot: the marks are deleted, which shows the known issue. --control: no clock is wrong.
+--winner-reboot: only the marks of the recovery's leader are deleted.
 Only the replicas' view of the wall clock changes (LD_PRELOAD).
 """
 import re
@@ -25,6 +26,12 @@ def run_test():
         cluster.wipe_replicas("tokyo-1")
         for mark in cluster.root.glob("sunlog-*/mark-*") if "--reboot" in sys.argv else ():
             mark.unlink()
+        if "--winner-reboot" in sys.argv:
+            data_path = bytes(cluster.get_data_directory("tokyo-1"))
+            winner_marks = [mark for mark in cluster.root.glob("sunlog-*/*mark-*") if mark.read_bytes().rstrip(b"/").endswith(data_path)]
+            require_condition(winner_marks, "tokyo-1 has no mark")
+            for mark in winner_marks:
+                mark.unlink()
         if "--restore" in sys.argv:
             cluster.update_configuration("tokyo-1", cluster_id="second")
             result = cluster.run_cli("restore", cluster.root / "early.backup", "--config", cluster.get_configuration_path("tokyo-1"))

@@ -564,7 +564,10 @@ public final class Replica {
       case Message.HeartbeatReply reply -> heartbeats.handleReply(sender, reply);
       case Message.VoteRequest request -> {
         if (!request.preVote()) {
-          terms.observeTerm(request.term());
+          terms.observeTerm(
+              request.recovery()
+                  ? takeover.getPlanner().computeVoterTerm(request.term())
+                  : request.term());
         }
         candidate.observeRequest(sender, request);
         voter.handleRequest(sender, senderBootId, request);

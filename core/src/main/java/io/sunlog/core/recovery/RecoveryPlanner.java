@@ -138,6 +138,21 @@ public final class RecoveryPlanner {
     return plannedTerm;
   }
 
+  /**
+   * Returns the term that this replica enters for a peer's recovery in {@code requestedTerm}. It is
+   * a later one if this machine's marks have reached that term's index range. The election then
+   * fails, and its repetition starts after the marks.
+   */
+  public long computeVoterTerm(long requestedTerm) {
+    long markedTerm = highestMarkedPosition.index() / INDEXES_PER_TERM;
+    // A term that protocol 2 can use does not show its range.
+    if (requestedTerm <= MAX_PROTOCOL_2_TERM_COUNT || markedTerm < requestedTerm) {
+      return requestedTerm;
+    }
+    // A smaller difference between two voters' terms would count as an ordinary election.
+    return requestedTerm + MIN_TERM_STEP * (1 + (markedTerm - requestedTerm) / MIN_TERM_STEP);
+  }
+
   long getPlannedStartIndex() {
     return plannedStartIndex;
   }

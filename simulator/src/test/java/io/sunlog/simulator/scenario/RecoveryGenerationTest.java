@@ -28,6 +28,15 @@ class RecoveryGenerationTest extends Scenario {
     assertSecondRecoveryFromOneCopyFencesTheFirst(() -> clockLagMicros = 3_600_000_000L);
   }
 
+  @Test
+  void peersMarkOrdersTwoRecoveriesAlthoughTheWinnerRebooted() {
+    assertSecondRecoveryFromOneCopyFencesTheFirst(
+        () -> {
+          clockLagMicros = 3_600_000_000L;
+          applyToReplicas(SimulatedReplica::losePower, getReplicasExcept(TOKYO_2));
+        });
+  }
+
   private void assertSecondRecoveryFromOneCopyFencesTheFirst(Runnable faultBetweenRecoveries) {
     startCluster();
     cluster.runFor(ofSeconds(1));
