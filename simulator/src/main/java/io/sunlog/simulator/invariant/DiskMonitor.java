@@ -62,7 +62,10 @@ public final class DiskMonitor {
   /** The original directory's last state, unless it was flagged. A copy leaves its mark intact. */
   private @Nullable DurableState originalState;
 
-  /** What this start's disk held before a loss that its mark has described, or null. */
+  /**
+   * What this start's disk held before a loss that its mark has described. Null once it is
+   * unflagged.
+   */
   private @Nullable DurableState repairTarget;
 
   /**
@@ -110,7 +113,10 @@ public final class DiskMonitor {
     Metadata metadata = stored == null ? null : Metadata.decodeMetadata(stored);
     copied = recovered.copyEvidence() != null || (metadata != null && metadata.isCopied());
     wiped &= durableMetadata == null || durableMetadata.isFlagged();
-    if (!wiped && (durableMetadata == null || !durableMetadata.isCopied())) {
+    // A start that has not completed its repair leaves the original mark intact too.
+    if (!wiped
+        && repairTarget == null
+        && (durableMetadata == null || !durableMetadata.isCopied())) {
       originalState =
           durableMetadata == null || durableMetadata.isFlagged()
               ? null
@@ -185,6 +191,7 @@ public final class DiskMonitor {
     if (metadata != null) {
       durableMetadata = Metadata.decodeMetadata(metadata);
       copied &= durableMetadata.isCopied();
+      repairTarget = durableMetadata.isFlagged() ? repairTarget : null;
     }
   }
 

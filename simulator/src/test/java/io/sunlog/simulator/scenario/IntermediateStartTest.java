@@ -1,10 +1,13 @@
 package io.sunlog.simulator.scenario;
 
 import static io.sunlog.core.context.ProtocolEvent.DISK_COPY_DETECTED;
+import static io.sunlog.core.context.ProtocolEvent.DISK_VOUCHED_FOR;
 import static io.sunlog.core.context.ProtocolEvent.REJOINED;
+import static io.sunlog.simulator.scenario.Messages.hasType;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sunlog.core.message.Message;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import io.sunlog.simulator.disk.MemoryFileSystem;
 import java.io.IOException;
@@ -67,6 +70,27 @@ class IntermediateStartTest extends CrashedHoldersScenario {
 
     assertThat(getReporters(DISK_COPY_DETECTED)).containsExactly(SEOUL, SEOUL);
     assertNoReadIsAnswered(SEOUL, LONDON_1);
+    assertSaleSurvives();
+  }
+
+  @Test
+  void rollbackIsRepairedAfterAnEarlierStartThatStayedFlagged() {
+    startCluster();
+    SimulatedReplica seoul = getReplica(SEOUL);
+    backup = seoul.copyDisk();
+    sellSeat(TOKYO_1, SEAT);
+    cluster.runFor(ofSeconds(2));
+    applyToReplicas(SimulatedReplica::killProcess, getAllReplicas());
+    seoul.rollBackVolume(backup);
+    seoul.startProcess();
+    cluster.runFor(ofSeconds(1));
+
+    network.dropMessages(hasType(Message.VoteRequest.class));
+    seoul.rollBackVolume(backup);
+    applyToReplicas(SimulatedReplica::startProcess, getAllReplicas());
+    cluster.runFor(ofSeconds(8));
+
+    assertThat(getReporters(DISK_VOUCHED_FOR)).contains(SEOUL);
     assertSaleSurvives();
   }
 
