@@ -6,6 +6,7 @@ import io.sunlog.core.log.CommandCursor;
 import io.sunlog.core.log.IntentId;
 import io.sunlog.core.log.LogPosition;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -15,7 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** The order in which a leader appends proposals that wait for slow commands. */
+/** The priorities of proposals that wait for slow commands, or in a full queue. */
 final class ProposalOrder {
   private record Identity(
       BatchOrigin origin, long firstScope, int commandCount, @Nullable IntentId intent) {}
@@ -73,6 +74,19 @@ final class ProposalOrder {
     }
     ranked.sort(Comparator.comparingLong(RankedProposal::backlogCount));
     return ranked.stream().map(RankedProposal::queued).toList();
+  }
+
+  /**
+   * Returns the index in {@code proposals} of each client's last proposal. A batch counts for the
+   * client of its first command.
+   */
+  static BitSet findNewestOfEachClient(List<QueuedProposal> proposals) {
+    Set<Long> clients = new HashSet<>();
+    BitSet indexes = new BitSet();
+    for (int index = proposals.size() - 1; index >= 0; index--) {
+      indexes.set(index, clients.add(readClientBits(proposals.get(index).proposal().batch())));
+    }
+    return indexes;
   }
 
   private static long readClientBits(CommandBatch batch) {

@@ -9,6 +9,7 @@ import io.sunlog.core.message.Proposal;
 import io.sunlog.core.support.Timeouts;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.ToLongFunction;
 
@@ -19,6 +20,9 @@ public final class ProposalQueue {
 
   /** The delay from which the queue is reordered, and the interval between two such passes. */
   private static final long REORDER_INTERVAL_NANOS = 250 * Timeouts.MILLISECOND;
+
+  /** An eviction frees this part of the queue, which amortizes its pass over all proposals. */
+  private static final int EVICTION_DIVISOR = 8;
 
   private final ReplicaContext context;
   private final ReplicaContext.Stopwatch sinceReorder;
@@ -40,16 +44,41 @@ public final class ProposalQueue {
   }
 
   /**
-   * Queues {@code proposal}, for which a full queue drops its oldest ones: their requests are the
-   * likeliest to time out before a commit. A reordered queue starts with those of the highest
-   * priority, and keeps them.
+   * Queues {@code proposal}, for which a full queue drops older ones. A reordered queue starts with
+   * those of the highest priority, and keeps them.
    */
   public void addProposalEvictingOldest(Proposal proposal) {
-    while (sizeBytes >= context.getLimits().maxBacklogBytes()
-        && sinceReorder.hasElapsed(2 * REORDER_INTERVAL_NANOS)) {
-      removeFirst();
+    long maxBytes = context.getLimits().maxBacklogBytes();
+    if (sizeBytes >= maxBytes && sinceReorder.hasElapsed(2 * REORDER_INTERVAL_NANOS)) {
+      evictProposals(maxBytes - maxBytes / EVICTION_DIVISOR);
     }
     addProposal(proposal);
+  }
+
+  /**
+   * Drops the resent copies, and then the oldest proposals until the size is below {@code
+   * targetBytes}: their requests are the likeliest to time out before a commit. Each client's
+   * newest proposal is dropped last, so that other clients' bursts do not starve a single write.
+   */
+  private void evictProposals(long targetBytes) {
+    List<QueuedProposal> distinct = ProposalOrder.removeCopies(proposals);
+    BitSet newest = ProposalOrder.findNewestOfEachClient(distinct);
+    proposals.clear();
+    sizeBytes =
+        distinct.stream()
+            .mapToLong(queued -> Proposal.getSizeBytes(queued.proposal().batch()))
+            .sum();
+    for (int index = 0; index < distinct.size(); index++) {
+      QueuedProposal queued = distinct.get(index);
+      if (sizeBytes < targetBytes || newest.get(index)) {
+        proposals.addLast(queued);
+      } else {
+        sizeBytes -= Proposal.getSizeBytes(queued.proposal().batch());
+      }
+    }
+    while (sizeBytes >= targetBytes) {
+      removeFirst();
+    }
   }
 
   /** Queues {@code added}, which are of one kind, in batches without an origin. */

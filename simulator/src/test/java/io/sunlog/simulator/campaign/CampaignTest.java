@@ -52,6 +52,15 @@ class CampaignTest {
   }
 
   @Test
+  void writesResumeAlthoughOtherClientsOverflowTheProposalQueues() {
+    assertThat(Simulation.runSeed(52_003_046).violation()).isNull();
+    assertThat(Simulation.runSeed(52_015_807).violation()).isNull();
+    SimulationResult rollbackResult =
+        Simulation.runSeed(53_002_050, Simulation.ANY_REPLICA_COUNT, FaultProfile.ROLLBACKS, null);
+    assertThat(rollbackResult.violation()).isNull();
+  }
+
+  @Test
   void replaysSeedExactly() {
     for (long seed = 1; seed <= 8; seed++) {
       List<String> firstTrace = new ArrayList<>();

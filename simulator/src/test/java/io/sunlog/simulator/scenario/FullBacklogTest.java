@@ -12,7 +12,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.request.Request;
 import io.sunlog.core.support.Limits;
+import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.simulator.cluster.Call;
+import io.sunlog.simulator.cluster.ClientSession;
 import io.sunlog.simulator.cluster.Envelope;
 import io.sunlog.simulator.cluster.InventoryRequests;
 import io.sunlog.simulator.cluster.SimulatedReplica;
@@ -46,6 +48,29 @@ class FullBacklogTest extends LivenessScenario {
     Call write = submitWrite(VIRGINIA_1, InventoryRequests.appendRecord(1));
 
     assertThat(awaitOk(write).getLatency()).isLessThan(ofSeconds(1));
+    healAndCheckHistory();
+  }
+
+  /** Commits need all running replicas, so none lags and uses the credits of a proxy. */
+  @Test
+  void singleWriteIsNotDroppedForTheBurstsOfAnotherClient() {
+    builder.setLimits(new Limits.Builder().setMaxBatchBytes(256).setMaxBacklogBytes(4096).build());
+    startCluster();
+    changePolicy(TuningPolicy.Setting.MIN_REPLICATION_QUORUM, 7);
+    applyToReplicas(SimulatedReplica::killProcess, FRANKFURT_1, FRANKFURT_2);
+    ClientSession otherSession = cluster.awaitSession(LONDON_1);
+    for (int gateway : getReplicasExcept(LONDON_1, FRANKFURT_1, FRANKFURT_2)) {
+      startRecordLoad(gateway, ofMillis(5), 200);
+    }
+    cluster.runFor(ofSeconds(1));
+
+    for (int writeCount = 0; writeCount < 20; writeCount++) {
+      Call write =
+          cluster.submitRequest(
+              LONDON_1, otherSession.assignSequence(InventoryRequests.appendRecord(200)));
+      assertThat(awaitOk(write).getLatency()).isLessThan(ofSeconds(1));
+    }
+    stopLoad();
     healAndCheckHistory();
   }
 
