@@ -27,6 +27,7 @@ Taking the small step until the version had risen fixed it, but was undone. An i
 then had a lower term than a lost one, whose directory stopped the recovered cluster. The survivors look the same in both cases, and one needs a small term where the other needs the clock's.
 The first needs a term below 1.2 × 10^8, or e15b2a44 passes index 2^53. The second needs one above 1.8 × 10^12, the lost recovery's. A missing mark does not tell them apart, because a reboot removes it.
 So no choice of the term is a fix. Fencing by a new number beside the term could be one. It changes the heartbeat, the metadata and every test of a generation, and was not attempted.
+Making e15b2a44 refuse a directory with such a term was rejected by reasoning: the promised rollback would then fail at every start, not only in a recovery.
 
 ## Tests
 

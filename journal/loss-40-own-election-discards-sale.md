@@ -16,3 +16,12 @@ Only the candidate sees the votes of an ordinary election, and a term that it sk
 **Cost.** None.
 
 **Test.** `UncommittedTailTest.saleThatOneOfSixSurvivorsHoldsIsKeptAfterAFailedFastElection` failed before the fix. Its first version lost all three disks at once, so no election began. The tests of another survivor and of an ordinary election failed before the second fix. The planted bug is `recovery-ignores-own-votes`.
+
+## An attempt for the restarted candidate
+
+The candidate stored the term of its `f + 1` votes in its metadata, and a leader committed nothing before its own first entry was durable.
+The expected failure then passed, as did `UncommittedTailTest`, `SlowDiskTest`, `FastElectionTest`, `DiskFaultTest` and `FailoverTest`. No campaign ran.
+It is not in the product. It changes the commit rule of every election and the metadata, and no time was left to test that independently. It also covers only a candidate that saved its count and then leads the recovery.
+
+No fix covers the whole case. One survivor holds the sale, and the other five vote for a candidate that lacks it. That candidate's disk and two more are then lost.
+In one run, those two hold the sale too, so it was acknowledged and the election fails. In the other they lack it and vote, and the winner commits another order with that id on the three lost disks. The survivors receive the same messages in both.

@@ -32,3 +32,9 @@ The snapshot was rejected as the place by reasoning: a directory may have none, 
 
 **Tests.** `SecondFormationTest.directoryOfTheFirstFormationStopsAndKeepsItsData` and `directoryOfTheFirstFormationStopsAlthoughItsLogIsLost` failed before their fixes. `OtherFormationTest` covers the rules, with the planted bugs `formation-id-ignored`, `other-formation-stops-cluster` and `empty-disk-joins-first-formation`.
 The scripts are `directory_of_earlier_formation_diverges.py` and `check_second_formations.py`.
+
+## An attempt for two logs with id 0
+
+Each replica derived an id from the digest of the entry that raises the cluster version. `twoFormationsOfProtocol2AreDistinguishedAfterTheUpgrade` then passed.
+But two simulator runs that pass without the change failed: a replica that lagged during the upgrade, and the cluster's own directory from before it, each stopped as another formation. The change is not in the product.
+Admitting id 0 would save both, but also admits the other log's directory, unless that was upgraded too. And until the upgrade, e15b2a44 compares no id at all.
