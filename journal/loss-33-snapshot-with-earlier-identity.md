@@ -16,15 +16,26 @@ The name changes only once the durable metadata records the copy. A new or resto
 
 Counting it as damage was rejected by reasoning: an operator who moves all original directories back after a trial would need `sunlog recover`.
 The path is part of the file's name, because two clusters on one machine can have equal ids. A snapshot therefore first passed under another path.
-A second file is now named after the listen address (planted bug `earlier-identity-passes-under-other-path`). The snapshot still passes if both change: `VolumeRollbackTest.saleSurvivesASnapshotFromBeforeAWipeUnderAnotherPathAndAddress` is expected to fail. No fix of that was attempted; a third file could be named after the formation id.
+A second file is now named after the listen address (planted bug `earlier-identity-passes-under-other-path`).
 Two clusters with equal ids that alternate on the same ports now count as copies.
+
+## Another path and address
+
+The snapshot still passed if both changed. `LatestRejoinFile` now keeps the position of the replica's last rejoin, under a name of its ids, the formation id and the generation. A directory with an earlier rejoin counts as a copy.
+Storing the mark's name there was rejected by reasoning: after a trial on a copy of the cluster, every original directory on those machines would count as a copy.
+With the position, that follows only for a replica that has rejoined within the trial's copy.
+
+A cluster that an earlier release formed has the formation id 0, and gets no such file. Its snapshot under another path and address equals the directory of a second cluster with the same ids, which must vote.
+That stays open: `VolumeRollbackTest.saleSurvivesASnapshotUnderAnotherPathAndAddressWithoutAFormationId` is expected to fail.
 
 ## Cost
 
-Each start writes one more file of about 4 KiB. A directory that is moved back after another ran in its path counts as a copy.
+Each start writes up to three more files of about 4 KiB. A directory that is moved back after another ran in its path counts as a copy.
 So does one that e15b2a44 has created there since this version last ran.
 
 ## Tests
 
 `VolumeRollbackTest.saleSurvivesASnapshotFromBeforeAWipe` and `saleSurvivesASnapshotFromBeforeARebootAndAWipe` failed before the fix.
-`PersistentMarkTest.replacedDirectoryIsACopyUntilItsMetadataRecordsThat` covers a restart. Planted bug: `earlier-identity-passes`. No run on real processes was made.
+`PersistentMarkTest.replacedDirectoryIsACopyUntilItsMetadataRecordsThat` covers a restart. Planted bug: `earlier-identity-passes`.
+`saleSurvivesASnapshotFromBeforeAWipeUnderAnotherPathAndAddress` and the script `earlier_directory_passes_under_other_address.py` failed without `LatestRejoinFile`, which took one attempt. `LatestRejoinTest` covers false alarms. Planted bug: `latest-rejoin-not-recorded`.
+That file also hides `promise-not-recorded` and `earlier-identity-passes-under-other-path`, so their test now forms a cluster without a formation id.

@@ -19,7 +19,7 @@
 An independent tester of the feed and client fixes (a model) found two faults. Each fix took one attempt, and each test in `FeedMaintenanceFaultTest` failed before it.
 
 - The backup exited with 0 without the intact records of a detached file, because 30 failed reads had made their indexes absent. The inspection now reads such a file too, reports its readable records as pending, and backs them up. A detached file with a lasting read error now gives exit code 1 until it expires. The test is `inspectionReadsDetachedRecordsThatCountAsAbsent`, and the script is `offline_backup_omits_readable_detached_records.py`.
-- A kill between the deletion of an expired segment and the write of `retained-index` was reported as damage, a regression of the first fix. The index is now saved first. If that write fails, the segment is still deleted, and the replica stops. The test is `killDuringRetentionIsNoDamage`, and the script is `kill_during_retention_reports_damage.py`.
+- A kill between the deletion of an expired segment and the write of `retained-index` was reported as damage, a regression of the first fix. The index is now saved first. That caused [CRASH-28](crash-28-retention-stops-on-full-disk.md). The test is `killDuringRetentionIsNoDamage`, and the script is `kill_during_retention_reports_damage.py`.
 
 An independent tester of the settings and backup fixes (a model) showed that the inspection skips an intact detached segment once a part of it has been refetched, so the backup's feed starts after that gap and omits all earlier records too. Detached records from before a recovery were omitted too, and only reported.
 

@@ -579,10 +579,13 @@ final class Feed implements Closeable {
         try {
           // An inspection takes a missing segment at or after the saved index as damage.
           saveRetainedIndex();
-        } finally {
-          // A full disk must not prevent the deletion.
-          fileSystem.deleteFile(segment.name);
+        } catch (IOException e) {
+          // Maintenance saves the index again after the deletions, which free space.
+          if (!Storage.isDiskFull(e)) {
+            throw e;
+          }
         }
+        fileSystem.deleteFile(segment.name);
       }
     }
     return true;

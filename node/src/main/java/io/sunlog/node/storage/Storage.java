@@ -316,6 +316,12 @@ public final class Storage implements Closeable {
       promiseRecorded = true;
     }
     for (DiskRequest.Write write : writes) {
+      byte[] metadata = write.metadata();
+      if (metadata != null && promiseDetector.permitsPromise(write)) {
+        externalMark.recordRejoin(metadata);
+      }
+    }
+    for (DiskRequest.Write write : writes) {
       formationIdFile.recordMetadata(write.metadata());
     }
     if ((!hasDamageFile && copyDetector.getEvidence() == null)
@@ -383,7 +389,7 @@ public final class Storage implements Closeable {
         cause);
   }
 
-  private static boolean isDiskFull(Exception cause) {
+  static boolean isDiskFull(Exception cause) {
     String message = String.valueOf(cause.getMessage());
     return message.contains("No space left on device") || message.contains("quota exceeded");
   }

@@ -21,7 +21,6 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Faults during the retention, the fsync and the repair of feed segments. */
 class FeedMaintenanceFaultTest {
@@ -131,7 +130,6 @@ class FeedMaintenanceFaultTest {
   }
 
   @Test
-  @ExpectedToFail(value = "CRASH-28", withExceptions = AssertionError.class)
   void retentionFreesAFullDiskWithoutStoppingTheReplica() throws IOException {
     StorageFixture fixture =
         new StorageFixture(disk, OPTIONS.withFeedRetention(8000, Duration.ofDays(1)));

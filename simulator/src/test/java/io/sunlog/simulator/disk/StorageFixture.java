@@ -165,8 +165,12 @@ final class StorageFixture implements AutoCloseable {
     Metadata metadata = new Metadata(null, 3);
     metadata.raiseTerm(generation + 1);
     metadata.setGeneration(generation);
+    writeLog(encodeMetadata(metadata), List.of());
+  }
+
+  static byte[] encodeMetadata(Metadata metadata) {
     Method takeChanges = ReflectionSupport.findMethod(Metadata.class, "takeChanges").orElseThrow();
-    writeLog((byte[]) ReflectionSupport.invokeMethod(takeChanges, metadata), List.of());
+    return (byte[]) ReflectionSupport.invokeMethod(takeChanges, metadata);
   }
 
   List<LogEntry> readEntries(long fromIndex, long throughIndex, int maxBytes) throws IOException {
