@@ -25,7 +25,7 @@
 Every running gateway had acknowledged a write 6.8 s after the faults. The check is unchanged, so a rare seed can fail in this way.
 `FullBacklogTest.singleWriteSucceedsWithinTenSecondsAlthoughTheLoadExceedsASmallBacklog` is expected to fail.
 
-**Tests.** The other two tests of `FullBacklogTest` fail without the fix. They replace `CampaignTest.writesResumeAtEveryGatewayAfterALateElection`, whose seeds depended on the schedule.
+**Tests.** The tests of the late election and of the handoff in `FullBacklogTest` fail without the fix. `CampaignTest.writesResumeAtEveryGatewayAfterALateElection` was deleted with that fix, and restored after a reviewer judged them weaker. Its seeds pass, but their schedules have changed since.
 
 **Later seeds, at 955c32ea.**
 
@@ -38,4 +38,27 @@ Every running gateway had acknowledged a write 6.8 s after the faults. The check
 **Seed 50004899, at ec9c69fd (reported as HANG-84).** A developer's campaign found it, and its trace matches what remains. The election waits for two restarted voters, and ends 5.8 s after the faults.
 The gateways then resend the collected writes, of which the leader appends about 120 a second. Other writes succeed at the gateway, but the check's one write times out. The seed passes without load. Nothing was changed.
 
-**Untraced.** At 9717fbbf, seeds 52003046, 52006420 and 52015807 of 16,000, and rollback seed 53002050 of 8,000, fail the same check. Their causes may differ.
+## A single write was dropped for other clients' bursts
+
+At 9717fbbf, seeds 52003046, 52006420 and 52015807 of 16,000, and rollback seed 53002050 of 8,000, failed the same check. Seed 52006420 is [HANG-90](hang-90-restarted-leader-waits-for-delayed-successor.md).
+The other three have a late election and queues of about 6 KB. A patched build logged each drop of the check's write.
+
+| Seed | Cause | Before | With the fix, enabled after the faults |
+|---|---|---|---|
+| 53002050 | Four leaders in a row evicted it | 10.5 s | 7.1 s |
+| 52015807 | Its own gateway evicted it twice, for the batches that it resent behind it. Snapshot installs then hid its results, and its session expired | 10.0 s | 8.9 s |
+| 52003046 | The leader evicted it, and a lease holder with full intents dropped it three times. Its session then expired | 10.2 s | 9.6 s |
+
+**Fix.** A full queue drops resent copies first, and each client's newest proposal last. Among 97 slow runs with small limits and a high load, the longest time fell from 11.2 to 8.4 s, and the misses from 3 to 0.
+These times are those of a prototype of the rule.
+
+**Cost.** An eviction passes over the queue, and frees an eighth of it, so it can drop more than is needed. A batch counts only for the client of its first command. Nothing was measured on real processes.
+
+**Attempts.** A full holder that defers a batch took seed 52003046 to 7.7 s. It showed no clear gain in a scenario, and can register more copies, so it was not kept. Eviction in the outgoing queues gained nothing.
+
+**Tests.** `FullBacklogTest.singleWriteIsNotDroppedForTheBurstsOfAnotherClient` gets an unknown outcome without the fix. Planted bug: `full-queue-drops-single-write`.
+Its first drafts were refused by a proxy, or allowed 700 ms where a write without a resend takes up to 864 ms.
+`CampaignTest.writesResumeAlthoughOtherClientsOverflowTheProposalQueues` has the three seeds.
+
+**Still open.** The expected failure now fails at admission: the load holds all credits of seoul-1, which refuses all 44 attempts as `overloaded`. Load and write have one client id, so a share for each client would not help.
+An idle gateway that lags is refused in the same way by a proxy without credits. No fix was attempted.

@@ -9,6 +9,6 @@ Without load, the same seed passes after 8.2 s.
 Meanwhile the gateways send their backlog, and the leader appends only a part of it: they resend the same batches every 0.9 s, and the check's write times out after 9.4 s.
 This is the pattern of the full proposal queue of HANG-64. The trace has no event for a dropped proposal, so the drops are inferred from the resends.
 
-**Fix.** None was attempted. See hang-64-gateway-misses-bound-after-late-election.md for the earlier attempts.
+**Fix.** A full queue now [keeps each client's newest proposal](hang-64-gateway-misses-bound-after-late-election.md). This seed passed before that change too, so it does not test it.
 
 **Test.** `FullBacklogTest.singleWriteSucceedsWithinTenSecondsAlthoughTheLoadExceedsASmallBacklog` is expected to fail.

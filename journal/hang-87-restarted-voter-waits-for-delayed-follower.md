@@ -8,9 +8,11 @@
 The leader omits them from its report (HANG-35), but the follower cannot know that they are uncommitted, and reports them.
 The restarted voter may have lost them in a rollback, so it votes for no shorter log while that follower replies. It requests the entries once it has excluded the leader, and a round trip then takes 8.4 s.
 
-**Relation to HANG-35.** The rule is the same, but no replica is down, and one small entry suffices. The argument that HANG-35 has no fix does not apply: the writer of the entries runs, and knows that it has not committed them.
+**Relation to HANG-35.** The rule is the same, but no replica is down, and one small entry suffices. Unlike there, the writer of the entries runs.
 
-**Fix.** None was attempted, for lack of time. The writer's report could override a follower's for the entries of the writer's term. That relaxes the rule that prevents LOSS-3, and needs an argument for handoffs and for a reverted writer.
+**Fix.** None was built. Letting the writer's report override its follower's was rejected by reasoning, as it loses a sale that survives today.
+Let the leader, its follower and the voter commit an entry. Before any peer learns of the commit, the leader's machine is reverted with its memory to just after the append, and the voter reboots on an earlier volume.
+The leader now reports the entry as uncommitted, and the disks and messages can equal those of this bug. Only two replicas have failed, and only the follower's report protects the sale.
 
 **Tests.** `DelayedHolderTest.restartedVoterDoesNotWaitForAnUncommittedEntryOfADelayedFollower` is expected to fail. Its two controls pass: one has no restart, and in the other only the leader has the entry.
 The three tests have the same results at 2d13e73f, so the later changes of elections and catch-up did not cause it.
