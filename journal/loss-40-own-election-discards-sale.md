@@ -24,4 +24,4 @@ The expected failure then passed, as did `UncommittedTailTest`, `SlowDiskTest`, 
 It is not in the product. It changes the commit rule of every election and the metadata, and no time was left to test that independently. It also covers only a candidate that saved its count and then leads the recovery.
 
 No fix covers the whole case. One survivor holds the sale, and the other five vote for a candidate that lacks it. That candidate's disk and two more are then lost.
-In one run, those two hold the sale too, so it was acknowledged and the election fails. In the other they lack it and vote, and the winner commits another order with that id on the three lost disks. The survivors receive the same messages in both.
+In one run, those two hold the sale too, so it was acknowledged and the election fails. In the other, the leader crashed before its fsync, so both lack it and vote, and the winner commits another order with that id on the three lost disks. The survivors receive the same messages in both.

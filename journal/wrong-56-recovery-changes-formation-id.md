@@ -26,6 +26,7 @@ Only lowering the generation was rejected by reasoning: the disk would bring a r
 So an empty disk takes such a term from a heartbeat only if its sender serves requests, or all peers have reported that formation. Until then its status shows term 0.
 The tests are `emptyDiskLeavesAStaleFormationOfALaterGeneration`, which failed before, and `emptyDiskEntersTheTermOfARecoveryOnlyOnceItsFormationServes`, with the planted bug `empty-disk-adopts-recovery-term`.
 `empty_disk_adopts_stale_formation.py --recovered` passes.
+The planted bug `empty-disk-joins-first-formation` then survived, because the disk left the wrong formation again. Its test now also checks the ids in the disk's heartbeats.
 
 **What remains.** A recovery still takes the unknown id if its winner has a snapshot but neither log segments nor `formation-id`, or has no entries while its peers report no single id other than 0.
 `directoryThatWasRecoveredWithoutItsIdDoesNotFenceAnotherFormation` is expected to fail. Without an id, the recovered log's earlier volumes and another log's volumes receive the same heartbeat. The first must stop, or they sell its seats again, even if they have a leader. So the second stop too.

@@ -81,7 +81,12 @@ class OtherFormationTest extends Scenario {
 
     getReplica(LONDON_2).startProcess();
     getReplica(LONDON_2).expectFailure();
+    List<Envelope> heartbeats =
+        recordMessages(isFrom(LONDON_2).and(hasType(Message.Heartbeat.class)));
     cluster.runFor(ofMillis(500));
+    assertThat(heartbeats)
+        .map(envelope -> ((Message.Heartbeat) envelope.message()).formationId())
+        .containsOnly(0L);
     network.releaseAllRules();
     rewriteFormation(OTHER_FORMATION_ID, generation, LONDON_1);
     cluster.runFor(ofSeconds(5));
