@@ -6,6 +6,7 @@ import io.sunlog.simulator.invariant.RareState;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CampaignTest {
   private static final int DEFAULT_SEED_COUNT = 2000;
@@ -58,6 +59,12 @@ class CampaignTest {
     SimulationResult rollbackResult =
         Simulation.runSeed(53_002_050, Simulation.ANY_REPLICA_COUNT, FaultProfile.ROLLBACKS, null);
     assertThat(rollbackResult.violation()).isNull();
+  }
+
+  @Test
+  @ExpectedToFail(value = "HANG-90", withExceptions = AssertionError.class)
+  void restartedLeaderDoesNotWaitForItsUnsyncedEntryAtADelayedSuccessor() {
+    assertThat(Simulation.runSeed(52_006_420).violation()).isNull();
   }
 
   @Test
