@@ -7,6 +7,7 @@ import io.sunlog.core.log.AppliedEntry;
 import io.sunlog.core.log.FeedCoverage;
 import io.sunlog.core.log.FeedRecord;
 import io.sunlog.core.log.IndexSet;
+import io.sunlog.core.log.LogEntry;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -125,6 +126,13 @@ final class Feed implements Closeable {
     publishCoverage();
   }
 
+  private void addSkippedIndexes(LogEntry entry) {
+    long previousIndex = entry.getPreviousIndex();
+    if (previousIndex < entry.getFirstIndex() - 1) {
+      addAbsentIndexes(IndexSet.ofRange(previousIndex + 1, entry.getFirstIndex() - 1));
+    }
+  }
+
   private synchronized void addAbsentIndexes(IndexSet indexes) {
     absentIndexes = absentIndexes.withIndexes(indexes);
   }
@@ -157,10 +165,7 @@ final class Feed implements Closeable {
       }
       long index = records.get(start).entry().getFirstIndex();
       checkInvariant(index > lastIndex, "the feed ends at %d, inside entry %d", lastIndex, index);
-      long previousIndex = records.get(start).entry().getPreviousIndex();
-      if (previousIndex < index - 1) {
-        addAbsentIndexes(IndexSet.ofRange(previousIndex + 1, index - 1));
-      }
+      addSkippedIndexes(records.get(start).entry());
       FeedSegment segment = selectSegment(index, nowMillis);
       int end = start;
       int totalBytes = 0;
@@ -256,6 +261,12 @@ final class Feed implements Closeable {
 
   /** Returns consecutive records, which end at a gap. A corrupt record becomes a gap. */
   FeedReadResult readRecords(long fromIndex, int maxCount, int maxBytes) throws IOException {
+    return readRecords(fromIndex, maxCount, maxBytes, /* interruptible= */ false);
+  }
+
+  /** {@code interruptible} tells whether the calling thread may be interrupted. */
+  FeedReadResult readRecords(long fromIndex, int maxCount, int maxBytes, boolean interruptible)
+      throws IOException {
     List<AppliedEntry> records = new ArrayList<>();
     long remainingBytes = Math.max(1, maxBytes);
     while (true) {
@@ -271,7 +282,14 @@ final class Feed implements Closeable {
         while (cursor.getNextIndex() <= endIndex && remainingBytes > 0) {
           List<AppliedEntry> entries = cursor.readEntries(index, endIndex);
           if (entries.isEmpty()) {
-            repairSegment(segment, cursor, file.hasReadFailed());
+            UninterruptibleIo.Task repair =
+                () -> repairSegment(segment, cursor, file.hasReadFailed());
+            if (interruptible) {
+              // A repair that ends between its renames leaves the segment without a file.
+              UninterruptibleIo.runInNewThread("sunlog-feed-repair", repair);
+            } else {
+              repair.run();
+            }
             break;
           }
           for (int offset = 0; offset < entries.size() && remainingBytes > 0; offset++) {
@@ -531,6 +549,23 @@ final class Feed implements Closeable {
     for (FeedSegment segment : getOldestSegments()) {
       if (segment.firstLogTimeMillis == FeedSegment.UNKNOWN_LOG_TIME) {
         readRecords(segment.header.firstIndex(), 1, 1);
+      }
+    }
+  }
+
+  /**
+   * Marks as absent the indexes that a stored recovery entry after a gap has skipped. It reads one
+   * record of a segment, once. Only maintenance calls this.
+   */
+  void loadSkippedIndexes() throws IOException {
+    for (IndexSet.Range gap : coverage.getMissing().ranges()) {
+      FeedSegment segment = findSegment(gap.last() + 1);
+      if (segment != null && !segment.skippedIndexesLoaded) {
+        segment.skippedIndexesLoaded = true;
+        for (AppliedEntry record : readRecords(gap.last() + 1, 1, 1).records()) {
+          addSkippedIndexes(record.entry());
+          publishCoverage();
+        }
       }
     }
   }

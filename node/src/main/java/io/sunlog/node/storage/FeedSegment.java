@@ -101,6 +101,9 @@ final class FeedSegment {
   /** The log time of the first record, once that has been written or read. */
   volatile long firstLogTimeMillis = UNKNOWN_LOG_TIME;
 
+  /** Whether {@link Feed#loadSkippedIndexes} has read the first record. Only it uses this field. */
+  boolean skippedIndexesLoaded;
+
   /** Filled by the writer, and for a segment from before the start by its readers. */
   private final NavigableMap<Long, Long> offsets = new ConcurrentSkipListMap<>();
 

@@ -149,6 +149,7 @@ public final class Storage implements Closeable {
             feed.setPinAllowed(feedSizeLimit.isReserveFree());
           }
           feed.loadLogTimes();
+          feed.loadSkippedIndexes();
           feed.applyRetention();
           do {
             logWriter.prepareWrites();
@@ -189,7 +190,7 @@ public final class Storage implements Closeable {
    * Indexes start at 1, so a lower {@code fromIndex} counts as compacted.
    */
   public FeedReadResult readFeed(long fromIndex, int maxCount, int maxBytes) throws IOException {
-    return feed.readRecords(fromIndex, maxCount, maxBytes);
+    return feed.readRecords(fromIndex, maxCount, maxBytes, /* interruptible= */ true);
   }
 
   /** Returns the indexes in the change feed, without blocking. Any thread may call it. */
