@@ -90,7 +90,9 @@ public final class LogTailExchange {
 
   public void advanceTime() {
     if (!isFetchNeeded()) {
-      source = Membership.NO_REPLICA;
+      if (!mayContinueResponse(source)) {
+        source = Membership.NO_REPLICA;
+      }
       askedPeers = ReplicaSets.EMPTY;
       needsCommittedEntries = false;
       sinceFetchNeeded.restart();
@@ -126,6 +128,25 @@ public final class LogTailExchange {
                                 !heartbeat.electable()
                                     && log.getLastPosition().isAfter(heartbeat.lastPosition())))
             > 0;
+  }
+
+  /**
+   * A blocked voter's response outlasts a lost quorum and a leadership of {@code sender}. The
+   * response to a new request would be queued behind its remainder.
+   */
+  private boolean mayContinueResponse(int sender) {
+    int leader = local.terms().getLeader();
+    return sender != Membership.NO_REPLICA
+        && (leader == sender || leader == Membership.NO_REPLICA)
+        && recovery.isVoter()
+        && !recovery.mayElectLog(log.getLastPosition());
+  }
+
+  /** Such a chunk truncates no entry, so none that a leader has counted. */
+  private boolean extendsLog(Message.LogTailChunk chunk) {
+    LogPosition lastPosition = log.getLastPosition();
+    return chunk.previous().equals(lastPosition)
+        || chunk.entries().stream().anyMatch(entry -> entry.getPosition().equals(lastPosition));
   }
 
   private boolean hasFetchDelayElapsed() {
@@ -172,7 +193,8 @@ public final class LogTailExchange {
 
   private void handleChunk(int sender, Message.LogTailChunk chunk) {
     local.terms().observeTerm(chunk.term());
-    if (!isFetchNeeded()
+    boolean fetchNeeded = isFetchNeeded();
+    if (!(fetchNeeded || (mayContinueResponse(sender) && extendsLog(chunk)))
         || !chunk.lastPosition().isAfter(log.getLastPosition())
         || follower.isBacklogFull()) {
       return;
@@ -186,7 +208,9 @@ public final class LogTailExchange {
       expectedPosition = log.getLastPosition();
       if (!log.getLastPosition().equals(earlierPosition)) {
         sinceProgress.restart();
-        if (chunk.endsResponse() && chunk.lastPosition().isAfter(log.getLastPosition())) {
+        if (fetchNeeded
+            && chunk.endsResponse()
+            && chunk.lastPosition().isAfter(log.getLastPosition())) {
           requestTail(sender, log.getLastPosition());
         } else if (chunk.endsResponse() && sender == source) {
           source = Membership.NO_REPLICA;

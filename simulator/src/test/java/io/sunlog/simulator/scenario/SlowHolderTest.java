@@ -122,6 +122,71 @@ class SlowHolderTest extends CrashedHoldersScenario {
     assertSaleSurvives();
   }
 
+  @Test
+  void pausedVoterContinuesItsTailFetch() {
+    startSlowTailFetch();
+    List<Envelope> requests = recordTailRequests();
+
+    for (int pauseCount = 0; pauseCount < 3; pauseCount++) {
+      getReplica(SEOUL).pauseProcess();
+      cluster.runFor(ofMillis(1200));
+      // The transport can deliver the buffered chunks before the buffered replies.
+      Rule replies = network.holdMessages(isTo(SEOUL).and(hasType(Message.HeartbeatReply.class)));
+      getReplica(SEOUL).resumeProcess();
+      cluster.runFor(ofMillis(50));
+      replies.releaseMessages();
+      cluster.runFor(ofMillis(2750));
+    }
+
+    assertTailFetchCompletes(requests);
+  }
+
+  @Test
+  void tailFetchContinuesWhileTheHolderLeads() {
+    startSlowTailFetch();
+
+    network.releaseAllRules();
+    List<Envelope> requests = recordTailRequests();
+    Rule acknowledgements =
+        network.dropMessages(isTo(TOKYO_2).and(hasType(Message.AppendAccepted.class)));
+    pollUntil("the holder's election", () -> getReporters(ELECTION_WON).contains(TOKYO_2));
+    network.dropMessages(isFrom(TOKYO_2).and(hasType(Message.VoteRequest.class)));
+    cluster.runFor(ofSeconds(2));
+    network.isolateReplicas(TOKYO_2, SEOUL);
+    cluster.runFor(ofSeconds(4));
+    for (int peer : getReplicasExcept(SEOUL)) {
+      network.healLink(SEOUL, peer);
+    }
+    acknowledgements.releaseMessages();
+    cluster.runFor(ofSeconds(10));
+
+    assertTailFetchCompletes(requests);
+  }
+
+  /** Returns once the first chunk has reached seoul-1. A rule keeps tokyo-2 from being elected. */
+  private void startSlowTailFetch() {
+    rollBackSeoulAndCapHolder();
+    network.removeCap(TOKYO_2);
+    network.limitUplink(TOKYO_2, UPLINK_BYTES_PER_SECOND);
+    network.dropMessages(isFrom(TOKYO_2).and(hasType(Message.VoteRequest.class)));
+    List<Envelope> chunks =
+        recordMessages(isTo(SEOUL).and(hasType(Message.LogTailChunk.class)).and(isFrom(TOKYO_2)));
+    applyToReplicas(SimulatedReplica::startProcess, TOKYO_2, SEOUL);
+    pollUntil("the first chunk", () -> !chunks.isEmpty());
+  }
+
+  private List<Envelope> recordTailRequests() {
+    return recordMessages(isFrom(SEOUL).and(hasType(Message.LogTailRequest.class)));
+  }
+
+  private void assertTailFetchCompletes(List<Envelope> repeatedRequests) {
+    cluster.runFor(ofSeconds(10));
+    assertThat(repeatedRequests).isEmpty();
+    assertThat(getReplica(LONDON_1).getStatus().appliedIndex()).isGreaterThan(saleIndex);
+    network.releaseAllRules();
+    assertSaleSurvives();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void restartedVotersDoNotWaitForTheUploadsOfASlowGateway(boolean afterFailedBallot) {
