@@ -120,6 +120,8 @@ public final class Gateway {
         if (batch != null && reply.requesterBootId() == context.getBootId()) {
           if (ProxyReplies.reportsTimeout(reply)) {
             router.recordTimeout(sender);
+          } else if (ProxyReplies.reportsOverload(reply) && !hasEarlierBatchAt(sender, batch.id)) {
+            router.recordRefusal(sender);
           }
           batch.getResults().deliverResults(ProxyReplies.readResults(reply));
         }
@@ -256,6 +258,20 @@ public final class Gateway {
         origin.sender(), new Message.ProxyChunkAcknowledgement(chunk.batchId(), transferId));
   }
 
+  /**
+   * Returns whether a batch before {@code batchId} is pending at {@code proxy}. It may be waiting
+   * for an overloaded leader, so its answer or timeout decides whether the proxy has failed.
+   */
+  private boolean hasEarlierBatchAt(int proxy, long batchId) {
+    return batchesById.values().stream()
+        .takeWhile(batch -> batch.id < batchId)
+        .anyMatch(
+            batch ->
+                batch.attemptCount > 0
+                    && batch.attemptExecutor == proxy
+                    && !batch.getResults().isCompleted());
+  }
+
   private void admitProxiedBatch(ProxyOrigin origin, PendingBatch batch, long inheritedAgeNanos) {
     if (intake.credits.hasCredit(0, 0)) {
       intake.credits.acquireCredits(batch);
@@ -362,6 +378,7 @@ public final class Gateway {
     if (batch.proxyOrigin != null) {
       return;
     }
+    router.recordAnswer();
     if (!(batch instanceof PendingQueryBatch queries)) {
       intake.loadMeter.recordAnsweredWrites(results.getCount(), latencyNanos);
     } else if (queries.queries.getBarrierCount() == 0

@@ -65,9 +65,17 @@ final class ProxyReplies {
 
   /** A batch of writes has one deadline at its gateway and its proxy, so either may detect it. */
   static boolean reportsTimeout(Message.ProxyResults message) {
+    return reportsReason(message, Outcome.Reason.TIMEOUT)
+        || reportsReason(message, Outcome.Reason.NO_LEADER);
+  }
+
+  static boolean reportsOverload(Message.ProxyResults message) {
+    return reportsReason(message, Outcome.Reason.OVERLOADED);
+  }
+
+  private static boolean reportsReason(Message.ProxyResults message, Outcome.Reason reason) {
     return !message.results().isEmpty()
         && message.results().getFirst().outcome() instanceof Outcome.Unknown unknown
-        && (unknown.reason() == Outcome.Reason.TIMEOUT
-            || unknown.reason() == Outcome.Reason.NO_LEADER);
+        && unknown.reason() == reason;
   }
 }

@@ -34,6 +34,8 @@ public final class Router {
    */
   private static final long MAX_EXECUTION_LAG_NANOS = 4 * Timeouts.CONTACT_TIMEOUT_NANOS;
 
+  private static final long REFUSAL_TIMEOUT_NANOS = Timeouts.REQUEST_TIMEOUT_NANOS / 2;
+
   private final ReplicaContext context;
   private final LocalState local;
   private final Recovery recovery;
@@ -54,8 +56,13 @@ public final class Router {
   private final ReplicaContext.Stopwatch sinceProxyChange;
   private int proxy = Membership.NO_REPLICA;
 
-  /** The last proxy at which a request has timed out, while this replica still needs one. */
-  private int failedProxy = Membership.NO_REPLICA;
+  /** The set of proxies that have failed, while this replica still needs one. */
+  private int failedProxies = ReplicaSets.EMPTY;
+
+  /** Whether the proxy has refused a batch since the last answer. */
+  private boolean proxyRefusing;
+
+  private final ReplicaContext.Stopwatch sinceFirstRefusal;
 
   public Router(
       ReplicaContext context,
@@ -70,6 +77,7 @@ public final class Router {
     this.applier = applier;
     sinceSample = context.createStopwatch();
     sinceProxyChange = context.createStopwatch();
+    sinceFirstRefusal = context.createStopwatch();
   }
 
   /** Returns whether this replica is a voter that is in contact, and in sync, with a leader. */
@@ -152,12 +160,44 @@ public final class Router {
    */
   void recordTimeout(int executor) {
     long minProxyDurationNanos =
-        failedProxy == Membership.NO_REPLICA
+        failedProxies == ReplicaSets.EMPTY
             ? Timeouts.REQUEST_TIMEOUT_NANOS / 2
             : Timeouts.REQUEST_TIMEOUT_NANOS;
-    if (executor == proxy && sinceProxyChange.hasElapsed(minProxyDurationNanos)) {
-      failedProxy = executor;
+    if (proxy != Membership.NO_REPLICA
+        && executor == proxy
+        && sinceProxyChange.hasElapsed(minProxyDurationNanos)) {
+      failedProxies |= ReplicaSets.of(executor);
+      int nextProxy = chooseProxy();
+      if (nextProxy != Membership.NO_REPLICA && isFailedProxy(nextProxy)) {
+        // No untried peer is better, and those that failed earlier may have recovered.
+        failedProxies = ReplicaSets.of(executor);
+      }
     }
+  }
+
+  /**
+   * Treats {@link #REFUSAL_TIMEOUT_NANOS} of refusals without an answer as a timeout. No request
+   * times out at a proxy whose own clients hold all its credits.
+   */
+  void recordRefusal(int executor) {
+    if (executor != proxy) {
+      return;
+    }
+    if (!proxyRefusing) {
+      proxyRefusing = true;
+      sinceFirstRefusal.restart();
+    } else if (sinceFirstRefusal.hasElapsed(REFUSAL_TIMEOUT_NANOS)) {
+      recordTimeout(executor);
+    }
+  }
+
+  /** Records an answer to a request of this replica's own clients. */
+  void recordAnswer() {
+    proxyRefusing = false;
+  }
+
+  private boolean isFailedProxy(int peer) {
+    return ReplicaSets.contains(failedProxies, peer);
   }
 
   Outcome createTimeoutOutcome() {
@@ -204,7 +244,7 @@ public final class Router {
     int earlierProxy = proxy;
     if (isServing() || local.terms().getLeader() == context.getSelf()) {
       proxy = Membership.NO_REPLICA;
-      failedProxy = Membership.NO_REPLICA;
+      failedProxies = ReplicaSets.EMPTY;
     } else if (proxy == Membership.NO_REPLICA
         ? !isAwaitingHandoff() && !isAwaitingElection()
         : !isPreferredProxy(proxy)) {
@@ -212,6 +252,7 @@ public final class Router {
     }
     if (proxy != earlierProxy) {
       sinceProxyChange.restart();
+      proxyRefusing = false;
       context.reportEvent(
           ProtocolEvent.ROUTE_CHANGED,
           proxy == Membership.NO_REPLICA
@@ -242,7 +283,7 @@ public final class Router {
             this::isRecoveredFollower,
             this::canProxy,
             this::offersService,
-            peer -> peer != failedProxy && isLastResortProxy(peer),
+            peer -> !isFailedProxy(peer) && isLastResortProxy(peer),
             this::isLastResortProxy);
     for (IntPredicate condition : conditions) {
       int peer =
@@ -267,13 +308,13 @@ public final class Router {
 
   /** The leader's replies would queue behind the entries with which this replica catches up. */
   private boolean isPreferredProxy(int peer) {
-    return peer != local.terms().getLeader() && peer != failedProxy && canProxy(peer);
+    return peer != local.terms().getLeader() && !isFailedProxy(peer) && canProxy(peer);
   }
 
   /** A replica counts as slow for up to minutes after its last late response. */
   private boolean isRecoveredFollower(int peer) {
     return peer != local.terms().getLeader()
-        && peer != failedProxy
+        && !isFailedProxy(peer)
         && offersService(peer)
         && !local.slowReplicas().hasLateResponses(peer);
   }

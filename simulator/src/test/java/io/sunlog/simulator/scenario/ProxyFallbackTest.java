@@ -1,5 +1,6 @@
 package io.sunlog.simulator.scenario;
 
+import static io.sunlog.core.context.ProtocolEvent.ROUTE_CHANGED;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -7,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
+import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.tuning.TuningPolicy.Setting;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import org.junit.jupiter.api.Test;
@@ -70,6 +72,93 @@ class ProxyFallbackTest extends LivenessScenario {
     startWithProxyThatCannotPropose();
 
     assertOnlyTheFirstWriteTimesOut();
+  }
+
+  @Test
+  void gatewayLeavesAProxyThatRefusesEveryBatch() {
+    startWithRefusingProxies(ReplicaSets.of(VIRGINIA_1));
+
+    assertThat(measureLongestWriteGap(ofSeconds(20), VIRGINIA_2)).isLessThan(ofSeconds(4));
+  }
+
+  @Test
+  void gatewayDoesNotReturnToAFailedProxyWhileAnotherIsUntried() {
+    startWithProxyThatCannotPropose();
+    assertOnlyTheFirstWriteTimesOut();
+    int secondProxy = cluster.getStatus(VIRGINIA_2).proxy();
+    network.dropMessages(
+        envelope ->
+            envelope.sender() == secondProxy && envelope.message() instanceof Message.Propose);
+
+    assertThat(awaitOutcome(submitOrder(VIRGINIA_2, SEAT + 2))).isInstanceOf(Outcome.Unknown.class);
+    cluster.runFor(ofMillis(100));
+    assertThat(awaitOutcome(submitOrder(VIRGINIA_2, SEAT + 3))).isInstanceOf(Outcome.Written.class);
+  }
+
+  @Test
+  void gatewayRetriesFailedProxiesAtMostOncePerTimeoutIfAllRefuse() {
+    startWithRefusingProxies(ReplicaSets.ofAll(REPLICA_COUNT));
+    int changeCount = getEvents(ROUTE_CHANGED).size();
+    measureLongestWriteGap(ofSeconds(60), VIRGINIA_2);
+    assertThat(getEvents(ROUTE_CHANGED)).hasSizeLessThanOrEqualTo(changeCount + 12);
+
+    setRefusingProxies(ReplicaSets.of(cluster.getStatus(VIRGINIA_2).proxy()));
+
+    assertThat(measureLongestWriteGap(ofSeconds(20), VIRGINIA_2)).isLessThan(MAX_WRITE_GAP);
+  }
+
+  @Test
+  void gatewayKeepsAProxyThatAnswersSomeBatches() {
+    startWithRefusingProxies(ReplicaSets.EMPTY);
+
+    for (int cycle = 0; cycle < 8; cycle++) {
+      setRefusingProxies(ReplicaSets.ofAll(REPLICA_COUNT));
+      measureLongestWriteGap(ofSeconds(2), VIRGINIA_2);
+      setRefusingProxies(ReplicaSets.EMPTY);
+      measureLongestWriteGap(ofMillis(400), VIRGINIA_2);
+
+      assertThat(cluster.getStatus(VIRGINIA_2).proxy()).isEqualTo(VIRGINIA_1);
+    }
+  }
+
+  @Test
+  void gatewayKeepsARefusingProxyWhileAnEarlierWriteWaitsForTheLeader() {
+    startWithRefusingProxies(ReplicaSets.of(VIRGINIA_1));
+    var proposals = network.holdMessages(envelope -> envelope.message() instanceof Message.Propose);
+    var order = submitOrder(VIRGINIA_2, SEAT);
+    var reads = pollSeat(VIRGINIA_2);
+    cluster.runFor(ofSeconds(4));
+
+    assertThat(reads).isNotEmpty().noneMatch(read -> read.isOk());
+    assertThat(cluster.getStatus(VIRGINIA_2).proxy()).isEqualTo(VIRGINIA_1);
+    setRefusingProxies(ReplicaSets.EMPTY);
+    proposals.releaseMessages();
+    awaitOk(order);
+  }
+
+  private void startWithRefusingProxies(int proxies) {
+    startCluster();
+    setRefusingProxies(proxies);
+    network.cutLink(TOKYO_1, VIRGINIA_2);
+    pollUntil("virginia-2 to proxy", () -> cluster.getStatus(VIRGINIA_2).proxy() == VIRGINIA_1);
+  }
+
+  /** Replaces the results that the set {@code proxies} returns with {@code overloaded}. */
+  private void setRefusingProxies(int proxies) {
+    network.rewriteMessagesFrom(proxies, ProxyFallbackTest::refuseResults);
+  }
+
+  private static Message refuseResults(Message message) {
+    if (!(message instanceof Message.ProxyResults reply)) {
+      return message;
+    }
+    Outcome refusal = new Outcome.Unknown(Outcome.Reason.OVERLOADED);
+    return new Message.ProxyResults(
+        reply.requesterBootId(),
+        reply.batchId(),
+        reply.results().stream()
+            .map(result -> new Message.ProxyResults.Result(result.position(), refusal))
+            .toList());
   }
 
   private void startWithProxyThatCannotPropose() {
