@@ -44,9 +44,7 @@ public final class Restorer {
     long clockIndex = computeStartIndex(backup, now);
     FileSystem fileSystem = LocalFileSystem.open(configuration.dataDirectory());
     // The clock may be behind that of an earlier restore or recovery.
-    LogPosition marked =
-        RuntimeDirectory.findHighestPosition(
-            RuntimeDirectory.openForOfflineCommand(fileSystem), fileSystem);
+    LogPosition marked = RuntimeDirectory.findHighestOfflinePosition(fileSystem);
     long startIndex = Math.max(clockIndex, marked.index() + MARKED_INDEX_MARGIN);
     if (RestoreMarker.isRestoreInterrupted(configuration.dataDirectory())) {
       try (var _ = fileSystem.lockDirectory()) {

@@ -74,7 +74,8 @@ public final class DirectoryInspector implements Closeable {
 
   private IndexSet storedIndexes = IndexSet.EMPTY;
 
-  private DirectoryInspector(ReadErrorRecorder fileSystem, Closeable lock) throws IOException {
+  private DirectoryInspector(
+      ReadErrorRecorder fileSystem, Closeable lock, List<Path> runtimeParents) throws IOException {
     this.fileSystem = fileSystem;
     this.lock = lock;
     names = fileSystem.listFiles();
@@ -91,11 +92,12 @@ public final class DirectoryInspector implements Closeable {
         DirectoryRecovery.scanLog(
             fileSystem, findFingerprint(identity), snapshot, !damage.isEmpty());
     if (identity != null) {
-      ExternalMark mark =
-          new ExternalMark(
-              fileSystem, identity, RuntimeDirectory.openForOfflineCommand(fileSystem), null);
-      if (!mark.belongsToOtherDirectory()) {
-        mark.verifyLog(log);
+      for (FileSystem runtimeDirectory :
+          RuntimeDirectory.openExistingDirectories(runtimeParents, fileSystem)) {
+        ExternalMark mark = new ExternalMark(fileSystem, identity, runtimeDirectory, null);
+        if (!mark.belongsToOtherDirectory()) {
+          mark.verifyLog(log);
+        }
       }
     }
     damage.addAll(
@@ -159,9 +161,15 @@ public final class DirectoryInspector implements Closeable {
 
   /** Like {@link #open(Path)}, for the directory of {@code fileSystem}. */
   public static DirectoryInspector open(FileSystem fileSystem) throws IOException {
+    return open(fileSystem, RuntimeDirectory.listOfflineParents());
+  }
+
+  /** Compares the log with its mark in each runtime directory under {@code runtimeParents}. */
+  static DirectoryInspector open(FileSystem fileSystem, List<Path> runtimeParents)
+      throws IOException {
     Closeable lock = fileSystem.lockDirectory();
     try {
-      return new DirectoryInspector(new ReadErrorRecorder(fileSystem), lock);
+      return new DirectoryInspector(new ReadErrorRecorder(fileSystem), lock, runtimeParents);
     } catch (IOException | RuntimeException e) {
       lock.close();
       throw e;

@@ -13,8 +13,10 @@ import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.nio.file.attribute.UserPrincipal;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -42,46 +44,81 @@ public final class RuntimeDirectory {
 
   /** Opens the directory that the environment selects. It logs a failure, and then returns null. */
   public static @Nullable FileSystem openDefault() {
-    String configured = System.getenv(VARIABLE_NAME);
     try {
-      if (configured != null && !configured.isEmpty()) {
-        return openUnder(Path.of(configured));
-      }
-      return openUnder(
-          Files.isWritable(SHARED_MEMORY)
-              ? SHARED_MEMORY
-              : Path.of(System.getProperty("java.io.tmpdir")));
+      return openUnder(getDefaultParent());
     } catch (IOException e) {
       ExternalMark.logFailure(e);
       return null;
     }
   }
 
-  /**
-   * Opens, for an offline command, the directory with the highest mark of {@code dataDirectory}:
-   * that of {@link #openDefault}, or the systemd unit's unless {@link #VARIABLE_NAME} is set.
-   */
-  public static @Nullable FileSystem openForOfflineCommand(FileSystem dataDirectory) {
-    return System.getenv().getOrDefault(VARIABLE_NAME, "").isEmpty()
-        ? selectDirectory(openDefault(), UNIT_PARENT, dataDirectory)
-        : openDefault();
+  private static Path getDefaultParent() {
+    String configured = System.getenv().getOrDefault(VARIABLE_NAME, "");
+    if (!configured.isEmpty()) {
+      return Path.of(configured);
+    }
+    return Files.isWritable(SHARED_MEMORY)
+        ? SHARED_MEMORY
+        : Path.of(System.getProperty("java.io.tmpdir"));
   }
 
-  static @Nullable FileSystem selectDirectory(
-      @Nullable FileSystem defaultDirectory, Path unitParent, FileSystem dataDirectory) {
-    if (!Files.isWritable(unitParent)) {
-      return defaultDirectory;
+  /** Like {@link #findHighestPosition}, over every directory that an offline command reads. */
+  public static LogPosition findHighestOfflinePosition(FileSystem dataDirectory) {
+    return findHighestOfflinePosition(listOfflineParents(), dataDirectory);
+  }
+
+  static LogPosition findHighestOfflinePosition(List<Path> parents, FileSystem dataDirectory) {
+    return openExistingDirectories(parents, dataDirectory).stream()
+        .map(directory -> findHighestPosition(directory, dataDirectory))
+        .max(Comparator.comparingLong(LogPosition::index))
+        .orElse(LogPosition.ORIGIN);
+  }
+
+  /** Returns the default parent, and the systemd unit's unless {@link #VARIABLE_NAME} is set. */
+  static List<Path> listOfflineParents() {
+    return System.getenv().getOrDefault(VARIABLE_NAME, "").isEmpty()
+            && Files.isWritable(UNIT_PARENT)
+        ? List.of(getDefaultParent(), UNIT_PARENT)
+        : List.of(getDefaultParent());
+  }
+
+  /**
+   * Opens the directories in {@code parents} of this user, and of the owner of {@code
+   * dataDirectory}, who differs under {@code sudo}. It logs a failure, and omits that directory.
+   */
+  static List<FileSystem> openExistingDirectories(List<Path> parents, FileSystem dataDirectory) {
+    List<FileSystem> directories = new ArrayList<>();
+    for (Path parent : parents) {
+      for (UserPrincipal user : findOfflineUsers(parent, dataDirectory)) {
+        try {
+          Path directory = resolveDirectory(parent, user);
+          verifyPrivateDirectory(directory, user);
+          directories.add(LocalFileSystem.openForReading(directory));
+        } catch (NoSuchFileException e) {
+          // No replica of this user has used the parent.
+        } catch (IOException e) {
+          ExternalMark.logFailure(e);
+        }
+      }
     }
+    return directories;
+  }
+
+  private static Set<UserPrincipal> findOfflineUsers(Path parent, FileSystem dataDirectory) {
+    Set<UserPrincipal> users = new LinkedHashSet<>();
     try {
-      FileSystem unitDirectory = openUnder(unitParent);
-      return findHighestPosition(unitDirectory, dataDirectory).index()
-              > findHighestPosition(defaultDirectory, dataDirectory).index()
-          ? unitDirectory
-          : defaultDirectory;
+      // A mount point can have another owner than its files, and a restore finds no files.
+      for (String name : List.of(FileKind.IDENTITY.getName(), "")) {
+        Path path = Path.of(dataDirectory.getPath(name));
+        if (Files.exists(path)) {
+          users.add(Files.getOwner(path));
+        }
+      }
+      users.add(findUser(parent));
     } catch (IOException e) {
       ExternalMark.logFailure(e);
-      return defaultDirectory;
     }
+    return users;
   }
 
   /**
@@ -108,8 +145,22 @@ public final class RuntimeDirectory {
   /** Opens this user's directory in {@code parent}, to which other users may be able to write. */
   static FileSystem openUnder(Path parent) throws IOException {
     UserPrincipal user = findUser(parent);
-    Path directory = parent.resolve("sunlog-" + user.getName());
+    Path directory = resolveDirectory(parent, user);
     Files.createDirectories(directory, PosixFilePermissions.asFileAttribute(MODE));
+    verifyPrivateDirectory(directory, user);
+    deleteObsoleteMarks(directory, ExternalMark.NAME_PREFIX);
+    deleteObsoleteMarks(directory, LatestMarkFile.NAME_PREFIX);
+    deleteObsoleteMarks(directory, LatestMarkFile.ADDRESS_NAME_PREFIX);
+    deleteObsoleteMarks(directory, LatestRejoinFile.NAME_PREFIX);
+    return LocalFileSystem.open(directory);
+  }
+
+  private static Path resolveDirectory(Path parent, UserPrincipal user) {
+    return parent.resolve("sunlog-" + user.getName());
+  }
+
+  private static void verifyPrivateDirectory(Path directory, UserPrincipal user)
+      throws IOException {
     PosixFileAttributes attributes =
         Files.readAttributes(directory, PosixFileAttributes.class, NOFOLLOW_LINKS);
     if (!attributes.isDirectory()
@@ -118,11 +169,6 @@ public final class RuntimeDirectory {
       throw new IOException(
           directory + " must be a directory of user " + user.getName() + " with mode 0700");
     }
-    deleteObsoleteMarks(directory, ExternalMark.NAME_PREFIX);
-    deleteObsoleteMarks(directory, LatestMarkFile.NAME_PREFIX);
-    deleteObsoleteMarks(directory, LatestMarkFile.ADDRESS_NAME_PREFIX);
-    deleteObsoleteMarks(directory, LatestRejoinFile.NAME_PREFIX);
-    return LocalFileSystem.open(directory);
   }
 
   /** The property {@code user.name} is unusable for a user id without an account. */

@@ -2,6 +2,7 @@ package io.sunlog.node.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.sunlog.core.disk.DiskRequest;
 import io.sunlog.core.log.LogEntry;
@@ -52,16 +53,70 @@ class ExternalMarkTest {
     }
     Path emptyParent = Files.createDirectory(root.resolve("empty"));
 
+    RuntimeDirectory.openUnder(emptyParent);
+
+    for (Path otherParent : List.of(emptyParent, root.resolve("absent"))) {
+      for (List<Path> parents : List.of(List.of(otherParent, root), List.of(root, otherParent))) {
+        assertThat(RuntimeDirectory.findHighestOfflinePosition(parents, data).index()).isEqualTo(1);
+      }
+    }
+  }
+
+  @ParameterizedTest(name = "the directory is moved: {0}")
+  @ValueSource(booleans = {false, true})
+  void inspectionFindsARollbackBesideAnOlderMarkInAnotherRuntimeDirectory(boolean moved)
+      throws IOException {
+    FileSystem.FileId identityId =
+        LocalFileSystem.open(dataDirectory).getFileId(FileKind.IDENTITY.getName());
+    assumeTrue(
+        !moved || identityId.birthTimeNanos() != FileSystem.FileId.UNKNOWN_BIRTH_TIME,
+        "without birth times, a mark belongs to one path");
+    dataDirectory = root.resolve("inspected");
+    Path unitParent = Files.createDirectory(root.resolve("unit"));
+    // Format version 2 and 3 replicas, with every other field 0.
+    byte[] metadata = Arrays.copyOf(new byte[] {2, 3}, 512);
+    startAndWrite(root, metadata, 1);
+    Path segment = dataDirectory.resolve(FileKind.LOG.getName(1));
+    byte[] content = Files.readAllBytes(segment);
+    startAndWrite(unitParent, metadata, 1);
+    assertThat(inspectDamage(root, unitParent)).isEmpty();
+    Files.write(segment, content);
+    SyncedTailFile.deleteFile(LocalFileSystem.open(dataDirectory));
+    if (moved) {
+      dataDirectory = Files.move(dataDirectory, root.resolve("moved"));
+    }
+
+    assertThat(inspectDamage(root)).isEmpty();
+    assertThat(inspectDamage(root, unitParent))
+        .singleElement()
+        .asString()
+        .contains("the log ends here");
+    assertThat(inspectDamage(unitParent, root)).isEqualTo(inspectDamage(root, unitParent));
+  }
+
+  @Test
+  void offlineCommandOfRootReadsTheDirectoryOfTheDataOwner() throws IOException {
+    assumeTrue(Files.getAttribute(root, "unix:uid").equals(0), "only root can change an owner");
+    Path identity = dataDirectory.resolve(FileKind.IDENTITY.getName());
+    Files.setAttribute(identity, "unix:uid", 1);
+    Files.setAttribute(runtimeDirectory, "unix:uid", 1);
+    Path ownerDirectory =
+        Files.move(
+            runtimeDirectory,
+            runtimeDirectory.resolveSibling("sunlog-" + Files.getOwner(identity).getName()));
+
     assertThat(
-            RuntimeDirectory.findHighestPosition(
-                    RuntimeDirectory.selectDirectory(
-                        RuntimeDirectory.openUnder(emptyParent), root, data),
-                    data)
-                .index())
-        .isEqualTo(1);
-    assertThat(RuntimeDirectory.selectDirectory(marked, emptyParent, data)).isSameAs(marked);
-    assertThat(RuntimeDirectory.selectDirectory(marked, root.resolve("absent"), data))
-        .isSameAs(marked);
+            RuntimeDirectory.openExistingDirectories(
+                List.of(root), LocalFileSystem.open(dataDirectory)))
+        .extracting(directory -> directory.getPath(""))
+        .containsExactly(ownerDirectory.toString());
+  }
+
+  private List<String> inspectDamage(Path... runtimeParents) throws IOException {
+    try (DirectoryInspector inspector =
+        DirectoryInspector.open(LocalFileSystem.open(dataDirectory), List.of(runtimeParents))) {
+      return inspector.getReport().damage();
+    }
   }
 
   @Test
@@ -170,10 +225,15 @@ class ExternalMarkTest {
 
   /** Returns the damage that the start has found. */
   private @Nullable String startAndWrite(int writeCount) throws IOException {
+    return startAndWrite(root, new byte[] {1}, writeCount);
+  }
+
+  private @Nullable String startAndWrite(Path runtimeParent, byte[] metadata, int writeCount)
+      throws IOException {
     try (Storage storage =
         Storage.open(
             LocalFileSystem.open(dataDirectory),
-            RuntimeDirectory.openUnder(root),
+            RuntimeDirectory.openUnder(runtimeParent),
             "127.0.0.1:7000",
             new StorageIdentity("local", "tokyo-1"),
             StorageOptions.DEFAULT,
@@ -181,7 +241,7 @@ class ExternalMarkTest {
       for (int sequence = 1; sequence <= writeCount; sequence++) {
         DiskRequest write =
             new DiskRequest.Write(
-                sequence, new byte[] {1}, null, DiskRequest.Write.NO_TRUNCATION, List.of());
+                sequence, metadata, null, DiskRequest.Write.NO_TRUNCATION, List.of());
         storage.execute(DiskRequest.Queue.LOG, List.of(write), _ -> {});
       }
       return storage.getRecoveredState().damage();
