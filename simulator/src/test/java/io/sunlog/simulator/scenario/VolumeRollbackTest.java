@@ -275,6 +275,42 @@ class VolumeRollbackTest extends CrashedHoldersScenario {
   }
 
   @Test
+  @ExpectedToFail(value = "HANG-96", withExceptions = AssertionError.class)
+  void sevenReplicasResumeWritesAfterARejoinWithoutTheFailedRuntimeDirectory() {
+    rejoinWithoutFailedRuntimeDirectory();
+    applyToReplicas(SimulatedReplica::killProcess, TOKYO_1, TOKYO_2);
+
+    getReplica(SEOUL).restartProcess();
+
+    assertThatCode(() -> assertWritesResume(getReplicasExcept(TOKYO_1, TOKYO_2)))
+        .doesNotThrowAnyException();
+  }
+
+  /** The last start has the same inputs as that of HANG-96. */
+  @Test
+  void saleSurvivesARollbackAfterARejoinWithoutTheFailedRuntimeDirectory() {
+    rejoinWithoutFailedRuntimeDirectory();
+    cluster.runFor(ofSeconds(3));
+    sellSeatAndKillHolders();
+
+    getReplica(SEOUL).rollBackVolume(backup);
+    getReplica(SEOUL).startProcess();
+
+    assertThatCode(this::assertClusterWaitsForHolder).doesNotThrowAnyException();
+  }
+
+  private void rejoinWithoutFailedRuntimeDirectory() {
+    startCluster();
+    getReplica(SEOUL).getRuntimeDirectory().setWritesFailing(true);
+    sellSeat(TOKYO_1, SEAT + 5);
+    cluster.runFor(ofSeconds(1));
+    getReplica(SEOUL).setRuntimeDirectoryUsable(false);
+    getReplica(SEOUL).restartProcess();
+    assertWritesResume(SEOUL);
+    cluster.runFor(ofSeconds(10));
+  }
+
+  @Test
   void writesResumeAfterRestartsWithoutRuntimeDirectories() {
     startCluster();
     sellSeat(TOKYO_1, SEAT);
