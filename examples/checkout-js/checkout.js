@@ -163,7 +163,7 @@ export async function completeCheckout({ client, store, payments, cart, reportSt
     let from = parseIndex(lostOrderId);
     let lastIndex = Infinity;
     while (from <= lastIndex) {
-      const response = await client.callMethod('ReadLog', { from, event: eventId });
+      const response = await client.readRetainedPage({ from, event: eventId });
       for (const { write } of response.logPage.entries) {
         const purchase = write?.request?.purchaseHold ?? write?.request?.createOrder;
         if (write?.result.orderResult && purchase?.buyer === buyer && purchase.paymentReference === cart.id) {

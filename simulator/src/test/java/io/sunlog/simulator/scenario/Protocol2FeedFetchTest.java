@@ -1,22 +1,46 @@
 package io.sunlog.simulator.scenario;
 
+import static io.sunlog.simulator.scenario.Messages.hasType;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sunlog.core.log.IndexSet;
 import io.sunlog.core.log.Payload.ClusterVersion;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.message.VersionReport;
 import io.sunlog.simulator.cluster.InventoryRequests;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Peers of protocol 2 offer no extent for a gap that starts or ends inside one of their records.
  */
 class Protocol2FeedFetchTest extends LivenessScenario {
+  /** The peers offer no extent for a range within these indexes. */
+  private IndexSet refusedIndexes = IndexSet.ofRange(1, Integer.MAX_VALUE);
+
   @Test
   void gapIsFilledByReads() {
     startCluster();
+    assertGapIsFilled(createGap());
+  }
+
+  /** e15b2a44 drops a read's reply with a result above its frame limit of 4 MiB. */
+  @Test
+  @ExpectedToFail(value = "HANG-98", withExceptions = AssertionError.class)
+  void gapIsFilledAlthoughPeersDropTheirReadReplies() {
+    startCluster();
+    network.dropMessages(hasType(Message.FeedReadReply.class));
+    SimulatedReplica replica = createGap();
+    refusedIndexes = IndexSet.ofRange(1, cluster.getStatus(SEOUL).commitIndex());
+    // A wider request, which includes this index, gets an extent.
+    awaitOk(submitWrite(TOKYO_1, InventoryRequests.appendRecord(10_000)));
+
+    assertGapIsFilled(replica);
+  }
+
+  private SimulatedReplica createGap() {
     for (int count = 0; count < 40; count++) {
       awaitOk(submitWrite(TOKYO_1, InventoryRequests.appendRecord(10_000)));
     }
@@ -29,7 +53,10 @@ class Protocol2FeedFetchTest extends LivenessScenario {
     cluster.awaitCondition("a feed read", replica.readFeed(1, 1, 1)::isDone);
     replica.getFileSystem().setUnreadableFiles(name -> name.startsWith("detached"));
     assertThat(replica.hasCompleteFeed()).isFalse();
+    return replica;
+  }
 
+  private void assertGapIsFilled(SimulatedReplica replica) {
     cluster.runFor(ofSeconds(4));
 
     assertThat(replica.hasCompleteFeed()).isTrue();
@@ -39,12 +66,13 @@ class Protocol2FeedFetchTest extends LivenessScenario {
   @Override
   void startProcesses() {
     super.startProcesses();
-    network.rewriteMessages(Protocol2FeedFetchTest::rewriteMessage);
+    network.rewriteMessages(this::rewriteMessage);
   }
 
-  private static Message rewriteMessage(Message message) {
+  private Message rewriteMessage(Message message) {
     return switch (message) {
-      case Message.FeedExtentReply reply -> new Message.FeedExtentReply(reply.gap(), null);
+      case Message.FeedExtentReply reply when refusedIndexes.containsIndex(reply.gap().last()) ->
+          new Message.FeedExtentReply(reply.gap(), null);
       case Message.HeartbeatReply reply -> reportProtocol2(reply);
       default -> message;
     };

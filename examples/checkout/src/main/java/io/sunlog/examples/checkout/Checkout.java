@@ -11,9 +11,12 @@ import io.sunlog.api.v1.OrderResult;
 import io.sunlog.api.v1.PurchaseHoldRequest;
 import io.sunlog.api.v1.ReadLogRequest;
 import io.sunlog.api.v1.WriteEntry;
+import io.sunlog.client.ChangeFeed;
 import io.sunlog.client.Result;
 import io.sunlog.client.SunlogClient;
+import io.sunlog.client.SunlogException;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -41,6 +44,7 @@ record Checkout(
   private static final long RELEASE_SEQUENCE = 3;
   private static final String FAILED = "failed: ";
   private static final String MISSING = "missing: ";
+  private static final Set<String> GAP_REASONS = Set.of("log_compacted", "entries_lost");
 
   /**
    * What to buy. {@code id} names this checkout in the store, the payment and the order. An empty
@@ -250,34 +254,60 @@ record Checkout(
    * Searches the feed after {@code lostOrderId} for another session's purchase with this buyer and
    * payment. The feed has it even if the shop has removed its order.
    */
-  private Optional<String> findReplacementId(String lostOrderId) {
+  private Optional<String> findReplacementId(String lostOrderId) throws IOException {
     var request =
         ReadLogRequest.newBuilder().setEvent(cart.eventId()).setFrom(parseIndex(lostOrderId));
     long lastIndex = Long.MAX_VALUE;
     while (request.getFrom() <= lastIndex) {
       Result<LogPage> result = client.getInventory().readLog(request.build());
-      if (!Set.of("log_compacted", "entries_lost").contains(result.getReason())) {
-        for (LogEntry entry : result.getValueOrThrow().getEntriesList()) {
-          WriteEntry write = entry.getWrite();
-          String paymentReference =
-              write.getRequest().hasCreateOrder()
-                  ? write.getRequest().getCreateOrder().getPaymentReference()
-                  : write.getRequest().getPurchaseHold().getPaymentReference();
-          String buyer =
-              write.getRequest().hasCreateOrder()
-                  ? write.getRequest().getCreateOrder().getBuyer()
-                  : write.getRequest().getPurchaseHold().getBuyer();
-          if (write.getResult().hasOrderResult()
-              && buyer.equals(cart.buyer())
-              && paymentReference.equals(cart.id())) {
-            return Optional.of(write.getResult().getOrderResult().getOrderId());
-          }
-        }
+      LogPage page;
+      if (GAP_REASONS.contains(result.getReason())) {
+        page = readRetainedPage(request.build());
+      } else {
+        page = result.getValueOrThrow();
         lastIndex = Math.min(lastIndex, result.getIndex());
       }
-      request.setFrom(result.response().getLogPage().getNextIndex());
+      for (LogEntry entry : page.getEntriesList()) {
+        WriteEntry write = entry.getWrite();
+        String paymentReference =
+            write.getRequest().hasCreateOrder()
+                ? write.getRequest().getCreateOrder().getPaymentReference()
+                : write.getRequest().getPurchaseHold().getPaymentReference();
+        String buyer =
+            write.getRequest().hasCreateOrder()
+                ? write.getRequest().getCreateOrder().getBuyer()
+                : write.getRequest().getPurchaseHold().getBuyer();
+        if (write.getResult().hasOrderResult()
+            && buyer.equals(cart.buyer())
+            && paymentReference.equals(cart.id())) {
+          return Optional.of(write.getResult().getOrderResult().getOrderId());
+        }
+      }
+      request.setFrom(page.getNextIndex());
     }
     return Optional.empty();
+  }
+
+  /**
+   * Each replica has its own retention. Returns the page of any replica that retains the index of
+   * {@code request}, or else the shortest gap.
+   */
+  private LogPage readRetainedPage(ReadLogRequest request) throws IOException {
+    try (ChangeFeed feed = client.openChangeFeed(request)) {
+      var page = LogPage.newBuilder();
+      while (feed.getNextIndex() == request.getFrom()) {
+        page.addAllEntries(feed.pollEntries(Duration.ofMillis(100)));
+      }
+      return page.setNextIndex(feed.getNextIndex()).build();
+    } catch (SunlogException e) {
+      if (!GAP_REASONS.contains(e.getResponse().getReason())) {
+        throw e;
+      }
+      return e.getResponse().getLogPage();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IOException("interrupted during the feed read from " + request.getFrom(), e);
+    }
   }
 
   /**

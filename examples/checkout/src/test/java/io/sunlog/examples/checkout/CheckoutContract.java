@@ -4,12 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.sunlog.api.WriteIdentity;
 import io.sunlog.api.v1.CreateEventRequest;
 import io.sunlog.api.v1.CreateHoldRequest;
 import io.sunlog.api.v1.CreateOrderRequest;
 import io.sunlog.api.v1.EventSummary;
 import io.sunlog.api.v1.PurchaseHoldRequest;
+import io.sunlog.api.v1.ReadLogRequest;
 import io.sunlog.api.v1.Section;
 import io.sunlog.client.Inventory;
 import io.sunlog.client.Result;
@@ -62,6 +64,8 @@ abstract class CheckoutContract {
   private String card = "visa";
   private String silentEndpoints = "";
   private String buyer = BUYER;
+  private String peerEndpoints = "";
+  private final List<TestServer> peers = new ArrayList<>();
 
   abstract List<String> getCommand();
 
@@ -317,6 +321,25 @@ abstract class CheckoutContract {
         });
   }
 
+  @Test
+  void doesNotRefundAReplacementThatOnlyOtherReplicasRetain() throws Throwable {
+    runAfterRecovery(
+        "charge",
+        2,
+        () -> {
+          String orderId = purchaseInAnotherSession(id);
+          inventory.refundOrder(id, orderId, BUYER).getValueOrThrow();
+          var read = ReadLogRequest.newBuilder().setFrom(Long.parseLong(orderId.substring(1)));
+          while (!inventory.readLog(read.setLimit(1).build()).getReason().equals("log_compacted")) {
+            inventory.appendRecord(ByteString.copyFrom(new byte[60_000])).getValueOrThrow();
+          }
+          peers.forEach(peer -> peerEndpoints += "," + peer.endpoint());
+
+          assertThat(killAfterStep("done")).isEqualTo(orderId);
+          assertThat(getPaymentFile("refund")).doesNotExist();
+        });
+  }
+
   /**
    * Completes the checkout, and runs {@code assertions} after a recovery to the state at {@code
    * lastKeptStep}, which has {@code heldCount} held seats.
@@ -325,7 +348,6 @@ abstract class CheckoutContract {
       throws Throwable {
     String clusterId = "test-" + ++clusterCount;
     List<InetSocketAddress> addresses = LoopbackAddresses.findUnusedAddresses(3);
-    List<TestServer> peers = new ArrayList<>();
     try {
       restartReplicas(clusterId, addresses, "first", peers);
       createEvent();
@@ -552,6 +574,9 @@ abstract class CheckoutContract {
       builder.addReplica(
           "replica-" + replica, "local", "127.0.0.1", addresses.get(replica).getPort());
     }
+    if (self == 0) {
+      builder.setFeedRetention(1 << 20, Duration.ofDays(1));
+    }
     return builder.buildConfiguration();
   }
 
@@ -605,7 +630,14 @@ abstract class CheckoutContract {
     List<String> command = new ArrayList<>(getCommand());
     command.addAll(
         List.of(
-            silentEndpoints + endpoint, directory.toString(), id, id, buyer, "2", card, "--step"));
+            silentEndpoints + endpoint + peerEndpoints,
+            directory.toString(),
+            id,
+            id,
+            buyer,
+            "2",
+            card,
+            "--step"));
     Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
     List<String> lines = new ArrayList<>();
     try {
