@@ -16,6 +16,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
@@ -39,10 +41,26 @@ final class DirectoryRenames {
   private record Status(Object device, String inode, FileTime changeTime, FileTime modifiedTime) {}
 
   private final Path stateFile;
-  private Properties recordsByPath = new Properties();
+  private final Executor saveExecutor;
+
+  /** Limits the saves to one that runs and one that waits for {@link #saveLock}. */
+  private final AtomicBoolean isSaveQueued = new AtomicBoolean();
+
+  /** Guards {@link #stopped} and {@link #stateFile}. {@link #readRenameMillis} never takes it. */
+  private final Object saveLock = new Object();
+
+  /** Replaced, and never modified, after construction. */
+  private volatile Properties recordsByPath = new Properties();
+
   private boolean stopped;
 
+  /** Saves on another thread, so that a stalled data disk cannot block the reloading of tokens. */
   DirectoryRenames(Path dataDirectory) {
+    this(dataDirectory, Thread.ofPlatform().name("sunlog-directory-records").daemon()::start);
+  }
+
+  DirectoryRenames(Path dataDirectory, Executor saveExecutor) {
+    this.saveExecutor = saveExecutor;
     stateFile = dataDirectory.resolve(FILE_NAME);
     try (InputStream input = Files.newInputStream(stateFile)) {
       recordsByPath.load(input);
@@ -70,16 +88,29 @@ final class DirectoryRenames {
         latestMillis = Math.max(latestMillis, renameMillis);
       }
     }
-    if (!stopped && !records.equals(recordsByPath)) {
+    if (!records.equals(recordsByPath)) {
       recordsByPath = records;
-      saveRecords();
+      if (!isSaveQueued.getAndSet(true)) {
+        saveExecutor.execute(this::runQueuedSave);
+      }
     }
     return latestMillis;
   }
 
   /** Prevents further writes, as the replica is about to release its data directory. */
-  synchronized void stopSaving() {
-    stopped = true;
+  void stopSaving() {
+    synchronized (saveLock) {
+      stopped = true;
+    }
+  }
+
+  private void runQueuedSave() {
+    synchronized (saveLock) {
+      isSaveQueued.set(false);
+      if (!stopped) {
+        saveRecords();
+      }
+    }
   }
 
   private long estimateRenameMillis(Path path, Status directory, Status parent) {
@@ -92,9 +123,10 @@ final class DirectoryRenames {
     if (!record.matches()) {
       return hasStatusChange ? maxRenameMillis : 0;
     }
+    // A rename modifies the parent, and a later entry in the parent only increases that time.
     boolean isRenamedBack =
         hasStatusChange
-            && Math.abs(changeMillis - parent.modifiedTime().toMillis()) <= RENAME_TOLERANCE_MILLIS;
+            && changeMillis - parent.modifiedTime().toMillis() <= RENAME_TOLERANCE_MILLIS;
     return record.group(1).equals(directory.inode()) && !isRenamedBack
         ? Long.parseLong(record.group(2))
         : maxRenameMillis;

@@ -1,12 +1,14 @@
 package io.sunlog.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -90,6 +92,59 @@ class ConfigurationWatcherTest {
   }
 
   @Test
+  void directoryThatIsRenamedBackBeforeItsParentGetsAFileIsAnEdit(@TempDir Path directory)
+      throws IOException {
+    long writeMillis = readAndRemoveConfiguration(directory);
+    waitUntilFileTimeExceeds(dataDirectory, writeMillis);
+    Path renamed = Files.move(directory.resolve("config.old"), directory.resolve("config"));
+    long renameMillis = Files.getLastModifiedTime(directory).toMillis();
+    long maxRenameMillis = renameMillis + 2 * DirectoryRenames.RENAME_TOLERANCE_MILLIS;
+    waitUntilFileTimeExceeds(dataDirectory, maxRenameMillis);
+
+    Files.writeString(directory.resolve("b"), "b");
+
+    assertThat(readModifiedMillis(renamed.resolve("a"))).isGreaterThan(writeMillis);
+  }
+
+  /** The inodes and the order of the timestamps are those of the test above. */
+  @Test
+  @ExpectedToFail(value = "WRONG-62", withExceptions = AssertionError.class)
+  void chmodOfADirectoryBeforeItsParentGetsAFileIsNoEdit(@TempDir Path directory)
+      throws IOException {
+    Path parent = Files.createDirectory(directory.resolve("config"));
+    Path file = Files.writeString(parent.resolve("a"), "a");
+    long writeMillis = readModifiedMillis(file);
+    waitUntilFileTimeExceeds(dataDirectory, writeMillis);
+    Files.setPosixFilePermissions(parent, PosixFilePermissions.fromString("rwx------"));
+    long chmodMillis = ((FileTime) Files.getAttribute(parent, "unix:ctime")).toMillis();
+    waitUntilFileTimeExceeds(dataDirectory, chmodMillis + DirectoryRenames.RENAME_TOLERANCE_MILLIS);
+
+    Files.writeString(directory.resolve("b"), "b");
+
+    assertThat(readModifiedMillis(file)).isEqualTo(writeMillis);
+  }
+
+  /** Opening a FIFO for writing blocks until it has a reader, as on a stalled disk. */
+  @Test
+  void blockedWriteOfDirectoryRecordsDoesNotBlockReads(@TempDir Path directory) throws Exception {
+    Path fifo = dataDirectory.resolve(DirectoryRenames.FILE_NAME + ".tmp");
+    assertThat(new ProcessBuilder("mkfifo", fifo.toString()).start().waitFor()).isZero();
+    DirectoryRenames renames = new DirectoryRenames(dataDirectory);
+
+    assertTimeoutPreemptively(
+        Duration.ofSeconds(20),
+        () -> {
+          for (String name : List.of("v1", "v2", "v3")) {
+            Path parent = Files.createDirectory(directory.resolve(name));
+            Path file = Files.writeString(parent.resolve("a"), "a");
+            assertThat(ConfigurationWatcher.readModifiedMillis(file, renames)).isPositive();
+          }
+          assertThat(Files.readString(fifo)).contains(directory.getFileName().toString());
+          renames.stopSaving();
+        });
+  }
+
+  @Test
   void corruptDirectoryRecordsAreIgnored(@TempDir Path directory) throws IOException {
     Path file = Files.writeString(directory.resolve("a"), "a");
     long writeMillis = readModifiedMillis(file);
@@ -168,7 +223,8 @@ class ConfigurationWatcherTest {
 
   /** Reads the time as a new process does. */
   private long readModifiedMillis(Path file) throws IOException {
-    return ConfigurationWatcher.readModifiedMillis(file, new DirectoryRenames(dataDirectory));
+    return ConfigurationWatcher.readModifiedMillis(
+        file, new DirectoryRenames(dataDirectory, Runnable::run));
   }
 
   private static void waitUntilFileTimeExceeds(Path directory, long timeMillis) throws IOException {
