@@ -94,9 +94,12 @@ public final class DirectoryInspector implements Closeable {
     if (identity != null) {
       for (FileSystem runtimeDirectory :
           RuntimeDirectory.openExistingDirectories(runtimeParents, fileSystem)) {
-        ExternalMark mark = new ExternalMark(fileSystem, identity, runtimeDirectory, null);
-        if (!mark.belongsToOtherDirectory()) {
-          mark.verifyLog(log);
+        // A reader cannot probe whether the file system has birth times, so it tries both names.
+        for (FileSystem view : List.of(fileSystem, omitBirthTimes(fileSystem))) {
+          ExternalMark mark = new ExternalMark(view, identity, runtimeDirectory, null);
+          if (!mark.belongsToOtherDirectory()) {
+            mark.verifyLog(log);
+          }
         }
       }
     }
@@ -257,6 +260,16 @@ public final class DirectoryInspector implements Closeable {
     lock.close();
   }
 
+  /** Returns a view of {@code directory} with the file ids of a file system without birth times. */
+  static FileSystem omitBirthTimes(FileSystem directory) {
+    return new ForwardingFileSystem(directory) {
+      @Override
+      public FileId getFileId(String name) throws IOException {
+        return new FileId(super.getFileId(name).inode(), FileId.UNKNOWN_BIRTH_TIME);
+      }
+    };
+  }
+
   /** Verifies the files that consist of a header, if they exist. */
   private void verifyHeaders(FileKind... kinds) throws IOException {
     for (FileKind kind : kinds) {
@@ -340,7 +353,8 @@ public final class DirectoryInspector implements Closeable {
     if (gaps.isEmpty()) {
       return gaps;
     }
-    IndexSet pending = gaps.withoutIndexes(AbsentIndexFile.readIndexes(fileSystem));
+    IndexSet pending =
+        removeSkippedIndexes(gaps).withoutIndexes(AbsentIndexFile.readIndexes(fileSystem));
     try (FeedFile file = new FeedFile(fileSystem, name)) {
       for (FeedSegment part :
           new FeedSalvage(fileSystem, file, name).findIntactParts(indexes.first()).reversed()) {

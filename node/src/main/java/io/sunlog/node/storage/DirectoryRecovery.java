@@ -58,10 +58,9 @@ final class DirectoryRecovery {
     boolean onlyShortened =
         log.isOnlyShortened() && findings.size() == 1 && !names.contains(FileKind.DAMAGE.getName());
     int version = identityValid ? records.readIdentityVersion() : 0;
-    byte[] metadata = log.getMetadata();
     // A damaged, new or restored directory does not vote on its own state anyway.
     String replacementEvidence =
-        findings.isEmpty() && metadata != null ? externalMark.findCopyEvidence(metadata) : null;
+        findings.isEmpty() && log.getMetadata() != null ? externalMark.findCopyEvidence() : null;
     CopyDetector copyDetector =
         new CopyDetector(
             fileSystem,

@@ -66,7 +66,6 @@ final class ExternalMark implements Closeable {
   private final StorageIdentity identity;
   private final @Nullable FileSystem runtimeDirectory;
   private final List<LatestMarkFile> latestMarks;
-  private final @Nullable LatestRejoinFile latestRejoin;
   private final ByteBuffer record = ByteBuffer.allocate(PATH_DIGEST_OFFSET);
   private FileSystem.@Nullable File file;
   private @Nullable LogWriter writer;
@@ -97,10 +96,6 @@ final class ExternalMark implements Closeable {
             ? List.of()
             : LatestMarkFile.listFiles(
                 runtimeDirectory, identity, dataDirectory.getPath(""), peerAddress);
-    latestRejoin =
-        runtimeDirectory == null
-            ? null
-            : new LatestRejoinFile(runtimeDirectory, identity, dataDirectory.getPath(""));
   }
 
   /**
@@ -142,8 +137,7 @@ final class ExternalMark implements Closeable {
     } else if (!(log.requireTail(tail, path) && log.requirePosition(lastPosition, path))
         && body.hasRemaining()
         && findReplacementEvidence(name) == null) {
-      byte[] metadata = Records.readBytes(body, body.remaining());
-      return findLaterRejoin(metadata) == null ? new LostState(metadata, lastPosition) : null;
+      return new LostState(Records.readBytes(body, body.remaining()), lastPosition);
     }
     return null;
   }
@@ -179,20 +173,13 @@ final class ExternalMark implements Closeable {
    * Returns the evidence that the mark may omit acknowledged writes, or null. The identity file
    * must exist.
    */
-  @Nullable String findCopyEvidence(byte[] metadata) throws IOException {
+  @Nullable String findCopyEvidence() throws IOException {
     String evidence = findRuntimeEvidence();
-    if (evidence == null) {
-      evidence = findLaterRejoin(metadata);
-    }
     if (evidence == null && dataDirectory.listFiles().contains(OUTDATED_FILE_NAME)) {
       return dataDirectory.getPath(OUTDATED_FILE_NAME)
           + " says that a write to the runtime directory has failed";
     }
     return evidence;
-  }
-
-  private @Nullable String findLaterRejoin(byte[] metadata) {
-    return latestRejoin == null ? null : latestRejoin.findLaterRejoin(metadata);
   }
 
   private @Nullable String findReplacementEvidence(String name) {
@@ -319,13 +306,6 @@ final class ExternalMark implements Closeable {
     }
   }
 
-  /** See {@link LatestRejoinFile#recordRejoin}. */
-  void recordRejoin(byte[] metadata) {
-    if (latestRejoin != null) {
-      latestRejoin.recordRejoin(metadata);
-    }
-  }
-
   /** The first record has no metadata, as that does not yet show what this start has found. */
   void startRecording(LogWriter logWriter) throws IOException {
     selectMark();
@@ -347,9 +327,6 @@ final class ExternalMark implements Closeable {
    */
   void recordTail(LogWriter.Tail tail) throws IOException {
     latestMarks.forEach(LatestMarkFile::retryFailedWrite);
-    if (latestRejoin != null) {
-      latestRejoin.retryFailedWrite();
-    }
     if (writer != null) {
       writeRecord(tail, writer.getLastPosition(), writer.getMetadata());
     }

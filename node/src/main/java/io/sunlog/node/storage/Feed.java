@@ -611,14 +611,11 @@ final class Feed implements Closeable {
     unsyncedFiles.closeUnusedFiles(this::isRetained);
     synchronized (fileNameLock) {
       if (!hasSegmentAt(segment.header.firstIndex())) {
-        try {
-          // An inspection takes a missing segment at or after the saved index as damage.
-          saveRetainedIndex();
-        } catch (IOException e) {
-          // Maintenance saves the index again after the deletions, which free space.
-          if (!Storage.isDiskFull(e)) {
-            throw e;
-          }
+        // An inspection takes a missing segment at or after the saved index as damage. After a
+        // failed write, maintenance saves the index again once the deletions have freed space.
+        long index = coverage.retainedIndex();
+        if (index != savedRetainedIndex && RetainedIndexFile.tryWriteIndex(fileSystem, index)) {
+          savedRetainedIndex = index;
         }
         fileSystem.deleteFile(segment.name);
       }

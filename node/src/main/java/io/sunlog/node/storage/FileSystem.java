@@ -83,4 +83,9 @@ public interface FileSystem {
   void deleteFile(String name) throws IOException;
 
   void syncDirectory() throws IOException;
+
+  /** Returns whether the volume is known to have almost no usable space. */
+  default boolean isVolumeFull() {
+    return false;
+  }
 }

@@ -43,6 +43,11 @@ public abstract class ForwardingFileSystem implements FileSystem {
   }
 
   @Override
+  public boolean isVolumeFull() {
+    return delegate.isVolumeFull();
+  }
+
+  @Override
   public FileId getFileId(String name) throws IOException {
     return delegate.getFileId(name);
   }

@@ -7,7 +7,6 @@ import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.UUID;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +24,7 @@ final class LatestMarkFile {
   private final String name;
   private @Nullable String unwrittenMarkName;
 
-  LatestMarkFile(FileSystem runtimeDirectory, String name, String dataPath) {
+  private LatestMarkFile(FileSystem runtimeDirectory, String name, String dataPath) {
     this.runtimeDirectory = runtimeDirectory;
     this.name = name;
     this.dataPath = dataPath;
@@ -47,24 +46,18 @@ final class LatestMarkFile {
         .toList();
   }
 
-  static String computeName(String prefix, StorageIdentity identity, String location) {
+  private static String computeName(String prefix, StorageIdentity identity, String location) {
     String key = String.join("\0", identity.clusterId(), identity.replicaId(), location);
     return prefix + UUID.nameUUIDFromBytes(key.getBytes(UTF_8));
   }
 
   /** Returns the evidence that a mark other than {@code markName} was used last, or null. */
   @Nullable String compareMarkName(String markName) {
-    return findEvidence(
-        stored -> !stored.equals(markName),
-        " says that this replica last ran with another identity file");
-  }
-
-  /** Describes the file if it is incomplete or its record meets {@code isConflict}; else null. */
-  @Nullable String findEvidence(Predicate<String> isConflict, String conflictSuffix) {
     try (FileSystem.File file = runtimeDirectory.openFile(name)) {
       ByteBuffer body = Records.readRecord(Records.readRange(file, 0, ExternalMark.RECORD_BYTES));
-      if (body != null && isConflict.test(UTF_8.decode(body).toString())) {
-        return runtimeDirectory.getPath(name) + conflictSuffix;
+      if (body != null && !body.equals(UTF_8.encode(markName))) {
+        return runtimeDirectory.getPath(name)
+            + " says that this replica last ran with another identity file";
       }
       if (file.getSize() <= ExternalMark.RECORD_BYTES) {
         return runtimeDirectory.getPath(name) + ExternalMark.INCOMPLETE_SUFFIX;

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -28,6 +29,9 @@ public final class LocalFileSystem implements FileSystem {
   public static final String LOCK_FILE = "lock";
 
   private static final String BIRTH_TIME_PROBE_FILE = "birth-time" + FileKind.TEMPORARY_SUFFIX;
+
+  /** A file system can refuse a write while it reports a few usable blocks. */
+  private static final long MIN_USABLE_BYTES = 1 << 20;
 
   /** The files hold buyers' data. */
   private static final FileAttribute<?> FILE_MODE =
@@ -188,6 +192,17 @@ public final class LocalFileSystem implements FileSystem {
   @Override
   public void syncDirectory() throws IOException {
     syncDirectory(directory);
+  }
+
+  @Override
+  public boolean isVolumeFull() {
+    try {
+      FileStore volume = Files.getFileStore(directory);
+      // A volume without a size limit reports 0 for both values.
+      return volume.getTotalSpace() > 0 && volume.getUsableSpace() < MIN_USABLE_BYTES;
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   private static void syncDirectory(Path path) throws IOException {

@@ -12,9 +12,30 @@ final class RetainedIndexFile {
   private RetainedIndexFile() {}
 
   static void writeIndex(FileSystem fileSystem, long index) throws IOException {
+    replaceFile(fileSystem, index);
+    fileSystem.syncDirectory();
+  }
+
+  /**
+   * Returns false if the file could not be replaced, as on a full disk. A retry is safe, because it
+   * writes a new file.
+   *
+   * @throws IOException if the fsync of the directory fails, which no retry can repair
+   */
+  static boolean tryWriteIndex(FileSystem fileSystem, long index) throws IOException {
+    try {
+      replaceFile(fileSystem, index);
+    } catch (IOException _) {
+      return false;
+    }
+    fileSystem.syncDirectory();
+    return true;
+  }
+
+  private static void replaceFile(FileSystem fileSystem, long index) throws IOException {
     try (TemporaryFile file = new TemporaryFile(fileSystem, NAME)) {
       file.appendBytes(FileKind.RETAINED_INDEX.encodeHeader(index));
-      file.publishAs(NAME);
+      file.syncAndRenameFile(NAME);
     }
   }
 

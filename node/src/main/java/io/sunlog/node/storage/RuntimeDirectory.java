@@ -151,7 +151,6 @@ public final class RuntimeDirectory {
     deleteObsoleteMarks(directory, ExternalMark.NAME_PREFIX);
     deleteObsoleteMarks(directory, LatestMarkFile.NAME_PREFIX);
     deleteObsoleteMarks(directory, LatestMarkFile.ADDRESS_NAME_PREFIX);
-    deleteObsoleteMarks(directory, LatestRejoinFile.NAME_PREFIX);
     return LocalFileSystem.open(directory);
   }
 

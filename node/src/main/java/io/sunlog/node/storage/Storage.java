@@ -113,7 +113,7 @@ public final class Storage implements Closeable {
       return new Storage(fileSystem, lock, records, snapshots, externalMark, recovered, options);
     } catch (IOException e) {
       lock.close();
-      throw isDiskFull(e) ? describeFailure(fileSystem, e) : e;
+      throw isDiskFull(e) || fileSystem.isVolumeFull() ? describeFailure(fileSystem, e) : e;
     } catch (RuntimeException e) {
       lock.close();
       throw e;
@@ -317,12 +317,6 @@ public final class Storage implements Closeable {
       promiseRecorded = true;
     }
     for (DiskRequest.Write write : writes) {
-      byte[] metadata = write.metadata();
-      if (metadata != null && promiseDetector.permitsPromise(write)) {
-        externalMark.recordRejoin(metadata);
-      }
-    }
-    for (DiskRequest.Write write : writes) {
       formationIdFile.recordMetadata(write.metadata());
     }
     if ((!hasDamageFile && copyDetector.getEvidence() == null)
@@ -383,14 +377,21 @@ public final class Storage implements Closeable {
 
   private static IOException describeFailure(FileSystem fileSystem, Exception cause) {
     String directory = fileSystem.getPath("");
+    String fullMessage =
+        "the disk of data directory " + directory + " is full; free space and restart";
+    if (isDiskFull(cause)) {
+      return new IOException(fullMessage, cause);
+    }
+    // The locale can translate the text of cause. It stays visible, as it may be another error.
     return new IOException(
-        isDiskFull(cause)
-            ? "the disk of data directory " + directory + " is full; free space and restart"
+        fileSystem.isVolumeFull()
+            ? fullMessage + " (" + cause + ")"
             : "storage in data directory " + directory + " failed: " + cause,
         cause);
   }
 
-  static boolean isDiskFull(Exception cause) {
+  /** Recognizes only English messages, so it may select a description but no behavior. */
+  private static boolean isDiskFull(Exception cause) {
     String message = String.valueOf(cause.getMessage());
     return message.contains("No space left on device") || message.contains("quota exceeded");
   }

@@ -56,9 +56,14 @@ final class TemporaryFile implements Closeable {
   }
 
   void publishAs(String finalName) throws IOException {
+    syncAndRenameFile(finalName);
+    fileSystem.syncDirectory();
+  }
+
+  /** {@code finalName} is durable only after the caller's {@link FileSystem#syncDirectory}. */
+  void syncAndRenameFile(String finalName) throws IOException {
     file.sync();
     fileSystem.renameFile(name, finalName);
-    fileSystem.syncDirectory();
   }
 
   @Override

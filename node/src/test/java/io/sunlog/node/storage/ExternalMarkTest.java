@@ -26,6 +26,7 @@ class ExternalMarkTest {
   @TempDir Path root;
   private Path dataDirectory;
   private Path runtimeDirectory;
+  private boolean omitsBirthTimes;
 
   @BeforeEach
   void createDirectories() throws IOException {
@@ -71,6 +72,18 @@ class ExternalMarkTest {
     assumeTrue(
         !moved || identityId.birthTimeNanos() != FileSystem.FileId.UNKNOWN_BIRTH_TIME,
         "without birth times, a mark belongs to one path");
+
+    assertInspectionFindsRollback(moved);
+  }
+
+  @Test
+  void inspectionFindsARollbackWithoutBirthTimes() throws IOException {
+    omitsBirthTimes = true;
+
+    assertInspectionFindsRollback(false);
+  }
+
+  private void assertInspectionFindsRollback(boolean moved) throws IOException {
     dataDirectory = root.resolve("inspected");
     Path unitParent = Files.createDirectory(root.resolve("unit"));
     // Format version 2 and 3 replicas, with every other field 0.
@@ -114,7 +127,8 @@ class ExternalMarkTest {
 
   private List<String> inspectDamage(Path... runtimeParents) throws IOException {
     try (DirectoryInspector inspector =
-        DirectoryInspector.open(LocalFileSystem.open(dataDirectory), List.of(runtimeParents))) {
+        DirectoryInspector.open(
+            LocalFileSystem.openForReading(dataDirectory), List.of(runtimeParents))) {
       return inspector.getReport().damage();
     }
   }
@@ -230,9 +244,10 @@ class ExternalMarkTest {
 
   private @Nullable String startAndWrite(Path runtimeParent, byte[] metadata, int writeCount)
       throws IOException {
+    FileSystem data = LocalFileSystem.open(dataDirectory);
     try (Storage storage =
         Storage.open(
-            LocalFileSystem.open(dataDirectory),
+            omitsBirthTimes ? DirectoryInspector.omitBirthTimes(data) : data,
             RuntimeDirectory.openUnder(runtimeParent),
             "127.0.0.1:7000",
             new StorageIdentity("local", "tokyo-1"),

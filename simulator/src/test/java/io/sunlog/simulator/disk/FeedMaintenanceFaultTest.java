@@ -26,6 +26,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class FeedMaintenanceFaultTest {
   private static final StorageOptions OPTIONS = StorageFixture.createOptions(100_000);
   private static final String SEGMENT = "feed-0000000000000000001";
+  private static final String TRANSLATED_ERROR = "Spazio esaurito sul device";
   private static final IndexSet ALL_INDEXES = IndexSet.ofRange(1, 500);
 
   private final MemoryFileSystem disk = new MemoryFileSystem(1);
@@ -143,6 +144,56 @@ class FeedMaintenanceFaultTest {
     assertThat(disk.listFiles()).doesNotContain(SEGMENT);
     disk.killProcess();
     assertNoDamage();
+  }
+
+  @Test
+  void retentionFreesAFullDiskUnderATranslatedLocale() throws IOException {
+    StorageFixture fixture = writeFeedWithTranslatedError(() -> disk.listFiles().contains(SEGMENT));
+
+    assertThatCode(fixture.storage::runMaintenance).doesNotThrowAnyException();
+
+    assertThat(disk.listFiles()).doesNotContain(SEGMENT);
+    disk.killProcess();
+    assertNoDamage();
+  }
+
+  @Test
+  void diskThatStaysFullIsReportedUnderATranslatedLocale() throws IOException {
+    StorageFixture fixture = writeFeedWithTranslatedError(() -> true);
+
+    assertThatCode(fixture.storage::runMaintenance)
+        .hasMessageContainingAll("is full; free space and restart", TRANSLATED_ERROR);
+  }
+
+  private interface DiskCondition {
+    boolean isMet() throws IOException;
+  }
+
+  /** Writes expired segments. Saving the retained index fails while {@code diskFull} is met. */
+  private StorageFixture writeFeedWithTranslatedError(DiskCondition diskFull) throws IOException {
+    FileSystem translatedDisk =
+        new ForwardingFileSystem(disk) {
+          private boolean volumeFull;
+
+          @Override
+          public File createFile(String name) throws IOException {
+            volumeFull = name.startsWith("retained-index") && diskFull.isMet();
+            if (volumeFull) {
+              throw new IOException(TRANSLATED_ERROR);
+            }
+            return super.createFile(name);
+          }
+
+          @Override
+          public boolean isVolumeFull() {
+            return volumeFull;
+          }
+        };
+    StorageFixture fixture =
+        new StorageFixture(translatedDisk, OPTIONS.withFeedRetention(8000, Duration.ofDays(1)));
+    fixture.appendFeed(1, 500);
+    fixture.saveSnapshot(new LogPosition(1, 500));
+    return fixture;
   }
 
   /** Returns {@link #disk}, on which the {@link #deniedFiles} cannot be opened. */

@@ -9,6 +9,7 @@ import io.sunlog.core.log.IndexSet;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.Payload;
+import io.sunlog.node.storage.DirectoryInspector;
 import io.sunlog.node.storage.StorageOptions;
 import java.io.IOException;
 import java.util.List;
@@ -52,12 +53,31 @@ class FeedSkippedIndexesTest {
         .isEqualTo(IndexSet.ofRange(6, RANGE_START - 1));
   }
 
+  @Test
+  void skippedIndexesOfADetachedSegmentAreNoDamage() throws IOException {
+    assertThat(inspectDetachedSegment(5)).isEmpty();
+  }
+
+  @Test
+  void keptIndexesOfADetachedSegmentAreDamage() throws IOException {
+    assertThat(inspectDetachedSegment(20)).singleElement().asString().endsWith("indexes 6 to 20");
+  }
+
+  /** Returns the damage of a directory with a detached file for the indexes 6 through 30. */
+  private static List<String> inspectDetachedSegment(long keptIndex) throws IOException {
+    MemoryFileSystem disk = writeFeed(createRecoveryEntry(keptIndex));
+    disk.createFile("detached-feed-6-30").close();
+    try (DirectoryInspector inspector = DirectoryInspector.open(disk)) {
+      return inspector.getReport().damage();
+    }
+  }
+
   private static LogEntry createRecoveryEntry(long keptIndex) {
     return LogEntry.create(RANGE_START, TERM, 0, new Payload.Recovery(keptIndex));
   }
 
   /** The feed has the indexes 1 through 5, and {@code entry}. */
-  private static StorageFixture restartAfterEntry(LogEntry entry) throws IOException {
+  private static MemoryFileSystem writeFeed(LogEntry entry) throws IOException {
     MemoryFileSystem disk = new MemoryFileSystem(1);
     StorageFixture fixture = new StorageFixture(disk, OPTIONS);
     fixture.appendFeed(1, 5);
@@ -65,7 +85,11 @@ class FeedSkippedIndexesTest {
     fixture.execute(new DiskRequest.AppendFeed(List.of(FeedRecord.of(applied))));
     fixture.saveSnapshot(new LogPosition(TERM, RANGE_START));
     disk.killProcess();
-    StorageFixture restarted = new StorageFixture(disk, OPTIONS);
+    return disk;
+  }
+
+  private static StorageFixture restartAfterEntry(LogEntry entry) throws IOException {
+    StorageFixture restarted = new StorageFixture(writeFeed(entry), OPTIONS);
     restarted.storage.runMaintenance();
     return restarted;
   }

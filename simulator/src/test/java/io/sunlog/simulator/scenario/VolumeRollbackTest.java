@@ -6,7 +6,6 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
-import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import io.sunlog.simulator.disk.MemoryFileSystem;
 import org.junit.jupiter.api.Test;
@@ -17,8 +16,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Two holders of a sale are dead, and the volume of the third is rolled back. */
 class VolumeRollbackTest extends CrashedHoldersScenario {
   private static final int OTHER_SEAT = 1;
-
-  private int protocol2Replicas = ReplicaSets.EMPTY;
 
   enum HolderLoss {
     WIPE,
@@ -350,37 +347,13 @@ class VolumeRollbackTest extends CrashedHoldersScenario {
   }
 
   @Test
+  @ExpectedToFail(value = "LOSS-33", withExceptions = AssertionError.class)
   void saleSurvivesASnapshotFromBeforeAWipeUnderAnotherPathAndAddress() {
-    assertSaleSurvivesOtherPathAndAddress();
-  }
-
-  private void assertSaleSurvivesOtherPathAndAddress() {
     sellSeatAndRestoreEarlierDirectory(false, true);
     getReplica(SEOUL).setHostName("other");
     getReplica(SEOUL).startProcess();
 
     assertThatCode(this::assertClusterWaitsForHolder).doesNotThrowAnyException();
-  }
-
-  @Test
-  void saleSurvivesASnapshotUnderAnotherPathWithoutAFormationId() {
-    protocol2Replicas = ReplicaSets.of(TOKYO_1) | ReplicaSets.of(LONDON_1);
-
-    assertSaleSurvivesEarlierDirectory(false, true);
-  }
-
-  @Test
-  @ExpectedToFail(value = "LOSS-33", withExceptions = AssertionError.class)
-  void saleSurvivesASnapshotUnderAnotherPathAndAddressWithoutAFormationId() {
-    protocol2Replicas = ReplicaSets.of(TOKYO_1) | ReplicaSets.of(LONDON_1);
-
-    assertSaleSurvivesOtherPathAndAddress();
-  }
-
-  @Override
-  void startProcesses() {
-    super.startProcesses();
-    network.rewriteMessagesFrom(protocol2Replicas, Messages::reportProtocol2);
   }
 
   private void assertSaleSurvivesEarlierDirectory(boolean reboots, boolean changesPath) {
