@@ -21,21 +21,22 @@ Two clusters with equal ids that alternate on the same ports now count as copies
 
 ## Another path and address
 
-The snapshot still passed if both changed. `LatestRejoinFile` now keeps the position of the replica's last rejoin, under a name of its ids, the formation id and the generation. A directory with an earlier rejoin counts as a copy.
-Storing the mark's name there was rejected by reasoning: after a trial on a copy of the cluster, every original directory on those machines would count as a copy.
-With the position, that follows only for a replica that has rejoined within the trial's copy.
+The snapshot still passes if both change. That stays open: `VolumeRollbackTest.saleSurvivesASnapshotFromBeforeAWipeUnderAnotherPathAndAddress` is expected to fail.
 
-A cluster that an earlier release formed has the formation id 0, and gets no such file. Its snapshot under another path and address equals the directory of a second cluster with the same ids, which must vote.
-That stays open: `VolumeRollbackTest.saleSurvivesASnapshotUnderAnotherPathAndAddressWithoutAFormationId` is expected to fail.
+One attempt (4c003c5b) kept the position of the replica's last rejoin in the runtime directory, under a name of its ids, the formation id and the generation. A directory with an earlier rejoin counted as a copy.
+It did not cover a cluster without a formation id. It caused [LOSS-51](loss-51-rejoin-in-clone-makes-original-a-copy.md), and was undone.
+Storing the mark's name there was rejected by reasoning: after a trial on a copy of the cluster, every original directory on those machines would count as a copy.
+
+An independent tester of the storage fixes (a model) showed that no wipe is needed, with or without that attempt. A replica moves to a copy under another path and address, its peers vouch for it, and it acknowledges a sale.
+All three holders crash before the other six learn its next mark, and it restarts with its old configuration. The seat is sold twice. Only the script `original_of_moved_copy_loses_sale.py` shows this variant.
 
 ## Cost
 
-Each start writes up to three more files of about 4 KiB. A directory that is moved back after another ran in its path counts as a copy.
+Each start writes up to two more files of about 4 KiB. A directory that is moved back after another ran in its path counts as a copy.
 So does one that e15b2a44 has created there since this version last ran.
 
 ## Tests
 
 `VolumeRollbackTest.saleSurvivesASnapshotFromBeforeAWipe` and `saleSurvivesASnapshotFromBeforeARebootAndAWipe` failed before the fix.
 `PersistentMarkTest.replacedDirectoryIsACopyUntilItsMetadataRecordsThat` covers a restart. Planted bug: `earlier-identity-passes`.
-`saleSurvivesASnapshotFromBeforeAWipeUnderAnotherPathAndAddress` and the script `earlier_directory_passes_under_other_address.py` failed without `LatestRejoinFile`, which took one attempt. `LatestRejoinTest` covers false alarms. Planted bug: `latest-rejoin-not-recorded`.
-That file also hides `promise-not-recorded` and `earlier-identity-passes-under-other-path`, so their test now forms a cluster without a formation id.
+The script `earlier_directory_passes_under_other_address.py` shows the open case.

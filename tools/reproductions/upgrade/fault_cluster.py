@@ -7,6 +7,9 @@ class FaultCluster(ServeCluster):
     def get_data_directory(self, replica):
         return self.get_volume(replica) / "data" / replica
 
+    def get_fault_directory(self, replica):
+        return self.get_volume(replica)
+
     def start_replicas(self, *replicas, build=None):
         library = self.root / "disk_faults.so"
         if not library.exists():
@@ -14,10 +17,10 @@ class FaultCluster(ServeCluster):
         environment = self.environment
         for replica in replicas:
             if replica not in self.controls:
-                with open(self.get_volume(replica) / replica, "w+b", buffering=0) as file:
+                with open(self.get_fault_directory(replica) / replica, "w+b", buffering=0) as file:
                     file.write(bytes(4096))
                     self.controls[replica] = mmap.mmap(file.fileno(), 4096)
-            self.environment = {**environment, "LD_PRELOAD": str(library), "DISK_FAULT_DIRECTORY": str(self.get_volume(replica))}
+            self.environment = {**environment, "LD_PRELOAD": str(library), "DISK_FAULT_DIRECTORY": str(self.get_fault_directory(replica))}
             super().start_replicas(replica, build=build)
         self.environment = environment
 
