@@ -1,6 +1,7 @@
 package io.sunlog.core.control;
 
 import io.sunlog.core.context.ReplicaContext;
+import io.sunlog.core.log.Ticket;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.peer.PeerTable;
 import io.sunlog.core.request.Request;
@@ -85,7 +86,7 @@ public final class SettingsRounds {
   /**
    * Returns the values of {@code setting} at the start of {@code replica}, and in a reading of its
    * file after the ticket time {@code minTimeMillis}. Without such a reading, it queries that
-   * replica and returns no value.
+   * replica and returns no value, as it does after a reading whose order is ambiguous.
    */
   public List<DatedValue> pollValues(
       int replica, TuningPolicy.Setting setting, long minTimeMillis) {
@@ -97,13 +98,28 @@ public final class SettingsRounds {
       Long initialAgeMillis = reading.reply().initialAgesMillis().get(setting);
       if (value != null && ageMillis != null && initialValue != null && initialAgeMillis != null) {
         long sentMillis = convertToTicketTime(reading.sentNanos());
-        return List.of(
-            new DatedValue(initialValue, sentMillis - initialAgeMillis),
-            new DatedValue(value, sentMillis - ageMillis));
+        List<DatedValue> values =
+            List.of(
+                new DatedValue(initialValue, sentMillis - initialAgeMillis),
+                new DatedValue(value, sentMillis - ageMillis));
+        if (values.stream().noneMatch(dated -> isOrderAmbiguous(reading, dated, minTimeMillis))) {
+          return values;
+        }
       }
     }
     queryReplica(replica);
     return List.of();
+  }
+
+  /**
+   * Returns whether {@code dated} may be after {@code timeMillis} only because the reply of a slow
+   * {@code reading} took longer than its estimated transit.
+   */
+  private static boolean isOrderAmbiguous(FileReading reading, DatedValue dated, long timeMillis) {
+    long errorMillis = (reading.sentNanos() - reading.query().startNanos()) / Timeouts.MILLISECOND;
+    return errorMillis > Ticket.MAX_TRANSIT_MILLIS
+        && dated.editMillis() > timeMillis
+        && dated.editMillis() - errorMillis <= timeMillis;
   }
 
   /** Repeats a query that has timed out, because a delayed reply dates an edit too late. */

@@ -201,6 +201,12 @@ class DelayedChangeTest extends Scenario {
     assertThat(awaitOutcome(pin)).isInstanceOf(Outcome.Completed.class);
   }
 
+  @Test
+  @ExpectedToFail(value = "OTHER-62", withExceptions = AssertionError.class)
+  void plainPinOverARoundTripOfTwoSecondsIsAcknowledged() {
+    plainPinOverALongRoundTripIsAcknowledged(1000);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {120, 200, 450})
   void changeAfterTheAcknowledgementOfAnUncertainOneRuns(int replyDelayMillis) {

@@ -200,6 +200,24 @@ class LogTimeTest extends Scenario {
     assertThat(readSeat(LEADER, SEAT + 1)).isEqualTo(SEAT_STATE_FREE);
   }
 
+  /** The bound is that of the test above. */
+  @Test
+  @ExpectedToFail(value = "OTHER-61", withExceptions = AssertionError.class)
+  void jitterAfterShortPartitionsDelaysExpiryByABoundedTime() {
+    startJitter(200);
+    awaitOk(submitWrite(LEADER, InventoryRequests.createHold(EVENT_ID, "bob", SEAT + 1, 300)));
+
+    for (int partition = 0; partition < 12; partition++) {
+      network.isolateReplicas(GATEWAY);
+      cluster.runFor(ofSeconds(1));
+      network.healAllLinks();
+      cluster.runFor(ofSeconds(24));
+    }
+    cluster.runFor(ofSeconds(1));
+
+    assertThat(readSeat(LEADER, SEAT + 1)).isEqualTo(SEAT_STATE_FREE);
+  }
+
   @ParameterizedTest(name = "failover: {0}")
   @ValueSource(booleans = {false, true})
   void onePeersCorrectClockKeepsHoldDespiteJitter(boolean failsOver) {

@@ -10,6 +10,7 @@ import io.sunlog.core.tuning.TuningPolicy.Setting;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Pins whose settings round london-1 misses. */
 class UnreadSettingsTest extends Scenario {
@@ -74,14 +75,64 @@ class UnreadSettingsTest extends Scenario {
       pinQuorum();
     }
 
+    startWithDelays(800, 800);
+
+    assertThat(getPinnedQuorum(LONDON_1)).isEqualTo(expectedQuorum);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"760, 760", "800, 800", "900, 900", "1400, 200"})
+  void pinHoldsOnSlightlyEarlierEditAfterALongRoundTrip(int outboundMillis, int inboundMillis) {
+    pinShortlyAfterEditOfStoppedReplica();
+
+    startWithDelays(outboundMillis, inboundMillis);
+    healLinks();
+
+    assertThat(getPinnedQuorum(LONDON_1)).isEqualTo(7);
+  }
+
+  @Test
+  @ExpectedToFail(value = "WRONG-72", withExceptions = AssertionError.class)
+  void pinHoldsOnSlightlyEarlierEditDuringALongRoundTrip() {
+    pinShortlyAfterEditOfStoppedReplica();
+
+    startWithDelays(800, 800);
+
+    assertThat(getPinnedQuorum(LONDON_1)).isEqualTo(7);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"800, 800", "0, 1600"})
+  void slightlyLaterEditReplacesPinAfterALongRoundTrip(int outboundMillis, int inboundMillis) {
+    startCluster();
+    getReplica(LONDON_1).killProcess();
+    cluster.runFor(ofSeconds(4));
+    pinQuorum();
+    cluster.runFor(ofMillis(100));
+    editFile(LONDON_1, 4);
+
+    startWithDelays(outboundMillis, inboundMillis);
+    healLinks();
+
+    assertThat(getPinnedQuorum(LONDON_1)).isEqualTo(4);
+  }
+
+  private void pinShortlyAfterEditOfStoppedReplica() {
+    startCluster();
+    getReplica(LONDON_1).killProcess();
+    cluster.runFor(ofSeconds(4));
+    editFile(LONDON_1, 4);
+    cluster.runFor(ofMillis(200));
+    pinQuorum();
+  }
+
+  private void startWithDelays(int outboundMillis, int inboundMillis) {
     for (int peer : getReplicasExcept(LONDON_1)) {
-      network.delayOneWay(LONDON_1, peer, ofMillis(800));
-      network.delayOneWay(peer, LONDON_1, ofMillis(800));
+      network.delayOneWay(LONDON_1, peer, ofMillis(outboundMillis));
+      network.delayOneWay(peer, LONDON_1, ofMillis(inboundMillis));
     }
     getReplica(LONDON_1).startProcess();
     cluster.runFor(ofSeconds(20));
-
-    assertThat(getPinnedQuorum(LONDON_1)).isEqualTo(expectedQuorum);
   }
 
   private void restartWithTemporaryEdit() {
