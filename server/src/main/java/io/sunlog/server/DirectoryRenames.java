@@ -123,10 +123,9 @@ final class DirectoryRenames {
     if (!record.matches()) {
       return hasStatusChange ? maxRenameMillis : 0;
     }
-    // A rename modifies the parent, and a later entry in the parent only increases that time.
     boolean isRenamedBack =
         hasStatusChange
-            && changeMillis - parent.modifiedTime().toMillis() <= RENAME_TOLERANCE_MILLIS;
+            && Math.abs(changeMillis - parent.modifiedTime().toMillis()) <= RENAME_TOLERANCE_MILLIS;
     return record.group(1).equals(directory.inode()) && !isRenamedBack
         ? Long.parseLong(record.group(2))
         : maxRenameMillis;

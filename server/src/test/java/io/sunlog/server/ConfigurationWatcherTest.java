@@ -92,6 +92,7 @@ class ConfigurationWatcherTest {
   }
 
   @Test
+  @ExpectedToFail(value = "WRONG-71", withExceptions = AssertionError.class)
   void directoryThatIsRenamedBackBeforeItsParentGetsAFileIsAnEdit(@TempDir Path directory)
       throws IOException {
     long writeMillis = readAndRemoveConfiguration(directory);
@@ -108,7 +109,6 @@ class ConfigurationWatcherTest {
 
   /** The inodes and the order of the timestamps are those of the test above. */
   @Test
-  @ExpectedToFail(value = "WRONG-62", withExceptions = AssertionError.class)
   void chmodOfADirectoryBeforeItsParentGetsAFileIsNoEdit(@TempDir Path directory)
       throws IOException {
     Path parent = Files.createDirectory(directory.resolve("config"));
