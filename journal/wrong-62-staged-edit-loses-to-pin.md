@@ -23,7 +23,7 @@ The `ctime` of every parent directory was rejected by reasoning: any new file be
 An independent tester of the settings and backup fixes (a model) showed that a stopped replica whose file was edited before a pin ignored that pin after a `chmod` of any directory above the file.
 A `chmod` leaves a directory the same timestamps as a rename. And a new entry in a renamed directory overwrote both, which hid the rename.
 
-**Fix.** `DirectoryRenames` stores the inode of each directory above the file. The same inode means no rename, unless its parent was modified within 10 ms of its status change, as by a rename away and back. [WRONG-71](wrong-71-renamed-back-directory-loses-to-pin.md) extended that to any later modification.
+**Fix.** `DirectoryRenames` stores the inode of each directory above the file. The same inode means no rename, unless its parent was modified within 10 ms of its status change, as by a rename away and back. [WRONG-71](wrong-71-renamed-back-directory-loses-to-pin.md) is the case that this misses.
 Another inode is dated by the earlier of its `ctime` and its parent's. Using only the parent's time was rejected by reasoning, since directories such as `/etc` change often.
 
 **Cost.** The file `configuration-directories` in the data directory, which is written at the first start and after a rename.
