@@ -180,6 +180,68 @@ class OtherFormationTest extends Scenario {
     assertThat(getReplica(TOKYO_1).getStopReason()).contains("fenced");
   }
 
+  @Test
+  @ExpectedToFail(value = "HANG-100", withExceptions = AssertionError.class)
+  void emptyDisksLeaveARemovedFormationForARecoveredSurvivor() throws IOException {
+    assertEmptyDisksJoinRecoveredSurvivor(true);
+  }
+
+  @Test
+  @ExpectedToFail(value = "HANG-100", withExceptions = AssertionError.class)
+  void emptyDisksLeaveARemovedFormationThatStartedFirst() throws IOException {
+    assertEmptyDisksJoinRecoveredSurvivor(false);
+  }
+
+  private void assertEmptyDisksJoinRecoveredSurvivor(boolean survivorStartsFirst)
+      throws IOException {
+    startClusterWithSnapshots();
+    recoverWithoutLogSegments("log-");
+    stopClusterAndWipeSevenDisks();
+    if (survivorStartsFirst) {
+      applyToReplicas(SimulatedReplica::startProcess, getReplicasExcept(TOKYO_1));
+      cluster.runFor(ofSeconds(3));
+      getReplica(LONDON_1).killProcess();
+    }
+
+    assertRecoverySucceedsAfterRemovalOfStaleDirectory();
+  }
+
+  @Test
+  @ExpectedToFail(value = "HANG-101", withExceptions = AssertionError.class)
+  void emptyDisksLeaveARemovedFormationForASurvivorWithoutLogSegments() throws IOException {
+    startClusterWithSnapshots();
+    stopClusterAndWipeSevenDisks();
+    RestoredClusterTest.deleteLog(getReplica(LONDON_1));
+
+    assertRecoverySucceedsAfterRemovalOfStaleDirectory();
+  }
+
+  private void stopClusterAndWipeSevenDisks() {
+    applyToReplicas(SimulatedReplica::killProcess, getAllReplicas());
+    cluster.acceptRecoveryLoss();
+    applyToReplicas(SimulatedReplica::wipeDisk, getReplicasExcept(LONDON_1, TOKYO_1));
+    cluster.runFor(ofSeconds(1));
+  }
+
+  /** The empty disks copy another formation id from tokyo-1 before the survivor london-1 starts. */
+  private void assertRecoverySucceedsAfterRemovalOfStaleDirectory() {
+    network.dropMessages(isTo(TOKYO_1));
+    rewriteFormation(OTHER_FORMATION_ID, 1, TOKYO_1);
+    applyToReplicas(SimulatedReplica::startProcess, getReplicasExcept(LONDON_1));
+    cluster.runFor(ofSeconds(3));
+    getReplica(LONDON_1).startProcess();
+    cluster.runFor(ofSeconds(3));
+    getReplica(TOKYO_1).wipeDisk();
+    cluster.runFor(ofSeconds(1));
+    network.releaseAllRules();
+    getReplica(TOKYO_1).startProcess();
+    cluster.runFor(ofSeconds(5));
+
+    awaitOk(cluster.submitRequest(LONDON_1, new Recover(true)));
+    cluster.awaitReady();
+    assertThat(readFormationId()).isNotIn(OTHER_FORMATION_ID, UNKNOWN_FORMATION_ID);
+  }
+
   private void startClusterWithSnapshots() {
     builder.setLimits(new Limits.Builder().setSnapshotIntervalBytes(1).build());
     startCluster();
