@@ -28,7 +28,7 @@ It did not cover a cluster without a formation id. It caused [LOSS-51](loss-51-r
 Storing the mark's name there was rejected by reasoning: after a trial on a copy of the cluster, every original directory on those machines would count as a copy.
 
 An independent tester of the storage fixes (a model) showed that no wipe is needed, with or without that attempt. A replica moves to a copy under another path and address, its peers vouch for it, and it acknowledges a sale.
-All three holders crash before the other six learn its next mark, and it restarts with its old configuration. The seat is sold twice. Only the script `original_of_moved_copy_loses_sale.py` shows this variant.
+All three holders crash before the other six learn its next mark, and it restarts with its old configuration. The seat is sold twice. The script is `original_of_moved_copy_loses_sale.py`, and `saleSurvivesAReturnFromACopyUnderAnotherPathAndAddress` is expected to fail.
 
 ## Cost
 

@@ -1,6 +1,7 @@
 package io.sunlog.simulator.scenario;
 
 import static io.sunlog.core.context.ProtocolEvent.DISK_FLAGGED;
+import static io.sunlog.core.context.ProtocolEvent.DISK_VOUCHED_FOR;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -354,6 +355,43 @@ class VolumeRollbackTest extends CrashedHoldersScenario {
     getReplica(SEOUL).startProcess();
 
     assertThatCode(this::assertClusterWaitsForHolder).doesNotThrowAnyException();
+  }
+
+  @Test
+  void saleSurvivesAReturnFromACopyUnderAnotherPath() {
+    sellSeatOnCopyAndRestartOriginal("original");
+
+    assertClusterWaitsForHolder();
+  }
+
+  @Test
+  @ExpectedToFail(value = "LOSS-33", withExceptions = AssertionError.class)
+  void saleSurvivesAReturnFromACopyUnderAnotherPathAndAddress() {
+    sellSeatOnCopyAndRestartOriginal("other");
+
+    assertThatCode(this::assertClusterWaitsForHolder).doesNotThrowAnyException();
+  }
+
+  private void sellSeatOnCopyAndRestartOriginal(String copyHostName) {
+    startCluster();
+    SimulatedReplica seoul = getReplica(SEOUL);
+    seoul.killProcess();
+    MemoryFileSystem original = seoul.copyDisk();
+    seoul.restoreFiles(original);
+    seoul.getFileSystem().setDirectoryPath("memory:/copy/");
+    seoul.setHostName(copyHostName);
+    seoul.startProcess();
+    cluster.awaitEvent(DISK_VOUCHED_FOR);
+    // Only the other two holders learn the next mark of the copy.
+    for (int peer : getReplicasExcept(TOKYO_1, TOKYO_2, SEOUL)) {
+      network.cutLink(SEOUL, peer);
+    }
+    cluster.runFor(ofSeconds(3));
+    sellSeatAndKillHolders();
+
+    seoul.rollBackVolume(original);
+    seoul.setHostName("original");
+    seoul.startProcess();
   }
 
   private void assertSaleSurvivesEarlierDirectory(boolean reboots, boolean changesPath) {
