@@ -26,3 +26,8 @@ Up to six directories are read instead of two.
 `ExternalMarkTest.inspectionFindsARollbackBesideAnOlderMarkInAnotherRuntimeDirectory`, and `offlineCommandOfRootReadsTheDirectoryOfTheDataOwner`, which runs only as root.
 `offlineCommandSelectsTheRuntimeDirectoryThatHasTheMark` called the removed selection. It now asserts the highest index for both orders of the directories.
 The script is `offline_commands_miss_unit_mark.py`.
+
+## A symbolic link at the former path
+
+An independent tester of these fixes (a model) moved a rolled-back directory, and left a symbolic link at its former path. `log` and `backup` then exited with 0. `belongsToOtherDirectory` compared the two paths as text, so the directory counted as a snapshot that is mounted beside itself. It now compares the files. There is no cost.
+The moved case of `ExternalMarkTest.inspectionFindsARollbackBesideAnOlderMarkInAnotherRuntimeDirectory` fails without that. The script is `symlink_hides_mark.py`.

@@ -87,6 +87,7 @@ class ConfigurationWatcherTest {
     waitUntilFileTimeExceeds(directory, writeMillis);
 
     Path renamed = Files.move(directory.resolve("config.old"), directory.resolve("config"));
+    alignParentModificationTime(renamed);
 
     assertThat(readModifiedMillis(renamed.resolve("a"))).isGreaterThan(writeMillis);
   }
@@ -203,6 +204,26 @@ class ConfigurationWatcherTest {
     Files.setPosixFilePermissions(parent, PosixFilePermissions.fromString("rwx------"));
 
     assertThat(readModifiedMillis(file)).isEqualTo(writeMillis);
+  }
+
+  @Test
+  @ExpectedToFail(value = "WRONG-62", withExceptions = AssertionError.class)
+  void chmodAtTheTimeOfAChangeOfItsParentIsNoEdit(@TempDir Path directory) throws IOException {
+    Path parent = Files.createDirectory(directory.resolve("config"));
+    Path file = Files.writeString(parent.resolve("a"), "a");
+    long writeMillis = readModifiedMillis(file);
+    waitUntilFileTimeExceeds(directory, writeMillis);
+
+    Files.setPosixFilePermissions(parent, PosixFilePermissions.fromString("rwx------"));
+    alignParentModificationTime(parent);
+
+    assertThat(readModifiedMillis(file)).isEqualTo(writeMillis);
+  }
+
+  /** Sets the parent's modification time to the status change time of {@code directory}. */
+  private static void alignParentModificationTime(Path directory) throws IOException {
+    var changeTime = (FileTime) Files.getAttribute(directory, "unix:ctime");
+    Files.setLastModifiedTime(directory.getParent(), changeTime);
   }
 
   @Test

@@ -8,6 +8,7 @@ import io.sunlog.node.storage.FileSystem.FileId;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
@@ -225,8 +226,8 @@ final class ExternalMark implements Closeable {
   }
 
   /**
-   * Returns whether the mark belongs to an existing directory with another path. This one is then a
-   * volume snapshot that is mounted beside it.
+   * Returns whether the mark belongs to another existing directory. This one is then a volume
+   * snapshot that is mounted beside it.
    */
   boolean belongsToOtherDirectory() {
     if (runtimeDirectory == null) {
@@ -234,7 +235,8 @@ final class ExternalMark implements Closeable {
     }
     try {
       String path = RuntimeDirectory.readDataPath(Path.of(runtimeDirectory.getPath(computeName())));
-      return !path.equals(dataDirectory.getPath("")) && RuntimeDirectory.hasIdentityFile(path);
+      return RuntimeDirectory.hasIdentityFile(path)
+          && !Files.isSameFile(Path.of(path), Path.of(dataDirectory.getPath("")));
     } catch (IOException e) {
       logFailure(e);
       return false;

@@ -8,6 +8,7 @@ import io.sunlog.core.disk.DiskRequest;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.Payload;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -16,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -74,6 +76,10 @@ class ExternalMarkTest {
         "without birth times, a mark belongs to one path");
 
     assertInspectionFindsRollback(moved);
+    if (moved) {
+      Files.createSymbolicLink(root.resolve("inspected"), dataDirectory);
+      assertThat(inspectDamage(root, root.resolve("unit"))).hasSize(1);
+    }
   }
 
   @Test
@@ -109,9 +115,12 @@ class ExternalMarkTest {
 
   @Test
   void offlineCommandOfRootReadsTheDirectoryOfTheDataOwner() throws IOException {
-    assumeTrue(Files.getAttribute(root, "unix:uid").equals(0), "only root can change an owner");
     Path identity = dataDirectory.resolve(FileKind.IDENTITY.getName());
-    Files.setAttribute(identity, "unix:uid", 1);
+    try {
+      Files.setAttribute(identity, "unix:uid", 1);
+    } catch (FileSystemException e) {
+      Assumptions.abort("this process cannot change a file's owner: " + e.getMessage());
+    }
     Files.setAttribute(runtimeDirectory, "unix:uid", 1);
     Path ownerDirectory =
         Files.move(

@@ -93,6 +93,7 @@ public final class DiskMonitor {
   /** Records a revert to {@code snapshot}. A forked log can reach its former position again. */
   public void observeRevert(DiskMonitor snapshot) {
     observeAlteration(Alteration.BLOCK_LEVEL_ROLLBACK);
+    repairTarget = null;
     reverted |= getDurablePosition().isAfter(snapshot.getDurablePosition());
   }
 

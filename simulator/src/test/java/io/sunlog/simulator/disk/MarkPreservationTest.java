@@ -75,14 +75,14 @@ class MarkPreservationTest {
     }
   }
 
-  @Test
-  void corruptMarkStaysEvidenceIfItsStartCrashes() throws IOException {
+  @ParameterizedTest
+  @EnumSource(names = {"OLDER_SNAPSHOT_WITH_CORRUPT_MARK", "OLDER_SNAPSHOT_WITH_CORRUPT_RECORD"})
+  void corruptMarkStaysEvidenceIfItsStartCrashes(Fault fault) throws IOException {
     boolean crashed = true;
     for (int operationCount = 0; crashed; operationCount++) {
       MemoryFileSystem runtimeDirectory = marks.copy();
       runtimeDirectory.deleteFile(findFileNames(runtimeDirectory, "latest-mark-").getFirst());
-      MemoryFileSystem backup =
-          injectFault(Fault.OLDER_SNAPSHOT_WITH_CORRUPT_MARK, runtimeDirectory);
+      MemoryFileSystem backup = injectFault(fault, runtimeDirectory);
       backup.scheduleCrash(operationCount);
       try {
         openStorage(backup, runtimeDirectory).close();
