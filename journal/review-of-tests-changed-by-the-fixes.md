@@ -55,6 +55,18 @@ Seed 1392 failed once, with a promotion just after several machines' clocks had 
 | `change_superseded_by_earlier_term_change.py --ticket` | `--late-heal` keeps the partition through the first step again. An isolated leader now issues no ticket, so the script repeats that step at the successor, as a client does. A refusal now fails the script |
 | `ReplayTest`, 5 s of load | The backlog of 4,096 depends on the schedule: e15b2a44 misses it in 2 of 12 seeds, and the present code in 3. There the slow disk yields the election for 3 s (HANG-9) to peers whose campaigns the test drops; without that rule all 12 pass. A new case stops the replay at the election, and requires 4,096. Writes resume 2.7 s after the election there, so only the other cases have the bound of 2.5 s |
 
+## Changes from c02799f8 to decec881
+
+A reviewer who wrote none of them (a model) read them, and judged five weaker.
+
+| Test | Result |
+|---|---|
+| `chmodOfAParentDirectoryIsNoEdit` gained a wait | Its case without the wait is an expected failure of WRONG-62 |
+| `corruptMarkStaysEvidenceIfItsStartCrashes` lost its single flipped bit | It has both cases |
+| `majorityOfAnotherFormationDoesNotStopReplicasThatHaveALeader` allowed a late stop | It checks the replicas again at its end |
+| `DiskMonitor` kept a repair's target through a revert | A revert clears it |
+| `restored_cluster_restart_needs_recovery.py` passes without a sale | Unchanged: it does not check that the sale was deferred deliberately |
+
 ## Testers' scripts whose set-up no longer holds
 
 | Script | Cause | Replacement |

@@ -14,6 +14,7 @@ import io.sunlog.simulator.cluster.SimulatedReplica;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A follower that withholds its vote must be usable as a proxy. */
 class ProxyFallbackTest extends LivenessScenario {
@@ -79,6 +80,23 @@ class ProxyFallbackTest extends LivenessScenario {
     startWithRefusingProxies(ReplicaSets.of(VIRGINIA_1));
 
     assertThat(measureLongestWriteGap(ofSeconds(20), VIRGINIA_2)).isLessThan(ofSeconds(4));
+  }
+
+  @Test
+  @ExpectedToFail(value = "HANG-103", withExceptions = AssertionError.class)
+  void gatewayLeavesAProxyThatAnswersOnlyReads() {
+    startWithRefusingProxies(ReplicaSets.EMPTY);
+    network.rewriteMessagesFrom(
+        ReplicaSets.of(VIRGINIA_1),
+        message ->
+            message instanceof Message.ProxyResults reply
+                    && reply.results().stream()
+                        .anyMatch(result -> result.outcome() instanceof Outcome.Written)
+                ? refuseResults(message)
+                : message);
+    var _ = pollSeat(VIRGINIA_2);
+
+    assertThat(measureLongestWriteGap(ofSeconds(20), VIRGINIA_2)).isLessThan(MAX_WRITE_GAP);
   }
 
   @Test
