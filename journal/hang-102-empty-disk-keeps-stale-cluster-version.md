@@ -4,4 +4,6 @@ An independent tester of the formation fixes (a model) found it with `empty_disk
 
 **Cause.** `VersionGuard.handleReport` enables any admitted peer's version, and a change of the formation id does not undo that.
 
-No fix was tried, and only the script shows it.
+No fix was tried.
+
+**Test.** `MixedProtocolTest.emptyDiskDiscardsTheClusterVersionOfAStaleDirectory` is expected to fail: as the leader, the replica sends a field of protocol 3. Its control, `emptyDiskSendsProtocol2AfterAStaleDirectoryOfProtocol2`, passes.

@@ -138,7 +138,7 @@ public final class FormationGuard {
         heartbeat.serving()
             || countHolders(heartbeat.formationId()) > context.getReplicaCount() / 2;
     if (mayJoinGeneration(heartbeat.generation())) {
-      return isClustersFormation || isUndisputed(report);
+      return isClustersFormation || isUndisputed(report) || (hasEntries && hasIdWithoutHolder());
     }
     if (hasOnlyCopiedId()
         && (heartbeat.generation() == metadata.getGeneration()
@@ -164,6 +164,13 @@ public final class FormationGuard {
           ProtocolEvent.OTHER_FORMATION_DETECTED, describeConflict(sender, heartbeat));
     }
     return false;
+  }
+
+  /** Returns whether this empty disk has copied an id that no peer with entries still reports. */
+  private boolean hasIdWithoutHolder() {
+    return metadata.getGeneration() > 0
+        && hasOnlyCopiedId()
+        && countHolders(metadata.getFormationId()) == 0;
   }
 
   /** The winner of a repeated first election may have missed the id of the interrupted one. */

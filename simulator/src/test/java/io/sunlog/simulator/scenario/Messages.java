@@ -9,6 +9,7 @@ import io.sunlog.simulator.cluster.Envelope;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /** Predicates and rewriters for the simulated network's rules. */
 final class Messages {
@@ -46,6 +47,20 @@ final class Messages {
 
   /** Rewrites a heartbeat reply to that of a replica that supports only protocol 2. */
   static Message reportProtocol2(Message message) {
+    return rewriteVersions(message, 2, UnaryOperator.identity());
+  }
+
+  /** Rewrites a heartbeat reply with the enabled protocol 2 to one with the enabled protocol 3. */
+  static Message reportEnabledProtocol3(Message message) {
+    return rewriteVersions(
+        message,
+        3,
+        enabled ->
+            enabled.protocol() == 2 ? new ClusterVersion(3, enabled.stateMachine()) : enabled);
+  }
+
+  private static Message rewriteVersions(
+      Message message, int supportedProtocol, UnaryOperator<ClusterVersion> enabledRewriter) {
     if (!(message instanceof Message.HeartbeatReply reply)) {
       return message;
     }
@@ -60,8 +75,8 @@ final class Messages {
             versions.minProtocol(),
             versions.dataDirectoryFormat(),
             versions.backupFormat(),
-            new ClusterVersion(2, versions.supported().stateMachine()),
-            versions.enabled()),
+            new ClusterVersion(supportedProtocol, versions.supported().stateMachine()),
+            enabledRewriter.apply(versions.enabled())),
         reply.disk(),
         reply.term(),
         reply.withholdingNanos(),

@@ -26,6 +26,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -34,6 +35,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class MixedProtocolTest extends LivenessScenario {
   private static final long START_CLOCK_MICROS = 1_800_000_000_000_000L;
   private static final long PROTOCOL_2_INDEXES_PER_TERM = 60_000_000;
+  private static final long STALE_FORMATION_ID = 55;
 
   private boolean upgraded;
   private int upgradedReplicas = ReplicaSets.EMPTY;
@@ -285,6 +287,60 @@ class MixedProtocolTest extends LivenessScenario {
     long firstId = formAndUpgradeCluster(SEED);
 
     assertThat(formAndUpgradeCluster(SEED + 1)).isNotEqualTo(firstId);
+  }
+
+  @Test
+  @ExpectedToFail(value = "HANG-102", withExceptions = AssertionError.class)
+  void emptyDiskDiscardsTheClusterVersionOfAStaleDirectory() {
+    assertEmptyDiskSendsProtocol2AfterStaleDirectory(Messages::reportEnabledProtocol3);
+  }
+
+  @Test
+  void emptyDiskSendsProtocol2AfterAStaleDirectoryOfProtocol2() {
+    assertEmptyDiskSendsProtocol2AfterStaleDirectory(Messages::reportProtocol2);
+  }
+
+  /** The empty london-2 first meets london-1 alone, whose replies {@code staleRewriter} changes. */
+  private void assertEmptyDiskSendsProtocol2AfterStaleDirectory(
+      UnaryOperator<Message> staleRewriter) {
+    startProtocol2Cluster();
+    sellSeat(TOKYO_1, SEAT);
+    applyToReplicas(SimulatedReplica::killProcess, getAllReplicas());
+    getReplica(LONDON_2).wipeDisk();
+    cluster.runFor(ofSeconds(1));
+    network.rewriteMessages(message -> staleRewriter.apply(swapFormationId(message)));
+    applyToReplicas(SimulatedReplica::startProcess, LONDON_1, LONDON_2);
+    cluster.runFor(ofSeconds(3));
+    getReplica(LONDON_1).killProcess();
+    cluster.runFor(ofSeconds(1));
+
+    network.rewriteMessagesFrom(~ReplicaSets.of(LONDON_2), Messages::reportProtocol2);
+    applyToReplicas(SimulatedReplica::startProcess, getReplicasExcept(LONDON_2));
+    cluster.runFor(ofSeconds(10));
+    moveLeader(LONDON_2);
+    List<Envelope> replies =
+        recordMessages(
+            Messages.isFrom(LONDON_2).and(Messages.hasType(Message.HeartbeatReply.class)));
+    getReplica(SEOUL).killProcess();
+    cluster.runFor(ofSeconds(5));
+
+    assertThat(
+            replies.stream()
+                .map(
+                    envelope ->
+                        ((Message.HeartbeatReply) envelope.message()).unreachableLogTimeMillis()
+                            != 0)
+                .distinct())
+        .as("a reply has unreachableLogTimeMillis, which needs protocol 3")
+        .containsOnly(false);
+  }
+
+  /** Swaps the ids 0 and {@link #STALE_FORMATION_ID}, so that london-1 admits the copied one. */
+  private static Message swapFormationId(Message message) {
+    return message instanceof Message.Heartbeat heartbeat && heartbeat.generation() > 0
+        ? heartbeat.withFormation(
+            heartbeat.formationId() ^ STALE_FORMATION_ID, heartbeat.generation())
+        : message;
   }
 
   private long formAndUpgradeCluster(long seed) {

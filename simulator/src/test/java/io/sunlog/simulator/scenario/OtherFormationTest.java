@@ -181,13 +181,11 @@ class OtherFormationTest extends Scenario {
   }
 
   @Test
-  @ExpectedToFail(value = "HANG-100", withExceptions = AssertionError.class)
   void emptyDisksLeaveARemovedFormationForARecoveredSurvivor() throws IOException {
     assertEmptyDisksJoinRecoveredSurvivor(true);
   }
 
   @Test
-  @ExpectedToFail(value = "HANG-100", withExceptions = AssertionError.class)
   void emptyDisksLeaveARemovedFormationThatStartedFirst() throws IOException {
     assertEmptyDisksJoinRecoveredSurvivor(false);
   }
