@@ -100,6 +100,10 @@ public final class DirectoryInspector implements Closeable {
           if (!mark.belongsToOtherDirectory()) {
             mark.verifyLog(log);
           }
+          if (mark.hasOwnMarkFile()) {
+            // The name without a birth time could match the mark of an earlier disk.
+            break;
+          }
         }
       }
     }

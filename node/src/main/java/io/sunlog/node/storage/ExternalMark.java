@@ -282,8 +282,13 @@ final class ExternalMark implements Closeable {
     if (earlierMark != null && earlierMark.name().equals(name)) {
       return !earlierMark.reached();
     }
+    return hasOwnMarkFile();
+  }
+
+  boolean hasOwnMarkFile() throws IOException {
+    String name = computeName();
     try {
-      return runtimeDirectory.listFiles().contains(name);
+      return runtimeDirectory != null && runtimeDirectory.listFiles().contains(name);
     } catch (IOException e) {
       logFailure(e);
       return false;

@@ -89,6 +89,28 @@ class ExternalMarkTest {
     assertInspectionFindsRollback(false);
   }
 
+  @Test
+  void inspectionIgnoresTheMarkOfAnEarlierDiskWithoutBirthTimes() throws IOException {
+    String identityName = FileKind.IDENTITY.getName();
+    assumeTrue(
+        LocalFileSystem.open(dataDirectory).getFileId(identityName).birthTimeNanos()
+            != FileSystem.FileId.UNKNOWN_BIRTH_TIME);
+    dataDirectory = root.resolve("inspected");
+    byte[] metadata = Arrays.copyOf(new byte[] {2, 3}, 512);
+    omitsBirthTimes = true;
+    startAndWrite(root, metadata, 1);
+    Path segment = dataDirectory.resolve(FileKind.LOG.getName(1));
+    byte[] content = Files.readAllBytes(segment);
+    startAndWrite(root, metadata, 20);
+    // The new disk has a shorter log, and its identity file has the same inode number.
+    Files.write(segment, content);
+    SyncedTailFile.deleteFile(LocalFileSystem.open(dataDirectory));
+    omitsBirthTimes = false;
+    startAndWrite(root, metadata, 1);
+
+    assertThat(inspectDamage(root)).isEmpty();
+  }
+
   private void assertInspectionFindsRollback(boolean moved) throws IOException {
     dataDirectory = root.resolve("inspected");
     Path unitParent = Files.createDirectory(root.resolve("unit"));

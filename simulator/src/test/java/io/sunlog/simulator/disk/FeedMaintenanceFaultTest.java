@@ -2,6 +2,7 @@ package io.sunlog.simulator.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.sunlog.core.disk.DiskRequest;
 import io.sunlog.core.log.AppliedEntry;
@@ -21,6 +22,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Faults during the retention, the fsync and the repair of feed segments. */
 class FeedMaintenanceFaultTest {
@@ -163,6 +165,17 @@ class FeedMaintenanceFaultTest {
 
     assertThatCode(fixture.storage::runMaintenance)
         .hasMessageContainingAll("is full; free space and restart", TRANSLATED_ERROR);
+  }
+
+  @Test
+  @ExpectedToFail(value = "OTHER-64", withExceptions = AssertionError.class)
+  void expiredRecordsAreNoDamageIfTheRetainedIndexCannotBeSaved() throws IOException {
+    StorageFixture fixture = writeFeedWithTranslatedError(() -> true);
+    var _ = catchThrowable(fixture.storage::runMaintenance);
+
+    disk.killProcess();
+
+    assertNoDamage();
   }
 
   private interface DiskCondition {

@@ -67,6 +67,7 @@ class OtherFormationTest extends Scenario {
     assertAllReplicasRun();
     assertThat(getReporters(OTHER_FORMATION_DETECTED)).filteredOn(id -> id == SEOUL).hasSize(5);
     assertWritesResume(getReplicasExcept(majority));
+    assertAllReplicasRun();
   }
 
   @ParameterizedTest(name = "generation {0}")

@@ -117,6 +117,30 @@ class UnreadSettingsTest extends Scenario {
     assertThat(getPinnedQuorum(LONDON_1)).isEqualTo(4);
   }
 
+  @Test
+  @ExpectedToFail(value = "WRONG-73", withExceptions = AssertionError.class)
+  void pinHoldsOnTheRunningValueAlthoughTheFilesDateIsAmbiguous() {
+    startCluster();
+    getReplica(LONDON_1).killProcess();
+    editFile(LONDON_1, 4);
+    for (int peer : getReplicasExcept(LONDON_1)) {
+      network.cutLink(LONDON_1, peer);
+    }
+    getReplica(LONDON_1).startProcess();
+    cluster.runFor(ofSeconds(8));
+    pinQuorum();
+    editFile(LONDON_1, 7);
+
+    network.healAllLinks();
+    for (int peer : getReplicasExcept(LONDON_1)) {
+      network.delayOneWay(LONDON_1, peer, ofMillis(800));
+      network.delayOneWay(peer, LONDON_1, ofMillis(800));
+    }
+    cluster.runFor(ofSeconds(20));
+
+    assertThat(getPinnedQuorum(LONDON_1)).isEqualTo(7);
+  }
+
   private void pinShortlyAfterEditOfStoppedReplica() {
     startCluster();
     getReplica(LONDON_1).killProcess();
