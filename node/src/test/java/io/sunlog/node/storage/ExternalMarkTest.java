@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ExternalMarkTest {
   @TempDir Path root;
@@ -109,6 +110,18 @@ class ExternalMarkTest {
     startAndWrite(root, metadata, 1);
 
     assertThat(inspectDamage(root)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(value = "LOSS-53", withExceptions = AssertionError.class)
+  void inspectionFindsARollbackOfAMovedDirectoryWhosePathIsReused() throws IOException {
+    assertInspectionFindsRollback(true);
+    Path movedDirectory = dataDirectory;
+    dataDirectory = root.resolve("inspected");
+    startAndWrite(root.resolve("unit"), Arrays.copyOf(new byte[] {2, 3}, 512), 1);
+    dataDirectory = movedDirectory;
+
+    assertThat(inspectDamage(root, root.resolve("unit"))).hasSize(1);
   }
 
   private void assertInspectionFindsRollback(boolean moved) throws IOException {

@@ -68,6 +68,19 @@ class CampaignTest {
   }
 
   @Test
+  @ExpectedToFail(value = "HANG-105", withExceptions = AssertionError.class)
+  void writesResumeInTheUntracedSeeds() {
+    assertThat(List.of(64_003_481L, 64_010_608L, 64_017_515L))
+        .allSatisfy(seed -> assertThat(Simulation.runSeed(seed).violation()).isNull());
+  }
+
+  @Test
+  @ExpectedToFail(value = "LOSS-54", withExceptions = AssertionError.class)
+  void rolledBackReplicaVotesOnlyAfterItsRepair() {
+    assertThat(Simulation.runSeed(64_011_472).violation()).isNull();
+  }
+
+  @Test
   void replaysSeedExactly() {
     for (long seed = 1; seed <= 8; seed++) {
       List<String> firstTrace = new ArrayList<>();

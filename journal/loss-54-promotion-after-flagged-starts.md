@@ -1,0 +1,11 @@
+# LOSS-54: a promotion after two flagged starts and a rollback (suspected)
+
+**Found by** the simulator, in seed 64011472, as `INVALID_PROMOTION`. The run ends there, and shows no loss.
+
+**How it showed.** A corrupt snapshot flagged a replica. It started twice without rejoining, and its volume was then rolled back without a reboot. It later cleared its flag without a rejoin entry.
+
+**Cause.** Not established. By reading, the rollback restored the directory from before the corruption, and the replica repaired it to that directory's mark. That is safe if the flagged starts promised nothing. `DiskMonitor` forgets the original state at the second flagged start, so it would report this falsely.
+
+**Open.** The monitor is unchanged, because that reading was not confirmed.
+
+**Test.** `CampaignTest.rolledBackReplicaVotesOnlyAfterItsRepair` is expected to fail. A change of the schedule can make it pass.
