@@ -215,6 +215,37 @@ class OtherFormationTest extends Scenario {
     assertRecoverySucceedsAfterRemovalOfStaleDirectory();
   }
 
+  @Test
+  @ExpectedToFail(value = "HANG-104", withExceptions = AssertionError.class)
+  void emptyDisksReturnToASurvivorThatStartedOnAnEmptyDirectory() {
+    startClusterWithSnapshots();
+    long formationId = readFormationId();
+    stopClusterAndWipeSevenDisks();
+    applyToReplicas(SimulatedReplica::startProcess, getReplicasExcept(TOKYO_1));
+    cluster.runFor(ofSeconds(3));
+    network.dropMessages(isTo(TOKYO_1));
+    rewriteFormation(OTHER_FORMATION_ID, 60_000, TOKYO_1);
+    getReplica(TOKYO_1).startProcess();
+    cluster.runFor(ofSeconds(3));
+
+    SimulatedReplica survivor = getReplica(LONDON_1);
+    survivor.killProcess();
+    MemoryFileSystem survivorDirectory = survivor.copyDisk();
+    survivor.wipeDisk();
+    cluster.runFor(ofSeconds(1));
+    survivor.startProcess();
+    cluster.runFor(ofSeconds(5));
+    survivor.rollBackDisk(survivorDirectory);
+    cluster.runFor(ofSeconds(1));
+    survivor.startProcess();
+    cluster.runFor(ofSeconds(3));
+    wipeAndRestartStaleReplica();
+
+    awaitOk(cluster.submitRequest(LONDON_1, new Recover(true)));
+    cluster.awaitReady();
+    assertThat(readFormationId()).isEqualTo(formationId);
+  }
+
   private void stopClusterAndWipeSevenDisks() {
     applyToReplicas(SimulatedReplica::killProcess, getAllReplicas());
     cluster.acceptRecoveryLoss();
@@ -230,15 +261,19 @@ class OtherFormationTest extends Scenario {
     cluster.runFor(ofSeconds(3));
     getReplica(LONDON_1).startProcess();
     cluster.runFor(ofSeconds(3));
+    wipeAndRestartStaleReplica();
+
+    awaitOk(cluster.submitRequest(LONDON_1, new Recover(true)));
+    cluster.awaitReady();
+    assertThat(readFormationId()).isNotIn(OTHER_FORMATION_ID, UNKNOWN_FORMATION_ID);
+  }
+
+  private void wipeAndRestartStaleReplica() {
     getReplica(TOKYO_1).wipeDisk();
     cluster.runFor(ofSeconds(1));
     network.releaseAllRules();
     getReplica(TOKYO_1).startProcess();
     cluster.runFor(ofSeconds(5));
-
-    awaitOk(cluster.submitRequest(LONDON_1, new Recover(true)));
-    cluster.awaitReady();
-    assertThat(readFormationId()).isNotIn(OTHER_FORMATION_ID, UNKNOWN_FORMATION_ID);
   }
 
   private void startClusterWithSnapshots() {
