@@ -139,3 +139,9 @@ Six planted bugs survived after the fixes, and one exhausted its test's heap. No
 | `slow-link-not-bypassed` | Only the direction to the leader is slow, so the gateway does not lag |
 | `reported-sender-without-reply-ignored`, `conflict-test-without-timeout`, `ramp-counts-as-overload` | A unit test of the rule |
 | `regional-answers-unbounded` | 32 MiB of answers, which fit in the heap |
+
+## Planted bugs that survive
+
+At 57f1771a, neither the scenarios nor the seeds caught these: `lost-own-entries-ignored`, `catch-up-hides-better-leader`, `remaining-time-from-own-log-time`, `catch-up-slower-than-log`, `catch-up-source-kept`.
+Their tests no longer depend on those rules; why was not traced. The run at ec9c69fd hid this, because an expected failure that had begun to pass counted as a catch.
+`retained-index-not-saved` survived too, because a second call saves that index. It now removes both.
