@@ -1,10 +1,12 @@
-# LOSS-54: a promotion after two flagged starts and a rollback (suspected)
+# LOSS-54: an invalid promotion after a rollback (suspected)
 
 **Found by** the simulator, in seed 64011472, as `INVALID_PROMOTION`. The run ends there, and shows no loss.
 
 **How it showed.** A corrupt snapshot flagged a replica. It started twice without rejoining, and its volume was then rolled back without a reboot. It later cleared its flag without a rejoin entry.
 
 **Cause.** Not established. By reading, the rollback restored the directory from before the corruption, and the replica repaired it to that directory's mark. That is safe if the flagged starts promised nothing. `DiskMonitor` forgets the original state at the second flagged start, so it would report this falsely.
+
+Two more of the 60,000 seeds from 64000000 have this violation. In 64051712, a start on a wiped disk is killed at once, before the rollback. In 64053911, a leader is rolled back 19 ms after its election, and is promoted just after it installs a snapshot. The reading above does not explain that seed.
 
 **Open.** The monitor is unchanged, because that reading was not confirmed.
 
