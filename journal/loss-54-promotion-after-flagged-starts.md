@@ -6,7 +6,7 @@
 
 **Cause.** Not established. By reading, the rollback restored the directory from before the corruption, and the replica repaired it to that directory's mark. That is safe if the flagged starts promised nothing. `DiskMonitor` forgets the original state at the second flagged start, so it would report this falsely.
 
-Two more of the 60,000 seeds from 64000000 have this violation. In 64051712, a start on a wiped disk is killed at once, before the rollback. In 64053911, a leader is rolled back 19 ms after its election, and is promoted just after it installs a snapshot. The reading above does not explain that seed.
+Four more of the 100,000 seeds from 64000000 have this violation. 64071931 and 64082186 are untraced. In 64051712, a start on a wiped disk is killed at once, before the rollback. In 64053911, a leader is rolled back 19 ms after its election, and is promoted just after it installs a snapshot. The reading above does not explain that seed.
 
 **Open.** The monitor is unchanged, because that reading was not confirmed.
 

@@ -142,6 +142,6 @@ Six planted bugs survived after the fixes, and one exhausted its test's heap. No
 
 ## Planted bugs that survive
 
-At 57f1771a, neither the scenarios nor the seeds caught these: `lost-own-entries-ignored`, `catch-up-hides-better-leader`, `remaining-time-from-own-log-time`, `catch-up-slower-than-log`, `catch-up-source-kept`.
+At 57f1771a, 514 of 523 were caught. Neither the scenarios nor the seeds caught these: `lost-own-entries-ignored`, `catch-up-hides-better-leader`, `remaining-time-from-own-log-time`, `catch-up-slower-than-log`, `catch-up-source-kept`, `start-forgets-size-retention`, `converted-prefix-is-gap`, `stall-restarts-candidate-wait`.
 Their tests no longer depend on those rules; why was not traced. The run at ec9c69fd hid this, because an expected failure that had begun to pass counted as a catch.
 `retained-index-not-saved` survived too, because a second call saves that index. It now removes both.
