@@ -2,6 +2,7 @@ package io.sunlog.core.state;
 
 import static io.sunlog.core.support.Invariants.checkInvariant;
 
+import io.sunlog.core.legacy.LegacyMetadata;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.message.DiskMark;
 import io.sunlog.core.message.PeerEvidence.EntryDigest;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * <p>It holds no vote, because a replica never votes in the term in which it started.
  */
 public final class Metadata {
-  private static final byte FORMAT_VERSION = 2;
+  private static final byte FORMAT_VERSION = 3;
   private static final byte MIN_FORMAT_VERSION = 1;
 
   /** A recovery raises the term by at least this much, and any other election by 1 or 2. */
@@ -95,6 +96,10 @@ public final class Metadata {
         "the data directory belongs to a cluster of %d replicas, not %d",
         storedCount,
         replicaCount);
+    if (version <= LegacyMetadata.MAX_FORMAT_VERSION) {
+      copyLegacyFields(LegacyMetadata.decodeFields(input, version, replicaCount));
+      return;
+    }
     term = input.getLong();
     generation = input.getLong();
     unanimousVoteTerm = input.getLong();
@@ -103,30 +108,42 @@ public final class Metadata {
     rejoin = new LogPosition(input.getLong(), input.getLong());
     startMark = input.get() != 0 ? readMark(input) : null;
     Arrays.setAll(peerMarks, _ -> readMark(input));
-    if (version >= 2) {
-      copied = input.get() != 0;
-      requiredPosition = new LogPosition(input.getLong(), input.getLong());
-      for (int remaining = input.get(); remaining > 0; remaining--) {
-        termBoundaries.add(new LogPosition(input.getLong(), input.getLong()));
-      }
-      // The previous release ignores these bytes, and does not write them.
-      clusterFormed = input.hasRemaining() && input.get() != 0;
-      ownTail = input.hasRemaining() && input.get() == 1;
+    copied = input.get() != 0;
+    requiredPosition = new LogPosition(input.getLong(), input.getLong());
+    for (int remaining = input.get(); remaining > 0; remaining--) {
+      termBoundaries.add(new LogPosition(input.getLong(), input.getLong()));
     }
-    lastOrdinaryTerm = input.hasRemaining() ? input.getLong() : term;
-    if (input.hasRemaining()) {
-      wallClockOffsetMillis = input.getLong();
-    }
-    if (input.hasRemaining()) {
-      uncomparedIndex = input.getLong();
-    }
-    if (input.hasRemaining()) {
-      formationId = input.getLong();
-    }
-    for (int remaining = input.hasRemaining() ? input.get() : 0; remaining > 0; remaining--) {
+    clusterFormed = input.get() != 0;
+    ownTail = input.get() != 0;
+    lastOrdinaryTerm = input.getLong();
+    wallClockOffsetMillis = input.getLong();
+    uncomparedIndex = input.getLong();
+    formationId = input.getLong();
+    for (int remaining = input.get(); remaining > 0; remaining--) {
       snapshotDigests.add(
           new EntryDigest(new LogPosition(input.getLong(), input.getLong()), input.getLong()));
     }
+  }
+
+  private void copyLegacyFields(LegacyMetadata legacy) {
+    term = legacy.term();
+    generation = legacy.generation();
+    unanimousVoteTerm = legacy.unanimousVoteTerm();
+    commitIndex = legacy.commitIndex();
+    flagged = legacy.flagged();
+    rejoin = legacy.rejoin();
+    startMark = legacy.startMark();
+    Arrays.setAll(peerMarks, legacy.peerMarks()::get);
+    copied = legacy.copied();
+    requiredPosition = legacy.requiredPosition();
+    termBoundaries.addAll(legacy.termBoundaries());
+    clusterFormed = legacy.clusterFormed();
+    ownTail = legacy.ownTail();
+    lastOrdinaryTerm = legacy.lastOrdinaryTerm();
+    wallClockOffsetMillis = legacy.wallClockOffsetMillis();
+    uncomparedIndex = legacy.uncomparedIndex();
+    formationId = legacy.formationId();
+    snapshotDigests.addAll(legacy.snapshotDigests());
   }
 
   /** Returns the saved cluster time minus the wall clock's time, or 0. */
@@ -408,7 +425,7 @@ public final class Metadata {
     peerMarksChanged = false;
     ByteBuffer output =
         ByteBuffer.allocate(
-            MARK_BYTES * (peerMarks.length + termBoundaries.size() + snapshotDigests.size() + 6));
+            MARK_BYTES * (peerMarks.length + termBoundaries.size() + snapshotDigests.size() + 12));
     output.put(FORMAT_VERSION).put((byte) peerMarks.length);
     output.putLong(term).putLong(generation).putLong(unanimousVoteTerm).putLong(commitIndex);
     output.put((byte) (flagged ? 1 : 0)).putLong(rejoin.term()).putLong(rejoin.index());
@@ -423,26 +440,16 @@ public final class Metadata {
     output.putLong(requiredPosition.term()).putLong(requiredPosition.index());
     output.put((byte) termBoundaries.size());
     termBoundaries.forEach(boundary -> output.putLong(boundary.term()).putLong(boundary.index()));
-    boolean hasFormationId = uncomparedIndex != 0 || formationId != 0 || !snapshotDigests.isEmpty();
-    boolean hasOffset = wallClockOffsetMillis != 0 || hasFormationId;
-    if (clusterFormed || ownTail || lastOrdinaryTerm != term || hasOffset) {
-      output.put((byte) (clusterFormed ? 1 : 0)).put((byte) (ownTail ? 1 : 0));
-    }
-    if (lastOrdinaryTerm != term || hasOffset) {
-      output.putLong(lastOrdinaryTerm);
-    }
-    if (hasOffset) {
-      output.putLong(wallClockOffsetMillis);
-    }
-    if (hasFormationId) {
-      output.putLong(uncomparedIndex).putLong(formationId);
-    }
-    if (!snapshotDigests.isEmpty()) {
-      output.put((byte) snapshotDigests.size());
-      for (EntryDigest entry : snapshotDigests) {
-        output.putLong(entry.position().term()).putLong(entry.position().index());
-        output.putLong(entry.digest());
-      }
+    output.put((byte) (clusterFormed ? 1 : 0));
+    output.put((byte) (ownTail ? 1 : 0));
+    output.putLong(lastOrdinaryTerm);
+    output.putLong(wallClockOffsetMillis);
+    output.putLong(uncomparedIndex);
+    output.putLong(formationId);
+    output.put((byte) snapshotDigests.size());
+    for (EntryDigest entry : snapshotDigests) {
+      output.putLong(entry.position().term()).putLong(entry.position().index());
+      output.putLong(entry.digest());
     }
     return Arrays.copyOf(output.array(), output.position());
   }
