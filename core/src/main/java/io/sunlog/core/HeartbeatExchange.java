@@ -102,7 +102,7 @@ record HeartbeatExchange(
 
   /** Only a leader has a bound for every replica, from the commit of its first entry on. */
   private long computeUnreachableLogTime(Message.Heartbeat heartbeat) {
-    return leaderRole.isLeading() && context.isProtocolEnabled(3)
+    return leaderRole.isLeading()
         ? local.peers().getLogTimes().computeUnreachableBound(heartbeat.roundTripMicros())
         : 0;
   }

@@ -59,7 +59,7 @@ final class BackupFormat {
   @SuppressWarnings("EnumOrdinal") // A test pins the codes.
   static void writeRecord(DataOutputStream output, AppliedEntry record) throws IOException {
     output.writeByte(record.disposition().ordinal());
-    writeBytes(output, record.entry().convertToProtocol2().getEncoded());
+    writeBytes(output, record.entry().getEncoded());
     writeBytes(output, record.result());
   }
 

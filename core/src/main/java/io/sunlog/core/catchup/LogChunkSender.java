@@ -63,9 +63,7 @@ public final class LogChunkSender {
       context.sendMessage(
           peer,
           new Message.SnapshotOffer(
-              local.terms().getTerm(),
-              snapshot,
-              context.isProtocolEnabled(3) ? snapshotter.getLastEntryDigest() : null));
+              local.terms().getTerm(), snapshot, snapshotter.getLastEntryDigest()));
     } else if (fromIndex > throughIndex) {
       sendChunk(peer, fromIndex, List.of());
     } else if (requester.pendingReads.size() < TransferPacer.MAX_PENDING_REQUESTS

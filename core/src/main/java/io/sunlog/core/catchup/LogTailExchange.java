@@ -180,7 +180,6 @@ public final class LogTailExchange {
     Message.Heartbeat heartbeat = peers.getLastHeartbeat(peer);
     return heartbeat != null
         && peers.getRoundTripMicros(peer) != Observation.UNREACHABLE
-        && peers.supportsProtocol(peer, 3)
         && heartbeat.lastPosition().isAfter(log.getLastPosition());
   }
 

@@ -25,7 +25,6 @@ public final class ReplicaContext {
   private long wallTimeMillis;
   private boolean flushRequested;
   private long flushDeadlineNanos;
-  private int enabledProtocol = Versions.MIN_PROTOCOL;
 
   public ReplicaContext(
       ReplicaOptions options, RandomGenerator random, Effects effects, ClockReading now) {
@@ -208,11 +207,7 @@ public final class ReplicaContext {
    * {@code version}. No older release can take part from then on.
    */
   public boolean isProtocolEnabled(int version) {
-    return enabledProtocol >= version;
-  }
-
-  public void enableProtocol(int version) {
-    enabledProtocol = Math.max(enabledProtocol, version);
+    return Versions.MIN_PROTOCOL >= version;
   }
 
   public Limits getLimits() {

@@ -160,7 +160,7 @@ public final class AppliedState {
         clusterVersion = next;
       }
       case Payload.Recovery _ -> {
-        // A snapshot of an earlier protocol omits them, and all replicas must have the same state.
+        // Snapshots of protocol 2 omitted them, and all replicas must have the same state.
         if (clusterVersion.protocol() >= 3) {
           lostIndexes = LostIndexes.addRange(lostIndexes, entry.getPreviousIndex() + 1, index - 1);
         }

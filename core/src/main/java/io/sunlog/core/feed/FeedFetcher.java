@@ -6,7 +6,6 @@ import io.sunlog.core.disk.DiskRequest;
 import io.sunlog.core.log.FeedExtent;
 import io.sunlog.core.log.IndexSet;
 import io.sunlog.core.message.Message;
-import io.sunlog.core.peer.PeerTable;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.transfer.TransferPacer;
 import io.sunlog.core.transfer.TransferTimer;
@@ -17,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  * first. Then the newest do, so the transfer ends where this replica's retention does.
  */
 final class FeedFetcher {
-  private static final int MAX_READ_COUNT = 10_000;
 
   private static final class Transfer {
     final IndexSet.Range gap;
@@ -32,8 +30,7 @@ final class FeedFetcher {
 
   private final ReplicaContext context;
   private final PeerFeeds peerFeeds;
-  private final PeerTable peers;
-  private final RemoteFeedReads remoteReads;
+
   private final TransferTimer timer;
   private int source = Membership.NO_REPLICA;
   private TransferPacer pacer;
@@ -41,12 +38,10 @@ final class FeedFetcher {
   private boolean importing;
   private long unwrittenBytes;
 
-  FeedFetcher(
-      ReplicaContext context, PeerFeeds peerFeeds, PeerTable peers, RemoteFeedReads remoteReads) {
+  FeedFetcher(ReplicaContext context, PeerFeeds peerFeeds) {
     this.context = context;
     this.peerFeeds = peerFeeds;
-    this.peers = peers;
-    this.remoteReads = remoteReads;
+
     timer = TransferTimer.createWithFixedTimeout(context);
     pacer = new TransferPacer(context);
   }
@@ -85,28 +80,11 @@ final class FeedFetcher {
     }
     if (reply.extent() == null) {
       abortTransfer();
-      if (!peers.supportsProtocol(sender, 3)) {
-        importFirstRecords(reply.gap());
-      }
+
     } else {
       transfer.extent = reply.extent();
       timer.recordProgress();
     }
-  }
-
-  /** A peer of protocol 2 offers no extent with a part of a record, but answers a read of it. */
-  private void importFirstRecords(IndexSet.Range gap) {
-    importing = true;
-    remoteReads.startRead(
-        gap.first(),
-        Math.clamp(gap.last() - gap.first() + 1, 1, MAX_READ_COUNT),
-        Integer.MAX_VALUE,
-        records -> {
-          importing = !records.isEmpty();
-          if (importing) {
-            context.submitDiskRequest(new DiskRequest.ImportFeedRecords(records));
-          }
-        });
   }
 
   void handleChunk(int sender, Message.FeedChunk chunk) {

@@ -86,9 +86,9 @@ public final class FeedHistory {
     this.isInSync = isInSync;
     this.lostIndexes = lostIndexes;
     peerFeeds = new PeerFeeds(context, local);
-    sender = new FeedSender(context, local.peers());
-    remoteReads = new RemoteFeedReads(context, local.peers(), peerFeeds);
-    fetcher = new FeedFetcher(context, peerFeeds, local.peers(), remoteReads);
+    sender = new FeedSender(context);
+    remoteReads = new RemoteFeedReads(context, peerFeeds);
+    fetcher = new FeedFetcher(context, peerFeeds);
     termEndFetcher = new TermEndFetcher(context, local);
     pins = new FeedPins(context, local.peers());
     sinceFailedAttach = context.createStopwatch();

@@ -15,7 +15,7 @@ import java.util.function.Supplier;
  */
 public final class FeedPins {
   private static final long NO_PIN = Long.MAX_VALUE;
-  private static final int PIN_PROTOCOL_VERSION = 3;
+
   private static final long RENEWAL_INTERVAL_NANOS = 1000 * Timeouts.MILLISECOND;
 
   /** A renewal can queue behind the feed's transfer. */
@@ -64,9 +64,7 @@ public final class FeedPins {
       return;
     }
     IndexSet neededGaps = gaps.get().withoutIndexes(IndexSet.ofRange(1, ownIndex - 1));
-    int recipients =
-        peers.findNearestPeers(
-            context.getReplicaCount(), peer -> peers.supportsProtocol(peer, PIN_PROTOCOL_VERSION));
+    int recipients = peers.findNearestPeers(context.getReplicaCount(), _ -> true);
     if (!neededGaps.isEmpty() && recipients != ReplicaSets.EMPTY) {
       sinceRenewal.restart();
       context.multicastMessage(

@@ -3,7 +3,6 @@ package io.sunlog.core.feed;
 import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.log.AppliedEntry;
 import io.sunlog.core.message.Message;
-import io.sunlog.core.peer.PeerTable;
 import io.sunlog.core.support.Timeouts;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -23,14 +22,12 @@ final class FeedRecordSender {
   private record CachedRecord(AppliedEntry record, ReplicaContext.Stopwatch sinceUse) {}
 
   private final ReplicaContext context;
-  private final PeerTable peers;
 
   /** Each peer's latest large record, which storage would otherwise read for every chunk. */
   private final Map<Integer, CachedRecord> resultsByPeer = new HashMap<>();
 
-  FeedRecordSender(ReplicaContext context, PeerTable peers) {
+  FeedRecordSender(ReplicaContext context) {
     this.context = context;
-    this.peers = peers;
   }
 
   /** Answers {@code request} with the records that storage has read for it. */
@@ -47,9 +44,7 @@ final class FeedRecordSender {
       context.sendMessage(
           peer,
           new Message.FeedReadReply(reply.fromIndex(), records.subList(0, records.size() - 1)));
-    } else if (records.size() == 1
-        && isOversized(records.getFirst())
-        && peers.supportsProtocol(peer, 3)) {
+    } else if (records.size() == 1 && isOversized(records.getFirst())) {
       AppliedEntry record = records.getFirst();
       cacheRecord(peer, record);
       context.sendMessage(

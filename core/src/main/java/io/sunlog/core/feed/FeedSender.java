@@ -4,7 +4,6 @@ import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.disk.DiskEvent;
 import io.sunlog.core.disk.DiskRequest;
 import io.sunlog.core.message.Message;
-import io.sunlog.core.peer.PeerTable;
 import io.sunlog.core.transfer.TransferPacer;
 
 /** Passes peers' requests for feed records to storage, and drops those beyond a peer's bounds. */
@@ -17,9 +16,9 @@ final class FeedSender {
   private final long[] pendingBytes;
   private final FeedRecordSender records;
 
-  FeedSender(ReplicaContext context, PeerTable peers) {
+  FeedSender(ReplicaContext context) {
     this.context = context;
-    records = new FeedRecordSender(context, peers);
+    records = new FeedRecordSender(context);
     pendingCounts = new int[context.getReplicaCount()];
     pendingBytes = new long[context.getReplicaCount()];
   }

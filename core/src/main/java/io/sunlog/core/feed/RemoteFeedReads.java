@@ -5,7 +5,6 @@ import io.sunlog.core.log.AppliedEntry;
 import io.sunlog.core.log.FeedCoverage;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.message.Message;
-import io.sunlog.core.peer.PeerTable;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.support.Timeouts;
 import java.io.ByteArrayOutputStream;
@@ -45,7 +44,7 @@ final class RemoteFeedReads {
   }
 
   private final ReplicaContext context;
-  private final PeerTable peers;
+
   private final PeerFeeds peerFeeds;
   private final List<PendingRead> reads = new ArrayList<>();
   private long attemptCount;
@@ -53,9 +52,9 @@ final class RemoteFeedReads {
   /** The only read that requests chunks. A sender caches one record for each peer. */
   private @Nullable PendingRead chunkedRead;
 
-  RemoteFeedReads(ReplicaContext context, PeerTable peers, PeerFeeds peerFeeds) {
+  RemoteFeedReads(ReplicaContext context, PeerFeeds peerFeeds) {
     this.context = context;
-    this.peers = peers;
+
     this.peerFeeds = peerFeeds;
   }
 
@@ -213,7 +212,7 @@ final class RemoteFeedReads {
     read.attemptNumber = ++attemptCount;
     context.sendMessage(
         read.source,
-        read.header != null && peers.supportsProtocol(read.source, 3)
+        read.header != null
             ? new Message.FeedResultRequest(read.request.fromIndex(), read.result.size())
             : read.request);
   }

@@ -14,7 +14,7 @@ import java.util.function.IntPredicate;
  * replacement of every disk, for the {@link SnapshotOfferGate} of a replica that returns.
  */
 final class TermEndFetcher {
-  private static final int TERM_ENDS_PROTOCOL_VERSION = 3;
+
   private static final long RETRY_INTERVAL_NANOS = 1000 * Timeouts.MILLISECOND;
 
   private final ReplicaContext context;
@@ -33,11 +33,7 @@ final class TermEndFetcher {
       ReplicaContext context, PeerTable peers, IntPredicate condition, long maxTerm) {
     int recipients =
         peers.findNearestPeers(
-            context.getReplicaCount(),
-            peer ->
-                condition.test(peer)
-                    && peers.isConnected(peer)
-                    && peers.supportsProtocol(peer, TERM_ENDS_PROTOCOL_VERSION));
+            context.getReplicaCount(), peer -> condition.test(peer) && peers.isConnected(peer));
     if (recipients != ReplicaSets.EMPTY) {
       context.multicastMessage(recipients, new Message.TermEndsRequest(maxTerm));
     }

@@ -28,7 +28,7 @@ final class ProxyReplies {
       sizeBytes += results.getResultBytes(offset);
       if (offset + 1 == results.getCount()
           || sizeBytes + results.getResultBytes(offset + 1) > context.getLimits().maxBatchBytes()) {
-        if (part.size() == 1 && sizeBytes > MAX_RESULT_BYTES && context.isProtocolEnabled(3)) {
+        if (part.size() == 1 && sizeBytes > MAX_RESULT_BYTES) {
           chunkSender.startTransfer(origin, part.getFirst());
         } else {
           context.sendMessage(

@@ -144,23 +144,14 @@ final class Leadership {
       return;
     }
     checkInvariant(replicator.isLeading(), "a batch follows the leader's handoff entry");
-    long maxCount =
-        isSlicingSupported(batch) ? executionWindow.countAdmittedCommands() : Long.MAX_VALUE;
-    BatchSlicer.Slice slice = slicer.takeSlice(batch, maxCount);
+
+    BatchSlicer.Slice slice = slicer.takeSlice(batch, executionWindow.countAdmittedCommands());
     log.appendBatch(replicator.getTerm(), slice.commands(), null);
     if (slice.last()) {
       appendedBatches.addBatch(proposal.batch());
     } else {
       queue.restoreFirst(proposal);
     }
-  }
-
-  /** A gateway of protocol 2 does not match a slice to its batch, and so returns no results. */
-  private boolean isSlicingSupported(CommandBatch batch) {
-    int gateway = batch.getOrigin().gateway();
-    return gateway < 0
-        || gateway == context.getSelf()
-        || local.peers().supportsProtocol(gateway, 3);
   }
 
   /** The entries that the present flush applies make room for further proposals. */

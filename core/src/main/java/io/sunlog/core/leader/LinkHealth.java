@@ -78,9 +78,7 @@ final class LinkHealth {
       uplinks.resetResults();
       return false;
     }
-    return (uplinks.checkFasterPeer(MAX_BACKLOG_AGE_NANOS)
-            || isTooSlowToProbe()
-            || uplinks.hasTooFewUpgradedPeers())
+    return (uplinks.checkFasterPeer(MAX_BACKLOG_AGE_NANOS) || isTooSlowToProbe())
         && (sinceTimelyCommits.hasElapsed(MAX_LATE_DURATION_NANOS)
             || backlogs.delaysCommitsBy(Timeouts.REQUEST_TIMEOUT_NANOS));
   }

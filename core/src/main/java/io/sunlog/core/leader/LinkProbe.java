@@ -45,9 +45,7 @@ final class LinkProbe {
   /** Returns the set of peers that can send or receive padding. */
   static int findParticipants(ReplicaContext context, LocalState local) {
     PeerTable peers = local.peers();
-    return peers.findNearestPeers(
-        context.getReplicaCount(),
-        peer -> peers.isHealthy(peer) && peers.supportsProtocol(peer, 3));
+    return peers.findNearestPeers(context.getReplicaCount(), peers::isHealthy);
   }
 
   /** Returns whether a request passes the link to {@code peer} without a long queue. */

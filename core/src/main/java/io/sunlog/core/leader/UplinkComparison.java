@@ -94,16 +94,6 @@ final class UplinkComparison {
     return fasterPeerFound;
   }
 
-  /**
-   * Returns whether a rolling upgrade has not reached enough peers for a probe to pass beside
-   * {@code f - 1} faulty ones.
-   */
-  boolean hasTooFewUpgradedPeers() {
-    return !context.isProtocolEnabled(3)
-        && ReplicaSets.countMembers(LinkProbe.findParticipants(context, local))
-            < getRequiredRecipientCount() + context.getMembership().getToleratedFailures();
-  }
-
   /** The quorum includes the sender, and this replica, whose congested link gets no padding. */
   private int getRequiredRecipientCount() {
     return Math.max(1, local.log().getQuorums().replicationQuorum() - 2);

@@ -34,9 +34,6 @@ public final class LogEntry {
   /** The wall time of an entry that has none. */
   public static final long NO_WALL_TIME = 0;
 
-  /** See {@link PayloadCodec}. */
-  private static final byte FIRST_KIND_OF_PROTOCOL_3 = 25;
-
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
   private static final int TERM_OFFSET = 8;
@@ -273,44 +270,6 @@ public final class LogEntry {
   public Payload decodePayload() {
     checkInvariant(!isBatch(), "entry %d is a batch of %d commands", getFirstIndex(), indexCount);
     return PayloadCodec.decodePayload(encoded, getPayloadOffset(encoded));
-  }
-
-  /** Returns whether the previous release cannot decode this entry. */
-  public boolean requiresProtocol3() {
-    return getKind() >= FIRST_KIND_OF_PROTOCOL_3 || hasUncertainTicket();
-  }
-
-  /** The uncertainty is a field of protocol 3 that also occurs in two kinds of protocol 2. */
-  private boolean hasUncertainTicket() {
-    Ticket ticket =
-        switch (getKind()) {
-          case PayloadCodec.POLICY_CHANGE -> ((Payload.PolicyChange) decodePayload()).ticket();
-          case PayloadCodec.OPERATOR_ACTION -> ((Payload.OperatorAction) decodePayload()).ticket();
-          default -> null;
-        };
-    return ticket != null && ticket.uncertaintyMillis() > 0;
-  }
-
-  /** Returns this entry without the fields of protocol 3, which the change feed does not show. */
-  public LogEntry convertToProtocol2() {
-    if (!requiresProtocol3()) {
-      return this;
-    }
-    Payload converted =
-        switch (decodePayload()) {
-          case Payload.OperatorAction action ->
-              new Payload.OperatorAction(
-                  action.kind(), action.replica(), action.ticket().withUncertainty(0));
-          case Payload.PolicyChange change ->
-              new Payload.PolicyChange(
-                  change.setting(),
-                  change.value(),
-                  change.configuredValue(),
-                  change.ticket() == null ? null : change.ticket().withUncertainty(0));
-          case Payload other -> other;
-        };
-    return create(getIndex(), getTerm(), getLogTimeMillis(), converted)
-        .withWallTime(getWallTimeMillis());
   }
 
   @Override

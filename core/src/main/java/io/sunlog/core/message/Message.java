@@ -125,7 +125,7 @@ public sealed interface Message {
    * @param leaseNanos the duration of the renewals, and of a withholding that begins now
    * @param renewedGrants the ascending indexes of the grants that the replier renews as the leader
    * @param unreachableLogTimeMillis a leader's upper bound on the log times of the replicas that
-   *     the requester does not reach, or 0. Needs protocol 3
+   *     the requester does not reach, or 0
    */
   record HeartbeatReply(
       long requesterBootId,
@@ -236,7 +236,7 @@ public sealed interface Message {
    *
    * @param matchedIndex the last index known to match the term's log
    * @param durableIndex the part of {@code matchedIndex} that is fsynced
-   * @param bootIds the boot id that the sender knows of each replica, or 0; empty before protocol 3
+   * @param bootIds the boot id that the sender knows of each replica, or 0
    */
   record AppendAccepted(
       long term,
@@ -248,14 +248,14 @@ public sealed interface Message {
       implements Message {}
 
   /**
-   * Lets the receiver test whether it was reverted with its memory. Needs protocol 3.
+   * Lets the receiver test whether it was reverted with its memory.
    *
    * @param reply whether the sender has passed the receiver's check {@code number}; if false, it
    *     asks for such a reply
    */
   record ContinuityCheck(long number, boolean reply, PeerEvidence evidence) implements Message {}
 
-  /** A message of a transfer of possibly uncommitted entries without a leader. Needs protocol 3. */
+  /** A message of a transfer of possibly uncommitted entries without a leader. */
   sealed interface LogTailMessage extends Message {}
 
   /** Asks for the entries after the last one that can match a log which contains {@code hint}. */
@@ -304,7 +304,7 @@ public sealed interface Message {
       Request.@Nullable ReportSettings reloadedSettings)
       implements Message {}
 
-  /** A message of a leader's measurement of the bandwidth of a follower. Needs protocol 3. */
+  /** A message of a leader's measurement of the bandwidth of a follower. */
   sealed interface LinkProbeMessage extends Message {}
 
   /** Asks for a {@link LinkProbePadding} of {@code sizeBytes} to the set {@code recipients}. */
@@ -431,7 +431,7 @@ public sealed interface Message {
   }
 
   /**
-   * A part of a result that exceeds a message. Requires protocol 3.
+   * A part of a result that exceeds a message.
    *
    * @param result its outcome has the state machine's bytes from {@code offset}
    */
@@ -477,8 +477,8 @@ public sealed interface Message {
       implements Message {}
 
   /**
-   * Answers a {@link LogChunkRequest} for entries that {@code snapshot} replaces. A {@code
-   * lastEntryDigest} needs protocol 3.
+   * Answers a {@link LogChunkRequest} for entries that {@code snapshot} replaces. {@code
+   * lastEntryDigest} is null if the sender does not know it.
    */
   record SnapshotOffer(long term, SnapshotDescriptor snapshot, @Nullable Long lastEntryDigest)
       implements Message {}

@@ -43,8 +43,8 @@ public final class PeerTable {
     Message.@Nullable Heartbeat heartbeat;
     VersionReport versions = VersionReport.NONE;
 
-    /** False from a restart, which may have installed an older release, until the next reply. */
-    boolean versionsCurrent;
+    /** False from a restart until the next reply. */
+    boolean repliedSinceStart;
 
     boolean diskReliable;
 
@@ -90,8 +90,7 @@ public final class PeerTable {
 
   /** Returns whether {@code peer} is known to decode the messages of protocol {@code version}. */
   public boolean supportsProtocol(int peer, int version) {
-    return context.isProtocolEnabled(version)
-        || (peers[peer].versionsCurrent && peers[peer].versions.supported().protocol() >= version);
+    return context.isProtocolEnabled(version);
   }
 
   public RequestRates getRequestRates() {
@@ -104,7 +103,7 @@ public final class PeerTable {
         || peer.bootId != bootId
         || heartbeat.sentNanos() - peer.heartbeat.sentNanos() >= 0) {
       if (peer.bootId != bootId) {
-        peer.versionsCurrent = false;
+        peer.repliedSinceStart = false;
         peer.stallNanos = 0;
         peer.outageEndNanos = context.getNowNanos();
       }
@@ -122,7 +121,7 @@ public final class PeerTable {
     if (peer.sinceReply.hasElapsed(ResponseWindow.DURATION_NANOS)) {
       peer.outageEndNanos = context.getNowNanos();
     }
-    if (peer.versionsCurrent
+    if (peer.repliedSinceStart
         && !hasRecentReply(sender)
         && !peer.sinceReply.hasElapsed(MAX_STALL_NANOS)) {
       peer.stallNanos = peer.sinceReply.getElapsedNanos();
@@ -133,7 +132,7 @@ public final class PeerTable {
     logTimes.recordLeaderBound(sentNanos, reply.unreachableLogTimeMillis());
     heaps.recordHeap(sender, reply.heapBytes());
     peer.versions = reply.versions();
-    peer.versionsCurrent = true;
+    peer.repliedSinceStart = true;
     peer.diskReliable = reply.disk().reliable();
     peer.leaderContactNanos = sentNanos + reply.withholdingNanos() - reply.leaseNanos();
     peer.samplesMicros[peer.nextSample] =

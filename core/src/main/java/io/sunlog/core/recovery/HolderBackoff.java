@@ -70,17 +70,16 @@ final class HolderBackoff {
 
   private boolean needsLongTail(int peer) {
     ReplicatedLog log = local.log();
-    return local.peers().supportsProtocol(peer, 3)
-        && local
-            .peers()
-            .isConnected(
-                peer,
-                heartbeat ->
-                    heartbeat.voterState() == VoterState.VOTER
-                        && !heartbeat.electable()
-                        && log.estimateBytes(
-                                log.getLastIndex()
-                                    - log.findLastPossibleMatch(heartbeat.lastPosition()))
-                            > MIN_TAIL_BYTES);
+    return local
+        .peers()
+        .isConnected(
+            peer,
+            heartbeat ->
+                heartbeat.voterState() == VoterState.VOTER
+                    && !heartbeat.electable()
+                    && log.estimateBytes(
+                            log.getLastIndex()
+                                - log.findLastPossibleMatch(heartbeat.lastPosition()))
+                        > MIN_TAIL_BYTES);
   }
 }

@@ -28,7 +28,7 @@ final class LeaderContinuity {
   }
 
   void recordNewConnection(int peer) {
-    if (isLeader() && context.isProtocolEnabled(3)) {
+    if (isLeader()) {
       unconfirmedPeers |= ReplicaSets.of(peer);
       connectionNanos[peer] = context.getNowNanos();
     }

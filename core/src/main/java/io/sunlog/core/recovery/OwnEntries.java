@@ -41,10 +41,10 @@ public final class OwnEntries implements LogListener {
   /**
    * Returns the last entry that can be committed by this replica's copy and an acknowledgement of a
    * peer's earlier start. This replica counts none once it knows the later start, a later term's
-   * leader needs its own entry here, and protocol 3 shows a successor the conflicting boot ids.
+   * leader needs its own entry here, and a successor sees the conflicting boot ids.
    */
   LogPosition findBindingPosition() {
-    if (firstIndex == NO_INDEX || (endsWithHandoff && !context.isProtocolEnabled(3))) {
+    if (firstIndex == NO_INDEX) {
       return log.getLastPosition();
     }
     return log.getPosition(Math.max(log.getCommitIndex(), firstIndex - 1));

@@ -114,7 +114,7 @@ public final class RevertDetector implements LogListener {
     connectedSinceTakeover = false;
     continuity.recordNewConnection(peer);
     PeerStart start = findPresentStart(peer);
-    if (start != null && local.peers().supportsProtocol(peer, 3)) {
+    if (start != null) {
       start.requiredChecks.put(lane, ++checkNumber);
       sendCheck(peer);
     }
@@ -172,7 +172,7 @@ public final class RevertDetector implements LogListener {
       continuity.confirmCheckedPeers(this::hasPassedChecks);
     }
     start.receivedHeartbeats.addTime(heartbeat.sentNanos());
-    if (start.needsLogComparison && local.peers().supportsProtocol(sender, 3)) {
+    if (start.needsLogComparison) {
       sendCheck(sender);
     }
   }

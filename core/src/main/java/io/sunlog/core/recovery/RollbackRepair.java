@@ -76,12 +76,10 @@ final class RollbackRepair {
     reports[peer] = new PeerReport(bootId, firstReplyNanos, report);
   }
 
-  /** Before protocol 3, an absent leader could still commit with a lost acknowledgement. */
   boolean isComplete() {
     LogPosition durable = local.log().getPosition(local.disk().getDurableIndex());
     PeerTable peers = local.peers();
     return isApplicable()
-        && context.isProtocolEnabled(3)
         && local.terms().isLeaderSilentFor(Timeouts.MAX_LEASE_NANOS)
         && !lostPosition.isAfter(durable)
         && peers.countPeers(peer -> confirmsLog(peer, durable))

@@ -67,7 +67,6 @@ final class TransferReporter {
   }
 
   private boolean mayWaitForHolder(int peer) {
-    return peers.supportsProtocol(peer, 3)
-        && peers.isConnected(peer, heartbeat -> !heartbeat.electable());
+    return peers.isConnected(peer, heartbeat -> !heartbeat.electable());
   }
 }

@@ -228,7 +228,7 @@ public final class Follower {
     for (int replica = 0; replica < knownBootIds.size(); replica++) {
       current &= knownBootIds.get(replica) == getBootId(replica);
     }
-    if (!current && context.isProtocolEnabled(3)) {
+    if (!current) {
       knownBootIds =
           IntStream.range(0, context.getReplicaCount()).mapToObj(this::getBootId).toList();
     }

@@ -3,13 +3,13 @@ package io.sunlog.core.support;
 /** The versions of this release. docs/upgrades.md has the rules for raising them. */
 public final class Versions {
   /** The version of the handshake, the frames, the messages and the log entries. */
-  public static final int PROTOCOL = 3;
+  public static final int PROTOCOL = 4;
 
   /** The oldest protocol version of a peer. */
-  public static final int MIN_PROTOCOL = 2;
+  public static final int MIN_PROTOCOL = 4;
 
   /** The highest format version of a file in a data directory. */
-  public static final int DATA_DIRECTORY_FORMAT = 3;
+  public static final int DATA_DIRECTORY_FORMAT = 4;
 
   public static final int BACKUP_FORMAT = 3;
 

@@ -42,12 +42,13 @@ public record ReportedVersions(ReplicaContext context, LocalState local, Applier
 
   /**
    * Returns the version that should follow {@code current}, or an equal one if that should stay.
+   * {@link Versions#MIN_PROTOCOL} does not wait for absent replicas, as no older one can connect.
    */
   public ClusterVersion computeNextVersion(ClusterVersion current) {
     return current.includesVersion(applier.getSupportedVersion())
         ? current
         : new ClusterVersion(
-            computeNextNumber(current, ClusterVersion::protocol),
+            Math.max(Versions.MIN_PROTOCOL, computeNextNumber(current, ClusterVersion::protocol)),
             computeNextNumber(current, ClusterVersion::stateMachine));
   }
 

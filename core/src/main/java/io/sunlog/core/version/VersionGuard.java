@@ -65,7 +65,6 @@ public final class VersionGuard implements LogListener {
     if (!peerVersion.includesVersion(report.enabled())) {
       requireSupport("replica " + context.getReplicaId(peer), report.enabled());
       peerVersion = report.enabled();
-      context.enableProtocol(peerVersion.protocol());
     }
   }
 
@@ -83,7 +82,7 @@ public final class VersionGuard implements LogListener {
     }
     ClusterVersion applied = reports.applier().getState().getClusterVersion();
     ClusterVersion enabled = applied.includesVersion(peerVersion) ? applied : peerVersion;
-    context.enableProtocol(enabled.protocol());
+
     allEnabled = enabled.includesVersion(supported);
     boolean inSync = serving.getAsBoolean();
     if (!inSync) {

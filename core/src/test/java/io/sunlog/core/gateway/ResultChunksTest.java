@@ -71,7 +71,7 @@ class ResultChunksTest implements Effects, ResultSink {
 
   @Test
   void abandonedTransfersAreBoundedAndExpire() {
-    context.enableProtocol(3);
+
     for (int count = 0; count < 8; count++) {
       assertThat(sendLargeResult()).isInstanceOf(Message.ProxyResultChunk.class);
     }
@@ -113,7 +113,7 @@ class ResultChunksTest implements Effects, ResultSink {
   }
 
   private void assertConcurrentTransfersComplete(int chunksPerIdleTimeout) {
-    context.enableProtocol(3);
+
     for (int count = 0; count < 8; count++) {
       var _ = sendLargeResult();
     }
@@ -130,11 +130,6 @@ class ResultChunksTest implements Effects, ResultSink {
     }
 
     assertThat(completedCount).isEqualTo(8);
-  }
-
-  @Test
-  void protocol2HasNoChunks() {
-    assertThat(sendLargeResult()).isInstanceOf(Message.ProxyResults.class);
   }
 
   private Message sendLargeResult() {

@@ -44,7 +44,7 @@ final class MessageDecoder {
       case MessageTags.HEARTBEAT -> readHeartbeat(0);
       case MessageTags.HEARTBEAT_WITH_FORMATION_ID ->
           readHeartbeat(reader.readFixedLong("formationId"));
-      case MessageTags.HEARTBEAT_REPLY, MessageTags.HEARTBEAT_REPLY_WITH_BOUND ->
+      case MessageTags.HEARTBEAT_REPLY ->
           new Message.HeartbeatReply(
               reader.readFixedLong("requesterBootId"),
               reader.readFixedLong("sentNanos"),
@@ -56,9 +56,7 @@ final class MessageDecoder {
               readLeaseDuration("withholdingNanos"),
               readLeaseDuration("leaseNanos"),
               LeaseCodec.readGrantIndexes(reader),
-              tag == MessageTags.HEARTBEAT_REPLY
-                  ? 0
-                  : reader.readNonNegativeLong("unreachableLogTimeMillis"));
+              reader.readNonNegativeLong("unreachableLogTimeMillis"));
       case MessageTags.VOTE_REQUEST -> readVoteRequest();
       case MessageTags.VOTE_REPLY ->
           new Message.VoteReply(
@@ -73,8 +71,7 @@ final class MessageDecoder {
               reader.readInt("leader", 0, replicaCount - 1),
               reader.readFixedLong("leaderBootId"),
               readAppend());
-      case MessageTags.APPEND_ACCEPTED -> readAppendAccepted(0);
-      case MessageTags.APPEND_ACCEPTED_WITH_BOOT_IDS -> readAppendAccepted(replicaCount);
+      case MessageTags.APPEND_ACCEPTED -> readAppendAccepted();
       case MessageTags.CONTINUITY_CHECK ->
           new Message.ContinuityCheck(
               reader.readNonNegativeLong("number"),
@@ -144,10 +141,12 @@ final class MessageDecoder {
               reader.readVarLong("requestId"),
               OutcomeCodec.readOutcome(reader));
       case MessageTags.SNAPSHOT_OFFER ->
-          new Message.SnapshotOffer(readTerm(), readSnapshot(), null);
-      case MessageTags.SNAPSHOT_OFFER_WITH_DIGEST ->
           new Message.SnapshotOffer(
-              readTerm(), readSnapshot(), reader.readFixedLong("lastEntryDigest"));
+              readTerm(),
+              readSnapshot(),
+              reader.readBoolean("hasLastEntryDigest")
+                  ? reader.readFixedLong("lastEntryDigest")
+                  : null);
       case MessageTags.SNAPSHOT_CHUNK_REQUEST ->
           new Message.SnapshotChunkRequest(
               readSnapshot(), reader.readNonNegativeLong("offset"), readMaxBytes());
@@ -364,14 +363,14 @@ final class MessageDecoder {
     }
   }
 
-  private Message readAppendAccepted(int bootIdCount) {
+  private Message readAppendAccepted() {
     return new Message.AppendAccepted(
         readTerm(),
         reader.readNonNegativeLong("matchedIndex"),
         reader.readNonNegativeLong("durableIndex"),
         reader.readBoolean("voter"),
         readMark(),
-        readBootIds(bootIdCount));
+        readBootIds(replicaCount));
   }
 
   private PeerEvidence readPeerEvidence() {

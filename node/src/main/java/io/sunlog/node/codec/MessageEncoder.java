@@ -222,9 +222,7 @@ final class MessageEncoder {
   }
 
   private void writeHeartbeatReply(Message.HeartbeatReply reply) {
-    boolean hasBound = reply.unreachableLogTimeMillis() != 0;
-    writer.writeByte(
-        hasBound ? MessageTags.HEARTBEAT_REPLY_WITH_BOUND : MessageTags.HEARTBEAT_REPLY);
+    writer.writeByte(MessageTags.HEARTBEAT_REPLY);
     writer.writeFixedLong(reply.requesterBootId());
     writer.writeFixedLong(reply.sentNanos());
     writer.writeVarLong(reply.logTimeMillis());
@@ -235,9 +233,7 @@ final class MessageEncoder {
     writer.writeVarLong(reply.withholdingNanos());
     writer.writeVarLong(reply.leaseNanos());
     LeaseCodec.writeGrantIndexes(reply.renewedGrants(), writer);
-    if (hasBound) {
-      writer.writeVarLong(reply.unreachableLogTimeMillis());
-    }
+    writer.writeVarLong(reply.unreachableLogTimeMillis());
   }
 
   private void writeVoteRequest(Message.VoteRequest request) {
@@ -301,10 +297,7 @@ final class MessageEncoder {
   }
 
   private void writeAppendAccepted(Message.AppendAccepted accepted) {
-    writer.writeByte(
-        accepted.bootIds().isEmpty()
-            ? MessageTags.APPEND_ACCEPTED
-            : MessageTags.APPEND_ACCEPTED_WITH_BOOT_IDS);
+    writer.writeByte(MessageTags.APPEND_ACCEPTED);
     writer.writeVarLong(accepted.term());
     writer.writeVarLong(accepted.matchedIndex());
     writer.writeVarLong(accepted.durableIndex());
@@ -315,10 +308,10 @@ final class MessageEncoder {
 
   private void writeSnapshotOffer(Message.SnapshotOffer offer) {
     Long digest = offer.lastEntryDigest();
-    writer.writeByte(
-        digest == null ? MessageTags.SNAPSHOT_OFFER : MessageTags.SNAPSHOT_OFFER_WITH_DIGEST);
+    writer.writeByte(MessageTags.SNAPSHOT_OFFER);
     writer.writeVarLong(offer.term());
     writeSnapshot(offer.snapshot());
+    writer.writeBoolean(digest != null);
     if (digest != null) {
       writer.writeFixedLong(digest);
     }

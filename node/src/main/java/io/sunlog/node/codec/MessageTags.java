@@ -33,14 +33,11 @@ final class MessageTags {
   static final int FEED = 40;
   static final int PROXY_BATCH = 60;
   static final int REGIONAL_REPLY = 70;
-  static final int APPEND_ACCEPTED_WITH_BOOT_IDS = 90;
   static final int CONTINUITY_CHECK = 91;
   static final int LOG_TAIL_REQUEST = 92;
   static final int LOG_TAIL_CHUNK = 93;
   static final int TRANSFER_REPORT = 96;
-  static final int SNAPSHOT_OFFER_WITH_DIGEST = 98;
   static final int HOST_REPORT = 110;
-  static final int HEARTBEAT_REPLY_WITH_BOUND = 111;
   static final int SETTINGS_QUERY = 112;
   static final int SETTINGS_REPLY = 113;
   static final int HEARTBEAT_WITH_FORMATION_ID = 116;

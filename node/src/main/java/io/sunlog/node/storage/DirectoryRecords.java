@@ -4,16 +4,20 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The small files that describe a data directory: its owner, and any damage found in it. */
 final class DirectoryRecords {
+  /** An identity file of an earlier version is replaced, and not changed in place. */
+  static final int MIN_RAISED_VERSION = 2;
+
   private static final int MAX_TEXT_CHARS = 4000;
   private static final char SEPARATOR = '\0';
 
   private final FileSystem fileSystem;
   private final StorageIdentity identity;
-  private boolean identityVersionRaised;
 
   DirectoryRecords(FileSystem fileSystem, StorageIdentity identity) {
     this.fileSystem = fileSystem;
@@ -73,31 +77,25 @@ final class DirectoryRecords {
 
   void writeIdentity() throws IOException {
     writeText(FileKind.IDENTITY, encodeIdentity());
-    identityVersionRaised = false;
   }
 
   /**
-   * Makes the previous release refuse the directory by its format version. The file is changed in
+   * Makes earlier releases refuse the directory by its format version. The file is changed in
    * place, because marks belong to its id. A torn write leaves the ids readable: see {@link
    * #readTornIdentity}.
    */
   void raiseIdentityVersion() throws IOException {
-    if (identityVersionRaised) {
-      return;
-    }
-    ByteBuffer header =
-        FileKind.IDENTITY.encodeVersionedHeader(
-            FileKind.FORMAT_VERSION, encodeIdentity().getBytes(UTF_8));
+
+    ByteBuffer header = FileKind.IDENTITY.encodeHeader(encodeIdentity().getBytes(UTF_8));
     try (FileSystem.File file = fileSystem.openFile(FileKind.IDENTITY.getName())) {
       file.write(header.limit(FileKind.HEADER_BYTES), 0);
       file.sync();
     }
-    identityVersionRaised = true;
   }
 
   /**
    * Returns the text of the identity file if each of its bytes is that of the text's record before
-   * or after {@link #raiseIdentityVersion}, and otherwise null. Of all checksums, 16 are accepted.
+   * or after {@link #raiseIdentityVersion}, and otherwise null. Of all checksums, 81 are accepted.
    */
   private static @Nullable String readTornIdentity(FileSystem fileSystem) throws IOException {
     ByteBuffer stored;
@@ -109,10 +107,13 @@ final class DirectoryRecords {
     }
     stored.position(FileKind.HEADER_BYTES);
     byte[] text = Records.readBytes(stored, stored.remaining());
-    ByteBuffer original = FileKind.IDENTITY.encodeHeader(text);
-    ByteBuffer raised = FileKind.IDENTITY.encodeVersionedHeader(FileKind.FORMAT_VERSION, text);
-    for (int offset = 0; offset < stored.limit(); offset++) {
-      if (stored.get(offset) != original.get(offset) && stored.get(offset) != raised.get(offset)) {
+    List<ByteBuffer> versions =
+        IntStream.rangeClosed(MIN_RAISED_VERSION, FileKind.FORMAT_VERSION)
+            .mapToObj(version -> FileKind.IDENTITY.encodeVersionedHeader(version, text))
+            .toList();
+    for (int offset = 0; offset < FileKind.HEADER_BYTES; offset++) {
+      int byteOffset = offset;
+      if (versions.stream().noneMatch(header -> header.get(byteOffset) == stored.get(byteOffset))) {
         return null;
       }
     }

@@ -120,13 +120,13 @@ final class DirectoryRecovery {
     LogWriter writer = log.repairLog(options.logSegmentBytes());
     try {
       copyDetector.recordFiles(writer.getTail());
-      if (version < FileKind.IDENTITY.getWrittenVersion()) {
+      if (version < DirectoryRecords.MIN_RAISED_VERSION) {
         records.writeIdentity();
-      }
-      externalMark.preserveUnreachedMarks(records);
-      if (version > records.readIdentityVersion()) {
+      } else if (version < FileKind.FORMAT_VERSION) {
         records.raiseIdentityVersion();
       }
+      externalMark.preserveUnreachedMarks(records);
+
       if (replacementEvidence == null) {
         externalMark.acknowledgeEvidence();
       }

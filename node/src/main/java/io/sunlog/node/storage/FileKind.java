@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Names the files of one kind, and encodes the header record with which each of them starts. */
 enum FileKind {
-  IDENTITY("identity", 0x534c4944, 0, 2),
+  IDENTITY("identity", 0x534c4944, 0, Versions.DATA_DIRECTORY_FORMAT),
   DAMAGE("damage", 0x534c444d, 0, 2),
   LOST_ENTRIES("lost-entries", 0x534c4c45, 0, 3),
   FILE_IDS("file-ids", 0x534c4649, 6, 2),
@@ -62,10 +62,6 @@ enum FileKind {
 
   /** An intact header. */
   record Header(int version, ByteBuffer fields) {}
-
-  int getWrittenVersion() {
-    return writtenVersion;
-  }
 
   /** Returns the name of a kind's only file. */
   String getName() {

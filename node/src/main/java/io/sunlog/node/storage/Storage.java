@@ -303,13 +303,7 @@ public final class Storage implements Closeable {
       discardUnusableLog(deferredReset);
       deferredReset = null;
     }
-    for (DiskRequest.Write write : writes) {
-      for (LogEntry entry : write.entries()) {
-        if (entry.requiresProtocol3()) {
-          directoryRecords.raiseIdentityVersion();
-        }
-      }
-    }
+
     logWriter.writeBatch(writes);
     externalMark.recordTail(logWriter.getTail());
     if (!promiseRecorded && writes.stream().anyMatch(promiseDetector::permitsPromise)) {

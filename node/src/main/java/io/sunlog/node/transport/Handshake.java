@@ -42,8 +42,7 @@ record Handshake(
     Lane lane,
     long streamNumber,
     long bootId,
-    @Nullable InetSocketAddress formerAddress,
-    int maxProtocol) {
+    @Nullable InetSocketAddress formerAddress) {
   /** "SUNL" in ASCII. */
   private static final int MAGIC = 0x53554E4C;
 
@@ -74,8 +73,7 @@ record Handshake(
         lane,
         streamNumber,
         bootId,
-        null,
-        Versions.PROTOCOL);
+        null);
   }
 
   /** Returns this replica's handshake, which {@link #addressTo} completes. */
@@ -142,8 +140,7 @@ record Handshake(
             reader.readEnum("lane", LANES),
             reader.readVarLong("streamNumber"),
             reader.readFixedLong("bootId"),
-            maxVersion >= 3 ? readAddress(reader) : null,
-            maxVersion);
+            readAddress(reader));
     if (maxVersion <= Versions.PROTOCOL) {
       reader.requireEnd();
     }
@@ -188,13 +185,15 @@ record Handshake(
         newLane,
         newStreamNumber,
         bootId,
-        newFormerAddress,
-        maxProtocol);
+        newFormerAddress);
   }
 
   ByteBuf encode() {
     ByteBuf output =
-        Unpooled.buffer().writeInt(MAGIC).writeShort(maxProtocol).writeShort(Versions.MIN_PROTOCOL);
+        Unpooled.buffer()
+            .writeInt(MAGIC)
+            .writeShort(Versions.PROTOCOL)
+            .writeShort(Versions.MIN_PROTOCOL);
     int headerIndex = Frames.beginFrame(output);
     WireWriter writer = new WireWriter(output);
     writer.writeString(clusterId);

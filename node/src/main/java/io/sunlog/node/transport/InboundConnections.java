@@ -219,7 +219,7 @@ final class InboundConnections {
       if (isSuperseded(this)) {
         disconnect();
       } else {
-        context.protocol2Peers.recordHandshake(peer, bootId, handshake.maxProtocol());
+
         registerConnection(this);
       }
       if (isOpen()) {

@@ -105,11 +105,7 @@ public final class Transport implements AutoCloseable {
 
   /** Encodes {@code message} once, and queues it for each peer in the set {@code recipients}. */
   public void sendMessage(int recipients, Message message) {
-    queueMessage(
-        context.protocol2Peers.filterRecipients(recipients, message, this::queueMessage), message);
-  }
 
-  private void queueMessage(int recipients, Message message) {
     if (recipients == ReplicaSets.EMPTY) {
       return;
     }

@@ -27,7 +27,7 @@ final class TransportContext {
   final Membership membership;
   final int self;
   final Handshake localHandshake;
-  final Protocol2Peers protocol2Peers = new Protocol2Peers();
+
   private final List<InetSocketAddress> configuredAddresses;
   private final InetSocketAddress initialAddress;
   final MessageCodec codec;

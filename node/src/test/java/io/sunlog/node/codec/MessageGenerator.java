@@ -108,12 +108,7 @@ public final class MessageGenerator {
         nextAppend().withRelayRecipients(random.nextInt(2)),
         new Message.RelayedAppend(0, random.nextLong(), nextAppend()),
         new Message.AppendAccepted(
-            nextCount(),
-            nextCount(),
-            nextCount(),
-            random.nextBoolean(),
-            nextMark(),
-            random.nextBoolean() ? List.of() : nextBootIds()),
+            nextCount(), nextCount(), nextCount(), random.nextBoolean(), nextMark(), nextBootIds()),
         new Message.ContinuityCheck(
             nextCount(),
             random.nextBoolean(),

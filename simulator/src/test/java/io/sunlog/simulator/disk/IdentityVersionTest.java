@@ -2,26 +2,26 @@ package io.sunlog.simulator.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.log.LogEntry;
-import io.sunlog.core.log.Payload.OperatorAction;
-import io.sunlog.core.log.Ticket;
+import io.sunlog.node.storage.FileSystem;
 import io.sunlog.node.storage.StorageOptions;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.List;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** The first entry of protocol 3 raises the format version of {@code identity} in place. */
+/** The first start on a directory of an earlier release raises {@code identity} in place. */
+@ParameterizedClass
+@ValueSource(ints = {2, 3})
 class IdentityVersionTest {
   private static final StorageOptions OPTIONS = StorageFixture.createOptions(4096);
   private static final String FILE_NAME = "identity";
   private static final int HEADER_BYTES = 16;
-  private static final LogEntry ANNOUNCEMENT =
-      LogEntry.create(
-          2,
-          1,
-          0,
-          new OperatorAction(OperatorAction.Kind.ANNOUNCE_SALE, 0, new Ticket(1, 2, 3), 5000L));
+  private static final int VERSION_OFFSET = 12;
+
+  @Parameter int earlierVersion;
 
   private final MemoryFileSystem original = new MemoryFileSystem(1);
 
@@ -58,16 +58,23 @@ class IdentityVersionTest {
     }
   }
 
-  /** Fills {@link #original}, and returns the identity file of a copy with an announcement. */
+  /** Fills {@link #original}, and returns the identity file of a copy after a start. */
   private byte[] createDirectoryAndRaiseCopy() throws IOException {
     try (StorageFixture fixture = new StorageFixture(original, OPTIONS)) {
       fixture.writeLog(new byte[] {1}, StorageFixture.createEntries(1, 1));
     }
+    byte[] currentIdentity = readIdentity(original);
+    ByteBuffer earlier =
+        ByteBuffer.wrap(currentIdentity.clone()).putInt(VERSION_OFFSET, earlierVersion);
+    CRC32C checksum = new CRC32C();
+    checksum.update(earlier.slice(8, earlier.limit() - 8));
+    earlier.putInt(4, (int) checksum.getValue());
+    FileSystem.File file = original.openFile(FILE_NAME);
+    file.write(earlier, 0);
+    file.sync();
     MemoryFileSystem copy = original.copy();
-    try (StorageFixture fixture = new StorageFixture(copy, OPTIONS)) {
-      fixture.writeLog(new byte[] {2}, List.of(ANNOUNCEMENT));
-    }
-    assertThat(readIdentity(copy)).isNotEqualTo(readIdentity(original));
+    assertThat(recoverDamage(copy)).isNull();
+    assertThat(readIdentity(copy)).isEqualTo(currentIdentity).isNotEqualTo(readIdentity(original));
     return readIdentity(copy);
   }
 

@@ -16,7 +16,6 @@ import io.sunlog.core.context.ProtocolEvent;
 import io.sunlog.core.message.Lane;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.support.Limits;
-import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
 import io.sunlog.simulator.cluster.SimulatedReplica;
@@ -27,7 +26,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A machine is reverted with its memory, which breaks its connections, and acts at once. */
 class RevertedMachineTest extends GrantScenario {
@@ -39,8 +37,6 @@ class RevertedMachineTest extends GrantScenario {
     /** No peer's check arrives, as if each had restarted and evicted the entry. */
     RESTARTS_WITHOUT_CHECKS
   }
-
-  private int protocol2Replicas = ReplicaSets.EMPTY;
 
   @ParameterizedTest
   @EnumSource
@@ -135,18 +131,7 @@ class RevertedMachineTest extends GrantScenario {
   @ParameterizedTest(name = "the peers restart: {0}")
   @ValueSource(booleans = {false, true})
   void restartedLeaderSellsNoSeatTwiceIfItsPeersInstalledSnapshotsOfTheSale(boolean peersRestart) {
-    assertInstalledSnapshotsExposeFork(peersRestart, ReplicaSets.EMPTY);
-  }
 
-  /** tokyo-2 keeps the cluster at protocol 2, whose snapshot offers have no digest. */
-  @Test
-  @ExpectedToFail(value = "LOSS-38", withExceptions = AssertionError.class)
-  void restartedLeaderSellsNoSeatTwiceIfItsPeersInstalledSnapshotsUnderProtocol2() {
-    assertInstalledSnapshotsExposeFork(true, ReplicaSets.of(TOKYO_2));
-  }
-
-  private void assertInstalledSnapshotsExposeFork(boolean peersRestart, int protocol2Replicas) {
-    this.protocol2Replicas = protocol2Replicas;
     builder.setLimits(new Limits.Builder().setSnapshotIntervalBytes(1).build());
     useShortLinks();
     Runnable startScript =
@@ -174,7 +159,7 @@ class RevertedMachineTest extends GrantScenario {
     long saleIndex = sellSeat(TOKYO_1, SEAT).getResponse().getIndex();
     cluster.runFor(ofSeconds(3));
     network.releaseAllRules();
-    rewriteVersionReports();
+
     cluster.runFor(ofSeconds(10));
     for (int peer : getReplicasExcept(TOKYO_1, TOKYO_2, SEOUL)) {
       if (!getReporters(ProtocolEvent.SNAPSHOT_INSTALLED).contains(peer)
@@ -347,16 +332,6 @@ class RevertedMachineTest extends GrantScenario {
     assertLoadSucceeded(ofSeconds(3));
     assertThat(getEvents(DISK_FLAGGED)).isEmpty();
     healAndCheckHistory();
-  }
-
-  @Override
-  void startProcesses() {
-    super.startProcesses();
-    rewriteVersionReports();
-  }
-
-  private void rewriteVersionReports() {
-    network.rewriteMessagesFrom(protocol2Replicas, Messages::reportProtocol2);
   }
 
   private void assertNoStaleRead(SimulatedReplica reverted, int neighbor) {
