@@ -189,7 +189,6 @@ public final class SimulatedReplica {
                   Duration.ofDays(1),
                   () -> storageTime),
               loader);
-      diskMonitor.observeIdentityFile(fileSystem.getFileId("identity"));
       process = new ReplicaProcess(environment, this, network, storage, loader);
     } catch (IOException | RuntimeException failure) {
       handleFailure(failure);

@@ -4,7 +4,6 @@ import io.sunlog.core.disk.RecoveredState;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.message.DiskMark;
 import io.sunlog.core.state.Metadata;
-import io.sunlog.node.storage.FileSystem.FileId;
 import io.sunlog.simulator.invariant.InvariantViolation.Kind;
 import java.util.Map;
 import java.util.Objects;
@@ -20,8 +19,7 @@ public final class DiskMonitor {
     BEHIND
   }
 
-  private record DurableState(
-      LogPosition lastPosition, long term, @Nullable FileId identityFileId) {}
+  private record DurableState(LogPosition lastPosition, long term) {}
 
   /** A fault that changes the files. */
   public enum Alteration {
@@ -46,21 +44,16 @@ public final class DiskMonitor {
   private Alteration lastAlteration = Alteration.WIPE;
   private boolean copied;
 
-  /** Whether the directory has been flagged since a wipe, which keeps the original mark. */
-  private boolean wiped;
-
   /** Whether a revert has lost entries since the last rejoin, so that the log may have forked. */
   private boolean reverted;
 
   private @Nullable Metadata durableMetadata;
 
-  /** The id of the identity file at the latest start. A wipe or a copy changes it. */
-  private @Nullable FileId identityFileId;
-
-  private @Nullable FileId previousIdentityFileId;
-
-  /** The original directory's last state, unless it was flagged. A copy leaves its mark intact. */
-  private @Nullable DurableState originalState;
+  /**
+   * The last durable state that was neither flagged nor a copy, or null if a peer has refused it.
+   * Starts on a damaged, wiped or copied directory promise nothing, so they do not replace it.
+   */
+  private @Nullable DurableState lastReliableState;
 
   /**
    * What this start's disk held before a loss that its mark has described. Null once it is
@@ -103,38 +96,12 @@ public final class DiskMonitor {
     }
   }
 
-  /** Records the id of a starting process's identity file. Call it before {@link #observeStart}. */
-  public void observeIdentityFile(FileId fileId) {
-    identityFileId = fileId;
-  }
-
   /** Returns what the disk has lost since the last start, or null if it was not altered. */
   @Nullable DiskLoss observeStart(RecoveredState recovered, EntryNode log, long nowNanos) {
     byte[] stored = recovered.metadata();
     Metadata metadata = stored == null ? null : Metadata.decodeMetadata(stored);
     copied = recovered.copyEvidence() != null || (metadata != null && metadata.isCopied());
-    wiped &= durableMetadata == null || durableMetadata.isFlagged();
-    // A start that has not completed its repair leaves the original mark intact too.
-    if (!wiped
-        && repairTarget == null
-        && (durableMetadata == null || !durableMetadata.isCopied())) {
-      originalState =
-          durableMetadata == null || durableMetadata.isFlagged()
-              ? null
-              : new DurableState(
-                  getDurablePosition(), durableMetadata.getTerm(), previousIdentityFileId);
-    }
-    previousIdentityFileId = identityFileId;
-    // After a wipe, originalState applies only if the fault has restored the pre-wipe directory.
-    boolean originalDirectory =
-        !wiped
-            || (originalState != null
-                && Objects.equals(originalState.identityFileId(), identityFileId));
-    repairTarget =
-        altered && !copied && originalDirectory && recovered.lostState() != null
-            ? originalState
-            : null;
-    wiped = altered ? lastAlteration == Alteration.WIPE : wiped;
+    repairTarget = altered && !copied && recovered.lostState() != null ? lastReliableState : null;
     durableMetadata = recovered.damage() == null ? metadata : null;
     DiskLoss loss = null;
     if (altered) {
@@ -162,6 +129,7 @@ public final class DiskMonitor {
       lostMark = latestMark;
     }
     durableLog = log;
+    recordStateIfReliable();
     return loss;
   }
 
@@ -190,16 +158,35 @@ public final class DiskMonitor {
   void observeDurableWrite(EntryNode log, byte @Nullable [] metadata) {
     durableLog = log;
     if (metadata != null) {
+      boolean wasReliable = isReliable();
       durableMetadata = Metadata.decodeMetadata(metadata);
       copied &= durableMetadata.isCopied();
       repairTarget = durableMetadata.isFlagged() ? repairTarget : null;
+      lastReliableState = wasReliable && durableMetadata.isFlagged() ? null : lastReliableState;
+    }
+    recordStateIfReliable();
+  }
+
+  private boolean isReliable() {
+    return durableMetadata != null && !durableMetadata.isFlagged() && !copied;
+  }
+
+  private void recordStateIfReliable() {
+    if (durableMetadata != null && isReliable()) {
+      lastReliableState = new DurableState(getDurablePosition(), durableMetadata.getTerm());
     }
   }
 
-  /** Returns whether the durable log and {@code metadata} are as up to date as before the loss. */
-  boolean isRepaired(Metadata metadata) {
+  /**
+   * Returns whether the durable state and {@code metadata} are as up to date as before the loss.
+   *
+   * @param snapshotPosition that of a durable snapshot to which the log is being reset, or the
+   *     origin
+   */
+  boolean isRepaired(Metadata metadata, LogPosition snapshotPosition) {
     return repairTarget != null
-        && !repairTarget.lastPosition().isAfter(getDurablePosition())
+        && !(repairTarget.lastPosition().isAfter(getDurablePosition())
+            && repairTarget.lastPosition().isAfter(snapshotPosition))
         && metadata.getTerm() >= repairTarget.term();
   }
 
@@ -227,7 +214,6 @@ public final class DiskMonitor {
 
   void observeRejoin() {
     reverted = false;
-    wiped = false;
     markIntact();
   }
 

@@ -3,6 +3,7 @@ package io.sunlog.simulator.invariant;
 import io.sunlog.core.disk.DiskRequest;
 import io.sunlog.core.disk.RecoveredState;
 import io.sunlog.core.log.LogEntry;
+import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.message.DiskMark;
 import io.sunlog.core.message.DiskReport;
@@ -12,6 +13,7 @@ import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.state.Metadata;
 import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.simulator.invariant.InvariantViolation.Kind;
+import java.util.Objects;
 
 /** Checks that one start of a replica acts as a voter only after a valid promotion. */
 final class PromotionMonitor {
@@ -26,6 +28,10 @@ final class PromotionMonitor {
   private final long[] peerBootIds;
   private DiskMark startMark = DiskMark.NONE;
   private DiskMark reportedMark = DiskMark.NONE;
+
+  /** The position of the last submitted reset. Its snapshot is durable before the submission. */
+  private LogPosition resetPosition = LogPosition.ORIGIN;
+
   private long generation;
   private int verifyingPeers;
   private int reliablePeers;
@@ -111,6 +117,7 @@ final class PromotionMonitor {
   }
 
   void observeWrite(DiskRequest.Write write) {
+    resetPosition = Objects.requireNonNullElse(write.resetTo(), resetPosition);
     if (write.metadata() == null) {
       return;
     }
@@ -153,7 +160,10 @@ final class PromotionMonitor {
   /** A promotion begins with the write that clears the start mark. */
   private void observeLearnerMetadata(Metadata metadata) {
     DiskMark storedMark = metadata.getStartMark();
-    if (flagged && !metadata.isFlagged() && storedMark != null && disk.isRepaired(metadata)) {
+    if (flagged
+        && !metadata.isFlagged()
+        && storedMark != null
+        && disk.isRepaired(metadata, resetPosition)) {
       // The repaired disk is verified like any other, by the replies from now on.
       flagged = false;
       startMark = storedMark;

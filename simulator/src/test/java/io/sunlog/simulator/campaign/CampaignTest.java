@@ -75,9 +75,9 @@ class CampaignTest {
   }
 
   @Test
-  @ExpectedToFail(value = "LOSS-54", withExceptions = AssertionError.class)
   void rolledBackReplicaVotesOnlyAfterItsRepair() {
-    assertThat(Simulation.runSeed(64_011_472).violation()).isNull();
+    assertThat(List.of(64_011_472L, 64_051_712L, 64_053_911L, 64_071_931L, 64_082_186L))
+        .allSatisfy(seed -> assertThat(Simulation.runSeed(seed).violation()).isNull());
   }
 
   @Test
