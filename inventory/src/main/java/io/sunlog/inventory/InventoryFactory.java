@@ -35,4 +35,19 @@ public final class InventoryFactory implements StateMachineFactory {
   public StateMachine restoreSnapshot(DataInputStream input) throws IOException {
     return Inventory.restoreSnapshot(input, taskRunner);
   }
+
+  @Override
+  public String getStateMachineName() {
+    return "sunlog-inventory";
+  }
+
+  @Override
+  public boolean recognizesCommand(byte[] command) {
+    try {
+      var _ = CommandCodec.decodeCommand(command);
+      return true;
+    } catch (IllegalArgumentException _) {
+      return false;
+    }
+  }
 }

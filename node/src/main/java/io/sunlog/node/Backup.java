@@ -6,9 +6,19 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.time.Instant;
+import org.jspecify.annotations.Nullable;
 
-/** The state machine of the cluster {@code clusterId} at one log index. */
-public record Backup(String clusterId, Instant creationTime, StateImage image) {
+/**
+ * The state machine of the cluster {@code clusterId} at one log index.
+ *
+ * @param stateMachineName null if it is unknown, as in a file before format 4
+ */
+public record Backup(
+    String clusterId, Instant creationTime, StateImage image, @Nullable String stateMachineName) {
+  public Backup(String clusterId, Instant creationTime, StateImage image) {
+    this(clusterId, creationTime, image, null);
+  }
+
   /** Writes a file without the change feed, which {@link BackupWriter} can add. */
   public void writeTo(OutputStream output) throws IOException {
     BackupWriter.startFile(this, output).finishFile();
@@ -23,10 +33,16 @@ public record Backup(String clusterId, Instant creationTime, StateImage image) {
     return BackupFile.verifyFile(file).getBackup();
   }
 
-  /** Like {@link #readFile(Path)}, but also refuses a state that {@code factory} cannot restore. */
+  /**
+   * Like {@link #readFile(Path)}, but also refuses a backup of another state machine, and a state
+   * that {@code factory} cannot restore. The result has the name of {@code factory}.
+   */
   public static Backup readFile(Path file, StateMachineFactory factory) throws IOException {
     BackupFile verified = BackupFile.verifyFile(file);
+    StateMachineGuard.verifyBackup(verified, factory);
     verified.validateState(factory);
-    return verified.getBackup();
+    Backup backup = verified.getBackup();
+    return new Backup(
+        backup.clusterId, backup.creationTime, backup.image, factory.getStateMachineName());
   }
 }

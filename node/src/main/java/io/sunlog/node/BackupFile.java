@@ -6,6 +6,7 @@ import io.sunlog.core.execution.LostIndexes;
 import io.sunlog.core.execution.StateImage;
 import io.sunlog.core.log.AppliedEntry;
 import io.sunlog.core.log.IndexSet;
+import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.Payload.ClusterVersion;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.support.Versions;
@@ -21,17 +22,28 @@ import java.io.UTFDataFormatException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.security.MessageDigest;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A backup file whose digest has been verified. It holds no open descriptor. */
 public final class BackupFile {
-  private final Path file;
+  /** Writes the bytes of a backup file. */
+  @FunctionalInterface
+  public interface Content {
+    void writeTo(OutputStream output) throws IOException;
+  }
+
+  private Path file;
   private final Backup backup;
   private final long stateOffset;
   private final long feedOffset;
@@ -60,7 +72,8 @@ public final class BackupFile {
                 this::copyState,
                 version > BackupFormat.VERSION_WITHOUT_LOST_INDEXES
                     ? LostIndexes.readIndexes(input)
-                    : IndexSet.EMPTY));
+                    : IndexSet.EMPTY),
+            version > BackupFormat.VERSION_WITHOUT_NAME ? readName(input) : null);
     if (backup.image().version() < StateMachine.INITIAL_VERSION) {
       throw new IllegalArgumentException("the state's version is " + backup.image().version());
     }
@@ -113,6 +126,37 @@ public final class BackupFile {
     }
   }
 
+  /**
+   * Creates {@code file} with mode 0600. It appears once it is complete, verified and durable.
+   *
+   * @throws FileAlreadyExistsException if {@code file} exists
+   */
+  public static BackupFile createFile(Path file, Content content) throws IOException {
+    if (Files.exists(file, LinkOption.NOFOLLOW_LINKS)) {
+      throw new FileAlreadyExistsException(file.toString());
+    }
+    Path directory = file.toAbsolutePath().resolveSibling("").toRealPath();
+    Path temporary = Files.createTempFile(directory, ".sunlog-backup-", ".tmp");
+    temporary.toFile().deleteOnExit();
+    BackupFile backup;
+    try (FileChannel channel = FileChannel.open(temporary, StandardOpenOption.WRITE)) {
+      content.writeTo(Channels.newOutputStream(channel));
+      channel.force(true);
+      backup = verifyFile(temporary);
+      backup.file = Files.move(temporary, file);
+    } finally {
+      Files.deleteIfExists(temporary);
+    }
+    try (FileChannel channel = FileChannel.open(directory)) {
+      channel.force(true);
+    }
+    return backup;
+  }
+
+  public Path getPath() {
+    return file;
+  }
+
   /** Returns the backup, whose state is read from the file when it is written. */
   public Backup getBackup() {
     return backup;
@@ -147,6 +191,28 @@ public final class BackupFile {
     }
   }
 
+  /** Returns the feed's first entry, or null if it has none. */
+  public @Nullable LogEntry readFirstEntry() throws IOException {
+    List<LogEntry> entries = new ArrayList<>();
+    readFeed(
+        1,
+        record -> {
+          entries.add(record.entry());
+          return false;
+        });
+    return entries.isEmpty() ? null : entries.getFirst();
+  }
+
+  /** Throws if the feed lacks an entry between its first one and the state. */
+  public void requireGaplessFeed() throws IOException {
+    LogEntry firstEntry = readFirstEntry();
+    if (firstEntry != null && firstEntry.getIndex() < firstFeedIndex) {
+      throw new IOException(
+          "the change feed of %s starts at index %s, but has a gap before index %s"
+              .formatted(file, firstEntry.getIndex(), firstFeedIndex));
+    }
+  }
+
   void validateState(StateMachineFactory factory) throws IOException {
     UnsupportedVersionException.requireSupport(
         file.toString(),
@@ -161,6 +227,11 @@ public final class BackupFile {
       String cause = e instanceof EOFException ? "it is incomplete" : e.getMessage();
       throw new IOException(file + " has a state that cannot be restored: " + cause, e);
     }
+  }
+
+  private static @Nullable String readName(DataInputStream input) throws IOException {
+    String name = input.readUTF();
+    return name.isEmpty() ? null : name;
   }
 
   private DataInputStream openInput(long offset) throws IOException {

@@ -22,8 +22,8 @@ final class BackupFormat {
   /** The version that has neither a feed section nor a trailer. */
   static final int STATE_ONLY_VERSION = 1;
 
-  /** It is still written if no index is lost, so that the previous release can read the file. */
   static final int VERSION_WITHOUT_LOST_INDEXES = 2;
+  static final int VERSION_WITHOUT_NAME = 3;
 
   static final int TRAILER_BYTES = 2 * Long.BYTES;
   static final int DIGEST_BYTES = 32;

@@ -2,7 +2,6 @@ package io.sunlog.node;
 
 import io.sunlog.core.execution.LostIndexes;
 import io.sunlog.core.log.AppliedEntry;
-import io.sunlog.core.log.IndexSet;
 import io.sunlog.core.quorum.Membership;
 import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
@@ -10,6 +9,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
+import java.util.Objects;
 
 /**
  * Writes a backup file in steps of about 64 KiB. It keeps no reference to the state, whose captured
@@ -95,18 +95,15 @@ public final class BackupWriter {
   }
 
   private void writeState(Backup backup) throws IOException {
-    IndexSet lostIndexes = backup.image().lostIndexes();
     content.writeInt(BackupFormat.MAGIC);
-    content.writeInt(
-        lostIndexes.isEmpty() ? BackupFormat.VERSION_WITHOUT_LOST_INDEXES : BackupFormat.VERSION);
+    content.writeInt(BackupFormat.VERSION);
     content.writeUTF(backup.clusterId());
     content.writeLong(backup.creationTime().toEpochMilli());
     content.writeLong(backup.image().index());
     content.writeLong(backup.image().logTimeMillis());
     content.writeInt(backup.image().version());
-    if (!lostIndexes.isEmpty()) {
-      LostIndexes.writeIndexes(lostIndexes, content);
-    }
+    LostIndexes.writeIndexes(backup.image().lostIndexes(), content);
+    content.writeUTF(Objects.requireNonNullElse(backup.stateMachineName(), ""));
     backup.image().stateMachine().writeTo(content);
     content.flush();
     feedOffset = counter.byteCount;

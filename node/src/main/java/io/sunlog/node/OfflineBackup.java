@@ -9,6 +9,7 @@ import io.sunlog.core.log.SnapshotDescriptor;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.support.Limits;
 import io.sunlog.node.storage.DirectoryInspector;
+import io.sunlog.node.storage.StorageIdentity;
 import io.sunlog.statemachine.StateMachineFactory;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -24,16 +25,22 @@ public final class OfflineBackup {
   private final DirectoryInspector directory;
   private final StateLoader loader;
   private final Membership replicas;
+  private final String stateMachineName;
   private final @Nullable SnapshotDescriptor snapshot;
 
   /** The state's pass, until {@link #writeFile} takes it. Only one state is in memory at a time. */
   private @Nullable LogReplay firstReplay;
 
-  private OfflineBackup(DirectoryInspector directory, StateLoader loader, Membership replicas)
+  private OfflineBackup(
+      DirectoryInspector directory,
+      StateLoader loader,
+      Membership replicas,
+      String stateMachineName)
       throws IOException {
     this.directory = directory;
     this.loader = loader;
     this.replicas = replicas;
+    this.stateMachineName = stateMachineName;
     List<SnapshotDescriptor> snapshots = directory.getReport().snapshots();
     snapshot = snapshots.isEmpty() ? null : snapshots.getLast();
     firstReplay = startReplay();
@@ -43,7 +50,8 @@ public final class OfflineBackup {
    * Loads the newest snapshot of {@code directory}, for the replay of its log. {@code limits} must
    * be the replica's.
    *
-   * @throws IOException also if the directory has no entry, or needs a newer release
+   * @throws IOException also if the directory has no entry, belongs to another state machine, or
+   *     needs a newer release
    */
   public static OfflineBackup replayDirectory(
       DirectoryInspector directory,
@@ -51,6 +59,7 @@ public final class OfflineBackup {
       StateMachineFactory factory,
       Limits limits)
       throws IOException {
+    StateMachineGuard.verifyDirectory(directory, factory);
     StateLoader loader = new StateLoader(factory, limits);
     loader.validateEntries(directory.getEntriesAfterSnapshot());
     if (directory.getReport().snapshots().isEmpty()
@@ -59,7 +68,32 @@ public final class OfflineBackup {
           "the data directory has neither a valid snapshot nor a log from index 1; use another"
               + " replica's");
     }
-    return new OfflineBackup(directory, loader, membership);
+    return new OfflineBackup(directory, loader, membership, factory.getStateMachineName());
+  }
+
+  /**
+   * Throws if {@code directory} has another cluster id or replica count than {@code configuration},
+   * which the message calls {@code configurationName}.
+   */
+  public static void verifyCluster(
+      DirectoryInspector directory, NodeConfiguration configuration, String configurationName)
+      throws IOException {
+    DirectoryInspector.Report report = directory.getReport();
+    StorageIdentity identity = report.identity();
+    String storedId = identity == null ? configuration.clusterId() : identity.clusterId();
+    int replicaCount = configuration.membership().getReplicaCount();
+    if (!storedId.equals(configuration.clusterId())
+        || (report.replicaCount() > 0 && report.replicaCount() != replicaCount)) {
+      throw new IOException(
+          "%s has cluster_id \"%s\" and %s replicas, but %s has \"%s\" and %s"
+              .formatted(
+                  directory.getPath(),
+                  storedId,
+                  report.replicaCount(),
+                  configurationName,
+                  configuration.clusterId(),
+                  replicaCount));
+    }
   }
 
   /** Writes the state, and the stored feed from {@code feedFromIndex} on. */
@@ -82,7 +116,8 @@ public final class OfflineBackup {
     firstReplay = null;
     StateImage image = replay.computeFinalState().advanceLogTime(directory.getIdleLogTimeMillis());
     directory.attachDetachedFeed(image.lostIndexes());
-    return BackupWriter.startFile(new Backup(clusterId, Instant.now(), image), output);
+    return BackupWriter.startFile(
+        new Backup(clusterId, Instant.now(), image, stateMachineName), output);
   }
 
   private LogReplay startReplay() throws IOException {

@@ -9,6 +9,7 @@ import io.sunlog.core.log.LogPosition;
 import io.sunlog.node.storage.FileSystem;
 import io.sunlog.node.storage.LocalFileSystem;
 import io.sunlog.node.storage.RuntimeDirectory;
+import io.sunlog.node.storage.StateMachineFile;
 import io.sunlog.node.storage.Storage;
 import io.sunlog.node.storage.StorageIdentity;
 import io.sunlog.node.storage.StorageOptions;
@@ -77,6 +78,7 @@ public final class Restorer {
         deletePartialFiles(fileSystem);
         throw e;
       }
+      StateMachineFile.recordName(fileSystem, backup.stateMachineName());
       fileSystem.deleteFile(RestoreMarker.FILE_NAME);
       fileSystem.syncDirectory();
     }

@@ -10,6 +10,7 @@ import io.sunlog.core.execution.StateImage;
 import io.sunlog.core.execution.StateLoader;
 import io.sunlog.core.host.ReplicaStatus;
 import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
 import io.sunlog.core.request.RequestSubmitter;
@@ -25,8 +26,10 @@ import io.sunlog.node.storage.FeedReadResult;
 import io.sunlog.node.storage.FeedReadResult.Missing;
 import io.sunlog.node.storage.FeedSizeLimit;
 import io.sunlog.node.storage.FeedUsage;
+import io.sunlog.node.storage.FileSystem;
 import io.sunlog.node.storage.LocalFileSystem;
 import io.sunlog.node.storage.RuntimeDirectory;
+import io.sunlog.node.storage.StateMachineFile;
 import io.sunlog.node.storage.Storage;
 import io.sunlog.node.storage.StorageIdentity;
 import io.sunlog.node.storage.StorageOptions;
@@ -35,9 +38,11 @@ import io.sunlog.statemachine.StateMachineFactory;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -51,6 +56,8 @@ import java.util.function.Supplier;
 /** Assembles a replica from its parts, and starts and stops them in order. */
 final class RunningNode implements SunlogNode {
   private final String clusterId;
+  private final Membership membership;
+  private final String stateMachineName;
   private final Storage storage;
   private final BackgroundLogger logger;
   private final DiskWorkers diskWorkers;
@@ -67,10 +74,14 @@ final class RunningNode implements SunlogNode {
 
   private boolean storageClosed;
 
+  /** Serializes {@link #writeBackup}, because the feed has only one pin. */
+  private final Object backupLock = new Object();
+
   private RunningNode(
       NodeConfiguration configuration,
       Storage storage,
       StateLoader loader,
+      String stateMachineName,
       BackgroundLogger logger) {
     SecureRandom random = new SecureRandom();
     ReplicaOptions options =
@@ -82,6 +93,8 @@ final class RunningNode implements SunlogNode {
             configuration.limits(),
             Versions.getSoftwareVersion());
     this.clusterId = configuration.clusterId();
+    this.membership = configuration.membership();
+    this.stateMachineName = stateMachineName;
     this.storage = storage;
     this.peerAddresses = new CopyOnWriteArrayList<>(configuration.peerAddresses());
     this.logger = logger;
@@ -123,9 +136,16 @@ final class RunningNode implements SunlogNode {
     FeedSizeLimit feedSizeLimit =
         new FeedSizeLimit(
             configuration.feedRetention(), directory::getTotalSpace, directory::getUsableSpace);
+    String stateMachineName = StateMachineGuard.getValidName(factory);
+    FileSystem fileSystem = LocalFileSystem.open(configuration.dataDirectory());
+    var guard =
+        new StateMachineGuard(
+            "data directory " + fileSystem.getPath(""),
+            StateMachineFile.readName(fileSystem),
+            factory);
     Storage storage =
         Storage.open(
-            LocalFileSystem.open(configuration.dataDirectory()),
+            fileSystem,
             RuntimeDirectory.openDefault(),
             configuration.listenAddress().getPort() == 0
                 ? null
@@ -133,13 +153,14 @@ final class RunningNode implements SunlogNode {
             new StorageIdentity(configuration.clusterId(), configuration.getReplicaId()),
             StorageOptions.DEFAULT.withFeedRetention(
                 feedSizeLimit.computeConfiguredLimit(), configuration.feedRetention().age()),
-            loader);
+            guard.wrapReader(loader));
     storage.setFeedSizeLimit(feedSizeLimit);
     BackgroundLogger logger = new BackgroundLogger(configuration.getReplicaId());
     RunningNode node;
     try {
-      node = new RunningNode(configuration, storage, loader, logger);
-    } catch (RuntimeException e) {
+      StateMachineFile.recordName(fileSystem, stateMachineName);
+      node = new RunningNode(configuration, storage, loader, stateMachineName, logger);
+    } catch (IOException | RuntimeException e) {
       logger.close();
       storage.close();
       throw e;
@@ -277,6 +298,22 @@ final class RunningNode implements SunlogNode {
   }
 
   @Override
+  public long writeBackup(Path file) throws IOException {
+    synchronized (backupLock) {
+      try {
+        BackupFile written =
+            BackupFile.createFile(
+                file, output -> OnlineBackup.writeBackup(this, membership, 0, output));
+        written.requireGaplessFeed();
+        return written.getBackup().image().index();
+      } catch (CompletionException e) {
+        throw new IOException(
+            "the backup failed: " + Objects.requireNonNullElse(e.getCause(), e).getMessage(), e);
+      }
+    }
+  }
+
+  @Override
   public void startDrain() {
     loop.requestDrain();
   }
@@ -305,7 +342,7 @@ final class RunningNode implements SunlogNode {
       StateImage image = loop.captureStateMachine();
       // A proxy may have answered the barrier.
       if (image.index() >= answer.index()) {
-        return new Backup(clusterId, Instant.now(), image);
+        return new Backup(clusterId, Instant.now(), image, stateMachineName);
       }
       // The gateway counts only a barrier that fails.
       getCounters().recordOutcome(new Outcome.Unknown(Outcome.Reason.TIMEOUT));

@@ -12,6 +12,7 @@ import io.sunlog.node.storage.FeedUsage;
 import io.sunlog.statemachine.StateMachineFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -24,7 +25,8 @@ public interface SunlogNode extends AutoCloseable {
    * Recovers the data directory, listens for peers and starts the replica. It does not wait for the
    * peers: {@link #isReady} tells when the replica serves requests.
    *
-   * @throws IOException if the data directory or the listen address cannot be used
+   * @throws IOException if the data directory or the listen address cannot be used, or the
+   *     directory belongs to another state machine
    */
   @StableApi
   static SunlogNode start(NodeConfiguration configuration, StateMachineFactory stateMachineFactory)
@@ -146,6 +148,17 @@ public interface SunlogNode extends AutoCloseable {
    * in sync with a leader, and completes on the protocol thread.
    */
   CompletableFuture<Backup> captureBackup();
+
+  /**
+   * Writes the state and the change feed to the new {@code file}, and returns the state's index.
+   * That includes every write acknowledged before the call. The replica continues meanwhile. The
+   * call blocks, so a callback or listener must not make it. {@link Backups} restores the file.
+   *
+   * @throws IOException also if {@code file} exists, or the replica is not in sync with a leader.
+   *     If the feed has a gap, {@code file} is written all the same
+   */
+  @StableApi
+  long writeBackup(Path file) throws IOException;
 
   /**
    * Keeps retention from deleting the change feed from {@code fromIndex} on, unless the volume is

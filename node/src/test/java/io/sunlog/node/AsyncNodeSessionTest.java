@@ -121,6 +121,7 @@ final class AsyncNodeSessionTest {
         Stream.of(
             SunlogNode.class,
             NodeBuilder.class,
+            Backups.class,
             NodeSession.class,
             AsyncNodeSession.class,
             RequestFailedException.class,

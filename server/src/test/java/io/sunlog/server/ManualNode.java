@@ -23,6 +23,7 @@ import io.sunlog.node.loop.ProtocolClock;
 import io.sunlog.node.metrics.NodeCounters;
 import io.sunlog.node.storage.FeedUsage;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -159,6 +160,11 @@ final class ManualNode implements SunlogNode {
 
   @Override
   public void removeFeedListener(LongConsumer listener) {}
+
+  @Override
+  public long writeBackup(Path file) {
+    throw new UnsupportedOperationException();
+  }
 
   @Override
   public void pinFeed(long fromIndex) {}

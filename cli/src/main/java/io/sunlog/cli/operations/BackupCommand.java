@@ -10,15 +10,9 @@ import io.sunlog.node.Backup;
 import io.sunlog.node.BackupFile;
 import io.sunlog.node.storage.DirectoryInspector.Report;
 import java.io.IOException;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
-import java.nio.file.FileAlreadyExistsException;
+import java.io.OutputStream;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -54,36 +48,10 @@ public final class BackupCommand implements Callable<Integer> {
   @Mixin private RemoteOptions remote = new RemoteOptions();
 
   @Override
-  public Integer call() throws IOException, InterruptedException {
+  public Integer call() throws IOException {
     BackupRequest request = createRequest();
-    if (Files.exists(file, LinkOption.NOFOLLOW_LINKS)) {
-      throw new FileAlreadyExistsException(file.toString());
-    }
-    Path directory = file.toAbsolutePath().resolveSibling("").toRealPath();
-    // The mode of a temporary file is 0600, and a backup names buyers.
-    Path temporary = Files.createTempFile(directory, ".sunlog-backup-", ".tmp");
-    temporary.toFile().deleteOnExit();
-    BackupFile backup;
-    LogEntry firstEntry;
-    Report report = null;
-    try (FileChannel channel = FileChannel.open(temporary, StandardOpenOption.WRITE)) {
-      if (offline.isRequested()) {
-        report = offline.writeBackup(request.getFeedFrom(), Channels.newOutputStream(channel));
-      } else {
-        try (SunlogClient client = remote.connectClient()) {
-          client.getAdmin().writeBackup(request, Channels.newOutputStream(channel));
-        }
-      }
-      channel.force(true);
-      backup = BackupFile.verifyFile(temporary);
-      firstEntry = readFirstEntry(backup);
-      Files.move(temporary, file);
-    } finally {
-      Files.deleteIfExists(temporary);
-    }
-    try (FileChannel channel = FileChannel.open(directory)) {
-      channel.force(true);
-    }
+    BackupFile backup = BackupFile.createFile(file, output -> writeContent(request, output));
+    Report report = offline.getReport();
     long index = backup.getBackup().image().index();
     // An archive continues after the printed index, and the cluster may replace uncommitted
     // entries.
@@ -96,12 +64,26 @@ public final class BackupCommand implements Callable<Integer> {
                 .formatted(file, report.damage().getFirst()));
       }
     }
-    checkFeed(backup, firstEntry);
+    checkFeed(backup);
     return 0;
   }
 
+  private void writeContent(BackupRequest request, OutputStream output) throws IOException {
+    if (offline.isRequested()) {
+      offline.writeBackup(request.getFeedFrom(), output);
+      return;
+    }
+    try (SunlogClient client = remote.connectClient()) {
+      client.getAdmin().writeBackup(request, output);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IOException("the backup was interrupted", e);
+    }
+  }
+
   /** Throws unless the feed is the gapless continuation of an archive that ends before feedFrom. */
-  private void checkFeed(BackupFile backup, @Nullable LogEntry firstEntry) throws IOException {
+  private void checkFeed(BackupFile backup) throws IOException {
+    LogEntry firstEntry = backup.readFirstEntry();
     long index = backup.getBackup().image().index();
     if (feedFrom - 1 > index) {
       throw new IOException(
@@ -121,22 +103,7 @@ public final class BackupCommand implements Callable<Integer> {
           "--feed-from is %s, but the first index kept is %s; %s has the state and the later entries"
               .formatted(feedFrom, backup.getFirstFeedIndex(), file));
     }
-    if (firstEntry != null && firstEntry.getIndex() < backup.getFirstFeedIndex()) {
-      throw new IOException(
-          "the change feed of %s starts at index %s, but has a gap before index %s"
-              .formatted(file, firstEntry.getIndex(), backup.getFirstFeedIndex()));
-    }
-  }
-
-  static @Nullable LogEntry readFirstEntry(BackupFile backup) throws IOException {
-    List<LogEntry> entries = new ArrayList<>();
-    backup.readFeed(
-        1,
-        record -> {
-          entries.add(record.entry());
-          return false;
-        });
-    return entries.isEmpty() ? null : entries.getFirst();
+    backup.requireGaplessFeed();
   }
 
   private BackupRequest createRequest() {

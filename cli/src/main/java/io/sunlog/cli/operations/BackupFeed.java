@@ -6,7 +6,9 @@ import io.sunlog.core.execution.StateImage;
 import io.sunlog.core.log.AppliedEntry;
 import io.sunlog.core.log.IndexSet;
 import io.sunlog.core.quorum.Membership;
+import io.sunlog.inventory.InventoryFactory;
 import io.sunlog.node.BackupFile;
+import io.sunlog.node.StateMachineGuard;
 import io.sunlog.server.translation.FeedTranslator;
 import io.sunlog.server.translation.Responses;
 import java.io.IOException;
@@ -33,8 +35,9 @@ final class BackupFeed {
   /** Passes entries to {@code visitor} until it returns false; throws log_compacted at a gap. */
   void readEntries(Path file, Predicate<LogEntry> visitor) throws IOException {
     BackupFile backup = BackupFile.verifyFile(file);
+    StateMachineGuard.verifyBackup(backup, new InventoryFactory());
     Membership membership = backup.findMembership();
-    if (membership == null || BackupCommand.readFirstEntry(backup) == null) {
+    if (membership == null || backup.readFirstEntry() == null) {
       throw new IOException(file + " has a state, but no change feed");
     }
     FeedTranslator translator = new FeedTranslator(backup.getBackup().clusterId(), membership);

@@ -5,6 +5,7 @@ import io.sunlog.core.support.Limits;
 import io.sunlog.inventory.InventoryFactory;
 import io.sunlog.node.NodeConfiguration;
 import io.sunlog.node.OfflineBackup;
+import io.sunlog.node.StateMachineGuard;
 import io.sunlog.node.storage.DirectoryInspector;
 import io.sunlog.node.storage.DirectoryInspector.Report;
 import io.sunlog.node.storage.StorageIdentity;
@@ -33,12 +34,18 @@ final class DirectoryBackup {
           "Read this stopped replica's directory. Without --config, the feed numbers the replicas.")
   private @Nullable Path dataDirectory;
 
+  private @Nullable Report report;
+
+  /** Returns what the directory held at {@link #writeBackup}, or null before that. */
+  @Nullable Report getReport() {
+    return report;
+  }
+
   boolean isRequested() {
     return configurationFile != null || dataDirectory != null;
   }
 
-  /** Writes the backup, and returns what the directory holds. */
-  Report writeBackup(long feedFromIndex, OutputStream output) throws IOException {
+  void writeBackup(long feedFromIndex, OutputStream output) throws IOException {
     // Nothing listens, so the addresses need no security section.
     NodeConfiguration node =
         configurationFile == null
@@ -47,13 +54,15 @@ final class DirectoryBackup {
     Path path =
         dataDirectory != null ? dataDirectory : Objects.requireNonNull(node).dataDirectory();
     try (DirectoryInspector directory = DirectoryInspector.open(path)) {
-      Report report = directory.getReport();
-      String clusterId = findClusterId(path, report, node);
+      report = directory.getReport();
+      String clusterId = findClusterId(directory, node);
       Membership membership =
           node == null ? DirectoryPrinter.numberReplicas(report) : node.membership();
       OfflineBackup.replayDirectory(directory, membership, new InventoryFactory(), Limits.DEFAULT)
           .writeFile(clusterId, membership, feedFromIndex, output);
-      return report;
+    } catch (StateMachineGuard.MismatchException e) {
+      throw new IOException(
+          e.getMessage() + "; back up an embedded replica with io.sunlog.node.Backups", e);
     }
   }
 
@@ -74,30 +83,17 @@ final class DirectoryBackup {
     return warnings;
   }
 
-  private String findClusterId(Path path, Report report, @Nullable NodeConfiguration node)
+  private String findClusterId(DirectoryInspector directory, @Nullable NodeConfiguration node)
       throws IOException {
-    StorageIdentity identity = report.identity();
-    if (node == null) {
-      if (identity == null) {
-        throw new IOException(
-            path + " has no valid identity file; pass --config for its cluster_id");
-      }
-      return identity.clusterId();
+    if (node != null) {
+      OfflineBackup.verifyCluster(directory, node, String.valueOf(configurationFile));
+      return node.clusterId();
     }
-    String storedId = identity == null ? node.clusterId() : identity.clusterId();
-    int replicaCount = node.membership().getReplicaCount();
-    if (!storedId.equals(node.clusterId())
-        || (report.replicaCount() > 0 && report.replicaCount() != replicaCount)) {
+    StorageIdentity identity = directory.getReport().identity();
+    if (identity == null) {
       throw new IOException(
-          "%s has cluster_id \"%s\" and %s replicas, but %s has \"%s\" and %s"
-              .formatted(
-                  path,
-                  storedId,
-                  report.replicaCount(),
-                  configurationFile,
-                  node.clusterId(),
-                  replicaCount));
+          directory.getPath() + " has no valid identity file; pass --config for its cluster_id");
     }
-    return storedId;
+    return identity.clusterId();
   }
 }

@@ -31,6 +31,9 @@ final class DirectoryPrinter {
     if (identity != null) {
       lines.add("replica   " + identity.replicaId() + " of cluster " + identity.clusterId());
     }
+    if (report.stateMachineName() != null) {
+      lines.add("state     " + report.stateMachineName());
+    }
     lines.add("term      " + report.term());
     lines.add("commit    " + report.commitIndex() + " as last saved");
     for (SnapshotDescriptor snapshot : report.snapshots()) {
@@ -54,6 +57,7 @@ final class DirectoryPrinter {
             .objectNode()
             .put("cluster_id", identity == null ? null : identity.clusterId())
             .put("replica_id", identity == null ? null : identity.replicaId())
+            .put("state_machine", report.stateMachineName())
             .put("term", report.term())
             .put("commit_index", report.commitIndex());
     ArrayNode snapshots = json.putArray("snapshots");

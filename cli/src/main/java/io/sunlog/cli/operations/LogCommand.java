@@ -13,6 +13,8 @@ import io.sunlog.cli.remote.WriteOptions;
 import io.sunlog.client.ChangeFeed;
 import io.sunlog.client.SunlogClient;
 import io.sunlog.client.SunlogException;
+import io.sunlog.inventory.InventoryFactory;
+import io.sunlog.node.StateMachineGuard;
 import io.sunlog.node.storage.DirectoryInspector;
 import io.sunlog.node.storage.StorageIdentity;
 import io.sunlog.server.translation.FeedTranslator;
@@ -148,7 +150,12 @@ public final class LogCommand implements Callable<Integer> {
       } else {
         DirectoryPrinter.formatText(report).forEach(remote::printLine);
       }
-      printStoredEntries(inspector);
+      try {
+        StateMachineGuard.verifyDirectory(inspector, new InventoryFactory());
+        printStoredEntries(inspector);
+      } catch (StateMachineGuard.MismatchException mismatch) {
+        remote.printWarning("the entries are not printed: " + mismatch.getMessage());
+      }
       if (!report.damage().isEmpty()) {
         throw new IOException("the data directory is damaged: " + report.damage().getFirst());
       }

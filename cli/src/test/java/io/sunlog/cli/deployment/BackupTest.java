@@ -134,7 +134,7 @@ class BackupTest {
         assertRefused(target, flipBit(valid, offset), "is truncated or corrupt");
       }
       assertRefused(target, new byte[0], "is not a sunlog backup");
-      assertRefused(target, flipBit(valid, 7), "has format version 0; expected version 1 to 3");
+      assertRefused(target, flipBit(valid, 7), "has format version 6; expected version 1 to 4");
     }
   }
 

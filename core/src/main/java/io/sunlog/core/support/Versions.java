@@ -11,7 +11,7 @@ public final class Versions {
   /** The highest format version of a file in a data directory. */
   public static final int DATA_DIRECTORY_FORMAT = 4;
 
-  public static final int BACKUP_FORMAT = 3;
+  public static final int BACKUP_FORMAT = 4;
 
   private Versions() {}
 

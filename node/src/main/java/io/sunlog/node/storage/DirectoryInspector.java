@@ -37,6 +37,7 @@ public final class DirectoryInspector implements Closeable {
    * What a directory holds.
    *
    * @param identity null if its file is missing or corrupt
+   * @param stateMachineName null if the directory records none
    * @param commitIndex the last index that the replica had saved as committed
    * @param lastEntryTerm the term of the newest snapshot, or of the last entry that continues it
    * @param snapshots the valid snapshots, oldest first
@@ -46,6 +47,7 @@ public final class DirectoryInspector implements Closeable {
    */
   public record Report(
       @Nullable StorageIdentity identity,
+      @Nullable String stateMachineName,
       int replicaCount,
       long term,
       long commitIndex,
@@ -141,10 +143,12 @@ public final class DirectoryInspector implements Closeable {
     LogPosition lastPosition =
         entriesAfterSnapshot.isEmpty() ? snapshot : log.getIndex().getLastPosition();
     idleLogTimeMillis = CommitPositionFile.readLogTimeMillis(fileSystem, lastPosition);
+    String stateMachineName = StateMachineFile.readName(fileSystem);
     damage.addAll(0, fileSystem.finishRecording());
     report =
         new Report(
             identity,
+            stateMachineName,
             metadata == null ? 0 : metadata.getReplicaCount(),
             metadata == null ? 0 : metadata.getTerm(),
             Math.max(snapshot.index(), metadata == null ? 0 : metadata.getCommitIndex()),
@@ -186,6 +190,10 @@ public final class DirectoryInspector implements Closeable {
   /** Returns the last log time that was stored after {@link #getEntriesAfterSnapshot}, or 0. */
   public long getIdleLogTimeMillis() {
     return idleLogTimeMillis;
+  }
+
+  public String getPath() {
+    return fileSystem.getPath("");
   }
 
   public Report getReport() {

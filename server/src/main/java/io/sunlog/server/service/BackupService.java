@@ -5,16 +5,13 @@ import io.sunlog.api.v1.BackupRequest;
 import io.sunlog.api.v1.Response;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.inventory.Limits;
-import io.sunlog.node.BackupWriter;
-import io.sunlog.node.FeedPage;
+import io.sunlog.node.OnlineBackup;
 import io.sunlog.node.SunlogNode;
 import io.sunlog.server.translation.Responses;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,9 +19,6 @@ import org.slf4j.LoggerFactory;
 public final class BackupService {
   private static final Logger LOGGER = LoggerFactory.getLogger(BackupService.class);
   private static final int DEFAULT_MIB_PER_SECOND = 32;
-  private static final int FEED_PAGE_BYTES = 256 << 10;
-  private static final Duration FEED_TIMEOUT = Duration.ofSeconds(5);
-  private static final Duration FEED_POLL_INTERVAL = Duration.ofMillis(10);
 
   private final SunlogNode node;
   private final ServiceFailures failures;
@@ -65,17 +59,16 @@ public final class BackupService {
         request.getMaxMibPerSecond() == 0 ? DEFAULT_MIB_PER_SECOND : request.getMaxMibPerSecond();
     Response.Builder lastResponse;
     try {
-      node.pinFeed(request.getFeedFrom());
-      BackupWriter writer =
-          BackupWriter.startFile(
-              node.captureBackup().join(),
+      long index =
+          OnlineBackup.writeBackup(
+              node,
+              membership,
+              request.getFeedFrom(),
               new BackupOutput(subscriber, mibPerSecond << 20, node::getStatus));
-      writer.writeFeed(membership, this::readFeedPage, Math.max(1, request.getFeedFrom()));
-      writer.finishFile();
-      LOGGER.info("Sent a backup at index {}", writer.getLastIndex());
+      LOGGER.info("Sent a backup at index {}", index);
       lastResponse =
           Responses.createOk()
-              .setIndex(writer.getLastIndex())
+              .setIndex(index)
               .setBackupChunk(BackupChunk.newBuilder().setLast(true));
     } catch (IOException | CompletionException e) {
       String message =
@@ -87,20 +80,9 @@ public final class BackupService {
               ? Responses.createUnknown(Responses.TIMEOUT, message)
               : failures.recordTimeout(message);
     } finally {
-      node.pinFeed(Long.MAX_VALUE);
       permit.release();
     }
     subscriber.sendResponse(lastResponse.build());
     subscriber.endStream();
-  }
-
-  /** Reads one page, after the feed, which is written behind the state, has reached it. */
-  private FeedPage readFeedPage(long fromIndex) throws IOException {
-    node.pinFeed(fromIndex);
-    long deadlineNanos = System.nanoTime() + FEED_TIMEOUT.toNanos();
-    while (node.getLastFeedIndex() < fromIndex && System.nanoTime() - deadlineNanos < 0) {
-      LockSupport.parkNanos(FEED_POLL_INTERVAL.toNanos());
-    }
-    return node.readFeed(fromIndex, FeedReader.MAX_LIMIT, FEED_PAGE_BYTES);
   }
 }

@@ -1,0 +1,165 @@
+package io.sunlog.cli.deployment;
+
+import static io.sunlog.cli.Execution.executeCommand;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.sunlog.cli.Execution;
+import io.sunlog.node.Backups;
+import io.sunlog.node.NodeBuilder;
+import io.sunlog.node.NodeConfiguration;
+import io.sunlog.node.NodeSession;
+import io.sunlog.node.SunlogNode;
+import io.sunlog.statemachine.Snapshot;
+import io.sunlog.statemachine.StateMachine;
+import io.sunlog.statemachine.StateMachineFactory;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * The archive has what the counters example left under 30b2e9ac after three increments of "a": its
+ * directory, without a snapshot or a name, and that release's offline backup, without the state.
+ */
+@Timeout(120)
+class EmbeddedDirectoryTest {
+  /** Counts its commands, and uses only methods that 30b2e9ac had. */
+  private static final class CommandCounter implements StateMachine, StateMachineFactory {
+    private int count;
+
+    @Override
+    public byte[] apply(long index, long logTimeMillis, byte[] command) {
+      count++;
+      return command;
+    }
+
+    @Override
+    public byte[] executeQuery(byte[] query) {
+      return Integer.toString(count).getBytes(UTF_8);
+    }
+
+    @Override
+    public Snapshot captureSnapshot() {
+      int capturedCount = count;
+      return output -> output.writeInt(capturedCount);
+    }
+
+    @Override
+    public StateMachine createEmpty() {
+      return new CommandCounter();
+    }
+
+    @Override
+    public StateMachine restoreSnapshot(DataInputStream input) throws IOException {
+      CommandCounter restored = new CommandCounter();
+      restored.count = input.readInt();
+      return restored;
+    }
+  }
+
+  @TempDir Path directory;
+  private Path content;
+  private Path data;
+  private Path file;
+
+  @BeforeEach
+  void extractArchive() throws Exception {
+    content = Fixture.extractArchive("released-30b2e9ac-embedded.zip", directory.resolve("old"));
+    data = content.resolve("data");
+    file = directory.resolve("new.backup");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void commandsRefuseTheEntriesOfAnEmbeddedReplica(boolean upgraded) throws Exception {
+    if (upgraded) {
+      assertThat(readCount("counters", data)).isEqualTo("3");
+    }
+    String reason =
+        upgraded ? "belongs to the state machine \"unnamed\"" : "belongs to another state machine";
+
+    Execution backup = executeCommand("backup", file.toString(), "--data-directory=" + data);
+    Execution log = executeCommand("log", "--data-directory=" + data);
+
+    assertThat(backup.exitCode()).isOne();
+    assertThat(backup.error()).contains(reason, "io.sunlog.node.Backups");
+    assertThat(file).doesNotExist();
+    assertThat(log.exitCode()).isZero();
+    assertThat(log.output()).endsWith("damage    none\n");
+    assertThat(log.error()).contains("the entries are not printed", reason);
+  }
+
+  @Test
+  void backupOfTheOldDirectoryRestoresOnlyInItsProgram() throws Exception {
+    Backups.writeOfflineBackup(configureNode("counters", data), new CommandCounter(), file);
+
+    assertCommandsRefuse(file, "belongs to the state machine \"unnamed\"");
+    Path restored = directory.resolve("restored");
+    Backups.restoreBackup(file, configureNode("restored", restored), new CommandCounter());
+    assertThat(readCount("restored", restored)).isEqualTo("3");
+  }
+
+  @Test
+  void oldBackupWithoutTheStateIsRefused() throws Exception {
+    Path stateless = content.resolve("stateless.backup");
+    NodeConfiguration configuration = configureNode("restored", directory.resolve("restored"));
+
+    assertCommandsRefuse(stateless, "belongs to another state machine");
+    assertThatThrownBy(() -> Backups.restoreBackup(stateless, configuration, new CommandCounter()))
+        .hasMessageContaining("has a state that cannot be restored");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void embeddedProgramRefusesTheTicketServersDirectory(boolean format3) throws Exception {
+    if (format3) {
+      Files.createFile(data.resolve("configuration-directories"));
+    } else {
+      try (TestDeployment server = new TestDeployment(directory.resolve("server"), 1)) {
+        server.writeFiles("");
+        server.startServer(0);
+        data = server.getReplicaFile(0, "data").resolve("a-1");
+      }
+    }
+
+    assertThatThrownBy(() -> readCount("counters", data))
+        .hasMessageContaining("belongs to the state machine \"sunlog-inventory\"");
+  }
+
+  private void assertCommandsRefuse(Path backup, String reason) throws Exception {
+    try (TestDeployment server = new TestDeployment(directory.resolve("server"), 1)) {
+      server.writeFiles("");
+      String configuration = "--config=" + server.getReplicaFile(0, "sunlog.yaml");
+      Execution restore = executeCommand("restore", backup.toString(), configuration);
+      Execution log = executeCommand("log", "--backup=" + backup);
+
+      assertThat(restore.exitCode()).isOne();
+      assertThat(restore.error()).contains(reason);
+      assertThat(log.exitCode()).isOne();
+      assertThat(log.error()).contains(reason);
+    }
+  }
+
+  private static NodeConfiguration configureNode(String clusterId, Path dataDirectory) {
+    return new NodeBuilder(clusterId, "replica-0", dataDirectory)
+        .addReplica("replica-0", "local", "127.0.0.1", 0)
+        .buildConfiguration();
+  }
+
+  private static String readCount(String clusterId, Path dataDirectory) throws Exception {
+    try (SunlogNode node =
+        SunlogNode.start(configureNode(clusterId, dataDirectory), new CommandCounter())) {
+      byte[] count = new NodeSession(node, Duration.ofSeconds(60)).executeQuery(new byte[0]);
+      return new String(count, UTF_8);
+    }
+  }
+}
