@@ -4,6 +4,7 @@ import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.support.Limits;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.node.storage.FeedRetention;
+import io.sunlog.node.storage.StorageIdentity;
 import io.sunlog.node.tls.ReplicaTls;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -87,6 +88,10 @@ public record NodeConfiguration(
         feedRetention,
         limits,
         null);
+  }
+
+  public StorageIdentity getStorageIdentity() {
+    return new StorageIdentity(clusterId, getReplicaId());
   }
 
   /** Returns the id of the replica {@code self}. */

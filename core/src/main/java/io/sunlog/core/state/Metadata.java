@@ -3,6 +3,7 @@ package io.sunlog.core.state;
 import static io.sunlog.core.support.Invariants.checkInvariant;
 
 import io.sunlog.core.legacy.LegacyMetadata;
+import io.sunlog.core.log.Epoch;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.message.DiskMark;
 import io.sunlog.core.message.PeerEvidence.EntryDigest;
@@ -180,6 +181,13 @@ public final class Metadata {
   /** Returns the term of the last known election by all replicas. */
   public long getGeneration() {
     return generation;
+  }
+
+  /** Returns the epoch to which this disk's log belongs, or {@link Epoch#NONE}. */
+  public Epoch getEpoch() {
+    return generation == 0
+        ? Epoch.NONE
+        : Epoch.createRoot(formationId == 0 ? Epoch.ANONYMOUS_ID : formationId, generation);
   }
 
   public void setGeneration(long generation) {
