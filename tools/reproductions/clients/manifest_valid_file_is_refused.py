@@ -7,7 +7,7 @@ from harness import IS_CONTROL, run_scenario
 
 SECTION_NAME = "South Terrace" if IS_CONTROL else "TotalEnergies Terrace"
 NOTE = "near bar" if IS_CONTROL else "near bar, toilets, exit"
-MANIFESTS = {"name": f"section,row,seats\nNorth Terrace,,500\n{SECTION_NAME},,500\nStalls,A,10\n",
+MANIFESTS = {"name": f"section,row,seats\nNorth Terrace,,500\n{SECTION_NAME},,400\nStalls,A,10\n",
              "note": f'notes,section,row,seats\n"{NOTE}\nside view",Stalls,A,10\n'}
 
 

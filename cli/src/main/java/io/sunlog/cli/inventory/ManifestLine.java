@@ -17,8 +17,9 @@ import java.util.regex.Pattern;
  * One data line of a seat manifest. Every error names the file, the line, the column and the value.
  *
  * @param cells in NFC, with white space trimmed and collapsed
+ * @param ambiguity why the text of the line has a second reading
  */
-record ManifestLine(Path file, int lineNumber, Map<Column, String> cells) {
+record ManifestLine(Path file, int lineNumber, Map<Column, String> cells, Optional<String> ambiguity) {
   /** A spreadsheet's number format can append decimal zeros. Three could be a thousands group. */
   private static final Pattern INTEGER = Pattern.compile("([0-9]{1,8})(?:[.,]00?)?");
 
@@ -109,18 +110,15 @@ record ManifestLine(Path file, int lineNumber, Map<Column, String> cells) {
   }
 
   IOException createError(Column column, String problem) {
-    return new IOException(describeProblem(column, problem));
+    return createError(describeCell(column) + " " + problem);
   }
 
   IOException createError(String problem) {
-    return new IOException(describeProblem(problem));
+    return new IOException("%s, line %d: %s".formatted(file, lineNumber, problem));
   }
 
-  String describeProblem(Column column, String problem) {
-    return describeProblem("%s '%s' %s".formatted(column.getHeading(), getText(column), problem));
+  String describeCell(Column column) {
+    return "%s '%s'".formatted(column.getHeading(), getText(column));
   }
 
-  private String describeProblem(String problem) {
-    return "%s, line %d: %s".formatted(file, lineNumber, problem);
-  }
 }

@@ -30,7 +30,7 @@ final class ManifestRow {
    * @param distance the difference between adjacent seats' numbers that the line states, or 0
    */
   private record ListedSeat(
-      String label, int number, int distance, String category, boolean hasAisleAfter) {
+      ManifestLine line, String label, int number, int distance, String category, boolean hasAisleAfter) {
     /** Returns the label before its last digits, as B of B12 and of B12A. */
     String getPrefix() {
       return number > 0 ? "" : FINAL_DIGITS.matcher(label).replaceFirst("");
@@ -45,6 +45,11 @@ final class ManifestRow {
     /** Returns whether the label continues after its last digit, as 12A does. */
     boolean hasTextAfterNumber() {
       return getSuffixNumber() > 0 && !Character.isDigit(label.codePointBefore(label.length()));
+    }
+
+    /** Returns what the seats of one block share, as 101 to 114 do between 11, 9 and 2, 4. */
+    String getSeries() {
+      return getPrefix() + "/" + getSuffixNumber() / 100;
     }
 
     boolean isComparableTo(ListedSeat other) {
@@ -68,8 +73,8 @@ final class ManifestRow {
     int statedDistance = line.hasValue(Column.STEP) ? line.getInteger(Column.STEP, 2) : 0;
     if (line.hasValue(Column.SEAT)) {
       addSeat(
-          line,
           new ListedSeat(
+              line,
               parseLabel(line),
               line.findInteger(Column.SEAT),
               statedDistance,
@@ -82,8 +87,8 @@ final class ManifestRow {
     for (int i = 0; i < numbers.length; i++) {
       boolean isLast = i == numbers.length - 1;
       addSeat(
-          line,
           new ListedSeat(
+              line,
               Integer.toString(numbers[i]),
               numbers[i],
               distance,
@@ -93,13 +98,31 @@ final class ManifestRow {
     return numbers.length;
   }
 
-  Row buildRow(String name) throws IOException {
+  /** Reports the evidence that this row gives of its section's numbering. */
+  void recordSteps(SectionNumbering numbering) {
+    for (int position = 1; position < seats.size(); position++) {
+      int step = getStep(position);
+      int previousStep = position > 1 ? getStep(position - 1) : 0;
+      int nextStep = position + 1 < seats.size() ? getStep(position + 1) : 0;
+      // In 3, 1, 2, 4 the odd numbers meet the even ones.
+      boolean changesParity = Math.abs(previousStep) == 2 && nextStep == -previousStep;
+      boolean replacesNumber =
+          seats.get(position - 1).hasTextAfterNumber() != seats.get(position).hasTextAfterNumber();
+      if (Math.abs(step) == 1 && !changesParity && !replacesNumber) {
+        numbering.recordConsecutiveNumbers(seats.get(position).getSeries());
+      } else if (Math.abs(step) == 2 && (nextStep == step || seats.get(position).distance() == 2)) {
+        numbering.recordAlternateNumbers(seats.get(position).getSeries());
+      }
+    }
+  }
+
+  Row buildRow(String name, SectionNumbering numbering) throws IOException {
     requireSeatOrder();
     Row.Builder row = Row.newBuilder().setName(name).setSeats(seats.size());
     addLabels(row);
     addCategories(row);
     for (int position = 1; position < seats.size(); position++) {
-      if (seats.get(position - 1).hasAisleAfter() || hasGapAfter(position)) {
+      if (seats.get(position - 1).hasAisleAfter() || hasGapAfter(position, numbering)) {
         row.addAislesAfter(position);
       }
     }
@@ -170,7 +193,8 @@ final class ManifestRow {
     return IntStream.range(0, count).map(i -> first + i * step).toArray();
   }
 
-  private void addSeat(ManifestLine line, ListedSeat seat) throws IOException {
+  private void addSeat(ListedSeat seat) throws IOException {
+    ManifestLine line = seat.line();
     Integer earlierLineNumber = lineNumbersByLabel.put(seat.label(), line.lineNumber());
     if (earlierLineNumber != null) {
       throw line.createError(
@@ -272,9 +296,9 @@ final class ManifestRow {
   /**
    * Returns whether a number is missing after the seat at {@code position}, which counts from 1.
    */
-  private boolean hasGapAfter(int position) {
+  private boolean hasGapAfter(int position, SectionNumbering numbering) throws IOException {
     if (!seats.get(position - 1).isComparableTo(seats.get(position))) {
-      return hasGapAcrossOtherLabels(position);
+      return hasGapAcrossOtherLabels(position) || skipsLetter(position);
     }
     int step = getStep(position);
     if (step > 0
@@ -286,8 +310,44 @@ final class ManifestRow {
     if (distance > 0 || Math.abs(step) != 2) {
       return Math.abs(step) > Math.max(1, distance);
     }
-    // Single seats without a step: the ends of their run tell missing seats from odd or even
-    // numbers.
+    return interruptsConsecutiveNumbers(position) || isSkippedSeatMissing(position, numbering);
+  }
+
+  /** Returns whether two seats that are named by letters omit one, other than I or O. */
+  private boolean skipsLetter(int position) {
+    String labels = seats.get(position - 1).label() + " " + seats.get(position).label();
+    return labels.matches("[A-Z] [A-Z]|[a-z] [a-z]")
+        && IntStream.range(
+                Math.min(labels.charAt(0), labels.charAt(2)) + 1,
+                Math.max(labels.charAt(0), labels.charAt(2)))
+            .anyMatch(letter -> "IOio".indexOf(letter) < 0);
+  }
+
+  /** Decides a step of 2 between single seats, or throws if the manifest does not. */
+  private boolean isSkippedSeatMissing(int position, SectionNumbering numbering)
+      throws IOException {
+    ListedSeat seat = seats.get(position - 1);
+    ListedSeat next = seats.get(position);
+    int skippedNumber = (seat.getSuffixNumber() + next.getSuffixNumber()) / 2;
+    if (lineNumbersByLabel.containsKey(seat.getPrefix() + skippedNumber)) {
+      return false;
+    }
+    return numbering
+            .findStep(next.getSeries())
+            .orElseThrow(
+                () ->
+                    next.line()
+                        .createError(
+                            Column.ROW,
+                            ("has seats %s and %s, which could be adjacent or have a seat between"
+                                    + " them; give their step in a column 'step' or in --seat-step")
+                                .formatted(seat.label(), next.label())))
+        == 1;
+  }
+
+  /** Returns whether the run of steps of 2 at {@code position} adjoins consecutive numbers. */
+  private boolean interruptsConsecutiveNumbers(int position) {
+    int step = getStep(position);
     int first = position;
     while (first > 1 && getStep(first - 1) == step) {
       first--;

@@ -8,8 +8,9 @@ import com.fasterxml.jackson.dataformat.csv.CsvSchema;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import io.sunlog.cli.inventory.ManifestLine.Column;
-import java.io.CharConversionException;
 import java.io.IOException;
+import java.io.Reader;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.text.Normalizer;
@@ -21,7 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.regex.Pattern;
+import org.yaml.snakeyaml.reader.UnicodeReader;
 
 /**
  * The data lines of a seat manifest in CSV. The header line determines the separator, and lines
@@ -33,9 +34,6 @@ record ManifestTable(List<ManifestLine> lines, List<String> ignoredHeadings) {
   private static final List<Character> SEPARATORS = List.of(',', ';', '\t');
   private static final Set<Column> SEAT_COLUMNS =
       Set.of(Column.SEAT, Column.FIRST_SEAT, Column.SEATS);
-  private static final Pattern DECIMAL_COUNT = Pattern.compile("\\s*\\p{Nd}+[.,]00?\\s*");
-  private static final Pattern SEAT_VALUE =
-      Pattern.compile("\\s*(\\p{L}{1,2}-?)?\\p{Nd}+\\p{L}?\\s*|" + DECIMAL_COUNT.pattern());
 
   /** Concatenated files have one at the start of each part. */
   private static final CharMatcher BYTE_ORDER_MARK = CharMatcher.is('\uFEFF');
@@ -46,7 +44,7 @@ record ManifestTable(List<ManifestLine> lines, List<String> ignoredHeadings) {
     if (Files.isDirectory(file)) {
       throw new IOException(file + " is a directory, not a CSV file");
     }
-    byte[] content = Files.readAllBytes(file);
+    String content = BYTE_ORDER_MARK.removeFrom(readText(file));
     for (char separator : SEPARATORS) {
       try (CsvParser parser = new CsvFactory().createParser(content)) {
         parser.setSchema(CsvSchema.emptySchema().withColumnSeparator(separator));
@@ -56,15 +54,20 @@ record ManifestTable(List<ManifestLine> lines, List<String> ignoredHeadings) {
         if (header.isPresent()) {
           return readLines(reader, header.get());
         }
-      } catch (CharConversionException e) {
-        throw new IOException(
-            file + " is not UTF-8 text; save it as CSV UTF-8: " + e.getMessage(), e);
       }
     }
     throw new IOException(
         file
             + " has no header line with the columns section and either seat, first seat or seats,"
             + " separated by commas, semicolons or tabs");
+  }
+
+  private static String readText(Path file) throws IOException {
+    try (Reader reader = new UnicodeReader(Files.newInputStream(file))) {
+      return reader.readAllAsString();
+    } catch (CharacterCodingException e) {
+      throw new IOException(file + " is not UTF-8 text; save it as CSV UTF-8", e);
+    }
   }
 
   private static ManifestTable readLines(RecordReader reader, List<String> header)
@@ -85,11 +88,7 @@ record ManifestTable(List<ManifestLine> lines, List<String> ignoredHeadings) {
     }
     List<ManifestLine> lines = new ArrayList<>();
     for (List<String> cells = reader.readRecord(); !cells.isEmpty(); cells = reader.readRecord()) {
-      if (reader.isRepeatedHeader(cells)) {
-        if (!findColumnsByIndex(cells).equals(reader.columnsByIndex)) {
-          throw reader.createError(
-              "this header has other columns than the first, or another order; use one layout");
-        }
+      if (findColumnsByIndex(cells).equals(findColumnsByIndex(header))) {
         continue;
       }
       if (cells.size() > header.size()) {
@@ -97,10 +96,14 @@ record ManifestTable(List<ManifestLine> lines, List<String> ignoredHeadings) {
             "it has %d cells, but the header has %d; quote a value that contains the separator"
                 .formatted(cells.size(), header.size()));
       }
-      ManifestLine line =
-          new ManifestLine(reader.file, reader.lineNumber, selectCells(cells, columnIndexes));
-      SumLines.checkNames(line, header, cells);
-      lines.add(line);
+      ManifestLine line = reader.createLine(selectCells(cells, columnIndexes), Optional.empty());
+      Optional<String> ambiguity =
+          reader.hasQuotedRecord(columnIndexes)
+              ? Optional.of("a quoted cell could contain further lines of seats")
+              : line.getFlag(Column.NOT_A_SUM)
+                  ? Optional.empty()
+                  : AmbiguousLines.findSumWord(header, cells);
+      lines.add(reader.createLine(line.cells(), ambiguity));
     }
     if (lines.isEmpty()) {
       throw new IOException(reader.file + " has no seats below its header line");
@@ -126,7 +129,7 @@ record ManifestTable(List<ManifestLine> lines, List<String> ignoredHeadings) {
 
   private static String normalizeCell(String cell) {
     String text =
-        CharMatcher.whitespace().trimAndCollapseFrom(BYTE_ORDER_MARK.trimLeadingFrom(cell), ' ');
+        CharMatcher.whitespace().trimAndCollapseFrom(cell, ' ');
     return Normalizer.normalize(text, Normalizer.Form.NFC);
   }
 
@@ -146,8 +149,9 @@ record ManifestTable(List<ManifestLine> lines, List<String> ignoredHeadings) {
     private int lineNumber;
 
     private boolean headerFound;
-    private int headerCellCount;
-    private Map<Integer, Column> columnsByIndex = Map.of();
+
+    /** The cells of the last record, with their line breaks. */
+    private final List<String> rawCells = new ArrayList<>();
 
     RecordReader(Path file, CsvParser parser) {
       this.file = file;
@@ -159,11 +163,8 @@ record ManifestTable(List<ManifestLine> lines, List<String> ignoredHeadings) {
         for (List<String> cells = parseRecord();
             !cells.isEmpty() && lineNumber <= MAX_HEADER_LINE_NUMBER;
             cells = parseRecord()) {
-          Map<Integer, Column> columns = findColumnsByIndex(cells);
-          if (hasRequiredColumns(columns)) {
-            columnsByIndex = columns;
+          if (hasRequiredColumns(findColumnsByIndex(cells))) {
             headerFound = true;
-            headerCellCount = cells.size();
             return Optional.of(cells);
           }
         }
@@ -171,21 +172,6 @@ record ManifestTable(List<ManifestLine> lines, List<String> ignoredHeadings) {
         // A quoted cell is followed by another separator than the parser's.
       }
       return Optional.empty();
-    }
-
-    /** Headings in ignored columns alone, or beside a seat's number, are values of a data line. */
-    boolean isRepeatedHeader(List<String> cells) {
-      if (hasSeatValue(cells)) {
-        return false;
-      }
-      Map<Integer, Column> columns = findColumnsByIndex(cells);
-      // Two headings in their own columns suffice, as another one may be unknown.
-      if (columns.entrySet().stream().filter(columnsByIndex.entrySet()::contains).count() >= 2) {
-        return true;
-      }
-      return hasRequiredColumns(columns)
-          && (columns.size() >= columnsByIndex.size()
-              || !Collections.disjoint(columns.keySet(), columnsByIndex.keySet()));
     }
 
     /** Returns the next record up to its last cell with a value, or no cells at the end. */
@@ -197,69 +183,34 @@ record ManifestTable(List<ManifestLine> lines, List<String> ignoredHeadings) {
       }
     }
 
-    IOException createError(String problem) {
-      return new ManifestLine(file, lineNumber, Map.of()).createError(problem);
+    ManifestLine createLine(Map<Column, String> cells, Optional<String> ambiguity) {
+      return new ManifestLine(file, lineNumber, cells, ambiguity);
     }
 
-    /** Two ditto marks in one column quote the lines between them. */
-    private void requireNoRecordInCell(String cell, List<String> precedingCells)
-        throws IOException {
-      int columnIndex = precedingCells.size();
-      CharMatcher separator = CharMatcher.is(parser.getSchema().getColumnSeparator());
-      String[] lines = cell.split("\\R", -1);
-      // After a mark, its line ends or goes on with the next cell. A real note starts with text.
-      if (headerFound
-          && lines.length > 1
-          && (lines[0].isBlank()
-              || separator.matches(CharMatcher.is(' ').trimLeadingFrom(lines[0]).charAt(0))
-              || hasRecord(lines, precedingCells))
-          && separator.matchesAnyOf(cell)
-          && separator.countIn(lines[lines.length - 1]) >= columnIndex) {
-        throw createError(
-            "a quoted cell contains another line of cells; remove its quotation mark or its line"
-                + " break");
-      }
+    IOException createError(String problem) {
+      return createLine(Map.of(), Optional.empty()).createError(problem);
     }
 
     /**
-     * Returns whether one of the {@code lines} of a cell, read as a record, has a seat value or the
-     * section of {@code precedingCells}.
+     * Returns whether the last record continues on a line that would list seats if its quotation
+     * marks were text, as ditto marks and inch signs are.
      */
-    private boolean hasRecord(String[] lines, List<String> precedingCells) {
-      Splitter splitter = Splitter.on(parser.getSchema().getColumnSeparator());
-      List<String> section = selectValues(precedingCells, Set.of(Column.SECTION));
-      for (int lineIndex = 0; lineIndex < lines.length; lineIndex++) {
-        List<String> parts = splitter.splitToList(lines[lineIndex]);
-        // A sentence has a space after every separator, but a quoted cell of a record has none.
-        if (parts.stream().skip(1).allMatch(part -> part.startsWith(" "))) {
-          continue;
-        }
-        List<String> cells =
-            new ArrayList<>(Collections.nCopies(lineIndex == 0 ? precedingCells.size() : 0, ""));
-        cells.addAll(parts);
-        boolean priceList = cells.stream().allMatch(DECIMAL_COUNT.asMatchPredicate());
-        boolean sameSection =
-            !section.isEmpty() && section.equals(selectValues(cells, Set.of(Column.SECTION)));
-        if (sameSection || (!priceList && hasSeatValue(cells))) {
-          return true;
-        }
-      }
-      return false;
-    }
-
-    private boolean hasSeatValue(List<String> cells) {
-      return selectValues(cells, SEAT_COLUMNS).stream().anyMatch(SEAT_VALUE.asMatchPredicate());
-    }
-
-    private List<String> selectValues(List<String> cells, Set<Column> columns) {
-      return columnsByIndex.entrySet().stream()
-          .filter(entry -> entry.getKey() < cells.size() && columns.contains(entry.getValue()))
-          .map(entry -> normalizeCell(cells.get(entry.getKey())))
-          .toList();
+    boolean hasQuotedRecord(Map<Column, Integer> columnIndexes) {
+      String separator = String.valueOf(parser.getSchema().getColumnSeparator());
+      return String.join(separator, rawCells)
+          .lines()
+          .skip(1)
+          .map(text -> Splitter.on(separator).splitToStream(text).map(ManifestTable::normalizeCell).toList())
+          .map(cells -> createLine(selectCells(cells, columnIndexes), Optional.empty()))
+          .anyMatch(
+              line ->
+                  line.hasValue(Column.SEAT)
+                      || line.findInteger(Column.FIRST_SEAT) > 0
+                      || line.findInteger(Column.SEATS) > 0);
     }
 
     /** Any two ditto marks quote a text that starts and ends with a cell boundary. */
-    private void requireNoDittoMarks(String cell, int columnIndex) throws IOException {
+    private void requireNoDittoMarks(String cell) throws IOException {
       char separator = parser.getSchema().getColumnSeparator();
       CharMatcher boundary = CharMatcher.anyOf(separator + "\r\n");
       String text = CharMatcher.is(' ').trimFrom(cell);
@@ -267,11 +218,8 @@ record ManifestTable(List<ManifestLine> lines, List<String> ignoredHeadings) {
           && !text.isEmpty()
           && boundary.matches(text.charAt(0))
           && boundary.matches(text.charAt(text.length() - 1))
-          // Marks around a line break in the last column make a record that is too long.
-          && (text.isBlank() ? columnIndex < headerCellCount - 1 : text.indexOf(separator) >= 0)) {
-        throw createError(
-            "two ditto marks (\") quote the cells between them; repeat the values"
-                + (text.isBlank() ? ", or empty the cell that has only a line break" : ""));
+          && text.indexOf(separator) >= 0) {
+        throw createError("two ditto marks (\") quote the cells between them; repeat the values");
       }
     }
 
@@ -279,9 +227,10 @@ record ManifestTable(List<ManifestLine> lines, List<String> ignoredHeadings) {
       List<String> cells = new ArrayList<>();
       while (cells.isEmpty() && parser.nextToken() == JsonToken.START_ARRAY) {
         lineNumber = parser.currentLocation().getLineNr();
+        rawCells.clear();
         while (parser.nextToken() != JsonToken.END_ARRAY) {
-          requireNoRecordInCell(parser.getText(), cells);
-          requireNoDittoMarks(parser.getText(), cells.size());
+          requireNoDittoMarks(parser.getText());
+          rawCells.add(parser.getText());
           cells.add(normalizeCell(parser.getText()));
         }
         while (!cells.isEmpty() && cells.getLast().isEmpty()) {

@@ -11,7 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.function.Consumer;
+import java.util.Optional;
 
 /** Converts the lines of a seat manifest to sections and categories. docs/cli.md has the format. */
 final class SeatManifest {
@@ -31,14 +31,20 @@ final class SeatManifest {
 
   private SeatManifest() {}
 
-  static SeatMap buildSeatMap(List<ManifestLine> lines, Consumer<String> warnings)
+  /**
+   * Builds the map, or throws if {@code lines} have two readings and no argument selects one.
+   *
+   * @param totalSeats the number of seats that {@code lines} must have
+   * @param seatStep the difference between adjacent seats' numbers where {@code lines} leave it open
+   */
+  static SeatMap buildSeatMap(List<ManifestLine> lines, Optional<Long> totalSeats, Optional<Integer> seatStep)
       throws IOException {
     SeatManifest manifest = new SeatManifest();
     int[] seatCounts = new int[lines.size()];
     for (int index = 0; index < lines.size(); index++) {
       seatCounts[index] = manifest.addLine(lines.get(index));
     }
-    new SumLines(lines, seatCounts).checkValues(warnings);
+    new AmbiguousLines(lines, seatCounts).checkLines(totalSeats);
     SeatMap.Builder map = SeatMap.newBuilder();
     for (ManifestLine line : manifest.firstLinesByCategory.values()) {
       map.addCategoriesBuilder()
@@ -46,7 +52,7 @@ final class SeatManifest {
           .setRestricted(line.getFlag(Column.RESTRICTED));
     }
     for (ListedSection section : manifest.sections.values()) {
-      map.addSections(buildSection(section));
+      map.addSections(buildSection(section, seatStep));
     }
     return map.build();
   }
@@ -123,7 +129,7 @@ final class SeatManifest {
     return name;
   }
 
-  private static Section buildSection(ListedSection listed) throws IOException {
+  private static Section buildSection(ListedSection listed, Optional<Integer> seatStep) throws IOException {
     ManifestLine line = listed.firstLine();
     Section.Builder section = Section.newBuilder().setName(line.getText(Column.SECTION));
     if (listed.rows().isEmpty()) {
@@ -131,8 +137,10 @@ final class SeatManifest {
           .setSeats(line.getInteger(Column.SEATS, MAX_SECTION_SEATS))
           .setCategory(line.getText(Column.CATEGORY));
     }
+    SectionNumbering numbering = new SectionNumbering(seatStep);
+    listed.rows().values().forEach(row -> row.recordSteps(numbering));
     for (Map.Entry<String, ManifestRow> row : listed.rows().entrySet()) {
-      section.addRows(row.getValue().buildRow(row.getKey()));
+      section.addRows(row.getValue().buildRow(row.getKey(), numbering));
     }
     return section.build();
   }

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -31,17 +32,37 @@ final class SectionOptions {
               + " last seat, or seats. Optional columns: step, category, restricted, aisle after.")
   private @Nullable Path manifestFile;
 
+  @Option(
+      names = "--total-seats",
+      paramLabel = "N",
+      description =
+          "The number of seats that the manifest must have. A manifest needs it if a line could be a sum or a repeated header.")
+  private @Nullable Long totalSeats;
+
+  @Option(
+      names = "--seat-step",
+      paramLabel = "1|2",
+      description =
+          "For the rows whose step is uncertain: 2 if seats 14 and 16 are adjacent, or 1 if seat 15 is missing.")
+  private @Nullable Integer seatStep;
+
   SeatMap readSeatMap(RemoteOptions remote) throws IOException {
     if (sections.isEmpty() == (manifestFile == null)) {
       throw remote.createUsageError("give exactly one of --section and --map");
     }
+    if (seatStep != null && seatStep != 1 && seatStep != 2) {
+      throw remote.createUsageError("--seat-step must be 1 or 2, but is " + seatStep);
+    }
     if (manifestFile == null) {
+      if (totalSeats != null || seatStep != null) {
+        throw remote.createUsageError("--total-seats and --seat-step need --map");
+      }
       return SeatMap.newBuilder()
           .addAllSections(sections.stream().map(text -> parseSection(text, remote)).toList())
           .build();
     }
     ManifestTable table = ManifestTable.readFile(manifestFile);
-    SeatMap map = SeatManifest.buildSeatMap(table.lines(), remote::printWarning);
+    SeatMap map = SeatManifest.buildSeatMap(table.lines(), Optional.ofNullable(totalSeats), Optional.ofNullable(seatStep));
     if (!table.ignoredHeadings().isEmpty()) {
       remote.printWarning(
           TextTable.escapeText(

@@ -1,0 +1,202 @@
+package io.sunlog.cli.inventory;
+
+import io.sunlog.cli.inventory.ManifestLine.Column;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/**
+ * Refuses a seat manifest with a line that has two readings, such as seats or their sum. The
+ * readings differ in the number of seats, so the caller's total decides between them.
+ */
+final class AmbiguousLines {
+  /** A word for a sum ends at a non-letter, which excludes a name such as TotalEnergies. */
+  private static final Pattern SUM_WORD =
+      Pattern.compile(
+          "(?iu)(total(s|e|es|t)?|totaal|summe|(?<!\\p{L})(sum|suma|summa|somme))(?!\\p{L})"
+              + "|gesamt|ergebnis|[合小総總总集] ?[計计]|(?<!\\p{L})[計计](?!\\p{L})|汇总|합계|소계|요약");
+
+  /** Such a name is not a caption in any language: A, AAA, 12, B2, Row 7. */
+  private static final Pattern ROW_LABEL =
+      Pattern.compile("(?i)[a-z]{1,2}|([a-z])\\1+|\\P{Nd}*\\p{Nd}+\\p{L}?|row [a-z]{1,3}");
+
+  /** Such a label is not a heading in any language: 12, B2, 12A, C. */
+  private static final Pattern SEAT_LABEL =
+      Pattern.compile("(\\p{L}{1,2}-?)?\\p{Nd}+(\\p{L}|[.,]00?)?|[A-Za-z]");
+
+  /** A longer cell of an ignored column is a note. */
+  private static final int MAX_CAPTION_WORDS = 3;
+
+  /** The lines with equal values in these columns can have a sum line. */
+  private static final List<List<Column>> GROUP_COLUMNS =
+      List.of(
+          List.of(),
+          List.of(Column.SECTION),
+          List.of(Column.CATEGORY),
+          List.of(Column.SECTION, Column.ROW),
+          List.of(Column.SECTION, Column.CATEGORY));
+
+  private record Group(int lineCount, long seatCount) {
+    Group addGroup(Group other) {
+      return new Group(lineCount + other.lineCount, seatCount + other.seatCount);
+    }
+  }
+
+  private final List<ManifestLine> lines;
+  private final int[] seatCounts;
+  private final Map<List<Object>, Group> groups = new HashMap<>();
+
+  /** The seats before each line, and then all seats. */
+  private final long[] prefixSums;
+
+  /** The sections and the categories. */
+  private final Map<Long, List<Map.Entry<List<Object>, Group>>> groupsBySeatCount;
+
+  private final Set<String> sectionsWithSeatLabels = new HashSet<>();
+
+  /** {@code seatCounts} has the number of seats on each of {@code lines}. */
+  AmbiguousLines(List<ManifestLine> lines, int[] seatCounts) {
+    this.lines = lines;
+    this.seatCounts = seatCounts.clone();
+    prefixSums = new long[lines.size() + 1];
+    for (int index = 0; index < lines.size(); index++) {
+      ManifestLine line = lines.get(index);
+      prefixSums[index + 1] = prefixSums[index] + seatCounts[index];
+      for (List<Column> columns : GROUP_COLUMNS) {
+        groups.merge(
+            createGroupKey(line, columns), new Group(1, seatCounts[index]), Group::addGroup);
+      }
+      if (!line.hasValue(Column.SEAT) || SEAT_LABEL.matcher(line.getText(Column.SEAT)).matches()) {
+        sectionsWithSeatLabels.add(line.getText(Column.SECTION));
+      }
+    }
+    groupsBySeatCount =
+        groups.entrySet().stream()
+            .filter(entry -> entry.getKey().size() == 2)
+            .collect(Collectors.groupingBy(entry -> entry.getValue().seatCount()));
+  }
+
+  /**
+   * Returns the problem of a line with a word for a sum in one of its {@code cells}. That also
+   * finds a sum whose value is outdated.
+   */
+  static Optional<String> findSumWord(List<String> header, List<String> cells) {
+    for (int index = 0; index < cells.size(); index++) {
+      String cell = cells.get(index);
+      if (SUM_WORD.matcher(cell).find()
+          && (Column.findByHeading(header.get(index)).isPresent()
+              || cell.split(" ", -1).length <= MAX_CAPTION_WORDS)) {
+        return Optional.of(
+            "%s '%s' could be a sum by its name".formatted(header.get(index), cell).strip());
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Throws unless the manifest has {@code totalSeats}, or without that no ambiguous line. */
+  void checkLines(Optional<Long> totalSeats) throws IOException {
+    long listedSeats = prefixSums[lines.size()];
+    if (totalSeats.equals(Optional.of(listedSeats))) {
+      return;
+    }
+    Optional<String> mismatch =
+        totalSeats.map(
+            total -> "the file lists %d seats, but --total-seats is %d".formatted(listedSeats, total));
+    for (int index = 0; index < lines.size(); index++) {
+      Optional<String> problem = findProblem(index);
+      if (problem.isPresent()) {
+        throw lines
+            .get(index)
+            .createError(
+                problem.get()
+                    + "; "
+                    + mismatch.orElse(
+                        "correct the file, or confirm it with the number of seats that it should"
+                            + " have in --total-seats"));
+      }
+    }
+    if (mismatch.isPresent()) {
+      throw new IOException(lines.getFirst().file() + ": " + mismatch.get());
+    }
+  }
+
+  private Optional<String> findProblem(int index) throws IOException {
+    ManifestLine line = lines.get(index);
+    if (line.ambiguity().isPresent()) {
+      return line.ambiguity();
+    }
+    if (!sectionsWithSeatLabels.contains(line.getText(Column.SECTION))) {
+      return Optional.of(line.describeCell(Column.SEAT) + " could be a repeated header's heading");
+    }
+    if (!line.getFlag(Column.NOT_A_SUM) && isPossibleSum(index)) {
+      return Optional.of(
+          line.describeCell(line.hasValue(Column.ROW) ? Column.ROW : Column.SECTION)
+              + " could be a sum of other lines by its number of seats");
+    }
+    return Optional.empty();
+  }
+
+  private boolean isPossibleSum(int index) {
+    ManifestLine line = lines.get(index);
+    boolean hasRowLabel = ROW_LABEL.matcher(line.getText(Column.ROW)).matches();
+    long value = seatCounts[index];
+    if (line.hasValue(Column.SEAT)) {
+      // A count of the seat column's cells reads as a row of one seat.
+      List<Object> row = createGroupKey(line, List.of(Column.SECTION, Column.ROW));
+      if (hasRowLabel || getGroup(row).lineCount() > 1) {
+        return false;
+      }
+      value = line.findInteger(Column.SEAT);
+    } else if (line.hasValue(Column.FIRST_SEAT)) {
+      return false;
+    }
+    // Rows of equal length are no evidence, but a caption can repeat the value of one line.
+    int minLineCount = hasRowLabel ? 2 : 1;
+    return isSumOfOwnGroup(index, value, minLineCount)
+        || isSumOfOtherGroup(line, value, minLineCount)
+        || (!hasRowLabel && isSumOfAdjacentLines(index, value));
+  }
+
+  private boolean isSumOfOwnGroup(int index, long value, int minLineCount) {
+    return GROUP_COLUMNS.stream()
+        .map(columns -> getGroup(createGroupKey(lines.get(index), columns)))
+        .anyMatch(
+            group ->
+                group.lineCount() > minLineCount && group.seatCount() - seatCounts[index] == value);
+  }
+
+  private boolean isSumOfOtherGroup(ManifestLine line, long value, int minLineCount) {
+    List<List<Object>> ownKeys =
+        GROUP_COLUMNS.stream().map(columns -> createGroupKey(line, columns)).toList();
+    return groupsBySeatCount.getOrDefault(value, List.of()).stream()
+        .anyMatch(
+            entry ->
+                entry.getValue().lineCount() >= minLineCount && !ownKeys.contains(entry.getKey()));
+  }
+
+  private boolean isSumOfAdjacentLines(int index, long value) {
+    return value > 0
+        && (Arrays.binarySearch(prefixSums, prefixSums[index] - value) >= 0
+            || Arrays.binarySearch(prefixSums, prefixSums[index + 1] + value) >= 0);
+  }
+
+  private Group getGroup(List<Object> key) {
+    return Objects.requireNonNull(groups.get(key));
+  }
+
+  /** Returns {@code columns}, followed by their values on {@code line}. */
+  private static List<Object> createGroupKey(ManifestLine line, List<Column> columns) {
+    List<Object> key = new ArrayList<>(List.of(columns));
+    columns.forEach(column -> key.add(line.getText(column)));
+    return key;
+  }
+}
