@@ -40,7 +40,7 @@ def check_live_stream():
         def read_pages():
             while time.monotonic() < deadline:
                 with cluster.open_http_socket(0, timeout_s=60) as http_socket:
-                    http_socket.sendall(f"GET {READ_PATH} HTTP/1.1\r\nConnection: close\r\n\r\n".encode())
+                    http_socket.sendall(f"GET {READ_PATH} HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n".encode())
                     status = http_socket.makefile("rb").read()[9:12].decode()
                 counts["read " + status] += 1
                 time.sleep(0 if status == "200" else 1)

@@ -77,7 +77,7 @@ class Loads:
         self.execute_http("GET", "/v1/log?from=1&limit=10000")
 
     def send_unread_http(self):
-        self.open_stalled(self.cluster.open_http_socket).sendall(b"GET /v1/events/e/orders HTTP/1.1\r\n\r\n" * 200)
+        self.open_stalled(self.cluster.open_http_socket).sendall(b"GET /v1/events/e/orders HTTP/1.1\r\nHost: localhost\r\n\r\n" * 200)
 
     def send_unread_calls(self):
         connection = self.open_stalled(self.cluster.open_grpc)

@@ -192,7 +192,7 @@ class AdapterTest {
     assertInvalid(http.sendGet("/v1/events/e/seats/x"), 400, "seat", "\"x\"");
     assertInvalid(http.sendGet("/v1/events/%zz"), 400, "zz");
     assertInvalid(http.sendGet("/v1/log?limit=-1"), 400, "limit", "-1");
-    assertInvalid(http.sendGet("/v1/clients"), 404, "takes POST");
+    assertInvalid(http.sendGet("/v1/clients"), 405, "takes POST");
     http.sendText("POST /v1/clients HTTP/1.1\r\nHost: localhost\r\nOrigin: http://other\r\n\r\n");
     assertInvalid(http.readAnswer(), 403, "Origin");
     http.sendText("not HTTP at all\r\n\r\n");
@@ -231,6 +231,82 @@ class AdapterTest {
       }
     }
     assertThat(http.isAtEndOfInput()).isTrue();
+  }
+
+  @Test
+  void pipelinedWriteRunsAloneOnItsConnection() throws Exception {
+    String read = RawHttpClient.formatRequest("GET", "/v1/events/e/seats/1", "");
+    String write = RawHttpClient.formatRequest("POST", "/v1/events/e/open", "{" + SESSION + "}");
+    http.sendText(read + read + write + write + read + read);
+
+    for (int groupSize : new int[] {2, 1, 1, 2}) {
+      List<ManualNode.Submission> group = takeSubmissions(groupSize);
+      // Requests that start together are submitted before the loop reads another connection's.
+      try (RawHttpClient other = new RawHttpClient(configuration.httpAddress())) {
+        assertThat(other.sendGet("/livez").status()).isEqualTo(200);
+      }
+      assertThat(node.submissions).isEmpty();
+      for (ManualNode.Submission submission : group) {
+        assertThat(submission.request() instanceof Request.Read).isEqualTo(groupSize == 2);
+        submission.callback().accept(new Outcome.Unknown(Outcome.Reason.TIMEOUT));
+      }
+      for (int index = 0; index < groupSize; index++) {
+        assertThat(http.readAnswer().status()).isEqualTo(504);
+      }
+    }
+  }
+
+  @Test
+  void continueFollowsTheResponseToAPendingRequest() throws Exception {
+    http.sendText(
+        RawHttpClient.formatRequest("GET", "/v1/events/e/seats/1", "")
+            + "POST /v1/log HTTP/1.1\r\nHost: localhost\r\nExpect: 100-continue\r\n"
+            + "Content-Length: 2\r\n\r\n");
+    node.submissions.take().callback().accept(createAnswer(1, new Result.Seat(0, 0)));
+
+    assertThat(http.readAnswer().status()).isEqualTo(200);
+    assertThat(http.readAnswer().status()).isEqualTo(100);
+    http.sendText("{}");
+    assertInvalid(http.readAnswer(), 400, "client_id");
+  }
+
+  @Test
+  void absoluteTargetReplacesTheHostHeader() throws IOException {
+    http.sendText("GET HTTP://localhost:1/v1/status HTTP/1.1\r\nHost: other.example\r\n\r\n");
+    assertThat(http.readAnswer().getText("role")).isEqualTo("learner");
+    http.sendText("GET http://other.example/v1/status HTTP/1.1\r\nHost: localhost\r\n\r\n");
+    assertInvalid(http.readAnswer(), 403, "other.example");
+    assertThat(http.sendGet("http://localhost/livez").status()).isEqualTo(200);
+    assertInvalid(http.sendGet("http://localhost/v1/log?limit=-1"), 400, "limit");
+    assertInvalid(http.sendGet("http://user@localhost/livez"), 400, "user@localhost");
+  }
+
+  @Test
+  void onlyHttp10MayOmitTheHostHeader() throws IOException {
+    assertInvalid(getStatusWith("Accept: */*"), 400, "one Host header, but has 0");
+    assertInvalid(getStatusWith("Host: localhost\r\nHost: localhost"), 400, "but has 2");
+    assertInvalid(getStatusWith("Host: localhost:1/a b"), 400, "localhost:1/a b");
+    http.sendText("OPTIONS /livez HTTP/1.0\r\n\r\n");
+    assertThat(http.readAnswer().status()).isEqualTo(200);
+  }
+
+  @Test
+  void wrongMethodGetsTheAllowedOnes() throws IOException {
+    http.sendText(RawHttpClient.formatRequest("DELETE", "/v1/log", ""));
+    Answer answer = http.readAnswer();
+
+    assertInvalid(answer, 405, "takes GET or POST, not DELETE");
+    assertThat(answer.headers()).containsEntry("allow", "GET, POST, HEAD");
+    assertInvalid(http.sendPost("/livez", ""), 405, "takes GET or OPTIONS, not POST");
+    assertInvalid(http.sendPost("/v1/absent", ""), 404, "does not exist");
+  }
+
+  @Test
+  void everyResponseHasADate() throws IOException {
+    for (String path : List.of("/livez", "/v1/status", "/absent")) {
+      assertThat(http.sendGet(path).headers().get("date"))
+          .matches("[A-Z][a-z]{2}, [0-9]{2} [A-Z][a-z]{2} 2[0-9]{3} [0-9:]{8} GMT");
+    }
   }
 
   @Test

@@ -85,7 +85,7 @@ class ClientMemoryBoundTest {
   void incompleteHeadsAreCharged() throws Exception {
     RawHttpClient client = fixture.connectHttp();
 
-    client.sendText("GET /livez HTTP/1.1\r\n" + "a:b\r\n".repeat(1500) + "c");
+    client.sendText("GET /livez HTTP/1.1\r\nHost: localhost\r\n" + "a:b\r\n".repeat(1500) + "c");
 
     await().until(() -> fixture.memory.getUsedBytes() > 100_000);
     client.sendText(":d\r\n\r\n");

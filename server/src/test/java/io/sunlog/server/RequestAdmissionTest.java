@@ -204,7 +204,10 @@ class RequestAdmissionTest {
   /** Returns a client whose request has been admitted, and lacks its body of two bytes. */
   private RawHttpClient startPost(String url) throws Exception {
     RawHttpClient client = fixture.connectHttp();
-    client.sendText("POST " + url + " HTTP/1.1\r\nContent-Length: 2\r\nExpect: 100-continue\r\n");
+    client.sendText(
+        "POST "
+            + url
+            + " HTTP/1.1\r\nHost: localhost\r\nContent-Length: 2\r\nExpect: 100-continue\r\n");
     client.sendText("Authorization: Bearer " + TOKEN + "\r\n\r\n");
     assertThat(client.readAnswer().status()).isEqualTo(100);
     return client;

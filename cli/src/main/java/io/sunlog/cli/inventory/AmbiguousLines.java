@@ -110,7 +110,8 @@ final class AmbiguousLines {
     }
     Optional<String> mismatch =
         totalSeats.map(
-            total -> "the file lists %d seats, but --total-seats is %d".formatted(listedSeats, total));
+            total ->
+                "the file lists %d seats, but --total-seats is %d".formatted(listedSeats, total));
     for (int index = 0; index < lines.size(); index++) {
       Optional<String> problem = findProblem(index);
       if (problem.isPresent()) {

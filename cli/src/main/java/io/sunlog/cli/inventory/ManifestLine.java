@@ -19,7 +19,8 @@ import java.util.regex.Pattern;
  * @param cells in NFC, with white space trimmed and collapsed
  * @param ambiguity why the text of the line has a second reading
  */
-record ManifestLine(Path file, int lineNumber, Map<Column, String> cells, Optional<String> ambiguity) {
+record ManifestLine(
+    Path file, int lineNumber, Map<Column, String> cells, Optional<String> ambiguity) {
   /** A spreadsheet's number format can append decimal zeros. Three could be a thousands group. */
   private static final Pattern INTEGER = Pattern.compile("([0-9]{1,8})(?:[.,]00?)?");
 
@@ -120,5 +121,4 @@ record ManifestLine(Path file, int lineNumber, Map<Column, String> cells, Option
   String describeCell(Column column) {
     return "%s '%s'".formatted(column.getHeading(), getText(column));
   }
-
 }

@@ -30,7 +30,12 @@ final class ManifestRow {
    * @param distance the difference between adjacent seats' numbers that the line states, or 0
    */
   private record ListedSeat(
-      ManifestLine line, String label, int number, int distance, String category, boolean hasAisleAfter) {
+      ManifestLine line,
+      String label,
+      int number,
+      int distance,
+      String category,
+      boolean hasAisleAfter) {
     /** Returns the label before its last digits, as B of B12 and of B12A. */
     String getPrefix() {
       return number > 0 ? "" : FINAL_DIGITS.matcher(label).replaceFirst("");

@@ -15,7 +15,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.text.Normalizer;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
@@ -128,8 +127,7 @@ record ManifestTable(List<ManifestLine> lines, List<String> ignoredHeadings) {
   }
 
   private static String normalizeCell(String cell) {
-    String text =
-        CharMatcher.whitespace().trimAndCollapseFrom(cell, ' ');
+    String text = CharMatcher.whitespace().trimAndCollapseFrom(cell, ' ');
     return Normalizer.normalize(text, Normalizer.Form.NFC);
   }
 
@@ -200,7 +198,12 @@ record ManifestTable(List<ManifestLine> lines, List<String> ignoredHeadings) {
       return String.join(separator, rawCells)
           .lines()
           .skip(1)
-          .map(text -> Splitter.on(separator).splitToStream(text).map(ManifestTable::normalizeCell).toList())
+          .map(
+              text ->
+                  Splitter.on(separator)
+                      .splitToStream(text)
+                      .map(ManifestTable::normalizeCell)
+                      .toList())
           .map(cells -> createLine(selectCells(cells, columnIndexes), Optional.empty()))
           .anyMatch(
               line ->

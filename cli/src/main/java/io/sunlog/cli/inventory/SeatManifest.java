@@ -35,9 +35,11 @@ final class SeatManifest {
    * Builds the map, or throws if {@code lines} have two readings and no argument selects one.
    *
    * @param totalSeats the number of seats that {@code lines} must have
-   * @param seatStep the difference between adjacent seats' numbers where {@code lines} leave it open
+   * @param seatStep the difference between adjacent seats' numbers where {@code lines} leave it
+   *     open
    */
-  static SeatMap buildSeatMap(List<ManifestLine> lines, Optional<Long> totalSeats, Optional<Integer> seatStep)
+  static SeatMap buildSeatMap(
+      List<ManifestLine> lines, Optional<Long> totalSeats, Optional<Integer> seatStep)
       throws IOException {
     SeatManifest manifest = new SeatManifest();
     int[] seatCounts = new int[lines.size()];
@@ -129,7 +131,8 @@ final class SeatManifest {
     return name;
   }
 
-  private static Section buildSection(ListedSection listed, Optional<Integer> seatStep) throws IOException {
+  private static Section buildSection(ListedSection listed, Optional<Integer> seatStep)
+      throws IOException {
     ManifestLine line = listed.firstLine();
     Section.Builder section = Section.newBuilder().setName(line.getText(Column.SECTION));
     if (listed.rows().isEmpty()) {

@@ -36,14 +36,16 @@ final class SectionOptions {
       names = "--total-seats",
       paramLabel = "N",
       description =
-          "The number of seats that the manifest must have. A manifest needs it if a line could be a sum or a repeated header.")
+          "The number of seats that the manifest must have. A manifest needs it if a line could be"
+              + " a sum or a repeated header.")
   private @Nullable Long totalSeats;
 
   @Option(
       names = "--seat-step",
       paramLabel = "1|2",
       description =
-          "For the rows whose step is uncertain: 2 if seats 14 and 16 are adjacent, or 1 if seat 15 is missing.")
+          "For the rows whose step is uncertain: 2 if seats 14 and 16 are adjacent, or 1 if seat 15"
+              + " is missing.")
   private @Nullable Integer seatStep;
 
   SeatMap readSeatMap(RemoteOptions remote) throws IOException {
@@ -62,7 +64,9 @@ final class SectionOptions {
           .build();
     }
     ManifestTable table = ManifestTable.readFile(manifestFile);
-    SeatMap map = SeatManifest.buildSeatMap(table.lines(), Optional.ofNullable(totalSeats), Optional.ofNullable(seatStep));
+    SeatMap map =
+        SeatManifest.buildSeatMap(
+            table.lines(), Optional.ofNullable(totalSeats), Optional.ofNullable(seatStep));
     if (!table.ignoredHeadings().isEmpty()) {
       remote.printWarning(
           TextTable.escapeText(

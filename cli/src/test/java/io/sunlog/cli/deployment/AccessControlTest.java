@@ -298,7 +298,9 @@ class AccessControlTest {
   void refusalReachesAClientThatIsStillSendingOverTls() throws Exception {
     URI address = URI.create("https://" + deployment.getAddress(0, Transport.HTTP));
     byte[] body = new byte[16 << 20];
-    String head = "POST /v1/log HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\nContent-Length: " + body.length;
+    String head =
+        "POST /v1/log HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\nContent-Length: "
+            + body.length;
     try (Socket socket =
         createSslContext().getSocketFactory().createSocket(address.getHost(), address.getPort())) {
       socket.getOutputStream().write((head + "\r\n\r\n").getBytes(UTF_8));

@@ -67,10 +67,12 @@ final class EncodedResponse {
     if (keepAlive) {
       headEnd = request.protocolVersion().isKeepAliveDefault() ? HEAD_END : KEEP_ALIVE_HEAD_END;
     }
+    byte[] date = HttpDate.getHeader();
     return allocator
-        .ioBuffer(head.length + contentLength.length + headEnd.length + sliceBytes)
+        .ioBuffer(head.length + contentLength.length + date.length + headEnd.length + sliceBytes)
         .writeBytes(head)
         .writeBytes(contentLength)
+        .writeBytes(date)
         .writeBytes(headEnd)
         .writeBytes(body, 0, sliceBytes);
   }

@@ -49,8 +49,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One HTTP/1.1 connection. Pipelined requests run concurrently and are answered in order. Reading
- * stops while too many are unanswered.
+ * One HTTP/1.1 connection. Pipelined reads run concurrently, any other request runs alone (RFC
+ * 9112, section 9.3.2), and all are answered in order. Reading stops while too many are unanswered.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
 final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> implements ResponseSink {
@@ -98,6 +98,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> imple
     final long receivedNanos = ProtocolClock.readNanos();
     final HttpRequest head;
     boolean keepAlive;
+    boolean awaitsContinue;
     @Nullable HttpResource resource;
     @Nullable Caller caller;
     @Nullable ByteArrayOutputStream body;
@@ -277,7 +278,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> imple
   private void readHead(Exchange exchange) {
     boolean expectsContinue = HttpUtil.is100ContinueExpected(exchange.head);
     try {
-      if (exchange.getMethod().equals(HttpMethod.GET)) {
+      RequestHeads.normalizeTarget(exchange.head);
+      // HAProxy's default health check is an OPTIONS request.
+      if (exchange.isRead() || exchange.getMethod().equals(HttpMethod.OPTIONS)) {
         exchange.resource = resources.get(exchange.parseUrl().rawPath());
       }
       exchange.caller = accessControl.admitRequest(exchange.head, exchange.resource);
@@ -296,7 +299,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> imple
       refuseExchange(exchange, refusal.getReason(), String.valueOf(refusal.getMessage()));
       return;
     }
-    if (expectsContinue && exchanges.isEmpty()) {
+    exchange.awaitsContinue = expectsContinue;
+    sendContinue();
+  }
+
+  /** The interim response follows the responses to all earlier requests. */
+  private void sendContinue() {
+    if (incoming != null && incoming.awaitsContinue && exchanges.isEmpty() && !inputEnded) {
+      incoming.awaitsContinue = false;
       channel.writeAndFlush(Unpooled.wrappedBuffer(CONTINUE_RESPONSE));
     }
   }
@@ -364,7 +374,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> imple
   private void startAndAnswerExchanges() {
     boolean written = false;
     do {
-      while (startedCount < Math.min(exchanges.size(), MAX_IN_FLIGHT)) {
+      while (canStartExchange()) {
         startExchange(exchanges.get(startedCount), answeredCount + startedCount);
         startedCount++;
       }
@@ -382,8 +392,15 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> imple
       channel.flush();
     }
     if (!inputEnded) {
+      sendContinue();
       channel.config().setAutoRead(exchanges.size() < MAX_IN_FLIGHT);
     }
+  }
+
+  private boolean canStartExchange() {
+    return startedCount < Math.min(exchanges.size(), MAX_IN_FLIGHT)
+        && (startedCount == 0
+            || (exchanges.getFirst().isRead() && exchanges.get(startedCount).isRead()));
   }
 
   private boolean writeOldestResponse() {
@@ -437,8 +454,27 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> imple
             exchange.receivedNanos);
       }
     } catch (IllegalArgumentException invalid) {
-      exchange.setRefusal(Responses.createInvalid(invalid));
+      if (!refuseMethod(exchange, invalid)) {
+        exchange.setRefusal(Responses.createInvalid(invalid));
+      }
     }
+  }
+
+  /** Returns whether {@code invalid} is due to the method, which then has been refused. */
+  private boolean refuseMethod(Exchange exchange, IllegalArgumentException invalid) {
+    if (!(invalid instanceof InvalidRequestException refusal)
+        || !refusal.getReason().equals(HttpRoutes.NOT_FOUND)) {
+      return false;
+    }
+    String path = exchange.parseUrl().rawPath();
+    List<HttpMethod> methods =
+        resources.containsKey(path)
+            ? List.of(HttpMethod.GET, HttpMethod.OPTIONS)
+            : HttpRoutes.findMethods(path);
+    if (!methods.isEmpty()) {
+      exchange.setResponse(HttpResponses.encodeMethodRefusal(path, exchange.getMethod(), methods));
+    }
+    return !methods.isEmpty();
   }
 
   private void startResource(Exchange exchange, HttpResource resource, QueryStringDecoder url) {

@@ -1,10 +1,13 @@
 package io.sunlog.server.http;
 
 import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.sunlog.api.v1.Outcome;
 import io.sunlog.api.v1.Response;
+import io.sunlog.inventory.Limits;
 import io.sunlog.server.translation.Responses;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -27,6 +30,24 @@ final class HttpResponses {
     return new EncodedResponse(
         HEADS.computeIfAbsent(status, HttpResponses::encodeHead),
         JsonResponseWriter.encodeResponse(response));
+  }
+
+  /** Returns the 405 for a path that takes only {@code methods}. */
+  static EncodedResponse encodeMethodRefusal(
+      String path, HttpMethod method, List<HttpMethod> methods) {
+    List<String> names = methods.stream().map(HttpMethod::name).toList();
+    String message =
+        "the path %s takes %s, not %s"
+            .formatted(Limits.quoteText(path), String.join(" or ", names), method);
+    return new EncodedResponse(
+        EncodedResponse.encodeHead(
+            HttpResponseStatus.METHOD_NOT_ALLOWED,
+            HttpHeaderValues.APPLICATION_JSON.toString(),
+            "allow: "
+                + String.join(", ", names)
+                + (methods.contains(HttpMethod.GET) ? ", HEAD" : "")),
+        JsonResponseWriter.encodeResponse(
+            Responses.createInvalid(HttpRoutes.NOT_FOUND, message).build()));
   }
 
   private static byte[] encodeHead(HttpResponseStatus status) {

@@ -10,7 +10,6 @@ import io.sunlog.inventory.Limits;
 import io.sunlog.server.translation.InvalidRequestException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.stream.Collectors;
 
 /** Maps a method, a URL and a body to a {@link Request}. */
 final class HttpRoutes {
@@ -139,16 +138,14 @@ final class HttpRoutes {
         return route;
       }
     }
-    String methods =
-        ROUTES.stream()
-            .filter(route -> route.matchesPath(path))
-            .map(route -> route.method().name())
-            .collect(Collectors.joining(" or "));
     throw new InvalidRequestException(
-        NOT_FOUND,
-        "the path "
-            + Limits.quoteText(url.rawPath())
-            + (methods.isEmpty() ? " does not exist" : " takes " + methods + ", not " + method));
+        NOT_FOUND, "the path " + Limits.quoteText(url.rawPath()) + " does not exist");
+  }
+
+  /** Returns the methods that {@code rawPath} takes; none if it is not a path of the API. */
+  static List<HttpMethod> findMethods(String rawPath) {
+    String[] path = rawPath.split("/", -1);
+    return ROUTES.stream().filter(route -> route.matchesPath(path)).map(Route::method).toList();
   }
 
   private static Route createRoute(String pattern, int operationNumber) {
