@@ -14,6 +14,10 @@
     <forkCount>0.125C</forkCount>
   </properties>
 
+  <properties>
+    <simulator.forks>0.25C</simulator.forks>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.sunlog</groupId>
@@ -33,6 +37,18 @@
       <artifactId>sunlog-server</artifactId>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- The tests run in simulated time, so a busy machine changes no result. -->
+          <forkCount>${simulator.forks}</forkCount>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 
   <profiles>
     <!-- Runs Jazzer on the parsers; see docs/fuzzing.md. -->
