@@ -11,11 +11,7 @@
 
   <properties>
     <!-- One test JVM for each 8 cores. These tests open no sockets. -->
-    <forkCount>0.125C</forkCount>
-  </properties>
-
-  <properties>
-    <simulator.forks>0.25C</simulator.forks>
+    <forkCount>0.25C</forkCount>
   </properties>
 
   <dependencies>
@@ -37,18 +33,6 @@
       <artifactId>sunlog-server</artifactId>
     </dependency>
   </dependencies>
-
-  <build>
-    <plugins>
-      <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <configuration>
-          <!-- The tests run in simulated time, so a busy machine changes no result. -->
-          <forkCount>${simulator.forks}</forkCount>
-        </configuration>
-      </plugin>
-    </plugins>
-  </build>
 
   <profiles>
     <!-- Runs Jazzer on the parsers; see docs/fuzzing.md. -->
