@@ -12,7 +12,6 @@ import io.sunlog.client.transport.Responses;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -46,11 +45,6 @@ public final class ChangeFeed implements AutoCloseable {
   /** The replicas that failed since the last progress. */
   private final Set<Endpoint> failedEndpoints = new HashSet<>();
 
-  /** The replicas that no longer have {@link #nextIndex}. */
-  private final Set<Endpoint> compactedEndpoints = new HashSet<>();
-
-  private @Nullable Response compactedResponse;
-  private long firstCompactedNanos;
   private @Nullable Subscription subscription;
   private long lastPageNanos;
 
@@ -117,9 +111,9 @@ public final class ChangeFeed implements AutoCloseable {
    *
    * @throws SunlogException with reason {@code feed_unavailable} if no replica has served the feed
    *     for the client timeout, and at least 10 s (poll again to keep waiting); {@code
-   *     log_compacted} if no replica has the next index; {@code entries_lost} if a recovery has
-   *     lost entries that this feed returned, {@code log_gap} if a replica skipped an entry; or
-   *     another if the request is invalid
+   *     log_compacted} if the cluster no longer keeps the next index; {@code entries_lost} if a
+   *     recovery has lost entries that this feed returned, {@code log_gap} if a replica skipped an
+   *     entry; or another if the request is invalid
    */
   public List<LogEntry> pollEntries(Duration timeout) throws InterruptedException {
     client.requireBlockingAllowed();
@@ -139,18 +133,11 @@ public final class ChangeFeed implements AutoCloseable {
   }
 
   private void requireAvailability() {
-    if (outageTimer.advanceTime(System.nanoTime()) && !isCompactedOnAvailableReplicas()) {
+    if (outageTimer.advanceTime(System.nanoTime())) {
       String message =
           "no replica has served the change feed at index %s for %s ms; last failure: %s"
               .formatted(
                   nextIndex, NANOSECONDS.toMillis(outageTimer.getTimeoutNanos()), lastFailure);
-      List<Endpoint> retainingEndpoints = findRetainingEndpoints();
-      if (compactedResponse != null && !retainingEndpoints.isEmpty()) {
-        message +=
-            "; %s retains the index, and other replicas continue at index %s"
-                .formatted(
-                    retainingEndpoints.get(0), compactedResponse.getLogPage().getNextIndex());
-      }
       throw new SunlogException(Responses.createUnknown(FEED_UNAVAILABLE, message));
     }
   }
@@ -212,60 +199,19 @@ public final class ChangeFeed implements AutoCloseable {
   private @Nullable Subscription openSubscription() {
     for (ReplicaView view : client.getReachableReplicas()) {
       Endpoint endpoint = view.endpoint();
-      if (!compactedEndpoints.contains(endpoint) && !failedEndpoints.contains(endpoint)) {
+      if (!failedEndpoints.contains(endpoint)) {
         ReadLogRequest resumed = request.toBuilder().setFrom(nextIndex).build();
         subscription = new Subscription(endpoint, client.openPageSource(endpoint, resumed));
         stallTimer.resetTime();
         return subscription;
       }
     }
-    // An unavailable replica may still have the index, so it gets the client timeout to return.
-    if (isCompactedOnAvailableReplicas()
-        && (compactedEndpoints.size() == client.getEndpoints().size()
-            || System.nanoTime() - firstCompactedNanos >= client.getTimeout().toNanos())) {
-      throw new SunlogException(Objects.requireNonNull(compactedResponse));
-    }
     return null;
-  }
-
-  /**
-   * A reachable replica counts as unavailable if it is not ready while another one is. The result
-   * is false while any replica is known to retain the index.
-   */
-  private boolean isCompactedOnAvailableReplicas() {
-    if (compactedResponse == null || !findRetainingEndpoints().isEmpty()) {
-      return false;
-    }
-    List<ReplicaView> views = client.getReachableReplicas();
-    boolean anyReady = views.stream().anyMatch(view -> view.status().getReady());
-    return views.stream()
-        .filter(view -> view.status().getReady() || !anyReady)
-        .allMatch(view -> compactedEndpoints.contains(view.endpoint()));
-  }
-
-  /** Returns the replicas whose last status has the index that another one has compacted. */
-  private List<Endpoint> findRetainingEndpoints() {
-    if (compactedResponse == null || compactedResponse.getLogPage().hasLostAfter()) {
-      return List.of();
-    }
-    return client.getEndpoints().stream()
-        .filter(endpoint -> !compactedEndpoints.contains(endpoint))
-        .filter(endpoint -> client.retainsFeedIndex(endpoint, Math.max(1, nextIndex)))
-        .toList();
   }
 
   private void recordRefusal(Endpoint endpoint, Response response) {
     lastFailure = endpoint + ": " + new SunlogException(response).getMessage();
-    if (response.getReason().equals("log_compacted")) {
-      if (compactedResponse == null) {
-        firstCompactedNanos = System.nanoTime();
-      }
-      if (compactedResponse == null
-          || response.getLogPage().getNextIndex() < compactedResponse.getLogPage().getNextIndex()) {
-        compactedResponse = response;
-      }
-      compactedEndpoints.add(endpoint);
-    } else if (!RetryPolicy.isRetryable(response)) {
+    if (!RetryPolicy.isRetryable(response)) {
       throw new SunlogException(response);
     }
   }
@@ -299,8 +245,6 @@ public final class ChangeFeed implements AutoCloseable {
     outageTimer.resetTime();
     lastFailure = NO_REACHABLE_REPLICA;
     failedEndpoints.clear();
-    compactedEndpoints.clear();
-    compactedResponse = null;
   }
 
   private void requireIndex(Endpoint endpoint, long index, long expectedIndex, boolean filtered) {

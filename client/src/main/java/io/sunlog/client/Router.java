@@ -8,9 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +37,6 @@ final class Router {
   private List<Gateway> nearestAtFullWeight = List.of();
 
   private volatile List<ReplicaView> views = List.of();
-  private final Map<Endpoint, ReplicaStatus> lastStatuses = new ConcurrentHashMap<>();
   private volatile boolean measured;
   private volatile @Nullable Response refusal;
 
@@ -50,11 +47,6 @@ final class Router {
   /** Returns the reachable replicas, ready ones first, then by round trip. Thread-safe. */
   List<ReplicaView> getViews() {
     return views;
-  }
-
-  /** Returns the last status of {@code endpoint}, even if it is unreachable. Thread-safe. */
-  @Nullable ReplicaStatus getLastStatus(Endpoint endpoint) {
-    return lastStatuses.get(endpoint);
   }
 
   /** Returns whether every replica has a warm round trip or has failed. Thread-safe. */
@@ -75,7 +67,6 @@ final class Router {
       if (status != null) {
         Duration roundTrip = Duration.ofNanos(gateway.health.getRoundTripNanos());
         newViews.add(new ReplicaView(gateway.endpoint, roundTrip, status));
-        lastStatuses.put(gateway.endpoint, status);
       }
     }
     views = List.copyOf(newViews);

@@ -178,14 +178,6 @@ public final class SunlogClient implements AutoCloseable {
     return dispatcher.getInFlightCount();
   }
 
-  /** Returns whether the change feed of {@code endpoint} had {@code index} at its last status. */
-  boolean retainsFeedIndex(Endpoint endpoint, long index) {
-    var status = dispatcher.getRouter().getLastStatus(endpoint);
-    return status != null
-        && status.getFeed().getFirstIndex() <= index
-        && index <= status.getCommitIndex();
-  }
-
   Duration getTimeout() {
     return timeout;
   }

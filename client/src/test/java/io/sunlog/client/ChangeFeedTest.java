@@ -14,9 +14,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ChangeFeedTest extends ClientFixture {
   private static final Response COMPACTED =
@@ -98,115 +96,36 @@ class ChangeFeedTest extends ClientFixture {
     }
   }
 
-  @Test
-  void triesAnotherReplicaForACompactedIndex() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "no_leader", "paused", "unreachable"})
+  void reportsOneReplicasCompactionWhateverTheStateOfAnother(String fault) throws Exception {
     near.feedHandler = request -> List.of(COMPACTED);
-    try (ChangeFeed feed = connectClient().openChangeFeed(5)) {
-      assertThat(pollIndexes(feed)).containsExactly(5L);
-      assertThat(near.feedStartIndexes).containsExactly(5L);
+    SunlogClient client = connectClient();
+    switch (fault) {
+      case "no_leader" -> far.ready = false;
+      case "paused" -> far.pauseRequests();
+      case "unreachable" -> far.close();
+      default -> {}
     }
-  }
-
-  @Test
-  void failsWhenEveryReplicaHasCompactedTheIndex() throws Exception {
-    near.feedHandler = request -> List.of(COMPACTED);
-    far.feedHandler = near.feedHandler;
-    try (ChangeFeed feed = connectClient().openChangeFeed(5)) {
+    try (ChangeFeed feed = client.openChangeFeed(5)) {
       assertThatThrownBy(() -> pollIndexes(feed))
           .hasMessage("invalid: log_compacted: the first index kept is 9");
       assertThat(feed.getNextIndex()).isEqualTo(5);
+      assertThat(far.feedStartIndexes).isEmpty();
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"no_leader", "silent", "unreachable"})
-  void reportsTheCompactionAlthoughAReplicaIsIsolated(String fault) throws Exception {
-    near.feedHandler = request -> List.of(COMPACTED);
-    far.feedHandler =
-        request ->
-            fault.equals("silent") ? List.of() : List.of(Responses.createUnknown(fault, "resend"));
-    try (ChangeFeed feed = openFeed(connectClient(createOptions().setTimeout(OUTAGE_TIMEOUT)), 5)) {
-      far.ready = false;
-      if (fault.equals("unreachable")) {
-        far.close();
-      }
-      assertThatThrownBy(() -> pollIndexes(feed)).hasMessageStartingWith("invalid: log_compacted");
-    }
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"no_leader", "paused"})
-  void waitsForAnIsolatedReplicaThatRetainsTheIndex(String fault) throws Exception {
+  @Test
+  void reportsAnOutageWhileTheHolderOfAnIndexHasNeverAnswered() throws Exception {
     var healthyHandler = far.feedHandler;
-    near.feedHandler = request -> List.of(COMPACTED);
-    SunlogClient client = connectWithIsolatedReplica(5, 5);
-    waitUntil(() -> client.getReachableReplicas().size() == 2);
-    try (ChangeFeed feed = openFeed(client, 5)) {
-      if (fault.equals("paused")) {
-        far.pauseRequests();
-      }
-      for (int count = 0; count < 3; count++) {
-        assertThatThrownBy(() -> pollIndexes(feed))
-            .hasMessageStartingWith("unknown: feed_unavailable")
-            .hasMessageContaining("retains the index");
-      }
-      far.feedHandler = healthyHandler;
-      far.resumeRequests();
-      assertThat(pollIndexes(feed)).containsExactly(5L);
-    }
-  }
-
-  @ParameterizedTest
-  @CsvSource({"1, 4", "6, 20"})
-  void doesNotWaitForAnIsolatedReplicaThatLacksTheIndex(long firstIndex, long commitIndex)
-      throws Exception {
-    near.feedHandler = request -> List.of(COMPACTED);
-    try (ChangeFeed feed = openFeed(connectWithIsolatedReplica(firstIndex, commitIndex), 5)) {
-      assertThatThrownBy(() -> pollIndexes(feed)).hasMessageStartingWith("invalid: log_compacted");
-    }
-  }
-
-  @Test
-  void doesNotWaitForAnIndexThatARecoveryLost() throws Exception {
-    Response lost = COMPACTED.toBuilder().setLogPage(LogPage.newBuilder().setLostAfter(3)).build();
-    near.feedHandler = request -> List.of(lost);
-    try (ChangeFeed feed = openFeed(connectWithIsolatedReplica(1, 20), 5)) {
-      assertThatThrownBy(() -> pollIndexes(feed)).hasMessageStartingWith("invalid: log_compacted");
-    }
-  }
-
-  @Test
-  @ExpectedToFail(value = "OTHER-36", withExceptions = AssertionError.class)
-  void waitsForAHolderThatHasNeverAnsweredTheClient() throws Exception {
-    near.feedHandler = request -> List.of(COMPACTED);
+    near.feedHandler = request -> List.of(Responses.createUnknown("timeout", "no peer answers"));
     far.pauseRequests();
-    try (ChangeFeed feed = openFeed(connectWithIsolatedReplica(1, 20), 5)) {
-      assertThatThrownBy(() -> pollIndexes(feed))
-          .hasMessageStartingWith("unknown: feed_unavailable");
-    }
-  }
-
-  /** Connects while {@link #far} has the given indexes but no leader. */
-  private SunlogClient connectWithIsolatedReplica(long firstIndex, long commitIndex)
-      throws InterruptedException {
-    far.firstFeedIndex = firstIndex;
-    far.commitIndex = commitIndex;
-    far.ready = false;
-    far.feedHandler = request -> List.of(Responses.createUnknown("no_leader", "resend"));
-    return connectClient(createOptions().setTimeout(OUTAGE_TIMEOUT));
-  }
-
-  @Test
-  void waitsForAReadyReplicaThatMayHaveACompactedIndex() throws Exception {
-    var healthyHandler = far.feedHandler;
-    near.feedHandler = request -> List.of(COMPACTED);
-    far.feedHandler = request -> List.of(Responses.createUnknown("overloaded", "resend"));
     try (ChangeFeed feed = openFeed(connectClient(createOptions().setTimeout(OUTAGE_TIMEOUT)), 5)) {
       for (int count = 0; count < 2; count++) {
         assertThatThrownBy(() -> pollIndexes(feed))
             .hasMessageStartingWith("unknown: feed_unavailable");
       }
-      far.feedHandler = healthyHandler;
+      near.feedHandler = healthyHandler;
       assertThat(pollIndexes(feed)).containsExactly(5L);
     }
   }

@@ -55,7 +55,6 @@ final class FakeReplica implements AutoCloseable {
 
   volatile Function<ReadLogRequest, List<Response>> feedHandler = request -> List.of();
   volatile long commitIndex;
-  volatile long firstFeedIndex = 1;
   volatile boolean ready = true;
 
   /** Whether a status has a clock token: the id, a slash, and its {@link System#nanoTime}. */
@@ -161,7 +160,6 @@ final class FakeReplica implements AutoCloseable {
     if (request.hasGetStatus()) {
       probeCount.incrementAndGet();
       var status = ReplicaStatus.newBuilder().setId(id).setReady(ready).setCommitIndex(commitIndex);
-      status.getFeedBuilder().setFirstIndex(firstFeedIndex);
       Response.Builder response = OK.toBuilder().setStatus(status);
       if (issuesClockTokens) {
         response.setClockToken(id + "/" + System.nanoTime()).setClockMinAgeMs(CLOCK_MIN_AGE_MILLIS);

@@ -210,8 +210,9 @@ public final class Replica {
             local,
             offerGate,
             router::isServing,
-            () -> applier.getState().getLostIndexes());
-    feedHistory.setDetachedIndexes(recovered.detachedFeed());
+            applier::getState,
+            leaderRole::proposeRetention,
+            recovered);
     versions =
         new VersionGuard(
             new ReportedVersions(context, local, applier),
@@ -373,6 +374,14 @@ public final class Replica {
    */
   public void setFeedCoverage(FeedCoverage coverage) {
     feedHistory.setCoverage(coverage);
+  }
+
+  /**
+   * Returns the index before which storage deletes the change feed. The host passes it on at the
+   * start, and before each {@link #advanceTime}.
+   */
+  public long getRetentionIndex() {
+    return feedHistory.getRetentionIndex();
   }
 
   /**

@@ -99,7 +99,9 @@ final class RunningNode implements SunlogNode {
     this.peerAddresses = new CopyOnWriteArrayList<>(configuration.peerAddresses());
     this.logger = logger;
     this.diskWorkers = new DiskWorkers(storage, this::handleDiskEvent, this::handleDiskFailure);
-    this.feedAccess = new FeedAccess(storage::getFeedCoverage, storage::pinFeedForPeers);
+    this.feedAccess =
+        new FeedAccess(
+            storage::getFeedCoverage, storage::pinFeedForPeers, storage::setFeedRetentionIndex);
     this.loop =
         new ProtocolLoop(
             new TransportOptions(

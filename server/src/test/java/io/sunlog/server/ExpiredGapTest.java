@@ -23,7 +23,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replica returns after the retention of its peers has passed the end of its feed. */
 @Timeout(240)
@@ -41,19 +40,18 @@ class ExpiredGapTest {
                   .body())
           .contains("log_compacted");
       assertThat(cluster.sendGet(RETURNING_REPLICA, "/v1/log?from=1").body())
-          .contains(MonitoredCluster.EVENT_ID);
+          .contains("log_compacted");
 
       BackupFile backup =
           downloadBackup(configurations.get(RETURNING_REPLICA), directory.resolve("backup"));
       List<Long> indexes = new ArrayList<>();
       backup.readFeed(1, record -> indexes.add(record.entry().getIndex()));
-      assertThat(indexes).as("the backup's indexes").startsWith(1L, 2L);
+      assertThat(indexes).as("the backup's indexes").startsWith(backup.getFirstFeedIndex());
       assertThat(backup.getFirstFeedIndex()).as("the index after the gap").isGreaterThan(1);
     }
   }
 
   @Test
-  @ExpectedToFail(value = "OTHER-31", withExceptions = AssertionError.class)
   void readStartsAfterTheGapThatOnlyOnePeerReportsAsDeleted(@TempDir Path directory)
       throws Exception {
     List<ServerConfiguration> configurations = createConfigurations(directory);

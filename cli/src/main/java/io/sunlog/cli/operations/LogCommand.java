@@ -112,10 +112,6 @@ public final class LogCommand implements Callable<Integer> {
   /** A linearizable read, so the output includes every write acknowledged before the command. */
   private static long readCommitIndex(SunlogClient client, ReadLogRequest request) {
     var result = client.getInventory().readLog(request.toBuilder().setLimit(1).build());
-    if (result.getReason().equals(Responses.LOG_COMPACTED)) {
-      // The change feed looks for the index on the other replicas.
-      result = client.getInventory().readLog(ReadLogRequest.newBuilder().setLimit(1).build());
-    }
     result.getValueOrThrow();
     return result.getIndex();
   }

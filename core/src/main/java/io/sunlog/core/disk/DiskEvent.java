@@ -44,7 +44,4 @@ public sealed interface DiskEvent {
   record FeedAttached(IndexSet remaining) implements HistoryEvent {}
 
   record AbsentIndexesSaved() implements HistoryEvent {}
-
-  /** Completes {@link DiskRequest.LowerRetainedIndex}, also if that had no effect. */
-  record RetainedIndexUpdated() implements HistoryEvent {}
 }

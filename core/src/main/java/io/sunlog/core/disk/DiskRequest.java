@@ -143,13 +143,6 @@ public sealed interface DiskRequest {
   record AttachFeed(IndexSet indexes, long minTerm, IndexSet lostIndexes)
       implements HistoryRequest {}
 
-  /**
-   * Lowers {@link FeedCoverage#retainedIndex} to {@code index}, if an earlier start has set it and
-   * the present retention allows earlier records. {@code lostIndexes} have no records, and stay
-   * absent.
-   */
-  record LowerRetainedIndex(long index, IndexSet lostIndexes) implements HistoryRequest {}
-
   /** Durably replaces {@link FeedCoverage#absent}. */
   record SaveAbsentIndexes(IndexSet indexes) implements HistoryRequest {}
 }

@@ -38,7 +38,7 @@ public final class AppliedState {
    * ChangeHistory}. Version 2, which is written before protocol 3, has no {@link SaleSchedule}, no
    * lost indexes, and one configured value for each setting.
    */
-  private static final byte FORMAT_VERSION = 3;
+  private static final byte FORMAT_VERSION = 4;
 
   /** Set in a policy change's count of configured values if its unread files follow. */
   private static final int UNREAD_FILES_FLAG = 0x80;
@@ -51,6 +51,7 @@ public final class AppliedState {
   private SaleSchedule saleSchedule = SaleSchedule.EMPTY;
   private IndexSet lostIndexes = IndexSet.EMPTY;
   private WallClockOffset wallClockOffset = WallClockOffset.UNKNOWN;
+  private long retentionIndex = 1;
   private long index;
   private long term;
   private long logTimeMillis;
@@ -100,6 +101,11 @@ public final class AppliedState {
   /** Returns the indexes that restores and recoveries have skipped in this state's history. */
   public IndexSet getLostIndexes() {
     return lostIndexes;
+  }
+
+  /** Returns the first index of the change feed that the cluster keeps. */
+  public long getRetentionIndex() {
+    return retentionIndex;
   }
 
   public SaleSchedule getSaleSchedule() {
@@ -159,6 +165,8 @@ public final class AppliedState {
             clusterVersion.stateMachine());
         clusterVersion = next;
       }
+      case Payload.Retention(long firstIndex) ->
+          retentionIndex = Math.max(retentionIndex, firstIndex);
       case Payload.Recovery _ -> {
         // Snapshots of protocol 2 omitted them, and all replicas must have the same state.
         if (clusterVersion.protocol() >= 3) {
@@ -186,6 +194,7 @@ public final class AppliedState {
   public Snapshot createSnapshot(ExecutionState.Capture capture) {
     return assembleSnapshot(
         clusterVersion,
+        retentionIndex,
         getPrefix(),
         listPolicyChanges(),
         capture,
@@ -216,6 +225,7 @@ public final class AppliedState {
             image.stateMachine());
     return assembleSnapshot(
         new Payload.ClusterVersion(Versions.PROTOCOL, image.version()),
+        /* retentionIndex= */ 1,
         prefix,
         List.of(),
         capture,
@@ -226,6 +236,7 @@ public final class AppliedState {
 
   private static Snapshot assembleSnapshot(
       Payload.ClusterVersion clusterVersion,
+      long retentionIndex,
       LogPrefix prefix,
       List<Payload.PolicyChange> changes,
       ExecutionState.Capture capture,
@@ -236,6 +247,7 @@ public final class AppliedState {
         List.of(
             captureProtocolState(
                 clusterVersion,
+                retentionIndex,
                 prefix,
                 changes,
                 capture,
@@ -250,19 +262,21 @@ public final class AppliedState {
 
   private static Snapshot captureProtocolState(
       Payload.ClusterVersion clusterVersion,
+      long retentionIndex,
       LogPrefix prefix,
       List<Payload.PolicyChange> changes,
       ExecutionState.Capture capture,
       Snapshot history,
       Snapshot sales,
       IndexSet lostIndexes) {
-    int version = clusterVersion.protocol() >= 3 ? FORMAT_VERSION : 2;
+    int version = FORMAT_VERSION;
     Payload.MemoryBudget budget = capture.budget();
     long wallClockOffsetMillis = capture.wallClockOffset().millis();
     return output -> {
       output.writeByte(version);
       output.writeInt(clusterVersion.protocol());
       output.writeInt(clusterVersion.stateMachine());
+      output.writeLong(retentionIndex);
       output.writeLong(prefix.position().term());
       output.writeLong(prefix.position().index());
       output.writeLong(prefix.logTimeMillis());
@@ -314,6 +328,7 @@ public final class AppliedState {
       throw new IOException(
           "the snapshot's content has format version " + version + ", not 1 to " + FORMAT_VERSION);
     }
+    long retentionIndex = version >= 4 ? readRetentionIndex(input) : 1;
     LogPosition position = new LogPosition(input.readLong(), input.readLong());
     LogPrefix prefix =
         new LogPrefix(
@@ -342,11 +357,29 @@ public final class AppliedState {
     state.executionState.setWallClockOffset(wallClockOffset);
     state.wallClockOffset = wallClockOffset;
     state.clusterVersion = clusterVersion;
+    state.retentionIndex = retentionIndex;
     state.executionState.enableVersion(clusterVersion);
     state.changeHistory = history;
     state.saleSchedule = sales;
     state.lostIndexes = lostIndexes;
     return state;
+  }
+
+  /** Returns the retention index of a snapshot's {@code content}, and reads only its start. */
+  public static long peekRetentionIndex(DataInputStream content) throws IOException {
+    if (content.readByte() < 4) {
+      return 1;
+    }
+    content.skipNBytes(2 * Integer.BYTES);
+    return readRetentionIndex(content);
+  }
+
+  private static long readRetentionIndex(DataInputStream input) throws IOException {
+    long index = input.readLong();
+    if (index < 1) {
+      throw new IOException("the snapshot's retention index must be at least 1, not " + index);
+    }
+    return index;
   }
 
   private static IndexSet readIndexes(DataInputStream input) throws IOException {

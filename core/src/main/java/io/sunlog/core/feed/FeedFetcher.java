@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches the feed's gaps, one {@link FeedExtent} at a time. Records with too few copies come
- * first. Then the newest do, so the transfer ends where this replica's retention does.
+ * first. Then the newest do, so the transfer ends at this replica's expiry index.
  */
 final class FeedFetcher {
 

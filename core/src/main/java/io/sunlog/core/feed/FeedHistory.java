@@ -4,6 +4,8 @@ import io.sunlog.core.context.ProtocolEvent;
 import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.disk.DiskEvent;
 import io.sunlog.core.disk.DiskRequest;
+import io.sunlog.core.disk.RecoveredState;
+import io.sunlog.core.execution.AppliedState;
 import io.sunlog.core.host.LocalState;
 import io.sunlog.core.log.AppliedEntry;
 import io.sunlog.core.log.FeedCoverage;
@@ -14,6 +16,7 @@ import io.sunlog.core.support.Timeouts;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -27,14 +30,17 @@ public final class FeedHistory {
   private final LocalState local;
   private final SnapshotOfferGate offerGate;
   private final BooleanSupplier isInSync;
-  private final Supplier<IndexSet> lostIndexes;
+  private final Supplier<AppliedState> appliedState;
+  private final LongConsumer retentionProposer;
+  private final RetentionPlanner retentionPlanner;
+  private final DurableRetention retention;
   private final PeerFeeds peerFeeds;
   private final FeedFetcher fetcher;
   private final FeedSender sender;
   private final RemoteFeedReads remoteReads;
   private final TermEndFetcher termEndFetcher;
   private final FeedPins pins;
-  private final ReplicaContext.Stopwatch sinceAbsenceCheck;
+  private final ReplicaContext.Stopwatch sincePeerCheck;
   private final ReplicaContext.Stopwatch sinceFailedAttach;
   private final ReplicaContext.Stopwatch sinceAbsentRetry;
   private final ReplicaContext.Stopwatch sinceFetchProgress;
@@ -45,7 +51,7 @@ public final class FeedHistory {
 
   private boolean restoringCopies;
   private FeedCoverage coverage = FeedCoverage.EMPTY;
-  private IndexSet detachedIndexes = IndexSet.EMPTY;
+  private IndexSet detachedIndexes;
 
   /** The indexes that storage no longer offers to attach, possibly because of read errors. */
   private IndexSet attemptedIndexes = IndexSet.EMPTY;
@@ -56,9 +62,6 @@ public final class FeedHistory {
   /** The next {@link #detachedIndexes}, once the coverage includes what was attached. */
   private @Nullable IndexSet remainingDetachedIndexes;
 
-  /** The index of the last {@link DiskRequest.LowerRetainedIndex}. */
-  private long requestedRetainedIndex = Long.MAX_VALUE;
-
   /** The gaps at the last {@link #advanceTime}. */
   private IndexSet previousGaps = IndexSet.EMPTY;
 
@@ -68,14 +71,16 @@ public final class FeedHistory {
 
   /**
    * {@code isInSync} tells whether the replica has caught up with the leader's log. {@code
-   * lostIndexes} returns those of the applied state.
+   * retentionProposer} periodically gets the retention index that a leader may append.
    */
   public FeedHistory(
       ReplicaContext context,
       LocalState local,
       SnapshotOfferGate offerGate,
       BooleanSupplier isInSync,
-      Supplier<IndexSet> lostIndexes) {
+      Supplier<AppliedState> appliedState,
+      LongConsumer retentionProposer,
+      RecoveredState recovered) {
     this.context = context;
     this.local = local;
     this.offerGate = offerGate;
@@ -84,7 +89,12 @@ public final class FeedHistory {
     indexesBeforeRejoin =
         IndexSet.ofRange(1, rejoin.term() > initialUnanimousVoteTerm ? rejoin.index() : 0);
     this.isInSync = isInSync;
-    this.lostIndexes = lostIndexes;
+    this.appliedState = appliedState;
+    this.retentionProposer = retentionProposer;
+    detachedIndexes = recovered.detachedFeed();
+    retentionPlanner = new RetentionPlanner(context, local.peers());
+    retention =
+        new DurableRetention(appliedState.get(), recovered.entries(), local.log().getCommitIndex());
     peerFeeds = new PeerFeeds(context, local);
     sender = new FeedSender(context);
     remoteReads = new RemoteFeedReads(context, peerFeeds);
@@ -94,16 +104,16 @@ public final class FeedHistory {
     sinceFailedAttach = context.createStopwatch();
     sinceAbsentRetry = context.startStopwatch();
     sinceFetchProgress = context.startStopwatch();
-    sinceAbsenceCheck = context.createStopwatch();
+    sincePeerCheck = context.createStopwatch();
   }
 
   public FeedPins getPins() {
     return pins;
   }
 
-  /** Takes {@link io.sunlog.core.disk.RecoveredState#detachedFeed}. */
-  public void setDetachedIndexes(IndexSet indexes) {
-    detachedIndexes = indexes;
+  /** See {@link io.sunlog.core.Replica#getRetentionIndex}. */
+  public long getRetentionIndex() {
+    return retention.getIndex();
   }
 
   public void setCoverage(FeedCoverage coverage) {
@@ -112,7 +122,7 @@ public final class FeedHistory {
         this.coverage
             .stored()
             .withoutIndexes(coverage.stored())
-            .withoutIndexes(IndexSet.ofRange(1, coverage.retainedIndex() - 1));
+            .withoutIndexes(IndexSet.ofRange(1, coverage.expiryIndex() - 1));
     if (!removed.isEmpty()) {
       detachedIndexes = detachedIndexes.withIndexes(removed);
     }
@@ -140,7 +150,8 @@ public final class FeedHistory {
     return lastIndex == coverage.lastIndex() && lastCopies.isEmpty()
         ? coverage
         : new FeedCoverage(
-            coverage.retainedIndex(),
+            coverage.retentionIndex(),
+            coverage.expiryIndex(),
             lastIndex,
             coverage.stored().withIndexes(lastCopies),
             coverage.absent());
@@ -191,7 +202,6 @@ public final class FeedHistory {
       case DiskEvent.FeedExtentImported imported -> fetcher.completeImport(imported);
       case DiskEvent.FeedAttached(IndexSet remaining) -> remainingDetachedIndexes = remaining;
       case DiskEvent.AbsentIndexesSaved _ -> savingAbsentIndexes = false;
-      case DiskEvent.RetainedIndexUpdated _ -> {}
     }
   }
 
@@ -207,14 +217,14 @@ public final class FeedHistory {
     }
     attachLastCopies();
     updateRestoringCopies();
-    if (!savingAbsentIndexes
-        && sinceAbsenceCheck.restartIfElapsed(Timeouts.HEARTBEAT_INTERVAL_NANOS)) {
+    retention.updateIndex(appliedState.get(), local.disk().getDurableIndex());
+    if (sincePeerCheck.restartIfElapsed(Timeouts.HEARTBEAT_INTERVAL_NANOS)) {
       updateAbsentIndexes();
-      requestEarlierRecords();
+      retentionProposer.accept(retentionPlanner.computeRetentionIndex(getReportedCoverage()));
     }
     remoteReads.advanceTime(coverage);
     sender.advanceTime();
-    pins.advanceTime(() -> getReportedCoverage().getMissing());
+    pins.advanceTime(() -> getReportedCoverage().getGaps());
     termEndFetcher.advanceTime();
     fetcher.advanceTime();
     // Catching up with a leader's log has priority.
@@ -236,7 +246,7 @@ public final class FeedHistory {
 
   private IndexSet findDetachedGaps(long lastIndex) {
     return detachedIndexes
-        .intersectWith(IndexSet.ofRange(coverage.retainedIndex(), lastIndex))
+        .intersectWith(IndexSet.ofRange(coverage.expiryIndex(), lastIndex))
         .withoutIndexes(coverage.stored());
   }
 
@@ -256,7 +266,8 @@ public final class FeedHistory {
         && isInSync.getAsBoolean()) {
       attachingIndexes = indexes;
       context.submitDiskRequest(
-          new DiskRequest.AttachFeed(indexes, local.metadata().getGeneration(), lostIndexes.get()));
+          new DiskRequest.AttachFeed(
+              indexes, local.metadata().getGeneration(), appliedState.get().getLostIndexes()));
     }
   }
 
@@ -265,7 +276,7 @@ public final class FeedHistory {
     attemptedIndexes =
         attemptedIndexes
             .withoutIndexes(coverage.stored())
-            .withoutIndexes(IndexSet.ofRange(1, coverage.retainedIndex() - 1));
+            .withoutIndexes(IndexSet.ofRange(1, coverage.expiryIndex() - 1));
     detachedIndexes =
         detachedIndexes.withIndexes(attemptedIndexes.intersectWith(coverage.absent()));
   }
@@ -297,30 +308,8 @@ public final class FeedHistory {
     hasGaps = !missing.isEmpty();
   }
 
-  /**
-   * After a restart with a larger retention, the feed takes back those deleted records that adjoin
-   * its own. Records before an expired gap, on a peer that was down, stay deleted.
-   */
-  private void requestEarlierRecords() {
-    if (coverage.retainedIndex() == 1) {
-      return;
-    }
-    IndexSet reachable = peerFeeds.getReachableIndexes();
-    for (IndexSet.Range range : reachable.withIndexes(lostIndexes.get()).ranges()) {
-      if (range.first() < Math.min(coverage.retainedIndex(), requestedRetainedIndex)
-          && range.last() >= coverage.retainedIndex() - 1
-          && !reachable
-              .intersectWith(IndexSet.ofRange(range.first(), coverage.retainedIndex() - 1))
-              .isEmpty()) {
-        requestedRetainedIndex = range.first();
-        context.submitDiskRequest(
-            new DiskRequest.LowerRetainedIndex(range.first(), lostIndexes.get()));
-      }
-    }
-  }
-
   private void updateAbsentIndexes() {
-    if (!hasGaps && coverage.absent().equals(IndexSet.ofRange(1, coverage.retainedIndex() - 1))) {
+    if (savingAbsentIndexes || (coverage.absent().isEmpty() && coverage.getGaps().isEmpty())) {
       return;
     }
     IndexSet absent =

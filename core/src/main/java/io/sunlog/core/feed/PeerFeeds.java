@@ -29,7 +29,7 @@ final class PeerFeeds {
 
   /**
    * Returns those of {@code indexes} that a connected peer stores, but that the tolerated failures
-   * could destroy. A peer whose retention has deleted an index does not lack it.
+   * could destroy. A peer whose limits exclude an index will not fetch it, and so does not lack it.
    */
   IndexSet findUnderReplicated(IndexSet indexes) {
     // Element i has the indexes with at least i copies.
@@ -40,7 +40,7 @@ final class PeerFeeds {
       if (peer != context.getSelf() && local.peers().isConnected(peer)) {
         FeedCoverage coverage = getCoverage(peer);
         IndexSet copies =
-            coverage.stored().withIndexes(IndexSet.ofRange(1, coverage.retainedIndex() - 1));
+            coverage.stored().withIndexes(IndexSet.ofRange(1, coverage.expiryIndex() - 1));
         for (int count = byCopyCount.length - 1; count > 0; count--) {
           byCopyCount[count] =
               byCopyCount[count].withIndexes(byCopyCount[count - 1].intersectWith(copies));
@@ -94,10 +94,9 @@ final class PeerFeeds {
       absent = absent.withIndexes(IndexSet.ofRange(1, passedIndex));
     }
     return absent
-        .intersectWith(IndexSet.ofRange(1, own.lastIndex()))
+        .intersectWith(IndexSet.ofRange(own.retentionIndex(), own.lastIndex()))
         .withoutIndexes(own.stored())
-        .withoutIndexes(collectStoredIndexes(_ -> true))
-        .withIndexes(IndexSet.ofRange(1, own.retainedIndex() - 1));
+        .withoutIndexes(collectStoredIndexes(_ -> true));
   }
 
   private IndexSet collectStoredIndexes(IntPredicate condition) {

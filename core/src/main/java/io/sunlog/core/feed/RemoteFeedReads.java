@@ -136,7 +136,7 @@ final class RemoteFeedReads {
   void advanceTime(FeedCoverage coverage) {
     for (PendingRead read : List.copyOf(reads)) {
       if (read.sinceProgress.hasElapsed(READ_TIMEOUT_NANOS)
-          || !coverage.getMissing().containsIndex(read.request.fromIndex())) {
+          || !coverage.getGaps().containsIndex(read.request.fromIndex())) {
         completeRead(read, List.of());
       } else if (!awaitsChunkedRead(read)) {
         retryIfDue(read);

@@ -202,6 +202,14 @@ public final class LeaderRole {
     }
   }
 
+  /** Raises the retention index to at most {@code firstIndex}, if this replica leads. */
+  public void proposeRetention(long firstIndex) {
+    Leadership active = getActiveLeadership();
+    if (active != null && active.getReplicator().isEstablished()) {
+      active.appendRetentionIfRaised(firstIndex);
+    }
+  }
+
   /** Appends {@code payload} as the leader. */
   void appendEntry(Payload payload) {
     Objects.requireNonNull(getActiveLeadership()).appendEntry(payload);

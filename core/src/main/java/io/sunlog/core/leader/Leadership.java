@@ -50,6 +50,13 @@ final class Leadership {
   private boolean schedulingDue;
   private long lastScheduledIndex;
   private long lastBudgetIndex;
+
+  /** The index of this leadership's last retention entry, or else of its first entry. */
+  private long lastRetentionEntryIndex;
+
+  /** The upper bound of the retention index: the last index with another kind of entry. */
+  private long maxRetentionIndex;
+
   private Payload.ClusterVersion loggedVersion;
 
   Leadership(
@@ -79,6 +86,8 @@ final class Leadership {
                 : context.createStopwatch());
     lastScheduledIndex = log.appendNew(replicator.getTerm(), firstEntry);
     lastBudgetIndex = lastScheduledIndex;
+    lastRetentionEntryIndex = lastScheduledIndex;
+    maxRetentionIndex = lastScheduledIndex;
     versions = new ReportedVersions(context, local, applier);
     loggedVersion = versions.findLoggedVersion();
     appendVersionIfRaised();
@@ -231,6 +240,19 @@ final class Leadership {
       if (next != null) {
         lastBudgetIndex = appendEntry(next);
       }
+    }
+  }
+
+  /** Raises the retention index to at most {@code firstIndex}. */
+  void appendRetentionIfRaised(long firstIndex) {
+    // If retention entries could expire each other, an idle log might never stop growing.
+    if (log.getLastIndex() > lastRetentionEntryIndex) {
+      maxRetentionIndex = log.getLastIndex();
+    }
+    long nextIndex = Math.min(firstIndex, maxRetentionIndex);
+    if (applier.getAppliedIndex() >= lastRetentionEntryIndex
+        && nextIndex > applier.getState().getRetentionIndex()) {
+      lastRetentionEntryIndex = appendEntry(new Payload.Retention(nextIndex));
     }
   }
 

@@ -137,6 +137,30 @@ public sealed interface Payload {
    */
   record Recovery(long lastKeptIndex) implements Payload {}
 
+  /**
+   * Raises the retention index: every replica deletes its change feed before {@code firstIndex}.
+   */
+  record Retention(long firstIndex) implements Payload {
+    public Retention {
+      if (firstIndex < 1) {
+        throw new IllegalArgumentException("firstIndex must be at least 1, not " + firstIndex);
+      }
+    }
+
+    /** Returns what {@code entries} through {@code lastLogIndex} make of {@code retentionIndex}. */
+    public static long findLastIndex(
+        long retentionIndex, List<LogEntry> entries, long lastLogIndex) {
+      for (LogEntry entry : entries.reversed()) {
+        if (entry.getLastIndex() <= lastLogIndex
+            && !entry.hasCommands()
+            && entry.decodePayload() instanceof Retention(long index)) {
+          return Math.max(retentionIndex, index);
+        }
+      }
+      return retentionIndex;
+    }
+  }
+
   /** Gives {@code scopes} to one start of {@code holder}, until a revocation or the term's end. */
   record GrantScopes(int holder, long holderBootId, long[] scopes) implements Payload {}
 

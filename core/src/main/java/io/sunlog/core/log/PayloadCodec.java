@@ -29,6 +29,7 @@ final class PayloadCodec {
   private static final byte POLICY_CHANGE_DURING_EDIT = 26;
   private static final byte POLICY_CHANGE_WITH_UNREAD_FILES = 27;
   static final byte RECOVERY = 13;
+  private static final byte RETENTION = 40;
 
   /** Precedes a {@link CommandBatch}, which is not a payload. */
   static final byte COMMAND_BATCH = 14;
@@ -46,6 +47,7 @@ final class PayloadCodec {
           case Payload.ClientCommand client -> CLIENT_HEADER_BYTES + client.command().length;
           case Payload.ScheduledCommand scheduled -> scheduled.command().length;
           case Payload.NoOp _ -> 1;
+          case Payload.Retention _ -> Long.BYTES;
           case Payload.MemoryBudget _ -> 1 + 2 * Long.BYTES;
           case Payload.ClusterVersion _ -> 2 * Integer.BYTES;
           case Payload.Configuration _ -> 2;
@@ -132,6 +134,7 @@ final class PayloadCodec {
         output.put(GRANT_SCOPES).put((byte) holder).putLong(bootId);
         Arrays.stream(scopes).forEach(output::putLong);
       }
+      case Payload.Retention(long firstIndex) -> output.put(RETENTION).putLong(firstIndex);
       case Payload.ActivateGrant(long grantIndex) -> output.put(ACTIVATE_GRANT).putLong(grantIndex);
       case Payload.RevokeGrant(long grantIndex) -> output.put(REVOKE_GRANT).putLong(grantIndex);
       case Payload.MemoryBudget(int replica, long stateBytes, long sessionBytes) ->
@@ -200,6 +203,7 @@ final class PayloadCodec {
               input.get(),
               input.getLong(),
               readRemainingLongs(input).stream().mapToLong(Long::longValue).toArray());
+      case RETENTION -> new Payload.Retention(input.getLong());
       case ACTIVATE_GRANT -> new Payload.ActivateGrant(input.getLong());
       case REVOKE_GRANT -> new Payload.RevokeGrant(input.getLong());
       case MEMORY_BUDGET -> new Payload.MemoryBudget(input.get(), input.getLong(), input.getLong());

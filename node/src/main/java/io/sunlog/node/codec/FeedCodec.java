@@ -38,7 +38,8 @@ final class FeedCodec {
   private FeedCodec() {}
 
   static void writeCoverage(FeedCoverage coverage, WireWriter writer) {
-    writer.writeVarLong(coverage.retainedIndex());
+    writer.writeVarLong(coverage.retentionIndex());
+    writer.writeVarLong(coverage.expiryIndex());
     writer.writeVarLong(coverage.lastIndex());
     writeIndexSet(coverage.stored(), writer);
     writeIndexSet(coverage.absent(), writer);
@@ -46,7 +47,8 @@ final class FeedCodec {
 
   static FeedCoverage readCoverage(WireReader reader) {
     return new FeedCoverage(
-        readBoundedLong(reader, "retainedIndex", 1),
+        readBoundedLong(reader, "retentionIndex", 1),
+        readBoundedLong(reader, "expiryIndex", 1),
         readBoundedLong(reader, "lastIndex", 0),
         readIndexSet(reader),
         readIndexSet(reader));

@@ -357,6 +357,7 @@ final class MessageDecoder {
       case Payload.Command _,
           Payload.PolicyChange _,
           Payload.Recovery _,
+          Payload.Retention _,
           Payload.ActivateGrant _,
           Payload.ClusterVersion _,
           Payload.RevokeGrant _ -> {}

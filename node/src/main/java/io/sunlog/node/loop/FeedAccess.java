@@ -14,8 +14,8 @@ import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /**
- * Passes the change feed's coverage and pins, and other threads' reads of its gaps, to the protocol
- * thread. Each read blocks its thread, which bounds the queue.
+ * Passes the change feed's coverage, pins and retention index, and other threads' reads of its
+ * gaps, to the protocol thread. Each read blocks its thread, which bounds the queue.
  */
 public final class FeedAccess {
   private record Read(
@@ -23,14 +23,19 @@ public final class FeedAccess {
 
   private final Supplier<FeedCoverage> coverageSupplier;
   private final LongConsumer peerPinSink;
+  private final LongConsumer retentionSink;
   private final Queue<Read> queuedReads = new ConcurrentLinkedQueue<>();
   private final Set<Read> pendingReads = ConcurrentHashMap.newKeySet();
   private volatile long pinnedIndex = Long.MAX_VALUE;
   private volatile boolean closed;
 
-  public FeedAccess(Supplier<FeedCoverage> coverageSupplier, LongConsumer peerPinSink) {
+  public FeedAccess(
+      Supplier<FeedCoverage> coverageSupplier,
+      LongConsumer peerPinSink,
+      LongConsumer retentionSink) {
     this.coverageSupplier = coverageSupplier;
     this.peerPinSink = peerPinSink;
+    this.retentionSink = retentionSink;
   }
 
   /** Sets the argument of {@link Replica#exchangeFeedPins}. */
@@ -59,8 +64,14 @@ public final class FeedAccess {
       replica.readFeedFromPeer(
           read.fromIndex(), read.maxCount(), read.maxBytes(), read.result()::complete, now);
     }
-    replica.setFeedCoverage(coverageSupplier.get());
+    exchangeFeedState(replica);
+  }
+
+  /** The protocol thread also calls this before the feed can be read. */
+  void exchangeFeedState(Replica replica) {
     peerPinSink.accept(replica.exchangeFeedPins(pinnedIndex));
+    retentionSink.accept(replica.getRetentionIndex());
+    replica.setFeedCoverage(coverageSupplier.get());
   }
 
   void close() {

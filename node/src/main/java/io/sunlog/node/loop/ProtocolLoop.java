@@ -166,6 +166,7 @@ public final class ProtocolLoop {
   }
 
   public void listen() throws IOException {
+    feedAccess.exchangeFeedState(replica);
     eventLoop.setOwningThread(Thread.currentThread());
     transport.listen();
   }

@@ -140,14 +140,6 @@ final class DetachedFeed {
     }
   }
 
-  /** Returns the lowest index of any segment, or {@link Long#MAX_VALUE}. */
-  long findFirstIndex() {
-    return segments.values().stream()
-        .mapToLong(segment -> segment.indexes().first())
-        .min()
-        .orElse(Long.MAX_VALUE);
-  }
-
   IndexSet getUntriedIndexes() {
     return segments.values().stream()
         .filter(segment -> !exhaustedSegments.contains(segment.name()))
@@ -323,7 +315,7 @@ final class DetachedFeed {
       // A reader adds a segment after its gap, so the coverage must be read after the segment.
       FeedCoverage coverage = feed.getCoverage();
       IndexSet.Range indexes = segment.indexes();
-      long firstIndex = Math.max(indexes.first(), coverage.retainedIndex());
+      long firstIndex = Math.max(indexes.first(), coverage.expiryIndex());
       if (coverage.stored().findNextExcluded(firstIndex) > indexes.last()) {
         fileSystem.deleteFile(segment.name());
         servedSegments.remove(segment.name());

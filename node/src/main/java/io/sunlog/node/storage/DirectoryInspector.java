@@ -2,10 +2,12 @@ package io.sunlog.node.storage;
 
 import io.sunlog.core.disk.DiskRequest;
 import io.sunlog.core.disk.SnapshotReader;
+import io.sunlog.core.execution.AppliedState;
 import io.sunlog.core.log.AppliedEntry;
 import io.sunlog.core.log.IndexSet;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.log.Payload;
 import io.sunlog.core.log.SnapshotDescriptor;
 import io.sunlog.core.state.Metadata;
 import java.io.Closeable;
@@ -20,6 +22,7 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -135,7 +138,7 @@ public final class DirectoryInspector implements Closeable {
     damage.addAll(inspectDetachedFeed(IndexSet.EMPTY));
     // No entry precedes a restored snapshot, which has term 0.
     if (damage.size() == otherDamageCount && snapshot.term() > 0) {
-      verifyFeedCoverage(snapshot.index());
+      verifyFeedCoverage(snapshots.getLast(), log.getEntries());
     }
     LogIndex index = log.getPrefixIndex();
     logReader = new LogReader(fileSystem, index);
@@ -419,18 +422,33 @@ public final class DirectoryInspector implements Closeable {
     storedIndexes = storedIndexes.withIndexes(addedIndexes);
   }
 
-  /** Reports the indexes through {@code snapshotIndex} that a start would fetch from a peer. */
-  private void verifyFeedCoverage(long snapshotIndex) throws IOException {
+  /**
+   * Reports the retained indexes through {@code snapshot} that a replica would read from a peer.
+   */
+  private void verifyFeedCoverage(SnapshotDescriptor snapshot, List<LogEntry> entries)
+      throws IOException {
+    long snapshotIndex = snapshot.position().index();
     IndexSet gaps =
         removeSkippedIndexes(
             IndexSet.ofRange(findRetainedIndex(snapshotIndex), snapshotIndex)
                 .withoutIndexes(storedIndexes)
                 .withoutIndexes(AbsentIndexFile.readIndexes(fileSystem)));
     if (!gaps.isEmpty()) {
+      gaps = gaps.withoutIndexes(IndexSet.ofRange(1, readRetentionIndex(snapshot, entries) - 1));
+    }
+    if (!gaps.isEmpty()) {
       damage.add(
-          "the change feed in %s lacks the indexes %s: a segment is missing, truncated or not yet fetched"
+          "the change feed in %s lacks the indexes %s: a segment is missing, truncated, not yet fetched, or beyond this replica's size limit"
               .formatted(fileSystem.getPath(""), gaps));
     }
+  }
+
+  /** The stored commit index can be old, so an entry counts whether it is committed or not. */
+  private long readRetentionIndex(SnapshotDescriptor snapshot, List<LogEntry> entries)
+      throws IOException {
+    AtomicLong index = new AtomicLong();
+    readSnapshot(snapshot, content -> index.set(AppliedState.peekRetentionIndex(content)));
+    return Payload.Retention.findLastIndex(index.get(), entries, Long.MAX_VALUE);
   }
 
   /** Returns {@code gaps} without the indexes that a recovery entry after a gap skips. */
@@ -456,7 +474,9 @@ public final class DirectoryInspector implements Closeable {
     return readFeed(nextIndex, nextIndex).getFirst().entry();
   }
 
-  /** Version 1 did not record what its retention had deleted. */
+  /**
+   * Returns what the local retention of an earlier version has deleted; version 1 saved nothing.
+   */
   private long findRetainedIndex(long snapshotIndex) throws IOException {
     List<FeedSegment> segments =
         feedRangesByLastIndex.values().stream().map(FeedRange::segment).toList();

@@ -33,6 +33,9 @@ final class Feed implements Closeable {
   /** A segment holds at most this fraction of the retained size and age. */
   private static final int MIN_RETAINED_SEGMENT_COUNT = 8;
 
+  /** The feed may exceed its size limit by this fraction while the cluster retains its records. */
+  private static final int SIZE_SLACK_DIVISOR = 8;
+
   /** Bounds the memory of the sparse indexes, about 85 KiB each, whatever the feed's size. */
   private static final int MAX_INDEXED_SEGMENT_COUNT = 160;
 
@@ -60,18 +63,16 @@ final class Feed implements Closeable {
 
   private IndexSet storedIndexes = IndexSet.EMPTY;
   private IndexSet absentIndexes;
-  private long retainedIndex;
+  private long expiryIndex = 1;
 
-  /** Whether {@link #retainedIndex} results only from the retention of an earlier start. */
-  private boolean retainedIndexRestored = true;
+  /** The lower of {@link #committedRetentionIndex} and any pin. It never decreases. */
+  private long retentionIndex = 1;
 
-  /** The content of {@link RetainedIndexFile}. It belongs to the maintenance thread. */
-  private long savedRetainedIndex;
-
+  private volatile long committedRetentionIndex = 1;
   private volatile long sizeLimitBytes;
   private volatile long pinnedIndex = Long.MAX_VALUE;
   private volatile long peerPinnedIndex = Long.MAX_VALUE;
-  private volatile boolean pinAllowed = true;
+  private volatile boolean reserveFree = true;
   private volatile FeedUsage usage;
   private volatile long lastIndex;
   private volatile FeedCoverage coverage = FeedCoverage.EMPTY;
@@ -103,11 +104,6 @@ final class Feed implements Closeable {
     this.sizeLimitBytes = options.feedRetentionBytes();
     this.lastIndex = lastIndex;
     this.absentIndexes = absentIndexes;
-    savedRetainedIndex = RetainedIndexFile.readIndex(fileSystem);
-    // The file never hides a record that is on disk, or that the log will compute again.
-    long firstIndex =
-        recovered.isEmpty() ? lastIndex + 1 : recovered.getFirst().header.firstIndex();
-    retainedIndex = Math.min(savedRetainedIndex, Math.min(firstIndex, detached.findFirstIndex()));
     recovered.forEach(this::addSegment);
     publishCoverage();
     this.usage = createUsage(computeSizeBytes());
@@ -236,10 +232,7 @@ final class Feed implements Closeable {
 
   /** Publishes {@code file} as the fetched {@code segment}, unless that is no longer in a gap. */
   boolean insertSegment(FeedSegment segment, TemporaryFile file) throws IOException {
-    FeedCoverage present = coverage;
-    if (segment.lastIndex > present.lastIndex()
-        || segment.lastIndex < present.retainedIndex()
-        || !getIndexes(segment).intersectWith(present.stored()).isEmpty()) {
+    if (!isInGap(segment)) {
       return false;
     }
     synchronized (fileNameLock) {
@@ -249,6 +242,12 @@ final class Feed implements Closeable {
     }
     applyRetention();
     return true;
+  }
+
+  private synchronized boolean isInGap(FeedSegment segment) {
+    return segment.lastIndex <= lastIndex
+        && segment.lastIndex >= expiryIndex
+        && getIndexes(segment).intersectWith(storedIndexes).isEmpty();
   }
 
   private synchronized void addSegment(FeedSegment segment) {
@@ -371,13 +370,13 @@ final class Feed implements Closeable {
       return new FeedReadResult.Compacted(coverage.findNextIndex(fromIndex), coverage.lastIndex());
     }
     long firstIndex = Math.min(fromIndex, coverage.getFirstIndex());
-    return records.isEmpty() && coverage.getMissing().containsIndex(fromIndex)
+    return records.isEmpty() && coverage.getGaps().containsIndex(fromIndex)
         ? new FeedReadResult.Missing(firstIndex, coverage.lastIndex())
         : new FeedReadResult.Records(records, firstIndex, coverage.lastIndex());
   }
 
   private synchronized Lookup lookUpIndex(long index) {
-    return new Lookup(coverage, findSegment(index));
+    return new Lookup(coverage, index < retentionIndex ? null : findSegment(index));
   }
 
   /** Returns the segment that stores {@code index}, or null. */
@@ -453,8 +452,16 @@ final class Feed implements Closeable {
     peerPinnedIndex = index;
   }
 
-  void setPinAllowed(boolean allowed) {
-    pinAllowed = allowed;
+  /** Without a free reserve on the volume, neither a pin nor the slack extends the size limit. */
+  void setReserveFree(boolean free) {
+    reserveFree = free;
+  }
+
+  void setCommittedRetentionIndex(long index) {
+    if (index > committedRetentionIndex) {
+      committedRetentionIndex = index;
+      applyRetention();
+    }
   }
 
   void setSizeLimit(long limitBytes) {
@@ -462,74 +469,53 @@ final class Feed implements Closeable {
   }
 
   /**
-   * Drops the oldest segments while the feed is too large or they are too old; never the newest.
+   * Advances the expiry index, and drops the segments before the retention index; never the newest.
+   * A feed that is too large also drops expired segments, which become a gap.
    */
   synchronized void applyRetention() {
+    long pinIndex = reserveFree ? Math.min(pinnedIndex, peerPinnedIndex) : Long.MAX_VALUE;
+    retentionIndex =
+        Math.max(
+            retentionIndex, Math.min(Math.min(committedRetentionIndex, lastIndex + 1), pinIndex));
+    expiryIndex = Math.max(expiryIndex, retentionIndex);
+    advanceExpiryIndex();
+    long slackBytes = reserveFree ? sizeLimitBytes / SIZE_SLACK_DIVISOR : 0;
     long totalBytes = computeSizeBytes();
     while (segments.size() > 1) {
       FeedSegment oldest = requireNonNull(segments.firstEntry()).getValue();
-      FeedSegment next = requireNonNull(segments.higherEntry(segments.firstKey())).getValue();
-      if (!exceedsSizeLimit(totalBytes, oldest) && !haveEarlierRecordsExpired(next)) {
-        break;
-      }
-      if (pinAllowed && oldest.lastIndex >= Math.min(pinnedIndex, peerPinnedIndex)) {
+      if (oldest.lastIndex >= retentionIndex
+          && (oldest.lastIndex >= Math.min(expiryIndex, pinIndex)
+              || !exceedsSizeLimit(totalBytes - slackBytes, oldest))) {
         break;
       }
       totalBytes -= oldest.sizeBytes;
-      retainedIndex = Math.max(retainedIndex, oldest.lastIndex + 1);
-      retainedIndexRestored = false;
-      discardRecords(oldest, oldest.header.firstIndex());
+      removeRecords(oldest, oldest.header.firstIndex());
     }
     usage = createUsage(totalBytes);
-    // A gap before the oldest segment expires like a segment.
-    if (!segments.isEmpty()
-        && retainedIndex < segments.firstKey()
-        && (!pinAllowed || segments.firstKey() <= pinnedIndex)
-        && (haveEarlierRecordsExpired(requireNonNull(segments.firstEntry()).getValue())
-            || isFullAfterAbsentPrefix(totalBytes))) {
-      retainedIndex = segments.firstKey();
-      retainedIndexRestored = false;
-      publishCoverage();
+    publishCoverage();
+  }
+
+  private synchronized void advanceExpiryIndex() {
+    List<FeedSegment> kept = listUnexpiredSegments();
+    long keptBytes = kept.stream().mapToLong(segment -> segment.sizeBytes).sum();
+    for (int slot = 0; slot < kept.size(); slot++) {
+      FeedSegment segment = kept.get(slot);
+      // This also expires a gap before the segment.
+      if (haveEarlierRecordsExpired(segment)) {
+        expiryIndex = Math.max(expiryIndex, segment.header.firstIndex());
+      }
+      if (slot == kept.size() - 1
+          || (!exceedsSizeLimit(keptBytes, segment)
+              && !haveEarlierRecordsExpired(kept.get(slot + 1)))) {
+        break;
+      }
+      keptBytes -= segment.sizeBytes;
+      expiryIndex = segment.lastIndex + 1;
     }
   }
 
-  /** Saves the retained index if it has changed. Only maintenance calls this. */
-  void saveRetainedIndex() throws IOException {
-    long index = coverage.retainedIndex();
-    if (index != savedRetainedIndex) {
-      RetainedIndexFile.writeIndex(fileSystem, index);
-      savedRetainedIndex = index;
-    }
-  }
-
-  /** See {@link io.sunlog.core.disk.DiskRequest.LowerRetainedIndex}. */
-  synchronized void lowerRetainedIndex(long index, IndexSet lostIndexes) {
-    if (retainedIndexRestored
-        && !isFull(computeSizeBytes())
-        && segments.values().stream().limit(1).noneMatch(this::haveEarlierRecordsExpired)) {
-      IndexSet addedIndexes = IndexSet.ofRange(index, retainedIndex - 1);
-      absentIndexes =
-          absentIndexes
-              .withoutIndexes(addedIndexes)
-              .withIndexes(addedIndexes.intersectWith(lostIndexes));
-      retainedIndex = Math.min(retainedIndex, index);
-      publishCoverage();
-    }
-  }
-
-  /**
-   * Recognizes the state that the size limit leaves, in a directory without a {@link
-   * RetainedIndexFile}. Detached records are absent only for as long as they are unreadable.
-   */
-  private synchronized boolean isFullAfterAbsentPrefix(long totalBytes) {
-    return isFull(totalBytes)
-        && absentIndexes.findNextExcluded(1) >= segments.firstKey()
-        && detached.findFirstIndex() >= segments.firstKey();
-  }
-
-  private boolean isFull(long totalBytes) {
-    // The deleted segment may have exceeded segmentBytes by its last record.
-    return totalBytes > sizeLimitBytes - 2 * segmentBytes;
+  private synchronized List<FeedSegment> listUnexpiredSegments() {
+    return segments.values().stream().filter(segment -> segment.lastIndex >= expiryIndex).toList();
   }
 
   /**
@@ -546,7 +532,7 @@ final class Feed implements Closeable {
 
   /** Reads the log times that {@link #applyRetention} needs next, unless they are known. */
   void loadLogTimes() throws IOException {
-    for (FeedSegment segment : getOldestSegments()) {
+    for (FeedSegment segment : listUnexpiredSegments().stream().limit(2).toList()) {
       if (segment.firstLogTimeMillis == FeedSegment.UNKNOWN_LOG_TIME) {
         readRecords(segment.header.firstIndex(), 1, 1);
       }
@@ -568,10 +554,6 @@ final class Feed implements Closeable {
         }
       }
     }
-  }
-
-  private synchronized List<FeedSegment> getOldestSegments() {
-    return segments.values().stream().limit(2).toList();
   }
 
   /**
@@ -611,12 +593,6 @@ final class Feed implements Closeable {
     unsyncedFiles.closeUnusedFiles(this::isRetained);
     synchronized (fileNameLock) {
       if (!hasSegmentAt(segment.header.firstIndex())) {
-        // An inspection takes a missing segment at or after the saved index as damage. After a
-        // failed write, maintenance saves the index again once the deletions have freed space.
-        long index = coverage.retainedIndex();
-        if (index != savedRetainedIndex && RetainedIndexFile.tryWriteIndex(fileSystem, index)) {
-          savedRetainedIndex = index;
-        }
         fileSystem.deleteFile(segment.name);
       }
     }
@@ -628,9 +604,14 @@ final class Feed implements Closeable {
   }
 
   private synchronized void publishCoverage() {
-    IndexSet absent =
-        absentIndexes.intersectWith(IndexSet.ofRange(1, lastIndex)).withoutIndexes(storedIndexes);
-    coverage = new FeedCoverage(retainedIndex, lastIndex, storedIndexes, absent);
+    IndexSet retained = IndexSet.ofRange(retentionIndex, lastIndex);
+    coverage =
+        new FeedCoverage(
+            retentionIndex,
+            expiryIndex,
+            lastIndex,
+            storedIndexes.withoutIndexes(IndexSet.ofRange(1, retentionIndex - 1)),
+            absentIndexes.intersectWith(retained).withoutIndexes(storedIndexes));
   }
 
   private static IndexSet getIndexes(FeedSegment segment) {

@@ -57,6 +57,13 @@ final class FeedRecovery {
     if (snapshot.term() == 0 && snapshot.index() > 0) {
       AbsentIndexFile.writeIndexes(fileSystem, IndexSet.ofRange(1, snapshot.index()));
     }
+    if (fileSystem.listFiles().contains(RetainedIndexFile.NAME)) {
+      // The indexes that a peer turns out to store are no longer absent.
+      IndexSet deleted = IndexSet.ofRange(1, RetainedIndexFile.readIndex(fileSystem) - 1);
+      AbsentIndexFile.writeIndexes(
+          fileSystem, AbsentIndexFile.readIndexes(fileSystem).withIndexes(deleted));
+      fileSystem.deleteFile(RetainedIndexFile.NAME);
+    }
     return AbsentIndexFile.readIndexes(fileSystem);
   }
 

@@ -3,7 +3,8 @@ package io.sunlog.node.storage;
 import java.time.Duration;
 
 /**
- * The limits beyond which the change feed's oldest records are deleted.
+ * One replica's limits, beyond which the change feed's oldest records expire. The cluster deletes a
+ * record once it has expired on all replicas.
  *
  * @param maxBytes a fixed size limit, or {@link Long#MAX_VALUE}
  * @param volumeShare the size limit as a fraction of the data directory's volume

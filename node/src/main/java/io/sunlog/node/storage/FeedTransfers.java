@@ -61,10 +61,6 @@ final class FeedTransfers implements Closeable {
         detached.attachSegment(attach, feed);
         yield new DiskEvent.FeedAttached(detached.getUntriedIndexes());
       }
-      case DiskRequest.LowerRetainedIndex(long index, IndexSet lostIndexes) -> {
-        feed.lowerRetainedIndex(index, lostIndexes);
-        yield new DiskEvent.RetainedIndexUpdated();
-      }
       case DiskRequest.SaveAbsentIndexes(IndexSet indexes) -> {
         AbsentIndexFile.writeIndexes(fileSystem, indexes);
         feed.setAbsentIndexes(indexes);

@@ -146,7 +146,7 @@ public final class Storage implements Closeable {
           commitPositionFile.syncPosition();
           if (feedSizeLimit != null) {
             feed.setSizeLimit(feedSizeLimit.computeLimit(feed.computeSizeBytes()));
-            feed.setPinAllowed(feedSizeLimit.isReserveFree());
+            feed.setReserveFree(feedSizeLimit.isReserveFree());
           }
           feed.loadLogTimes();
           feed.loadSkippedIndexes();
@@ -156,7 +156,6 @@ public final class Storage implements Closeable {
           } while (logWriter.deleteObsoleteSegment()
               || feed.deleteObsoleteSegment()
               || detachedFeed.deleteObsoleteSegment(feed));
-          feed.saveRetainedIndex();
           copyDetector.recordFilesIfDue(logWriter.getTail());
           // This also leaves little for the fsync before a snapshot.
           feed.syncSegments(TemporaryFile.SYNC_INTERVAL_BYTES);
@@ -211,6 +210,11 @@ public final class Storage implements Closeable {
   /** Replaces the options' {@code feedRetentionBytes}. Call it before {@link #runMaintenance}. */
   public void setFeedSizeLimit(FeedSizeLimit limit) {
     feedSizeLimit = limit;
+  }
+
+  /** Takes {@link io.sunlog.core.Replica#getRetentionIndex}. Any thread may call it. */
+  public void setFeedRetentionIndex(long index) {
+    feed.setCommittedRetentionIndex(index);
   }
 
   /**

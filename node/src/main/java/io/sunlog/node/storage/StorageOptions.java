@@ -8,8 +8,8 @@ import java.time.InstantSource;
  *
  * @param logSegmentBytes the preallocated size of a log segment, which one batch may exceed
  * @param feedSegmentBytes the size after which the change feed starts a new segment
- * @param feedRetentionBytes the size above which the feed's oldest segments are deleted
- * @param feedRetentionAge the age after which a feed segment is deleted
+ * @param feedRetentionBytes the size above which the feed's oldest segments expire
+ * @param feedRetentionAge the age after which a feed segment expires
  * @param clock gives the age of feed segments, together with their log time
  */
 public record StorageOptions(

@@ -299,7 +299,12 @@ public final class MessageGenerator {
             nextCount(),
             nextCount()),
         nextMonitoringReport(),
-        new FeedCoverage(1L + nextSmallCount(), nextSmallCount(), nextIndexSet(), nextIndexSet()),
+        new FeedCoverage(
+            1L + nextSmallCount(),
+            1L + nextSmallCount(),
+            nextSmallCount(),
+            nextIndexSet(),
+            nextIndexSet()),
         random.nextBoolean() ? 0 : random.nextLong());
   }
 
@@ -436,6 +441,7 @@ public final class MessageGenerator {
           new Payload.Recovery(nextCount()),
           new Payload.GrantScopes(nextReplica(), random.nextLong(), random.longs(2).toArray()),
           new Payload.ActivateGrant(nextCount()),
+          new Payload.Retention(1L + nextSmallCount()),
           new Payload.MemoryBudget(0, nextCount(), nextCount()),
           nextVersion(),
           new Payload.RevokeGrant(nextCount())

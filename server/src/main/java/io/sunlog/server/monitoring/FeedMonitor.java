@@ -28,6 +28,7 @@ public final class FeedMonitor {
     return FeedStatus.newBuilder()
         .setFirstIndex(node.getFirstFeedIndex())
         .setMissingEntries(heartbeat == null ? 0 : heartbeat.feed().getMissing().countIndexes())
+        .setExpiryIndex(heartbeat == null ? 1 : heartbeat.feed().expiryIndex())
         .setCompleteCopies(status.countCompleteFeedCopies())
         .setRequiredCopies(status.getRequiredFeedCopies())
         .setSizeBytes(usage.sizeBytes())
@@ -45,6 +46,10 @@ public final class FeedMonitor {
     metrics.addGauge(
         "feed_first_index", "The first index that the change feed keeps.", feed.getFirstIndex());
     metrics.addGauge(
+        "feed_expiry_index",
+        "The first index that this replica's log_retention keeps.",
+        feed.getExpiryIndex());
+    metrics.addGauge(
         "feed_missing_entries",
         "The change feed's entries that the replica has yet to fetch.",
         feed.getMissingEntries());
@@ -59,7 +64,7 @@ public final class FeedMonitor {
     metrics.addGauge("feed_size_bytes", "The size of the change feed.", feed.getSizeBytes());
     metrics.addGauge(
         "feed_size_limit_bytes",
-        "The size above which the change feed's oldest entries are deleted.",
+        "The size above which the change feed's oldest entries expire.",
         feed.getSizeLimitBytes());
     metrics.addGauge(
         "feed_age_seconds", "The age of the change feed's oldest entry.", feed.getAgeS());

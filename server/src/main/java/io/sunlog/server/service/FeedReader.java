@@ -176,14 +176,11 @@ final class FeedReader implements AutoCloseable {
   private Response.Builder fillFirstPage(
       ReadLogRequest request, Response.Builder response, MemoryAccount.Charge charge)
       throws IOException {
-    long lastExpiredIndex = FeedStart.findLastExpiredIndex(node);
-    long firstIndex = Math.max(node.getFirstFeedIndex(), lastExpiredIndex + 1);
     if (!request.getEvent().isEmpty()) {
       // The entries of a filtered page cannot show that earlier ones are missing.
-      return lastExpiredIndex == 0
-          ? fillPage(request, response, charge)
-          : createCompactedResponse(request, firstIndex);
+      return fillPage(request, response, charge);
     }
+    long firstIndex = node.getFirstFeedIndex();
     while (true) {
       Response.Builder page =
           fillPage(request.toBuilder().setFrom(firstIndex).build(), response, charge);

@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 /** Converts applied log entries to change feed entries. It is thread-safe. */
 public final class FeedTranslator {
   private static final int INITIAL_EXTRA_BYTES = 112;
+  private static final String RETENTION_SETTING = "retention_index";
 
   private final ClientIdCodec clientIds;
   private final Membership membership;
@@ -161,6 +162,11 @@ public final class FeedTranslator {
                         case ANNOUNCE_SALE, CANCEL_ANNOUNCEMENTS ->
                             membership.getRegion(action.replica());
                       }));
+      case Payload.Retention(long firstIndex) ->
+          entry.setPolicy(
+              PolicyEntry.newBuilder()
+                  .setSetting(RETENTION_SETTING)
+                  .setValue(Long.toString(firstIndex)));
       case Payload.Recovery(long lastKeptIndex) ->
           entry.setRecovery(RecoveryEntry.newBuilder().setLastKeptIndex(lastKeptIndex));
       case Payload.PolicyChange change ->

@@ -49,7 +49,9 @@ final class RandomClusters {
                   membership, controllerChoices, changeProbability, revocationProbability));
     }
     if (choices.drawBoolean(0.25)) {
-      builder.setFeedRetentionBytes(choices.drawLogUniform(8 << 10, 128 << 10));
+      long limitBytes = choices.drawLogUniform(8 << 10, 128 << 10);
+      // An odd limit selects volumes of different sizes.
+      builder.setFeedRetentionBytes(replica -> limitBytes << (limitBytes % 2 * (replica % 3)));
     }
     RandomChoices heapChoices = choices.split();
     // The small heaps give a budget for the workload's two events and up to three holds.

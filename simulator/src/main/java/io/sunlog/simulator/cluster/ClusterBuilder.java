@@ -34,7 +34,7 @@ public final class ClusterBuilder {
   @Nullable ToLongFunction<byte[]> commandNanos;
   long queryNanos;
   int segmentBytes = 4096;
-  long feedRetentionBytes = Long.MAX_VALUE;
+  IntToLongFunction feedRetentionBytes = _ -> Long.MAX_VALUE;
   boolean encodesMessages = true;
   @Nullable Consumer<String> trace;
 
@@ -133,6 +133,11 @@ public final class ClusterBuilder {
   }
 
   public ClusterBuilder setFeedRetentionBytes(long feedRetentionBytes) {
+    return setFeedRetentionBytes(_ -> feedRetentionBytes);
+  }
+
+  /** Sets each replica's size limit, by its index. */
+  public ClusterBuilder setFeedRetentionBytes(IntToLongFunction feedRetentionBytes) {
     this.feedRetentionBytes = feedRetentionBytes;
     return this;
   }

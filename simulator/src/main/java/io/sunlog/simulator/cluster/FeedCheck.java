@@ -1,6 +1,7 @@
 package io.sunlog.simulator.cluster;
 
 import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.log.Payload;
 import io.sunlog.node.storage.FeedReadResult;
 import io.sunlog.simulator.invariant.InvariantViolation;
 import java.time.Duration;
@@ -10,7 +11,8 @@ import java.util.stream.Collectors;
 
 /**
  * Checks that every applied entry within the retention is readable, with its result, through every
- * replica. The cluster must have converged, and have no fault.
+ * replica, and that none before the log's retention index is. The cluster must have converged, and
+ * have no fault.
  */
 public final class FeedCheck {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
@@ -19,6 +21,7 @@ public final class FeedCheck {
 
   private final SimulatedCluster cluster;
   private final List<AppliedEntry> expectedRecords;
+  private final long retentionIndex;
 
   /** Checks the entries through {@code appliedIndex}, which every replica has applied. */
   public static void checkFeeds(SimulatedCluster cluster, long appliedIndex) {
@@ -28,6 +31,12 @@ public final class FeedCheck {
         () ->
             cluster.getReplicas().stream()
                 .allMatch(replica -> replica.getFeedCoverage().lastIndex() >= appliedIndex));
+    cluster.awaitCondition(
+        "all feeds to apply the retention index " + check.retentionIndex,
+        () ->
+            cluster.getReplicas().stream()
+                .allMatch(
+                    replica -> replica.getFeedCoverage().retentionIndex() >= check.retentionIndex));
     // The first pass reads the gaps through peers, and the second reads what was fetched.
     cluster.getReplicas().forEach(check::checkRecords);
     check.awaitCompleteCopies();
@@ -40,6 +49,9 @@ public final class FeedCheck {
         cluster.getAppliedEntries().stream()
             .filter(record -> record.entry().getIndex() <= appliedIndex)
             .toList();
+    retentionIndex =
+        Payload.Retention.findLastIndex(
+            1, expectedRecords.stream().map(AppliedEntry::entry).toList(), appliedIndex);
   }
 
   private void checkRecords(SimulatedReplica replica) {
@@ -52,7 +64,7 @@ public final class FeedCheck {
       if (page instanceof FeedReadResult.Compacted
           && (mayHaveExpired(fromIndex) || wasDestroyed(fromIndex))) {
         slot++;
-      } else if (page.records().isEmpty()) {
+      } else if (page.records().isEmpty() || fromIndex < retentionIndex) {
         throw createViolation("index %d gives %s on %s".formatted(fromIndex, page, getId(replica)));
       }
       for (AppliedEntry record : page.records()) {
@@ -76,7 +88,7 @@ public final class FeedCheck {
 
   /** Half of the retention allows for the files' framing, and the deletion of whole segments. */
   private boolean mayHaveExpired(long index) {
-    long remainingBytes = cluster.getFeedRetentionBytes() / 2;
+    long remainingBytes = cluster.getMinFeedRetentionBytes() / 2;
     for (AppliedEntry record : cluster.getAppliedEntries().reversed()) {
       if (remainingBytes < 0 || record.entry().getIndex() < index) {
         break;

@@ -360,8 +360,9 @@ final class ReplicaProcess implements Effects {
   }
 
   private void runTick() {
-    replica.setFeedCoverage(storage.getFeedCoverage());
     storage.pinFeedForPeers(replica.exchangeFeedPins(pinnedFeedIndex));
+    storage.setFeedRetentionIndex(replica.getRetentionIndex());
+    replica.setFeedCoverage(storage.getFeedCoverage());
     replica.advanceTime(readClocks());
     requestFlush();
     scheduleAction(environment.options.tickNanos, this::runTick);

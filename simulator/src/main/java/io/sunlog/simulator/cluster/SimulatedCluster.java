@@ -389,8 +389,12 @@ public final class SimulatedCluster {
     return losableFeedIndexes;
   }
 
-  long getFeedRetentionBytes() {
-    return environment.options.feedRetentionBytes;
+  long getMinFeedRetentionBytes() {
+    return replicas.stream()
+        .mapToInt(SimulatedReplica::getIndex)
+        .mapToLong(environment.options.feedRetentionBytes)
+        .min()
+        .orElseThrow();
   }
 
   private String describeReplica(SimulatedReplica replica) {

@@ -185,7 +185,7 @@ public final class SimulatedReplica {
               new StorageOptions(
                   options.segmentBytes,
                   4 * options.segmentBytes,
-                  options.feedRetentionBytes,
+                  options.feedRetentionBytes.applyAsLong(index),
                   Duration.ofDays(1),
                   () -> storageTime),
               loader);

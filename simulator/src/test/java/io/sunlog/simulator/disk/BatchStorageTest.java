@@ -110,7 +110,7 @@ class BatchStorageTest {
         new StorageFixture(disk, OPTIONS.withFeedRetention(800, Duration.ofDays(1)));
     for (FeedRecord record : createRecords(1, 200)) {
       fixture.execute(new DiskRequest.AppendFeed(List.of(record)));
-      fixture.storage.runMaintenance();
+      fixture.runRetention();
       if (record.entry().getFirstIndex() > 1) {
         assertThat(fixture.storage.getFeedUsage().sizeBytes()).isBetween(600L, 1400L);
       }

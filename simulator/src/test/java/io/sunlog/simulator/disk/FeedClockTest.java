@@ -80,7 +80,7 @@ class FeedClockTest {
 
   private static long findFirstIndex(StorageFixture fixture) throws IOException {
     for (int call = 0; call < 20; call++) {
-      fixture.storage.runMaintenance();
+      fixture.runRetention();
     }
     return fixture.storage.getFeedFirstIndex();
   }

@@ -2,7 +2,6 @@ package io.sunlog.simulator.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.sunlog.core.disk.DiskRequest;
 import io.sunlog.core.log.AppliedEntry;
@@ -22,13 +21,13 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Faults during the retention, the fsync and the repair of feed segments. */
 class FeedMaintenanceFaultTest {
   private static final StorageOptions OPTIONS = StorageFixture.createOptions(100_000);
   private static final String SEGMENT = "feed-0000000000000000001";
   private static final String TRANSLATED_ERROR = "Spazio esaurito sul device";
+  private static final LogPosition SNAPSHOT = new LogPosition(1, 500);
   private static final IndexSet ALL_INDEXES = IndexSet.ofRange(1, 500);
 
   private final MemoryFileSystem disk = new MemoryFileSystem(1);
@@ -76,9 +75,10 @@ class FeedMaintenanceFaultTest {
     boolean killed = true;
     for (int operationCount = 0; killed; operationCount++) {
       disk.wipe();
-      StorageFixture fixture = writeFeed(OPTIONS.withFeedRetention(8000, Duration.ofDays(1)));
+      StorageFixture fixture = writeExpiredSegments(disk);
       disk.scheduleCrash(operationCount);
       try {
+        fixture.storage.setFeedRetentionIndex(fixture.logRetention(SNAPSHOT));
         fixture.storage.runMaintenance();
         killed = false;
       } catch (IOException e) {
@@ -134,11 +134,8 @@ class FeedMaintenanceFaultTest {
 
   @Test
   void retentionFreesAFullDiskWithoutStoppingTheReplica() throws IOException {
-    StorageFixture fixture =
-        new StorageFixture(disk, OPTIONS.withFeedRetention(8000, Duration.ofDays(1)));
-    fixture.storage.runMaintenance();
-    fixture.appendFeed(1, 500);
-    fixture.saveSnapshot(new LogPosition(1, 500));
+    StorageFixture fixture = writeExpiredSegments(disk);
+    fixture.storage.setFeedRetentionIndex(fixture.logRetention(SNAPSHOT));
     disk.setCapacity(disk.getUsedBytes());
 
     assertThatCode(fixture.storage::runMaintenance).doesNotThrowAnyException();
@@ -149,8 +146,11 @@ class FeedMaintenanceFaultTest {
   }
 
   @Test
-  void retentionFreesAFullDiskUnderATranslatedLocale() throws IOException {
-    StorageFixture fixture = writeFeedWithTranslatedError(() -> disk.listFiles().contains(SEGMENT));
+  void expiredRecordsAreNoDamageIfNoFileCanBeCreated() throws IOException {
+    FullDisk fullDisk = new FullDisk(disk);
+    StorageFixture fixture = writeExpiredSegments(fullDisk);
+    fixture.storage.setFeedRetentionIndex(fixture.logRetention(SNAPSHOT));
+    fullDisk.full = true;
 
     assertThatCode(fixture.storage::runMaintenance).doesNotThrowAnyException();
 
@@ -161,51 +161,49 @@ class FeedMaintenanceFaultTest {
 
   @Test
   void diskThatStaysFullIsReportedUnderATranslatedLocale() throws IOException {
-    StorageFixture fixture = writeFeedWithTranslatedError(() -> true);
+    FullDisk fullDisk = new FullDisk(disk);
+    StorageFixture fixture = writeExpiredSegments(fullDisk);
+    fullDisk.full = true;
 
-    assertThatCode(fixture.storage::runMaintenance)
+    assertThatCode(() -> fixture.appendFeed(501, 1000))
         .hasMessageContainingAll("is full; free space and restart", TRANSLATED_ERROR);
   }
 
-  @Test
-  @ExpectedToFail(value = "OTHER-64", withExceptions = AssertionError.class)
-  void expiredRecordsAreNoDamageIfTheRetainedIndexCannotBeSaved() throws IOException {
-    StorageFixture fixture = writeFeedWithTranslatedError(() -> true);
-    var _ = catchThrowable(fixture.storage::runMaintenance);
+  /** Creates no file while it is {@code full}. */
+  private static final class FullDisk extends ForwardingFileSystem {
+    boolean full;
 
-    disk.killProcess();
+    FullDisk(FileSystem disk) {
+      super(disk);
+    }
 
-    assertNoDamage();
+    @Override
+    public File createFile(String name) throws IOException {
+      if (full) {
+        throw new IOException(TRANSLATED_ERROR);
+      }
+      return super.createFile(name);
+    }
+
+    @Override
+    public boolean isVolumeFull() {
+      return full;
+    }
   }
 
-  private interface DiskCondition {
-    boolean isMet() throws IOException;
-  }
-
-  /** Writes expired segments. Saving the retained index fails while {@code diskFull} is met. */
-  private StorageFixture writeFeedWithTranslatedError(DiskCondition diskFull) throws IOException {
-    FileSystem translatedDisk =
-        new ForwardingFileSystem(disk) {
-          private boolean volumeFull;
-
-          @Override
-          public File createFile(String name) throws IOException {
-            volumeFull = name.startsWith("retained-index") && diskFull.isMet();
-            if (volumeFull) {
-              throw new IOException(TRANSLATED_ERROR);
-            }
-            return super.createFile(name);
-          }
-
-          @Override
-          public boolean isVolumeFull() {
-            return volumeFull;
-          }
-        };
+  /** Writes a feed that exceeds its size limit by less than the slack, so no segment is deleted. */
+  private static StorageFixture writeExpiredSegments(FileSystem fileSystem) throws IOException {
+    StorageOptions options = StorageFixture.createOptions(1000);
+    StorageFixture sample = new StorageFixture(new MemoryFileSystem(2), options);
+    sample.appendFeed(1, 500);
+    sample.storage.runMaintenance();
+    long limitBytes = sample.storage.getFeedUsage().sizeBytes() * 9 / 10;
     StorageFixture fixture =
-        new StorageFixture(translatedDisk, OPTIONS.withFeedRetention(8000, Duration.ofDays(1)));
+        new StorageFixture(fileSystem, options.withFeedRetention(limitBytes, Duration.ofDays(1)));
     fixture.appendFeed(1, 500);
-    fixture.saveSnapshot(new LogPosition(1, 500));
+    fixture.saveSnapshot(SNAPSHOT);
+    fixture.storage.runMaintenance();
+    assertThat(fileSystem.listFiles()).contains(SEGMENT);
     return fixture;
   }
 

@@ -12,6 +12,8 @@ import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.message.Message;
 import io.sunlog.node.storage.FeedReadResult;
+import io.sunlog.node.storage.FeedRetention;
+import io.sunlog.node.storage.FeedSizeLimit;
 import io.sunlog.node.storage.StorageOptions;
 import java.io.IOException;
 import java.time.Duration;
@@ -160,7 +162,8 @@ class FeedTest {
         new StorageFixture(disk, createOptions(512).withFeedRetention(8000, Duration.ofDays(1)));
     fixture.execute(new DiskRequest.SkipFeed(1000));
     fixture.fetchGaps(createSource(1000));
-    assertThat(fixture.storage.getFeedFirstIndex()).isBetween(880L, 920L);
+    assertThat(fixture.storage.getFeedCoverage().expiryIndex()).isBetween(880L, 920L);
+    assertThat(fixture.storage.readFeed(1, 9, 100)).isEqualTo(new FeedReadResult.Missing(1, 1000));
     fixture.checkFeed();
   }
 
@@ -180,7 +183,7 @@ class FeedTest {
       if (hour <= 3 || hour >= 20) {
         fixture.appendFeed(hour, hour);
         fixture.fetchGaps(source);
-        fixture.storage.runMaintenance();
+        fixture.runRetention();
         assertThat(fixture.storage.getFeedFirstIndex())
             .isBetween(hour - 28, Math.max(1, hour - 24));
       }
@@ -193,7 +196,7 @@ class FeedTest {
     StorageFixture fixture = new StorageFixture(disk, options);
     for (long index = 1; index < 1000; index += 10) {
       fixture.appendFeed(index, index + 9);
-      fixture.storage.runMaintenance();
+      fixture.runRetention();
     }
     long feedBytes = 0;
     for (String name : disk.listFiles()) {
@@ -205,27 +208,71 @@ class FeedTest {
   }
 
   @Test
-  void restartKeepsThePrefixThatTheSizeLimitDeletedExpired() throws IOException {
-    assertPrefixIsExpiredAfterRestart(8000);
-  }
-
-  @Test
-  void restartWithALargerSizeLimitKeepsTheDeletedPrefixExpired() throws IOException {
-    assertPrefixIsExpiredAfterRestart(16_000);
-  }
-
-  @Test
-  void onlyALargerSizeLimitTakesDeletedRecordsBack() throws IOException {
+  void localDeletionIsAGapThatOnlyALargerSizeLimitFetches() throws IOException {
     for (long limitBytes : new long[] {8000, 16_000}) {
       disk.wipe();
-      StorageFixture fixture = assertPrefixIsExpiredAfterRestart(limitBytes);
-      IndexSet deleted = IndexSet.ofRange(700, fixture.storage.getFeedFirstIndex() - 1);
+      StorageOptions options = createOptions(512).withFeedRetention(8000, Duration.ofDays(1));
+      StorageFixture fixture = new StorageFixture(disk, options);
+      fixture.appendFeed(1, 1000);
+      fixture.storage.runMaintenance();
+      assertThat(fixture.storage.getFeedUsage().sizeBytes()).isBetween(8000L, 9000L);
+      IndexSet deleted = fixture.storage.getFeedCoverage().getGaps();
+      assertThat(deleted.containsIndex(1)).isTrue();
+      fixture.saveSnapshot(new LogPosition(1, 1000));
+      disk.killProcess();
 
-      fixture.execute(new DiskRequest.LowerRetainedIndex(700, IndexSet.EMPTY));
+      fixture = new StorageFixture(disk, options.withFeedRetention(limitBytes, Duration.ofDays(1)));
+      fixture.storage.runMaintenance();
 
+      assertThat(fixture.storage.readFeed(1, 1, 1)).isInstanceOf(FeedReadResult.Missing.class);
       assertThat(fixture.storage.getFeedCoverage().getMissing())
           .isEqualTo(limitBytes > 8000 ? deleted : IndexSet.EMPTY);
     }
+  }
+
+  @Test
+  void retentionIndexInsideASegmentHidesItsEarlierRecords() throws IOException {
+    StorageFixture fixture = new StorageFixture(disk, createOptions(100_000));
+    fixture.appendFeed(1, 100);
+
+    fixture.storage.setFeedRetentionIndex(40);
+
+    assertThat(fixture.storage.readFeed(39, 9, 100))
+        .isEqualTo(new FeedReadResult.Compacted(40, 100));
+    assertThat(fixture.storage.getFeedCoverage().stored()).isEqualTo(IndexSet.ofRange(40, 100));
+    assertThat(countRecords(fixture, 40)).isEqualTo(61);
+  }
+
+  @Test
+  void ageAloneDeletesNothingBeforeTheRetentionIndexPassesIt() throws IOException {
+    AtomicLong hours = new AtomicLong();
+    InstantSource clock = () -> Instant.EPOCH.plus(Duration.ofHours(hours.get()));
+    StorageFixture fixture =
+        new StorageFixture(
+            disk, new StorageOptions(512, 1 << 20, Long.MAX_VALUE, Duration.ofHours(24), clock));
+    fixture.logTimeStep = Duration.ofHours(1);
+    while (hours.incrementAndGet() <= 100) {
+      fixture.appendFeed(hours.get(), hours.get());
+      fixture.storage.runMaintenance();
+    }
+    assertThat(fixture.storage.getFeedCoverage().expiryIndex()).isBetween(72L, 76L);
+    assertThat(fixture.storage.getFeedCoverage().stored()).isEqualTo(IndexSet.ofRange(1, 100));
+  }
+
+  @Test
+  void fullVolumeLeavesNoSlackAndNoPin() throws IOException {
+    StorageFixture fixture =
+        new StorageFixture(disk, createOptions(512).withFeedRetention(8000, Duration.ofDays(1)));
+    fixture.storage.setFeedSizeLimit(
+        new FeedSizeLimit(new FeedRetention(8000, 1, Duration.ofDays(1)), () -> 1 << 20, () -> 0));
+    fixture.storage.pinFeed(1);
+    fixture.appendFeed(1, 1000);
+
+    fixture.storage.runMaintenance();
+
+    assertThat(fixture.storage.getFeedUsage().sizeBytes()).isBetween(7000L, 8000L);
+    assertThat(fixture.storage.getFeedCoverage().isComplete()).isTrue();
+    assertThat(fixture.storage.getFeedFirstIndex()).isOne();
   }
 
   @Test
@@ -245,30 +292,11 @@ class FeedTest {
     assertThat(unreadable.containsIndex(1)).isTrue();
     fixture.execute(new DiskRequest.SaveAbsentIndexes(unreadable));
 
-    fixture.storage.runMaintenance();
+    fixture.runRetention();
     disk.setUnreadableFiles(_ -> false);
     fixture.execute(new DiskRequest.AttachFeed(unreadable, 1, IndexSet.EMPTY));
 
     assertThat(fixture.storage.getFeedCoverage().stored()).isEqualTo(IndexSet.ofRange(1, 200));
-  }
-
-  private StorageFixture assertPrefixIsExpiredAfterRestart(long limitBytes) throws IOException {
-    StorageOptions options = createOptions(512).withFeedRetention(8000, Duration.ofDays(1));
-    StorageFixture fixture = new StorageFixture(disk, options);
-    fixture.appendFeed(1, 1000);
-    fixture.storage.runMaintenance();
-    long firstIndex = fixture.storage.getFeedFirstIndex();
-    fixture.execute(new DiskRequest.SaveAbsentIndexes(IndexSet.ofRange(1, firstIndex - 1)));
-    fixture.saveSnapshot(new LogPosition(1, 1000));
-    disk.killProcess();
-
-    fixture = new StorageFixture(disk, options.withFeedRetention(limitBytes, Duration.ofDays(1)));
-    fixture.storage.runMaintenance();
-
-    assertThat(fixture.storage.getFeedCoverage().retainedIndex())
-        .isGreaterThan(1)
-        .isEqualTo(firstIndex);
-    return fixture;
   }
 
   @Test
@@ -281,7 +309,7 @@ class FeedTest {
     fixture.logTimeStep = Duration.ofHours(1);
     while (hours.incrementAndGet() <= 100) {
       fixture.appendFeed(hours.get(), hours.get());
-      fixture.storage.runMaintenance();
+      fixture.runRetention();
     }
     assertThat(fixture.storage.getFeedFirstIndex()).isBetween(72L, 76L);
     fixture.checkFeed();

@@ -46,7 +46,6 @@ class InspectionDamageTest {
     writeFeed(OPTIONS);
     FormatVersions.setVersion1(disk, "identity");
     disk.deleteFile("absent-indexes");
-    disk.deleteFile("retained-index");
     disk.deleteFile("feed-0000000000000000001");
 
     assertThat(findDamage()).singleElement().asString().contains("lacks the indexes");
@@ -71,10 +70,17 @@ class InspectionDamageTest {
   }
 
   @Test
-  void expiredFeedSegmentsAreNoDamage() throws IOException {
-    writeFeed(OPTIONS.withFeedRetention(8000, Duration.ofDays(1)));
-
+  void deletedFeedSegmentsAreNoDamageOnceTheLogHasTheirRetentionEntry() throws IOException {
+    StorageOptions options = OPTIONS.withFeedRetention(8000, Duration.ofDays(1));
+    writeFeed(options);
     assertThat(disk.listFiles()).doesNotContain("feed-0000000000000000001");
+    assertThat(findDamage()).singleElement().asString().contains("size limit");
+
+    try (StorageFixture fixture = new StorageFixture(disk, options)) {
+      fixture.storage.runMaintenance();
+      fixture.logRetention(fixture.recovered.snapshot().position());
+    }
+
     assertThat(findDamage()).isEmpty();
   }
 

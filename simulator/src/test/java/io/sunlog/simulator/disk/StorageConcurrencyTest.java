@@ -47,7 +47,7 @@ class StorageConcurrencyTest {
             _ -> writeLog(),
             _ -> appendFeed(),
             _ -> saveSnapshot(),
-            _ -> fixture.storage.runMaintenance(),
+            _ -> fixture.runRetention(),
             this::readEntries,
             this::readFeed);
     try (ExecutorService executor = Executors.newCachedThreadPool()) {
@@ -119,6 +119,8 @@ class StorageConcurrencyTest {
     FeedReadResult page = fixture.storage.readFeed(fromIndex, 300, 1 << 20);
     if (page instanceof FeedReadResult.Compacted) {
       assertThat(page.firstIndex()).isGreaterThan(fromIndex);
+    } else if (page instanceof FeedReadResult.Missing) {
+      assertThat(fixture.storage.getFeedCoverage().expiryIndex()).isGreaterThan(fromIndex);
     } else {
       assertThat(StorageFixture.checkFeedPage(page, fromIndex) > 0 || page.lastIndex() == 0)
           .isTrue();

@@ -187,6 +187,25 @@ final class StorageFixture implements AutoCloseable {
         .isEqualTo(new DiskEvent.FeedAppended(lastIndex));
   }
 
+  /** Runs the retention as a cluster of one replica does, but without a log entry. */
+  void runRetention() throws IOException {
+    storage.runMaintenance();
+    storage.setFeedRetentionIndex(storage.getFeedCoverage().expiryIndex());
+    storage.runMaintenance();
+  }
+
+  /** Logs the expiry index as the retention index after {@code snapshot}, and returns it. */
+  long logRetention(LogPosition snapshot) throws IOException {
+    long index = storage.getFeedCoverage().expiryIndex();
+    LogEntry entry =
+        LogEntry.create(snapshot.index() + 1, snapshot.term(), 0, new Payload.Retention(index));
+    execute(
+        new DiskRequest.Write(
+            ++sequence, null, snapshot, DiskRequest.Write.NO_TRUNCATION, List.of(entry)));
+    storage.runMaintenance();
+    return index;
+  }
+
   /** Checks the content of a page that is not compacted, and returns its number of records. */
   static int checkFeedPage(FeedReadResult page, long fromIndex) {
     return checkFeedPage(page, fromIndex, Duration.ZERO);

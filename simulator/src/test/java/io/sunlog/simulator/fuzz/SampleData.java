@@ -52,6 +52,7 @@ public final class SampleData {
             new Payload.PolicyChange(TuningPolicy.Setting.CONTROLLER_ENABLED, 1, 0, null),
             GRANT,
             new Payload.ActivateGrant(9),
+            new Payload.Retention(2),
             new Payload.MemoryBudget(1, 1 << 20, 1 << 16),
             new Payload.RevokeGrant(9));
     return IntStream.range(0, payloads.size())

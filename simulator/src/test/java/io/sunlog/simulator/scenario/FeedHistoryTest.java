@@ -66,7 +66,7 @@ class FeedHistoryTest extends Scenario {
     getReplica(SEOUL).restartProcess();
     writeUntilLogIsCompacted();
     cluster.runFor(ofSeconds(1));
-    assertThat(getCoverage(SEOUL).retainedIndex()).isGreaterThan(saleIndex);
+    assertThat(getCoverage(SEOUL).stored().containsIndex(saleIndex)).isFalse();
 
     builder.setFeedRetentionBytes(1 << 20);
     getReplica(SEOUL).restartProcess();
@@ -89,7 +89,7 @@ class FeedHistoryTest extends Scenario {
     healCluster();
     cluster.runFor(ofSeconds(10));
 
-    assertThat(getCoverage(SEOUL).stored().ranges()).hasSize(2);
+    assertThat(getCoverage(SEOUL).stored().ranges()).hasSize(1);
     assertThat(getCoverage(TOKYO_1).stored().ranges()).hasSize(1);
   }
 

@@ -105,7 +105,7 @@ class RestoredClusterTest extends Scenario {
     stopLoad();
     cluster.runFor(ofSeconds(2));
     long firstIndex = RESTORED_POSITION.index() + 1;
-    assertThat(getReplica(SEOUL).getFeedCoverage().retainedIndex()).isGreaterThan(firstIndex);
+    assertThat(getReplica(SEOUL).getFeedCoverage().expiryIndex()).isGreaterThan(firstIndex);
 
     builder.setFeedRetentionBytes(1 << 20);
     getReplica(SEOUL).restartProcess();

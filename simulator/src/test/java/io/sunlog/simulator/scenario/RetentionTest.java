@@ -1,0 +1,307 @@
+package io.sunlog.simulator.scenario;
+
+import static io.sunlog.simulator.scenario.Messages.hasType;
+import static io.sunlog.simulator.scenario.Messages.isFrom;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sunlog.core.disk.DiskRequest;
+import io.sunlog.core.log.FeedCoverage;
+import io.sunlog.core.log.IndexSet;
+import io.sunlog.core.log.Payload;
+import io.sunlog.core.message.Message.FeedExtentRequest;
+import io.sunlog.core.support.Limits;
+import io.sunlog.node.storage.DirectoryInspector;
+import io.sunlog.node.storage.FeedReadResult;
+import io.sunlog.simulator.cluster.FeedRead;
+import io.sunlog.simulator.cluster.InventoryRequests;
+import io.sunlog.simulator.cluster.SimulatedReplica;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The retention index in the log, with equal and different limits. */
+class RetentionTest extends Scenario {
+  private static final long SMALL_BYTES = 64 << 10;
+  private static final long LARGE_BYTES = 4 << 20;
+
+  private long saleIndex;
+
+  @BeforeEach
+  void useSmallLimits() {
+    useShortLinks();
+    builder.setLimits(SmallLimits.LIMITS).setFeedRetentionBytes(SMALL_BYTES);
+  }
+
+  @Test
+  void allReplicasAnswerCompactedBelowOneIndexAlsoAfterRestartsAndAReplacedDisk() {
+    startClusterWithSale();
+    appendRecords(128);
+    long retentionIndex = getRetentionIndex();
+    assertThat(retentionIndex).isGreaterThan(saleIndex);
+    assertFeedsStartAt(retentionIndex, getAllReplicas());
+
+    builder.setFeedRetentionBytes(LARGE_BYTES);
+    applyToReplicas(SimulatedReplica::killProcess, getAllReplicas());
+    getReplica(SEOUL).wipeDisk();
+    healCluster();
+    cluster.runFor(ofSeconds(5));
+
+    assertFeedsStartAt(retentionIndex, getAllReplicas());
+    assertThat(getCoverage(SEOUL).stored().ranges().getFirst().first()).isEqualTo(retentionIndex);
+  }
+
+  @Test
+  void restartedReplicaKnowsTheIndexWithoutALeaderOrALaterSnapshot() {
+    builder.setLimits(Limits.DEFAULT);
+    startClusterWithSale();
+    appendRecords(128);
+    long retentionIndex = getRetentionIndex();
+    assertThat(cluster.getStatus(SEOUL).snapshotIndex()).isZero();
+
+    applyToReplicas(SimulatedReplica::killProcess, getAllReplicas());
+    getReplica(SEOUL).startProcess();
+    cluster.runFor(ofSeconds(1));
+
+    assertThat(getCoverage(SEOUL).getFirstIndex()).isEqualTo(retentionIndex).isGreaterThan(1);
+  }
+
+  @Test
+  void smallReplicasKeepTheirLimitAndReadThroughALargeOne() throws IOException {
+    builder.setFeedRetentionBytes(replica -> replica == SEOUL ? LARGE_BYTES : SMALL_BYTES);
+    startClusterWithSale();
+    List<?> fetches = recordMessages(hasType(FeedExtentRequest.class));
+    appendRecords(256);
+    cluster.runFor(ofSeconds(10));
+
+    assertThat(fetches).isEmpty();
+    assertThat(countRetentionEntries()).isZero();
+    assertThat(computeFeedBytes(TOKYO_1)).isLessThanOrEqualTo(SMALL_BYTES * 9 / 8);
+    assertThat(getCoverage(TOKYO_1).getGaps().containsIndex(saleIndex)).isTrue();
+    assertThat(cluster.getStatus(TOKYO_1).isRestartSafe(SEOUL)).isTrue();
+    for (int replica : getAllReplicas()) {
+      assertThat(readIndex(replica, saleIndex).records()).hasSize(1);
+    }
+  }
+
+  @Test
+  void smallReplicaStopsFetchingAtItsLimit() {
+    builder.setFeedRetentionBytes(replica -> replica == SEOUL ? SMALL_BYTES : LARGE_BYTES);
+    startClusterWithSale();
+    appendRecords(512);
+    getReplica(SEOUL).wipeDisk();
+    healCluster();
+    cluster.runFor(ofSeconds(10));
+    assertThat(getCoverage(SEOUL).isComplete()).isTrue();
+    assertThat(getCoverage(SEOUL).getGaps().containsIndex(saleIndex)).isTrue();
+
+    List<?> fetches = recordMessages(hasType(FeedExtentRequest.class));
+    cluster.runFor(ofSeconds(10));
+
+    assertThat(fetches).isEmpty();
+  }
+
+  @Test
+  void restartOfTheOnlyLargeReplicaDeletesNothing() {
+    builder.setFeedRetentionBytes(replica -> replica == SEOUL ? LARGE_BYTES : SMALL_BYTES);
+    startClusterWithSale();
+    appendRecords(128);
+    getReplica(SEOUL).killProcess();
+    cluster.runFor(ofSeconds(60));
+    assertThat(readIndex(TOKYO_1, saleIndex)).isInstanceOf(FeedReadResult.Missing.class);
+
+    healCluster();
+
+    assertThat(readIndex(TOKYO_1, saleIndex).records()).hasSize(1);
+  }
+
+  @Test
+  void stoppedReplicaDelaysTheRetentionForFiveMinutesWithoutAGap() {
+    startClusterWithSale();
+    appendRecords(128);
+    getReplica(SEOUL).killProcess();
+    cluster.runFor(ofSeconds(5));
+    long retentionIndex = getRetentionIndex();
+    while (findLowestExpiryIndex(getReplicasExcept(SEOUL)) == retentionIndex) {
+      appendRecords(1);
+    }
+    cluster.runFor(ofSeconds(240));
+    assertFeedsStartAt(retentionIndex, getReplicasExcept(SEOUL));
+
+    cluster.runFor(ofSeconds(60));
+
+    assertThat(getRetentionIndex()).isGreaterThan(retentionIndex);
+  }
+
+  @Test
+  void recordsThatThreeStoppedReplicasKeepNeverExpire() {
+    int[] large = {SEOUL, LONDON_1, LONDON_2};
+    builder.setFeedRetentionBytes(
+        replica ->
+            replica == SEOUL || replica == LONDON_1 || replica == LONDON_2
+                ? LARGE_BYTES
+                : SMALL_BYTES);
+    startClusterWithSale();
+    appendRecords(128);
+    applyToReplicas(SimulatedReplica::killProcess, large);
+    cluster.runFor(ofSeconds(320));
+    appendRecords(1);
+    healCluster();
+
+    assertThat(countRetentionEntries()).isZero();
+    assertThat(readIndex(TOKYO_1, saleIndex).records()).hasSize(1);
+  }
+
+  @Test
+  void replicaThatCannotFetchItsFeedDoesNotDelayTheRetention() {
+    startClusterWithSale();
+    appendRecords(128);
+    network.dropMessages(hasType(FeedExtentRequest.class).and(isFrom(SEOUL)));
+    getReplica(SEOUL).wipeDisk();
+    getReplica(SEOUL).startProcess();
+    cluster.runFor(ofSeconds(5));
+    long retentionIndex = getRetentionIndex();
+    appendRecords(16);
+
+    assertThat(getRetentionIndex()).isGreaterThan(retentionIndex);
+  }
+
+  @Test
+  void recordsBeforeAnExpiredGapAreDeletedEvenIfOnlyFourReplicasSawItExpire() {
+    startClusterWithSale();
+    int[] stopped = getReplicasExcept(TOKYO_1, TOKYO_2, SEOUL, LONDON_1);
+    applyToReplicas(SimulatedReplica::killProcess, stopped);
+    appendRecords(256);
+    long retentionIndex = getRetentionIndex();
+    assertThat(retentionIndex).isGreaterThan(saleIndex);
+
+    builder.setFeedRetentionBytes(LARGE_BYTES);
+    healCluster();
+    cluster.runFor(ofSeconds(5));
+
+    assertFeedsStartAt(getRetentionIndex(), getAllReplicas());
+    for (int replica : stopped) {
+      assertThat(getCoverage(replica).stored())
+          .isEqualTo(IndexSet.ofRange(getRetentionIndex(), getCoverage(replica).lastIndex()));
+    }
+  }
+
+  @Test
+  void idleLogGetsNoEntriesEvenIfEachEntryExceedsTheLimit() {
+    builder.setFeedRetentionBytes(1);
+    startClusterWithSale();
+    cluster.runFor(ofSeconds(5));
+    long entryCount = countRetentionEntries();
+
+    cluster.runFor(ofSeconds(10));
+
+    assertThat(countRetentionEntries()).isEqualTo(entryCount).isPositive();
+  }
+
+  @Test
+  void pinKeepsRecordsOnItsReplicaOnly() {
+    startClusterWithSale();
+    getReplica(SEOUL).pinFeed(1);
+    appendRecords(128);
+    assertThat(readIndex(SEOUL, saleIndex).records()).hasSize(1);
+    assertThat(getRetentionIndex()).isGreaterThan(saleIndex);
+
+    getReplica(SEOUL).pinFeed(Long.MAX_VALUE);
+    cluster.runFor(ofSeconds(1));
+
+    assertFeedsStartAt(getRetentionIndex(), getAllReplicas());
+  }
+
+  @Test
+  void segmentsStayUntilTheRetentionEntryIsOnTheReplicasDisk() {
+    startClusterWithSale();
+    appendRecords(48);
+    assertThat(countRetentionEntries()).isZero();
+    getReplica(SEOUL).hangDiskQueue(DiskRequest.Queue.LOG);
+    while (countRetentionEntries() == 0) {
+      appendRecords(1);
+    }
+
+    assertThat(getCoverage(SEOUL).retentionIndex()).isOne();
+  }
+
+  @Test
+  void inspectionTakesTheIndexFromTheSnapshotOrTheLog() throws IOException {
+    startClusterWithSale();
+    for (int round = 0; round < 4; round++) {
+      appendRecords(round == 0 ? 128 : 9);
+      getReplica(SEOUL).killProcess();
+      assertThat(getReplica(SEOUL).getFileSystem().listFiles())
+          .doesNotContain("feed-0000000000000000001");
+      try (var inspector = DirectoryInspector.open(getReplica(SEOUL).getFileSystem())) {
+        assertThat(inspector.getReport().damage()).isEmpty();
+      }
+      healCluster();
+    }
+  }
+
+  private void startClusterWithSale() {
+    startCluster();
+    saleIndex = sellSeat(TOKYO_1, SEAT).getResponse().getIndex();
+    cluster.runFor(ofMillis(500));
+  }
+
+  /** Appends {@code count} records of 1 KiB, and waits for the retention. */
+  private void appendRecords(int count) {
+    for (int number = 0; number < count; number++) {
+      awaitOk(submitWrite(TOKYO_1, InventoryRequests.appendRecord(1024)));
+      cluster.runFor(ofMillis(20));
+    }
+    cluster.runFor(ofSeconds(1));
+  }
+
+  private void assertFeedsStartAt(long retentionIndex, int... replicas) {
+    for (int replica : replicas) {
+      assertThat(readIndex(replica, retentionIndex - 1))
+          .isInstanceOf(FeedReadResult.Compacted.class)
+          .extracting(FeedReadResult::firstIndex)
+          .isEqualTo(retentionIndex);
+      assertThat(readIndex(replica, retentionIndex).records()).hasSize(1);
+    }
+  }
+
+  private long countRetentionEntries() {
+    return cluster.getAppliedEntries().stream()
+        .filter(record -> record.entry().decodePayload() instanceof Payload.Retention)
+        .count();
+  }
+
+  private long findLowestExpiryIndex(int... replicas) {
+    return Arrays.stream(replicas)
+        .mapToLong(replica -> getCoverage(replica).expiryIndex())
+        .min()
+        .orElseThrow();
+  }
+
+  private long computeFeedBytes(int replica) throws IOException {
+    long sizeBytes = 0;
+    for (String name : getReplica(replica).getFileSystem().listFiles()) {
+      if (name.startsWith("feed-")) {
+        sizeBytes += getReplica(replica).getFileSystem().getFileSize(name);
+      }
+    }
+    return sizeBytes;
+  }
+
+  private long getRetentionIndex() {
+    return getCoverage(TOKYO_1).retentionIndex();
+  }
+
+  private FeedCoverage getCoverage(int replica) {
+    return getReplica(replica).getFeedCoverage();
+  }
+
+  private FeedReadResult readIndex(int replica, long index) {
+    FeedRead read = getReplica(replica).readFeed(index, 1, 1);
+    cluster.awaitCondition("a feed read", read::isDone);
+    return read.getPage();
+  }
+}
