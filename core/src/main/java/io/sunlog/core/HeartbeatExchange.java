@@ -1,5 +1,6 @@
 package io.sunlog.core;
 
+import io.sunlog.core.clock.ClockSample;
 import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.election.FastElection;
 import io.sunlog.core.election.LeaderSuspicion;
@@ -89,6 +90,7 @@ record HeartbeatExchange(
         new Message.HeartbeatReply(
             senderBootId,
             heartbeat.sentNanos(),
+            context.getNowNanos(),
             local.log().getLogTimeMillis(),
             context.getLimits().heapBytes(),
             reporter.versions().createOwnReport(),
@@ -107,10 +109,12 @@ record HeartbeatExchange(
         : 0;
   }
 
-  void handleReply(int sender, Message.HeartbeatReply reply) {
+  void handleReply(int sender, long senderBootId, Message.HeartbeatReply reply) {
     if (reply.requesterBootId() == context.getBootId()) {
       reporter.versions().handleReport(sender, reply.versions());
       local.peers().recordReply(sender, reply);
+      ClockSample sample = new ClockSample(senderBootId, reply.replierNanos(), reply.sentNanos());
+      context.getLogClock().recordReply(sender, sample, context.getNowNanos());
       ReplicatedLog log = local.log();
       local
           .peers()
@@ -130,7 +134,6 @@ record HeartbeatExchange(
   }
 
   private void synchronizeLogTime(int sender, long senderBootId, Message.Heartbeat heartbeat) {
-    context.getLogClock().recordHeartbeat(sender, senderBootId, heartbeat.sentNanos());
     long peerMillis =
         local
             .peers()

@@ -570,7 +570,7 @@ public final class Replica {
     switch (message) {
       case Message.Heartbeat _, Message.ContinuityCheck _ ->
           throw new IllegalStateException("a heartbeat or a check was dispatched twice");
-      case Message.HeartbeatReply reply -> heartbeats.handleReply(sender, reply);
+      case Message.HeartbeatReply reply -> heartbeats.handleReply(sender, senderBootId, reply);
       case Message.VoteRequest request -> {
         if (!request.preVote()) {
           terms.observeTerm(

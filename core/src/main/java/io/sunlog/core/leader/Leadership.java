@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** One leadership, from the leader's first entry until its handoff or the end of its term. */
 final class Leadership {
   private static final long REJOIN_REPEAT_INTERVAL_NANOS = 2000 * Timeouts.MILLISECOND;
+  private static final long SCHEDULING_INTERVAL_NANOS = 50 * Timeouts.MILLISECOND;
 
   private final ReplicaContext context;
   private final LocalState local;
@@ -185,7 +186,7 @@ final class Leadership {
     appendBudgetIfChanged();
     schedulingDue |=
         applier.getAppliedIndex() >= lastScheduledIndex
-            && sinceScheduling.restartIfElapsed(Timeouts.HEARTBEAT_INTERVAL_NANOS);
+            && sinceScheduling.restartIfElapsed(SCHEDULING_INTERVAL_NANOS);
     for (int peer = 0; peer < context.getReplicaCount(); peer++) {
       if (needsRejoin(peer) && sinceRejoin[peer].restartIfElapsed(REJOIN_REPEAT_INTERVAL_NANOS)) {
         appendEntry(new Payload.Rejoin(peer, local.peers().getBootId(peer)));

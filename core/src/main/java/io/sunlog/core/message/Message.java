@@ -119,6 +119,7 @@ public sealed interface Message {
   /**
    * Echoes a heartbeat.
    *
+   * @param replierNanos the replier's boot clock
    * @param logTimeMillis the replier's log time
    * @param heapBytes see {@link io.sunlog.core.support.Limits#heapBytes}
    * @param withholdingNanos how much longer the replier withholds its vote; 0 for a learner
@@ -130,6 +131,7 @@ public sealed interface Message {
   record HeartbeatReply(
       long requesterBootId,
       long sentNanos,
+      long replierNanos,
       long logTimeMillis,
       long heapBytes,
       VersionReport versions,

@@ -35,10 +35,7 @@ public final class ReplicatedLog {
   /** Allows for an oscillator that is 0.1% fast, as NTP does not correct the capped clock. */
   private static final long NANOS_PER_LOG_MILLISECOND = Timeouts.MILLISECOND * 1001 / 1000;
 
-  /** Covers the lead that a former leader's {@link LogClock} had yet to discard. */
-  private static final long INHERITED_LEAD_MILLIS = 100;
-
-  /** Exceeds any such lead, so that replicas cannot raise each other's log time in turns. */
+  /** Exceeds an undiscarded gain, so that replicas cannot raise each other's log time in turns. */
   private static final long MIN_ADOPTED_MILLIS = 500;
 
   private record ConfigurationEntry(long index, QuorumConfiguration quorums) {}
@@ -249,7 +246,7 @@ public final class ReplicatedLog {
 
   /** Returns a log time that has passed by a peer's clock too. Commands become due by it. */
   public long getConfirmedLogTimeMillis() {
-    return computeLogTime(context.getLogClock().getConfirmedNanos()) - INHERITED_LEAD_MILLIS;
+    return computeLogTime(context.getLogClock().getConfirmedNanos());
   }
 
   /** Returns the confirmed log time every {@link #IDLE_TIME_INTERVAL_MILLIS} without an entry. */
@@ -278,7 +275,6 @@ public final class ReplicatedLog {
   public long appendNew(long term, Payload payload) {
     if (term > getTerm(getLastIndex())) {
       // What this replica's clock has gained during a partition must not enter the log.
-      context.getLogClock().discardLead();
       highestMillis = lastEntryMillis;
       if (computeLogTime(context.getLogClock().getNanos()) < lastEntryMillis) {
         setLogTime(lastEntryMillis);

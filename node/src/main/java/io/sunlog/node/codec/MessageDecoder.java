@@ -48,6 +48,7 @@ final class MessageDecoder {
           new Message.HeartbeatReply(
               reader.readFixedLong("requesterBootId"),
               reader.readFixedLong("sentNanos"),
+              reader.readFixedLong("replierNanos"),
               reader.readNonNegativeLong("logTimeMillis"),
               reader.readNonNegativeLong("heapBytes"),
               VersionCodec.readReport(reader),

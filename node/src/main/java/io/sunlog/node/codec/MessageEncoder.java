@@ -225,6 +225,7 @@ final class MessageEncoder {
     writer.writeByte(MessageTags.HEARTBEAT_REPLY);
     writer.writeFixedLong(reply.requesterBootId());
     writer.writeFixedLong(reply.sentNanos());
+    writer.writeFixedLong(reply.replierNanos());
     writer.writeVarLong(reply.logTimeMillis());
     writer.writeVarLong(reply.heapBytes());
     VersionCodec.writeReport(reply.versions(), writer);

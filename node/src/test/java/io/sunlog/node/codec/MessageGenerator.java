@@ -79,6 +79,7 @@ public final class MessageGenerator {
         new Message.HeartbeatReply(
             random.nextLong(),
             random.nextLong(),
+            random.nextLong(),
             nextCount(),
             nextCount(),
             new VersionReport("1." + nextReplica(), 1, 2, 3, nextVersion(), nextVersion()),

@@ -74,6 +74,7 @@ public final class SampleData {
                     CommandBatch.of(new BatchOrigin(1, 2, 3), CLIENT_COMMAND, 4), intent, 1))),
         new Message.HeartbeatReply(
             1,
+            9,
             2,
             3,
             4,

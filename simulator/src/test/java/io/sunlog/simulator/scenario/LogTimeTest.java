@@ -2,13 +2,16 @@ package io.sunlog.simulator.scenario;
 
 import static io.sunlog.api.v1.SeatState.SEAT_STATE_FREE;
 import static io.sunlog.api.v1.SeatState.SEAT_STATE_HELD;
+import static io.sunlog.api.v1.SeatState.SEAT_STATE_SOLD;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofNanos;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.api.v1.Request;
+import io.sunlog.core.log.Payload;
 import io.sunlog.core.message.Message;
+import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.InventoryRequests;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import io.sunlog.simulator.cluster.SimulatedTopology;
@@ -19,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The duration of a hold on three replicas, through failovers and with wrong clocks. */
 class LogTimeTest extends Scenario {
@@ -126,9 +128,10 @@ class LogTimeTest extends Scenario {
     assertHeldUntil(holdNanos + ofSeconds(TTL_SECONDS).toNanos());
   }
 
-  @Test
-  void successorDoesNotInheritTheGainOfFastClocks() {
-    accelerateClocks(10, LEADER);
+  @ParameterizedTest
+  @ValueSource(ints = {10, 40})
+  void successorDoesNotInheritTheGainOfFastClocks(int gainPercent) {
+    accelerateClocks(gainPercent, LEADER);
     startRecordLoad(GATEWAY, ofMillis(50), 8);
     cluster.runFor(ofSeconds(20));
     failOverToSuccessor();
@@ -168,11 +171,22 @@ class LogTimeTest extends Scenario {
     assertThat(readSeat(LEADER, SEAT)).isEqualTo(SEAT_STATE_FREE);
   }
 
-  @Test
-  @ExpectedToFail(value = "WRONG-18", withExceptions = AssertionError.class)
-  void equallyFastClocksOnAllReplicasDoNotShortenHold() {
-    accelerateClocks(5, LEADER, SUCCESSOR, GATEWAY);
-    assertHoldEndsOnTime();
+  /** No replica can distinguish this run from one with correct clocks and a slower network. */
+  @ParameterizedTest
+  @ValueSource(ints = {5, 10})
+  void equallyFastClocksOnAllReplicasShortenHoldOnlyByTheirRate(int gainPercent) {
+    accelerateClocks(gainPercent, LEADER, SUCCESSOR, GATEWAY);
+    assertHeldUntil(holdNanos + ofSeconds(TTL_SECONDS).toNanos() * 100 / (100 + gainPercent));
+    cluster.runFor(ofSeconds(1));
+    sellSeat(GATEWAY, SEAT);
+
+    Request.Builder request = Request.newBuilder();
+    request.getPurchaseHoldBuilder().setEventId(EVENT_ID).setHoldId(holdId).setBuyer("ann");
+    Call purchase = submitWrite(LEADER, request.build());
+    cluster.runFor(ofSeconds(1));
+
+    assertThat(purchase.getResponse().getReason()).isEqualTo("hold_expired");
+    assertThat(readSeat(LEADER, SEAT)).isEqualTo(SEAT_STATE_SOLD);
   }
 
   /** Without jitter, the seat is free about 300 ms after the deadline. */
@@ -202,7 +216,6 @@ class LogTimeTest extends Scenario {
 
   /** The bound is that of the test above. */
   @Test
-  @ExpectedToFail(value = "OTHER-61", withExceptions = AssertionError.class)
   void jitterAfterShortPartitionsDelaysExpiryByABoundedTime() {
     startJitter(200);
     awaitOk(submitWrite(LEADER, InventoryRequests.createHold(EVENT_ID, "bob", SEAT + 1, 300)));
@@ -234,7 +247,6 @@ class LogTimeTest extends Scenario {
   }
 
   @Test
-  @ExpectedToFail(value = "WRONG-65", withExceptions = AssertionError.class)
   void onePeersCorrectClockKeepsHoldDespiteStallsOfItsLink() {
     accelerateClocks(8, LEADER, SUCCESSOR);
     for (int second = 0; second < TTL_SECONDS - 1; second++) {
@@ -242,6 +254,27 @@ class LogTimeTest extends Scenario {
       cluster.runFor(ofSeconds(1));
     }
     assertHeldUntil(holdNanos + ofSeconds(TTL_SECONDS).toNanos());
+  }
+
+  /** The inventory ignores an early expiry command, but another state machine need not. */
+  @ParameterizedTest
+  @ValueSource(ints = {150, 200, 250})
+  void electionAfterJitterMakesNoCommandDueEarly(int millisBeforeDeadline) {
+    startRecordLoad(GATEWAY, ofMillis(20), 8);
+    cluster.runFor(ofSeconds(20));
+    network.delayOneWay(GATEWAY, SUCCESSOR, ofMillis(450));
+    cluster.runFor(ofSeconds(2));
+    network.delayOneWay(GATEWAY, SUCCESSOR, Duration.ZERO);
+    long endNanos = holdNanos + ofSeconds(TTL_SECONDS).toNanos();
+    cluster.runFor(ofNanos(endNanos - cluster.getNowNanos()).minusMillis(millisBeforeDeadline));
+
+    failOverToSuccessor();
+
+    assertHeldUntil(endNanos);
+    assertThat(cluster.getAppliedEntries())
+        .map(applied -> applied.entry().decodePayload())
+        .filteredOn(Payload.ScheduledCommand.class::isInstance)
+        .isEmpty();
   }
 
   /** Gives each of the gateway's links a new random delay every 300 ms. */

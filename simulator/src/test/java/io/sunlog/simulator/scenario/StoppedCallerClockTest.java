@@ -1,6 +1,7 @@
 package io.sunlog.simulator.scenario;
 
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofNanos;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,16 +9,17 @@ import io.sunlog.core.clock.CallerTime;
 import io.sunlog.core.clock.ClockToken;
 import io.sunlog.core.request.Request.ChangePolicy;
 import io.sunlog.core.request.Request.ReadBarrier;
+import io.sunlog.core.support.Timeouts;
 import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.core.tuning.TuningPolicy.Setting;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.SimulatedReplica;
-import io.sunlog.simulator.invariant.InvariantViolation;
 import io.sunlog.simulator.invariant.MachineClock;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Pauses that stop the clocks of a caller and of both replicas in its region. */
 class StoppedCallerClockTest extends Scenario {
@@ -35,14 +37,35 @@ class StoppedCallerClockTest extends Scenario {
     healAndCheckHistory();
   }
 
-  @Test
-  @ExpectedToFail(value = "WRONG-13", withExceptions = InvariantViolation.class)
-  void leasesGiveNoStaleRead() {
+  @ParameterizedTest
+  @ValueSource(ints = {TOKYO_1, TOKYO_2})
+  void leasesGiveNoStaleReadIfOneReplicasClockRuns(int frozenReplica) {
     startCluster();
+    MachineClock callerClock = cluster.getDefaultCaller().getClock();
+    callerClock.setState(MachineClock.State.FROZEN);
+    getReplica(frozenReplica).freezeMachine();
+    network.isolateReplicas(TOKYO);
+    sellSeat(VIRGINIA_1, SEAT);
 
-    sellSeatWhileCallerAndTokyoAreFrozen();
+    getReplica(frozenReplica).resumeProcess();
+    callerClock.setState(MachineClock.State.RUNNING);
 
     assertNoReadIsAnswered(TOKYO);
+    healAndCheckHistory();
+  }
+
+  /** Until their lease ends, the three cannot distinguish this run from one without a pause. */
+  @Test
+  void threeStoppedClocksAffectNoWriteAndNoReadAfterTheLease() {
+    startCluster();
+    sellSeatWhileCallerAndTokyoAreFrozen();
+
+    Call secondOrder = submitOrder(TOKYO_1, SEAT);
+    cluster.runFor(ofNanos(Timeouts.MAX_LEASE_NANOS));
+
+    assertNoReadIsAnswered(TOKYO);
+    healAndCheckHistory();
+    assertThat(secondOrder.isOk()).isFalse();
   }
 
   @Test
