@@ -49,6 +49,25 @@ lease-rollback      5 2 2 0 1 ROLLBACKS         NONE                         non
 CASES
 }
 
+# As above, with the number of ticks in place of MAX_TERM, and a variant in place of the reader
+list_rollback_cases() {
+  sed 's/$/ rollback.pml/' <<'CASES'
+rollback-no-witness  4 1 2 2 0 DEFAULT         VOTE_BELOW_WITNESSED      lostWritesSpanOneWindow
+rollback-no-gate     4 1 2 2 0 DEFAULT         NO_COMMIT_GATE            lostWritesSpanOneWindow
+rollback-small-gate  4 1 2 2 0 DEFAULT         THREE_WITNESSES           lostWritesSpanOneWindow
+rollback-no-fsync    4 1 2 2 0 DEFAULT         CONFIRMATION_BEFORE_FSYNC lostWritesSpanOneWindow
+rollback-reply-time  4 1 2 2 0 DEFAULT         WINDOW_FROM_REPLY         lostWritesSpanOneWindow
+rollback-no-counter  4 1 2 2 0 DEFAULT         NO_DISK_COUNTER           restoredCopyIsRecent
+rollback-no-required 4 1 2 2 0 DEFAULT         NO_REQUIRED_POSITION      lossNeedsFailedHolders
+rollback-no-mark     4 1 2 2 0 DEFAULT         NO_EXTERNAL_MARK          lossNeedsLostMark
+rollback-no-eighth   4 1 2 2 0 STRICT          STRICT_WITHOUT_EIGHTH     noWriteIsLost
+rollback-remainder   4 1 2 2 0 DEFAULT         EXPECT_NO_LOSS            noWriteIsLost
+rollback-follower    4 1 2 2 0 DEFAULT         NONE                      none
+rollback-leader      4 1 2 2 0 LEADER_ROLLBACK NONE                      none
+rollback-strict      4 1 2 2 0 STRICT          NONE                      none
+CASES
+}
+
 run_case() {
   set -euo pipefail
   local name=$1 expected=$9 actual
@@ -80,7 +99,7 @@ run_case() {
 for program in spin gcc; do
   command -v "$program" > /dev/null || { echo "$program is not installed" >&2; exit 2; }
 done
-cases=$({ list_log_cases; list_lease_cases; } | awk -v pattern="${1:-}" '$1 ~ pattern')
+cases=$({ list_log_cases; list_lease_cases; list_rollback_cases; } | awk -v pattern="${1:-}" '$1 ~ pattern')
 [[ -n $cases ]] || { echo "no case name matches \"${1:-}\"" >&2; exit 2; }
 if [[ -n ${OUTPUT_DIRECTORY:-} ]]; then
   output_directory=$(realpath -m "$OUTPUT_DIRECTORY")

@@ -70,6 +70,7 @@ record HeartbeatExchange(
       }
       suspicion.recordHeartbeat(sender);
       local.peers().recordHeartbeat(sender, senderBootId, heartbeat);
+      local.metadata().raiseWitnessedCommit(heartbeat.commitPosition());
       recovery.recordHeartbeat(sender);
       local.elections().recordHeartbeat(sender, heartbeat);
       synchronizeLogTime(sender, senderBootId, heartbeat);
@@ -125,6 +126,9 @@ record HeartbeatExchange(
       offerGate.recordTermEnd(sender, reply.disk().termEnd());
       if (revertDetector.isConfirmed(sender)) {
         leases.handleReply(sender, reply);
+        recovery
+            .getWitnesses()
+            .recordWitness(sender, reply.sentNanos(), reply.disk().durablePosition());
       }
       Replicator replicator = leaderRole.getReplicator();
       if (replicator != null) {
@@ -155,6 +159,7 @@ record HeartbeatExchange(
         .setLeaseNanos(LeaseDuration.computeNanos(context, local.peers(), leaderRole.isLeading()));
     Message.Heartbeat heartbeat = reporter.createHeartbeat();
     context.multicastMessage(context.getPeerSet(), heartbeat);
+    recovery.getWitnesses().recordSentHeartbeat(heartbeat);
     local.peers().getRequestRates().recordLoad(context.getSelf(), heartbeat.load());
     leases.recordHeartbeat(leaderRole.renewGrants());
   }

@@ -63,6 +63,7 @@ record Reporter(
         recovery.getVoterState(),
         recovery.getMark(),
         local.log().getLastPosition(),
+        recovery.getWitnesses().updateCommitPosition(),
         recovery.getFormation().isStored(),
         local.disk().isStalled(),
         candidate.isElectable(),

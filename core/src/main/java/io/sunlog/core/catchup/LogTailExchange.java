@@ -118,7 +118,7 @@ public final class LogTailExchange {
         || 1 + peers.countPeers(peers::isHealthy) < context.getMembership().getElectionQuorum()) {
       return false;
     }
-    return !recovery.mayElectLog(log.getLastPosition())
+    return recovery.needsLongerLog()
         || peers.countPeers(
                 peer ->
                     peers.isHealthy(peer)
@@ -139,7 +139,7 @@ public final class LogTailExchange {
     return sender != Membership.NO_REPLICA
         && (leader == sender || leader == Membership.NO_REPLICA)
         && recovery.isVoter()
-        && !recovery.mayElectLog(log.getLastPosition());
+        && recovery.needsLongerLog();
   }
 
   /** Such a chunk truncates no entry, so none that a leader has counted. */
@@ -150,7 +150,7 @@ public final class LogTailExchange {
   }
 
   private boolean hasFetchDelayElapsed() {
-    return (recovery.mayElectLog(log.getLastPosition()) && !recovery.isRepairingRollback())
+    return (!recovery.needsLongerLog() && !recovery.isRepairingRollback())
         ? sinceFetchNeeded.hasElapsed(UNBLOCKED_FETCH_DELAY_NANOS)
         : sinceFetchNeeded.hasElapsed(FETCH_DELAY_NANOS) || needsExcludedPeer();
   }

@@ -34,6 +34,8 @@ public enum ProtocolEvent {
   /** Enough peers have verified the disk. The name is a released metric label. */
   DISK_VOUCHED_FOR,
   REJOINED,
+  /** An election quorum is connected, but a rollback has lost an entry that is known committed. */
+  COMMIT_UNREACHABLE,
   /** This replica has won a recovery, and commits its whole log. */
   RECOVERY_STARTED,
   /** The winner of a recovery has saved the snapshot from which the log continues. */

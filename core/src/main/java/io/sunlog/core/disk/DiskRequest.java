@@ -57,15 +57,28 @@ public sealed interface DiskRequest {
    *     null
    * @param truncateFrom the first index to remove, or {@link #NO_TRUNCATION}
    * @param entries consecutive entries that continue the log
+   * @param periodic whether the write has only metadata, and was due only for the disk counter.
+   *     Such writes never end, so they must not grow the log
    */
   record Write(
       long sequence,
       byte @Nullable [] metadata,
       @Nullable LogPosition resetTo,
       long truncateFrom,
-      List<LogEntry> entries)
+      List<LogEntry> entries,
+      boolean periodic)
       implements DiskRequest {
     public static final long NO_TRUNCATION = Long.MAX_VALUE;
+
+    /** Creates a write that is not periodic. */
+    public Write(
+        long sequence,
+        byte @Nullable [] metadata,
+        @Nullable LogPosition resetTo,
+        long truncateFrom,
+        List<LogEntry> entries) {
+      this(sequence, metadata, resetTo, truncateFrom, entries, false);
+    }
   }
 
   /** Durably keeps {@code entries} outside the log, before a later {@link Write} removes them. */

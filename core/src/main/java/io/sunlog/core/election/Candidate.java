@@ -399,7 +399,7 @@ public final class Candidate {
 
   /** A peer's reply can expose a rollback during the election. */
   boolean mayCountOwnVote(LogPosition lastPosition) {
-    return recovery.isVoter() && recovery.mayElectLog(lastPosition);
+    return recovery.isVoter() && recovery.mayVoteForLog(lastPosition);
   }
 
   private void startVote(Message.VoteRequest granted) {

@@ -173,7 +173,7 @@ public final class Voter {
   }
 
   private boolean mayVoteAsVoter(long term, LogPosition lastPosition) {
-    return recovery.mayVoteIn(term) && recovery.mayElectLog(lastPosition);
+    return recovery.mayVoteIn(term) && recovery.mayVoteForLog(lastPosition);
   }
 
   /**

@@ -6,17 +6,21 @@ import io.sunlog.core.host.LocalState;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.peer.PeerTable;
-import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.recovery.CommitWitnesses;
 import io.sunlog.core.recovery.Formation;
 import io.sunlog.core.replication.Replicator;
 import io.sunlog.core.state.ReplicatedLog;
 import io.sunlog.core.support.Timeouts;
+import io.sunlog.core.tuning.Observation;
 import org.jspecify.annotations.Nullable;
 
 /** The conditions under which a leader cannot commit, and so steps down or hands off. */
 final class LeaderHealth {
   /** With a round trip of 2 s to the leader and a proxy, a longer one nears the request timeout. */
   private static final long MAX_COMMIT_LATENCY_NANOS = 2000 * Timeouts.MILLISECOND;
+
+  /** How long a leader stays after the end of its witnesses' window. */
+  private static final long WITNESS_TIMEOUT_NANOS = 1000 * Timeouts.MILLISECOND;
 
   private final ReplicaContext context;
   private final LocalState local;
@@ -86,10 +90,9 @@ final class LeaderHealth {
     if (!replicator.hasQuorumContact(getReplyTimeoutNanos()) && !links.isAwaitingTransfer()) {
       return "fewer than " + log.getQuorums().replicationQuorum() + " voters reply";
     }
-    if (!hasEnoughRecentReplies()) {
+    if (hasLostWitnesses()) {
       return "too few peers reply for its commits to survive a rollback";
     }
-    replicator.suspendCommitsUntilReplies(getMinReplyCount());
     if (sinceCommitProgress.hasElapsed(stall.extendTimeout(Timeouts.COMMIT_STALL_TIMEOUT_NANOS))) {
       return "the commit index has stopped at " + observedCommitIndex;
     }
@@ -103,18 +106,13 @@ final class LeaderHealth {
     return null;
   }
 
-  /**
-   * Returns whether {@code f + 2} replicas, or {@code e} if that is less, were recently in contact.
-   * After one rollback, any election quorum then includes one that knows of all but the last
-   * commits.
-   */
-  private boolean hasEnoughRecentReplies() {
-    return replicator.countReplyingFollowers(getReplyTimeoutNanos()) >= getMinReplyCount();
-  }
-
-  private int getMinReplyCount() {
-    Membership membership = context.getMembership();
-    return Math.min(membership.getToleratedFailures() + 1, membership.getElectionQuorum() - 1);
+  /** Witnesses that reply late, or whose disks are slow, only delay commits. */
+  private boolean hasLostWitnesses() {
+    CommitWitnesses witnesses = replicator.getWitnesses();
+    PeerTable peers = local.peers();
+    return witnesses.getExpiredNanos() >= stall.extendTimeout(WITNESS_TIMEOUT_NANOS)
+        && 1 + peers.countPeers(peer -> peers.getRoundTripMicros(peer) != Observation.UNREACHABLE)
+            < witnesses.getQuorum();
   }
 
   /**

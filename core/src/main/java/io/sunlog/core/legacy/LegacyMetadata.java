@@ -82,7 +82,7 @@ public record LegacyMetadata(
   }
 
   private static DiskMark readMark(ByteBuffer input) {
-    return new DiskMark(readPosition(input), input.getLong(), input.getLong());
+    return new DiskMark(readPosition(input), input.getLong(), input.getLong(), 0);
   }
 
   private static LogPosition readPosition(ByteBuffer input) {

@@ -9,15 +9,19 @@ import io.sunlog.core.log.LogPosition;
  * @param rejoin the entry by which the replica last became a voter
  * @param term its durable current term
  * @param index its last durable index if that entry has {@code term}, and 0 otherwise
+ * @param counter its durable disk counter, which advances while the log is idle too
  */
-public record DiskMark(LogPosition rejoin, long term, long index) {
-  public static final DiskMark NONE = new DiskMark(LogPosition.ORIGIN, 0, 0);
+public record DiskMark(LogPosition rejoin, long term, long index, long counter) {
+  public static final DiskMark NONE = new DiskMark(LogPosition.ORIGIN, 0, 0, 0);
 
   public boolean isAfter(DiskMark other) {
     int order = rejoin.compareTo(other.rejoin);
     if (order != 0) {
       return order > 0;
     }
-    return term != other.term ? term > other.term : index > other.index;
+    if (term != other.term) {
+      return term > other.term;
+    }
+    return index != other.index ? index > other.index : counter > other.counter;
   }
 }

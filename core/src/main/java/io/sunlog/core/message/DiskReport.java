@@ -11,6 +11,8 @@ import io.sunlog.core.log.LogPosition;
  * @param refused whether the replier refuses that start permanently, because its mark decreased
  * @param lastPosition the replier's last entry, without those that it has written as a leader and
  *     not committed
+ * @param durablePosition the later of the replier's last durable entry and the commit position in
+ *     its durable metadata. It votes for no log below that
  * @param reliable false if the replier's own disk is flagged, or is a copy that has not caught up
  * @param nextTermStart the first committed entry that the replier knows of a term after that of the
  *     requester's last entry, or the origin
@@ -23,6 +25,7 @@ public record DiskReport(
     long latestSentNanos,
     boolean refused,
     LogPosition lastPosition,
+    LogPosition durablePosition,
     boolean reliable,
     LogPosition nextTermStart,
     LogPosition termEnd) {}

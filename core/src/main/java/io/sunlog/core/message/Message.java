@@ -50,6 +50,8 @@ public sealed interface Message {
    * Every replica's periodic report to every other.
    *
    * @param generation the term of the last election by all replicas
+   * @param commitPosition the highest that the sender has reached or was told; its log may end
+   *     before it
    * @param hasClientEntries whether the cluster may have any: the sender has one, or has stored
    *     that the cluster has formed
    * @param electable whether the sender could win an election, its log aside
@@ -70,6 +72,7 @@ public sealed interface Message {
       VoterState voterState,
       DiskMark mark,
       LogPosition lastPosition,
+      LogPosition commitPosition,
       boolean hasClientEntries,
       boolean diskStalled,
       boolean electable,
@@ -98,6 +101,7 @@ public sealed interface Message {
           voterState,
           mark,
           lastPosition,
+          commitPosition,
           hasClientEntries,
           diskStalled,
           electable,

@@ -69,8 +69,11 @@ final class DiskVerification {
     if (report.reliable()) {
       reliablePeers |= ReplicaSets.of(peer);
     }
-    if (position.isAfter(local.log().getLastPosition())) {
-      metadata.raiseRequiredPosition(position);
+    // The peer's heartbeat precedes its reply, and can name a commit whose holders are absent.
+    LogPosition commit = metadata.getWitnessedCommit();
+    LogPosition required = commit.isAfter(position) ? commit : position;
+    if (required.isAfter(local.log().getLastPosition())) {
+      metadata.raiseRequiredPosition(required);
     }
     return true;
   }

@@ -89,6 +89,7 @@ public final class PeerMarks {
         start.latestSentNanos,
         start.refused,
         ownEntries.findBindingPosition(),
+        local.disk().getDurablePosition(),
         !metadata.isFlagged() && !metadata.isCopied(),
         metadata.isFlagged()
             ? LogPosition.ORIGIN

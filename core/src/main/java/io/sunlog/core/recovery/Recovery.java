@@ -18,6 +18,7 @@ import io.sunlog.core.state.ReplicatedLog;
 import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.support.Timeouts;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,8 +42,12 @@ public final class Recovery implements LogListener {
   private final Formation formation;
   private final FormationGuard formationGuard;
   private final OwnEntries ownEntries;
+  private final CommitWitnesses witnesses;
   private final ReplicaContext.Stopwatch sinceStart;
   private final ReplicaContext.Stopwatch sinceMetadataSave;
+  private final ReplicaContext.Stopwatch sinceWitnessSample;
+  private LogPosition sampledCommit = LogPosition.ORIGIN;
+  private boolean unreachableCommitReported;
   private DiskMark startMark;
   private @Nullable LogPosition rejoinEntry;
   private @Nullable RollbackRepair repair;
@@ -67,6 +72,8 @@ public final class Recovery implements LogListener {
     formation = new Formation(context, local, recovered);
     formationGuard = new FormationGuard(context, local, recovered.formationId());
     ownEntries = new OwnEntries(context, local.log());
+    witnesses = new CommitWitnesses(context, local);
+    sinceWitnessSample = context.startStopwatch();
     sinceStart = context.startStopwatch();
     sinceMetadataSave = context.startStopwatch();
     // A learner replicates, which advances its mark. The first mark must outlast restarts, or an
@@ -105,6 +112,10 @@ public final class Recovery implements LogListener {
     return ownEntries;
   }
 
+  public CommitWitnesses getWitnesses() {
+    return witnesses;
+  }
+
   /** Records that data from {@code peer} is arriving, behind which its replies may be queued. */
   public void recordTransferProgress(int peer) {
     verification.recordContact(peer);
@@ -138,8 +149,36 @@ public final class Recovery implements LogListener {
     return voter && term > lastUnvotableTerm;
   }
 
+  /** Returns whether this replica may vote for a log that ends at {@code last}. */
+  public boolean mayVoteForLog(LogPosition last) {
+    return !metadata.getWitnessedCommit().isAfter(last) && mayElectLog(last);
+  }
+
+  /** Returns whether this replica must fetch a peer's log before an election can succeed. */
+  public boolean needsLongerLog() {
+    return !mayElectLog(local.log().getLastPosition()) || isCommitMissing(local.peers()::isHealthy);
+  }
+
+  /** Returns whether no connected replica has an entry that a heartbeat reported as committed. */
+  public boolean isCommitUnreachable() {
+    return isCommitMissing(local.peers()::isConnected);
+  }
+
+  private boolean isCommitMissing(IntPredicate isCounted) {
+    LogPosition commit = metadata.getWitnessedCommit();
+    PeerTable peers = local.peers();
+    return commit.isAfter(local.log().getLastPosition())
+        && peers.countPeers(
+                peer ->
+                    isCounted.test(peer)
+                        && peers.isConnected(
+                            peer, heartbeat -> !commit.isAfter(heartbeat.lastPosition())))
+            == 0;
+  }
+
   /**
-   * Returns whether this replica may vote for, or campaign with, a log that ends at {@code last}.
+   * Returns false while the verification of this disk waits for a better log than one that ends at
+   * {@code last}.
    */
   public boolean mayElectLog(LogPosition last) {
     return verification.mayElectLog(last);
@@ -326,9 +365,38 @@ public final class Recovery implements LogListener {
     transferReporter.advanceTime();
     holderBackoff.advanceTime();
     if (!local.disk().isStalled()
-        && sinceMetadataSave.restartIfElapsed(METADATA_SAVE_INTERVAL_NANOS)) {
-      metadata.savePeerMarks();
+        && (sinceMetadataSave.hasElapsed(METADATA_SAVE_INTERVAL_NANOS) || isWitnessWriteDue())) {
+      sinceMetadataSave.restart();
+      metadata.raiseDiskCounter(metadata.getDiskCounter() + 1);
       saveCommitIndex();
+    }
+    reportUnreachableCommit();
+  }
+
+  /** A log that reaches each reported commit within one interval needs no write of its own. */
+  private boolean isWitnessWriteDue() {
+    if (!sinceWitnessSample.restartIfElapsed(Timeouts.HEARTBEAT_INTERVAL_NANOS)) {
+      return false;
+    }
+    LogPosition earlierCommit = sampledCommit;
+    sampledCommit = metadata.getWitnessedCommit();
+    return earlierCommit.isAfter(local.log().getLastPosition())
+        && earlierCommit.isAfter(local.disk().getDurablePosition());
+  }
+
+  private void reportUnreachableCommit() {
+    PeerTable peers = local.peers();
+    if (!local.terms().isLeaderSilentFor(Timeouts.REQUEST_TIMEOUT_NANOS)) {
+      unreachableCommitReported = false;
+    } else if (!unreachableCommitReported
+        && 1 + peers.countPeers(peers::isHealthy) >= context.getMembership().getElectionQuorum()
+        && isCommitUnreachable()) {
+      unreachableCommitReported = true;
+      LogPosition commit = metadata.getWitnessedCommit();
+      context.reportEvent(
+          ProtocolEvent.COMMIT_UNREACHABLE,
+          "no connected replica has the committed entry %d of term %d; elections wait for one"
+              .formatted(commit.index(), commit.term()));
     }
   }
 

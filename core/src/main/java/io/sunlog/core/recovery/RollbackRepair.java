@@ -92,6 +92,8 @@ final class RollbackRepair {
     Metadata metadata = local.metadata();
     local.terms().observeTerm(lostMetadata.getTerm());
     metadata.raiseRequiredPosition(lostMetadata.getRequiredPosition());
+    metadata.raiseWitnessedCommit(lostMetadata.getWitnessedCommit());
+    metadata.raiseDiskCounter(lostMetadata.getDiskCounter());
     for (int peer = 0; peer < context.getReplicaCount(); peer++) {
       metadata.raisePeerMark(peer, lostMetadata.getPeerMark(peer));
     }

@@ -5,6 +5,7 @@ import io.sunlog.core.disk.DiskEvent;
 import io.sunlog.core.host.LocalState;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.recovery.CommitWitnesses;
 import io.sunlog.core.recovery.Recovery;
 import io.sunlog.core.snapshot.Snapshotter;
 import io.sunlog.core.state.ReplicatedLog;
@@ -46,9 +47,6 @@ public final class Replicator {
   /** The index of this leader's handoff entry, which it must not commit; absent while it leads. */
   private long handoffIndex = Long.MAX_VALUE;
 
-  /** The number of replying followers for which commits wait, or 0. */
-  private int awaitedReplyCount;
-
   /** Starts replication for a leader that is about to append its first entry. */
   public Replicator(
       ReplicaContext context, LocalState local, Recovery recovery, Snapshotter snapshotter) {
@@ -81,6 +79,10 @@ public final class Replicator {
 
   public TermConfirmer getTermConfirmer() {
     return termConfirmer;
+  }
+
+  public CommitWitnesses getWitnesses() {
+    return recovery.getWitnesses();
   }
 
   public long getTakeoverIndex() {
@@ -252,21 +254,9 @@ public final class Replicator {
     }
   }
 
-  /**
-   * Suspends commits until {@code followerCount} followers have replied within the unextended
-   * timeout. During this leader's stall, a rolled-back follower can have elected a successor.
-   */
-  public void suspendCommitsUntilReplies(int followerCount) {
-    awaitedReplyCount = hasRecentReplies(followerCount) ? 0 : followerCount;
-  }
-
-  private boolean hasRecentReplies(int followerCount) {
-    return countReplyingFollowers(Timeouts.CHECK_QUORUM_TIMEOUT_NANOS) >= followerCount;
-  }
-
   /** Commits the highest entry of this term that {@code w} voters hold durably. */
   public void advanceCommitIndex() {
-    if (awaitedReplyCount > 0 && !hasRecentReplies(awaitedReplyCount)) {
+    if (!getWitnesses().allowsCommit()) {
       return;
     }
     long index =
@@ -358,13 +348,6 @@ public final class Replicator {
             .filter(progress -> !progress.sinceVoterReply.hasElapsed(timeoutNanos))
             .count();
     return 1 + contactCount >= log.getQuorums().replicationQuorum();
-  }
-
-  /** Counts the followers, learners included, that have replied within {@code timeoutNanos}. */
-  public long countReplyingFollowers(long timeoutNanos) {
-    return followers.stream()
-        .filter(progress -> !progress.sinceReply.hasElapsed(timeoutNanos))
-        .count();
   }
 
   /** Returns whether the present start of {@code follower} is fed from the log, not a snapshot. */

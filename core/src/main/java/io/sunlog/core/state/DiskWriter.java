@@ -24,9 +24,16 @@ public final class DiskWriter implements LogListener {
     final long sequence;
     final long submitNanos;
     final DiskMark mark;
+    final LogPosition witnessedCommit;
     long lastIndex;
 
-    PendingWrite(long sequence, long submitNanos, DiskMark mark, long lastIndex) {
+    PendingWrite(
+        long sequence,
+        long submitNanos,
+        DiskMark mark,
+        LogPosition witnessedCommit,
+        long lastIndex) {
+      this.witnessedCommit = witnessedCommit;
       this.sequence = sequence;
       this.submitNanos = submitNanos;
       this.mark = mark;
@@ -53,6 +60,8 @@ public final class DiskWriter implements LogListener {
   private boolean hasProtocolEntry;
   private long durableIndex;
   private DiskMark durableMark;
+  private LogPosition submittedWitnessedCommit;
+  private LogPosition durableWitnessedCommit;
   private long syncNanos;
 
   public DiskWriter(ReplicaContext context, ReplicatedLog log, Metadata metadata) {
@@ -66,11 +75,19 @@ public final class DiskWriter implements LogListener {
     submittedIndex = log.getLastIndex();
     durableIndex = submittedIndex;
     durableMark = metadata.getMark(log.getLastPosition());
+    submittedWitnessedCommit = metadata.getWitnessedCommit();
+    durableWitnessedCommit = submittedWitnessedCommit;
   }
 
   /** Returns the last index up to which the present log is fsynced. */
   public long getDurableIndex() {
     return durableIndex;
+  }
+
+  /** Returns the position below which this replica votes for no log, also after a power loss. */
+  public LogPosition getDurablePosition() {
+    LogPosition lastDurable = log.getPosition(durableIndex);
+    return lastDurable.isAfter(durableWitnessedCommit) ? lastDurable : durableWitnessedCommit;
   }
 
   public DiskMark getDurableMark() {
@@ -145,19 +162,29 @@ public final class DiskWriter implements LogListener {
     }
     hasProtocolEntry = false;
     submittedSequence++;
+    boolean periodic = metadata.hasOnlyPeriodicChanges() && !hasUnsubmittedLogChanges();
+    if (metadata.hasChanged()) {
+      submittedWitnessedCommit = metadata.getWitnessedCommit();
+    }
     context.submitDiskRequest(
         new DiskRequest.Write(
             submittedSequence,
             metadata.takeChanges(),
             resetTo,
             truncateFrom,
-            log.getEntries(submittedIndex + 1, log.getLastIndex(), Long.MAX_VALUE)));
+            log.getEntries(submittedIndex + 1, log.getLastIndex(), Long.MAX_VALUE),
+            periodic));
     submittedIndex = log.getLastIndex();
     resetTo = null;
     truncateFrom = DiskRequest.Write.NO_TRUNCATION;
     DiskMark mark = metadata.getMark(log.getLastPosition());
     pendingWrites.addLast(
-        new PendingWrite(submittedSequence, context.getNowNanos(), mark, submittedIndex));
+        new PendingWrite(
+            submittedSequence,
+            context.getNowNanos(),
+            mark,
+            submittedWitnessedCommit,
+            submittedIndex));
   }
 
   public void completeWrites(long sequence) {
@@ -168,6 +195,7 @@ public final class DiskWriter implements LogListener {
       checkInvariant(!durableMark.isAfter(write.mark), "the disk mark decreased");
       durableIndex = write.lastIndex;
       durableMark = write.mark;
+      durableWitnessedCommit = write.witnessedCommit;
       writeLatencies.recordLatency(context.getNowNanos() - write.submitNanos);
       syncNanos += (context.getNowNanos() - write.submitNanos - syncNanos) / SYNC_SMOOTHING;
     }
@@ -207,7 +235,13 @@ public final class DiskWriter implements LogListener {
   }
 
   private boolean hasUnsubmittedChanges() {
-    return submittedIndex < log.getLastIndex() || hasUrgentChanges();
+    return metadata.hasChanged() || hasUnsubmittedLogChanges();
+  }
+
+  private boolean hasUnsubmittedLogChanges() {
+    return submittedIndex < log.getLastIndex()
+        || resetTo != null
+        || truncateFrom != DiskRequest.Write.NO_TRUNCATION;
   }
 
   private boolean hasUrgentChanges() {

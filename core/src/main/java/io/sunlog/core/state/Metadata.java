@@ -26,7 +26,7 @@ public final class Metadata {
   /** A recovery raises the term by at least this much, and any other election by 1 or 2. */
   public static final long MIN_RECOVERY_TERM_STEP = 1000;
 
-  private static final int MARK_BYTES = 4 * Long.BYTES;
+  private static final int MARK_BYTES = 5 * Long.BYTES;
 
   /** Two for each of 16 terms. */
   private static final int MAX_TERM_BOUNDARIES = 32;
@@ -55,13 +55,15 @@ public final class Metadata {
   private boolean clusterFormed;
   private boolean ownTail;
   private LogPosition requiredPosition = LogPosition.ORIGIN;
+  private LogPosition witnessedCommit = LogPosition.ORIGIN;
+  private long diskCounter;
   private LogPosition rejoin = LogPosition.ORIGIN;
   private @Nullable DiskMark startMark;
   private long wallClockOffsetMillis;
   private long uncomparedIndex;
   private long formationId;
   private boolean changed;
-  private boolean peerMarksChanged;
+  private boolean counterChanged;
 
   /** Decodes {@code stored}. A disk without metadata is empty, and so flagged. */
   public Metadata(byte @Nullable [] stored, int replicaCount) {
@@ -111,6 +113,8 @@ public final class Metadata {
     Arrays.setAll(peerMarks, _ -> readMark(input));
     copied = input.get() != 0;
     requiredPosition = new LogPosition(input.getLong(), input.getLong());
+    witnessedCommit = new LogPosition(input.getLong(), input.getLong());
+    diskCounter = input.getLong();
     for (int remaining = input.get(); remaining > 0; remaining--) {
       termBoundaries.add(new LogPosition(input.getLong(), input.getLong()));
     }
@@ -192,6 +196,7 @@ public final class Metadata {
 
   public void setGeneration(long generation) {
     this.generation = generation;
+    witnessedCommit = LogPosition.ORIGIN;
     changed = true;
   }
 
@@ -370,6 +375,21 @@ public final class Metadata {
     }
   }
 
+  /**
+   * Returns the highest commit position that a heartbeat of the present epoch has reported, or the
+   * origin.
+   */
+  public LogPosition getWitnessedCommit() {
+    return witnessedCommit;
+  }
+
+  /** Keeps the later of the two positions. The next write makes it durable. */
+  public void raiseWitnessedCommit(LogPosition position) {
+    if (position.isAfter(witnessedCommit)) {
+      witnessedCommit = position;
+    }
+  }
+
   /** Records that the durable log has every entry that a rollback can have lost. */
   public void recordCatchUp() {
     copied = false;
@@ -395,18 +415,17 @@ public final class Metadata {
 
   /** Returns the mark of a disk with this metadata and a log that ends at {@code last}. */
   public DiskMark getMark(LogPosition last) {
-    return new DiskMark(rejoin, term, last.term() == term ? last.index() : 0);
+    return new DiskMark(rejoin, term, last.term() == term ? last.index() : 0, diskCounter);
   }
 
   public DiskMark getPeerMark(int peer) {
     return peerMarks[peer];
   }
 
-  /** Keeps the later of the two marks. {@link #savePeerMarks} makes it durable. */
+  /** Keeps the later of the two marks. The next write makes it durable. */
   public void raisePeerMark(int peer, DiskMark mark) {
     if (mark.isAfter(peerMarks[peer])) {
       peerMarks[peer] = mark;
-      peerMarksChanged = true;
     }
   }
 
@@ -416,21 +435,32 @@ public final class Metadata {
     changed = true;
   }
 
-  public void savePeerMarks() {
-    changed |= peerMarksChanged;
+  public long getDiskCounter() {
+    return diskCounter;
+  }
+
+  /** A higher {@code counter} causes a write. */
+  public void raiseDiskCounter(long counter) {
+    counterChanged |= counter > diskCounter;
+    diskCounter = Math.max(diskCounter, counter);
   }
 
   boolean hasChanged() {
-    return changed;
+    return changed || counterChanged;
+  }
+
+  /** Returns whether a write is due only for the disk counter. */
+  boolean hasOnlyPeriodicChanges() {
+    return counterChanged && !changed;
   }
 
   /** Returns the encoding if anything has changed since the last call, and null otherwise. */
   byte @Nullable [] takeChanges() {
-    if (!changed) {
+    if (!hasChanged()) {
       return null;
     }
     changed = false;
-    peerMarksChanged = false;
+    counterChanged = false;
     ByteBuffer output =
         ByteBuffer.allocate(
             MARK_BYTES * (peerMarks.length + termBoundaries.size() + snapshotDigests.size() + 12));
@@ -446,6 +476,7 @@ public final class Metadata {
     }
     output.put((byte) (copied ? 1 : 0));
     output.putLong(requiredPosition.term()).putLong(requiredPosition.index());
+    output.putLong(witnessedCommit.term()).putLong(witnessedCommit.index()).putLong(diskCounter);
     output.put((byte) termBoundaries.size());
     termBoundaries.forEach(boundary -> output.putLong(boundary.term()).putLong(boundary.index()));
     output.put((byte) (clusterFormed ? 1 : 0));
@@ -464,11 +495,14 @@ public final class Metadata {
 
   private static DiskMark readMark(ByteBuffer input) {
     return new DiskMark(
-        new LogPosition(input.getLong(), input.getLong()), input.getLong(), input.getLong());
+        new LogPosition(input.getLong(), input.getLong()),
+        input.getLong(),
+        input.getLong(),
+        input.getLong());
   }
 
   private static void writeMark(DiskMark mark, ByteBuffer output) {
     output.putLong(mark.rejoin().term()).putLong(mark.rejoin().index());
-    output.putLong(mark.term()).putLong(mark.index());
+    output.putLong(mark.term()).putLong(mark.index()).putLong(mark.counter());
   }
 }

@@ -200,6 +200,7 @@ final class MessageDecoder {
         voterState,
         mark,
         lastPosition,
+        readPosition(),
         reader.readBoolean("hasClientEntries"),
         reader.readBoolean("diskStalled"),
         reader.readBoolean("electable"),
@@ -443,13 +444,18 @@ final class MessageDecoder {
         reader.readFixedLong("latestSentNanos"),
         reader.readBoolean("refused"),
         readPosition(),
+        readPosition(),
         reader.readBoolean("reliable"),
         readPosition(),
         readPosition());
   }
 
   private DiskMark readMark() {
-    return new DiskMark(readPosition(), readTerm(), reader.readNonNegativeLong("index"));
+    return new DiskMark(
+        readPosition(),
+        readTerm(),
+        reader.readNonNegativeLong("index"),
+        reader.readNonNegativeLong("counter"));
   }
 
   private SnapshotDescriptor readSnapshot() {

@@ -180,6 +180,7 @@ final class MessageEncoder {
     writer.writeEnum(heartbeat.voterState());
     writeMark(heartbeat.mark());
     writePosition(heartbeat.lastPosition());
+    writePosition(heartbeat.commitPosition());
     writer.writeBoolean(heartbeat.hasClientEntries());
     writer.writeBoolean(heartbeat.diskStalled());
     writer.writeBoolean(heartbeat.electable());
@@ -379,6 +380,7 @@ final class MessageEncoder {
     writer.writeFixedLong(report.latestSentNanos());
     writer.writeBoolean(report.refused());
     writePosition(report.lastPosition());
+    writePosition(report.durablePosition());
     writer.writeBoolean(report.reliable());
     writePosition(report.nextTermStart());
     writePosition(report.termEnd());
@@ -388,6 +390,7 @@ final class MessageEncoder {
     writePosition(mark.rejoin());
     writer.writeVarLong(mark.term());
     writer.writeVarLong(mark.index());
+    writer.writeVarLong(mark.counter());
   }
 
   private void writeSnapshot(SnapshotDescriptor snapshot) {

@@ -44,6 +44,7 @@ public final class BackgroundLogger implements AutoCloseable {
   public void logEvent(ProtocolEvent event, String detail) {
     Level level =
         event == ProtocolEvent.DISK_FLAGGED
+                || event == ProtocolEvent.COMMIT_UNREACHABLE
                 || event == ProtocolEvent.DISK_COPY_DETECTED
                 || event == ProtocolEvent.OTHER_FORMATION_DETECTED
             ? Level.WARN

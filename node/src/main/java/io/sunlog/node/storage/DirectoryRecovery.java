@@ -119,6 +119,7 @@ final class DirectoryRecovery {
 
     LogWriter writer = log.repairLog(options.logSegmentBytes());
     try {
+      writer.recoverPeriodicMetadata();
       copyDetector.recordFiles(writer.getTail());
       if (version < DirectoryRecords.MIN_RAISED_VERSION) {
         records.writeIdentity();
@@ -137,7 +138,7 @@ final class DirectoryRecovery {
               copyDetector.getEvidence(),
               onlyShortened ? lostState : null,
               lostEntries || lostEntriesEarlier,
-              log.getMetadata(),
+              writer.getMetadata(),
               snapshot,
               lacksSnapshot ? position : index.getBase(),
               lacksSnapshot ? List.of() : index.getTermStarts(),

@@ -7,6 +7,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,10 +25,15 @@ final class LogWriter implements Closeable {
   private final SegmentAllocator allocator;
   private final LogIndex index;
   private final SyncedTailFile syncedTailFile;
+  private final PeriodicMetadataFile periodicFile;
   private final WriteBuffer buffer = new WriteBuffer();
   private FileSystem.File file;
   private long capacityBytes;
   private byte @Nullable [] metadata;
+
+  /** What a periodic write has stored outside the log since {@link #metadata}, or null. */
+  private byte @Nullable [] periodicMetadata;
+
   private volatile Tail tail;
 
   /** The segments before this one are obsolete, according to durable records. */
@@ -55,6 +61,7 @@ final class LogWriter implements Closeable {
     this.syncedTail = tail;
     this.metadata = metadata;
     this.syncedTailFile = new SyncedTailFile(fileSystem);
+    this.periodicFile = new PeriodicMetadataFile(fileSystem);
     this.file = allocator.openSegment(tail.segment());
     this.capacityBytes = file.getSize();
   }
@@ -68,11 +75,25 @@ final class LogWriter implements Closeable {
   }
 
   byte @Nullable [] getMetadata() {
-    return metadata;
+    return periodicMetadata != null ? periodicMetadata : metadata;
+  }
+
+  /** Makes {@link #getMetadata} include the periodic writes of earlier starts. */
+  void recoverPeriodicMetadata() throws IOException {
+    if (metadata == null) {
+      PeriodicMetadataFile.deleteFile(fileSystem);
+    } else {
+      periodicMetadata = periodicFile.recoverMetadata(metadata);
+    }
   }
 
   /** Makes {@code writes} durable as one frame. */
   void writeBatch(List<DiskRequest.Write> writes) throws IOException {
+    if (metadata != null && writes.stream().allMatch(DiskRequest.Write::periodic)) {
+      periodicMetadata = Objects.requireNonNull(writes.getLast().metadata());
+      periodicFile.writeMetadata(metadata, periodicMetadata);
+      return;
+    }
     int frameBytes = computeMaxFrameBytes(writes);
     if (tail.offset() > LogFormat.FIRST_FRAME_OFFSET
         && tail.offset() + frameBytes + LogFormat.FRAME_HEADER_BYTES > capacityBytes) {
@@ -179,6 +200,7 @@ final class LogWriter implements Closeable {
   private void encodeWrite(DiskRequest.Write write, ByteBuffer frame, Tail start) {
     if (write.metadata() != null) {
       metadata = write.metadata();
+      periodicMetadata = null;
       LogFormat.putRecord(frame, LogFormat.METADATA, write.metadata());
     }
     if (write.resetTo() != null) {
@@ -199,7 +221,8 @@ final class LogWriter implements Closeable {
   @Override
   public void close() throws IOException {
     try (allocator;
-        syncedTailFile) {
+        syncedTailFile;
+        periodicFile) {
       file.close();
     }
   }

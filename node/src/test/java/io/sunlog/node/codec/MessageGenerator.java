@@ -89,6 +89,7 @@ public final class MessageGenerator {
                 random.nextLong(),
                 random.nextBoolean(),
                 nextPosition(),
+                nextPosition(),
                 random.nextBoolean(),
                 nextPosition(),
                 nextPosition()),
@@ -270,6 +271,7 @@ public final class MessageGenerator {
         random.nextLong(),
         nextElement(VoterState.values()),
         nextMark(),
+        nextPosition(),
         nextPosition(),
         random.nextBoolean(),
         random.nextBoolean(),
@@ -466,7 +468,7 @@ public final class MessageGenerator {
   }
 
   private DiskMark nextMark() {
-    return new DiskMark(nextPosition(), nextCount(), nextCount());
+    return new DiskMark(nextPosition(), nextCount(), nextCount(), nextCount());
   }
 
   private LogPosition nextPosition() {

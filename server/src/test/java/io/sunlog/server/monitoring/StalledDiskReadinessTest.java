@@ -90,6 +90,7 @@ class StalledDiskReadinessTest {
             VoterState.VOTER,
             DiskMark.NONE,
             LogPosition.ORIGIN,
+            LogPosition.ORIGIN,
             true,
             diskStalled,
             true,

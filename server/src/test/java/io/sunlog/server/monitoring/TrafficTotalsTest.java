@@ -64,6 +64,7 @@ class TrafficTotalsTest {
         VoterState.VOTER,
         DiskMark.NONE,
         LogPosition.ORIGIN,
+        LogPosition.ORIGIN,
         true,
         false,
         true,

@@ -201,7 +201,7 @@ public final class DiskMonitor {
   /** Records a request for votes, which implies the candidate's own and carries no mark. */
   void observeOwnVote(long term) {
     if (term > latestMark.term()) {
-      latestMark = new DiskMark(latestMark.rejoin(), term, 0);
+      latestMark = new DiskMark(latestMark.rejoin(), term, 0, 0);
     }
   }
 

@@ -79,7 +79,8 @@ public final class SampleData {
             3,
             4,
             VersionReport.NONE,
-            new DiskReport(new DiskMark(grant, 1, 9), true, 2, false, grant, true, grant, grant),
+            new DiskReport(
+                new DiskMark(grant, 1, 9, 3), true, 2, false, grant, grant, true, grant, grant),
             1,
             1000,
             1000,

@@ -11,7 +11,6 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
-import io.sunlog.core.message.Lane;
 import io.sunlog.core.message.Message;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.Envelope;
@@ -274,26 +273,25 @@ class SlowHolderTest extends CrashedHoldersScenario {
     assertSaleSurvives();
   }
 
+  /** Only appends report the commit index, because no later heartbeat of a holder arrives. */
   @Test
   void replicasDoNotWaitForACommitIndexThatWasLost() {
     startCluster();
     MemoryFileSystem earlierDisk = getReplica(SEOUL).copyDisk();
     long earlierIndex = getReplica(SEOUL).getStatus().appliedIndex();
-    network.isolateReplicas(TOKYO_1, TOKYO_2, SEOUL);
-    network.cutLink(TOKYO_2, SEOUL);
-    appendLongTail();
-    cluster.runFor(ofMillis(1100));
-    sellSeatAndKillHolders();
-    getReplica(SEOUL).rollBackDisk(earlierDisk);
     network.dropMessages(
-        isFrom(TOKYO_2)
-            .and(
-                carriesEntry(_ -> true).or(envelope -> envelope.message().getLane() == Lane.BULK)));
-    applyToReplicas(SimulatedReplica::startProcess, TOKYO_2, SEOUL);
-    pollUntil("the holder's election", () -> getReporters(ELECTION_WON).contains(TOKYO_2));
+        isTo(getReplicasExcept(TOKYO_1, TOKYO_2, SEOUL))
+            .and(carriesEntry(_ -> true).or(hasType(Message.Heartbeat.class))));
+    for (int seat = 0; seat < 5; seat++) {
+      sellSeat(TOKYO_1, seat);
+    }
     cluster.runFor(ofMillis(300));
+    applyToReplicas(SimulatedReplica::killProcess, TOKYO_1, TOKYO_2);
+    getReplica(SEOUL).rollBackDisk(earlierDisk);
+    cluster.runFor(ofMillis(500));
+    network.releaseAllRules();
 
-    getReplica(TOKYO_2).killProcess();
+    getReplica(SEOUL).startProcess();
     cluster.acceptLossAfter(earlierIndex);
     cluster.runFor(ofSeconds(10));
 

@@ -146,12 +146,15 @@ class VolumeRollbackTest extends CrashedHoldersScenario {
     startCluster();
     cluster.runFor(ofSeconds(2));
     MemoryFileSystem olderBackup = getReplica(SEOUL).copyDisk();
-    for (int restart = 0; restart < 5; restart++) {
+    // No peer learns the disk counter of the abandoned history.
+    network.isolateReplicas(SEOUL);
+    for (int restart = 0; restart < 15; restart++) {
       getReplica(SEOUL).restartProcess();
       cluster.runFor(ofSeconds(2));
     }
     MemoryFileSystem abandonedBackup = getReplica(SEOUL).copyDisk();
     getReplica(SEOUL).rollBackDisk(olderBackup);
+    network.healAllLinks();
     getReplica(SEOUL).startProcess();
     cluster.runFor(ofSeconds(2));
     sellSeatAndKillHolders();
