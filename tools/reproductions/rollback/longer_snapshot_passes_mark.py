@@ -22,7 +22,7 @@ def run_test():
         newer_snapshot = VolumeSnapshot(cluster, REVERTED_HOLDER)
         cluster.kill_replicas(REVERTED_HOLDER)
         older_snapshot.restore_files()
-        delete_marks(cluster, REVERTED_HOLDER)
+        delete_watermarks(REVERTED_HOLDER)
         heal_links(cluster)
         # The cut prevents a rejoin, whose mark the surviving peers would know.
         cluster.inject_link_fault("cut", REVERTED_HOLDER, "--peers", LEADER)

@@ -28,9 +28,7 @@ def run_test():
             heal_links(cluster)
             cluster.inject_link_fault("cap", SECOND_HOLDER, "--mbit-s", MBIT_S)
             snapshot.restore_files()
-            for mark in Path(runtime_directory).glob("*/mark-*"):
-                if REVERTED_HOLDER.encode() in mark.read_bytes():
-                    mark.unlink()
+            delete_watermarks(REVERTED_HOLDER)
             cluster.start_replicas(SECOND_HOLDER, REVERTED_HOLDER)
             wait_until(lambda: any(peer["id"] == SECOND_HOLDER and peer["connected"] for peer in
                                    cluster.get_status(REVERTED_HOLDER).get("peers", [])), 30, "the holder's reply", 0.01)

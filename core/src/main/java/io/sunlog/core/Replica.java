@@ -170,7 +170,6 @@ public final class Replica {
     holder = new LeaseHolder(context, local, applier, leases, loadMeter);
     leaderRole = new LeaderRole(context, local, recovery, applier, snapshotter, tuner, holder);
     takeover = new RecoveryTakeover(context, local, applier, snapshotter);
-    takeover.getPlanner().setHighestMarkedPosition(recovered.highestMarkedPosition());
     voter = new Voter(context, local, recovery, takeover);
     suspicion = new LeaderSuspicion(context, local, recovery, leaderRole::getHandoffTarget);
     candidate =

@@ -8,7 +8,6 @@ import io.sunlog.core.execution.StateImage;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.node.storage.FileSystem;
 import io.sunlog.node.storage.LocalFileSystem;
-import io.sunlog.node.storage.RuntimeDirectory;
 import io.sunlog.node.storage.StateMachineFile;
 import io.sunlog.node.storage.Storage;
 import io.sunlog.node.storage.StorageIdentity;
@@ -22,9 +21,6 @@ import java.util.List;
 /** Writes a backup into the empty data directory of one replica of a new cluster. */
 public final class Restorer {
   private static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(1);
-
-  /** Covers the entries that a cluster has committed without the replica that wrote a mark. */
-  private static final long MARKED_INDEX_MARGIN = 1_000_000;
 
   private Restorer() {}
 
@@ -42,11 +38,8 @@ public final class Restorer {
           "the backup is from cluster_id \"%s\"; a restored cluster needs a new cluster_id"
               .formatted(backup.clusterId()));
     }
-    long clockIndex = computeStartIndex(backup, now);
+    long startIndex = computeStartIndex(backup, now);
     FileSystem fileSystem = LocalFileSystem.open(configuration.dataDirectory());
-    // The clock may be behind that of an earlier restore or recovery.
-    LogPosition marked = RuntimeDirectory.findHighestOfflinePosition(fileSystem);
-    long startIndex = Math.max(clockIndex, marked.index() + MARKED_INDEX_MARGIN);
     if (RestoreMarker.isRestoreInterrupted(configuration.dataDirectory())) {
       try (var _ = fileSystem.lockDirectory()) {
         deletePartialFiles(fileSystem);

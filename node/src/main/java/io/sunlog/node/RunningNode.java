@@ -149,9 +149,6 @@ final class RunningNode implements SunlogNode {
         Storage.open(
             fileSystem,
             RuntimeDirectory.openDefault(),
-            configuration.listenAddress().getPort() == 0
-                ? null
-                : configuration.listenAddress().toString(),
             new StorageIdentity(configuration.clusterId(), configuration.getReplicaId()),
             StorageOptions.DEFAULT.withFeedRetention(
                 feedSizeLimit.computeConfiguredLimit(), configuration.feedRetention().age()),

@@ -2,6 +2,7 @@ package io.sunlog.cli.deployment;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sunlog.node.storage.RuntimeDirectory;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.FileSystems;
@@ -20,8 +21,13 @@ final class Fixture {
 
   private Fixture() {}
 
-  /** Extracts the archive {@code name} into {@code directory}, and returns that. */
+  /**
+   * Extracts the archive {@code name} into {@code directory}, and returns that. Later replicas get
+   * a new runtime directory, because the watermarks of an earlier extraction would show a rollback.
+   */
   static Path extractArchive(String name, Path directory) throws Exception {
+    Path runtimeParent = Files.createTempDirectory(Path.of("target").toAbsolutePath(), "runtime-");
+    System.setProperty(RuntimeDirectory.PROPERTY_NAME, runtimeParent.toString());
     Path file = Path.of(Fixture.class.getResource("/fixtures/" + name).toURI());
     try (var archive = FileSystems.newFileSystem(file)) {
       copyTree(archive.getPath("/"), directory);

@@ -30,9 +30,8 @@ import org.jspecify.annotations.Nullable;
  *     need not contain it.
  * @param detachedFeed the change feed's indexes that damage has separated from the usable part; see
  *     {@link DiskRequest.AttachFeed}
- * @param highestMarkedPosition the position with the highest index in this machine's marks of the
- *     data directory's path, or the origin. It may belong to a replaced directory or another
- *     cluster.
+ * @param watermarkValid whether the watermark outside the volume exists, and the disk has reached
+ *     it. Only a voter creates it
  * @param formationId the copy outside the log of the formation id under which this directory has
  *     committed entries, or null
  */
@@ -49,7 +48,7 @@ public record RecoveredState(
     List<LogEntry> entries,
     LogPosition commitPosition,
     IndexSet detachedFeed,
-    LogPosition highestMarkedPosition,
+    boolean watermarkValid,
     @Nullable Long formationId) {
   public static final RecoveredState EMPTY =
       new RecoveredState(
@@ -65,6 +64,6 @@ public record RecoveredState(
           List.of(),
           LogPosition.ORIGIN,
           IndexSet.EMPTY,
-          LogPosition.ORIGIN,
+          false,
           null);
 }

@@ -36,23 +36,14 @@ final class CopyDetector {
    *
    * @param required whether the directory's format version has the file {@code file-ids}
    * @param tail the end of the recovered log
-   * @param externalEvidence what shows from outside the directory that it may be outdated, or null
    */
-  CopyDetector(
-      FileSystem fileSystem,
-      boolean required,
-      LogWriter.Tail tail,
-      @Nullable String externalEvidence)
-      throws IOException {
+  CopyDetector(FileSystem fileSystem, boolean required, LogWriter.Tail tail) throws IOException {
     this.fileSystem = fileSystem;
     List<String> names = fileSystem.listFiles();
     if (names.contains(NAME)) {
       evidence = compareFiles(names, tail);
     } else if (required) {
       evidence = fileSystem.getPath(NAME) + " is missing";
-    }
-    if (evidence == null) {
-      evidence = externalEvidence;
     }
   }
 

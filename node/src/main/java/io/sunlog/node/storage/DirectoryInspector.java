@@ -79,8 +79,7 @@ public final class DirectoryInspector implements Closeable {
 
   private IndexSet storedIndexes = IndexSet.EMPTY;
 
-  private DirectoryInspector(
-      ReadErrorRecorder fileSystem, Closeable lock, List<Path> runtimeParents) throws IOException {
+  private DirectoryInspector(ReadErrorRecorder fileSystem, Closeable lock) throws IOException {
     this.fileSystem = fileSystem;
     this.lock = lock;
     names = fileSystem.listFiles();
@@ -96,24 +95,13 @@ public final class DirectoryInspector implements Closeable {
     LogRecovery log =
         DirectoryRecovery.scanLog(
             fileSystem, findFingerprint(identity), snapshot, !damage.isEmpty());
-    if (identity != null) {
-      for (FileSystem runtimeDirectory :
-          RuntimeDirectory.openExistingDirectories(runtimeParents, fileSystem)) {
-        // A reader cannot probe whether the file system has birth times, so it tries both names.
-        for (FileSystem view : List.of(fileSystem, omitBirthTimes(fileSystem))) {
-          ExternalMark mark = new ExternalMark(view, identity, runtimeDirectory, null);
-          if (!mark.belongsToOtherDirectory()) {
-            mark.verifyLog(log);
-          }
-          if (mark.hasOwnMarkFile()) {
-            // The name without a birth time could match the mark of an earlier disk.
-            break;
-          }
-        }
-      }
-    }
-    damage.addAll(
-        DirectoryRecovery.findLogDamage(fileSystem, log, identity != null, !snapshots.isEmpty()));
+    String remedy =
+        identity != null && isBehindWatermark(log, identity)
+            ? "; to read an older copy on purpose, set %s to an empty directory"
+                .formatted(RuntimeDirectory.VARIABLE_NAME)
+            : "";
+    DirectoryRecovery.findLogDamage(fileSystem, log, identity != null, !snapshots.isEmpty())
+        .forEach(finding -> damage.add(finding + remedy));
     if (names.contains(FileKind.DAMAGE.getName())) {
       damage.add("an earlier start found: " + DirectoryRecords.readDamage(fileSystem));
     }
@@ -175,15 +163,9 @@ public final class DirectoryInspector implements Closeable {
 
   /** Like {@link #open(Path)}, for the directory of {@code fileSystem}. */
   public static DirectoryInspector open(FileSystem fileSystem) throws IOException {
-    return open(fileSystem, RuntimeDirectory.listOfflineParents());
-  }
-
-  /** Compares the log with its mark in each runtime directory under {@code runtimeParents}. */
-  static DirectoryInspector open(FileSystem fileSystem, List<Path> runtimeParents)
-      throws IOException {
     Closeable lock = fileSystem.lockDirectory();
     try {
-      return new DirectoryInspector(new ReadErrorRecorder(fileSystem), lock, runtimeParents);
+      return new DirectoryInspector(new ReadErrorRecorder(fileSystem), lock);
     } catch (IOException | RuntimeException e) {
       lock.close();
       throw e;
@@ -275,14 +257,15 @@ public final class DirectoryInspector implements Closeable {
     lock.close();
   }
 
-  /** Returns a view of {@code directory} with the file ids of a file system without birth times. */
-  static FileSystem omitBirthTimes(FileSystem directory) {
-    return new ForwardingFileSystem(directory) {
-      @Override
-      public FileId getFileId(String name) throws IOException {
-        return new FileId(super.getFileId(name).inode(), FileId.UNKNOWN_BIRTH_TIME);
-      }
-    };
+  /** Returns whether a watermark on this machine shows the first damage to {@code log}. */
+  private static boolean isBehindWatermark(LogRecovery log, StorageIdentity identity)
+      throws IOException {
+    boolean damagedBefore = log.getDamage() != null;
+    for (FileSystem runtimeDirectory :
+        RuntimeDirectory.openReadableDirectories(RuntimeDirectory.listOfflineParents())) {
+      var _ = new ExternalWatermark(runtimeDirectory, identity).verifyLog(log);
+    }
+    return !damagedBefore && log.getDamage() != null;
   }
 
   /** Verifies the files that consist of a header, if they exist. */

@@ -1,6 +1,5 @@
 package io.sunlog.node.storage;
 
-import io.sunlog.core.disk.LostState;
 import io.sunlog.core.disk.RecoveredState;
 import io.sunlog.core.disk.SnapshotReader;
 import io.sunlog.core.log.IndexSet;
@@ -43,30 +42,23 @@ final class DirectoryRecovery {
     this.names = fileSystem.listFiles();
   }
 
-  Result recoverDirectory(StorageOptions options, SnapshotReader reader, ExternalMark externalMark)
+  Result recoverDirectory(
+      StorageOptions options, SnapshotReader reader, ExternalWatermark watermark)
       throws IOException {
     boolean identityValid = names.contains(FileKind.IDENTITY.getName()) && records.verifyIdentity();
     SnapshotDescriptor snapshot = findNewestSnapshot();
     LogPosition position = snapshot == null ? LogPosition.ORIGIN : snapshot.position();
     boolean snapshotDamaged = !findings.isEmpty();
     LogRecovery log = scanLog(fileSystem, records.computeFingerprint(), position, snapshotDamaged);
-    LogPosition highestMarkedPosition = externalMark.findHighestPosition();
-    LostState lostState = identityValid ? externalMark.verifyLog(log) : null;
+    ExternalWatermark.Verdict verdict = watermark.verifyLog(log);
     findings.addAll(findLogDamage(fileSystem, log, identityValid, snapshot != null));
     boolean lostEntries =
         snapshotDamaged || log.getDamage() != null || (!findings.isEmpty() && !log.hasCheckpoint());
     boolean onlyShortened =
         log.isOnlyShortened() && findings.size() == 1 && !names.contains(FileKind.DAMAGE.getName());
     int version = identityValid ? records.readIdentityVersion() : 0;
-    // A damaged, new or restored directory does not vote on its own state anyway.
-    String replacementEvidence =
-        findings.isEmpty() && log.getMetadata() != null ? externalMark.findCopyEvidence() : null;
     CopyDetector copyDetector =
-        new CopyDetector(
-            fileSystem,
-            version >= CopyDetector.FIRST_FORMAT_VERSION,
-            log.getTail(),
-            replacementEvidence);
+        new CopyDetector(fileSystem, version >= CopyDetector.FIRST_FORMAT_VERSION, log.getTail());
 
     if (snapshot != null) {
       snapshots.readContent(snapshot, reader);
@@ -126,17 +118,12 @@ final class DirectoryRecovery {
       } else if (version < FileKind.FORMAT_VERSION) {
         records.raiseIdentityVersion();
       }
-      externalMark.preserveUnreachedMarks(records);
 
-      if (replacementEvidence == null) {
-        externalMark.acknowledgeEvidence();
-      }
-      externalMark.startRecording(writer);
       RecoveredState state =
           new RecoveredState(
               damage,
               copyDetector.getEvidence(),
-              onlyShortened ? lostState : null,
+              onlyShortened ? verdict.lostState() : null,
               lostEntries || lostEntriesEarlier,
               writer.getMetadata(),
               snapshot,
@@ -146,7 +133,7 @@ final class DirectoryRecovery {
               log.getEntries(),
               CommitPositionFile.readPosition(fileSystem),
               detachedFeed.getUntriedIndexes(),
-              highestMarkedPosition,
+              verdict.valid(),
               FormationIdFile.readId(fileSystem));
       return new Result(
           state,

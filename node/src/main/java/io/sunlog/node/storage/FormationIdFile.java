@@ -36,8 +36,7 @@ final class FormationIdFile {
    * disk can still change its id.
    */
   void recordMetadata(byte @Nullable [] encodedMetadata) throws IOException {
-    Metadata metadata =
-        encodedMetadata == null ? null : PromiseDetector.tryDecodeMetadata(encodedMetadata);
+    Metadata metadata = encodedMetadata == null ? null : tryDecodeMetadata(encodedMetadata);
     if (metadata == null
         || metadata.getGeneration() == 0
         || metadata.getLastCommittedTerm() == 0
@@ -49,5 +48,13 @@ final class FormationIdFile {
       file.publishAs(NAME);
     }
     storedId = metadata.getFormationId();
+  }
+
+  private static @Nullable Metadata tryDecodeMetadata(byte[] encodedMetadata) {
+    try {
+      return Metadata.decodeMetadata(encodedMetadata);
+    } catch (IllegalStateException | NegativeArraySizeException e) {
+      return null;
+    }
   }
 }

@@ -135,27 +135,13 @@ final class LogRecovery {
     return reached;
   }
 
-  /**
-   * Like {@link #requireTail}, for the last entry. A log from a history that an earlier rollback
-   * abandoned can have more bytes and fewer entries.
-   */
-  boolean requirePosition(LogPosition position, String source) {
-    boolean reached = tailSegment == 0 || hasReachedPosition(position);
-    if (!reached) {
-      reportRollback(
-          source,
-          "it had reached index %d of term %d".formatted(position.index(), position.term()));
-    }
-    return reached;
-  }
-
-  boolean hasReachedTail(LogWriter.Tail tail) {
+  private boolean hasReachedTail(LogWriter.Tail tail) {
     return tail.segment() < tailSegment
         || (tail.segment() == tailSegment && tail.offset() <= tailOffset);
   }
 
-  boolean hasReachedPosition(LogPosition position) {
-    return !position.isAfter(highestPosition);
+  LogPosition getHighestPosition() {
+    return highestPosition;
   }
 
   void reportRollback(String source, String evidence) {

@@ -29,8 +29,7 @@ public final class Storage implements Closeable {
   private final Closeable lock;
   private final DirectoryRecords directoryRecords;
   private final CopyDetector copyDetector;
-  private final ExternalMark externalMark;
-  private final PromiseDetector promiseDetector;
+  private final ExternalWatermark watermark;
   private final CommitPositionFile commitPositionFile;
   private final FormationIdFile formationIdFile;
   private final SnapshotStore snapshots;
@@ -43,7 +42,6 @@ public final class Storage implements Closeable {
   private @Nullable RecoveredState recoveredState;
   private boolean hasDamageFile;
   private @Nullable LogPosition deferredReset;
-  private boolean promiseRecorded;
   private @Nullable FeedSizeLimit feedSizeLimit;
   private volatile @Nullable Exception failure;
 
@@ -52,11 +50,10 @@ public final class Storage implements Closeable {
       Closeable lock,
       DirectoryRecords directoryRecords,
       SnapshotStore snapshots,
-      ExternalMark externalMark,
+      ExternalWatermark watermark,
       DirectoryRecovery.Result recovered,
       StorageOptions options) {
-    this.externalMark = externalMark;
-    this.promiseDetector = new PromiseDetector(recovered.state().metadata());
+    this.watermark = watermark;
     this.fileSystem = fileSystem;
     this.commitPositionFile = new CommitPositionFile(fileSystem);
     this.formationIdFile = new FormationIdFile(fileSystem, recovered.state().formationId());
@@ -86,17 +83,13 @@ public final class Storage implements Closeable {
       StorageOptions options,
       SnapshotReader snapshotReader)
       throws IOException {
-    return open(fileSystem, null, null, identity, options, snapshotReader);
+    return open(fileSystem, null, identity, options, snapshotReader);
   }
 
-  /**
-   * Also keeps the directory's {@link ExternalMark} in {@code runtimeDirectory}, unless that is
-   * null. {@code peerAddress} identifies the replica on this machine if its data path changes.
-   */
+  /** Also keeps the {@link ExternalWatermark} in {@code runtimeDirectory}, unless that is null. */
   public static Storage open(
       FileSystem fileSystem,
       @Nullable FileSystem runtimeDirectory,
-      @Nullable String peerAddress,
       StorageIdentity identity,
       StorageOptions options,
       SnapshotReader snapshotReader)
@@ -105,12 +98,11 @@ public final class Storage implements Closeable {
     try {
       DirectoryRecords records = new DirectoryRecords(fileSystem, identity);
       SnapshotStore snapshots = new SnapshotStore(fileSystem);
-      ExternalMark externalMark =
-          new ExternalMark(fileSystem, identity, runtimeDirectory, peerAddress);
+      ExternalWatermark watermark = new ExternalWatermark(runtimeDirectory, identity);
       DirectoryRecovery.Result recovered =
           new DirectoryRecovery(fileSystem, records, snapshots)
-              .recoverDirectory(options, snapshotReader, externalMark);
-      return new Storage(fileSystem, lock, records, snapshots, externalMark, recovered, options);
+              .recoverDirectory(options, snapshotReader, watermark);
+      return new Storage(fileSystem, lock, records, snapshots, watermark, recovered, options);
     } catch (IOException e) {
       lock.close();
       throw isDiskFull(e) || fileSystem.isVolumeFull() ? describeFailure(fileSystem, e) : e;
@@ -239,7 +231,7 @@ public final class Storage implements Closeable {
   public void close() throws IOException {
     try (lock;
         snapshots;
-        externalMark;
+        watermark;
         commitPositionFile;
         feed) {
       logWriter.close();
@@ -309,20 +301,15 @@ public final class Storage implements Closeable {
     }
 
     logWriter.writeBatch(writes);
-    externalMark.recordTail(logWriter.getTail());
-    if (!promiseRecorded && writes.stream().anyMatch(promiseDetector::permitsPromise)) {
-      externalMark.recordPromise();
-      promiseRecorded = true;
-    }
+    boolean metadataChanged = writes.stream().anyMatch(write -> write.metadata() != null);
+    watermark.recordWrite(logWriter, metadataChanged);
     for (DiskRequest.Write write : writes) {
       formationIdFile.recordMetadata(write.metadata());
     }
-    if ((!hasDamageFile && copyDetector.getEvidence() == null)
-        || writes.stream().allMatch(write -> write.metadata() == null)) {
+    if ((!hasDamageFile && copyDetector.getEvidence() == null) || !metadataChanged) {
       return;
     }
     copyDetector.acknowledgeCopy(logWriter.getTail());
-    externalMark.acknowledgeEvidence();
     if (hasDamageFile) {
       directoryRecords.deleteDamage();
       hasDamageFile = false;
@@ -374,6 +361,9 @@ public final class Storage implements Closeable {
   }
 
   private static IOException describeFailure(FileSystem fileSystem, Exception cause) {
+    if (cause instanceof ExternalWatermark.UnusableException unusable) {
+      return unusable;
+    }
     String directory = fileSystem.getPath("");
     String fullMessage =
         "the disk of data directory " + directory + " is full; free space and restart";

@@ -38,8 +38,6 @@ public final class SimulatedReplica {
   private final Set<DiskRequest.Queue> hungQueues = EnumSet.noneOf(DiskRequest.Queue.class);
   private MemoryFileSystem fileSystem;
   private MemoryFileSystem runtimeDirectory = new MemoryFileSystem(0);
-  private boolean runtimeDirectoryUsable = true;
-  private String hostName = "simulated";
   private @Nullable ReplicaProcess process;
   private @Nullable String stopReason;
   private @Nullable TuningPolicy configuredPolicy;
@@ -179,8 +177,7 @@ public final class SimulatedReplica {
       Storage storage =
           Storage.open(
               fileSystem,
-              runtimeDirectoryUsable ? runtimeDirectory : null,
-              hostName + ":" + index,
+              runtimeDirectory,
               new StorageIdentity(Environment.CLUSTER_ID, environment.membership.getId(index)),
               new StorageOptions(
                   options.segmentBytes,
@@ -311,17 +308,16 @@ public final class SimulatedReplica {
 
   /** Ends the process, and returns its volume to {@code backup} while the machine keeps running. */
   public void rollBackVolume(MemoryFileSystem backup) {
-    boolean hasMark = process != null && hasSameIdentityFile(backup);
     killProcess();
     traceFault("block-level rollback without a reboot");
     fileSystem = backup.copy();
     diskMonitor.observeAlteration(
-        hasMark ? Alteration.ROLLBACK_UNDER_MARK : Alteration.BLOCK_LEVEL_ROLLBACK);
+        hasWatermark() ? Alteration.ROLLBACK_UNDER_MARK : Alteration.BLOCK_LEVEL_ROLLBACK);
   }
 
-  private boolean hasSameIdentityFile(MemoryFileSystem backup) {
+  private boolean hasWatermark() {
     try {
-      return backup.copy().getFileId("identity").equals(fileSystem.copy().getFileId("identity"));
+      return runtimeDirectory.listFiles().stream().anyMatch(name -> !name.endsWith(".tmp"));
     } catch (IOException e) {
       return false;
     }
@@ -333,16 +329,6 @@ public final class SimulatedReplica {
 
   public void setRuntimeDirectory(MemoryFileSystem runtimeDirectory) {
     this.runtimeDirectory = runtimeDirectory;
-  }
-
-  /** Sets whether later starts can open the runtime directory. */
-  public void setRuntimeDirectoryUsable(boolean usable) {
-    runtimeDirectoryUsable = usable;
-  }
-
-  /** Changes the listen address that later starts pass to their storage. */
-  public void setHostName(String hostName) {
-    this.hostName = hostName;
   }
 
   private void clearRuntimeDirectory() {

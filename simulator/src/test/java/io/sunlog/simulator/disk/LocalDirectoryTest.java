@@ -6,9 +6,7 @@ import io.sunlog.core.disk.DiskRequest;
 import io.sunlog.core.log.IndexSet;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.node.storage.DirectoryInspector;
-import io.sunlog.node.storage.FileSystem;
 import io.sunlog.node.storage.LocalFileSystem;
-import io.sunlog.node.storage.RuntimeDirectory;
 import io.sunlog.node.storage.Storage;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,7 +15,6 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -80,36 +77,10 @@ class LocalDirectoryTest {
   }
 
   @Test
-  void inspectionReportsTheLossOfTheLastFrameBeforeAKill() throws IOException {
-    loseLastFrameBeforeKill(RuntimeDirectory.openDefault());
-    deleteSyncedTail();
-
-    assertThat(findDamage()).singleElement().asString().contains("the log ends here");
-    directory = Files.move(directory, root.resolve("renamed"));
-    assertThat(findDamage()).singleElement().asString().contains("the log ends here");
-  }
-
-  @Test
   void inspectionReportsTheLossOfTheLastFrameWithoutTheMark() throws IOException {
-    loseLastFrameBeforeKill(null);
+    loseLastFrameBeforeKill();
 
     assertThat(findDamage()).isNotEmpty();
-  }
-
-  @Test
-  void volumeSnapshotThatIsMountedBesideItsDirectoryIsNotDamaged() throws IOException {
-    loseLastFrameBeforeKill(RuntimeDirectory.openDefault());
-    deleteSyncedTail();
-    Path mountPoint = Files.createDirectory(root.resolve("mounted"));
-    try (Stream<Path> paths = Files.list(directory)) {
-      for (Path path : paths.toList()) {
-        // A hard link keeps the inode and the birth time, as a volume snapshot does.
-        Files.createLink(mountPoint.resolve(path.getFileName()), path);
-      }
-    }
-    directory = mountPoint;
-
-    assertThat(findDamage()).isEmpty();
   }
 
   /** A rollback of the whole volume leaves no later tail in this file either. */
@@ -117,7 +88,7 @@ class LocalDirectoryTest {
     Files.delete(directory.resolve("synced-tail"));
   }
 
-  private void loseLastFrameBeforeKill(@Nullable FileSystem runtimeDirectory) throws IOException {
+  private void loseLastFrameBeforeKill() throws IOException {
     Path segment = directory.resolve("log-0000000000000000001");
     // Metadata of version 1, for one replica.
     byte[] metadata = Arrays.copyOf(new byte[] {1, 1}, 84);
@@ -127,8 +98,6 @@ class LocalDirectoryTest {
     try (Storage storage =
         Storage.open(
             LocalFileSystem.open(directory),
-            runtimeDirectory,
-            null,
             StorageFixture.IDENTITY,
             StorageFixture.createOptions(4096),
             _ -> {})) {

@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class CopiedDirectoryTest extends RollbackScenario {
   @Test
   void copyDoesNotVoteHoweverLongTheHoldersAreDown() {
-    restartSeoulWithoutSale(SimulatedReplica::restoreFiles);
+    restartSeoulWithoutSale(CopiedDirectoryTest::restoreOnNewMachine);
     applyToReplicas(SimulatedReplica::killProcess, TOKYO_1, TOKYO_2);
     cluster.runFor(ofSeconds(8));
     getReplica(SEOUL).restartProcess();
@@ -34,7 +34,7 @@ class CopiedDirectoryTest extends RollbackScenario {
 
   @Test
   void copyVotesForNoShorterLogAfterTheVerifyingHoldersFail() {
-    restartLeaderWithoutSale(SimulatedReplica::restoreFiles);
+    restartLeaderWithoutSale(CopiedDirectoryTest::restoreOnNewMachine);
     cluster.awaitEvent(DISK_VOUCHED_FOR);
 
     applyToReplicas(SimulatedReplica::killProcess, TOKYO_2, SEOUL);
@@ -92,6 +92,12 @@ class CopiedDirectoryTest extends RollbackScenario {
     assertWritesResume(getReplicasExcept(TOKYO_1, TOKYO_2));
     assertThat(getEvents(DISK_COPY_DETECTED)).hasSize(REPLICA_COUNT - lostCount);
     assertSaleSurvives();
+  }
+
+  /** No watermark shows that {@code backup} is old. */
+  private static void restoreOnNewMachine(SimulatedReplica replica, MemoryFileSystem backup) {
+    replica.losePower();
+    replica.restoreFiles(backup);
   }
 
   private static void moveToNewVolume(SimulatedReplica replica) {

@@ -1,6 +1,7 @@
 package io.sunlog.simulator.scenario;
 
 import static io.sunlog.core.context.ProtocolEvent.DISK_COPY_DETECTED;
+import static io.sunlog.core.context.ProtocolEvent.DISK_FLAGGED;
 import static io.sunlog.core.context.ProtocolEvent.DISK_VOUCHED_FOR;
 import static io.sunlog.core.context.ProtocolEvent.REJOINED;
 import static io.sunlog.simulator.scenario.Messages.hasType;
@@ -46,9 +47,9 @@ class IntermediateStartTest extends CrashedHoldersScenario {
     assertSaleSurvives();
   }
 
-  /** The promotion is durable, but the runtime directory still names the first volume's mark. */
+  /** The promotion is durable, but the watermark is still that of the first volume. */
   @Test
-  void saleSurvivesTheFirstVolumeAfterAKillBetweenARejoinAndItsLatestMark() {
+  void saleSurvivesTheFirstVolumeAfterAKillBetweenARejoinAndItsWatermark() {
     startCluster();
     SimulatedReplica seoul = getReplica(SEOUL);
     seoul.killProcess();
@@ -61,14 +62,14 @@ class IntermediateStartTest extends CrashedHoldersScenario {
     seoul.setRuntimeDirectory(marksBeforeRejoin);
     seoul.startProcess();
     cluster.runFor(ofSeconds(5));
-    assertThat(getReporters(DISK_COPY_DETECTED)).containsExactly(SEOUL);
+    int earlierReportCount = getReporters(DISK_FLAGGED).size();
     sellSeatAndKillHolders();
 
     seoul.rollBackVolume(firstVolume);
     seoul.startProcess();
     cluster.runFor(ofSeconds(10));
 
-    assertThat(getReporters(DISK_COPY_DETECTED)).containsExactly(SEOUL, SEOUL);
+    assertThat(getReporters(DISK_FLAGGED)).hasSize(earlierReportCount + 1).endsWith(SEOUL);
     assertNoReadIsAnswered(SEOUL, LONDON_1);
     assertSaleSurvives();
   }

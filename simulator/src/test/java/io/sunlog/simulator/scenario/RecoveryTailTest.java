@@ -82,13 +82,12 @@ class RecoveryTailTest extends Scenario {
   }
 
   @Test
-  void sixSurvivorsWithoutRuntimeDirectoriesKeepTheSaleThatOneHolds() {
+  void sixSurvivorsWithoutWatermarksKeepTheSaleThatOneHolds() {
     startCluster();
     cluster.runFor(ofSeconds(2));
     network.isolateReplicas(TOKYO_1, TOKYO_2, SEOUL);
     sellSeat(TOKYO_1, SEAT);
     applyToReplicas(SimulatedReplica::losePower, getAllReplicas());
-    applyToReplicas(replica -> replica.setRuntimeDirectoryUsable(false), getAllReplicas());
     replaceDisks(TOKYO_1, TOKYO_2, VIRGINIA_2);
     applyToReplicas(
         SimulatedReplica::startProcess, getReplicasExcept(TOKYO_1, TOKYO_2, VIRGINIA_2));

@@ -7,6 +7,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import io.sunlog.simulator.disk.MemoryFileSystem;
 import org.junit.jupiter.api.Test;
@@ -23,6 +24,14 @@ class VolumeRollbackTest extends CrashedHoldersScenario {
     OLD_COPY,
     ROLLBACK,
     ROLLBACK_WITH_REBOOT
+  }
+
+  enum WatermarkFault {
+    WRITES_FAIL,
+    FSYNC_FAILS,
+    ALL_OPERATIONS_FAIL,
+    UNREADABLE_AT_START,
+    EMPTY_AND_UNWRITABLE_AT_START
   }
 
   @Test
@@ -179,165 +188,113 @@ class VolumeRollbackTest extends CrashedHoldersScenario {
     assertSaleSurvives();
   }
 
-  /** The snapshot passes the mark of its own identity file. */
   @Test
   void saleSurvivesASnapshotFromBeforeAWipe() {
     assertSaleSurvivesEarlierDirectory(false, false);
   }
 
-  /** The snapshot's identity file has no mark. */
   @Test
   void saleSurvivesASnapshotFromBeforeARebootAndAWipe() {
     assertSaleSurvivesEarlierDirectory(true, false);
   }
 
-  @Test
-  void saleSurvivesARollbackWhileWritesOfTheMarkFail() {
+  /** seoul-1 would be the third holder, and nothing could expose the rollback that follows. */
+  @ParameterizedTest
+  @EnumSource
+  void replicaThatCannotKeepItsWatermarkAcknowledgesNoSale(WatermarkFault fault) {
     startCluster();
-    MemoryFileSystem runtimeDirectory = getReplica(SEOUL).getRuntimeDirectory();
-    // The next write succeeds. Its fsync and all later operations throw an IOException.
-    runtimeDirectory.scheduleCrash(1);
-    sellSeat(TOKYO_1, OTHER_SEAT);
-    cluster.runFor(ofSeconds(1));
-    sellSeatAndKillHolders();
-    runtimeDirectory.killProcess();
+    SimulatedReplica seoul = getReplica(SEOUL);
+    backup = seoul.copyDisk();
+    MemoryFileSystem unchangedWatermarks = seoul.getRuntimeDirectory().copy();
+    injectFault(seoul, fault);
+    network.isolateReplicas(TOKYO_1, TOKYO_2, SEOUL);
 
-    getReplica(SEOUL).rollBackVolume(backup);
-    getReplica(SEOUL).startProcess();
-
-    assertThatCode(this::assertClusterWaitsForHolder).doesNotThrowAnyException();
-  }
-
-  @Test
-  void saleSurvivesASnapshotFromBeforeTheFirstFailedWriteOfTheMark() {
-    startCluster();
-    getReplica(SEOUL).getRuntimeDirectory().setWritesFailing(true);
-    sellSeatAndKillHolders();
-    getReplica(SEOUL).getRuntimeDirectory().setWritesFailing(false);
-
-    getReplica(SEOUL).rollBackVolume(backup);
-    getReplica(SEOUL).startProcess();
-
-    assertThatCode(this::assertClusterWaitsForHolder).doesNotThrowAnyException();
-  }
-
-  @Test
-  @ExpectedToFail(value = "LOSS-35", withExceptions = AssertionError.class)
-  void saleSurvivesIfTheRuntimeDirectoryAcceptsNoChangeBetweenSnapshotAndRollback() {
-    startCluster();
-    MemoryFileSystem unchangedMarks = getReplica(SEOUL).getRuntimeDirectory().copy();
-    getReplica(SEOUL).getRuntimeDirectory().scheduleCrash(0);
-    sellSeatAndKillHolders();
-    getReplica(SEOUL).setRuntimeDirectory(unchangedMarks);
-
-    getReplica(SEOUL).rollBackVolume(backup);
-    getReplica(SEOUL).startProcess();
-
-    assertThatCode(this::assertClusterWaitsForHolder).doesNotThrowAnyException();
-  }
-
-  @Test
-  @ExpectedToFail(value = "LOSS-35", withExceptions = AssertionError.class)
-  void saleSurvivesIfTheRuntimeDirectoryCannotBeOpened() {
-    assertSaleSurvivesRunWithoutMark(false);
-  }
-
-  @Test
-  @ExpectedToFail(value = "LOSS-35", withExceptions = AssertionError.class)
-  void saleSurvivesIfTheRuntimeDirectoryOpensOnlyAfterTheRollback() {
-    assertSaleSurvivesRunWithoutMark(true);
-  }
-
-  private void assertSaleSurvivesRunWithoutMark(boolean opensAfterRollback) {
-    startCluster();
-    getReplica(SEOUL).setRuntimeDirectoryUsable(false);
-    getReplica(SEOUL).restartProcess();
+    Call sale = submitOrder(TOKYO_1, SEAT);
     cluster.runFor(ofSeconds(3));
-    sellSeatAndKillHolders();
 
-    getReplica(SEOUL).rollBackVolume(backup);
-    getReplica(SEOUL).setRuntimeDirectoryUsable(opensAfterRollback);
-    getReplica(SEOUL).startProcess();
-
-    assertThatCode(this::assertClusterWaitsForHolder).doesNotThrowAnyException();
+    assertThat(sale.isOk()).isFalse();
+    assertThat(seoul.isRunning()).isFalse();
+    assertThat(seoul.getStopReason()).startsWith("cannot keep the rollback watermark");
+    applyToReplicas(SimulatedReplica::killProcess, TOKYO_1, TOKYO_2);
+    network.healAllLinks();
+    seoul.setRuntimeDirectory(unchangedWatermarks);
+    seoul.rollBackVolume(backup);
+    seoul.startProcess();
+    assertWritesResume(getReplicasExcept(TOKYO_1, TOKYO_2));
+    healAndCheckHistory();
   }
 
-  @Test
-  void sevenReplicasResumeWritesAfterARestartWithoutARuntimeDirectory() {
-    startCluster();
-    sellSeat(TOKYO_1, SEAT);
-    cluster.runFor(ofSeconds(2));
-    applyToReplicas(SimulatedReplica::killProcess, TOKYO_2, SEOUL);
-
-    getReplica(TOKYO_1).setRuntimeDirectoryUsable(false);
-    getReplica(TOKYO_1).restartProcess();
-
-    assertWritesResume(getReplicasExcept(TOKYO_2, SEOUL));
-  }
-
-  @Test
-  @ExpectedToFail(value = "HANG-96", withExceptions = AssertionError.class)
-  void sevenReplicasResumeWritesAfterARejoinWithoutTheFailedRuntimeDirectory() {
-    rejoinWithoutFailedRuntimeDirectory();
+  @ParameterizedTest
+  @EnumSource
+  void sevenReplicasResumeWritesAfterAFailedRuntimeDirectoryIsReplaced(WatermarkFault fault) {
+    replaceFailedRuntimeDirectory(fault);
     applyToReplicas(SimulatedReplica::killProcess, TOKYO_1, TOKYO_2);
 
     getReplica(SEOUL).restartProcess();
 
-    assertThatCode(() -> assertWritesResume(getReplicasExcept(TOKYO_1, TOKYO_2)))
-        .doesNotThrowAnyException();
+    assertWritesResume(getReplicasExcept(TOKYO_1, TOKYO_2));
   }
 
-  /** The last start has the same inputs as that of HANG-96. */
-  @Test
-  void saleSurvivesARollbackAfterARejoinWithoutTheFailedRuntimeDirectory() {
-    rejoinWithoutFailedRuntimeDirectory();
-    cluster.runFor(ofSeconds(3));
+  @ParameterizedTest
+  @EnumSource
+  void saleSurvivesARollbackAfterAFailedRuntimeDirectoryIsReplaced(WatermarkFault fault) {
+    replaceFailedRuntimeDirectory(fault);
     sellSeatAndKillHolders();
 
     getReplica(SEOUL).rollBackVolume(backup);
     getReplica(SEOUL).startProcess();
 
-    assertThatCode(this::assertClusterWaitsForHolder).doesNotThrowAnyException();
+    assertClusterWaitsForHolder();
   }
 
-  private void rejoinWithoutFailedRuntimeDirectory() {
+  @Test
+  void writesResumeAfterTheRuntimeDirectoriesOfAllReplicasAreRepaired() {
     startCluster();
-    getReplica(SEOUL).getRuntimeDirectory().setWritesFailing(true);
-    sellSeat(TOKYO_1, SEAT + 5);
-    cluster.runFor(ofSeconds(1));
-    getReplica(SEOUL).setRuntimeDirectoryUsable(false);
-    getReplica(SEOUL).restartProcess();
+    sellSeat(TOKYO_1, SEAT);
+    applyToReplicas(replica -> injectFault(replica, WatermarkFault.WRITES_FAIL), getAllReplicas());
+    Call refusedSale = submitOrder(TOKYO_1, OTHER_SEAT);
+    cluster.runFor(ofSeconds(10));
+    assertThat(refusedSale.isOk()).isFalse();
+
+    applyToReplicas(
+        replica -> replica.getRuntimeDirectory().setWritesFailing(false), getAllReplicas());
+    applyToReplicas(SimulatedReplica::restartProcess, getAllReplicas());
+
+    assertWritesResume(getAllReplicas());
+    assertThat(getReporters(DISK_FLAGGED)).isEmpty();
+    assertSaleSurvives();
+  }
+
+  private void replaceFailedRuntimeDirectory(WatermarkFault fault) {
+    startCluster();
+    SimulatedReplica seoul = getReplica(SEOUL);
+    injectFault(seoul, fault);
+    sellSeat(TOKYO_1, OTHER_SEAT);
+    cluster.runFor(ofSeconds(3));
+    assertThat(seoul.isRunning()).isFalse();
+    seoul.setRuntimeDirectory(new MemoryFileSystem(0));
+    seoul.startProcess();
     assertWritesResume(SEOUL);
     cluster.runFor(ofSeconds(10));
   }
 
-  @Test
-  void writesResumeAfterRestartsWithoutRuntimeDirectories() {
-    startCluster();
-    sellSeat(TOKYO_1, SEAT);
-    applyToReplicas(replica -> replica.setRuntimeDirectoryUsable(false), getAllReplicas());
-
-    assertWritesResumeAfterRestarts();
-  }
-
-  @Test
-  void writesResumeAfterRestartsWhileWritesOfAllMarksFail() {
-    startCluster();
-    applyToReplicas(
-        replica -> replica.getRuntimeDirectory().setWritesFailing(true), getAllReplicas());
-    sellSeat(TOKYO_1, SEAT);
-
-    assertWritesResumeAfterRestarts();
-  }
-
-  private void assertWritesResumeAfterRestarts() {
-    for (int restart = 0; restart < 2; restart++) {
-      applyToReplicas(SimulatedReplica::restartProcess, getAllReplicas());
-      assertWritesResume(getAllReplicas());
+  private void injectFault(SimulatedReplica replica, WatermarkFault fault) {
+    replica.expectFailure();
+    switch (fault) {
+      case WRITES_FAIL -> replica.getRuntimeDirectory().setWritesFailing(true);
+      case FSYNC_FAILS -> replica.getRuntimeDirectory().scheduleSyncFailure(0);
+      case ALL_OPERATIONS_FAIL -> replica.getRuntimeDirectory().scheduleCrash(0);
+      case UNREADABLE_AT_START -> {
+        replica.getRuntimeDirectory().setUnreadableFiles(_ -> true);
+        replica.restartProcess();
+      }
+      case EMPTY_AND_UNWRITABLE_AT_START -> {
+        replica.losePower();
+        replica.getRuntimeDirectory().setWritesFailing(true);
+        replica.startProcess();
+        cluster.runFor(ofSeconds(2));
+      }
     }
-    cluster.runFor(ofSeconds(2));
-    applyToReplicas(SimulatedReplica::killProcess, TOKYO_1, TOKYO_2);
-    assertWritesResume(getReplicasExcept(TOKYO_1, TOKYO_2));
   }
 
   @Test
@@ -351,38 +308,13 @@ class VolumeRollbackTest extends CrashedHoldersScenario {
   }
 
   @Test
-  @ExpectedToFail(value = "LOSS-33", withExceptions = AssertionError.class)
-  void saleSurvivesASnapshotFromBeforeAWipeUnderAnotherPathAndAddress() {
-    sellSeatAndRestoreEarlierDirectory(false, true);
-    getReplica(SEOUL).setHostName("other");
-    getReplica(SEOUL).startProcess();
-
-    assertThatCode(this::assertClusterWaitsForHolder).doesNotThrowAnyException();
-  }
-
-  @Test
   void saleSurvivesAReturnFromACopyUnderAnotherPath() {
-    sellSeatOnCopyAndRestartOriginal("original");
-
-    assertClusterWaitsForHolder();
-  }
-
-  @Test
-  @ExpectedToFail(value = "LOSS-33", withExceptions = AssertionError.class)
-  void saleSurvivesAReturnFromACopyUnderAnotherPathAndAddress() {
-    sellSeatOnCopyAndRestartOriginal("other");
-
-    assertThatCode(this::assertClusterWaitsForHolder).doesNotThrowAnyException();
-  }
-
-  private void sellSeatOnCopyAndRestartOriginal(String copyHostName) {
     startCluster();
     SimulatedReplica seoul = getReplica(SEOUL);
     seoul.killProcess();
     MemoryFileSystem original = seoul.copyDisk();
     seoul.restoreFiles(original);
     seoul.getFileSystem().setDirectoryPath("memory:/copy/");
-    seoul.setHostName(copyHostName);
     seoul.startProcess();
     cluster.awaitEvent(DISK_VOUCHED_FOR);
     // Only the other two holders learn the next mark of the copy.
@@ -393,8 +325,9 @@ class VolumeRollbackTest extends CrashedHoldersScenario {
     sellSeatAndKillHolders();
 
     seoul.rollBackVolume(original);
-    seoul.setHostName("original");
     seoul.startProcess();
+
+    assertClusterWaitsForHolder();
   }
 
   private void assertSaleSurvivesEarlierDirectory(boolean reboots, boolean changesPath) {

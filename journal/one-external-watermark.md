@@ -1,0 +1,48 @@
+# One external watermark (LOSS-33, LOSS-35, LOSS-53, HANG-96)
+
+**Problem.** The mark outside the data volume held a byte offset of the log, which means something only within one directory. So it was keyed by the inode
+and birth time of `identity`, and two more files, keyed by path and listen address, guessed which directory was the current one. A replica that could not
+write it went on, and left `outdated-mark` behind. Five classes of about 930 lines had five open rows, each with a failing test:
+
+| Row | Cause |
+|---|---|
+| LOSS-33 | Another path and address selected no file |
+| LOSS-35, twice | Writes were acknowledged that no mark covered |
+| HANG-96 | `outdated-mark` could not be deleted safely |
+| LOSS-53 | The inspection guessed from the path whose mark it had found |
+
+## Decision
+
+- The watermark holds the metadata and the last log position. Those compare across directories: a wiped disk that has rejoined has a later rejoin entry
+  than every earlier directory. A directory is behind if its position, its term, or the value that peers compare is lower.
+- Only a voter writes it. That one rule replaces `PromiseDetector`, the retirement of marks, and the replacement of `identity` by a start that must not lower a mark.
+- A failed read or write stops the replica, like one of the data directory.
+- Two slots replace the second copy within a sector, and hold the whole acknowledged state after a torn write.
+
+## Options
+
+These were judged by reasoning, unless a test is named.
+
+| Option | Result |
+|---|---|
+| A random token in each directory, with byte offsets | Needs a new token at each doubtful start, which is the old scheme with another key |
+| Learners write it too | A start on an old snapshot erases the evidence, and one on a copy makes the intact volume look old (HANG-78). Planted bug `learner-writes-watermark` |
+| The log id and the replica id as the whole key | A log id derives from the cluster id unless it is configured, as in every older configuration and embedded program. Two such clusters on one machine would flag each other, so the key has the bootstrap's random id too |
+| The current epoch in the key | A directory from before a recovery would pass its own old watermark |
+| Run as a learner while the watermark fails | Needs a new state in the core, and such a replica counts as failed anyway. A stop is what an operator's monitoring already notices |
+| Fall back to the temporary directory if `/dev/shm` is not writable, as before | A later start would read the other directory, and miss the watermark. The choice now depends only on whether `/dev/shm` exists |
+| Read the marks of 30b2e9ac at the upgrade | Keeps the inode code for one start. That start now has the evidence of one after a reboot, and all peers check it in a coordinated restart |
+| Refuse the start if the file is corrupt | Needs an operator. Reporting damage is as safe, and a rejoin repairs it |
+| Ignore a volume snapshot beside its directory in the inspection, as before | That guess was LOSS-53. The message now says how to read an older copy on purpose |
+
+## Costs
+
+- A clone of a cluster and a replica that has moved to a copy leave the same records, so ending LOSS-33 brings back the first half of
+  [LOSS-51](loss-51-rejoin-in-clone-makes-original-a-copy.md): a clone that shares the runtime directory flags the original. It needs its own.
+  The tests that extract one fixture several times needed that too.
+- An older file copy on the same machine is now damaged, and no longer only a copy. So it needs a rejoin, where replies from all peers sufficed.
+  Two tests of `CopiedDirectoryTest` failed for that reason, and now restore the copy after a reboot, where the inode check is still the only local evidence.
+- A full or failed runtime directory stops a replica that used to keep running.
+- A stopped replica loses its watermark once 1,024 others have been written on its machine.
+
+`CopyDetector` keeps its inode check, and `RollbackRepair` its conditions: a watermark is still only a lower bound after a run on another machine.

@@ -1,0 +1,209 @@
+package io.sunlog.node.storage;
+
+import static io.sunlog.core.support.Invariants.checkInvariant;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.sunlog.core.disk.LostState;
+import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.state.Metadata;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.util.Objects;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a voter's last durable metadata and log position in a {@link RuntimeDirectory}, where a
+ * rollback of the data volume does not change them.
+ *
+ * <p>Only a voter writes the file, before each acknowledgement. A learner has promised nothing, so
+ * a start on an empty, copied or old directory leaves the evidence intact. The file has two slots,
+ * which are written in turn, so a torn write leaves the last acknowledged state.
+ */
+final class ExternalWatermark implements Closeable {
+  static final String NAME_PREFIX = "watermark-";
+  static final int SLOT_BYTES = 8 << 10;
+
+  private static final int FIELD_BYTES = 3 * Long.BYTES;
+  private static final int MAX_LABEL_LENGTH = 64;
+
+  /** A failure of the runtime directory, and not of the data directory. */
+  static final class UnusableException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    UnusableException(String path, IOException cause) {
+      super(
+          ("cannot keep the rollback watermark in %s, so this replica can acknowledge nothing;"
+               + " repair that, or set %s to a writable directory outside the data volume: %s")
+              .formatted(path, RuntimeDirectory.VARIABLE_NAME, cause),
+          cause);
+    }
+  }
+
+  /**
+   * The result of {@link #verifyLog}.
+   *
+   * @param valid whether a watermark exists, and the directory has reached it
+   * @param lostState the watermark's state if the directory is behind it
+   */
+  record Verdict(boolean valid, @Nullable LostState lostState) {
+    static final Verdict UNKNOWN = new Verdict(false, null);
+  }
+
+  private record Slot(long sequence, LostState state) {}
+
+  private final @Nullable FileSystem directory;
+  private final StorageIdentity identity;
+  private final ByteBuffer buffer = ByteBuffer.allocate(SLOT_BYTES);
+
+  /** Null until this start has become a voter. */
+  private FileSystem.@Nullable File file;
+
+  private String fileName = "";
+  private long sequence;
+
+  /** {@code directory} is null only if no replica acknowledges the writes, as in a restore. */
+  ExternalWatermark(@Nullable FileSystem directory, StorageIdentity identity) {
+    this.directory = directory;
+    this.identity = identity;
+  }
+
+  /** Reports damage to {@code log} if it is behind the watermark, or that is corrupt. */
+  Verdict verifyLog(LogRecovery log) throws UnusableException {
+    byte[] storedMetadata = log.getMetadata();
+    if (directory == null || storedMetadata == null) {
+      return Verdict.UNKNOWN;
+    }
+    Metadata metadata = Metadata.decodeMetadata(storedMetadata);
+    if (metadata.isFlagged()) {
+      return Verdict.UNKNOWN;
+    }
+    String name = computeName(metadata);
+    String path = directory.getPath(name);
+    Slot slot;
+    try (FileSystem.File existing = directory.openFile(name)) {
+      slot = readNewestSlot(existing);
+    } catch (NoSuchFileException _) {
+      // The machine has restarted, or the replica has not voted on it.
+      return Verdict.UNKNOWN;
+    } catch (IOException e) {
+      throw new UnusableException(path, e);
+    }
+    if (slot == null) {
+      log.reportRollback(path, "nothing, because it is corrupt");
+      return Verdict.UNKNOWN;
+    }
+    LogPosition position = slot.state().lastPosition();
+    Metadata marked = Metadata.decodeMetadata(slot.state().metadata());
+    if (!position.isAfter(log.getHighestPosition())
+        && metadata.getTerm() >= marked.getTerm()
+        && !marked.getMark(position).isAfter(metadata.getMark(log.getHighestPosition()))) {
+      return new Verdict(true, null);
+    }
+    log.reportRollback(
+        path,
+        "this replica had reached index %d of term %d, at %s"
+            .formatted(position.index(), position.term(), marked.getMark(position)));
+    return new Verdict(false, slot.state());
+  }
+
+  /** Call this after each fsync of {@code log}, before anything reports that as durable. */
+  void recordWrite(LogWriter log, boolean metadataChanged) throws UnusableException {
+    byte[] storedMetadata = log.getMetadata();
+    if (directory == null || storedMetadata == null) {
+      return;
+    }
+    try {
+      if (metadataChanged) {
+        selectFile(directory, Metadata.decodeMetadata(storedMetadata), log);
+      }
+      if (file != null) {
+        sequence++;
+        file.write(encodeSlot(log, storedMetadata), sequence % 2 * SLOT_BYTES);
+        file.sync();
+      }
+    } catch (IOException e) {
+      throw new UnusableException(directory.getPath(fileName), e);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    FileSystem.File openFile = file;
+    file = null;
+    if (openFile != null) {
+      openFile.close();
+    }
+  }
+
+  /** Opens the file at the promotion to voter, and creates it again if something has deleted it. */
+  private void selectFile(FileSystem directory, Metadata metadata, LogWriter log)
+      throws IOException {
+    if (file == null && (metadata.isFlagged() || metadata.getStartMark() != null)) {
+      return;
+    }
+    String name = computeName(metadata);
+    try {
+      if (file != null && name.equals(fileName)) {
+        var _ = directory.readFileSize(name);
+        return;
+      }
+      close();
+      fileName = name;
+      file = directory.openFile(name);
+      Slot slot = readNewestSlot(file);
+      sequence = slot == null ? 0 : slot.sequence();
+    } catch (NoSuchFileException _) {
+      close();
+      sequence = 0;
+      try (TemporaryFile created = new TemporaryFile(directory, name)) {
+        created.appendBytes(encodeSlot(log, Objects.requireNonNull(log.getMetadata())));
+        created.publishAs(name);
+      }
+      file = directory.openFile(name);
+    }
+  }
+
+  private ByteBuffer encodeSlot(LogWriter log, byte[] metadata) {
+    checkInvariant(
+        Records.HEADER_BYTES + FIELD_BYTES + metadata.length <= SLOT_BYTES,
+        "metadata of %d bytes exceeds the watermark's slot of %d",
+        metadata.length,
+        SLOT_BYTES);
+    LogPosition position = log.getLastPosition();
+    int start = Records.beginRecord(buffer.clear());
+    buffer.putLong(sequence).putLong(position.term()).putLong(position.index()).put(metadata);
+    Records.endRecord(buffer, start);
+    return buffer.flip();
+  }
+
+  private static @Nullable Slot readNewestSlot(FileSystem.File file) throws IOException {
+    Slot newest = null;
+    for (long offset : new long[] {0, SLOT_BYTES}) {
+      ByteBuffer body = Records.readRecord(Records.readRange(file, offset, SLOT_BYTES));
+      if (body != null && body.remaining() > FIELD_BYTES) {
+        long slotSequence = body.getLong();
+        LogPosition position = new LogPosition(body.getLong(), body.getLong());
+        if (newest == null || slotSequence > newest.sequence()) {
+          byte[] metadata = Records.readBytes(body, body.remaining());
+          newest = new Slot(slotSequence, new LostState(metadata, position));
+        }
+      }
+    }
+    return newest;
+  }
+
+  /** The bootstrap's random id separates the clusters whose log id derives from one cluster id. */
+  private String computeName(Metadata metadata) {
+    String key =
+        String.join(
+            "\0",
+            identity.logId().toString(),
+            Long.toString(metadata.getFormationId()),
+            identity.replicaId());
+    String label = identity.replicaId().replaceAll("[^A-Za-z0-9._-]", "_");
+    return NAME_PREFIX + label.substring(0, Math.min(label.length(), MAX_LABEL_LENGTH)) + "-" + UUID.nameUUIDFromBytes(key.getBytes(UTF_8));
+  }
+}

@@ -1,0 +1,330 @@
+package io.sunlog.simulator.disk;
+
+import static io.sunlog.simulator.disk.StorageFixture.createEntries;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import io.sunlog.core.disk.DiskEvent;
+import io.sunlog.core.disk.DiskRequest;
+import io.sunlog.core.disk.LostState;
+import io.sunlog.core.disk.RecoveredState;
+import io.sunlog.core.log.LogEntry;
+import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.message.DiskMark;
+import io.sunlog.core.state.Metadata;
+import io.sunlog.node.storage.FileSystem;
+import io.sunlog.node.storage.Storage;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Random;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The watermark through power losses, errors, wipes and several rollbacks. */
+class ExternalWatermarkTest {
+  private static final String ROLLBACK = "this replica had reached index";
+  private static final int SLOT_BYTES = 8192;
+
+  /** The directory of a start between the last acknowledgement and a rollback. */
+  enum IntermediateDirectory {
+    INTACT,
+    DELETED_LOG,
+    DELETED_IDENTITY,
+    OLDER_SNAPSHOT,
+    FILE_COPY,
+    WIPE
+  }
+
+  private final MemoryFileSystem volume = new MemoryFileSystem(1);
+  private final MemoryFileSystem runtimeDirectory = new MemoryFileSystem(2);
+  private final Storage storage = openStorage(volume, runtimeDirectory);
+  private final MemoryFileSystem olderSnapshot;
+  private final MemoryFileSystem newerSnapshot;
+
+  ExternalWatermarkTest() throws IOException {
+    writeLog(storage, createVoter(1, 1), createEntries(1, 2));
+    olderSnapshot = volume.copy();
+    writeLog(storage, null, createEntries(3, 10));
+    newerSnapshot = volume.copy();
+    writeLog(storage, null, createEntries(11, 12));
+  }
+
+  @Test
+  void watermarkDescribesTheLostStateAfterAPowerLoss() throws IOException {
+    for (int seed = 0; seed < 6; seed++) {
+      MemoryFileSystem persistentDirectory = new MemoryFileSystem(seed);
+      Storage voter = openStorage(volume.copy(), persistentDirectory);
+      writeLog(voter, createVoter(2, 1), List.of());
+      List<LogEntry> lostEntries = createEntries(13, 14);
+      writeLog(voter, null, lostEntries);
+
+      persistentDirectory.losePower();
+
+      RecoveredState state = openStorage(volume.copy(), persistentDirectory).getRecoveredState();
+      assertThat(state.damage()).contains(ROLLBACK + " 14");
+      assertThat(state.watermarkValid()).isFalse();
+      LostState lost = Objects.requireNonNull(state.lostState());
+      assertThat(Metadata.decodeMetadata(lost.metadata()).getTerm()).isEqualTo(2);
+      assertThat(lost.lastPosition()).isEqualTo(lostEntries.getLast().getPosition());
+    }
+  }
+
+  @Test
+  void watermarkIsValidOnlyAfterAPromotion() throws IOException {
+    assertThat(recoverState(volume).watermarkValid()).isTrue();
+    MemoryFileSystem rebooted = volume.copy();
+    runtimeDirectory.wipe();
+    Storage restarted = openStorage(rebooted, runtimeDirectory);
+
+    writeLog(restarted, createLearner(1), createEntries(13, 13));
+    assertThat(recoverState(rebooted).watermarkValid()).isFalse();
+
+    writeLog(restarted, createVoter(1, 1), List.of());
+    assertThat(recoverState(rebooted).watermarkValid()).isTrue();
+  }
+
+  @Test
+  void lostTermIsARollback() throws IOException {
+    MemoryFileSystem beforeVote = volume.copy();
+
+    writeLog(storage, createVoter(2, 1), List.of());
+
+    assertThat(recoverState(beforeVote).damage()).contains(ROLLBACK);
+  }
+
+  @Test
+  void abandonedHistoryWithMoreBytesAndALaterTermAndRejoinIsARollback() throws IOException {
+    Storage abandoned = openStorage(newerSnapshot, new MemoryFileSystem(3));
+    for (int term = 2; term < 100; term++) {
+      writeLog(abandoned, createVoter(term, 9), List.of());
+    }
+
+    assertThat(recoverState(newerSnapshot).damage()).contains(ROLLBACK + " 12");
+  }
+
+  /** The process was killed between the fsync of the truncation and the watermark's write. */
+  @Test
+  void truncationAfterTheWatermarkIsNoRollback() throws IOException {
+    MemoryFileSystem earlierWatermark = runtimeDirectory.copy();
+    DiskRequest truncation = new DiskRequest.Write(2, null, null, 11, List.of());
+    storage.execute(DiskRequest.Queue.LOG, List.of(truncation), _ -> {});
+
+    assertThat(openStorage(volume.copy(), earlierWatermark).getRecoveredState().damage()).isNull();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void startThatNeverVotesChangesNoEvidenceWhereverItCrashes(IntermediateDirectory kind)
+      throws IOException {
+    boolean crashed = true;
+    for (int operationCount = 0; crashed; operationCount++) {
+      MemoryFileSystem directory = createDirectory(kind);
+      directory.scheduleCrash(operationCount);
+      try {
+        writeLog(openStorage(directory, runtimeDirectory), createLearner(5), List.of());
+        crashed = false;
+      } catch (IOException | RuntimeException e) {
+        assertThat(e).hasStackTraceContaining(MemoryFileSystem.CrashException.class.getName());
+      }
+
+      assertThat(recoverState(newerSnapshot).damage()).contains(ROLLBACK);
+      assertThat(recoverState(volume).damage()).isNull();
+    }
+  }
+
+  @Test
+  void rejoinOfAWipedDiskExposesEveryEarlierDirectoryUnderAnyPath() throws IOException {
+    MemoryFileSystem wiped = new MemoryFileSystem(3);
+    wiped.setDirectoryPath("memory:/other/");
+
+    writeLog(openStorage(wiped, runtimeDirectory), createVoter(1, 12), createEntries(1, 12));
+
+    assertThat(recoverState(volume).damage()).contains(ROLLBACK);
+    assertThat(recoverState(wiped).damage()).isNull();
+  }
+
+  @Test
+  void secondBootstrapUnderTheSameIdsHasItsOwnWatermark() throws IOException {
+    MemoryFileSystem otherVolume = new MemoryFileSystem(3);
+    Metadata otherBootstrap = createVoter(7, 1);
+    otherBootstrap.setFormationId(99);
+
+    writeLog(openStorage(otherVolume, runtimeDirectory), otherBootstrap, createEntries(1, 30));
+
+    assertThat(recoverState(volume).watermarkValid()).isTrue();
+    assertThat(recoverState(otherVolume).watermarkValid()).isTrue();
+    assertThat(recoverState(newerSnapshot).damage()).contains(ROLLBACK + " 12");
+  }
+
+  @ParameterizedTest(name = "the fsync fails: {0}")
+  @ValueSource(booleans = {false, true})
+  void writeIsNotReportedAsDurableWithoutItsWatermark(boolean syncFails) {
+    if (syncFails) {
+      runtimeDirectory.scheduleSyncFailure(0);
+    } else {
+      runtimeDirectory.setWritesFailing(true);
+    }
+    List<DiskEvent> events = new ArrayList<>();
+    List<DiskRequest> write = List.of(createWrite(null, createEntries(13, 14)));
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThatIOException()
+          .isThrownBy(() -> storage.execute(DiskRequest.Queue.LOG, write, events::add))
+          .withMessageStartingWith("cannot keep the rollback watermark in memory:")
+          .withMessageContaining("SUNLOG_RUNTIME_DIRECTORY");
+      runtimeDirectory.setWritesFailing(false);
+    }
+    assertThat(events).isEmpty();
+  }
+
+  @Test
+  void fullRuntimeDirectoryIsNotReportedAsAFullDataDirectory() throws IOException {
+    MemoryFileSystem fullDirectory = new MemoryFileSystem(3);
+    fullDirectory.setCapacity(0);
+    Storage restarted = openStorage(volume.copy(), fullDirectory);
+
+    assertThatIOException()
+        .isThrownBy(() -> writeLog(restarted, createVoter(1, 1), List.of()))
+        .withMessageStartingWith("cannot keep the rollback watermark");
+  }
+
+  @Test
+  void unreadableWatermarkRefusesTheStart() {
+    runtimeDirectory.setUnreadableFiles(_ -> true);
+
+    assertThatIOException()
+        .isThrownBy(() -> openStorage(newerSnapshot, runtimeDirectory))
+        .withMessageStartingWith("cannot keep the rollback watermark");
+  }
+
+  @Test
+  void corruptWatermarkIsDamageUntilARejoinReplacesIt() throws IOException {
+    Random random = new Random(1);
+    for (int iteration = 0; iteration < 200; iteration++) {
+      byte[] content = new byte[random.nextInt(2 * SLOT_BYTES)];
+      random.nextBytes(content);
+      try (FileSystem.File file = runtimeDirectory.openFile(getWatermarkName())) {
+        file.truncate(0);
+        file.write(ByteBuffer.wrap(content), 0);
+      }
+      assertThat(recoverState(volume).damage()).contains("because it is corrupt");
+    }
+    MemoryFileSystem rejoined = volume.copy();
+
+    writeLog(openStorage(rejoined, runtimeDirectory), createVoter(1, 12), List.of());
+
+    assertThat(recoverState(rejoined).watermarkValid()).isTrue();
+    assertThat(recoverState(newerSnapshot).damage()).contains(ROLLBACK);
+  }
+
+  @Test
+  void deletedWatermarkReturnsWithTheNextMetadata() throws IOException {
+    runtimeDirectory.deleteFile(getWatermarkName());
+
+    writeLog(storage, createVoter(1, 1), List.of());
+
+    assertThat(recoverState(newerSnapshot).damage()).contains(ROLLBACK + " 12");
+  }
+
+  /** The crash tears the write that it interrupts, whether that creates or updates the file. */
+  @ParameterizedTest(name = "the watermark exists: {0}")
+  @ValueSource(booleans = {false, true})
+  void powerLossAtAnyOperationKeepsTheAcknowledgedStateAndFlagsNoIntactDisk(boolean exists)
+      throws IOException {
+    boolean crashed = true;
+    for (int operationCount = 0; crashed; operationCount++) {
+      MemoryFileSystem intact = volume.copy();
+      MemoryFileSystem watermarks =
+          exists ? runtimeDirectory.copy() : new MemoryFileSystem(operationCount);
+      Storage restarted = openStorage(intact, watermarks);
+      MemoryFileSystem beforeLastAcknowledgement = exists ? newerSnapshot : null;
+      watermarks.scheduleCrash(operationCount);
+      try {
+        for (int index = 13; index < 17; index++) {
+          MemoryFileSystem beforeWrite = intact.copy();
+          writeLog(restarted, createVoter(1, 1), createEntries(index, index));
+          beforeLastAcknowledgement = beforeWrite;
+        }
+        crashed = false;
+      } catch (IOException e) {
+        assertThat(e).hasRootCauseInstanceOf(MemoryFileSystem.CrashException.class);
+      }
+      watermarks.losePower();
+
+      assertThat(openStorage(intact.copy(), watermarks).getRecoveredState().damage()).isNull();
+      if (beforeLastAcknowledgement != null) {
+        assertThat(
+                openStorage(beforeLastAcknowledgement.copy(), watermarks)
+                    .getRecoveredState()
+                    .damage())
+            .as("operation %d", operationCount)
+            .contains(ROLLBACK);
+      }
+    }
+  }
+
+  private MemoryFileSystem createDirectory(IntermediateDirectory kind) throws IOException {
+    MemoryFileSystem directory =
+        switch (kind) {
+          case INTACT, DELETED_LOG, DELETED_IDENTITY -> volume.copy();
+          case OLDER_SNAPSHOT -> olderSnapshot.copy();
+          case FILE_COPY -> volume.copyFiles();
+          case WIPE -> new MemoryFileSystem(3);
+        };
+    for (String name : directory.listFiles()) {
+      if ((kind == IntermediateDirectory.DELETED_LOG && name.startsWith("log-"))
+          || (kind == IntermediateDirectory.DELETED_IDENTITY && name.equals("identity"))) {
+        directory.deleteFile(name);
+      }
+    }
+    return directory;
+  }
+
+  private String getWatermarkName() throws IOException {
+    assertThat(runtimeDirectory.listFiles()).hasSize(1);
+    return runtimeDirectory.listFiles().getFirst();
+  }
+
+  private RecoveredState recoverState(MemoryFileSystem directory) throws IOException {
+    return openStorage(directory.copy(), runtimeDirectory.copy()).getRecoveredState();
+  }
+
+  static Metadata createVoter(long term, long rejoinIndex) {
+    Metadata metadata = new Metadata(null, 3);
+    metadata.raiseTerm(term);
+    metadata.recordRejoin(new LogPosition(1, rejoinIndex));
+    return metadata;
+  }
+
+  private static Metadata createLearner(long term) {
+    Metadata metadata = createVoter(term, 1);
+    metadata.setStartMark(DiskMark.NONE);
+    return metadata;
+  }
+
+  static Storage openStorage(FileSystem volume, @Nullable FileSystem runtimeDirectory)
+      throws IOException {
+    return Storage.open(
+        volume,
+        runtimeDirectory,
+        StorageFixture.IDENTITY,
+        StorageFixture.createOptions(4096),
+        _ -> {});
+  }
+
+  static void writeLog(Storage storage, @Nullable Metadata metadata, List<LogEntry> entries)
+      throws IOException {
+    storage.execute(DiskRequest.Queue.LOG, List.of(createWrite(metadata, entries)), _ -> {});
+  }
+
+  private static DiskRequest createWrite(@Nullable Metadata metadata, List<LogEntry> entries) {
+    byte[] encoded = metadata == null ? null : StorageFixture.encodeMetadata(metadata);
+    return new DiskRequest.Write(1, encoded, null, DiskRequest.Write.NO_TRUNCATION, entries);
+  }
+}

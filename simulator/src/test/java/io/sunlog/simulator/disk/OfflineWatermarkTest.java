@@ -1,0 +1,121 @@
+package io.sunlog.simulator.disk;
+
+import static io.sunlog.simulator.disk.ExternalWatermarkTest.createVoter;
+import static io.sunlog.simulator.disk.ExternalWatermarkTest.openStorage;
+import static io.sunlog.simulator.disk.ExternalWatermarkTest.writeLog;
+import static io.sunlog.simulator.disk.StorageFixture.createEntries;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sunlog.node.storage.DirectoryInspector;
+import io.sunlog.node.storage.LocalFileSystem;
+import io.sunlog.node.storage.RuntimeDirectory;
+import io.sunlog.node.storage.Storage;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.RestoreSystemProperties;
+
+/** The inspection of a real directory, and of a copy that lacks its last write. */
+@RestoreSystemProperties
+class OfflineWatermarkTest {
+  @TempDir Path root;
+  private Path runtimeParent;
+  private Path current;
+  private Path older;
+
+  @BeforeEach
+  void writeDirectories() throws IOException {
+    runtimeParent = selectRuntimeParent("runtime");
+    current = root.resolve("current");
+    older = Files.createDirectory(root.resolve("older"));
+    try (Storage storage = startReplica(current)) {
+      writeLog(storage, createVoter(1, 1), createEntries(1, 2));
+      for (Path file : listFiles(current)) {
+        if (!file.endsWith("lock")) {
+          Files.copy(file, older.resolve(file.getFileName()));
+        }
+      }
+      writeLog(storage, null, createEntries(3, 4));
+    }
+  }
+
+  @Test
+  void olderCopyIsARollbackUnlessAnotherRuntimeDirectoryIsSelected() throws IOException {
+    assertThat(findDamage(current)).isEmpty();
+    assertRollback(older);
+
+    selectRuntimeParent("empty");
+
+    assertThat(findDamage(older)).isEmpty();
+  }
+
+  @Test
+  void inspectionFindsARollbackOfAMovedDirectoryWhosePathIsReused() throws IOException {
+    Files.move(current, root.resolve("lost"));
+    Files.move(older, current);
+    Path moved = Files.move(current, root.resolve("moved"));
+    try (Storage storage = startReplica(current)) {
+      assertRollback(moved);
+
+      writeLog(storage, createVoter(1, 5), createEntries(1, 5));
+    }
+
+    assertRollback(moved);
+    assertThat(findDamage(current)).isEmpty();
+  }
+
+  @Test
+  void inspectionReadsTheDirectoryOfAnotherUser() throws IOException {
+    Files.move(listFiles(runtimeParent).getFirst(), runtimeParent.resolve("sunlog-other"));
+
+    assertRollback(older);
+  }
+
+  @Test
+  void runningReplicaRestoresADeletedRuntimeDirectory() throws IOException {
+    try (Storage storage = startReplica(current)) {
+      writeLog(storage, createVoter(1, 1), List.of());
+      Path runtimeDirectory = listFiles(runtimeParent).getFirst();
+      Files.delete(listFiles(runtimeDirectory).getFirst());
+      Files.delete(runtimeDirectory);
+
+      writeLog(storage, createVoter(1, 1), List.of());
+    }
+
+    assertRollback(older);
+  }
+
+  private Path selectRuntimeParent(String name) throws IOException {
+    Path parent = Files.createDirectory(root.resolve(name));
+    System.setProperty(RuntimeDirectory.PROPERTY_NAME, parent.toString());
+    return parent;
+  }
+
+  private static Storage startReplica(Path directory) throws IOException {
+    return openStorage(LocalFileSystem.open(directory), RuntimeDirectory.openDefault());
+  }
+
+  private static void assertRollback(Path directory) throws IOException {
+    assertThat(findDamage(directory))
+        .singleElement()
+        .asString()
+        .contains("this replica had reached index", "set SUNLOG_RUNTIME_DIRECTORY to an empty");
+  }
+
+  private static List<String> findDamage(Path directory) throws IOException {
+    try (DirectoryInspector inspector = DirectoryInspector.open(directory)) {
+      return inspector.getReport().damage();
+    }
+  }
+
+  private static List<Path> listFiles(Path directory) throws IOException {
+    try (Stream<Path> paths = Files.list(directory)) {
+      return paths.toList();
+    }
+  }
+}
