@@ -33,3 +33,19 @@ These tests failed before it: `FeedMaintenanceFaultTest.inspectionReadsAPartlyRe
 cffc894's retention deletes the oldest segment's file and writes nothing else. Its limits are not stored in the directory, and can change at each start.
 So an expiry and an accidental deletion of that file leave the same bytes, and an inspection must give both the same result.
 Reporting both as damage would fail the offline backup of every intact directory of cffc894 whose feed has ever expired.
+
+## The safe behaviour: unverifiable
+
+**Impossible, not fixed.** Take two runs of cffc894 with the same writes. In the first, retention deletes `feed-1`. In the second, the retention is longer
+and someone deletes that file. Neither changes another byte, and the retention setting is not in the directory. The inspection is a function of those bytes,
+so it reports the same for both: damage is wrong for the first, and `damage none` for the second.
+
+| Option | Result |
+|---|---|
+| Read the retention from `--config` | It may have differed at any earlier start, and the size limit depends on the volume |
+| Exit with 1 for both | Every offline backup of a directory of cffc894 that is older than its retention fails, and nothing can repair it |
+| State what is known | Chosen. The report has `damage unverifiable` with the missing range in place of `damage none`, the backup warns, and both exit with 0 |
+
+An operator who needs a given index passes `--feed-from`, which exits with 1 if that is missing. The finding ends with the first start of a later release, which records the range as absent.
+`InspectionDamageTest.deletedFirstFeedSegmentOfFormat1IsUnverifiable` replaces the expected failure.
+`OfflineBackupTest.missingStartOfAFeedOfFormat1IsReportedAsUnverifiable` runs the commands on a directory that cffc894 wrote.

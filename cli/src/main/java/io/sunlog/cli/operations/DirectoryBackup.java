@@ -80,6 +80,7 @@ final class DirectoryBackup {
           "the indexes %s to %s are included, but may never have committed"
               .formatted(report.commitIndex() + 1, index));
     }
+    report.unverifiable().forEach(finding -> warnings.add("unverifiable: " + finding));
     return warnings;
   }
 

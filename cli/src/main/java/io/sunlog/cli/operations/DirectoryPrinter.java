@@ -44,8 +44,10 @@ final class DirectoryPrinter {
     }
     lines.add("log       " + formatRange(report.log()));
     lines.add("feed      " + formatRange(report.feed()));
-    for (String damage : report.damage().isEmpty() ? List.of("none") : report.damage()) {
-      lines.add("damage    " + damage);
+    report.damage().forEach(damage -> lines.add("damage    " + damage));
+    report.unverifiable().forEach(finding -> lines.add("damage    unverifiable: " + finding));
+    if (report.damage().isEmpty() && report.unverifiable().isEmpty()) {
+      lines.add("damage    none");
     }
     return lines.stream().map(TextTable::escapeText).toList();
   }
@@ -71,6 +73,7 @@ final class DirectoryPrinter {
     json.putObject("log").put("first", report.log().first()).put("last", report.log().last());
     json.putObject("feed").put("first", report.feed().first()).put("last", report.feed().last());
     report.damage().forEach(json.putArray("damage")::add);
+    report.unverifiable().forEach(json.putArray("unverifiable")::add);
     return json.toString();
   }
 

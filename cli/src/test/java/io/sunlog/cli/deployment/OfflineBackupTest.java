@@ -59,6 +59,25 @@ class OfflineBackupTest {
   }
 
   @Test
+  void missingStartOfAFeedOfFormat1IsReportedAsUnverifiable() throws Exception {
+    Path content =
+        Fixture.extractArchive("released-cffc894-sales.zip", directory.resolve("content"));
+    Path data = Fixture.getDataDirectory(content, 1);
+    Files.delete(data.resolve("feed-0000000000000000001"));
+
+    Execution log = executeCommand("log", "--data-directory=" + data, "--limit=1");
+    Execution backup = executeBackup("--data-directory=" + data);
+    Files.delete(getFile());
+    Execution archive = executeBackup("--data-directory=" + data, "--feed-from=1");
+
+    String finding = "unverifiable: the change feed lacks the indexes 1 to ";
+    assertThat(log.output()).contains("damage    " + finding).doesNotContain("damage    none");
+    assertThat(backup.error()).contains(finding);
+    assertThat(List.of(log.exitCode(), backup.exitCode(), archive.exitCode()))
+        .containsExactly(0, 0, 1);
+  }
+
+  @Test
   void refusesARunningReplicaAndHasItsFeedAfterTheStop() throws Exception {
     try (TestDeployment source = new TestDeployment(directory, 1)) {
       source.writeFiles("");

@@ -47,6 +47,7 @@ public final class DirectoryInspector implements Closeable {
    * @param log the entries before any damage
    * @param feed the valid records of the change feed after its last gap
    * @param damage one description for each damaged file
+   * @param unverifiable what may be damage, although an intact directory can have the same files
    */
   public record Report(
       @Nullable StorageIdentity identity,
@@ -58,7 +59,8 @@ public final class DirectoryInspector implements Closeable {
       List<SnapshotDescriptor> snapshots,
       IndexRange log,
       IndexRange feed,
-      List<String> damage) {}
+      List<String> damage,
+      List<String> unverifiable) {}
 
   /** The records of {@code segment} from {@code firstIndex} on. */
   private record FeedRange(long firstIndex, FeedSegment segment) {}
@@ -67,6 +69,7 @@ public final class DirectoryInspector implements Closeable {
   private final Closeable lock;
   private final List<String> names;
   private final List<String> damage = new ArrayList<>();
+  private final List<String> unverifiable = new ArrayList<>();
   private final NavigableMap<Long, FeedRange> feedRangesByLastIndex = new TreeMap<>();
   private final LogPosition snapshotPosition;
   private final List<LogEntry> entriesAfterSnapshot;
@@ -149,7 +152,8 @@ public final class DirectoryInspector implements Closeable {
             snapshots,
             new IndexRange(index.getBase().index() + 1, index.getLastPosition().index()),
             feed,
-            List.copyOf(damage));
+            List.copyOf(damage),
+            List.copyOf(unverifiable));
   }
 
   /**
@@ -464,7 +468,15 @@ public final class DirectoryInspector implements Closeable {
     List<FeedSegment> segments =
         feedRangesByLastIndex.values().stream().map(FeedRange::segment).toList();
     if (hasVersion1Identity() || FeedRecovery.lacksDeletedPrefix(fileSystem, segments)) {
-      return FileKind.FEED.findNumbers(names).stream().findFirst().orElse(snapshotIndex + 1);
+      long firstIndex =
+          FileKind.FEED.findNumbers(names).stream().findFirst().orElse(snapshotIndex + 1);
+      if (firstIndex > 1) {
+        unverifiable.add(
+            ("the change feed lacks the indexes 1 to %d, and format 1 does not record whether they"
+                    + " expired or were lost; compare the other replicas")
+                .formatted(firstIndex - 1));
+      }
+      return firstIndex;
     }
     return RetainedIndexFile.readIndex(fileSystem);
   }

@@ -36,7 +36,7 @@ final class ExternalWatermark implements Closeable {
     UnusableException(String path, IOException cause) {
       super(
           ("cannot keep the rollback watermark in %s, so this replica can acknowledge nothing;"
-               + " repair that, or set %s to a writable directory outside the data volume: %s")
+                  + " repair that, or set %s to a writable directory outside the data volume: %s")
               .formatted(path, RuntimeDirectory.VARIABLE_NAME, cause),
           cause);
     }
@@ -204,6 +204,9 @@ final class ExternalWatermark implements Closeable {
             Long.toString(metadata.getFormationId()),
             identity.replicaId());
     String label = identity.replicaId().replaceAll("[^A-Za-z0-9._-]", "_");
-    return NAME_PREFIX + label.substring(0, Math.min(label.length(), MAX_LABEL_LENGTH)) + "-" + UUID.nameUUIDFromBytes(key.getBytes(UTF_8));
+    return NAME_PREFIX
+        + label.substring(0, Math.min(label.length(), MAX_LABEL_LENGTH))
+        + "-"
+        + UUID.nameUUIDFromBytes(key.getBytes(UTF_8));
   }
 }

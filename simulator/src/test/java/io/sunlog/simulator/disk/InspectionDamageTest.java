@@ -13,7 +13,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The inspection of a stopped replica reports damage that fails no checksum. */
 class InspectionDamageTest {
@@ -40,15 +39,26 @@ class InspectionDamageTest {
         .containsPattern("lacks the indexes \\D*" + Long.parseLong(name.substring(5)) + "\\b");
   }
 
+  /** The retention of format 1 also deletes that file, and writes nothing. */
   @Test
-  @ExpectedToFail(value = "LOSS-43", withExceptions = AssertionError.class)
-  void deletedFirstFeedSegmentOfFormat1IsDamage() throws IOException {
+  void deletedFirstFeedSegmentOfFormat1IsUnverifiable() throws IOException {
     writeFeed(OPTIONS);
     FormatVersions.setVersion1(disk, "identity");
     disk.deleteFile("absent-indexes");
+    try (DirectoryInspector inspector = DirectoryInspector.open(disk)) {
+      assertThat(inspector.getReport().unverifiable()).isEmpty();
+    }
+
     disk.deleteFile("feed-0000000000000000001");
 
-    assertThat(findDamage()).singleElement().asString().contains("lacks the indexes");
+    try (DirectoryInspector inspector = DirectoryInspector.open(disk)) {
+      DirectoryInspector.Report report = inspector.getReport();
+      assertThat(report.damage()).isEmpty();
+      assertThat(report.unverifiable())
+          .singleElement()
+          .asString()
+          .contains("lacks the indexes 1 to " + (report.feed().first() - 1) + ",");
+    }
   }
 
   /** A copy of the directory in two passes can leave such a segment. */
