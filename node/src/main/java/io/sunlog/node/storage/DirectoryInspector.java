@@ -262,12 +262,11 @@ public final class DirectoryInspector implements Closeable {
   }
 
   /** Returns whether a watermark on this machine shows the first damage to {@code log}. */
-  private static boolean isBehindWatermark(LogRecovery log, StorageIdentity identity)
-      throws IOException {
+  private boolean isBehindWatermark(LogRecovery log, StorageIdentity identity) throws IOException {
     boolean damagedBefore = log.getDamage() != null;
     for (FileSystem runtimeDirectory :
         RuntimeDirectory.openReadableDirectories(RuntimeDirectory.listOfflineParents())) {
-      var _ = new ExternalWatermark(runtimeDirectory, identity).verifyLog(log);
+      var _ = new ExternalWatermark(runtimeDirectory, identity).verifyLog(fileSystem, log);
     }
     return !damagedBefore && log.getDamage() != null;
   }

@@ -50,7 +50,7 @@ final class DirectoryRecovery {
     LogPosition position = snapshot == null ? LogPosition.ORIGIN : snapshot.position();
     boolean snapshotDamaged = !findings.isEmpty();
     LogRecovery log = scanLog(fileSystem, records.computeFingerprint(), position, snapshotDamaged);
-    ExternalWatermark.Verdict verdict = watermark.verifyLog(log);
+    ExternalWatermark.Verdict verdict = watermark.verifyLog(fileSystem, log);
     findings.addAll(findLogDamage(fileSystem, log, identityValid, snapshot != null));
     boolean lostEntries =
         snapshotDamaged || log.getDamage() != null || (!findings.isEmpty() && !log.hasCheckpoint());

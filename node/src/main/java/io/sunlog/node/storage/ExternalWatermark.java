@@ -70,13 +70,15 @@ final class ExternalWatermark implements Closeable {
     this.identity = identity;
   }
 
-  /** Reports damage to {@code log} if it is behind the watermark, or that is corrupt. */
-  Verdict verifyLog(LogRecovery log) throws UnusableException {
+  /** Reports damage to {@code log} if its directory is behind the watermark, or that is corrupt. */
+  Verdict verifyLog(FileSystem dataDirectory, LogRecovery log) throws IOException {
     byte[] storedMetadata = log.getMetadata();
     if (directory == null || storedMetadata == null) {
       return Verdict.UNKNOWN;
     }
-    Metadata metadata = Metadata.decodeMetadata(storedMetadata);
+    Metadata metadata =
+        Metadata.decodeMetadata(
+            new PeriodicMetadataFile(dataDirectory).readMetadata(storedMetadata));
     if (metadata.isFlagged()) {
       return Verdict.UNKNOWN;
     }

@@ -26,6 +26,9 @@ final class PeriodicMetadataFile implements Closeable {
   private FileSystem.@Nullable File file;
   private long lastWriteNumber;
 
+  /** The number of the write that {@link #readMetadata} has returned, or 0. */
+  private long newestNumber;
+
   PeriodicMetadataFile(FileSystem fileSystem) {
     this.fileSystem = fileSystem;
   }
@@ -35,8 +38,18 @@ final class PeriodicMetadataFile implements Closeable {
    * durable. Call this before the first {@link #writeMetadata}.
    */
   byte[] recoverMetadata(byte[] loggedMetadata) throws IOException {
-    byte[] newest = null;
-    long newestNumber = 0;
+    byte[] newest = readMetadata(loggedMetadata);
+    if (newestNumber > 0) {
+      // A kill or a failed fsync can have left that slot in the page cache only.
+      writeSlot(newestNumber, loggedMetadata, newest);
+    }
+    return newest;
+  }
+
+  /** Like {@link #recoverMetadata}, but writes nothing. */
+  byte[] readMetadata(byte[] loggedMetadata) throws IOException {
+    byte[] newest = loggedMetadata;
+    newestNumber = 0;
     for (int slot = 0; slot < SLOT_COUNT; slot++) {
       ByteBuffer body = readSlot(slot);
       if (body == null || body.remaining() < Long.BYTES + Integer.BYTES) {
@@ -53,11 +66,6 @@ final class PeriodicMetadataFile implements Closeable {
         newestNumber = writeNumber;
       }
     }
-    if (newest == null) {
-      return loggedMetadata;
-    }
-    // A kill or a failed fsync can have left that slot in the page cache only.
-    writeSlot(newestNumber, loggedMetadata, newest);
     return newest;
   }
 

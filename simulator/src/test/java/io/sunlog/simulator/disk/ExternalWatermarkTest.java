@@ -99,6 +99,21 @@ class ExternalWatermarkTest {
   }
 
   @Test
+  void lostPeriodicWriteIsARollback() throws IOException {
+    MemoryFileSystem beforeWrite = volume.copy();
+    Metadata metadata = createVoter(1, 1);
+    metadata.raiseDiskCounter(1);
+    byte[] encoded = StorageFixture.encodeMetadata(metadata);
+    DiskRequest write =
+        new DiskRequest.Write(1, encoded, null, DiskRequest.Write.NO_TRUNCATION, List.of(), true);
+
+    storage.execute(DiskRequest.Queue.LOG, List.of(write), _ -> {});
+
+    assertThat(recoverState(volume).watermarkValid()).isTrue();
+    assertThat(recoverState(beforeWrite).damage()).contains(ROLLBACK);
+  }
+
+  @Test
   void abandonedHistoryWithMoreBytesAndALaterTermAndRejoinIsARollback() throws IOException {
     Storage abandoned = openStorage(newerSnapshot, new MemoryFileSystem(3));
     for (int term = 2; term < 100; term++) {
