@@ -44,10 +44,12 @@ record HeartbeatExchange(
     }
   }
 
-  /** Announces a suspicion or a fast ballot without waiting for the interval. */
+  /** Announces an epoch, a suspicion or a fast ballot without waiting for the interval. */
   void announceElectionChange() {
     Message.Heartbeat lastHeartbeat = reporter.latest().getHeartbeat();
-    if (lastHeartbeat != null && fastElection.hasChangedSince(lastHeartbeat)) {
+    if (lastHeartbeat != null
+        && (fastElection.hasChangedSince(lastHeartbeat)
+            || !lastHeartbeat.epoch().equals(local.metadata().getEpoch()))) {
       sendHeartbeat();
     }
   }
@@ -61,19 +63,18 @@ record HeartbeatExchange(
     boolean newStart = local.peers().getBootId(sender) != senderBootId;
     peerMarks.recordHeartbeat(sender, senderBootId, heartbeat);
     if (peerMarks.acceptsMessage(sender, heartbeat)) {
-      if (!recovery.getFormationGuard().defersTerm(heartbeat)) {
+      suspicion.recordHeartbeat(sender);
+      local.peers().recordHeartbeat(sender, senderBootId, heartbeat);
+      recovery.recordHeartbeat(sender);
+      if (recovery.getEpochGuard().sharesHistoryWith(sender)) {
         if (heartbeat.election().fastTerm()) {
           terms.observeFastTerm(heartbeat.term());
         }
-        // A sender that defers its term reports one below its generation.
-        terms.observeTerm(Math.max(heartbeat.term(), heartbeat.generation()));
+        terms.observeTerm(heartbeat.term());
+        local.metadata().raiseWitnessedCommit(heartbeat.commitPosition());
+        local.elections().recordHeartbeat(sender, heartbeat);
+        synchronizeLogTime(sender, senderBootId, heartbeat);
       }
-      suspicion.recordHeartbeat(sender);
-      local.peers().recordHeartbeat(sender, senderBootId, heartbeat);
-      local.metadata().raiseWitnessedCommit(heartbeat.commitPosition());
-      recovery.recordHeartbeat(sender);
-      local.elections().recordHeartbeat(sender, heartbeat);
-      synchronizeLogTime(sender, senderBootId, heartbeat);
     }
 
     if (newStart && sender == terms.getLeader()) {
@@ -112,10 +113,13 @@ record HeartbeatExchange(
 
   void handleReply(int sender, long senderBootId, Message.HeartbeatReply reply) {
     if (reply.requesterBootId() == context.getBootId()) {
-      reporter.versions().handleReport(sender, reply.versions());
       local.peers().recordReply(sender, reply);
       ClockSample sample = new ClockSample(senderBootId, reply.replierNanos(), reply.sentNanos());
       context.getLogClock().recordReply(sender, sample, context.getNowNanos());
+      if (!recovery.getEpochGuard().sharesHistoryWith(sender)) {
+        return;
+      }
+      reporter.versions().handleReport(sender, reply.versions());
       ReplicatedLog log = local.log();
       local
           .peers()

@@ -285,6 +285,10 @@ public final class Replica {
     if (recovery.isStopping() || !revertDetector.admitMessage(sender, senderBootId, message)) {
       return;
     }
+    if (!(message instanceof Message.Heartbeat)
+        && !recovery.getEpochGuard().admitsMessage(sender, message)) {
+      return;
+    }
     if (transfersLog(message)) {
       recovery.recordTransferProgress(sender);
     }

@@ -57,14 +57,14 @@ record Reporter(
 
   private Message.Heartbeat describeReplica(Measurements measurements) {
     return new Message.Heartbeat(
-        local.metadata().getGeneration(),
+        local.metadata().getEpoch(),
         local.terms().getTerm(),
         context.getNowNanos(),
         recovery.getVoterState(),
         recovery.getMark(),
         local.log().getLastPosition(),
         recovery.getWitnesses().updateCommitPosition(),
-        recovery.getFormation().isStored(),
+        recovery.getBootstrap().isDurablyPermitted(),
         local.disk().isStalled(),
         candidate.isElectable(),
         isOfferingService(),
@@ -86,8 +86,7 @@ record Reporter(
             loadMeter.getFailedCount(),
             local.elections().getLeaderLoss(),
             local.elections().getElectionsToReport()),
-        feedHistory.getReportedCoverage(),
-        local.metadata().getFormationId());
+        feedHistory.getReportedCoverage());
   }
 
   ReplicaStatus createStatus(int pendingRequestCount) {
@@ -109,7 +108,7 @@ record Reporter(
         isOfferingService()
             && applier.getState().getTerm() == local.terms().getTerm()
             && !feedHistory.isRestoringCopies()
-            && (!log.hasOnlyRestoredState() || recovery.getFormation().hasClusterFormed())
+            && (!log.hasOnlyRestoredState() || !recovery.getBootstrap().isPermitted())
             && versions.isStartComplete(),
         local.drain().getPhase(),
         log.getQuorums(),

@@ -48,6 +48,6 @@ public enum ProtocolEvent {
   SNAPSHOT_SAVED,
   SNAPSHOT_TRANSFER_STARTED,
   SNAPSHOT_INSTALLED,
-  /** A peer's data directory has another log under the same cluster id, so it is ignored. */
-  OTHER_FORMATION_DETECTED
+  /** A peer's data directory has another history under the same log id, so it is ignored. */
+  UNRELATED_EPOCH_DETECTED
 }

@@ -1,5 +1,6 @@
 package io.sunlog.core.disk;
 
+import io.sunlog.core.log.Epoch;
 import io.sunlog.core.log.IndexSet;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
@@ -18,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  *     damage is.
  * @param lostState what the disk held before, if its only damage is a shortened log and this start
  *     has found that by the mark outside the volume; otherwise null
- * @param heldClientEntries whether this start or any earlier one found the log or a snapshot
- *     damaged. The lost part counts as having held clients' entries, even if the rest has none.
+ * @param bootstrapPermitted whether the directory has the permission to start a new log. It has
+ *     none once any start has found the log or a snapshot damaged.
  * @param metadata the last {@link DiskRequest.Write#metadata}, or null if there is none
  * @param snapshot the newest snapshot, whose content storage has passed to the reader, or null
  * @param logBase the position before the first stored entry; not after the snapshot's position
@@ -32,14 +33,13 @@ import org.jspecify.annotations.Nullable;
  *     {@link DiskRequest.AttachFeed}
  * @param watermarkValid whether the watermark outside the volume exists, and the disk has reached
  *     it. Only a voter creates it
- * @param formationId the copy outside the log of the formation id under which this directory has
- *     committed entries, or null
+ * @param epoch the copy of the metadata's epoch outside the log, or {@link Epoch#NONE}
  */
 public record RecoveredState(
     @Nullable String damage,
     @Nullable String copyEvidence,
     @Nullable LostState lostState,
-    boolean heldClientEntries,
+    boolean bootstrapPermitted,
     byte @Nullable [] metadata,
     @Nullable SnapshotDescriptor snapshot,
     LogPosition logBase,
@@ -49,13 +49,13 @@ public record RecoveredState(
     LogPosition commitPosition,
     IndexSet detachedFeed,
     boolean watermarkValid,
-    @Nullable Long formationId) {
+    Epoch epoch) {
   public static final RecoveredState EMPTY =
       new RecoveredState(
           null,
           null,
           null,
-          false,
+          true,
           null,
           null,
           LogPosition.ORIGIN,
@@ -65,5 +65,5 @@ public record RecoveredState(
           LogPosition.ORIGIN,
           IndexSet.EMPTY,
           false,
-          null);
+          Epoch.NONE);
 }

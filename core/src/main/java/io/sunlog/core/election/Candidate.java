@@ -210,6 +210,7 @@ public final class Candidate {
         && best.replica() == context.getSelf()
         && !takeover.isInProgress()
         && !suspicion.isAwaitingFastBallot()
+        && !recovery.getEpochGuard().isIdentificationDue()
         && hasBeenElectableFor(0)
         && terms.allowsVoteOrRequestsFlush()) {
       startVote(
@@ -281,12 +282,12 @@ public final class Candidate {
             && confirmedGeneration == local.metadata().getGeneration();
     boolean unanimous =
         recovery.needsUnanimousElection()
-            && (recoveryConfirmed
-                || recovery.isClusterEmpty()
-                || (local.log().hasOnlyRestoredState()
-                    && !recovery.getFormation().hasClusterFormed()));
+            && (recoveryConfirmed || recovery.getBootstrap().isPermittedByAll());
     if (!unanimous && !isElectable()) {
       return null;
+    }
+    if (unanimous && local.metadata().getEpoch().isNone()) {
+      observePeerTerms();
     }
     int rank = countBetterCandidates(unanimous);
     long replyDelayNanos = stalls.computeReplyDelayNanos();
@@ -302,8 +303,18 @@ public final class Candidate {
         terms.getTerm() + 1,
         true,
         local.log().getLastPosition(),
-        unanimous ? getBootIds() : List.of(),
+        unanimous || recovery.getEpochGuard().isIdentificationDue() ? getBootIds() : List.of(),
         unanimous && recoveryConfirmed);
+  }
+
+  /** A disk without an epoch takes no term from heartbeats, but its election must exceed all. */
+  private void observePeerTerms() {
+    for (int peer = 0; peer < context.getReplicaCount(); peer++) {
+      Message.Heartbeat heartbeat = peers.getLastHeartbeat(peer);
+      if (heartbeat != null) {
+        terms.observeTerm(heartbeat.term());
+      }
+    }
   }
 
   /**
@@ -386,8 +397,13 @@ public final class Candidate {
             ? context.getMembership().getElectionQuorum()
             : context.getReplicaCount();
     if (ReplicaSets.countMembers(ballot.grants) < requiredCount
-        || (ballot.request.bootIds().isEmpty()
-            && !mayCountOwnVote(ballot.request.lastPosition()))) {
+        || (needsVoters(ballot.request) && !mayCountOwnVote(ballot.request.lastPosition()))) {
+      return;
+    }
+    if (!ballot.request.bootIds().isEmpty()
+        && needsVoters(ballot.request)
+        && !local.metadata().getEpoch().isAnonymous()) {
+      // This replica has consumed its permission during the bootstrap.
       return;
     }
     if (!ballot.request.preVote()) {
@@ -395,6 +411,12 @@ public final class Candidate {
     } else if (terms.allowsVote() && sinceBetterPreVote.hasElapsed(computeReportDelayNanos())) {
       startVote(ballot.request);
     }
+  }
+
+  /** Returns false for a bootstrap and a recovery, in which learners vote too. */
+  private boolean needsVoters(Message.VoteRequest request) {
+    return request.bootIds().isEmpty()
+        || (!request.recovery() && !recovery.getBootstrap().isPermitted());
   }
 
   /** A peer's reply can expose a rollback during the election. */
@@ -442,11 +464,12 @@ public final class Candidate {
 
   private void winElection(Message.VoteRequest request) {
     reportWin(request.term());
-    if (request.bootIds().isEmpty()) {
+    if (!request.bootIds().isEmpty()) {
+      recovery.getEpochGuard().startEpoch(request, needsVoters(request));
+    }
+    if (needsVoters(request)) {
       startLeadership.accept(new Payload.NoOp(context.getSelf()));
     } else {
-      recovery.getFormationGuard().assignFormationId(request.bootIds(), request.recovery());
-      terms.enterGeneration(request.term());
       Payload firstEntry = new Payload.RejoinAll(context.getSelf(), request.bootIds());
       if (request.recovery()) {
         takeover.startTakeover(() -> startLeadership.accept(firstEntry));

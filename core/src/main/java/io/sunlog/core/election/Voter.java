@@ -2,6 +2,7 @@ package io.sunlog.core.election;
 
 import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.host.LocalState;
+import io.sunlog.core.log.Epoch;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.message.FastBallot;
 import io.sunlog.core.message.Message;
@@ -129,7 +130,7 @@ public final class Voter {
     observeElectionStart();
     sinceElectionStart.restart();
     if (!request.bootIds().isEmpty()) {
-      metadata.recordUnanimousVote();
+      metadata.recordUnanimousVote(Epoch.deriveId(request.term(), request.bootIds()));
     }
     return true;
   }
@@ -178,10 +179,14 @@ public final class Voter {
 
   /**
    * In an election by all replicas a learner votes too, since no disk is left out. Data that only
-   * lost disks held would be lost, so a cluster that has formed needs the operator's confirmation.
+   * lost disks held would be lost, so that needs a bootstrap's permission or a recovery's
+   * confirmation. The election that gives an anonymous epoch its id takes only ordinary votes.
    */
   private boolean mayVoteUnanimously(Message.VoteRequest request) {
     return request.bootIds().get(context.getSelf()) == context.getBootId()
-        && (request.recovery() || !recovery.getFormation().hasClusterFormed());
+        && (request.recovery()
+            || recovery.getBootstrap().isPermitted()
+            || (metadata.getEpoch().isAnonymous()
+                && mayVoteAsVoter(request.term(), request.lastPosition())));
   }
 }

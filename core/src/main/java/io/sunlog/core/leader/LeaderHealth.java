@@ -6,8 +6,8 @@ import io.sunlog.core.host.LocalState;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.peer.PeerTable;
+import io.sunlog.core.recovery.Bootstrap;
 import io.sunlog.core.recovery.CommitWitnesses;
-import io.sunlog.core.recovery.Formation;
 import io.sunlog.core.replication.Replicator;
 import io.sunlog.core.state.ReplicatedLog;
 import io.sunlog.core.support.Timeouts;
@@ -36,7 +36,7 @@ final class LeaderHealth {
   private final ReplicaContext.Stopwatch sinceApplied;
   private final ReplicaContext.Stopwatch sinceSample;
 
-  private boolean clusterFormed;
+  private boolean bootstrapComplete;
   private long observedCommitIndex;
   private long observedQuorumIndex;
   private long sampledLastIndex;
@@ -84,7 +84,7 @@ final class LeaderHealth {
       observedCommitIndex = log.getCommitIndex();
       sinceCommitProgress.restart();
     }
-    if (!(replicator.isEstablished() && isClusterFormed()) && rejoinWait.checkWaiting()) {
+    if (!(replicator.isEstablished() && isBootstrapComplete()) && rejoinWait.checkWaiting()) {
       return null;
     }
     if (!replicator.hasQuorumContact(getReplyTimeoutNanos()) && !links.isAwaitingTransfer()) {
@@ -100,7 +100,7 @@ final class LeaderHealth {
       return "the commit of index %d is late, and only its peers reach an election quorum"
           .formatted(sampledLastIndex);
     }
-    if (!isClusterFormed() && sinceStart.hasElapsed(Timeouts.COMMIT_STALL_TIMEOUT_NANOS)) {
+    if (!isBootstrapComplete() && sinceStart.hasElapsed(Timeouts.COMMIT_STALL_TIMEOUT_NANOS)) {
       return "an election quorum does not hold the first entry of a new cluster's leader";
     }
     return null;
@@ -161,18 +161,22 @@ final class LeaderHealth {
 
   /**
    * The first client entry waits until an election quorum are voters. Before that, a crash could
-   * leave a cluster that can neither elect a leader nor form again. They must also have stored that
-   * fact, or the survivors of lost disks would form an empty cluster.
+   * leave a cluster that can neither elect a leader nor bootstrap again. They must also have
+   * consumed their permissions, or the survivors of lost disks could bootstrap an empty cluster.
    */
-  boolean isClusterFormed() {
+  boolean isBootstrapComplete() {
     int electionQuorum = context.getMembership().getElectionQuorum();
     PeerTable peers = local.peers();
-    clusterFormed =
-        clusterFormed
-            || Formation.hasOwnClientEntries(log)
+    bootstrapComplete =
+        bootstrapComplete
+            || Bootstrap.hasOwnClientEntries(log)
             || (replicator.getIndexHeldBy(electionQuorum) >= replicator.getTakeoverIndex()
-                && 1 + peers.countPeers(peer -> Formation.isStoredBy(peers, peer))
+                && 1
+                        + peers.countPeers(
+                            peer ->
+                                peers.isConnected(
+                                    peer, heartbeat -> !heartbeat.bootstrapPermitted()))
                     >= electionQuorum);
-    return clusterFormed;
+    return bootstrapComplete;
   }
 }

@@ -299,7 +299,10 @@ public final class LeaderRole {
   private void runLeaderTasks(Leadership active) {
     Replicator replicator = active.getReplicator();
     IntPredicate isEligible = peer -> handoff.findRefusalReason(replicator, peer) == null;
-    String reason = active.getHealth().findReasonToStepDown();
+    String reason =
+        recovery.getEpochGuard().isIdentificationDue()
+            ? "all replicas will elect a leader, which gives the upgraded log its epoch"
+            : active.getHealth().findReasonToStepDown();
     if (reason != null) {
       resignLeadership(active, reason);
     } else if (active.getHealth().getLinks().checkBacklog()) {

@@ -120,7 +120,7 @@ final class Leadership {
    * within its bounds.
    */
   boolean acceptsCommands() {
-    return health.isClusterFormed()
+    return health.isBootstrapComplete()
         && quorumChanger.isMinimumInForce()
         && !isBacklogFull()
         && !executionWindow.isFull();

@@ -1,5 +1,6 @@
 package io.sunlog.core.legacy;
 
+import io.sunlog.core.log.Epoch;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.message.DiskMark;
 import io.sunlog.core.message.PeerEvidence.EntryDigest;
@@ -87,5 +88,12 @@ public record LegacyMetadata(
 
   private static LogPosition readPosition(ByteBuffer input) {
     return new LogPosition(input.getLong(), input.getLong());
+  }
+
+  /** Before 30b2e9ac the formation id was 0, and that release stored 2 for a lost one. */
+  public Epoch getEpoch() {
+    return generation == 0
+        ? Epoch.NONE
+        : Epoch.createRoot(formationId % 2 == 0 ? Epoch.ANONYMOUS_ID : formationId, generation);
   }
 }

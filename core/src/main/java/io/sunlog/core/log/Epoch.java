@@ -1,5 +1,6 @@
 package io.sunlog.core.log;
 
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -64,6 +65,26 @@ public record Epoch(long id, long term, List<Long> ancestorIds) {
             : Stream.concat(Stream.of(id), ancestorIds.stream())
                 .limit(MAX_ANCESTOR_COUNT)
                 .toList());
+  }
+
+  /** Decodes the result of {@link #toBytes}. */
+  public static Epoch readFrom(ByteBuffer input) {
+    return new Epoch(
+        input.getLong(),
+        input.getLong(),
+        Stream.generate(input::getLong).limit(Byte.toUnsignedInt(input.get())).toList());
+  }
+
+  public byte[] toBytes() {
+    ByteBuffer output = ByteBuffer.allocate(1 + Long.BYTES * (2 + ancestorIds.size()));
+    output.putLong(id).putLong(term).put((byte) ancestorIds.size());
+    ancestorIds.forEach(output::putLong);
+    return output.array();
+  }
+
+  /** Returns the id of the earliest epoch that this one names. */
+  public long getRootId() {
+    return ancestorIds.isEmpty() ? id : ancestorIds.getLast();
   }
 
   public boolean isNone() {

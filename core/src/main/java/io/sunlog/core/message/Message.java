@@ -2,6 +2,7 @@ package io.sunlog.core.message;
 
 import io.sunlog.core.log.AppliedEntry;
 import io.sunlog.core.log.CommandBatch;
+import io.sunlog.core.log.Epoch;
 import io.sunlog.core.log.FeedCoverage;
 import io.sunlog.core.log.FeedExtent;
 import io.sunlog.core.log.IndexSet;
@@ -49,11 +50,9 @@ public sealed interface Message {
   /**
    * Every replica's periodic report to every other.
    *
-   * @param generation the term of the last election by all replicas
    * @param commitPosition the highest that the sender has reached or was told; its log may end
    *     before it
-   * @param hasClientEntries whether the cluster may have any: the sender has one, or has stored
-   *     that the cluster has formed
+   * @param bootstrapPermitted whether the sender could vote in a bootstrap, now or after a restart
    * @param electable whether the sender could win an election, its log aside
    * @param serving whether the sender executes requests itself, and so can be a proxy
    * @param slow whether the sender counts itself as slow, and so would hand off as a leader
@@ -63,17 +62,16 @@ public sealed interface Message {
    *     io.sunlog.core.tuning.Observation#UNREACHABLE}
    * @param jitterMillis for each replica, by how much its slowest reply of the last 2 s exceeded
    *     that round trip
-   * @param formationId see {@link io.sunlog.core.state.Metadata#getFormationId}
    */
   record Heartbeat(
-      long generation,
+      Epoch epoch,
       long term,
       long sentNanos,
       VoterState voterState,
       DiskMark mark,
       LogPosition lastPosition,
       LogPosition commitPosition,
-      boolean hasClientEntries,
+      boolean bootstrapPermitted,
       boolean diskStalled,
       boolean electable,
       boolean serving,
@@ -86,23 +84,26 @@ public sealed interface Message {
       int syncMicros,
       GatewayLoad load,
       MonitoringReport monitoring,
-      FeedCoverage feed,
-      long formationId)
+      FeedCoverage feed)
       implements Message {
     public Candidacy getCandidacy(int sender) {
       return new Candidacy(sender, lastPosition, leaderDistanceMillis);
     }
 
-    public Heartbeat withFormation(long newFormationId, long newGeneration) {
+    public long generation() {
+      return epoch.term();
+    }
+
+    public Heartbeat withEpoch(Epoch newEpoch) {
       return new Heartbeat(
-          newGeneration,
+          newEpoch,
           term,
           sentNanos,
           voterState,
           mark,
           lastPosition,
           commitPosition,
-          hasClientEntries,
+          bootstrapPermitted,
           diskStalled,
           electable,
           serving,
@@ -115,8 +116,7 @@ public sealed interface Message {
           syncMicros,
           load,
           monitoring,
-          feed,
-          newFormationId);
+          feed);
     }
   }
 

@@ -114,6 +114,11 @@ public final class PeerTable {
     }
   }
 
+  /** Discards all that {@code peer} has reported. */
+  public void forgetPeer(int peer) {
+    peers[peer] = new Peer(context.createStopwatch());
+  }
+
   /** Records the reply to a heartbeat of this start of the replica. */
   public void recordReply(int sender, Message.HeartbeatReply reply) {
     long sentNanos = reply.sentNanos();

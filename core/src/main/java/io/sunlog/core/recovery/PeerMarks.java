@@ -65,7 +65,9 @@ public final class PeerMarks {
     if (mark.isAfter(starts[peer].latestMark)) {
       starts[peer].latestMark = mark;
     }
-    local.metadata().raisePeerMark(peer, mark);
+    if (!local.metadata().getEpoch().isNone()) {
+      local.metadata().raisePeerMark(peer, mark);
+    }
   }
 
   /** Returns the latest mark that the start {@code bootId} of {@code peer} has sent. */

@@ -39,8 +39,8 @@ public final class Recovery implements LogListener {
   private final TransferReporter transferReporter;
   private final HolderBackoff holderBackoff;
   private final WithholdingTimeout withholdingTimeout;
-  private final Formation formation;
-  private final FormationGuard formationGuard;
+  private final Bootstrap bootstrap;
+  private final EpochGuard epochGuard;
   private final OwnEntries ownEntries;
   private final CommitWitnesses witnesses;
   private final ReplicaContext.Stopwatch sinceStart;
@@ -69,8 +69,8 @@ public final class Recovery implements LogListener {
     transferReporter = new TransferReporter(context, local);
     holderBackoff = new HolderBackoff(context, local);
     withholdingTimeout = new WithholdingTimeout(context, local);
-    formation = new Formation(context, local, recovered);
-    formationGuard = new FormationGuard(context, local, recovered.formationId());
+    bootstrap = new Bootstrap(context, local, recovered.bootstrapPermitted());
+    epochGuard = new EpochGuard(context, local, recovered);
     ownEntries = new OwnEntries(context, local.log());
     witnesses = new CommitWitnesses(context, local);
     sinceWitnessSample = context.startStopwatch();
@@ -87,7 +87,10 @@ public final class Recovery implements LogListener {
       flagDisk(damage);
       repair = possibleRepair;
     } else if (metadata.isFlagged() && local.terms().getTerm() == 0) {
-      context.reportEvent(ProtocolEvent.EMPTY_DISK_FLAGGED, "the data directory is new");
+      context.reportEvent(
+          ProtocolEvent.EMPTY_DISK_FLAGGED,
+          "the data directory is new"
+              + (bootstrap.isPermitted() ? "" : ", and has no permission to bootstrap a cluster"));
     } else if (metadata.isFlagged()) {
       flagDisk("the data directory has not rejoined since it was flagged");
     } else if (copyEvidence != null || metadata.isCopied()) {
@@ -100,12 +103,12 @@ public final class Recovery implements LogListener {
     }
   }
 
-  public Formation getFormation() {
-    return formation;
+  public Bootstrap getBootstrap() {
+    return bootstrap;
   }
 
-  public FormationGuard getFormationGuard() {
-    return formationGuard;
+  public EpochGuard getEpochGuard() {
+    return epochGuard;
   }
 
   public OwnEntries getOwnEntries() {
@@ -220,56 +223,9 @@ public final class Recovery implements LogListener {
                     peer, heartbeat -> heartbeat.voterState() == VoterState.REJOIN_REQUIRED));
   }
 
-  /** Returns whether neither this replica nor a connected peer knows the cluster as formed. */
-  public boolean isClusterEmpty() {
-    PeerTable peers = local.peers();
-    return !formation.hasClusterFormed()
-        && peers.countPeers(peer -> peers.isConnected(peer, Message.Heartbeat::hasClientEntries))
-            == 0;
-  }
-
-  /**
-   * Adopts a peer's later generation, and returns false if the peer's is earlier or may belong to
-   * another formation.
-   *
-   * @throws IllegalStateException if this disk holds data from before a recovery that replaced it,
-   *     or of another formation than the cluster's
-   */
+  /** See {@link EpochGuard#admitHeartbeat}. */
   public boolean admitHeartbeat(int sender, Message.Heartbeat heartbeat) {
-    if (!formationGuard.admitHeartbeat(sender, heartbeat)) {
-      return false;
-    }
-    long generation = heartbeat.generation();
-    if (generation > metadata.getGeneration()) {
-      if (predatesRecovery(generation)) {
-        throw new IllegalStateException(
-            "this replica is fenced: its data directory predates the cluster's recovery in term "
-                + generation
-                + "; move the directory away and start the replica on an empty one");
-      }
-      metadata.setFormationId(heartbeat.formationId());
-      local.terms().enterGeneration(generation);
-      if (local.log().getLastPosition().term() >= generation) {
-        // A client id with a lower index would be expired from its issue.
-        local.terms().observeCommitIndex(local.log().getCommitIndex());
-      }
-    }
-    return generation == metadata.getGeneration();
-  }
-
-  /**
-   * The lost disks can have reached a later term than the survivors, so the log's term decides only
-   * if the stored generation was lost with the metadata. A restored snapshot has term 0, and is a
-   * prefix of every generation's log. A disk that has lost its log may still have its feed.
-   */
-  private boolean predatesRecovery(long generation) {
-    ReplicatedLog log = local.log();
-    boolean hasData =
-        (log.hasClientEntries() && log.getLastPosition().term() > 0)
-            || metadata.getLastCommittedTerm() > 0;
-    return hasData
-        && metadata.getUnanimousVoteTerm() < generation
-        && (metadata.getGeneration() > 0 || log.getLastPosition().term() < generation);
+    return epochGuard.admitHeartbeat(sender, heartbeat, voter);
   }
 
   /**
@@ -361,7 +317,7 @@ public final class Recovery implements LogListener {
   }
 
   public void advanceTime() {
-    formation.advanceTime(voter);
+    bootstrap.advanceTime(voter);
     transferReporter.advanceTime();
     holderBackoff.advanceTime();
     if (!local.disk().isStalled()

@@ -45,14 +45,17 @@ public final class Metadata {
   /** Of the last entries of the installed snapshot, and of one whose install has started. */
   private final List<EntryDigest> snapshotDigests = new ArrayList<>();
 
+  /** The epochs for which this disk has voted since it entered its own, the oldest first. */
+  private final List<Long> votedEpochIds = new ArrayList<>();
+
   private long term;
   private long lastOrdinaryTerm;
-  private long generation;
+  private Epoch epoch = Epoch.NONE;
   private long unanimousVoteTerm;
   private long commitIndex;
   private boolean flagged;
   private boolean copied;
-  private boolean clusterFormed;
+  private boolean bootstrapConsumed;
   private boolean ownTail;
   private LogPosition requiredPosition = LogPosition.ORIGIN;
   private LogPosition witnessedCommit = LogPosition.ORIGIN;
@@ -61,7 +64,6 @@ public final class Metadata {
   private @Nullable DiskMark startMark;
   private long wallClockOffsetMillis;
   private long uncomparedIndex;
-  private long formationId;
   private boolean changed;
   private boolean counterChanged;
 
@@ -104,7 +106,10 @@ public final class Metadata {
       return;
     }
     term = input.getLong();
-    generation = input.getLong();
+    epoch = Epoch.readFrom(input);
+    for (int remaining = input.get(); remaining > 0; remaining--) {
+      votedEpochIds.add(input.getLong());
+    }
     unanimousVoteTerm = input.getLong();
     commitIndex = input.getLong();
     flagged = input.get() != 0;
@@ -118,12 +123,11 @@ public final class Metadata {
     for (int remaining = input.get(); remaining > 0; remaining--) {
       termBoundaries.add(new LogPosition(input.getLong(), input.getLong()));
     }
-    clusterFormed = input.get() != 0;
+    bootstrapConsumed = input.get() != 0;
     ownTail = input.get() != 0;
     lastOrdinaryTerm = input.getLong();
     wallClockOffsetMillis = input.getLong();
     uncomparedIndex = input.getLong();
-    formationId = input.getLong();
     for (int remaining = input.get(); remaining > 0; remaining--) {
       snapshotDigests.add(
           new EntryDigest(new LogPosition(input.getLong(), input.getLong()), input.getLong()));
@@ -132,7 +136,7 @@ public final class Metadata {
 
   private void copyLegacyFields(LegacyMetadata legacy) {
     term = legacy.term();
-    generation = legacy.generation();
+    epoch = legacy.getEpoch();
     unanimousVoteTerm = legacy.unanimousVoteTerm();
     commitIndex = legacy.commitIndex();
     flagged = legacy.flagged();
@@ -142,12 +146,11 @@ public final class Metadata {
     copied = legacy.copied();
     requiredPosition = legacy.requiredPosition();
     termBoundaries.addAll(legacy.termBoundaries());
-    clusterFormed = legacy.clusterFormed();
+    bootstrapConsumed = legacy.clusterFormed() || !termBoundaries.isEmpty();
     ownTail = legacy.ownTail();
     lastOrdinaryTerm = legacy.lastOrdinaryTerm();
     wallClockOffsetMillis = legacy.wallClockOffsetMillis();
     uncomparedIndex = legacy.uncomparedIndex();
-    formationId = legacy.formationId();
     snapshotDigests.addAll(legacy.snapshotDigests());
   }
 
@@ -184,34 +187,26 @@ public final class Metadata {
 
   /** Returns the term of the last known election by all replicas. */
   public long getGeneration() {
-    return generation;
+    return epoch.term();
   }
 
   /** Returns the epoch to which this disk's log belongs, or {@link Epoch#NONE}. */
   public Epoch getEpoch() {
-    return generation == 0
-        ? Epoch.NONE
-        : Epoch.createRoot(formationId == 0 ? Epoch.ANONYMOUS_ID : formationId, generation);
+    return epoch;
   }
 
-  public void setGeneration(long generation) {
-    this.generation = generation;
-    witnessedCommit = LogPosition.ORIGIN;
+  public void enterEpoch(Epoch newEpoch) {
+    // An anonymous epoch keeps its term and its history when it gets an id.
+    if (newEpoch.term() != epoch.term()) {
+      witnessedCommit = LogPosition.ORIGIN;
+    }
+    epoch = newEpoch;
+    votedEpochIds.subList(0, votedEpochIds.indexOf(newEpoch.id()) + 1).clear();
     changed = true;
   }
 
-  /**
-   * Returns the random id of the log's first election by all replicas, or 0 if a replica of an
-   * earlier protocol took part. In generation 0, the value 0 can also mean that the id is unknown.
-   */
-  public long getFormationId() {
-    return formationId;
-  }
-
-  public void setFormationId(long formationId) {
-    changed |= this.formationId != formationId;
-    this.formationId = formationId;
-    changed = true;
+  public boolean hasVotedForEpoch(long epochId) {
+    return votedEpochIds.contains(epochId);
   }
 
   /** Returns the last term in which this disk took part in an election by all replicas. */
@@ -219,19 +214,24 @@ public final class Metadata {
     return unanimousVoteTerm;
   }
 
-  public void recordUnanimousVote() {
+  /** Once an election is won, each other candidate can have at most one more under way. */
+  public void recordUnanimousVote(long epochId) {
+    votedEpochIds.add(epochId);
+    if (votedEpochIds.size() > peerMarks.length) {
+      votedEpochIds.removeFirst();
+    }
     unanimousVoteTerm = term;
     changed = true;
   }
 
-  /** Returns whether the cluster is known to have formed, and so may have acknowledged writes. */
-  public boolean hasClusterFormed() {
-    return clusterFormed;
+  /** Returns whether a bootstrap is known to be complete, so that this disk permits no other. */
+  public boolean isBootstrapConsumed() {
+    return bootstrapConsumed;
   }
 
-  public void recordFormation() {
-    changed |= !clusterFormed;
-    clusterFormed = true;
+  public void consumeBootstrap() {
+    changed |= !bootstrapConsumed;
+    bootstrapConsumed = true;
   }
 
   /** Returns whether the last leader to take over in this replica's log is this replica. */
@@ -429,12 +429,6 @@ public final class Metadata {
     }
   }
 
-  /** Call this only when a flagged disk leaves the log to which the marks refer. */
-  public void clearPeerMarks() {
-    Arrays.fill(peerMarks, DiskMark.NONE);
-    changed = true;
-  }
-
   public long getDiskCounter() {
     return diskCounter;
   }
@@ -463,9 +457,12 @@ public final class Metadata {
     counterChanged = false;
     ByteBuffer output =
         ByteBuffer.allocate(
-            MARK_BYTES * (peerMarks.length + termBoundaries.size() + snapshotDigests.size() + 12));
+            MARK_BYTES
+                * (2 * peerMarks.length + termBoundaries.size() + snapshotDigests.size() + 17));
     output.put(FORMAT_VERSION).put((byte) peerMarks.length);
-    output.putLong(term).putLong(generation).putLong(unanimousVoteTerm).putLong(commitIndex);
+    output.putLong(term).put(epoch.toBytes()).put((byte) votedEpochIds.size());
+    votedEpochIds.forEach(output::putLong);
+    output.putLong(unanimousVoteTerm).putLong(commitIndex);
     output.put((byte) (flagged ? 1 : 0)).putLong(rejoin.term()).putLong(rejoin.index());
     output.put((byte) (startMark != null ? 1 : 0));
     if (startMark != null) {
@@ -479,12 +476,11 @@ public final class Metadata {
     output.putLong(witnessedCommit.term()).putLong(witnessedCommit.index()).putLong(diskCounter);
     output.put((byte) termBoundaries.size());
     termBoundaries.forEach(boundary -> output.putLong(boundary.term()).putLong(boundary.index()));
-    output.put((byte) (clusterFormed ? 1 : 0));
+    output.put((byte) (bootstrapConsumed ? 1 : 0));
     output.put((byte) (ownTail ? 1 : 0));
     output.putLong(lastOrdinaryTerm);
     output.putLong(wallClockOffsetMillis);
     output.putLong(uncomparedIndex);
-    output.putLong(formationId);
     output.put((byte) snapshotDigests.size());
     for (EntryDigest entry : snapshotDigests) {
       output.putLong(entry.position().term()).putLong(entry.position().index());

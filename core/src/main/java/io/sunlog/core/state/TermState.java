@@ -1,6 +1,7 @@
 package io.sunlog.core.state;
 
 import io.sunlog.core.context.ReplicaContext;
+import io.sunlog.core.log.Epoch;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.support.Timeouts;
 import io.sunlog.core.tuning.Plan;
@@ -241,10 +242,12 @@ public final class TermState {
     return highestKnownCommitIndex;
   }
 
-  /** Enters another generation, whose log may end before {@link #highestKnownCommitIndex}. */
-  public void enterGeneration(long generation) {
-    metadata.setGeneration(generation);
-    highestKnownCommitIndex = 0;
+  /** Enters another epoch, whose log may end before {@link #highestKnownCommitIndex}. */
+  public void enterEpoch(Epoch epoch) {
+    if (epoch.term() != metadata.getEpoch().term()) {
+      highestKnownCommitIndex = 0;
+    }
+    metadata.enterEpoch(epoch);
   }
 
   public void observeCommitIndex(long commitIndex) {

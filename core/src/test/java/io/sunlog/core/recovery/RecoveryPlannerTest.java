@@ -56,7 +56,7 @@ class RecoveryPlannerTest {
     }
     long lostTerm = metadata.getTerm() + 1;
     metadata.raiseTerm(lostTerm);
-    metadata.recordUnanimousVote();
+    metadata.recordUnanimousVote(7);
     long lostStartIndex = CLOCK_MICROS + (lostTerm - 1) * PROTOCOL_2_INDEXES_PER_TERM;
 
     for (int seconds = 1; seconds <= 2; seconds++) {
@@ -159,7 +159,7 @@ class RecoveryPlannerTest {
     RecoveryPlanner planner =
         new RecoveryPlanner(fixture.context(), fixture.local(), fixture.applier()::getState);
     metadata.raiseTerm(planner.planElection(clockMicros));
-    metadata.recordUnanimousVote();
+    metadata.recordUnanimousVote(7);
     return planner.getPlannedStartIndex();
   }
 }

@@ -2,6 +2,7 @@ package io.sunlog.node.codec;
 
 import static io.sunlog.node.codec.WireReader.checkRange;
 
+import io.sunlog.core.log.Epoch;
 import io.sunlog.core.log.Grant;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
@@ -25,6 +26,7 @@ import io.sunlog.core.tuning.Observation;
 import io.sunlog.core.tuning.TuningPolicy;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Reads and validates what {@link MessageEncoder} wrote. */
 final class MessageDecoder {
@@ -41,9 +43,7 @@ final class MessageDecoder {
   Message readMessage() {
     int tag = reader.readByte("message tag");
     return switch (tag) {
-      case MessageTags.HEARTBEAT -> readHeartbeat(0);
-      case MessageTags.HEARTBEAT_WITH_FORMATION_ID ->
-          readHeartbeat(reader.readFixedLong("formationId"));
+      case MessageTags.HEARTBEAT -> readHeartbeat();
       case MessageTags.HEARTBEAT_REPLY ->
           new Message.HeartbeatReply(
               reader.readFixedLong("requesterBootId"),
@@ -186,22 +186,31 @@ final class MessageDecoder {
         checkRange("maxBytes", reader.readNonNegativeLong("maxBytes"), 1, Integer.MAX_VALUE);
   }
 
-  private Message readHeartbeat(long formationId) {
-    long generation = reader.readNonNegativeLong("generation");
+  private Epoch readEpoch() {
+    return new Epoch(
+        reader.readFixedLong("epoch.id"),
+        reader.readNonNegativeLong("epoch.term"),
+        Stream.generate(() -> reader.readFixedLong("epoch.ancestorIds"))
+            .limit(reader.readInt("epoch.ancestorCount", 0, Epoch.MAX_ANCESTOR_COUNT))
+            .toList());
+  }
+
+  private Message readHeartbeat() {
+    Epoch epoch = readEpoch();
     long term = readTerm();
     long sentNanos = reader.readFixedLong("sentNanos");
     VoterState voterState = reader.readEnum("voterState", VOTER_STATES);
     DiskMark mark = readMark();
     LogPosition lastPosition = readPosition();
     return new Message.Heartbeat(
-        generation,
+        epoch,
         term,
         sentNanos,
         voterState,
         mark,
         lastPosition,
         readPosition(),
-        reader.readBoolean("hasClientEntries"),
+        reader.readBoolean("bootstrapPermitted"),
         reader.readBoolean("diskStalled"),
         reader.readBoolean("electable"),
         reader.readBoolean("serving"),
@@ -217,8 +226,7 @@ final class MessageDecoder {
         reader.readSignedInt("syncMicros"),
         readLoad(sentNanos),
         MonitoringCodec.readReport(reader, lastPosition.index(), replicaCount),
-        FeedCodec.readCoverage(reader),
-        formationId);
+        FeedCodec.readCoverage(reader));
   }
 
   private long readLeaseDuration(String field) {

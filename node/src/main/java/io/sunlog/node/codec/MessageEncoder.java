@@ -168,20 +168,18 @@ final class MessageEncoder {
   }
 
   private void writeHeartbeat(Message.Heartbeat heartbeat) {
-    if (heartbeat.formationId() == 0) {
-      writer.writeByte(MessageTags.HEARTBEAT);
-    } else {
-      writer.writeByte(MessageTags.HEARTBEAT_WITH_FORMATION_ID);
-      writer.writeFixedLong(heartbeat.formationId());
-    }
-    writer.writeVarLong(heartbeat.generation());
+    writer.writeByte(MessageTags.HEARTBEAT);
+    writer.writeFixedLong(heartbeat.epoch().id());
+    writer.writeVarLong(heartbeat.epoch().term());
+    writer.writeVarLong(heartbeat.epoch().ancestorIds().size());
+    heartbeat.epoch().ancestorIds().forEach(writer::writeFixedLong);
     writer.writeVarLong(heartbeat.term());
     writer.writeFixedLong(heartbeat.sentNanos());
     writer.writeEnum(heartbeat.voterState());
     writeMark(heartbeat.mark());
     writePosition(heartbeat.lastPosition());
     writePosition(heartbeat.commitPosition());
-    writer.writeBoolean(heartbeat.hasClientEntries());
+    writer.writeBoolean(heartbeat.bootstrapPermitted());
     writer.writeBoolean(heartbeat.diskStalled());
     writer.writeBoolean(heartbeat.electable());
     writer.writeBoolean(heartbeat.serving());

@@ -40,7 +40,6 @@ final class MessageTags {
   static final int HOST_REPORT = 110;
   static final int SETTINGS_QUERY = 112;
   static final int SETTINGS_REPLY = 113;
-  static final int HEARTBEAT_WITH_FORMATION_ID = 116;
   static final int LINK_PROBE_REQUEST = 120;
   static final int LINK_PROBE_PADDING = 121;
   static final int LINK_PROBE_RECEIPT = 122;

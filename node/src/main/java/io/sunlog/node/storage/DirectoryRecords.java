@@ -2,6 +2,7 @@ package io.sunlog.node.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.sunlog.core.log.LogId;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -30,10 +31,20 @@ final class DirectoryRecords {
     if (stored == null) {
       stored = readTornIdentity(fileSystem);
     }
-    int separator = stored == null ? -1 : stored.indexOf(SEPARATOR);
-    return stored == null || separator < 0
-        ? null
-        : new StorageIdentity(stored.substring(0, separator), stored.substring(separator + 1));
+    String[] fields = stored == null ? new String[0] : stored.split(String.valueOf(SEPARATOR), -1);
+    try {
+      return switch (fields.length) {
+        case 2 -> new StorageIdentity(fields[0], fields[1]);
+        case 3 -> new StorageIdentity(fields[0], fields[1], LogId.parseId(fields[2]));
+        default -> null;
+      };
+    } catch (IllegalArgumentException _) {
+      return null;
+    }
+  }
+
+  StorageIdentity getIdentity() {
+    return identity;
   }
 
   /** Returns a checksum of the identity. Log segments carry it, in case the file is lost. */
@@ -53,6 +64,13 @@ final class DirectoryRecords {
     }
     if (stored == null || stored.equals(identity)) {
       return stored != null;
+    }
+    if (stored.clusterId().equals(identity.clusterId())
+        && stored.replicaId().equals(identity.replicaId())) {
+      throw new IOException(
+          ("data directory %s has %s, but this replica has %s: it holds another log with the same"
+                  + " cluster_id. Correct log_id, or move the directory away")
+              .formatted(fileSystem.getPath(""), describeLogId(stored), describeLogId(identity)));
     }
     throw new IOException(
         ("data directory %s has cluster_id \"%s\" and replica_id \"%s\", but this replica has"
@@ -142,8 +160,13 @@ final class DirectoryRecords {
     fileSystem.syncDirectory();
   }
 
+  private static String describeLogId(StorageIdentity owner) {
+    return owner.hasConfiguredLogId() ? "log_id " + owner.logId() : "no log_id";
+  }
+
   private String encodeIdentity() {
-    return identity.clusterId() + SEPARATOR + identity.replicaId();
+    String text = identity.clusterId() + SEPARATOR + identity.replicaId();
+    return identity.hasConfiguredLogId() ? text + SEPARATOR + identity.logId() : text;
   }
 
   private static @Nullable String readText(FileSystem fileSystem, FileKind kind)

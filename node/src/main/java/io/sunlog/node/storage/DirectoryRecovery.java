@@ -28,6 +28,8 @@ final class DirectoryRecovery {
       Feed feed,
       DetachedFeed detachedFeed) {}
 
+  private static final String LEGACY_FORMATION_ID_FILE = "formation-id";
+
   private final FileSystem fileSystem;
   private final DirectoryRecords records;
   private final SnapshotStore snapshots;
@@ -79,8 +81,8 @@ final class DirectoryRecovery {
     if (log.getMetadata() == null) {
       // A new log may belong to a cluster that uses the same terms again.
       CommitPositionFile.deleteFile(fileSystem);
-      if (damage == null && names.contains(FileKind.FORMATION_ID.getName())) {
-        fileSystem.deleteFile(FileKind.FORMATION_ID.getName());
+      if (damage == null && names.contains(FileKind.EPOCH.getName())) {
+        fileSystem.deleteFile(FileKind.EPOCH.getName());
       }
     }
     LogIndex index = log.getIndex();
@@ -124,7 +126,7 @@ final class DirectoryRecovery {
               damage,
               copyDetector.getEvidence(),
               onlyShortened ? verdict.lostState() : null,
-              lostEntries || lostEntriesEarlier,
+              !lostEntries && !lostEntriesEarlier && hasBootstrapPermit(),
               writer.getMetadata(),
               snapshot,
               lacksSnapshot ? position : index.getBase(),
@@ -134,7 +136,7 @@ final class DirectoryRecovery {
               CommitPositionFile.readPosition(fileSystem),
               detachedFeed.getUntriedIndexes(),
               verdict.valid(),
-              FormationIdFile.readId(fileSystem));
+              EpochFile.readEpoch(fileSystem));
       return new Result(
           state,
           copyDetector,
@@ -148,6 +150,10 @@ final class DirectoryRecovery {
       writer.close();
       throw e;
     }
+  }
+
+  private boolean hasBootstrapPermit() {
+    return !records.getIdentity().hasConfiguredLogId() || names.contains(BootstrapPermit.FILE_NAME);
   }
 
   private @Nullable SnapshotDescriptor findNewestSnapshot() throws IOException {
@@ -226,7 +232,8 @@ final class DirectoryRecovery {
 
   private void deleteObsoleteFiles() throws IOException {
     for (String name : names) {
-      if (Arrays.stream(FileKind.values()).anyMatch(kind -> kind.isTemporaryFile(name))) {
+      if (name.equals(LEGACY_FORMATION_ID_FILE)
+          || Arrays.stream(FileKind.values()).anyMatch(kind -> kind.isTemporaryFile(name))) {
         fileSystem.deleteFile(name);
       }
     }

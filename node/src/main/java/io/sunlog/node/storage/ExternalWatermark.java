@@ -203,7 +203,7 @@ final class ExternalWatermark implements Closeable {
         String.join(
             "\0",
             identity.logId().toString(),
-            Long.toString(metadata.getFormationId()),
+            Long.toString(metadata.getEpoch().getRootId()),
             identity.replicaId());
     String label = identity.replicaId().replaceAll("[^A-Za-z0-9._-]", "_");
     return NAME_PREFIX

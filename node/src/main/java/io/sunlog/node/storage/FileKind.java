@@ -15,7 +15,7 @@ enum FileKind {
   FILE_IDS("file-ids", 0x534c4649, 6, 2),
   ABSENT_INDEXES("absent-indexes", 0x534c4149, 0, 2),
   RETAINED_INDEX("retained-index", 0x534c5249, 1, 3),
-  FORMATION_ID("formation-id", 0x534c464f, 1, 3),
+  EPOCH("epoch", 0x534c4550, 2, 4),
   STATE_MACHINE("state-machine", 0x534c534d, 0, 3),
   DISCARDED("discarded-", 0x534c4445, 1, 3),
   LOG("log-", 0x534c4c47, 3, 2),

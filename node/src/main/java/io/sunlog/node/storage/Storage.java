@@ -12,6 +12,7 @@ import io.sunlog.core.log.IdleLogTime;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.SnapshotDescriptor;
+import io.sunlog.core.state.Metadata;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -31,7 +32,7 @@ public final class Storage implements Closeable {
   private final CopyDetector copyDetector;
   private final ExternalWatermark watermark;
   private final CommitPositionFile commitPositionFile;
-  private final FormationIdFile formationIdFile;
+  private final EpochFile epochFile;
   private final SnapshotStore snapshots;
   private final LogWriter logWriter;
   private final LogReader logReader;
@@ -40,6 +41,7 @@ public final class Storage implements Closeable {
   private final FeedTransfers feedTransfers;
   private final FeedScrubber feedScrubber;
   private @Nullable RecoveredState recoveredState;
+  private boolean permitDeleted;
   private boolean hasDamageFile;
   private @Nullable LogPosition deferredReset;
   private @Nullable FeedSizeLimit feedSizeLimit;
@@ -56,7 +58,7 @@ public final class Storage implements Closeable {
     this.watermark = watermark;
     this.fileSystem = fileSystem;
     this.commitPositionFile = new CommitPositionFile(fileSystem);
-    this.formationIdFile = new FormationIdFile(fileSystem, recovered.state().formationId());
+    this.epochFile = new EpochFile(fileSystem, recovered.state().epoch());
     this.lock = lock;
     this.directoryRecords = directoryRecords;
     this.snapshots = snapshots;
@@ -304,7 +306,7 @@ public final class Storage implements Closeable {
     boolean metadataChanged = writes.stream().anyMatch(write -> write.metadata() != null);
     watermark.recordWrite(logWriter, metadataChanged);
     for (DiskRequest.Write write : writes) {
-      formationIdFile.recordMetadata(write.metadata());
+      recordMetadata(write.metadata());
     }
     if ((!hasDamageFile && copyDetector.getEvidence() == null) || !metadataChanged) {
       return;
@@ -386,5 +388,24 @@ public final class Storage implements Closeable {
 
   private interface Operation {
     void run() throws IOException;
+  }
+
+  /** Keeps the files that outlast the log segments in step with their metadata. */
+  private void recordMetadata(byte @Nullable [] encoded) throws IOException {
+    if (encoded == null) {
+      return;
+    }
+    Metadata metadata;
+    try {
+      metadata = Metadata.decodeMetadata(encoded);
+    } catch (IllegalStateException | NegativeArraySizeException _) {
+      // The log stores metadata in any encoding.
+      return;
+    }
+    epochFile.recordEpoch(metadata.getEpoch());
+    if (metadata.isBootstrapConsumed() && !permitDeleted) {
+      BootstrapPermit.deletePermit(fileSystem);
+      permitDeleted = true;
+    }
   }
 }

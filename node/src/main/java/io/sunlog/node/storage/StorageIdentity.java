@@ -8,4 +8,8 @@ public record StorageIdentity(String clusterId, String replicaId, LogId logId) {
   public StorageIdentity(String clusterId, String replicaId) {
     this(clusterId, replicaId, LogId.deriveFrom(clusterId));
   }
+
+  public boolean hasConfiguredLogId() {
+    return !logId.equals(LogId.deriveFrom(clusterId));
+  }
 }

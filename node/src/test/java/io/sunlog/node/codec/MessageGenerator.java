@@ -5,6 +5,7 @@ import io.sunlog.core.log.BatchOrigin;
 import io.sunlog.core.log.ClientId;
 import io.sunlog.core.log.CommandBatch;
 import io.sunlog.core.log.CommandBatchBuilder;
+import io.sunlog.core.log.Epoch;
 import io.sunlog.core.log.FeedCoverage;
 import io.sunlog.core.log.FeedExtent;
 import io.sunlog.core.log.IndexSet;
@@ -266,7 +267,10 @@ public final class MessageGenerator {
 
   private Message nextHeartbeat() {
     return new Message.Heartbeat(
-        nextCount(),
+        new Epoch(
+            random.nextLong(),
+            nextCount(),
+            random.longs(random.nextInt(Epoch.MAX_ANCESTOR_COUNT + 1)).boxed().toList()),
         nextCount(),
         random.nextLong(),
         nextElement(VoterState.values()),
@@ -307,8 +311,7 @@ public final class MessageGenerator {
             1L + nextSmallCount(),
             nextSmallCount(),
             nextIndexSet(),
-            nextIndexSet()),
-        random.nextBoolean() ? 0 : random.nextLong());
+            nextIndexSet()));
   }
 
   private MonitoringReport nextMonitoringReport() {

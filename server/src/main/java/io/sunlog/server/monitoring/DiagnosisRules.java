@@ -112,7 +112,7 @@ final class DiagnosisRules {
         && status.peers().stream()
             .map(ReplicaStatus.PeerStatus::heartbeat)
             .filter(Objects::nonNull)
-            .noneMatch(Message.Heartbeat::hasClientEntries);
+            .allMatch(Message.Heartbeat::bootstrapPermitted);
   }
 
   private Diagnosis diagnoseWithLeader() {

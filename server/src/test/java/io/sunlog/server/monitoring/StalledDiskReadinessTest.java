@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.core.host.Drain;
 import io.sunlog.core.host.ReplicaStatus;
+import io.sunlog.core.log.Epoch;
 import io.sunlog.core.log.FeedCoverage;
 import io.sunlog.core.log.IndexSet;
 import io.sunlog.core.log.LogPosition;
@@ -84,14 +85,14 @@ class StalledDiskReadinessTest {
   private static ReplicaStatus.PeerStatus createPeer(boolean diskStalled) {
     var heartbeat =
         new Message.Heartbeat(
-            0,
+            Epoch.createRoot(1, 1),
             1,
             0,
             VoterState.VOTER,
             DiskMark.NONE,
             LogPosition.ORIGIN,
             LogPosition.ORIGIN,
-            true,
+            false,
             diskStalled,
             true,
             true,
@@ -104,8 +105,7 @@ class StalledDiskReadinessTest {
             0,
             GatewayLoad.NONE,
             new MonitoringReport(0, 0, true, new long[4], 0, null, List.of()),
-            FeedCoverage.EMPTY,
-            0);
+            FeedCoverage.EMPTY);
     return new ReplicaStatus.PeerStatus(true, true, 0, 0, 0, heartbeat);
   }
 }

@@ -2,6 +2,7 @@ package io.sunlog.server.monitoring;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sunlog.core.log.Epoch;
 import io.sunlog.core.log.FeedCoverage;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.message.Candidacy;
@@ -58,14 +59,14 @@ class TrafficTotalsTest {
             0,
             0);
     return new Message.Heartbeat(
-        0,
+        Epoch.createRoot(1, 1),
         1,
         0,
         VoterState.VOTER,
         DiskMark.NONE,
         LogPosition.ORIGIN,
         LogPosition.ORIGIN,
-        true,
+        false,
         false,
         true,
         true,
@@ -79,7 +80,6 @@ class TrafficTotalsTest {
         load,
         new MonitoringReport(
             0, 0, true, new long[] {readCount, 0, 0, 0}, readCount / 10, null, List.of()),
-        FeedCoverage.EMPTY,
-        0);
+        FeedCoverage.EMPTY);
   }
 }

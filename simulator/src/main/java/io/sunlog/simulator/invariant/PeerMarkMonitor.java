@@ -1,5 +1,6 @@
 package io.sunlog.simulator.invariant;
 
+import io.sunlog.core.log.Epoch;
 import io.sunlog.core.message.DiskMark;
 import io.sunlog.core.message.ElectionState;
 import io.sunlog.core.message.Message;
@@ -24,6 +25,7 @@ final class PeerMarkMonitor {
   private final ArrayDeque<Save> saves = new ArrayDeque<>();
   private DiskMark lastReceivedMark = DiskMark.NONE;
   private ElectionState lastElectionState = ElectionState.NONE;
+  private Epoch lastEpoch = Epoch.NONE;
   private long lastTerm;
   private long submittedSequence;
   private long completedSequence;
@@ -53,11 +55,13 @@ final class PeerMarkMonitor {
   }
 
   void observeSentHeartbeat(int recipients, Message.Heartbeat heartbeat) {
-    // A heartbeat that answers a peer's start, or reports a suspicion or a term, is not periodic.
+    // A heartbeat that answers a peer's start, or reports a change at once, is not periodic.
     boolean periodic =
         Integer.bitCount(recipients) > 1
             && heartbeat.election().equals(lastElectionState)
+            && heartbeat.epoch().equals(lastEpoch)
             && heartbeat.term() == lastTerm;
+    lastEpoch = heartbeat.epoch();
     lastElectionState = heartbeat.election();
     lastTerm = heartbeat.term();
     if (periodic && !heartbeat.diskStalled()) {

@@ -121,7 +121,9 @@ public final class ProcessMonitor {
     participation.observeSentMessage(recipients, message);
     switch (message) {
       case Message.HeartbeatReply reply -> {
-        peerMarks.observeSentReply(Integer.numberOfTrailingZeros(recipients), reply.knownMark());
+        if (promotion.hasEpoch()) {
+          peerMarks.observeSentReply(Integer.numberOfTrailingZeros(recipients), reply.knownMark());
+        }
         if (reply.withholdingNanos() > 0) {
           promotion.requireVoter("promised to withhold its vote");
         }

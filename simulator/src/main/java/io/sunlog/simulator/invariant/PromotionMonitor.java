@@ -2,6 +2,7 @@ package io.sunlog.simulator.invariant;
 
 import io.sunlog.core.disk.DiskRequest;
 import io.sunlog.core.disk.RecoveredState;
+import io.sunlog.core.log.Epoch;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.Payload;
@@ -13,6 +14,7 @@ import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.state.Metadata;
 import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.simulator.invariant.InvariantViolation.Kind;
+import java.util.Arrays;
 import java.util.Objects;
 
 /** Checks that one start of a replica acts as a voter only after a valid promotion. */
@@ -32,7 +34,8 @@ final class PromotionMonitor {
   /** The position of the last submitted reset. Its snapshot is durable before the submission. */
   private LogPosition resetPosition = LogPosition.ORIGIN;
 
-  private long generation;
+  private final Epoch[] peerEpochs;
+  private Epoch epoch;
   private int verifyingPeers;
   private int reliablePeers;
   private int refusingPeers;
@@ -51,7 +54,9 @@ final class PromotionMonitor {
     audit = logs.getRollbacks();
     startNanos = audit.getNowNanos();
     copied = disk.isCopied();
-    generation = new Metadata(recovered.metadata(), membership.getReplicaCount()).getGeneration();
+    epoch = new Metadata(recovered.metadata(), membership.getReplicaCount()).getEpoch();
+    peerEpochs = new Epoch[membership.getReplicaCount()];
+    Arrays.fill(peerEpochs, Epoch.NONE);
     peerBootIds = new long[membership.getReplicaCount()];
     // Taken from the disk, so that a core which overlooks damage does not also weaken the check.
     flagged = recovered.damage() != null || recovered.metadata() == null;
@@ -61,17 +66,23 @@ final class PromotionMonitor {
     return promotionStarted;
   }
 
+  /** A disk without an epoch keeps no marks, as they may be of any history. */
+  boolean hasEpoch() {
+    return !epoch.isNone();
+  }
+
   boolean isVoter() {
     return voter;
   }
 
   void observeReceivedMessage(int sender, long senderBootId, Message message) {
     switch (message) {
-      // A replica ignores the heartbeats of an earlier generation.
-      case Message.Heartbeat heartbeat when heartbeat.generation() >= generation -> {
-        // A replica may defer its first generation, so only its own write or heartbeat shows that.
-        generation = generation == 0 ? 0 : heartbeat.generation();
-        peerBootIds[sender] = senderBootId;
+      case Message.Heartbeat heartbeat -> {
+        peerEpochs[sender] = heartbeat.epoch();
+        // A replica ignores the heartbeats of an earlier epoch.
+        if (heartbeat.epoch().isNone() || heartbeat.epoch().term() >= epoch.term()) {
+          peerBootIds[sender] = senderBootId;
+        }
       }
       case Message.HeartbeatReply reply when isHandled(sender, senderBootId, reply) ->
           observeReport(sender, reply.disk());
@@ -79,9 +90,14 @@ final class PromotionMonitor {
     }
   }
 
-  /** Returns whether {@code reply} is for this start, and from the known start of its sender. */
+  /**
+   * Returns whether {@code reply} is for this start, and from the known start of a sender in its
+   * epoch.
+   */
   boolean isHandled(int sender, long senderBootId, Message.HeartbeatReply reply) {
-    return reply.requesterBootId() == bootId && peerBootIds[sender] == senderBootId;
+    return reply.requesterBootId() == bootId
+        && peerBootIds[sender] == senderBootId
+        && (peerEpochs[sender].isNone() || peerEpochs[sender].equals(epoch));
   }
 
   private void observeReport(int sender, DiskReport report) {
@@ -96,7 +112,7 @@ final class PromotionMonitor {
   }
 
   void observeSentHeartbeat(Message.Heartbeat heartbeat) {
-    generation = Math.max(generation, heartbeat.generation());
+    epoch = heartbeat.epoch();
     if (voter
         && heartbeat.voterState() == VoterState.VOTER
         && reportedMark.isAfter(heartbeat.mark())) {
@@ -122,7 +138,7 @@ final class PromotionMonitor {
       return;
     }
     Metadata metadata = new Metadata(write.metadata(), membership.getReplicaCount());
-    generation = Math.max(generation, metadata.getGeneration());
+    epoch = metadata.getEpoch();
     if (!promotionStarted) {
       observeLearnerMetadata(metadata);
     }

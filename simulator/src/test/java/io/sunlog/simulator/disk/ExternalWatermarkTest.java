@@ -8,6 +8,7 @@ import io.sunlog.core.disk.DiskEvent;
 import io.sunlog.core.disk.DiskRequest;
 import io.sunlog.core.disk.LostState;
 import io.sunlog.core.disk.RecoveredState;
+import io.sunlog.core.log.Epoch;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.message.DiskMark;
@@ -168,7 +169,7 @@ class ExternalWatermarkTest {
   void secondBootstrapUnderTheSameIdsHasItsOwnWatermark() throws IOException {
     MemoryFileSystem otherVolume = new MemoryFileSystem(3);
     Metadata otherBootstrap = createVoter(7, 1);
-    otherBootstrap.setFormationId(99);
+    otherBootstrap.enterEpoch(Epoch.createRoot(99, 1));
 
     writeLog(openStorage(otherVolume, runtimeDirectory), otherBootstrap, createEntries(1, 30));
 

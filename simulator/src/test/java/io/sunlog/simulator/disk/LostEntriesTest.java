@@ -24,7 +24,7 @@ class LostEntriesTest {
     "feed.*, false",
     ".*, false"
   })
-  void reportsLostEntriesAtEveryLaterStart(String deletedNames, boolean expected)
+  void lostEntriesEndThePermissionToBootstrap(String deletedNames, boolean hasLostEntries)
       throws IOException {
     MemoryFileSystem disk = new MemoryFileSystem(1);
     StorageFixture fixture = new StorageFixture(disk, OPTIONS);
@@ -45,7 +45,7 @@ class LostEntriesTest {
     for (int start = 0; start < 3; start++) {
       disk.losePower();
       fixture = new StorageFixture(disk, OPTIONS);
-      assertThat(fixture.recovered.heldClientEntries()).isEqualTo(expected);
+      assertThat(fixture.recovered.bootstrapPermitted()).isEqualTo(!hasLostEntries);
       fixture.writeLog(new byte[] {2}, List.of());
     }
   }

@@ -7,6 +7,7 @@ import io.sunlog.core.disk.DiskRequest;
 import io.sunlog.core.disk.RecoveredState;
 import io.sunlog.core.disk.SnapshotReader;
 import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.log.Epoch;
 import io.sunlog.core.log.FeedExtent;
 import io.sunlog.core.log.FeedRecord;
 import io.sunlog.core.log.IndexSet;
@@ -161,10 +162,10 @@ final class StorageFixture implements AutoCloseable {
   }
 
   /** Writes metadata that an inspection can decode. */
-  void writeMetadata(long generation) throws IOException {
+  void writeMetadata(long epochTerm) throws IOException {
     Metadata metadata = new Metadata(null, 3);
-    metadata.raiseTerm(generation + 1);
-    metadata.setGeneration(generation);
+    metadata.raiseTerm(epochTerm + 1);
+    metadata.enterEpoch(Epoch.createRoot(7, epochTerm));
     writeLog(encodeMetadata(metadata), List.of());
   }
 

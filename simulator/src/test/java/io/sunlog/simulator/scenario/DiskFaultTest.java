@@ -247,16 +247,16 @@ class DiskFaultTest extends Scenario {
   /** Inverts a bit of the first log record that contains {@code text}. */
   private static void corruptRecord(MemoryFileSystem disk, String text) {
     try {
-      String segment =
-          disk.listFiles().stream()
-              .filter(name -> name.startsWith("log-"))
-              .sorted()
-              .findFirst()
-              .orElseThrow();
-      ByteBuffer content = ByteBuffer.allocate(disk.getFileSize(segment));
-      disk.openFile(segment).read(content, 0);
-      disk.flipBit(
-          segment, new String(content.array(), StandardCharsets.ISO_8859_1).indexOf(text), 0);
+      for (String name : disk.listFiles().stream().sorted().toList()) {
+        ByteBuffer content = ByteBuffer.allocate(disk.getFileSize(name));
+        disk.openFile(name).read(content, 0);
+        int offset = new String(content.array(), StandardCharsets.ISO_8859_1).indexOf(text);
+        if (name.startsWith("log-") && offset >= 0) {
+          disk.flipBit(name, offset, 0);
+          return;
+        }
+      }
+      throw new AssertionError("no log segment contains " + text);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -10,7 +10,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 
-class ClusterFormationTest extends Scenario {
+class BootstrapTest extends Scenario {
   @Test
   void firstLeaderThatOnlyReplicationQuorumAcknowledgesStepsDown() {
     startProcesses();
@@ -37,24 +37,28 @@ class ClusterFormationTest extends Scenario {
   }
 
   @Test
-  void idleLeaderThatLearnsTheGenerationLateStaysReady() {
+  void noEntryPrecedesItsEpoch() {
     startProcesses();
     network.dropMessages(
         envelope ->
             envelope.message() instanceof Message.Heartbeat heartbeat
-                && heartbeat.generation() > 0);
+                && !heartbeat.epoch().isNone());
     int firstLeader = awaitElection();
     cluster.runFor(Duration.ofMillis(400));
+    for (int follower : getReplicasExcept(firstLeader)) {
+      assertThat(cluster.getStatus(follower).lastIndex()).isZero();
+    }
     getReplica(firstLeader).killProcess();
-    int successor = awaitElection();
-    cluster.awaitReady();
+    cluster.runFor(ofSeconds(3));
 
     network.releaseAllRules();
     getReplica(firstLeader).startProcess();
+    cluster.awaitReady();
     cluster.runFor(ofSeconds(3));
 
-    assertThat(cluster.findLeader()).isEqualTo(successor);
-    assertThat(cluster.getStatus(successor).ready()).isTrue();
+    for (int replica : getAllReplicas()) {
+      assertThat(cluster.getStatus(replica).ready()).isTrue();
+    }
     cluster.checkHistory();
   }
 }

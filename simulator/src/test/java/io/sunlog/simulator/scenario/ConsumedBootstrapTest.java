@@ -15,8 +15,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import org.junit.jupiter.api.Test;
 
-/** A cluster that may have acknowledged a write never forms again without an operator. */
-class FormedClusterTest extends Scenario {
+/** A cluster that may have acknowledged a write never bootstraps again without an operator. */
+class ConsumedBootstrapTest extends Scenario {
   private static final int[] HOLDERS = {TOKYO_1, TOKYO_2, SEOUL};
 
   @Test
@@ -37,13 +37,13 @@ class FormedClusterTest extends Scenario {
   }
 
   @Test
-  void firstWriteWaitsUntilElectionQuorumHasStoredTheFormation() {
+  void firstWriteWaitsUntilElectionQuorumHasConsumedThePermission() {
     startProcesses();
     network.holdMessages(
         envelope ->
             envelope.sender() >= LONDON_2
                 && envelope.message() instanceof Message.Heartbeat heartbeat
-                && heartbeat.hasClientEntries());
+                && !heartbeat.bootstrapPermitted());
     assertThat(cluster.awaitReady()).isEqualTo(TOKYO_1);
     session = cluster.awaitSession(TOKYO_1);
 
@@ -68,7 +68,7 @@ class FormedClusterTest extends Scenario {
 
     for (SimulatedReplica replica : cluster.getReplicas()) {
       replica.killProcess();
-      replica.corruptDisk(FormedClusterTest::deleteSnapshotData);
+      replica.corruptDisk(ConsumedBootstrapTest::deleteSnapshotData);
     }
 
     assertRecoveryIsRequired(lastWrite);

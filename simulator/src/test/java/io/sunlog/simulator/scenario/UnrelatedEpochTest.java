@@ -1,6 +1,6 @@
 package io.sunlog.simulator.scenario;
 
-import static io.sunlog.core.context.ProtocolEvent.OTHER_FORMATION_DETECTED;
+import static io.sunlog.core.context.ProtocolEvent.UNRELATED_EPOCH_DETECTED;
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static io.sunlog.simulator.scenario.Messages.isFrom;
 import static io.sunlog.simulator.scenario.Messages.isTo;
@@ -9,6 +9,8 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import io.sunlog.core.host.ReplicaStatus;
+import io.sunlog.core.log.Epoch;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.request.Request.Recover;
 import io.sunlog.core.support.Limits;
@@ -22,32 +24,45 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
- * The rules for peers of another formation. The monitors follow one log, so heartbeats are
- * rewritten to claim it. {@code SecondFormationTest} uses the directories of two real logs.
+ * The rules for peers of another epoch. The monitors follow one log, so heartbeats are rewritten to
+ * claim it. {@code SecondBootstrapTest} uses the directories of two real logs.
  */
-class OtherFormationTest extends Scenario {
-  private static final long OTHER_FORMATION_ID = 55;
-  private static final long UNKNOWN_FORMATION_ID = 2;
+class UnrelatedEpochTest extends Scenario {
+  private static final long OTHER_EPOCH_ID = 55;
 
   @Test
-  void replicaStopsAmongPeersOfAnotherFormation() {
-    assertReplicaStopsAmongPeersOf(OTHER_FORMATION_ID);
+  void replicaStopsAmongPeersOfAnotherEpoch() {
+    assertReplicaStopsAmongPeersOf(OTHER_EPOCH_ID, 1);
   }
 
   @Test
   void replicaStopsAmongPeersThatAnEarlierReleaseFormed() {
-    assertReplicaStopsAmongPeersOf(0);
+    assertReplicaStopsAmongPeersOf(Epoch.ANONYMOUS_ID, 2);
   }
 
   @Test
-  void recoveredDirectoryOfAnotherFormationDoesNotFenceTheCluster() {
+  void replicaStaysALearnerAmongAnonymousPeersOfItsEpochTerm() {
+    startCluster();
+    getReplica(LONDON_1).killProcess();
+    cluster.runFor(ofSeconds(1));
+    rewriteEpoch(Epoch.ANONYMOUS_ID, readEpochOf(SEOUL).term(), getReplicasExcept(LONDON_1));
+
+    getReplica(LONDON_1).startProcess();
+    cluster.runFor(ofSeconds(10));
+
+    assertThat(cluster.getStatus(LONDON_1).role()).isEqualTo(ReplicaStatus.Role.LEARNER);
+    assertThat(cluster.getStatus(LONDON_1).ready()).isFalse();
+    assertThat(getReporters(UNRELATED_EPOCH_DETECTED)).contains(LONDON_1);
+  }
+
+  @Test
+  void recoveredDirectoryOfAnotherEpochDoesNotFenceTheCluster() {
     startCluster();
     network.dropMessages(isTo(LONDON_1));
 
-    rewriteFormation(OTHER_FORMATION_ID, 60_000, LONDON_1);
+    rewriteEpoch(OTHER_EPOCH_ID, 60_000, LONDON_1);
     cluster.runFor(ofSeconds(3));
     getReplica(TOKYO_1).killProcess();
 
@@ -55,29 +70,29 @@ class OtherFormationTest extends Scenario {
   }
 
   @Test
-  void majorityOfAnotherFormationDoesNotStopReplicasThatHaveALeader() {
+  void majorityOfAnotherEpochDoesNotStopReplicasThatHaveALeader() {
     startCluster();
     int[] majority = getReplicasExcept(TOKYO_1, TOKYO_2, SEOUL, FRANKFURT_1);
     network.dropMessages(isTo(majority));
     applyToReplicas(SimulatedReplica::expectFailure, getReplicasExcept(majority));
 
-    rewriteFormation(OTHER_FORMATION_ID, 1, majority);
+    rewriteEpoch(OTHER_EPOCH_ID, 1, majority);
     cluster.runFor(ofSeconds(3));
 
     assertAllReplicasRun();
-    assertThat(getReporters(OTHER_FORMATION_DETECTED)).filteredOn(id -> id == SEOUL).hasSize(5);
+    assertThat(getReporters(UNRELATED_EPOCH_DETECTED)).filteredOn(id -> id == SEOUL).hasSize(5);
     assertWritesResume(getReplicasExcept(majority));
     assertAllReplicasRun();
   }
 
-  @ParameterizedTest(name = "generation {0}")
+  @ParameterizedTest(name = "epoch term {0}")
   @ValueSource(longs = {1, 60_000})
-  void emptyDiskDoesNotJoinTheFormationOfItsFirstHeartbeat(long generation) {
+  void emptyDiskDoesNotJoinTheEpochOfItsFirstHeartbeat(long epochTerm) {
     startCluster();
     getReplica(LONDON_2).wipeDisk();
     network.dropMessages(isTo(LONDON_2).and(isFrom(getReplicasExcept(LONDON_1))));
     network.dropMessages(isTo(LONDON_1));
-    rewriteFormation(OTHER_FORMATION_ID, generation, LONDON_1);
+    rewriteEpoch(OTHER_EPOCH_ID, epochTerm, LONDON_1);
     cluster.runFor(ofSeconds(3));
 
     getReplica(LONDON_2).startProcess();
@@ -86,10 +101,10 @@ class OtherFormationTest extends Scenario {
         recordMessages(isFrom(LONDON_2).and(hasType(Message.Heartbeat.class)));
     cluster.runFor(ofMillis(500));
     assertThat(heartbeats)
-        .map(envelope -> ((Message.Heartbeat) envelope.message()).formationId())
-        .containsOnly(0L);
+        .map(envelope -> ((Message.Heartbeat) envelope.message()).epoch())
+        .containsOnly(Epoch.NONE);
     network.releaseAllRules();
-    rewriteFormation(OTHER_FORMATION_ID, generation, LONDON_1);
+    rewriteEpoch(OTHER_EPOCH_ID, epochTerm, LONDON_1);
     cluster.runFor(ofSeconds(5));
 
     assertAllReplicasRun();
@@ -97,13 +112,13 @@ class OtherFormationTest extends Scenario {
   }
 
   @Test
-  void emptyDiskLeavesTheFormationOfAStaleDirectoryThatStartedFirst() {
-    assertEmptyDiskLeavesStaleFormation(1);
+  void emptyDiskLeavesTheEpochOfAStaleDirectoryThatStartedFirst() {
+    assertEmptyDiskLeavesStaleEpoch(1);
   }
 
   @Test
-  void emptyDiskLeavesAStaleFormationOfALaterGeneration() {
-    assertEmptyDiskLeavesStaleFormation(60_000);
+  void emptyDiskLeavesAStaleEpochOfALaterTerm() {
+    assertEmptyDiskLeavesStaleEpoch(60_000);
   }
 
   @Test
@@ -113,7 +128,7 @@ class OtherFormationTest extends Scenario {
     applyToReplicas(SimulatedReplica::wipeDisk, empty);
     network.dropMessages(isTo(LONDON_1));
     cluster.runFor(ofSeconds(3));
-    rewriteFormation(OTHER_FORMATION_ID, 1, TOKYO_1, TOKYO_2, SEOUL, LONDON_1, LONDON_2);
+    rewriteEpoch(OTHER_EPOCH_ID, 1, TOKYO_1, TOKYO_2, SEOUL, LONDON_1, LONDON_2);
 
     applyToReplicas(SimulatedReplica::startProcess, empty);
 
@@ -123,13 +138,12 @@ class OtherFormationTest extends Scenario {
   }
 
   @Test
-  @ExpectedToFail(value = "WRONG-56", withExceptions = AssertionError.class)
-  void directoryThatWasRecoveredWithoutItsIdDoesNotFenceAnotherFormation() {
+  void directoryThatWasRecoveredWithoutItsIdDoesNotFenceAnotherEpoch() {
     startCluster();
     network.dropMessages(isTo(LONDON_1));
     applyToReplicas(SimulatedReplica::expectFailure, getAllReplicas());
 
-    rewriteFormation(UNKNOWN_FORMATION_ID, 60_000, LONDON_1);
+    rewriteEpoch(Epoch.ANONYMOUS_ID, 60_000, LONDON_1);
     cluster.runFor(ofSeconds(3));
 
     assertAllReplicasRun();
@@ -137,17 +151,17 @@ class OtherFormationTest extends Scenario {
 
   @ParameterizedTest(name = "the survivor loses its log and {0}*")
   @ValueSource(strings = {"log-", "snapshot-"})
-  void recoveryBySurvivorWithoutMetadataKeepsTheFormationId(String lostPrefix) throws IOException {
+  void recoveryBySurvivorWithoutMetadataContinuesItsEpoch(String lostPrefix) throws IOException {
     startClusterWithSnapshots();
-    long formationId = readFormationId();
+    Epoch epoch = readEpochOf(LONDON_1);
 
     recoverWithoutLogSegments(lostPrefix);
 
-    assertThat(readFormationId()).isEqualTo(formationId);
+    assertThat(readEpochOf(LONDON_1).getRelationTo(epoch)).isEqualTo(Epoch.Relation.DESCENDANT);
   }
 
   @Test
-  void emptyDiskEntersTheTermOfARecoveryOnlyOnceItsFormationServes() throws IOException {
+  void emptyDiskEntersTheTermOfARecoveryOnlyOnceItsEpochServes() throws IOException {
     startClusterWithSnapshots();
     recoverWithoutLogSegments("log-");
     getReplica(LONDON_2).wipeDisk();
@@ -163,13 +177,11 @@ class OtherFormationTest extends Scenario {
     assertThat(cluster.getStatus(LONDON_2).ready()).isTrue();
   }
 
-  @ParameterizedTest(name = "the survivor loses its log and {0}*")
-  @ValueSource(strings = {"log-", "formation-id"})
-  void recoveryBySurvivorWithoutMetadataFencesEarlierDirectories(String lostPrefix)
-      throws IOException {
+  @Test
+  void recoveryBySurvivorWithoutMetadataFencesEarlierDirectories() throws IOException {
     startClusterWithSnapshots();
     MemoryFileSystem earlierDirectory = getReplica(TOKYO_1).copyDisk();
-    recoverWithoutLogSegments(lostPrefix);
+    recoverWithoutLogSegments("log-");
     applyToReplicas(SimulatedReplica::killProcess, getReplicasExcept(LONDON_1));
     cluster.runFor(ofSeconds(4));
 
@@ -182,12 +194,31 @@ class OtherFormationTest extends Scenario {
   }
 
   @Test
-  void emptyDisksLeaveARemovedFormationForARecoveredSurvivor() throws IOException {
+  void recoveryBySurvivorWithoutAnEpochSharesNothingWithEarlierDirectories() throws IOException {
+    startClusterWithSnapshots();
+    MemoryFileSystem earlierDirectory = getReplica(TOKYO_1).copyDisk();
+    recoverWithoutLogSegments("epoch");
+    applyToReplicas(SimulatedReplica::killProcess, getReplicasExcept(LONDON_1));
+    cluster.runFor(ofSeconds(4));
+
+    getReplica(TOKYO_1).rollBackDisk(earlierDirectory);
+    getReplica(TOKYO_1).expectFailure();
+    getReplica(TOKYO_1).startProcess();
+    cluster.runFor(ofSeconds(3));
+    assertThat(getReporters(UNRELATED_EPOCH_DETECTED)).containsOnly(TOKYO_1, LONDON_1);
+    applyToReplicas(SimulatedReplica::startProcess, getReplicasExcept(TOKYO_1, LONDON_1));
+    cluster.runFor(ofSeconds(10));
+
+    assertThat(getReplica(TOKYO_1).getStopReason()).contains("fenced");
+  }
+
+  @Test
+  void emptyDisksLeaveARemovedEpochForARecoveredSurvivor() throws IOException {
     assertEmptyDisksJoinRecoveredSurvivor(true);
   }
 
   @Test
-  void emptyDisksLeaveARemovedFormationThatStartedFirst() throws IOException {
+  void emptyDisksLeaveARemovedEpochThatStartedFirst() throws IOException {
     assertEmptyDisksJoinRecoveredSurvivor(false);
   }
 
@@ -206,8 +237,7 @@ class OtherFormationTest extends Scenario {
   }
 
   @Test
-  @ExpectedToFail(value = "HANG-101", withExceptions = AssertionError.class)
-  void emptyDisksLeaveARemovedFormationForASurvivorWithoutLogSegments() throws IOException {
+  void emptyDisksLeaveARemovedEpochForASurvivorWithoutLogSegments() throws IOException {
     startClusterWithSnapshots();
     stopClusterAndWipeSevenDisks();
     RestoredClusterTest.deleteLog(getReplica(LONDON_1));
@@ -216,15 +246,14 @@ class OtherFormationTest extends Scenario {
   }
 
   @Test
-  @ExpectedToFail(value = "HANG-104", withExceptions = AssertionError.class)
   void emptyDisksReturnToASurvivorThatStartedOnAnEmptyDirectory() {
     startClusterWithSnapshots();
-    long formationId = readFormationId();
+    Epoch epoch = readEpochOf(LONDON_1);
     stopClusterAndWipeSevenDisks();
     applyToReplicas(SimulatedReplica::startProcess, getReplicasExcept(TOKYO_1));
     cluster.runFor(ofSeconds(3));
     network.dropMessages(isTo(TOKYO_1));
-    rewriteFormation(OTHER_FORMATION_ID, 60_000, TOKYO_1);
+    rewriteEpoch(OTHER_EPOCH_ID, 60_000, TOKYO_1);
     getReplica(TOKYO_1).startProcess();
     cluster.runFor(ofSeconds(3));
 
@@ -243,7 +272,7 @@ class OtherFormationTest extends Scenario {
 
     awaitOk(cluster.submitRequest(LONDON_1, new Recover(true)));
     cluster.awaitReady();
-    assertThat(readFormationId()).isEqualTo(formationId);
+    assertThat(readEpochOf(LONDON_1).getRelationTo(epoch)).isEqualTo(Epoch.Relation.DESCENDANT);
   }
 
   private void stopClusterAndWipeSevenDisks() {
@@ -253,10 +282,10 @@ class OtherFormationTest extends Scenario {
     cluster.runFor(ofSeconds(1));
   }
 
-  /** The empty disks copy another formation id from tokyo-1 before the survivor london-1 starts. */
+  /** The empty disks meet another epoch in tokyo-1 before the survivor london-1 starts. */
   private void assertRecoverySucceedsAfterRemovalOfStaleDirectory() {
     network.dropMessages(isTo(TOKYO_1));
-    rewriteFormation(OTHER_FORMATION_ID, 1, TOKYO_1);
+    rewriteEpoch(OTHER_EPOCH_ID, 1, TOKYO_1);
     applyToReplicas(SimulatedReplica::startProcess, getReplicasExcept(LONDON_1));
     cluster.runFor(ofSeconds(3));
     getReplica(LONDON_1).startProcess();
@@ -265,7 +294,7 @@ class OtherFormationTest extends Scenario {
 
     awaitOk(cluster.submitRequest(LONDON_1, new Recover(true)));
     cluster.awaitReady();
-    assertThat(readFormationId()).isNotIn(OTHER_FORMATION_ID, UNKNOWN_FORMATION_ID);
+    assertThat(readEpochOf(LONDON_1).ancestorIds()).isNotEmpty().doesNotContain(OTHER_EPOCH_ID);
   }
 
   private void wipeAndRestartStaleReplica() {
@@ -302,19 +331,19 @@ class OtherFormationTest extends Scenario {
     cluster.awaitReady();
   }
 
-  private long readFormationId() {
+  private Epoch readEpochOf(int replica) {
     List<Envelope> heartbeats =
-        recordMessages(isFrom(LONDON_1).and(hasType(Message.Heartbeat.class)));
+        recordMessages(isFrom(replica).and(hasType(Message.Heartbeat.class)));
     pollUntil("a heartbeat", () -> !heartbeats.isEmpty());
-    return ((Message.Heartbeat) heartbeats.getLast().message()).formationId();
+    return ((Message.Heartbeat) heartbeats.getLast().message()).epoch();
   }
 
-  private void assertEmptyDiskLeavesStaleFormation(long generation) {
+  private void assertEmptyDiskLeavesStaleEpoch(long epochTerm) {
     startCluster();
     getReplica(LONDON_2).wipeDisk();
     network.isolateReplicas(LONDON_1, LONDON_2);
     network.dropMessages(isTo(LONDON_1));
-    rewriteFormation(OTHER_FORMATION_ID, generation, LONDON_1);
+    rewriteEpoch(OTHER_EPOCH_ID, epochTerm, LONDON_1);
     cluster.runFor(ofSeconds(3));
     getReplica(LONDON_2).startProcess();
     cluster.runFor(ofSeconds(3));
@@ -329,25 +358,25 @@ class OtherFormationTest extends Scenario {
     assertThat(cluster.getReplicas()).allMatch(SimulatedReplica::isRunning);
   }
 
-  private void assertReplicaStopsAmongPeersOf(long formationId) {
+  private void assertReplicaStopsAmongPeersOf(long epochId, long epochTerm) {
     startCluster();
     getReplica(LONDON_1).killProcess();
     cluster.runFor(ofSeconds(1));
-    rewriteFormation(formationId, 1, getReplicasExcept(LONDON_1));
+    rewriteEpoch(epochId, epochTerm, getReplicasExcept(LONDON_1));
 
     getReplica(LONDON_1).expectFailure();
     getReplica(LONDON_1).startProcess();
     cluster.runFor(ofMillis(300));
 
-    assertThat(getReplica(LONDON_1).getStopReason()).contains("another formation");
+    assertThat(getReplica(LONDON_1).getStopReason()).contains("is unrelated to epoch");
   }
 
-  private void rewriteFormation(long formationId, long generation, int... senders) {
+  private void rewriteEpoch(long epochId, long epochTerm, int... senders) {
     network.rewriteMessagesFrom(
         Arrays.stream(senders).map(ReplicaSets::of).sum(),
         message ->
             message instanceof Message.Heartbeat heartbeat
-                ? heartbeat.withFormation(formationId, generation)
+                ? heartbeat.withEpoch(Epoch.createRoot(epochId, epochTerm))
                 : message);
   }
 }

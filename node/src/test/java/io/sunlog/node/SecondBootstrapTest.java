@@ -9,16 +9,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** All replicas start on empty directories, and form a second log under the same cluster id. */
-final class SecondFormationTest {
+/** All replicas start on empty directories, and bootstrap a second epoch under the same log id. */
+final class SecondBootstrapTest {
   private static final int REPLICA_COUNT = 3;
 
   @TempDir private Path directory;
 
   @Test
-  void directoryOfTheFirstFormationStopsAndKeepsItsData() throws IOException {
+  void directoryOfTheFirstEpochStopsAndKeepsItsData() throws IOException {
     try (InProcessCluster cluster =
         new InProcessCluster(directory, REPLICA_COUNT, Limits.DEFAULT)) {
       cluster.startAllNodes();
@@ -54,14 +53,13 @@ final class SecondFormationTest {
   }
 
   @Test
-  void directoryOfTheFirstFormationStopsAlthoughItsLogIsLost() throws IOException {
+  void directoryOfTheFirstEpochStopsAlthoughItsLogIsLost() throws IOException {
     assertDamagedDirectoryStops("log-*");
   }
 
   @Test
-  @ExpectedToFail(value = "WRONG-55", withExceptions = AssertionError.class)
-  void directoryStopsAlthoughBothCopiesOfItsIdAreLost() throws IOException {
-    assertDamagedDirectoryStops("{log-*,formation-id}");
+  void directoryStopsAlthoughBothCopiesOfItsEpochAreLost() throws IOException {
+    assertDamagedDirectoryStops("{log-*,epoch}");
   }
 
   private void assertDamagedDirectoryStops(String lostFilesGlob) throws IOException {
@@ -97,7 +95,8 @@ final class SecondFormationTest {
     SunlogNode node = cluster.startNode(replica);
     cluster.waitUntil(() -> node.getTerminationFuture().isDone() || node.getStatus().ready());
     assertThat(node.getTerminationFuture()).isDone();
-    assertThatThrownBy(node.getTerminationFuture()::join).hasMessageContaining("another formation");
+    assertThatThrownBy(node.getTerminationFuture()::join)
+        .hasMessageContaining("is unrelated to epoch");
   }
 
   private void swapDirectories(int replica) throws IOException {

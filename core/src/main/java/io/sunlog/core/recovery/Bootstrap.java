@@ -1,0 +1,77 @@
+package io.sunlog.core.recovery;
+
+import io.sunlog.core.context.ReplicaContext;
+import io.sunlog.core.host.LocalState;
+import io.sunlog.core.message.Message;
+import io.sunlog.core.peer.PeerTable;
+import io.sunlog.core.state.ReplicatedLog;
+
+/**
+ * This disk's permission to start a new log, in an election by all replicas. It lasts until the
+ * cluster can hold an ordinary election, so that an interrupted bootstrap is repeated.
+ */
+public final class Bootstrap {
+  private final ReplicaContext context;
+  private final LocalState local;
+
+  /** Whether a restart would find the permission. */
+  private boolean durablyPermitted;
+
+  Bootstrap(ReplicaContext context, LocalState local, boolean granted) {
+    this.context = context;
+    this.local = local;
+    durablyPermitted = granted && !local.metadata().isBootstrapConsumed();
+  }
+
+  /** Returns whether {@code log} or its snapshot has a client's entry of this cluster. */
+  public static boolean hasOwnClientEntries(ReplicatedLog log) {
+    return log.hasClientEntries() && !log.hasOnlyRestoredState();
+  }
+
+  /** Returns whether this replica may vote in a bootstrap. */
+  public boolean isPermitted() {
+    return isDurablyPermitted() && !local.metadata().isBootstrapConsumed();
+  }
+
+  /** Returns the value for heartbeats. */
+  public boolean isDurablyPermitted() {
+    return durablyPermitted && !hasOwnClientEntries(local.log());
+  }
+
+  /** Returns whether this replica and all its peers have the permission. */
+  public boolean isPermittedByAll() {
+    PeerTable peers = local.peers();
+    return isPermitted()
+        && peers.countPeers(peer -> peers.isConnected(peer, Message.Heartbeat::bootstrapPermitted))
+            == context.getReplicaCount() - 1;
+  }
+
+  void advanceTime(boolean voter) {
+    // The log time of a backup continues only once the new cluster can take writes.
+    ReplicatedLog log = local.log();
+    context
+        .getLogClock()
+        .setPaused(
+            log.hasOnlyRestoredState()
+                && (log.getTerm(log.getCommitIndex()) == 0 || isPermitted()));
+    if (!local.metadata().isBootstrapConsumed()
+        && (hasOwnClientEntries(log) || isShownCompleteByPeers(voter))) {
+      local.metadata().consumeBootstrap();
+      local.disk().runWhenDurable(() -> durablyPermitted = false);
+    }
+  }
+
+  /** Once an election quorum are voters, only lost disks can prevent an ordinary election. */
+  private boolean isShownCompleteByPeers(boolean voter) {
+    PeerTable peers = local.peers();
+    return (voter ? 1 : 0) + peers.countPeers(peers::isConnectedVoter)
+            >= context.getMembership().getElectionQuorum()
+        || peers.countPeers(
+                peer ->
+                    peers.isConnected(
+                        peer,
+                        heartbeat ->
+                            !heartbeat.epoch().isNone() && !heartbeat.bootstrapPermitted()))
+            > 0;
+  }
+}
