@@ -1,14 +1,11 @@
 #!/usr/bin/env python3
-"""B4: the leader and another replica stop while one needed voter stalls repeatedly. --mixed runs five replicas of e15b2a44."""
+"""B4: the leader and another replica stop while one needed voter stalls repeatedly."""
 import os, sys
 from mixed_cluster import *
-IS_MIXED = "--mixed" in sys.argv
 PERIODS_MS = json.loads(os.environ.get("PERIODS_MS", "[[950,100],[950,100]]"))
 
 def run_test():
-    with MixedCluster(["leases=true"] if "--leases" in sys.argv else [], initial_build=OLD if IS_MIXED or "--old" in sys.argv else NEW) as cluster:
-        if IS_MIXED:
-            cluster.replace_build(NEW, "tokyo-1", "frankfurt-1"); cluster.replace_build(NEW, "london-2", "virginia-1")
+    with MixedCluster(["leases=true"] if "--leases" in sys.argv else [], initial_build=OLD if "--old" in sys.argv else NEW) as cluster:
         client = Client(cluster, "london-1"); client.create_event()
         slow_cases = []
         for seat, (stall_ms, run_ms) in enumerate(PERIODS_MS):

@@ -1,4 +1,4 @@
-"""A cluster whose replicas run either RELEASED_CHECKOUT's build or the working directory's."""
+"""A cluster that runs either RELEASED_CHECKOUT's build or the working directory's."""
 import hashlib
 
 from fault_harness import *
@@ -41,15 +41,6 @@ class MixedCluster(Cluster):
                     start_new_session=True)  # As in `cluster up`: Linux divides CPU time between process sessions.
             self.pids[replica] = self.children[replica].pid
 
-    def replace_build(self, build, *replicas, signal_number=signal.SIGTERM):
-        self.kill_replicas(*replicas, signal_number=signal_number)
-        self.start_replicas(*replicas, build=build)
-        self.wait_until_ready()
-
-    def get_protocol_versions(self):
-        return {wait_until(lambda: self.get_status(replica).get("cluster_version", {}).get("protocol"),
-                           30, f"the cluster version of {replica}") for replica in self.ids}
-
     def read_feed(self, replica):
         entries, index = [], 1
         while True:
@@ -65,20 +56,3 @@ class MixedCluster(Cluster):
             index = page["next_index"]
             if index > page["index"]:
                 return entries
-
-
-class TokenCluster(MixedCluster):
-    """Adds a clock token to each read of seats, so that the old build answers with leases."""
-
-    tokens = {}
-
-    def send_get(self, replica, path, timeout_s=12):
-        start = time.monotonic()
-        tokens = self.tokens.setdefault(replica, [])
-        usable = [token for token in tokens[-200:] if start - token[1] > 0.7]
-        if usable and path.endswith("/seats"):
-            path += f"?clock_token={usable[-1][2]}&clock_elapsed_ms={int((start - usable[-1][0]) * 1000) + 10}"
-        response = super().send_get(replica, path, timeout_s)
-        if response.get("clock_token"):
-            tokens.append((start, time.monotonic(), response["clock_token"]))
-        return response

@@ -2,6 +2,8 @@ package io.sunlog.cli.deployment;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sunlog.cli.Execution;
+import io.sunlog.client.Transport;
 import io.sunlog.node.storage.RuntimeDirectory;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -13,10 +15,14 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
-/** The layout of an archive that {@link FixtureGenerator} wrote. */
+/** The layout of an archive of {@link FixtureGenerator} or tools/upgrade/write_fixtures.py. */
 final class Fixture {
   static final String CLUSTER_ID = "simulation";
   static final int REPLICA_COUNT = 3;
+
+  /** The feed in an archive must not expire as the archive ages. */
+  static final int RETENTION_DAYS = 36_500;
+
   static final List<String> REPLICA_FILES = List.of("sunlog.yaml", "tokens.yaml");
 
   private Fixture() {}
@@ -48,9 +54,19 @@ final class Fixture {
   static TestDeployment startReplicas(Path content, Path directory, int runningCount)
       throws IOException {
     TestDeployment deployment = new TestDeployment(directory, REPLICA_COUNT);
+    Path expectedFile = content.resolve("expected.json");
+    String clusterId = CLUSTER_ID;
+    String settings = "log_retention: " + RETENTION_DAYS + "d";
+    if (Files.exists(expectedFile)) {
+      clusterId = RecordedJson.MAPPER.readTree(expectedFile.toFile()).get("cluster_id").asText();
+    } else {
+      settings += ", read_strategy: quorum";
+    }
     String document =
-        deployment.formatDocument().replace("cluster_id: test", "cluster_id: " + CLUSTER_ID)
-            + "settings: {read_strategy: quorum}\n";
+        deployment.formatDocument().replace("cluster_id: test", "cluster_id: " + clusterId)
+            + "settings: {"
+            + settings
+            + "}\n";
     assertThat(deployment.executeInit(document).error()).isEmpty();
     for (int replica = 0; replica < runningCount; replica++) {
       copyTree(
@@ -59,6 +75,16 @@ final class Fixture {
       deployment.startServer(replica);
     }
     return deployment;
+  }
+
+  /** Prints the whole change feed of the first replica, as JSON. */
+  static Execution readFeed(TestDeployment deployment) {
+    return Execution.executeCommand(
+        "log",
+        "--json",
+        "--endpoints=" + deployment.getAddress(0, Transport.STREAM),
+        "--ca-file=" + deployment.getCaFile(),
+        "--token-file=" + deployment.getTokenFile("admin"));
   }
 
   /** Returns the content of each file in {@code directory}, by name. */

@@ -3,12 +3,10 @@ package io.sunlog.cli.deployment;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import io.sunlog.cli.Execution;
 import io.sunlog.client.Inventory;
 import io.sunlog.client.Transport;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -22,7 +20,6 @@ import org.junit.jupiter.api.io.TempDir;
  */
 @Timeout(120)
 class ReplayCompatibilityTest {
-  private static final ObjectMapper MAPPER = new ObjectMapper();
 
   @TempDir Path directory;
   private Path content;
@@ -36,24 +33,10 @@ class ReplayCompatibilityTest {
   void everyEntryReplaysToItsReleasedResult() throws Exception {
     try (TestDeployment deployment = Fixture.startCluster(content, directory.resolve("cluster"))) {
       assertReleasedSeats(deployment);
-      Execution log =
-          Execution.executeCommand(
-              "log",
-              "--json",
-              "--endpoints=" + deployment.getAddress(0, Transport.STREAM),
-              "--ca-file=" + deployment.getCaFile(),
-              "--token-file=" + deployment.getTokenFile("admin"));
+      Execution log = Fixture.readFeed(deployment);
 
-      List<String> expectedLines = Files.readAllLines(content.resolve("feed.jsonl"));
-      List<String> lines = log.output().lines().toList();
       assertThat(log.error()).isEmpty();
-      assertThat(lines.size()).isGreaterThanOrEqualTo(expectedLines.size());
-      for (int i = 0; i < expectedLines.size(); i++) {
-        assertFields(
-            "entry " + (i + 1),
-            MAPPER.readTree(lines.get(i)),
-            MAPPER.readTree(expectedLines.get(i)));
-      }
+      RecordedJson.assertFeedPrefix(log, content.resolve("feed.jsonl"));
     }
   }
 
@@ -89,21 +72,10 @@ class ReplayCompatibilityTest {
 
   private void assertReleasedSeats(TestDeployment deployment) throws IOException {
     Inventory inventory = deployment.connectAdmin(Transport.STREAM).getInventory();
-    JsonNode expectedStates = MAPPER.readTree(content.resolve("seats.json").toFile());
+    JsonNode expectedStates = RecordedJson.MAPPER.readTree(content.resolve("seats.json").toFile());
     for (String eventId : List.of("early", "late")) {
       assertThat(inventory.getSeatRange(eventId, 0, 100).getValueOrThrow().getStates())
           .isEqualTo(expectedStates.get(eventId).asText());
-    }
-  }
-
-  /** Requires every field of {@code expected}. Later versions may add fields. */
-  private static void assertFields(String path, JsonNode actual, JsonNode expected) {
-    if (expected.isObject()) {
-      for (var field : expected.properties()) {
-        assertFields(path + "." + field.getKey(), actual.path(field.getKey()), field.getValue());
-      }
-    } else {
-      assertThat((Object) actual).as(path).isEqualTo(expected);
     }
   }
 }

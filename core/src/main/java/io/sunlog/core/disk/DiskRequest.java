@@ -1,6 +1,5 @@
 package io.sunlog.core.disk;
 
-import io.sunlog.core.log.AppliedEntry;
 import io.sunlog.core.log.FeedCoverage;
 import io.sunlog.core.log.FeedExtent;
 import io.sunlog.core.log.FeedRecord;
@@ -144,9 +143,6 @@ public sealed interface DiskRequest {
 
   /** Verifies the incoming feed file against {@code extent}, and makes it a durable segment. */
   record ImportFeedExtent(FeedExtent extent) implements HistoryRequest {}
-
-  /** Like {@link ImportFeedExtent}, for consecutive {@code records} that were read from a peer. */
-  record ImportFeedRecords(List<AppliedEntry> records) implements HistoryRequest {}
 
   /**
    * Copies those of {@code indexes} that one detached segment has into the feed's gaps. If they end

@@ -35,6 +35,9 @@ public final class RevertDetector implements LogListener {
   /** A late heartbeat of a peer's earlier start must not displace the present one. */
   private static final int MAX_START_COUNT = 16;
 
+  /** Of a snapshot that was installed before protocol 3. Its writer must assume a difference. */
+  private static final long UNKNOWN_DIGEST = 0;
+
   /** The earliest and the latest of some heartbeats' {@code sentNanos}. */
   private static final class SentRange {
     private boolean empty = true;
@@ -311,6 +314,9 @@ public final class RevertDetector implements LogListener {
     EntryDigest sharedDigest = local.findEntryDigest(index);
     if (sharedDigest != null) {
       digests.add(sharedDigest);
+    } else if (index > 0 && index == log.getBase().index() && index == log.getLastIndex()) {
+      // This replica could vote for a longer log, and has no entry with which to compare that.
+      digests.add(new EntryDigest(log.getBase(), UNKNOWN_DIGEST));
     }
     long bootId = local.peers().getBootId(peer);
     PeerStart start = findPresentStart(peer);
@@ -334,6 +340,9 @@ public final class RevertDetector implements LogListener {
     LogPosition position = entry.position();
     if (!local.metadata().hasOwnTail() || position.index() <= log.getCommitIndex()) {
       return false;
+    }
+    if (entry.digest() == UNKNOWN_DIGEST) {
+      return mayHaveForkedIn(position.term()) && log.contains(position);
     }
     if (log.contains(position)) {
       return !EntryDigest.computeDigest(position, log.getEntry(position.index())).equals(entry);

@@ -52,11 +52,7 @@ final class FeedTransfers implements Closeable {
       }
       case DiskRequest.ImportFeedExtent(FeedExtent extent) ->
           new DiskEvent.FeedExtentImported(extent, importExtent(extent));
-      case DiskRequest.ImportFeedRecords(List<AppliedEntry> records) -> {
-        Slice slice = createSlice(records, records.getFirst().entry().getIndex());
-        writeChunk(new DiskRequest.WriteFeedChunk(slice.extent(), 0, slice.content().array()));
-        yield new DiskEvent.FeedExtentImported(slice.extent(), importExtent(slice.extent()));
-      }
+
       case DiskRequest.AttachFeed attach -> {
         detached.attachSegment(attach, feed);
         yield new DiskEvent.FeedAttached(detached.getUntriedIndexes());

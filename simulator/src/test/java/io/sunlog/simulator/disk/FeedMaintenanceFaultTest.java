@@ -48,7 +48,10 @@ class FeedMaintenanceFaultTest {
   void inspectionReadsAPartlyRefetchedDetachedSegment() throws IOException {
     StorageFixture fixture = detachSegment();
     disk.setUnreadableFiles(name -> name.contains("detached-"));
-    fixture.execute(new DiskRequest.ImportFeedRecords(List.of(StorageFixture.createRecord(500))));
+    try (StorageFixture source = new StorageFixture(new MemoryFileSystem(2), OPTIONS)) {
+      source.appendFeed(1, 500);
+      assertThat(fixture.importChunk(source.readExtent(new IndexSet.Range(500, 500)))).isTrue();
+    }
     disk.killProcess();
     disk.setUnreadableFiles(_ -> false);
 

@@ -15,11 +15,14 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import io.sunlog.core.context.ProtocolEvent;
 import io.sunlog.core.message.Lane;
 import io.sunlog.core.message.Message;
+import io.sunlog.core.message.PeerEvidence.EntryDigest;
 import io.sunlog.core.support.Limits;
 import io.sunlog.simulator.cluster.Call;
+import io.sunlog.simulator.cluster.Envelope;
 import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -131,6 +134,28 @@ class RevertedMachineTest extends GrantScenario {
   @ParameterizedTest(name = "the peers restart: {0}")
   @ValueSource(booleans = {false, true})
   void restartedLeaderSellsNoSeatTwiceIfItsPeersInstalledSnapshotsOfTheSale(boolean peersRestart) {
+    List<Long> digests = assertInstalledSnapshotsExposeFork(peersRestart, UnaryOperator.identity());
+
+    assertThat(digests)
+        .as("0 would also stop a leader that was not reverted")
+        .isNotEmpty()
+        .doesNotContain(0L);
+  }
+
+  /** The peers' directories are as a transfer under protocol 2 has left them. */
+  @Test
+  void restartedLeaderSellsNoSeatTwiceIfItsPeersHaveSnapshotsWithoutADigest() {
+    assertInstalledSnapshotsExposeFork(
+        true,
+        message ->
+            message instanceof Message.SnapshotOffer offer
+                ? new Message.SnapshotOffer(offer.term(), offer.snapshot(), null)
+                : message);
+  }
+
+  /** Returns the digests that the peers have sent to the restarted leader. */
+  private List<Long> assertInstalledSnapshotsExposeFork(
+      boolean peersRestart, UnaryOperator<Message> transferRewriter) {
 
     builder.setLimits(new Limits.Builder().setSnapshotIntervalBytes(1).build());
     useShortLinks();
@@ -159,7 +184,7 @@ class RevertedMachineTest extends GrantScenario {
     long saleIndex = sellSeat(TOKYO_1, SEAT).getResponse().getIndex();
     cluster.runFor(ofSeconds(3));
     network.releaseAllRules();
-
+    network.rewriteMessages(transferRewriter);
     cluster.runFor(ofSeconds(10));
     for (int peer : getReplicasExcept(TOKYO_1, TOKYO_2, SEOUL)) {
       if (!getReporters(ProtocolEvent.SNAPSHOT_INSTALLED).contains(peer)
@@ -181,10 +206,19 @@ class RevertedMachineTest extends GrantScenario {
     if (peersRestart) {
       applyToReplicas(SimulatedReplica::restartProcess, getReplicasExcept(TOKYO_1, TOKYO_2, SEOUL));
     }
+    List<Envelope> checks =
+        recordMessages(isTo(TOKYO_1).and(Messages.hasType(Message.ContinuityCheck.class)));
     network.healAllLinks();
 
     assertThatCode(() -> cluster.runFor(ofSeconds(10))).doesNotThrowAnyException();
+    List<Long> digests =
+        checks.stream()
+            .flatMap(
+                check -> ((Message.ContinuityCheck) check.message()).evidence().entries().stream())
+            .map(EntryDigest::digest)
+            .toList();
     assertStopsAndRejoins(leader);
+    return digests;
   }
 
   @ParameterizedTest(name = "reverted {0} ms after the sale")
