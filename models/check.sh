@@ -68,6 +68,19 @@ rollback-strict      4 1 2 2 0 STRICT          NONE                      none
 CASES
 }
 
+# As the first list, for a recovery
+list_tail_cases() {
+  sed 's/$/ tail.pml/' <<'CASES'
+tail-in-place       3 1 2 2 0 NO_READS TAIL_IN_PLACE            indexNamesOneWrite
+tail-discarded      3 1 2 2 0 NO_READS TAIL_DISCARDED           survivingWriteIsKept
+tail-f-disks        3 1 2 2 0 NO_READS CERTAIN_WITH_F_DISKS     indexNamesOneWrite
+tail-later-term     4 1 2 2 0 NO_READS CERTAIN_AFTER_LATER_TERM indexNamesOneWrite
+tail-clock-range    3 1 2 2 0 NO_READS RANGE_FROM_CLOCK         indexNamesOneWrite
+tail-three-replicas 3 1 3 3 0 NO_READS NONE                     none
+tail-four-replicas  4 1 2 2 0 NO_READS NONE                     none
+CASES
+}
+
 run_case() {
   set -euo pipefail
   local name=$1 expected=$9 actual
@@ -99,7 +112,7 @@ run_case() {
 for program in spin gcc; do
   command -v "$program" > /dev/null || { echo "$program is not installed" >&2; exit 2; }
 done
-cases=$({ list_log_cases; list_lease_cases; list_rollback_cases; } | awk -v pattern="${1:-}" '$1 ~ pattern')
+cases=$({ list_log_cases; list_lease_cases; list_rollback_cases; list_tail_cases; } | awk -v pattern="${1:-}" '$1 ~ pattern')
 [[ -n $cases ]] || { echo "no case name matches \"${1:-}\"" >&2; exit 2; }
 if [[ -n ${OUTPUT_DIRECTORY:-} ]]; then
   output_directory=$(realpath -m "$OUTPUT_DIRECTORY")
