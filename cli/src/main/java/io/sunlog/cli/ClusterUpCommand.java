@@ -13,7 +13,6 @@ import io.sunlog.node.Restorer;
 import io.sunlog.server.ServerConfiguration;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -91,7 +90,7 @@ final class ClusterUpCommand implements Callable<Integer> {
 
   private static void restoreBackup(Backup backup, Path configurationFile) throws IOException {
     var configuration = ServerConfiguration.load(configurationFile, /* insecure= */ false);
-    Restorer.restoreBackup(backup, configuration.node(), Instant.now());
+    Restorer.restoreBackup(backup, configuration.node());
   }
 
   private String formatCluster(ClusterFile cluster) {

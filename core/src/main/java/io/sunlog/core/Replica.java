@@ -576,10 +576,7 @@ public final class Replica {
       case Message.HeartbeatReply reply -> heartbeats.handleReply(sender, senderBootId, reply);
       case Message.VoteRequest request -> {
         if (!request.preVote()) {
-          terms.observeTerm(
-              request.recovery()
-                  ? takeover.getPlanner().computeVoterTerm(request.term())
-                  : request.term());
+          terms.observeTerm(request.term());
         }
         candidate.observeRequest(sender, request);
         voter.handleRequest(sender, senderBootId, request);

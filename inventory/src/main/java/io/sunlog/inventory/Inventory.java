@@ -34,6 +34,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -95,6 +96,17 @@ public final class Inventory implements StateMachine {
         event == null ? null : event.getTable(ReservationKind.HOLD).findReservation(held.holdId());
     int remainingSeconds = hold == null ? 0 : hold.getRemainingSeconds(logTimeMillis);
     return ResultCodec.encodeResult(new Result.Held(held.holdId(), held.seats(), remainingSeconds));
+  }
+
+  @Override
+  public byte[] moveCommand(byte[] command, LongUnaryOperator moveIndex) {
+    Command decoded;
+    try {
+      decoded = CommandCodec.decodeCommand(command);
+    } catch (IllegalArgumentException malformed) {
+      return command;
+    }
+    return CommandCodec.encodeCommand(CommandIds.replaceIds(decoded, moveIndex));
   }
 
   @Override

@@ -4,7 +4,6 @@ import io.sunlog.node.storage.DirectoryInspector;
 import io.sunlog.statemachine.StateMachineFactory;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.List;
 
 /**
@@ -56,6 +55,6 @@ public final class Backups {
    */
   public static void restoreBackup(
       Path file, NodeConfiguration configuration, StateMachineFactory factory) throws IOException {
-    Restorer.restoreBackup(Backup.readFile(file, factory), configuration, Instant.now());
+    Restorer.restoreBackup(Backup.readFile(file, factory), configuration);
   }
 }

@@ -1,10 +1,9 @@
 package io.sunlog.node;
 
-import static io.sunlog.core.log.LogPosition.MAX_START_INDEX;
-
 import io.sunlog.core.disk.DiskRequest;
 import io.sunlog.core.execution.AppliedState;
 import io.sunlog.core.execution.StateImage;
+import io.sunlog.core.log.IndexRanges;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.node.storage.FileSystem;
 import io.sunlog.node.storage.LocalFileSystem;
@@ -13,32 +12,34 @@ import io.sunlog.node.storage.Storage;
 import io.sunlog.node.storage.StorageIdentity;
 import io.sunlog.node.storage.StorageOptions;
 import java.io.IOException;
-import java.time.Duration;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
+import java.security.SecureRandom;
 import java.util.List;
 
 /** Writes a backup into the empty data directory of one replica of a new cluster. */
 public final class Restorer {
-  private static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(1);
-
   private Restorer() {}
 
   /**
-   * Restores {@code backup} at the time {@code now}, and returns the index after which the new log
-   * starts. After a failure no replica starts on the directory, and the restore can be repeated.
+   * Restores {@code backup}, and returns the index after which the new log starts. After a failure
+   * no replica starts on the directory, and the restore can be repeated.
    *
    * @throws IOException also if the directory is not empty, the cluster id is that of the backup,
-   *     or {@code now} is implausible
+   *     or no index range is left
    */
-  public static long restoreBackup(Backup backup, NodeConfiguration configuration, Instant now)
+  public static long restoreBackup(Backup backup, NodeConfiguration configuration)
       throws IOException {
     if (backup.clusterId().equals(configuration.clusterId())) {
       throw new IOException(
           "the backup is from cluster_id \"%s\"; a restored cluster needs a new cluster_id"
               .formatted(backup.clusterId()));
     }
-    long startIndex = computeStartIndex(backup, now);
+    long backupIndex = backup.image().index();
+    if (!IndexRanges.hasRangeAfter(backupIndex)) {
+      throw new IOException(
+          "the backup ends at index %d, which leaves no new index range below %d"
+              .formatted(backupIndex, IndexRanges.MAX_START_INDEX));
+    }
+    long startIndex = IndexRanges.chooseStart(backupIndex, new SecureRandom());
     FileSystem fileSystem = LocalFileSystem.open(configuration.dataDirectory());
     if (RestoreMarker.isRestoreInterrupted(configuration.dataDirectory())) {
       try (var _ = fileSystem.lockDirectory()) {
@@ -57,8 +58,7 @@ public final class Restorer {
     DiskRequest save =
         new DiskRequest.SaveSnapshot(
             new LogPosition(0, startIndex),
-            AppliedState.createRestoredSnapshot(
-                image, backup.image().index(), configuration.membership()));
+            AppliedState.createRestoredSnapshot(image, backupIndex, configuration.membership()));
     try (Storage storage =
         Storage.open(
             fileSystem,
@@ -95,28 +95,6 @@ public final class Restorer {
         fileSystem.deleteFile(name);
       }
     }
-  }
-
-  /**
-   * No log grows by an entry each microsecond, so no earlier cluster has reached the number of
-   * microseconds since 1970: neither the backup's, nor one restored from the same backup. The
-   * second bound covers a backup of a cluster that was restored under a clock that ran ahead.
-   */
-  private static long computeStartIndex(Backup backup, Instant now) throws IOException {
-    if (now.plus(MAX_CLOCK_SKEW).isBefore(backup.creationTime())) {
-      throw new IOException(
-          "this machine's clock shows %s, which is before the backup's creation at %s; set the clock"
-              .formatted(now, backup.creationTime()));
-    }
-    long ageMicros = Math.max(1, ChronoUnit.MICROS.between(backup.creationTime(), now));
-    long startIndex =
-        Math.max(ChronoUnit.MICROS.between(Instant.EPOCH, now), backup.image().index() + ageMicros);
-    if (startIndex > MAX_START_INDEX) {
-      throw new IOException(
-          "this machine's clock shows %s, so the log would start at index %d, above the limit of %d"
-              .formatted(now, startIndex, MAX_START_INDEX));
-    }
-    return startIndex;
   }
 
   /** Omits what the root of a new file system contains, and the empty lock file. */

@@ -4,18 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sunlog.core.execution.StateImage;
+import io.sunlog.core.log.IndexRanges;
 import io.sunlog.core.support.Limits;
 import io.sunlog.statemachine.Snapshot;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(120)
 final class RestorerTest {
@@ -39,13 +40,13 @@ final class RestorerTest {
                 }
                 throw new IOException("injected failure");
               });
-      assertThatThrownBy(() -> Restorer.restoreBackup(failing, configuration, NOW))
+      assertThatThrownBy(() -> Restorer.restoreBackup(failing, configuration))
           .hasMessageContaining("injected failure");
 
       assertThatThrownBy(() -> cluster.startNode(0)).hasMessageContaining("interrupted restore");
 
-      Restorer.restoreBackup(BACKUP, configuration, NOW);
-      assertThatThrownBy(() -> Restorer.restoreBackup(BACKUP, configuration, NOW))
+      Restorer.restoreBackup(BACKUP, configuration);
+      assertThatThrownBy(() -> Restorer.restoreBackup(BACKUP, configuration))
           .hasMessageContaining("is not empty");
       cluster.startAllNodes();
       assertThat(cluster.readCounter(0)).isEqualTo(7);
@@ -61,42 +62,35 @@ final class RestorerTest {
       cluster.stopNode(0);
       Files.createFile(configuration.dataDirectory().resolve("restore-incomplete"));
 
-      assertThatThrownBy(() -> Restorer.restoreBackup(BACKUP, configuration, NOW))
+      assertThatThrownBy(() -> Restorer.restoreBackup(BACKUP, configuration))
           .hasMessageContaining("is not empty");
       cluster.startAllNodes();
       assertThat(cluster.readCounter(0)).isEqualTo(3);
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(longs = {0, 30})
-  void restoreStartsAfterTheLogThatItReplacesAlthoughTheClockIsBehind(long lagSeconds)
-      throws IOException {
-    try (InProcessCluster cluster = new InProcessCluster(directory, 1, Limits.DEFAULT)) {
-      NodeConfiguration first = cluster.createConfiguration("test", 0);
-      long firstStart = Restorer.restoreBackup(BACKUP, first, NOW);
-      cluster.startAllNodes();
-      cluster.addToCounter(0, 3);
-      cluster.stopNode(0);
-      Files.move(first.dataDirectory(), directory.resolve("lost"));
+  /** The restores have equal inputs, and neither machine knows of the other. */
+  @Test
+  void restoresOfOneBackupReissueNoId() throws IOException {
+    try (InProcessCluster cluster = new InProcessCluster(directory, 2, Limits.DEFAULT)) {
+      long firstStart = Restorer.restoreBackup(BACKUP, cluster.createConfiguration("one", 0));
+      long secondStart = Restorer.restoreBackup(BACKUP, cluster.createConfiguration("two", 1));
 
-      long secondStart =
-          Restorer.restoreBackup(
-              BACKUP, cluster.createConfiguration("second", 0), NOW.minusSeconds(lagSeconds));
-
-      assertThat(secondStart - firstStart).isBetween(1_000_001L, 1_001_000L);
+      assertThat(Math.abs(secondStart - firstStart)).isGreaterThan(1_000_000);
+      assertThat(List.of(firstStart, secondStart))
+          .allMatch(start -> start > IndexRanges.MIN_START_INDEX && start < 1L << 53);
     }
   }
 
-  /** No mark of the first cluster exists at the second one's path, as on another machine. */
   @Test
-  @ExpectedToFail(value = "WRONG-4", withExceptions = AssertionError.class)
-  void restoreUnderClockThatWasSetBackReissuesNoId() throws IOException {
-    try (InProcessCluster cluster = new InProcessCluster(directory, 2, Limits.DEFAULT)) {
-      long firstStart = Restorer.restoreBackup(BACKUP, cluster.createConfiguration("one", 0), NOW);
-      long secondStart = Restorer.restoreBackup(BACKUP, cluster.createConfiguration("two", 1), NOW);
+  void backupWithoutALaterIndexRangeIsRefused() throws IOException {
+    try (InProcessCluster cluster = new InProcessCluster(directory, 1, Limits.DEFAULT)) {
+      NodeConfiguration configuration = cluster.createConfiguration("test", 0);
+      Backup last =
+          new Backup("source", NOW, new StateImage(IndexRanges.MAX_START_INDEX, 0, 1, _ -> {}));
 
-      assertThat(Math.abs(secondStart - firstStart)).isGreaterThan(1_000_000);
+      assertThatThrownBy(() -> Restorer.restoreBackup(last, configuration))
+          .hasMessageContaining("no new index range");
     }
   }
 

@@ -81,7 +81,7 @@ final class SnapshotRestoreTest {
         new NodeBuilder("test", "only", directory.resolve("data"))
             .addReplica("only", "local", "127.0.0.1", 0)
             .buildConfiguration();
-    Restorer.restoreBackup(backup, configuration, Instant.now());
+    Restorer.restoreBackup(backup, configuration);
   }
 
   @Test

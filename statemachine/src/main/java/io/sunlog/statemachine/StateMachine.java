@@ -2,6 +2,7 @@ package io.sunlog.statemachine;
 
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongUnaryOperator;
 
 /**
  * The application state that a log replicates.
@@ -40,6 +41,15 @@ public interface StateMachine {
    */
   default byte[] refreshResult(long logTimeMillis, byte[] command, byte[] firstResult) {
     return firstResult;
+  }
+
+  /**
+   * Returns {@code command} with {@code moveIndex} applied to each log index that it names,
+   * computed without state. A disaster recovery executes the last commands of a log at new indexes.
+   * Override it if commands name ids that {@link #apply} derives from its {@code index}.
+   */
+  default byte[] moveCommand(byte[] command, LongUnaryOperator moveIndex) {
+    return command;
   }
 
   /**

@@ -4,6 +4,7 @@ import io.sunlog.api.v1.LogEntry;
 import io.sunlog.client.SunlogException;
 import io.sunlog.core.execution.StateImage;
 import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.log.IndexRanges;
 import io.sunlog.core.log.IndexSet;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.inventory.InventoryFactory;
@@ -42,6 +43,13 @@ final class BackupFeed {
     }
     FeedTranslator translator = new FeedTranslator(backup.getBackup().clusterId(), membership);
     StateImage image = backup.getBackup().image();
+    IndexSet.Range lost = IndexRanges.findLostRange(image.lostIndexes(), fromIndex, image.index());
+    if (lost != null && fromIndex > lost.last()) {
+      String message =
+          "from is %s, an index of another restore or recovery; the histories differ after %s"
+              .formatted(fromIndex, lost.first() - 1);
+      throw new SunlogException(Responses.createInvalid(Responses.ENTRIES_LOST, message).build());
+    }
     backup.readFeed(
         fromIndex,
         record -> {

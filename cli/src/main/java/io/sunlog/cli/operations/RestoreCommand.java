@@ -9,7 +9,6 @@ import io.sunlog.server.ServerConfiguration;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -41,7 +40,7 @@ public final class RestoreCommand implements Callable<Integer> {
     NodeConfiguration node =
         ServerConfiguration.load(configurationFile, /* insecure= */ true).node();
     Backup backup = Backup.readFile(file, new InventoryFactory());
-    long startIndex = Restorer.restoreBackup(backup, node, Instant.now());
+    long startIndex = Restorer.restoreBackup(backup, node);
     PrintWriter output = spec.commandLine().getOut();
     output.println(
         TextTable.escapeText(

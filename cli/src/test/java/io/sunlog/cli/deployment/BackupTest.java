@@ -1,7 +1,6 @@
 package io.sunlog.cli.deployment;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sunlog.api.v1.CreateEventRequest;
 import io.sunlog.api.v1.CreateHoldRequest;
@@ -19,7 +18,6 @@ import io.sunlog.client.Transport;
 import io.sunlog.core.execution.StateImage;
 import io.sunlog.node.Backup;
 import io.sunlog.node.NodeConfiguration;
-import io.sunlog.node.Restorer;
 import io.sunlog.statemachine.Snapshot;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -163,13 +161,6 @@ class BackupTest {
       assertRefused(sameId, Files.readAllBytes(backupFile), "needs a new cluster_id");
 
       NodeConfiguration node = target.loadConfiguration(0).node();
-      Backup backup = Backup.readFile(backupFile);
-      assertThatThrownBy(() -> Restorer.restoreBackup(backup, node, Instant.EPOCH))
-          .hasMessageContaining("before the backup's creation");
-      Instant farFuture = Instant.parse("2300-01-01T00:00:00Z");
-      assertThatThrownBy(() -> Restorer.restoreBackup(backup, node, farFuture))
-          .hasMessageContaining("above the limit");
-
       Files.writeString(Files.createDirectories(node.dataDirectory()).resolve("notes"), "text");
       assertThat(executeRestore(target, 0, backupFile).error())
           .contains("is not empty: it contains notes");

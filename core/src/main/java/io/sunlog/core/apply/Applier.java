@@ -229,6 +229,11 @@ public final class Applier {
     return supportedVersion;
   }
 
+  /** Returns an instance for the calls that need no state. */
+  public StateMachine getEmptyStateMachine() {
+    return scopeMachine;
+  }
+
   public long getCommandScope(byte[] command) {
     return scopeMachine.getCommandScope(command);
   }
@@ -345,9 +350,9 @@ public final class Applier {
     queue.startTasks();
   }
 
-  /** Applies the first entry of a new index range, after the whole log. */
-  public void applyRecoveryEntry(LogEntry entry) {
-    startEntries(List.of(entry));
+  /** Applies the first entries of a new index range, after all committed ones. */
+  public void applyRecoveryEntries(List<LogEntry> entries) {
+    startEntries(entries);
     finishQueuedWork();
   }
 

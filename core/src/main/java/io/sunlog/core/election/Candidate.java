@@ -73,7 +73,6 @@ public final class Candidate {
   private @Nullable Ballot vote;
   private long jitterNanos;
   private long confirmedGeneration;
-  private long confirmationWallClockMicros;
   private int leaderDistanceMillis = Candidacy.UNKNOWN_DISTANCE;
 
   /** {@code startLeadership} gets the payload of the winner's first entry. */
@@ -162,15 +161,14 @@ public final class Candidate {
         stalls.hasRecentOwnStall() ? Candidacy.UNKNOWN_DISTANCE : leaderDistanceMillis);
   }
 
-  /** Returns the last index that a recovery would keep if this replica led it. */
-  long findKeptIndex() {
-    return takeover.getPlanner().findKeptIndex();
+  /** Returns the last entry that would keep its index if this replica led a recovery. */
+  long findCertainIndex() {
+    return takeover.getCertainPrefix().findLastIndex();
   }
 
   /** Lets this replica ask all replicas to elect it although data may be lost. */
-  public void confirmRecovery(long wallClockMicros) {
+  public void confirmRecovery() {
     confirmedGeneration = local.metadata().getGeneration();
-    confirmationWallClockMicros = wallClockMicros;
     sinceRecoveryConfirmation.restart();
   }
 
@@ -381,7 +379,7 @@ public final class Candidate {
     ballot.grants |= ReplicaSets.of(replica);
     if (!ballot.request.preVote() && ballot.request.bootIds().isEmpty()) {
       takeover
-          .getPlanner()
+          .getCertainPrefix()
           .recordVotes(
               ballot.request.term(),
               context.getSelf(),
@@ -429,10 +427,7 @@ public final class Candidate {
     jitterNanos = context.getRandom().nextLong(MAX_JITTER_NANOS);
     // A fast ballot may be spending the votes of the next term.
     long nextTerm = granted.term() + (suspicion.hasSuspectedInCurrentTerm() ? 1 : 0);
-    terms.observeTerm(
-        granted.recovery()
-            ? takeover.getPlanner().planElection(confirmationWallClockMicros)
-            : nextTerm);
+    terms.observeTerm(granted.recovery() ? takeover.planElection() : nextTerm);
     Message.VoteRequest request =
         new Message.VoteRequest(
             terms.getTerm(),

@@ -2,6 +2,7 @@ package io.sunlog.core.election;
 
 import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.host.LocalState;
+import io.sunlog.core.log.IndexRanges;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.Ticket;
 import io.sunlog.core.message.Candidacy;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** Executes the operator's request to restart a cluster that has lost more than {@code f} disks. */
 public final class DisasterRecovery {
   /** The state to which a ticket's confirmation applies. */
-  private record Loss(long generation, LogPosition lastPosition, long keptIndex) {}
+  private record Loss(long generation, LogPosition lastPosition, long certainIndex) {}
 
   private final ReplicaContext context;
   private final LocalState local;
@@ -56,22 +57,12 @@ public final class DisasterRecovery {
   public @Nullable Outcome executeRequest(Request.Administration request) {
     if (request instanceof Request.ExecuteChange(Request.Recover recover, Ticket ticket, _)
         && recover.confirmed()) {
-      return executeRecovery(recover, ticket);
-    }
-    if (request instanceof Request.PrepareChange(Request.Recover recover)
-        && !hasValidClock(recover)) {
-      return new Outcome.Refused(
-          "the gateway's clock would start the log at index %d, above the limit of %d; set the clock"
-              .formatted(recover.wallClockMicros(), LogPosition.MAX_START_INDEX));
+      return executeRecovery(ticket);
     }
     Outcome report = describeLoss();
     return request instanceof Request.PrepareChange && report instanceof Outcome.Completed
         ? issueTicket()
         : report;
-  }
-
-  private static boolean hasValidClock(Request.Recover request) {
-    return request.wallClockMicros() <= LogPosition.MAX_START_INDEX;
   }
 
   private Outcome issueTicket() {
@@ -87,12 +78,10 @@ public final class DisasterRecovery {
    * Never refuses, because another copy may start the recovery. A copy that arrives after the log
    * or the generation has changed gives no confirmation: the operator has not accepted that loss.
    */
-  private @Nullable Outcome executeRecovery(Request.Recover request, Ticket ticket) {
+  private @Nullable Outcome executeRecovery(Ticket ticket) {
     long generation = local.metadata().getGeneration();
-    if (getLoss().equals(offeredLoss)
-        && ticket.randomBits() == offeredRandomBits
-        && hasValidClock(request)) {
-      candidate.confirmRecovery(request.wallClockMicros());
+    if (getLoss().equals(offeredLoss) && ticket.randomBits() == offeredRandomBits) {
+      candidate.confirmRecovery();
     }
     return generation > ticket.term()
             && local.terms().hasRecentLeaderMessage()
@@ -102,8 +91,7 @@ public final class DisasterRecovery {
             "The cluster has recovered in term "
                 + generation
                 + ". The log continues at a new index range. Client ids and data directories from"
-                + " before the recovery are refused. If a replica has logged LOG_TRUNCATED, `sunlog"
-                + " log --data-directory` prints the writes that it has discarded.")
+                + " before the recovery are refused.")
         : null;
   }
 
@@ -126,7 +114,9 @@ public final class DisasterRecovery {
 
   private Loss getLoss() {
     return new Loss(
-        local.metadata().getGeneration(), local.log().getLastPosition(), candidate.findKeptIndex());
+        local.metadata().getGeneration(),
+        local.log().getLastPosition(),
+        candidate.findCertainIndex());
   }
 
   private Outcome describeLoss() {
@@ -148,6 +138,11 @@ public final class DisasterRecovery {
               + " are running, and such disks are on: "
               + describeFlaggedReplicas());
     }
+    if (!IndexRanges.hasRangeAfter(local.log().getLastIndex())) {
+      return new Outcome.Refused(
+          "the log ends at index %d, which leaves no new index range below %d"
+              .formatted(local.log().getLastIndex(), IndexRanges.MAX_START_INDEX));
+    }
     Candidacy bestPeer = local.peers().findBestCandidacy(_ -> true);
     if (bestPeer.lastPosition().isAfter(candidate.getCandidacy().lastPosition())) {
       return new Outcome.Refused(
@@ -163,22 +158,23 @@ public final class DisasterRecovery {
   }
 
   private String describeKeptLog() {
-    String selfId = context.getReplicaId(context.getSelf());
-    long keptIndex = candidate.findKeptIndex();
+    long certainIndex = candidate.findCertainIndex();
     long lastIndex = local.log().getLastIndex();
-    return keptIndex == lastIndex
-        ? "The most up-to-date surviving log, on %s, ends at index %d. A recovery keeps that log."
-            .formatted(selfId, lastIndex)
-        : ("The committed part of the most up-to-date surviving log, on %s, ends at index %d. A"
-                + " recovery keeps that part. It discards the entries %d to %d, because a later"
-                + " leader may have acknowledged other writes at those indexes. Some of them may"
-                + " have been acknowledged: `sunlog log --data-directory` still prints their"
-                + " writes.")
-            .formatted(selfId, keptIndex, keptIndex + 1, lastIndex);
+    String text =
+        "The most up-to-date surviving log, on %s, ends at index %d. A recovery keeps that log."
+            .formatted(context.getReplicaId(context.getSelf()), lastIndex);
+    return certainIndex == lastIndex
+        ? text
+        : text
+            + (" The entries %d to %d are uncertain: a lost leader may have acknowledged other"
+                    + " writes at those indexes. They move to new indexes, so their holds and"
+                    + " orders get new ids, and some may never have been acknowledged.")
+                .formatted(certainIndex + 1, lastIndex);
   }
 
   private Outcome createCompletion(String text) {
-    return new Outcome.Completed(candidate.findKeptIndex(), text.getBytes(StandardCharsets.UTF_8));
+    return new Outcome.Completed(
+        candidate.findCertainIndex(), text.getBytes(StandardCharsets.UTF_8));
   }
 
   private String describeFlaggedReplicas() {

@@ -160,7 +160,7 @@ public final class FastElection {
     }
     voters |= ReplicaSets.of(replica);
     takeover
-        .getPlanner()
+        .getCertainPrefix()
         .recordVotes(
             counted.term(),
             counted.candidate(),

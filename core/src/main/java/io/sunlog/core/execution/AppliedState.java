@@ -75,11 +75,8 @@ public final class AppliedState {
     return term;
   }
 
-  /** Returns the wall time of the last entry, or {@link LogEntry#NO_WALL_TIME}. */
-  public long getWallTimeMillis() {
-    return wallClockOffset.equals(WallClockOffset.UNKNOWN)
-        ? LogEntry.NO_WALL_TIME
-        : logTimeMillis + wallClockOffset.millis();
+  public WallClockOffset getWallClockOffset() {
+    return wallClockOffset;
   }
 
   public LogPrefix getPrefix() {
@@ -167,12 +164,8 @@ public final class AppliedState {
       }
       case Payload.Retention(long firstIndex) ->
           retentionIndex = Math.max(retentionIndex, firstIndex);
-      case Payload.Recovery _ -> {
-        // Snapshots of protocol 2 omitted them, and all replicas must have the same state.
-        if (clusterVersion.protocol() >= 3) {
+      case Payload.Recovery _ ->
           lostIndexes = LostIndexes.addRange(lostIndexes, entry.getPreviousIndex() + 1, index - 1);
-        }
-      }
       case Payload.Command _,
           Payload.NoOp _,
           Payload.MemoryBudget _,

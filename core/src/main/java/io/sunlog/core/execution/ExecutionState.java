@@ -55,6 +55,15 @@ public final class ExecutionState {
   /** The number of executed commands of the entry that is being applied. */
   private int nextOrdinal;
 
+  /**
+   * While a recovery executes the entries that it has moved, their distance from their former
+   * indexes; otherwise 0. The sessions see the former indexes, so that they decide as before.
+   */
+  private long movedOffset;
+
+  /** The last entry of the latest recovery, after which all earlier client ids are expired. */
+  private long lastMovedIndex;
+
   public ExecutionState(SessionTable sessions, StateMachine stateMachine) {
     this.sessions = sessions;
     this.stateMachine = stateMachine;
@@ -112,6 +121,7 @@ public final class ExecutionState {
     CommandBatch batch = entry.getBatch();
     if (batch == null) {
       applyProtocolEntry(entry);
+      finishEntry(entry);
       return feedRecord.build(feedEntry);
     }
     CommandCursor cursor = batch.openCursor();
@@ -134,8 +144,16 @@ public final class ExecutionState {
     LogEntry part = feedEntry.sliceCommands(nextOrdinal - feedRecord.getResultCount(), nextOrdinal);
     if (nextOrdinal == batch.getCommandCount()) {
       nextOrdinal = 0;
+      finishEntry(entry);
     }
     return feedRecord.build(part);
+  }
+
+  private void finishEntry(LogEntry entry) {
+    if (entry.getLastIndex() == lastMovedIndex) {
+      movedOffset = 0;
+      sessions.expireThrough(lastMovedIndex - 1);
+    }
   }
 
   void setWallClockOffset(WallClockOffset offset) {
@@ -206,7 +224,10 @@ public final class ExecutionState {
 
   private void applyProtocolEntry(LogEntry entry) {
     switch (entry.decodePayload()) {
-      case Payload.Recovery _ -> sessions.expireThrough(entry.getFirstIndex() - 1);
+      case Payload.Recovery(long lastKeptIndex, long movedCount) -> {
+        movedOffset = entry.getIndex() - lastKeptIndex;
+        lastMovedIndex = entry.getIndex() + movedCount;
+      }
       case Payload.MemoryBudget newBudget -> applyBudget(newBudget);
       case Payload.ClusterVersion version -> enableVersion(version);
       default -> {}
@@ -225,7 +246,9 @@ public final class ExecutionState {
     }
     SessionTable.Execution execution =
         sessions.applyCommand(
-            index, client, new FirstExecution(stateMachine, index, logTimeMillis, command));
+            index - movedOffset,
+            client,
+            new FirstExecution(stateMachine, index, logTimeMillis, command));
     if (execution.disposition() != AppliedEntry.Disposition.DUPLICATE) {
       return execution;
     }

@@ -5,9 +5,6 @@ public record LogPosition(long term, long index) implements Comparable<LogPositi
   /** The position before the first entry. */
   public static final LogPosition ORIGIN = new LogPosition(0, 0);
 
-  /** Bounds a new index range, to leave 2^50 further indexes that are exact as JSON numbers. */
-  public static final long MAX_START_INDEX = (1L << 53) - (1L << 50);
-
   @Override
   public int compareTo(LogPosition other) {
     return term != other.term ? Long.compare(term, other.term) : Long.compare(index, other.index);

@@ -134,8 +134,24 @@ public sealed interface Payload {
   /**
    * The first entry of a new index range, after a disaster recovery. No entry has an index between
    * {@code lastKeptIndex} and its own. It is in the change feed, and never in the replicated log.
+   *
+   * @param movedCount how many of the following entries had the indexes after {@code lastKeptIndex}
    */
-  record Recovery(long lastKeptIndex) implements Payload {}
+  record Recovery(long lastKeptIndex, long movedCount) implements Payload {
+    public Recovery {
+      if (movedCount < 0) {
+        throw new IllegalArgumentException("movedCount must not be negative, but is " + movedCount);
+      }
+    }
+
+    public Recovery(long lastKeptIndex) {
+      this(lastKeptIndex, 0);
+    }
+
+    public boolean isMoved(long formerIndex) {
+      return formerIndex > lastKeptIndex && formerIndex - lastKeptIndex <= movedCount;
+    }
+  }
 
   /**
    * Raises the retention index: every replica deletes its change feed before {@code firstIndex}.

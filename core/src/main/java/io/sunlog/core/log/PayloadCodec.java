@@ -66,7 +66,7 @@ final class PayloadCodec {
               1
                   + getEncodedSize(action.ticket())
                   + (action.openingMillis() == null ? 1 : Long.BYTES);
-          case Payload.Recovery _ -> Long.BYTES;
+          case Payload.Recovery recovery -> (recovery.movedCount() == 0 ? 1 : 2) * Long.BYTES;
           case Payload.GrantScopes grant -> 1 + Long.BYTES * (1 + grant.scopes().length);
           case Payload.ActivateGrant _, Payload.RevokeGrant _ -> Long.BYTES;
         };
@@ -129,7 +129,12 @@ final class PayloadCodec {
         output.put((byte) action.replica());
         writeTicket(action.ticket(), output);
       }
-      case Payload.Recovery(long lastKeptIndex) -> output.put(RECOVERY).putLong(lastKeptIndex);
+      case Payload.Recovery(long lastKeptIndex, long movedCount) -> {
+        output.put(RECOVERY).putLong(lastKeptIndex);
+        if (movedCount != 0) {
+          output.putLong(movedCount);
+        }
+      }
       case Payload.GrantScopes(int holder, long bootId, long[] scopes) -> {
         output.put(GRANT_SCOPES).put((byte) holder).putLong(bootId);
         Arrays.stream(scopes).forEach(output::putLong);
@@ -197,7 +202,8 @@ final class PayloadCodec {
             readTicket(input),
             openingMillis);
       }
-      case RECOVERY -> new Payload.Recovery(input.getLong());
+      case RECOVERY ->
+          new Payload.Recovery(input.getLong(), input.hasRemaining() ? input.getLong() : 0);
       case GRANT_SCOPES ->
           new Payload.GrantScopes(
               input.get(),

@@ -4,21 +4,25 @@ import io.sunlog.core.apply.Applier;
 import io.sunlog.core.context.ProtocolEvent;
 import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.host.LocalState;
+import io.sunlog.core.log.IndexRanges;
 import io.sunlog.core.log.LogEntry;
-import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.message.VoterState;
 import io.sunlog.core.peer.PeerTable;
 import io.sunlog.core.snapshot.Snapshotter;
+import io.sunlog.core.state.Metadata;
 import io.sunlog.core.state.ReplicatedLog;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Moves the winner of a recovery to a new index range, and then lets it lead.
  *
- * <p>It commits the entries that it keeps, applies a {@link Payload.Recovery} entry at the start of
- * the range, and saves a snapshot there, which every other replica must install. That is safe while
- * more than {@code f} replicas are flagged: any later election quorum includes one that has
- * rejoined after the snapshot, or else all replicas.
+ * <p>It commits its {@link CertainPrefix}, applies a {@link Payload.Recovery} entry at the start of
+ * the range and then the rest of its log, and saves a snapshot there, which every other replica
+ * must install. The log keeps that rest until the snapshot is durable. That is safe while more than
+ * {@code f} replicas are flagged: any later election quorum includes one that has rejoined after
+ * the snapshot, or else all replicas.
  */
 public final class RecoveryTakeover {
 
@@ -34,9 +38,10 @@ public final class RecoveryTakeover {
   private final ReplicatedLog log;
   private final Applier applier;
   private final Snapshotter snapshotter;
-  private final RecoveryPlanner planner;
+  private final CertainPrefix certainPrefix;
   private Step step = Step.NONE;
   private long term;
+  private long certainIndex;
   private Runnable startLeadership = () -> {};
 
   public RecoveryTakeover(
@@ -46,11 +51,20 @@ public final class RecoveryTakeover {
     this.log = local.log();
     this.applier = applier;
     this.snapshotter = snapshotter;
-    planner = new RecoveryPlanner(context, local, applier::getState);
+    certainPrefix = new CertainPrefix(context, local);
   }
 
-  public RecoveryPlanner getPlanner() {
-    return planner;
+  public CertainPrefix getCertainPrefix() {
+    return certainPrefix;
+  }
+
+  /**
+   * Fixes the certain prefix, and returns the term of the election that is about to start. The step
+   * shows that no ordinary leader has that term.
+   */
+  public long planElection() {
+    certainIndex = certainPrefix.findLastIndex();
+    return local.terms().getTerm() + Metadata.MIN_RECOVERY_TERM_STEP;
   }
 
   /** Starts after this replica has won the current term. */
@@ -80,13 +94,10 @@ public final class RecoveryTakeover {
         || countReplicas(false) >= context.getReplicaCount() - toleratedCount) {
       step = Step.NONE;
     } else if (countReplicas(true) > toleratedCount) {
-      long keptIndex = planner.getPlannedKeptIndex();
+      log.commitThrough(Math.min(certainIndex, log.getLastIndex()));
       context.reportEvent(
-          ProtocolEvent.RECOVERY_STARTED, "keeps the log through index " + keptIndex);
-      if (keptIndex < log.getLastIndex()) {
-        log.truncateFrom(keptIndex + 1);
-      }
-      log.commitThrough(keptIndex);
+          ProtocolEvent.RECOVERY_STARTED,
+          "the log is certain through index " + log.getCommitIndex());
       step = Step.APPLYING_LOG;
     }
   }
@@ -107,18 +118,30 @@ public final class RecoveryTakeover {
   private void applyRecoveryEntry() {
     if (local.terms().getTerm() != term) {
       step = Step.NONE;
-    } else if (applier.getAppliedIndex() == log.getLastIndex()) {
-      LogPosition last = log.getLastPosition();
-      applier.applyRecoveryEntry(
-          LogEntry.create(
-                  planner.getPlannedStartIndex(),
-                  term,
-                  log.getLogTimeMillis(),
-                  new Payload.Recovery(last.index()))
-              .withWallTime(context.getWallTimeMillis()));
+    } else if (applier.getAppliedIndex() == log.getCommitIndex()) {
+      applier.applyRecoveryEntries(createEntries());
       snapshotter.requestSnapshot();
       step = Step.SAVING_SNAPSHOT;
     }
+  }
+
+  /** Returns the recovery entry, and the uncommitted entries at the indexes after it. */
+  private List<LogEntry> createEntries() {
+    long commitIndex = log.getCommitIndex();
+    long lastIndex = log.getLastIndex();
+    List<LogEntry> tail = log.getEntries(commitIndex + 1, lastIndex, Long.MAX_VALUE);
+    LogEntry recoveryEntry =
+        LogEntry.create(
+                IndexRanges.chooseStart(lastIndex, context.getRandom()),
+                term,
+                tail.isEmpty() ? log.getLogTimeMillis() : tail.getFirst().getLogTimeMillis(),
+                new Payload.Recovery(commitIndex, lastIndex - commitIndex))
+            .withWallTime(context.getWallTimeMillis());
+    List<LogEntry> entries = new ArrayList<>(List.of(recoveryEntry));
+    entries.addAll(
+        new TailMover(applier.getEmptyStateMachine(), context.getSelf())
+            .moveEntries(tail, recoveryEntry, applier.getState().getWallClockOffset()));
+    return entries;
   }
 
   private void restartLog() {

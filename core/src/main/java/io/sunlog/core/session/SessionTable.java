@@ -2,6 +2,7 @@ package io.sunlog.core.session;
 
 import io.sunlog.core.log.AppliedEntry;
 import io.sunlog.core.log.ClientId;
+import io.sunlog.core.log.IndexRanges;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.support.Limits;
 import io.sunlog.statemachine.Snapshot;
@@ -116,7 +117,10 @@ public final class SessionTable {
       long index, Payload.ClientCommand command, Supplier<byte[]> executor) {
     int slot = slotsById.useId(command.clientId());
     if (slot == SessionIndex.NO_SLOT) {
-      if (command.clientId().issueIndex() <= highestEvictedIssueIndex) {
+      long issueIndex = command.clientId().issueIndex();
+      // Only another restore or recovery of the same data can have issued an id at a later index.
+      if (issueIndex <= highestEvictedIssueIndex
+          || (issueIndex > index && issueIndex >= IndexRanges.MIN_START_INDEX)) {
         return new Execution(AppliedEntry.Disposition.SESSION_EXPIRED, index, NO_RESULT);
       }
       slot = addSession(new Session(command.clientId(), slots.getCaptureCount()));

@@ -6,6 +6,8 @@ import io.sunlog.api.v1.Outcome;
 import io.sunlog.api.v1.ReadLogRequest;
 import io.sunlog.api.v1.Response;
 import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.log.IndexRanges;
+import io.sunlog.core.log.IndexSet;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.request.Request;
 import io.sunlog.node.FeedPage;
@@ -199,6 +201,10 @@ final class FeedReader implements AutoCloseable {
       throws IOException {
     boolean filtered = !request.getEvent().isEmpty();
     long from = Math.max(1, request.getFrom());
+    Response.Builder siblingError = rejectSiblingIndex(request, response);
+    if (siblingError != null) {
+      return siblingError;
+    }
     int targetBytes =
         Math.clamp(
             charge.getAccount().getAvailableBytes() / AVAILABLE_MEMORY_DIVISOR,
@@ -265,6 +271,31 @@ final class FeedReader implements AutoCloseable {
                 + ", but the first index kept is "
                 + nextIndex)
         .setLogPage(gap);
+  }
+
+  /** Returns an error if another restore or recovery of this log's data has issued {@code from}. */
+  private Response.@Nullable Builder rejectSiblingIndex(
+      ReadLogRequest request, Response.Builder response) throws IOException {
+    long from = request.getFrom();
+    if (from < IndexRanges.MIN_START_INDEX) {
+      return null;
+    }
+    long lastIndex = Math.max(response.getIndex(), node.getLastFeedIndex());
+    IndexSet.Range lost =
+        IndexRanges.findLostRange(node.getStatus().lostIndexes(), from, lastIndex);
+    if (lost == null || (lost.first() <= from && from <= lost.last())) {
+      return null;
+    }
+    long nextIndex = Math.max(lost.last() + 1, node.getFirstFeedIndex());
+    AppliedEntry recovery = findRecoveryEntry(nextIndex);
+    if (recovery != null && recovery.entry().getIndex() == lost.last() + 1) {
+      return crossRecovery(request, recovery, response);
+    }
+    return Responses.createInvalid(
+            Responses.LOG_COMPACTED,
+            "from is %d, which is an index of another restore or recovery; this log continues at %d"
+                .formatted(from, nextIndex))
+        .setLogPage(LogPage.newBuilder().setNextIndex(nextIndex).setLostAfter(lost.first() - 1));
   }
 
   private @Nullable AppliedEntry findRecoveryEntry(long index) throws IOException {

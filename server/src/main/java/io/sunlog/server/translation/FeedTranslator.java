@@ -167,8 +167,9 @@ public final class FeedTranslator {
               PolicyEntry.newBuilder()
                   .setSetting(RETENTION_SETTING)
                   .setValue(Long.toString(firstIndex)));
-      case Payload.Recovery(long lastKeptIndex) ->
-          entry.setRecovery(RecoveryEntry.newBuilder().setLastKeptIndex(lastKeptIndex));
+      case Payload.Recovery(long lastKeptIndex, long movedCount) ->
+          entry.setRecovery(
+              RecoveryEntry.newBuilder().setLastKeptIndex(lastKeptIndex).setMovedCount(movedCount));
       case Payload.PolicyChange change ->
           entry.setPolicy(
               PolicyEntry.newBuilder()

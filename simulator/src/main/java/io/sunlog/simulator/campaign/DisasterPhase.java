@@ -25,7 +25,6 @@ final class DisasterPhase {
           ProtocolEvent.REJOINED);
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
   private static final int MAX_POLL_COUNT = 90;
-  private static final long START_CLOCK_MICROS = 1_800_000_000_000_000L;
 
   private final SimulatedCluster cluster;
   private final RandomChoices choices;
@@ -78,8 +77,7 @@ final class DisasterPhase {
       if (confirmation == null || confirmation.isDone() || restarted) {
         confirmation =
             cluster.submitRequest(
-                choices.drawIndex(cluster.getReplicas().size()),
-                new Request.Recover(true, START_CLOCK_MICROS + cluster.getNowNanos() / 1000));
+                choices.drawIndex(cluster.getReplicas().size()), new Request.Recover(true));
       }
       cluster.runFor(POLL_INTERVAL);
     }

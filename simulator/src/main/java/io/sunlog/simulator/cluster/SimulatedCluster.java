@@ -4,6 +4,7 @@ import io.sunlog.api.v1.Response;
 import io.sunlog.checker.CheckOptions;
 import io.sunlog.checker.CheckResult;
 import io.sunlog.checker.HistoryChecker;
+import io.sunlog.checker.Operation;
 import io.sunlog.checker.Violation;
 import io.sunlog.core.context.ProtocolEvent;
 import io.sunlog.core.host.ReplicaStatus;
@@ -342,14 +343,17 @@ public final class SimulatedCluster {
     operators.checkEntries(getAppliedEntries());
     writeResults.checkResults(getAppliedEntries(), environment.logs::isDiscarded);
     FeedTranslator feed = new FeedTranslator(Environment.CLUSTER_ID, environment.membership);
-    CheckResult result =
-        HistoryChecker.checkHistory(
-            history.stream()
-                .filter(recorded -> !isLostInRecovery(recorded.call()))
-                .map(recorded -> recorded.call().createOperation(recorded.request(), getNowNanos()))
-                .toList(),
-            getAppliedEntries().stream().map(feed::translateEntry).toList(),
-            CheckOptions.DEFAULT);
+    var entries = getAppliedEntries().stream().map(feed::translateEntry).toList();
+    MovedWrites movedWrites = new MovedWrites(entries);
+    List<Operation> operations = new ArrayList<>();
+    for (var recorded : history) {
+      Operation operation = recorded.call().createOperation(recorded.request(), getNowNanos());
+      Operation moved = movedWrites.findMovedOperation(operation);
+      if (moved != null || !isLostInRecovery(recorded.call())) {
+        operations.add(moved != null ? moved : operation);
+      }
+    }
+    CheckResult result = HistoryChecker.checkHistory(operations, entries, CheckOptions.DEFAULT);
     if (!result.isLinearizable()) {
       boolean onlyReads =
           Set.of(Violation.Kind.STALE_READ, Violation.Kind.READ_INVERSION)

@@ -19,14 +19,18 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Checks the invariants that span replicas: log matching, commits, results and elections. */
 public final class LogMonitor {
+  private static final long MIN_RANGE_DISTANCE = 1_000_000;
+
   /** An entry as its leader wrote it, and one entry for each of its indexes. */
   private record Expansion(LogEntry entry, List<LogEntry> indexes) {}
 
@@ -47,8 +51,8 @@ public final class LogMonitor {
   private final ReadMonitor reads;
   private final GrantMonitor grants;
   private final Set<Long> discardedIndexes = new HashSet<>();
+  private final NavigableSet<Long> usedIndexes = new TreeSet<>();
   private EntryNode newest;
-  private long highestIndex;
   private boolean recoveryLossAccepted;
   private boolean forkAccepted;
 
@@ -380,6 +384,11 @@ public final class LogMonitor {
   }
 
   void observeElectionWinner(long term, int winner, int voters) {
+    if (recoveryLossAccepted && ReplicaSets.countMembers(voters) == membership.getReplicaCount()) {
+      // No surviving disk may know the terms of an earlier recovery.
+      winnersByTerm.tailMap(term, true).clear();
+      votersByTerm.keySet().removeIf(other -> other >= term);
+    }
     votersByTerm.putIfAbsent(term, voters);
     Integer earlier = winnersByTerm.put(term, winner);
     if (earlier != null) {
@@ -396,12 +405,13 @@ public final class LogMonitor {
       throw new InvariantViolation(
           Kind.LOG_MISMATCH, "entry " + entry + " follows " + parent.position);
     }
-    if (entry.getPreviousIndex() != entry.getIndex() - 1 && entry.getIndex() <= highestIndex) {
+    long index = entry.getIndex();
+    if (entry.getPreviousIndex() != index - 1
+        && !usedIndexes.subSet(index - MIN_RANGE_DISTANCE, index + MIN_RANGE_DISTANCE).isEmpty()) {
       throw new InvariantViolation(
-          Kind.INDEX_REISSUED,
-          "entry %s follows an earlier index %d".formatted(entry, highestIndex));
+          Kind.INDEX_REISSUED, "entry %s starts a range near an earlier index".formatted(entry));
     }
-    highestIndex = Math.max(highestIndex, entry.getIndex());
+    usedIndexes.add(index);
     QuorumConfiguration quorums = parent.quorums;
     if (!entry.isClientCommand()
         && entry.decodePayload() instanceof Payload.Configuration(QuorumConfiguration next)) {
@@ -411,11 +421,11 @@ public final class LogMonitor {
     EntryNode node = new EntryNode(parent, entry, quorums);
     if (entry.getTerm() > parent.position.term()) {
       // A leader can be overtaken before it appends, so later terms' commits do not bind it.
-      int index = committed.size() - 1;
-      while (committed.get(index).commitTerm >= entry.getTerm()) {
-        index--;
+      int offset = committed.size() - 1;
+      while (committed.get(offset).commitTerm >= entry.getTerm()) {
+        offset--;
       }
-      requireAncestor(node, committed.get(index));
+      requireAncestor(node, committed.get(offset));
     }
     grants.observeNewEntry(entry);
     nodes.put(node.position, node);

@@ -35,6 +35,7 @@ public final class ProcessMonitor {
   private final PromotionMonitor promotion;
   private final ElectionMonitor elections;
   private final ParticipationMonitor participation;
+  private final MovedTailMonitor movedTail;
   private final Coverage coverage;
   private final int self;
   private final long bootId;
@@ -61,6 +62,7 @@ public final class ProcessMonitor {
     byte[] metadata = recovered.metadata();
     savedCommitIndex = metadata == null ? 0 : Metadata.decodeMetadata(metadata).getCommitIndex();
     coverage = logs.getCoverage();
+    movedTail = new MovedTailMonitor(logs);
     leases = new LeaseMessageMonitor(logs, self, bootId);
 
     SnapshotDescriptor snapshot = recovered.snapshot();
@@ -174,10 +176,7 @@ public final class ProcessMonitor {
     } else if (request instanceof DiskRequest.AppendFeed(List<FeedRecord> records)) {
       // The followers' fsyncs can commit an entry that this replica has not yet sent to its disk.
       LogPosition position = records.getLast().entry().getPosition();
-      LogEntry first = records.getFirst().entry();
-      if (first.getPreviousIndex() != first.getFirstIndex() - 1) {
-        logs.observeRecovery(logs.observeEntries(last, List.of(first)));
-      }
+      records.forEach(record -> movedTail.observeFeedEntry(record.entry(), last));
       logs.observeCommit(logs.getNode(position), position.index(), quorumsBeforeFlush);
       records.forEach(this::observeFeedRecord);
     }
@@ -225,7 +224,7 @@ public final class ProcessMonitor {
       case RECOVERY_STARTED ->
           logs.observeRecovery(
               last.findAncestor(
-                  Long.parseLong(detail.substring("keeps the log through index ".length()))));
+                  Long.parseLong(detail.substring("the log is certain through index ".length()))));
       case REJOINED -> observeRejoin();
       default -> {}
     }

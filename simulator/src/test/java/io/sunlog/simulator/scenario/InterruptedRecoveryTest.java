@@ -31,7 +31,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Recoveries that are interrupted, repeated or delayed. */
 class InterruptedRecoveryTest extends Scenario {
   private static final int[] LOST_REPLICAS = {TOKYO_1, TOKYO_2, SEOUL};
-  private static final long WALL_CLOCK_MICROS = 1_800_000_000_000_000L;
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 18, 20, 24, 28})
@@ -56,7 +55,7 @@ class InterruptedRecoveryTest extends Scenario {
   }
 
   @Test
-  void secondRecoveryPassesTheLostRangeWithoutClock() {
+  void secondRecoveryAvoidsTheLostRange() {
     startCluster();
     loseSale(TOKYO_1, LOST_REPLICAS);
     cluster.submitRequest(LONDON_1, new Recover(true));
@@ -72,7 +71,7 @@ class InterruptedRecoveryTest extends Scenario {
     assertThat(cluster.getAppliedEntries().stream().map(AppliedEntry::entry))
         .filteredOn(entry -> entry.decodePayload() instanceof Payload.Recovery)
         .singleElement()
-        .matches(entry -> entry.getIndex() > lostIndex);
+        .matches(entry -> Math.abs(entry.getIndex() - lostIndex) > 1_000_000);
     healAndCheckHistory();
   }
 
@@ -112,17 +111,6 @@ class InterruptedRecoveryTest extends Scenario {
   }
 
   @Test
-  void rangeStartsAfterTheWallClock() {
-    startCluster();
-    loseSale(TOKYO_1, LOST_REPLICAS);
-
-    awaitOk(cluster.submitRequest(LONDON_1, new Recover(true, WALL_CLOCK_MICROS)));
-
-    assertThat(sellSeat(LONDON_1, SEAT).getResponse().getIndex()).isGreaterThan(WALL_CLOCK_MICROS);
-    healAndCheckHistory();
-  }
-
-  @Test
   void gatewaysThatAreFullOfWritesAdmitTheRecovery() {
     builder.setLimits(SmallLimits.LIMITS);
     startCluster();
@@ -132,14 +120,6 @@ class InterruptedRecoveryTest extends Scenario {
     }
 
     awaitOk(cluster.submitRequest(LONDON_1, new Recover(true)));
-  }
-
-  @Test
-  void clockBeyondExactJsonNumbersIsRefused() {
-    startCluster();
-    loseSale(TOKYO_1, LOST_REPLICAS);
-
-    assertRefused(cluster.submitRequest(LONDON_1, new Recover(true, 1L << 53)), "set the clock");
   }
 
   @Test

@@ -6,35 +6,28 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.message.Message;
+import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request.Recover;
 import io.sunlog.simulator.cluster.Call;
+import io.sunlog.simulator.cluster.ClientSession;
+import io.sunlog.simulator.cluster.InventoryRequests;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import io.sunlog.simulator.disk.MemoryFileSystem;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Each recovery has its own term and index range, whatever the surviving disks remember. */
+/** Each recovery has its own epoch and index range, whatever the surviving disks remember. */
 class RecoveryGenerationTest extends Scenario {
-  private static final long START_CLOCK_MICROS = 1_800_000_000_000_000L;
-
-  private long clockLagMicros;
-
   @Test
   void directoryOfRecoveryThatNoSurvivorRemembersIsFenced() {
     assertSecondRecoveryFromOneCopyFencesTheFirst(() -> getReplica(LONDON_1).losePower());
   }
 
   @Test
-  void markOrdersTwoRecoveriesAlthoughTheClockWasSetBack() {
-    assertSecondRecoveryFromOneCopyFencesTheFirst(() -> clockLagMicros = 3_600_000_000L);
-  }
-
-  @Test
-  void peersMarkOrdersTwoRecoveriesAlthoughTheWinnerRebooted() {
+  void directoryOfRecoveryThatNoMachineRemembersIsFenced() {
     assertSecondRecoveryFromOneCopyFencesTheFirst(
-        () -> {
-          clockLagMicros = 3_600_000_000L;
-          applyToReplicas(SimulatedReplica::losePower, getReplicasExcept(TOKYO_2));
-        });
+        () -> applyToReplicas(SimulatedReplica::losePower, getAllReplicas()));
   }
 
   private void assertSecondRecoveryFromOneCopyFencesTheFirst(Runnable faultBetweenRecoveries) {
@@ -52,8 +45,31 @@ class RecoveryGenerationTest extends Scenario {
     replaceDisks(getReplicasExcept(LONDON_1));
     awaitOk(confirmRecovery());
 
-    assertThat(sellSeat(LONDON_1, SEAT).getResponse().getIndex()).isGreaterThan(lostIndex);
+    assertThat(Math.abs(sellSeat(LONDON_1, SEAT).getResponse().getIndex() - lostIndex))
+        .isGreaterThan(1_000_000);
     assertFenced(SEOUL, oldDirectory);
+  }
+
+  /** Either range can be the higher one, so the seeds cover both orders. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void clientIdOfRecoveryThatNoSurvivorRemembersIsExpired(long seed) {
+    builder.setSeed(seed);
+    startCluster();
+    cluster.runFor(ofSeconds(1));
+    MemoryFileSystem survivor = getReplica(LONDON_1).copyDisk();
+    replaceDisks(getReplicasExcept(LONDON_1));
+    awaitOk(confirmRecovery());
+    ClientSession lostSession = cluster.awaitSession(LONDON_1);
+    getReplica(LONDON_1).restoreFiles(survivor);
+    replaceDisks(getReplicasExcept(LONDON_1));
+    awaitOk(confirmRecovery());
+
+    Call write =
+        cluster.submitRequest(
+            LONDON_1, lostSession.assignSequence(InventoryRequests.appendRecord(1)));
+
+    assertThat(awaitOutcome(write)).isInstanceOf(Outcome.SessionExpired.class);
   }
 
   @Test
@@ -72,24 +88,11 @@ class RecoveryGenerationTest extends Scenario {
     assertFenced(candidate, oldDirectory);
   }
 
-  /** A later restore starts at the clock. */
-  @Test
-  void repeatedRecoveriesIssueNoIndexAheadOfTheClock() {
-    startCluster();
-    for (int seat = 0; seat < 2; seat++) {
-      replaceDisks(getReplicasExcept(seat == 0 ? LONDON_1 : LONDON_2));
-      awaitOk(confirmRecovery());
-
-      assertThat(sellSeat(LONDON_1, seat).getResponse().getIndex()).isLessThan(getClockMicros());
-      cluster.runFor(ofSeconds(1));
-    }
-  }
-
   @Test
   void recoveryIsAcknowledgedOnlyOnceThreeFeedsHaveItsEntry() {
     startCluster();
     replaceDisks(TOKYO_1, TOKYO_2, SEOUL);
-    var recovery = prepareChange(LONDON_1, new Recover(true, getClockMicros()));
+    var recovery = prepareChange(LONDON_1, new Recover(true));
     network.dropMessages(envelope -> envelope.message() instanceof Message.FeedChunk);
 
     assertThat(cluster.awaitCall(cluster.submitRequest(LONDON_1, recovery)).isOk()).isFalse();
@@ -113,12 +116,8 @@ class RecoveryGenerationTest extends Scenario {
     healAndCheckHistory();
   }
 
-  private long getClockMicros() {
-    return START_CLOCK_MICROS + cluster.getNowNanos() / 1000 - clockLagMicros;
-  }
-
   private Call confirmRecovery() {
-    return cluster.submitRequest(LONDON_1, new Recover(true, getClockMicros()));
+    return cluster.submitRequest(LONDON_1, new Recover(true));
   }
 
   private void replaceDisks(int... replicas) {

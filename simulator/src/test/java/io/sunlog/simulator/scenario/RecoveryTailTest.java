@@ -1,6 +1,5 @@
 package io.sunlog.simulator.scenario;
 
-import static io.sunlog.api.v1.SeatState.SEAT_STATE_FREE;
 import static io.sunlog.api.v1.SeatState.SEAT_STATE_SOLD;
 import static io.sunlog.simulator.scenario.Messages.announcesCommitOf;
 import static io.sunlog.simulator.scenario.Messages.isTo;
@@ -8,10 +7,12 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sunlog.api.v1.Request;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request.Recover;
+import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.InventoryRequests;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import java.io.IOException;
@@ -20,11 +21,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a recovery does with the entries after the survivors' commit index. */
 class RecoveryTailTest extends Scenario {
   private static final int FIRST_TAIL_SEAT = 500;
+
+  private Call sale;
 
   @Test
   void deposedLeadersTailDoesNotTakeTheIndexesOfLostSales() {
@@ -35,7 +37,9 @@ class RecoveryTailTest extends Scenario {
       submitOrder(TOKYO_1, FIRST_TAIL_SEAT + offset);
     }
     cluster.runFor(ofSeconds(6));
-    long lostIndex = sellSeat(LONDON_1, SEAT).getResponse().getIndex();
+    Request lostOrder = createOrder(SEAT);
+    Call lostSale = awaitOk(cluster.submitRequest(LONDON_1, lostOrder));
+    long lostIndex = lostSale.getResponse().getIndex();
     assertThat(cluster.getStatus(TOKYO_1).lastIndex()).isGreaterThan(lostIndex);
     cluster.acceptRecoveryLoss();
     replaceDisks(getReplicasExcept(TOKYO_1, TOKYO_2));
@@ -43,19 +47,25 @@ class RecoveryTailTest extends Scenario {
     Outcome report = awaitOutcome(cluster.submitRequest(LONDON_1, new Recover(false)));
 
     assertThat(new String(((Outcome.Completed) report).detail(), StandardCharsets.UTF_8))
-        .contains("ends at index " + commitIndex + ".");
+        .contains("entries %d to %d are uncertain".formatted(commitIndex + 1, commitIndex + 20));
     awaitOk(cluster.submitRequest(LONDON_1, new Recover(true)));
-    assertThat(cluster.getAppliedEntries())
-        .extracting(record -> record.entry().decodePayload())
-        .contains(new Payload.Recovery(commitIndex));
-    assertThat(readSeat(TOKYO_1, FIRST_TAIL_SEAT)).isEqualTo(SEAT_STATE_FREE);
+    assertThat(findRecovery()).isEqualTo(new Payload.Recovery(commitIndex, 20));
+    assertThat(
+            cluster
+                .awaitCall(submitRefund(LONDON_1, lostOrder, lostSale))
+                .getResponse()
+                .getReason())
+        .isEqualTo("order_not_found");
+    for (int offset = 0; offset < 20; offset++) {
+      assertThat(readSeat(TOKYO_1, FIRST_TAIL_SEAT + offset)).isEqualTo(SEAT_STATE_SOLD);
+    }
     healAndCheckHistory();
   }
 
   @Test
   void dryRunDoesNotDescribeAnEmptyDiskIfItsGatewayMissesTheSurvivor() {
     startCluster();
-    sellSeat(TOKYO_1, SEAT);
+    sale = sellSeat(TOKYO_1, SEAT);
     cluster.runFor(ofSeconds(2));
     replaceDisks(getReplicasExcept(SEOUL));
     network.cutLink(VIRGINIA_2, SEOUL);
@@ -67,7 +77,7 @@ class RecoveryTailTest extends Scenario {
     network.healAllLinks();
     cluster.runFor(ofSeconds(2));
     awaitOk(cluster.submitRequest(VIRGINIA_2, new Recover(true)));
-    assertThat(readSeat(TOKYO_1, SEAT)).isEqualTo(SEAT_STATE_SOLD);
+    assertSaleKeepsItsId();
   }
 
   @Test
@@ -78,7 +88,7 @@ class RecoveryTailTest extends Scenario {
 
     awaitOk(cluster.submitRequest(LONDON_1, new Recover(true)));
 
-    assertThat(readSeat(TOKYO_1, SEAT)).isEqualTo(SEAT_STATE_SOLD);
+    assertSaleKeepsItsId();
   }
 
   @Test
@@ -86,7 +96,7 @@ class RecoveryTailTest extends Scenario {
     startCluster();
     cluster.runFor(ofSeconds(2));
     network.isolateReplicas(TOKYO_1, TOKYO_2, SEOUL);
-    sellSeat(TOKYO_1, SEAT);
+    sale = sellSeat(TOKYO_1, SEAT);
     applyToReplicas(SimulatedReplica::losePower, getAllReplicas());
     replaceDisks(TOKYO_1, TOKYO_2, VIRGINIA_2);
     applyToReplicas(
@@ -95,7 +105,7 @@ class RecoveryTailTest extends Scenario {
 
     awaitOk(cluster.submitRequest(SEOUL, new Recover(true)));
 
-    assertThat(readSeat(SEOUL, SEAT)).isEqualTo(SEAT_STATE_SOLD);
+    assertSaleKeepsItsId();
   }
 
   @Test
@@ -110,7 +120,7 @@ class RecoveryTailTest extends Scenario {
     network.releaseAllRules();
 
     cluster.awaitReady();
-    assertThat(readSeat(TOKYO_1, SEAT)).isEqualTo(SEAT_STATE_SOLD);
+    assertSaleKeepsItsId();
   }
 
   @Test
@@ -121,7 +131,7 @@ class RecoveryTailTest extends Scenario {
     awaitOk(cluster.submitRequest(LONDON_1, new Recover(true)));
 
     assertThat(cluster.findLeader()).isEqualTo(TOKYO_2);
-    assertThat(readSeat(TOKYO_1, SEAT)).isEqualTo(SEAT_STATE_SOLD);
+    assertSaleKeepsItsId();
   }
 
   /** The metadata is saved once a second, so it lacks the last sale for one of the sale counts. */
@@ -150,19 +160,23 @@ class RecoveryTailTest extends Scenario {
 
   /** The survivor's disk would be the same if a later leader had replaced the sale. */
   @Test
-  @ExpectedToFail(value = "LOSS-26", withExceptions = AssertionError.class)
   void onlySurvivorKeepsTheSaleWhoseCommitItNeverLearned() {
     sellSeatWithoutAnnouncingTheCommitTo(TOKYO_2);
     long saleIndex = cluster.getStatus(TOKYO_1).commitIndex();
     applyToReplicas(SimulatedReplica::killProcess, getAllReplicas());
 
-    assertRecoveryKeepsIndex(TOKYO_2, saleIndex);
+    recoverFrom(TOKYO_2);
+
+    assertThat(findRecovery()).isEqualTo(new Payload.Recovery(saleIndex - 1, 1));
+    assertThat(readSeat(TOKYO_1, SEAT)).isEqualTo(SEAT_STATE_SOLD);
+    healAndCheckHistory();
   }
 
   @Test
   void emptyDisksThatDeposedLeaderHasFilledDoNotConfirmItsTail() {
     useShortLinks();
     startCluster();
+    long commitIndex = cluster.getStatus(TOKYO_1).commitIndex();
     network.isolateReplicas(TOKYO_1);
     for (int offset = 0; offset < 20; offset++) {
       submitOrder(TOKYO_1, FIRST_TAIL_SEAT + offset);
@@ -179,7 +193,7 @@ class RecoveryTailTest extends Scenario {
 
     awaitOk(cluster.submitRequest(LONDON_1, new Recover(true)));
 
-    assertThat(readSeat(TOKYO_1, FIRST_TAIL_SEAT)).isEqualTo(SEAT_STATE_FREE);
+    assertThat(findRecovery().lastKeptIndex()).isEqualTo(commitIndex);
   }
 
   @Test
@@ -192,7 +206,7 @@ class RecoveryTailTest extends Scenario {
 
     awaitOk(cluster.submitRequest(LONDON_1, new Recover(true)));
 
-    assertThat(readSeat(TOKYO_1, SEAT)).isEqualTo(SEAT_STATE_SOLD);
+    assertSaleKeepsItsId();
   }
 
   /** A copy that lacks a write is flagged by its peers' marks, and a current one is verified. */
@@ -218,7 +232,7 @@ class RecoveryTailTest extends Scenario {
 
     awaitOk(cluster.submitRequest(LONDON_1, new Recover(true)));
 
-    assertThat(readSeat(TOKYO_1, FIRST_TAIL_SEAT)).isEqualTo(SEAT_STATE_FREE);
+    assertThat(findRecovery().movedCount()).isEqualTo(20);
   }
 
   @Test
@@ -247,7 +261,8 @@ class RecoveryTailTest extends Scenario {
     Outcome report = awaitOutcome(cluster.submitRequest(LONDON_1, new Recover(false)));
 
     assertThat(new String(((Outcome.Completed) report).detail(), StandardCharsets.UTF_8))
-        .contains("ends at index " + saleIndex + ".");
+        .contains("ends at index " + saleIndex + ".")
+        .doesNotContain("uncertain");
   }
 
   /** Returns the index of the last sale. */
@@ -261,25 +276,40 @@ class RecoveryTailTest extends Scenario {
     return lastIndex;
   }
 
+  private void assertSaleKeepsItsId() {
+    assertThat(awaitOk(submitRead(TOKYO_1, SEAT)).getResponse().getSeat().getOrderId())
+        .isEqualTo(sale.getResponse().getOrderResult().getOrderId());
+  }
+
   private void assertRecoveryKeepsIndex(int survivor, long index) {
+    recoverFrom(survivor);
+
+    assertThat(findRecovery()).isEqualTo(new Payload.Recovery(index));
+  }
+
+  private void recoverFrom(int survivor) {
     cluster.acceptRecoveryLoss();
     replaceDisks(getReplicasExcept(survivor));
     getReplica(survivor).startProcess();
     cluster.runFor(ofSeconds(5));
-
     awaitOk(cluster.submitRequest(LONDON_1, new Recover(true)));
+  }
 
-    assertThat(cluster.getAppliedEntries())
-        .extracting(record -> record.entry().decodePayload())
-        .filteredOn(Payload.Recovery.class::isInstance)
-        .containsExactly(new Payload.Recovery(index));
+  private Payload.Recovery findRecovery() {
+    var recoveries =
+        cluster.getAppliedEntries().stream()
+            .map(record -> record.entry().decodePayload())
+            .filter(Payload.Recovery.class::isInstance)
+            .toList();
+    assertThat(recoveries).hasSize(1);
+    return (Payload.Recovery) recoveries.getFirst();
   }
 
   private void sellSeatWithoutAnnouncingTheCommitTo(int... replicas) {
     startCluster();
     network.dropMessages(
         isTo(replicas).and(announcesCommitOf(cluster.getStatus(TOKYO_1).lastIndex() + 1)));
-    sellSeat(TOKYO_1, SEAT);
+    sale = sellSeat(TOKYO_1, SEAT);
     cluster.runFor(ofMillis(240));
   }
 

@@ -11,25 +11,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.api.v1.Request;
 import io.sunlog.core.context.ProtocolEvent;
-import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request.Recover;
-import io.sunlog.node.storage.DiscardedEntries;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.InventoryRequests;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import io.sunlog.simulator.disk.MemoryFileSystem;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The evidence on which a recovery keeps or discards entries that only one survivor holds. */
+/**
+ * The evidence on which a recovery leaves entries that only one survivor holds at their indexes.
+ */
 class UncommittedTailTest extends Scenario {
   private record PendingSale(
       Request order, Call call, long index, Map<String, ByteBuffer> survivorFiles) {}
@@ -72,13 +69,17 @@ class UncommittedTailTest extends Scenario {
   }
 
   @Test
-  @ExpectedToFail(value = "LOSS-40", withExceptions = AssertionError.class)
   void saleIsKeptAfterARestartOfTheFailedCandidate() {
     loseDisksDuringFastElection(SEOUL, VIRGINIA_1);
     getReplica(TOKYO_2).restartProcess();
     cluster.runFor(ofSeconds(5));
+    cluster.acceptRecoveryLoss();
 
-    assertRecoveryKeepsTheSale(TOKYO_2);
+    assertThat(requestRecovery(false)).contains("A recovery keeps that log");
+    requestRecovery(true);
+
+    assertThat(getReporters(ProtocolEvent.RECOVERY_STARTED)).containsExactly(TOKYO_2);
+    assertThat(readSeat(TOKYO_1, SEAT)).isEqualTo(SEAT_STATE_SOLD);
   }
 
   private void loseDisksDuringFastElection(int firstVoter, int secondVoter) {
@@ -95,7 +96,9 @@ class UncommittedTailTest extends Scenario {
   }
 
   private void assertRecoveryKeepsTheSale(int expectedWinner) {
-    assertThat(requestRecovery(false)).contains("A recovery keeps that log");
+    assertThat(requestRecovery(false))
+        .contains("A recovery keeps that log")
+        .doesNotContain("uncertain");
     awaitOk(cluster.submitRequest(LONDON_1, new Recover(true)));
 
     assertThat(getReporters(ProtocolEvent.RECOVERY_STARTED)).containsExactly(expectedWinner);
@@ -103,23 +106,17 @@ class UncommittedTailTest extends Scenario {
   }
 
   @Test
-  void discardedSaleIsReportedAndStaysReadable() throws IOException {
+  void uncertainSaleIsReportedAndKept() {
     startCluster();
     long saleIndex = sellSeatWithoutAnnouncingTheCommit();
     cluster.acceptRecoveryLoss();
     replaceDisks(getReplicasExcept(TOKYO_2));
 
     assertThat(requestRecovery(false))
-        .contains(
-            "entries %d to %d".formatted(saleIndex, saleIndex), "--data-directory", "tokyo-2");
-    assertThat(requestRecovery(true))
-        .contains("has recovered", "LOG_TRUNCATED", "--data-directory");
+        .contains("entries %d to %d are uncertain".formatted(saleIndex, saleIndex), "tokyo-2");
+    assertThat(requestRecovery(true)).contains("has recovered");
 
-    assertThat(getReporters(ProtocolEvent.LOG_TRUNCATED)).contains(TOKYO_2);
-    List<LogEntry> discarded = new ArrayList<>();
-    assertThat(DiscardedEntries.readEntries(getReplica(TOKYO_2).copyDisk(), discarded::add))
-        .isEmpty();
-    assertThat(discarded).map(LogEntry::getIndex).containsExactly(saleIndex);
+    assertThat(readSeat(TOKYO_1, SEAT)).isEqualTo(SEAT_STATE_SOLD);
   }
 
   /** The two runs of journal/loss-26-stop-does-not-save-commit-index.md. */

@@ -31,7 +31,6 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -610,7 +609,7 @@ abstract class CheckoutContract {
   private static void restoreBackup(Backup backup) throws IOException {
     stopServer();
     NodeConfiguration configuration = createConfiguration();
-    Restorer.restoreBackup(backup, configuration, Instant.now());
+    Restorer.restoreBackup(backup, configuration);
     startServer(configuration);
   }
 

@@ -1,0 +1,67 @@
+package io.sunlog.core.recovery;
+
+import io.sunlog.core.log.LogEntry;
+import io.sunlog.core.log.Payload;
+import io.sunlog.core.log.WallClockOffset;
+import io.sunlog.statemachine.StateMachine;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongUnaryOperator;
+
+/**
+ * Rewrites the uncertain tail of a log for the indexes that follow a recovery entry.
+ *
+ * @param stateMachine an empty instance
+ * @param leader the recovery's winner
+ */
+record TailMover(StateMachine stateMachine, int leader) {
+
+  /**
+   * Returns one entry for each index of {@code tail}, in the term of {@code recoveryEntry}.
+   *
+   * @param wallClock the offset that holds before {@code tail}
+   */
+  List<LogEntry> moveEntries(
+      List<LogEntry> tail, LogEntry recoveryEntry, WallClockOffset wallClock) {
+    Payload.Recovery recovery = (Payload.Recovery) recoveryEntry.decodePayload();
+    long offset = recoveryEntry.getIndex() - recovery.lastKeptIndex();
+    LongUnaryOperator moveIndex = index -> recovery.isMoved(index) ? index + offset : index;
+    List<LogEntry> moved = new ArrayList<>();
+    for (LogEntry original : tail) {
+      wallClock = wallClock.advanceTo(original);
+      for (LogEntry entry : original.expandCommands()) {
+        moved.add(
+            LogEntry.create(
+                    entry.getIndex() + offset,
+                    recoveryEntry.getTerm(),
+                    entry.getLogTimeMillis(),
+                    movePayload(entry.decodePayload(), moveIndex))
+                .withWallTime(wallClock.computeWallTime(entry)));
+      }
+    }
+    return moved;
+  }
+
+  private Payload movePayload(Payload payload, LongUnaryOperator moveIndex) {
+    return switch (payload) {
+      case Payload.ClientCommand client ->
+          new Payload.ClientCommand(
+              client.clientId(),
+              client.sequence(),
+              client.firstUnansweredSequence(),
+              stateMachine.moveCommand(client.command(), moveIndex));
+      case Payload.ScheduledCommand(byte[] command) ->
+          new Payload.ScheduledCommand(stateMachine.moveCommand(command, moveIndex));
+      // These held only for a term or for a start of a replica.
+      case Payload.NoOp _,
+          Payload.Handoff _,
+          Payload.Rejoin _,
+          Payload.RejoinAll _,
+          Payload.GrantScopes _,
+          Payload.ActivateGrant _,
+          Payload.RevokeGrant _ ->
+          new Payload.NoOp(leader);
+      default -> payload;
+    };
+  }
+}

@@ -1,0 +1,43 @@
+package io.sunlog.inventory;
+
+import java.util.Arrays;
+import java.util.function.LongUnaryOperator;
+
+/** Replaces the hold and order ids that a command names. */
+final class CommandIds {
+  private CommandIds() {}
+
+  static Command replaceIds(Command command, LongUnaryOperator replaceId) {
+    return switch (command) {
+      case Command.PurchaseHold(String eventId, String buyer, long holdId, String reference) ->
+          new Command.PurchaseHold(eventId, buyer, replaceId.applyAsLong(holdId), reference);
+      case Command.ReleaseHold(String eventId, String buyer, long holdId) ->
+          new Command.ReleaseHold(eventId, buyer, replaceId.applyAsLong(holdId));
+      case Command.ExtendHold(String eventId, String buyer, long holdId, int ttlSeconds) ->
+          new Command.ExtendHold(eventId, buyer, replaceId.applyAsLong(holdId), ttlSeconds);
+      case Command.RefundOrder(String eventId, String buyer, long orderId, int[] seats) ->
+          new Command.RefundOrder(eventId, buyer, replaceId.applyAsLong(orderId), seats);
+      case Command.ExchangeSeats exchange ->
+          new Command.ExchangeSeats(
+              exchange.eventId(),
+              exchange.buyer(),
+              replaceId.applyAsLong(exchange.orderId()),
+              exchange.returnedSeats(),
+              exchange.selection(),
+              exchange.paymentReference(),
+              exchange.fromBlocked());
+      case Command.ExpireHolds(String eventId, long[] holdIds) ->
+          new Command.ExpireHolds(eventId, Arrays.stream(holdIds).map(replaceId).toArray());
+      case Command.CreateEvent _,
+          Command.AddSections _,
+          Command.SetBlocked _,
+          Command.CancelEvent _,
+          Command.SetOnSale _,
+          Command.DeleteEvent _,
+          Command.CreateHold _,
+          Command.CreateOrder _,
+          Command.AppendRecord _ ->
+          command;
+    };
+  }
+}
